@@ -1,0 +1,26 @@
+cmake_minimum_required(VERSION 3.25)
+project(tessdb VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+
+option(TESSDB_BUILD_TESTS "Build the unit tests and microbenchmarks" ON)
+option(TESSDB_BUILD_FUZZERS "Build the libFuzzer targets (requires clang)" OFF)
+
+include(cmake/component.cmake)
+find_package(PkgConfig REQUIRED)
+if(TESSDB_BUILD_TESTS)
+  enable_testing()
+  find_package(GTest REQUIRED)
+  find_package(benchmark REQUIRED)
+endif()
+
+file(GLOB component_lists CONFIGURE_DEPENDS
+     src/*/CMakeLists.txt examples/CMakeLists.txt tests/*/CMakeLists.txt)
+foreach(component_list IN LISTS component_lists)
+  cmake_path(GET component_list PARENT_PATH component_directory)
+  add_subdirectory(${component_directory})
+endforeach()

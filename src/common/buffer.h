@@ -1,0 +1,71 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstring>
+#include <memory>
+#include <string_view>
+#include <utility>
+
+namespace tessdb {
+
+// Bytes owned by someone else.
+using ByteView = std::string_view;
+
+inline constexpr std::size_t kKiB = 1024;
+inline constexpr std::size_t kMiB = 1024 * kKiB;
+inline constexpr std::size_t kGiB = 1024 * kMiB;
+
+template <typename T>
+T load_unaligned(const char* source) {
+  T value;
+  std::memcpy(&value, source, sizeof(T));
+  return value;
+}
+
+template <typename T>
+void store_unaligned(char* destination, T value) {
+  std::memcpy(destination, &value, sizeof(T));
+}
+
+// A growable byte array. Unlike std::string, it appends inline and grows without initializing.
+class Buffer {
+ public:
+  Buffer() = default;
+  Buffer(Buffer&& other) noexcept { *this = std::move(other); }
+  Buffer& operator=(Buffer&& other) noexcept {
+    data_ = std::move(other.data_);
+    size_ = std::exchange(other.size_, 0);
+    capacity_ = std::exchange(other.capacity_, 0);
+    return *this;
+  }
+
+  [[nodiscard]] char* data() { return data_.get(); }
+  [[nodiscard]] const char* data() const { return data_.get(); }
+  [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] std::size_t capacity() const { return capacity_; }
+  [[nodiscard]] bool empty() const { return size_ == 0; }
+  [[nodiscard]] ByteView get_view() const { return {data_.get(), size_}; }
+
+  void clear() { size_ = 0; }
+  // Precondition: `size` <= size().
+  void truncate(std::size_t size) { size_ = size; }
+  void reserve(std::size_t capacity);
+
+  // Appends `count` uninitialized bytes and returns their address.
+  char* extend(std::size_t count) {
+    if (count > capacity_ - size_) [[unlikely]] {
+      reserve(std::max(size_ + count, 2 * capacity_));
+    }
+    return data_.get() + std::exchange(size_, size_ + count);
+  }
+  // Precondition: `bytes` does not point into this buffer.
+  void append(ByteView bytes) { std::copy_n(bytes.data(), bytes.size(), extend(bytes.size())); }
+
+ private:
+  std::unique_ptr<char[]> data_;
+  std::size_t size_ = 0;
+  std::size_t capacity_ = 0;
+};
+
+}  // namespace tessdb

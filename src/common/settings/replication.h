@@ -1,0 +1,37 @@
+#pragma once
+
+#include "common/buffer.h"
+#include "common/time.h"
+
+namespace tessdb {
+
+// The [replication] table of the configuration file. Sizes apply to each partition.
+struct ReplicationSettings {
+  std::size_t retained_log_bytes = 8 * kMiB;
+  std::size_t catch_up_log_bytes = 128 * kMiB;
+  std::size_t uncommitted_log_bytes = 32 * kMiB;
+  std::size_t copy_piece_bytes = 128 * kKiB;
+  std::size_t learner_window_bytes = 4 * kMiB;
+  Duration retransmit_interval = 50ms;
+  Duration learner_timeout = 30ms;
+
+  // Calls visit(key, field, description) for each setting.
+  template <typename Visitor>
+  void visit_fields(Visitor&& visit) {
+    visit("retained_log_bytes", retained_log_bytes,
+          "Committed log kept in memory while all replicas are live");
+    visit("catch_up_log_bytes", catch_up_log_bytes,
+          "Log kept in memory for an absent replica, by its peers and by witnesses");
+    visit("uncommitted_log_bytes", uncommitted_log_bytes,
+          "Unacknowledged log above which new writes are refused");
+    visit("copy_piece_bytes", copy_piece_bytes, "Size of one piece of a streamed copy");
+    visit("learner_window_bytes", learner_window_bytes,
+          "Unacknowledged data in flight to a joining replica");
+    visit("retransmit_interval", retransmit_interval,
+          "Time without an acknowledgement after which a follower is probed");
+    visit("learner_timeout", learner_timeout,
+          "Time for which a replica that awaits admission may delay commits");
+  }
+};
+
+}  // namespace tessdb

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "protocol/log_record.h"
+
+namespace tessdb {
+
+// Reads a fuzzy snapshot in pieces while the state keeps changing. Checkpoints and copies use the
+// same pieces. A cursor must be destroyed before ReplicatedState::clear.
+class SnapshotCursor {
+ public:
+  virtual ~SnapshotCursor() = default;
+
+  // Appends the next piece, of about `target_bytes`, to `output`. Returns false, and appends
+  // nothing, when the snapshot is complete. A piece shows the state at the last applied record, so
+  // it may be used only once that record is committed.
+  virtual bool read_piece(Buffer& output, std::size_t target_bytes) = 0;
+};
+
+// The state of one partition replica, as replication and durability see it. It is a deterministic
+// function of the log. Not thread-safe.
+//
+// A snapshot that starts at LSN S restores the state in either of two ways:
+//   checkpoint: install every piece, then replay the records after S, at least up to the last
+//   piece; copy: apply the records after S, and install each piece at the LSN at which it was read.
+class ReplicatedState {
+ public:
+  virtual ~ReplicatedState() = default;
+
+  // Applies the next record. It cannot fail. With `is_revocable`, keeps what is needed to undo it.
+  virtual void apply_record(const LogRecord& record, bool is_revocable) = 0;
+  // Discards the undo information of the records up to `commit_lsn`.
+  virtual void confirm_records(Lsn commit_lsn) = 0;
+  // Undoes every revocable record that is not confirmed, newest first.
+  virtual void revoke_records() = 0;
+
+  // Applies a record from disk, without the effects of epochs that `restart_epochs` marks as lost.
+  virtual Status replay_record(const LogRecord& record,
+                               const std::vector<Epoch>& restart_epochs) = 0;
+
+  // Captures the catalog, the epoch, prepared transactions and decisions for the first piece.
+  virtual std::unique_ptr<SnapshotCursor> start_snapshot() = 0;
+  // Precondition: the state was empty before the first piece, and pieces arrive in order.
+  virtual Status install_piece(ByteView piece) = 0;
+  // Returns to the state of an empty log.
+  virtual void clear() = 0;
+
+  // Returns an upper bound of the epochs of all applied transactions.
+  [[nodiscard]] virtual Epoch get_epoch() const = 0;
+  [[nodiscard]] virtual std::uint64_t estimate_snapshot_bytes() const = 0;
+};
+
+}  // namespace tessdb

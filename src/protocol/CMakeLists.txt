@@ -1,0 +1,1 @@
+tessdb_add_component(protocol DEPENDS tessdb_common)

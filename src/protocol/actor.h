@@ -1,0 +1,146 @@
+#pragma once
+
+// Every thread of a tessdb process runs one actor: a state machine that exchanges frames through a
+// Transport. The server and the simulator differ only in their Transport and FileSystem.
+
+#include "common/config.h"
+#include "common/ids.h"
+#include "common/metrics.h"
+#include "common/time.h"
+#include "protocol/frame.h"
+
+namespace tessdb {
+
+// A lane identifies an actor in its process. Lanes below kFirstDiskLane listen on the process's
+// port plus the lane. Disk lanes are reachable only from their own process and may block.
+using Lane = std::uint32_t;
+inline constexpr Lane kControlLane = 0;
+inline constexpr Lane kFirstWorkerLane = 1;
+inline constexpr Lane kFirstDiskLane = 1000;
+inline constexpr Lane kVoterStoreLane = kFirstDiskLane;
+inline constexpr Lane kFirstDurabilityLane = kFirstDiskLane + 1;
+
+// The node of a client's endpoint. Its lane is a connection number that the receiver never reuses.
+inline constexpr NodeId kClientNodeId{0xFFFF};
+
+struct Endpoint {
+  NodeId node;
+  Lane lane = kControlLane;
+
+  [[nodiscard]] bool is_client() const { return node == kClientNodeId; }
+  friend constexpr auto operator<=>(const Endpoint&, const Endpoint&) = default;
+  friend constexpr std::size_t hash_value(Endpoint endpoint) {
+    return std::size_t{endpoint.node.value} << 32 | endpoint.lane;
+  }
+};
+
+constexpr Endpoint get_control_endpoint(NodeId node) { return {node, kControlLane}; }
+constexpr Endpoint get_worker_endpoint(NodeId node, std::uint32_t worker_index) {
+  return {node, kFirstWorkerLane + worker_index};
+}
+
+// What an authenticated sender may do. Each role includes the ones before it.
+enum class Role : std::uint8_t { kRead, kWrite, kAdmin, kNode };
+
+struct Message {
+  Endpoint sender;
+  Incarnation incarnation;  // The sender's; 0 for a client.
+  Role role = Role::kNode;
+  std::string_view user;  // The authenticated user name of a client.
+  MessageType type{};
+  ByteView payload;  // `payload` and `user` are valid until the next Actor::poll returns.
+};
+
+enum class LinkFailure : std::uint8_t {
+  kClosed,    // The connection broke or could not be established in time.
+  kRefused,   // The host answered that no process listens on the port.
+  kRejected,  // The handshake failed: wrong credential, identity or protocol version.
+};
+
+enum class Urgency : std::uint8_t {
+  kImmediate,  // Sent when the current or next Actor::poll returns.
+  kDeferred,   // Sent with the next immediate frame for that endpoint, or after about 10 ms.
+};
+
+// Connects on demand. Frames to one endpoint arrive in order and at most once. A link failure loses
+// any of the frames sent before it is reported, and frames of the failed connection may still
+// arrive after those of its successor. A frame may reach a later incarnation than the sender knows.
+// Frames within one process, including those that an actor sends to itself, are never lost.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  // Returns the buffer to which whole frames for `receiver` are appended. It is valid until the
+  // next call on this transport. Frames for a disconnected client are discarded.
+  virtual Buffer& get_send_buffer(Endpoint receiver, Urgency urgency) = 0;
+
+  // Returns the bytes for `receiver` that the operating system has not accepted yet.
+  [[nodiscard]] virtual std::size_t get_queued_bytes(Endpoint receiver) const = 0;
+
+  // Closes the connections to `peer` and discards queued frames, without a link failure report. The
+  // next frame reconnects, which avoids TCP's retransmission backoff after a network partition.
+  virtual void close_link(Endpoint peer) = 0;
+
+  template <typename M>
+  void send(Endpoint receiver, const M& message, Urgency urgency = Urgency::kImmediate) {
+    append_frame(get_send_buffer(receiver, urgency), message);
+  }
+};
+
+// Reads no clock and performs no network I/O: equal inputs produce equal outputs. Not thread-safe.
+// `now` never decreases between calls.
+class Actor {
+ public:
+  virtual ~Actor() = default;
+
+  // Ignores message types that the actor does not know.
+  virtual void handle_message(const Message& message, TimePoint now) = 0;
+
+  // `reason` is a diagnostic text. For a client endpoint, the call reports its disconnection.
+  virtual void handle_link_failure(Endpoint /*peer*/, LinkFailure /*failure*/,
+                                   std::string_view /*reason*/, TimePoint /*now*/) {}
+
+  // Called at start, after each batch of events and at the time that it last returned. Runs timers
+  // and emits batched output. Returning `now` requests another call after pending input is read.
+  virtual TimePoint poll(TimePoint now) = 0;
+};
+
+// Requests from an actor to the process that hosts it. Thread-safe.
+class ProcessControl {
+ public:
+  virtual ~ProcessControl() = default;
+
+  // Makes handshakes reject peers that have a different, nonzero cluster ID.
+  virtual void set_cluster_id(ClusterId cluster_id) = 0;
+  // Flushes queued frames and ends the process; with a nonzero exit code if `status` is an error.
+  virtual void request_exit(Status status) = 0;
+};
+
+// The environment of one actor of a node or the arbitrator. The referents outlive the actor.
+struct ActorContext {
+  const ClusterConfig& config;
+  Endpoint self;
+  Incarnation incarnation;
+  std::uint64_t random_seed;
+  Transport& transport;
+  MetricRegistry& metrics;
+  ProcessControl& process;
+
+  // Precondition: the actor is a worker.
+  [[nodiscard]] std::uint32_t get_worker_index() const { return self.lane - kFirstWorkerLane; }
+};
+
+// Calls `handler` with the decoded payload and returns true if `message` is a well-formed M.
+template <typename M, typename Handler>
+bool dispatch_message(const Message& message, Handler&& handler) {
+  if (message.type != M::kType) {
+    return false;
+  }
+  std::optional<M> decoded = decode<M>(message.payload);
+  if (decoded) {
+    handler(*decoded);
+  }
+  return decoded.has_value();
+}
+
+}  // namespace tessdb

@@ -1,0 +1,294 @@
+#pragma once
+
+// The binary encoding of every message, log record and file header. An aggregate is encoded as its
+// fields in declaration order, so a plain struct is its own schema:
+//   integer, enum, double, duration   fixed width, little-endian
+//   bool                              one byte, 0 or 1
+//   string, ByteView, container       varint count, then the elements
+//   std::array, std::pair             the elements
+//   std::optional                     bool, then the value if present
+//   std::variant                      one-byte index, then the alternative
+//   Status                            code, then the message if it is an error
+// Specialize Codec for any other type.
+
+#include <array>
+#include <bit>
+#include <boost/pfr/core.hpp>
+#include <chrono>
+#include <optional>
+#include <string>
+#include <type_traits>
+#include <variant>
+
+#include "common/buffer.h"
+#include "tessdb/status.h"
+
+namespace tessdb {
+
+static_assert(std::endian::native == std::endian::little);
+
+template <typename T>
+struct Codec;
+
+// Appends the encoding of each of `values` to `output`.
+template <typename... T>
+void encode(Buffer& output, const T&... values) {
+  (Codec<T>::write(output, values), ...);
+}
+
+inline void encode_varint(Buffer& output, std::uint64_t value) {
+  for (; value >= 0x80; value >>= 7) {
+    *output.extend(1) = static_cast<char>(value | 0x80);
+  }
+  *output.extend(1) = static_cast<char>(value);
+}
+
+// Reads untrusted bytes. After the first error every read returns an empty value, so a caller
+// checks is_ok once, before it acts on the values. Decoded ByteViews point into the input.
+class Decoder {
+ public:
+  explicit Decoder(ByteView input) : remainder_(input) {}
+
+  template <typename T>
+  T read() {
+    T value{};
+    read_into(value);
+    return value;
+  }
+
+  template <typename... T>
+  void read_into(T&... values) {
+    (Codec<T>::read(*this, values), ...);
+  }
+
+  ByteView read_bytes(std::size_t count) {
+    if (count > remainder_.size()) [[unlikely]] {
+      set_failed();
+      return {};
+    }
+    const ByteView bytes(remainder_.data(), count);
+    remainder_.remove_prefix(count);
+    return bytes;
+  }
+
+  std::uint64_t read_varint() {
+    std::uint64_t value = 0;
+    for (unsigned shift = 0; shift < 64 && !remainder_.empty(); shift += 7) {
+      const auto byte = static_cast<std::uint8_t>(remainder_.front());
+      remainder_.remove_prefix(1);
+      value |= std::uint64_t{byte & 0x7FU} << shift;
+      if (byte < 0x80) {
+        return value;
+      }
+    }
+    set_failed();
+    return 0;
+  }
+
+  void set_failed() {
+    is_ok_ = false;
+    remainder_ = {};
+  }
+  [[nodiscard]] bool is_ok() const { return is_ok_; }
+  // Returns true if all input was read without an error.
+  [[nodiscard]] bool is_complete() const { return is_ok_ && remainder_.empty(); }
+  [[nodiscard]] ByteView get_remainder() const { return remainder_; }
+
+ private:
+  ByteView remainder_;
+  bool is_ok_ = true;
+};
+
+// Returns std::nullopt unless `input` is exactly one encoded T.
+template <typename T>
+std::optional<T> decode(ByteView input) {
+  Decoder decoder(input);
+  std::optional<T> value = T{};
+  decoder.read_into(*value);
+  if (!decoder.is_complete()) {
+    value.reset();
+  }
+  return value;
+}
+
+template <typename... T>
+std::string encode_to_string(const T&... values) {
+  Buffer buffer;
+  encode(buffer, values...);
+  return std::string(buffer.get_view());
+}
+
+// The last field of a message: all remaining bytes, without a count.
+struct TrailingBytes {
+  ByteView bytes;
+};
+
+template <typename T>
+struct Codec {
+  static void write(Buffer& output, const T& value) {
+    boost::pfr::for_each_field(value, [&](const auto& field) { encode(output, field); });
+  }
+  static void read(Decoder& input, T& value) {
+    boost::pfr::for_each_field(value, [&](auto& field) { input.read_into(field); });
+  }
+};
+
+template <typename T>
+concept FixedWidthValue = std::is_arithmetic_v<T> || std::is_enum_v<T>;
+
+template <FixedWidthValue T>
+struct Codec<T> {
+  static void write(Buffer& output, T value) { store_unaligned(output.extend(sizeof(T)), value); }
+  static void read(Decoder& input, T& value) {
+    const ByteView bytes = input.read_bytes(sizeof(T));
+    value = bytes.empty() ? T{} : load_unaligned<T>(bytes.data());
+  }
+};
+
+template <>
+struct Codec<bool> {
+  static void write(Buffer& output, bool value) {
+    encode(output, static_cast<std::uint8_t>(value));
+  }
+  static void read(Decoder& input, bool& value) {
+    const auto byte = input.read<std::uint8_t>();
+    if (byte > 1) {
+      input.set_failed();
+    }
+    value = byte == 1;
+  }
+};
+
+template <typename T>
+concept ByteString = std::is_same_v<T, std::string> || std::is_same_v<T, ByteView>;
+
+template <ByteString T>
+struct Codec<T> {
+  static void write(Buffer& output, ByteView value) {
+    encode_varint(output, value.size());
+    output.append(value);
+  }
+  static void read(Decoder& input, T& value) { value = input.read_bytes(input.read_varint()); }
+};
+
+template <>
+struct Codec<TrailingBytes> {
+  static void write(Buffer& output, TrailingBytes value) { output.append(value.bytes); }
+  static void read(Decoder& input, TrailingBytes& value) {
+    value.bytes = input.read_bytes(input.get_remainder().size());
+  }
+};
+
+template <typename T>
+concept GrowableContainer = !ByteString<T> && requires(T container) {
+  container.begin();
+  container.clear();
+};
+
+template <GrowableContainer T>
+struct Codec<T> {
+  static void write(Buffer& output, const T& container) {
+    encode_varint(output, container.size());
+    for (const typename T::value_type& element : container) {
+      encode(output, element);
+    }
+  }
+  // Memory grows with the elements that are present, not with the declared count.
+  static void read(Decoder& input, T& container) {
+    container.clear();
+    std::uint64_t count = input.read_varint();
+    if (count > input.get_remainder().size()) {
+      input.set_failed();
+    }
+    for (; count > 0 && input.is_ok(); --count) {
+      if constexpr (requires { typename T::mapped_type; }) {
+        container.insert(input.read<std::pair<typename T::key_type, typename T::mapped_type>>());
+      } else {
+        container.insert(container.end(), input.read<typename T::value_type>());
+      }
+    }
+  }
+};
+
+template <typename T, std::size_t kSize>
+struct Codec<std::array<T, kSize>> {
+  static void write(Buffer& output, const std::array<T, kSize>& elements) {
+    for (const T& element : elements) {
+      encode(output, element);
+    }
+  }
+  static void read(Decoder& input, std::array<T, kSize>& elements) {
+    for (T& element : elements) {
+      input.read_into(element);
+    }
+  }
+};
+
+template <typename First, typename Second>
+struct Codec<std::pair<First, Second>> {
+  static void write(Buffer& output, const std::pair<First, Second>& value) {
+    encode(output, value.first, value.second);
+  }
+  static void read(Decoder& input, std::pair<First, Second>& value) {
+    input.read_into(value.first, value.second);
+  }
+};
+
+template <typename T>
+struct Codec<std::optional<T>> {
+  static void write(Buffer& output, const std::optional<T>& value) {
+    encode(output, value.has_value());
+    if (value) {
+      encode(output, *value);
+    }
+  }
+  static void read(Decoder& input, std::optional<T>& value) {
+    value.reset();
+    if (input.read<bool>()) {
+      value = input.read<T>();
+    }
+  }
+};
+
+template <typename... T>
+struct Codec<std::variant<T...>> {
+  static void write(Buffer& output, const std::variant<T...>& value) {
+    encode(output, static_cast<std::uint8_t>(value.index()));
+    std::visit([&](const auto& alternative) { encode(output, alternative); }, value);
+  }
+  static void read(Decoder& input, std::variant<T...>& value) {
+    const auto index = input.read<std::uint8_t>();
+    std::uint8_t candidate = 0;
+    if (!((candidate++ == index && (value.template emplace<T>(input.read<T>()), true)) || ...)) {
+      input.set_failed();
+    }
+  }
+};
+
+// A decoded duration is limited to about 36 years, so adding it to a time point cannot overflow.
+template <>
+struct Codec<std::chrono::nanoseconds> {
+  static void write(Buffer& output, std::chrono::nanoseconds value) {
+    encode(output, value.count());
+  }
+  static void read(Decoder& input, std::chrono::nanoseconds& value) {
+    constexpr std::int64_t kLimit = std::int64_t{1} << 60;
+    value = std::chrono::nanoseconds(std::clamp(input.read<std::int64_t>(), -kLimit, kLimit));
+  }
+};
+
+template <>
+struct Codec<Status> {
+  static void write(Buffer& output, const Status& status) {
+    encode(output, status.get_code());
+    if (!status.is_ok()) {
+      encode(output, status.get_message());
+    }
+  }
+  static void read(Decoder& input, Status& status) {
+    const auto code = input.read<ErrorCode>();
+    status = code == ErrorCode::kOk ? Status() : Status(code, input.read<std::string>());
+  }
+};
+
+}  // namespace tessdb

@@ -1,0 +1,69 @@
+#include "protocol/codec.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "protocol/actor.h"
+#include "protocol/local_messages.h"
+#include "protocol/log_record.h"
+
+namespace tessdb {
+namespace {
+
+struct Sample {
+  TransactionId id;
+  std::optional<std::string> text;
+  std::map<NodeId, std::vector<Epoch>> epochs;
+  std::variant<std::monostate, bool, double> choice;
+  Duration timeout{};
+  std::array<std::uint8_t, 2> digest{};
+
+  friend bool operator==(const Sample&, const Sample&) = default;
+};
+
+Sample make_sample() {
+  return {{{{1, 2}, 3}, {4}, 5}, std::string(200, 'x'), {{NodeId{7}, {{1, 9}}}}, 2.5, 3ms, {1, 2}};
+}
+
+TEST(CodecTest, RoundTripsNestedAggregates) {
+  EXPECT_EQ(decode<Sample>(encode_to_string(make_sample())), make_sample());
+}
+
+TEST(CodecTest, RejectsEveryTruncationAndTrailingBytes) {
+  const std::string bytes = encode_to_string(make_sample());
+  for (std::size_t size = 0; size < bytes.size(); ++size) {
+    EXPECT_FALSE(decode<Sample>(ByteView(bytes).substr(0, size))) << size;
+  }
+  EXPECT_FALSE(decode<Sample>(bytes + "x"));
+}
+
+TEST(CodecTest, RejectsCountAboveInputSize) {
+  Buffer buffer;
+  encode_varint(buffer, std::uint64_t{1} << 60);
+  EXPECT_FALSE(decode<std::vector<std::uint64_t>>(buffer.get_view()));
+}
+
+TEST(FrameTest, ConsumesOnlyCompleteFrames) {
+  Buffer buffer;
+  append_frame(buffer, ServingUpdate{true, "reason"});
+  append_frame(buffer, InstallView{});
+  ByteView input = buffer.get_view().substr(0, buffer.size() - 1);
+  const std::optional<Frame> frame = consume_frame(input);
+  ASSERT_TRUE(frame);
+  EXPECT_EQ(frame->type, ServingUpdate::kType);
+  EXPECT_EQ(decode<ServingUpdate>(frame->payload)->reason, "reason");
+  EXPECT_FALSE(consume_frame(input));
+}
+
+TEST(LogRecordTest, HasTheDocumentedHeaderSize) {
+  Buffer buffer;
+  append_log_record(buffer, {RecordType::kEpochClose, {Term{3}, 9}, "abc"});
+  EXPECT_EQ(buffer.size(), kRecordHeaderSize + 3);
+  ByteView input = buffer.get_view();
+  EXPECT_EQ(consume_log_record(input)->position, (LogPosition{Term{3}, 9}));
+  EXPECT_TRUE(input.empty());
+}
+
+}  // namespace
+}  // namespace tessdb

@@ -1,0 +1,66 @@
+#pragma once
+
+// Messages between the control thread and the workers of one process. A worker passes each one that
+// it receives to all of its components.
+
+#include "protocol/frame.h"
+#include "protocol/view.h"
+
+namespace tessdb {
+
+// Control to workers: a chosen view. Numbers increase, and may skip. A restarted process sends its
+// first one only when that view is in service or starts a generation, because workers that receive
+// a view start to restore their partitions from disk.
+struct InstallView {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 0);
+  View view;
+};
+
+// Control to workers. While `is_serving` is false, which it is at start, workers refuse all client
+// requests, including those that wait. Replication continues regardless.
+struct ServingUpdate {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 1);
+  bool is_serving = false;
+  std::string reason;
+};
+
+// Control to workers, whenever a field changes.
+struct EpochUpdate {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 2);
+  Epoch announced;
+  Epoch watermark;
+  Epoch durable;
+  Status write_refusal;  // An error refuses new writes: a clean stop, or the durable epoch lags.
+};
+
+// Worker to control: the replication state of the worker's partitions in its own group. Sent when a
+// field changes; changes of the progress fields alone are rate-limited.
+struct WorkerReport {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 3);
+
+  struct ReadyLearner {
+    PartitionId partition;
+    Member learner;
+    friend bool operator==(const ReadyLearner&, const ReadyLearner&) = default;
+  };
+
+  Term term;  // The other fields hold for this term of the group only.
+  // The primary requires the acknowledgements of these learners until the term changes. The view
+  // that ends `term` may admit a learner that is ready in every partition of the group.
+  std::vector<ReadyLearner> ready_learners;
+  // Every partition of this worker is live and has committed its term-start record.
+  bool is_started = false;
+  // A required learner stalls commits. Any view that changes the term releases the requirement.
+  bool needs_new_term = false;
+  // The suspended nodes must be failed: the witness log is full, or one of them needs a copy.
+  bool needs_suspension_end = false;
+  // The view lists this node as live but it cannot restore its data, so it must be failed.
+  bool has_lost_data = false;
+  // Progress of the copies that this worker receives. The total is an estimate.
+  std::uint64_t copied_bytes = 0;
+  std::uint64_t copy_total_bytes = 0;
+
+  friend bool operator==(const WorkerReport&, const WorkerReport&) = default;
+};
+
+}  // namespace tessdb

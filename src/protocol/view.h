@@ -1,0 +1,70 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/topology.h"
+
+namespace tessdb {
+
+// One run of one process.
+struct Member {
+  NodeId node;
+  Incarnation incarnation;
+
+  friend constexpr auto operator<=>(const Member&, const Member&) = default;
+};
+
+bool contains_member(const std::vector<Member>& members, Member member);
+// Returns nullptr if `members` has no incarnation of `node`.
+const Member* find_member(const std::vector<Member>& members, NodeId node);
+
+struct GroupView {
+  Term term;  // Changes whenever another field changes, and on request.
+  std::vector<Member> live;
+  std::vector<Member> suspended;
+  // Chosen by the view `witness_term`, whose predecessor has no witnesses for this group. Until it
+  // is released the set only shrinks, so every witness holds the log of the whole suspension.
+  std::vector<Member> witnesses;
+  Term witness_term;
+  // The only live node was suspended, and must adopt a witness's log before it serves. Stays set
+  // until that node reports WorkerReport::is_started from every worker.
+  bool is_promoting = false;
+  std::vector<NodeId> primaries;  // Live nodes, indexed by Topology::get_index_in_group.
+
+  friend bool operator==(const GroupView&, const GroupView&) = default;
+
+  // Returns the live replicas followed by the witnesses.
+  [[nodiscard]] std::vector<Member> get_ack_set() const;
+};
+
+struct View {
+  ClusterId cluster_id;
+  ViewNumber number;
+  Topology topology;
+  // Element g - 1 is the last epoch of generation g that survived. An element may belong to an
+  // earlier generation, if generation g was lost entirely.
+  std::vector<Epoch> restart_epochs;
+  NodeId leader;  // A live node. It announces epochs and is the first to propose views.
+  Member arbitrator;
+  std::vector<GroupView> groups;  // Indexed by GroupId.
+
+  friend bool operator==(const View&, const View&) = default;
+
+  [[nodiscard]] std::uint32_t get_generation() const { return restart_epochs.size() + 1; }
+  [[nodiscard]] const GroupView& get_group(PartitionId partition) const {
+    return groups[topology.get_group(partition).value];
+  }
+  [[nodiscard]] const GroupView& get_group(NodeId node) const {
+    return groups[topology.get_group(node).value];
+  }
+  [[nodiscard]] NodeId get_primary(PartitionId partition) const {
+    return get_group(partition).primaries[topology.get_index_in_group(partition)];
+  }
+};
+
+// Returns true if a cluster recovery discarded `epoch`.
+bool is_epoch_lost(const std::vector<Epoch>& restart_epochs, Epoch epoch);
+
+}  // namespace tessdb

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "common/time.h"
+#include "protocol/log_record.h"
+
+namespace tessdb {
+
+// The sequence number of a replication batch. It increases for as long as a node stays primary.
+using Barrier = std::uint64_t;
+
+// A partition's log as its primary uses it.
+class PrimaryLog {
+ public:
+  virtual ~PrimaryLog() = default;
+
+  // Appends a record and applies it revocably to the partition's state before returning.
+  virtual LogPosition append_record(RecordType type, ByteView payload) = 0;
+
+  // Implements the reply rule. Schedules a batch, which may be empty, and returns its barrier. A
+  // result computed before this call may be released once get_confirmed_barrier reaches it.
+  virtual Barrier request_barrier() = 0;
+  // Returns the last batch that the whole ack set has acknowledged.
+  [[nodiscard]] virtual Barrier get_confirmed_barrier() const = 0;
+
+  // Returns true if new writes must wait or be refused. Decisions and epoch records may continue.
+  [[nodiscard]] virtual bool is_congested() const = 0;
+  // The term increases, without a PrimaryObserver call, if a view changes the group but not the
+  // primary. Pending barriers and records then stay valid, and the new ack set confirms them.
+  [[nodiscard]] virtual Term get_term() const = 0;
+};
+
+// Learns when this worker starts and stops being the primary of a partition.
+class PrimaryObserver {
+ public:
+  virtual ~PrimaryObserver() = default;
+
+  // The state includes the whole adopted log, and the term-start record precedes every barrier.
+  // `log` is valid until stop_primary.
+  virtual void start_primary(PartitionId partition, PrimaryLog& log, TimePoint now) = 0;
+  // Called before unconfirmed records are revoked. The next primary may still commit them, so the
+  // outcome of every waiting write is unknown. The observer must not append in this call.
+  virtual void stop_primary(PartitionId partition, TimePoint now) = 0;
+};
+
+}  // namespace tessdb

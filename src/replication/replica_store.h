@@ -1,0 +1,48 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/log_record.h"
+#include "protocol/view.h"
+
+namespace tessdb {
+
+enum class RestoreTarget : std::uint8_t {
+  // The view starts a generation with this node live: restore exactly the last restart epoch. Every
+  // replica must reach the same LogPosition. In generation 1 that is the empty log.
+  kRestartEpoch,
+  // The node rejoins: restore any committed prefix of the log of the view's generation. An error
+  // makes the replica copy from a peer.
+  kEndOfLog,
+};
+
+// The disk image of one partition replica, as replication drives it. No call blocks.
+class ReplicaStore {
+ public:
+  virtual ~ReplicaStore() = default;
+
+  // Cancels any restore, copy or checkpoint, clears the state and starts to load it from disk.
+  virtual void start_restore(const View& view, RestoreTarget target) = 0;
+  // Returns std::nullopt while the restore runs, and then the position of the last restored record.
+  // Appends continue from that position.
+  virtual std::optional<Result<LogPosition>> poll_restore() = 0;
+
+  // Receives each committed record once, in LSN order, after it was applied. `records` holds whole
+  // records and ends at `last`.
+  virtual void append_committed(ByteView records, LogPosition last) = 0;
+  // Reports the last record that the state includes, before the store is next polled. On a primary
+  // it is ahead of append_committed, and a piece read now is usable only once it is committed.
+  virtual void set_applied_position(LogPosition position) = 0;
+  // The uncommitted records were revoked, so a checkpoint that has read their effects is void.
+  virtual void handle_revocation() = 0;
+
+  // Cancels any restore, copy or checkpoint and clears the state. The pieces of a snapshot that
+  // starts at `start` follow, interleaved with append_committed for the records after `start`.
+  virtual void start_copy(const View& view, LogPosition start) = 0;
+  virtual void append_copy_piece(ByteView piece) = 0;
+  virtual void finish_copy() = 0;
+  // Returns true while the disk's backlog requires a learner to receive no more data.
+  [[nodiscard]] virtual bool is_backlogged() const = 0;
+};
+
+}  // namespace tessdb
