@@ -3,6 +3,28 @@
 #include <algorithm>
 
 namespace tessdb {
+namespace {
+
+bool is_data_node(const Topology& topology, NodeId node) {
+  return node != kArbitratorId && node.value <= topology.get_node_count();
+}
+
+bool is_well_formed(const GroupView& group, GroupId group_id, const Topology& topology) {
+  const auto is_replica = [&](Member member) {
+    return is_data_node(topology, member.node) && topology.get_group(member.node) == group_id;
+  };
+  const auto is_foreign = [&](Member member) {
+    return is_data_node(topology, member.node) && !is_replica(member);
+  };
+  const auto is_live = [&](NodeId node) { return find_member(group.live, node) != nullptr; };
+  return std::all_of(group.live.begin(), group.live.end(), is_replica) &&
+         std::all_of(group.suspended.begin(), group.suspended.end(), is_replica) &&
+         std::all_of(group.witnesses.begin(), group.witnesses.end(), is_foreign) &&
+         group.primaries.size() == topology.get_partitions_per_group() &&
+         std::all_of(group.primaries.begin(), group.primaries.end(), is_live);
+}
+
+}  // namespace
 
 bool contains_member(const std::vector<Member>& members, Member member) {
   return std::find(members.begin(), members.end(), member) != members.end();
@@ -18,6 +40,20 @@ std::vector<Member> GroupView::get_ack_set() const {
   std::vector<Member> ack_set = live;
   ack_set.insert(ack_set.end(), witnesses.begin(), witnesses.end());
   return ack_set;
+}
+
+bool is_well_formed(const View& view) {
+  const Topology& topology = view.topology;
+  if (topology.worker_count == 0 || !is_data_node(topology, view.leader) ||
+      view.arbitrator.node != kArbitratorId || view.groups.size() != topology.group_count) {
+    return false;
+  }
+  for (std::uint16_t index = 0; index < topology.group_count; ++index) {
+    if (!is_well_formed(view.groups[index], GroupId{index}, topology)) {
+      return false;
+    }
+  }
+  return true;
 }
 
 bool is_epoch_lost(const std::vector<Epoch>& restart_epochs, Epoch epoch) {

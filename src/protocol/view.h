@@ -64,6 +64,10 @@ struct View {
   }
 };
 
+// Returns true if every node ID and vector size in `view` fits its topology, so that the accessors
+// are safe. Check it for each view that is read from a connection or a file.
+bool is_well_formed(const View& view);
+
 // Returns true if a cluster recovery discarded `epoch`.
 bool is_epoch_lost(const std::vector<Epoch>& restart_epochs, Epoch epoch);
 

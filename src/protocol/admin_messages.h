@@ -1,0 +1,127 @@
+#pragma once
+
+// Messages between clients and control threads. Every request is idempotent, so a client resends it
+// after a link failure. A reply repeats the `request_id` that the client chose.
+
+#include <map>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "protocol/frame.h"
+#include "protocol/view.h"
+
+namespace tessdb {
+
+enum class NodeState : std::uint8_t {
+  kDown,
+  kJoining,  // The process runs, but the view does not list its incarnation, or there is no view.
+  kSuspended,
+  kLive,
+};
+
+// Returns "down", "joining", "suspended" or "live".
+std::string_view to_string(NodeState state);
+
+// Returns the state in `view` of the running data node or arbitrator `process`; never kDown.
+NodeState get_node_state(const View& view, Member process);
+
+// Any data node and the arbitrator answer at once with a NodeStatus, also without a quorum.
+struct StatusRequest {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kAdmin, 0);
+  std::uint64_t request_id = 0;
+  bool includes_metrics = false;
+};
+
+// What one process knows. Of several replies, the one with the highest view number is current.
+struct NodeStatus {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kAdmin, 1);
+  std::uint64_t request_id = 0;
+  Member process;
+  std::int32_t pid = 0;
+  NodeState state = NodeState::kJoining;
+  std::optional<View> view;  // Absent until the process has joined a cluster.
+  bool is_serving = false;   // For the arbitrator: it votes and has evidence of a quorum.
+  std::string reason;        // Why the process does not serve, or why a view change is blocked.
+  std::vector<NodeId> awaited_nodes;  // The processes whose return would end the wait.
+  // P1: the node is live and holds every acknowledged commit of its group in memory.
+  bool has_complete_memory = false;
+  // P2: the node's own disk can restore it.
+  bool has_complete_disk = false;
+  bool is_draining = false;
+  // Progress of a rejoin by copy. The total and the remaining time are estimates.
+  std::uint64_t copied_bytes = 0;
+  std::uint64_t copy_total_bytes = 0;
+  std::chrono::nanoseconds copy_time_remaining{};
+  Epoch announced_epoch;
+  Epoch durable_epoch;
+  std::map<std::string, std::int64_t> metrics;  // Summed over the threads of the process.
+};
+
+// To a data node. It answers with a ViewNotification, if its view is newer than `known_view`, and
+// then with an EpochNotification. It sends each later view until the connection closes. Another
+// request on the connection replaces this one.
+struct SubscribeRequest {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kAdmin, 2);
+  ViewNumber known_view;
+  // Requests an EpochNotification for each new epoch, not only when `is_serving` changes.
+  bool includes_epochs = false;
+};
+
+// Always followed by an EpochNotification.
+struct ViewNotification {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kAdmin, 3);
+  View view;
+};
+
+// An epoch is lost if is_epoch_lost says so for the last view, else durable if it is at most
+// `durable`, and else pending.
+struct EpochNotification {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kAdmin, 4);
+  bool is_serving = false;  // If false, the sender may be outdated: subscribe to another node.
+  Epoch announced;
+  Epoch durable;
+};
+
+// To the arbitrator. Creates the cluster ID and the first view. Fails with kUnavailable, which is
+// worth a retry, if a configured process does not answer, and with kAlreadyExists if one of them
+// belongs to a cluster.
+struct InitCommand {};
+
+// To the data node that is to stop. It hands its primaries over, leaves the view, replies and
+// exits. Fails with kFailedPrecondition if no other replica has complete memory and disk.
+struct DrainCommand {
+  // For SIGTERM, also on the arbitrator: the process exits even if it cannot leave the view. A
+  // group's last replica first waits, for a bounded time, until its commits are durable.
+  bool is_forced = false;
+};
+
+// To a serving data node. The reply follows when every acknowledged commit is durable, and then all
+// processes exit.
+struct StopClusterCommand {};
+
+// To a data node that has a view. Declares that the incarnations of `nodes` that the view lists are
+// permanently stopped. AdminReply::text says what may be lost.
+struct DeclareStoppedCommand {
+  std::vector<NodeId> nodes;
+  bool is_dry_run = false;
+};
+
+using AdminCommand =
+    std::variant<InitCommand, DrainCommand, StopClusterCommand, DeclareStoppedCommand>;
+
+// Requires Role::kAdmin. The AdminReply is sent when the command has completed or failed.
+struct AdminRequest {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kAdmin, 5);
+  std::uint64_t request_id = 0;
+  AdminCommand command;
+};
+
+struct AdminReply {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kAdmin, 6);
+  std::uint64_t request_id = 0;
+  Status status;
+  std::string text;  // For the operator.
+};
+
+}  // namespace tessdb
