@@ -1,14 +1,51 @@
 #pragma once
 
+#include <cstdint>
+
 #include "common/buffer.h"
 #include "common/time.h"
 
 namespace tessdb {
 
-// The [network] table of the configuration file.
+// The [network] table of the configuration file. Limits apply to each thread.
 struct NetworkSettings {
+  Duration connect_timeout = 250ms;
+  Duration handshake_timeout = 5s;
+  Duration reconnect_interval = 20ms;
+  Duration send_timeout = 30s;
+  Duration deferred_flush_delay = 10ms;
+  Duration busy_poll_duration = 0us;
+  std::uint32_t max_client_connections = 8192;
+  std::uint32_t max_unauthenticated_connections = 2048;
+  std::size_t client_send_buffer_bytes = 4 * kMiB;
+  std::size_t total_client_buffer_bytes = 512 * kMiB;
+  std::size_t peer_send_buffer_bytes = 512 * kMiB;
+
+  // Calls visit(key, field, description) for each setting.
   template <typename Visitor>
-  void visit_fields(Visitor&& /*visit*/) {}
+  void visit_fields(Visitor&& visit) {
+    visit("connect_timeout", connect_timeout,
+          "Time after which an unanswered TCP connection attempt fails");
+    visit("handshake_timeout", handshake_timeout, "Time within which a peer must authenticate");
+    visit("reconnect_interval", reconnect_interval,
+          "Longest backoff between connection attempts to one peer");
+    visit("send_timeout", send_timeout,
+          "Time after which a connection whose peer accepts no data is closed");
+    visit("deferred_flush_delay", deferred_flush_delay,
+          "Longest time for which a background message waits to share a packet");
+    visit("busy_poll_duration", busy_poll_duration,
+          "Longest time for which a busy worker polls before it sleeps; 0 disables polling");
+    visit("max_client_connections", max_client_connections,
+          "Authenticated client connections above which new ones are rejected");
+    visit("max_unauthenticated_connections", max_unauthenticated_connections,
+          "Unauthenticated connections above which the oldest one is closed");
+    visit("client_send_buffer_bytes", client_send_buffer_bytes,
+          "Unsent replies above which a client's requests are not read");
+    visit("total_client_buffer_bytes", total_client_buffer_bytes,
+          "Buffers of all clients above which the client with the largest ones is disconnected");
+    visit("peer_send_buffer_bytes", peer_send_buffer_bytes,
+          "Unsent data above which the connection to a node is closed");
+  }
 };
 
 }  // namespace tessdb
