@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "partition/replicated_state.h"
+#include "protocol/actor.h"
+#include "replication/replica_store.h"
+
+namespace tessdb {
+
+class PartitionStore;
+
+// The durability part of a worker: it connects the worker's partitions to the disk lanes. It
+// handles the families kDurability and kLocal, and is polled after replication.
+class WorkerDurability final : public Actor {
+ public:
+  explicit WorkerDurability(const ActorContext& context);
+  ~WorkerDurability() override;
+
+  // `state` must outlive this object. The result lives as long as this object. When a restore ends,
+  // poll requests another iteration, in which ReplicaStore::poll_restore returns its result.
+  ReplicaStore& add_partition(PartitionId partition, ReplicatedState& state);
+
+  void handle_message(const Message& message, TimePoint now) override;
+  TimePoint poll(TimePoint now) override;
+
+ private:
+  ActorContext context_;
+  std::vector<std::unique_ptr<PartitionStore>> stores_;
+};
+
+}  // namespace tessdb
