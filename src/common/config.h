@@ -33,6 +33,17 @@ struct ClusterConfig {
   DurabilitySettings durability;
   NetworkSettings network;
   SecuritySettings security;
+
+  // Calls visit(table_name, settings) for each settings table.
+  template <typename Visitor>
+  void visit_settings_tables(Visitor&& visit) {
+    visit("transaction", transaction);
+    visit("replication", replication);
+    visit("membership", membership);
+    visit("durability", durability);
+    visit("network", network);
+    visit("security", security);
+  }
 };
 
 }  // namespace tessdb

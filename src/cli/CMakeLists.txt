@@ -1,0 +1,11 @@
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+tessdb_add_component(cli DEPENDS
+  CLI11::CLI11
+  nlohmann_json::nlohmann_json
+  tessdb_config
+)
+
+add_executable(tessdb main.cpp)
+target_link_libraries(tessdb PRIVATE tessdb_cli)
+target_compile_definitions(tessdb PRIVATE TESSDB_VERSION="${PROJECT_VERSION}")

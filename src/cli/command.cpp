@@ -1,0 +1,30 @@
+#include "cli/command.h"
+
+#include <fmt/core.h>
+
+namespace tessdb {
+
+CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
+                      std::function<Status()> action) {
+  return *parent.add_subcommand(name, description)->callback([action = std::move(action)] {
+    if (const Status status = action(); !status.is_ok()) {
+      std::fflush(stdout);
+      fmt::print(stderr, "error: {}\n", to_string(status));
+      throw CLI::RuntimeError(1);
+    }
+  });
+}
+
+CLI::App& add_command_group(CLI::App& parent, const std::string& name,
+                            const std::string& description) {
+  return *parent.add_subcommand(name, description)->require_subcommand(1);
+}
+
+CLI::Option* add_config_option(CLI::App& command, std::string& config_path) {
+  return command.add_option("--config", config_path, "Cluster configuration file")
+      ->type_name("FILE")
+      ->envname("TESSDB_CONFIG")
+      ->required();
+}
+
+}  // namespace tessdb

@@ -1,0 +1,26 @@
+#pragma once
+
+// Building blocks of the tessdb subcommands.
+
+#include <CLI/CLI.hpp>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "tessdb/status.h"
+
+namespace tessdb {
+
+// Adds a subcommand that calls `action`. If `action` fails, the program prints the error to
+// standard error and exits with code 1.
+CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
+                      std::function<Status()> action);
+
+// Adds a subcommand that only contains other subcommands.
+CLI::App& add_command_group(CLI::App& parent, const std::string& name,
+                            const std::string& description);
+
+// Adds --config, which defaults to the environment variable TESSDB_CONFIG and is required.
+CLI::Option* add_config_option(CLI::App& command, std::string& config_path);
+
+}  // namespace tessdb

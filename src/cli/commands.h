@@ -1,0 +1,11 @@
+#pragma once
+
+// Each function adds one top-level subcommand to `app`, and is defined in NAME_command.cpp.
+
+#include "cli/command.h"
+
+namespace tessdb {
+
+void add_config_command(CLI::App& app);
+
+}  // namespace tessdb

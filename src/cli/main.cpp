@@ -1,0 +1,19 @@
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "cli/commands.h"
+
+int main(int argc, char** argv) {
+  // Standard output is reserved for results.
+  spdlog::set_default_logger(spdlog::stderr_color_mt("tessdb"));
+
+  CLI::App app("A shared-nothing, in-memory database cluster", "tessdb");
+  app.set_version_flag("--version", "tessdb " TESSDB_VERSION);
+  app.option_defaults()->always_capture_default();
+  app.require_subcommand(1);
+
+  tessdb::add_config_command(app);
+
+  CLI11_PARSE(app, argc, argv);
+  return 0;
+}
