@@ -1,0 +1,30 @@
+#pragma once
+
+// Exceeding one of these limits fails with kLimitExceeded. See docs/limits.md.
+
+#include <cstddef>
+
+namespace tessdb {
+
+inline constexpr std::size_t kMaxTableCount = 1024;
+inline constexpr std::size_t kMaxColumnCount = 256;
+inline constexpr std::size_t kMaxUniqueKeyCount = 16;
+inline constexpr std::size_t kMaxNameSize = 128;
+inline constexpr std::size_t kMaxCatalogSize = 4 << 20;
+
+inline constexpr std::size_t kMaxKeySize = 4096;
+inline constexpr std::size_t kMaxRowSize = 256 << 10;
+
+inline constexpr std::size_t kMaxOperationCount = 32768;
+inline constexpr std::size_t kMaxParameterCount = 1 << 20;
+inline constexpr std::size_t kMaxReturnedValueCount = 1024;  // For each row.
+inline constexpr std::size_t kMaxExpressionDepth = 200;
+
+// For one transaction in one partition.
+inline constexpr std::size_t kMaxWriteSetSize = 24 << 20;
+inline constexpr std::size_t kMaxResultsSize = 18 << 20;
+inline constexpr std::size_t kMaxExaminedRowCount = 131072;
+// An operator costs one step, plus one for each 16 bytes of its text and bytes operands.
+inline constexpr std::size_t kMaxEvaluationStepCount = 8 << 20;
+
+}  // namespace tessdb

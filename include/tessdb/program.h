@@ -1,0 +1,159 @@
+#pragma once
+
+// A Program is a transaction: operations that the server executes atomically and in order. It can
+// be executed many times with different parameters.
+//
+//   const Expression imsi = parameter(0), session_id = parameter(1), requested = parameter(2);
+//   const Expression grant = minimum(requested, column("balance"));
+//   Program reserve;
+//   const auto debit = reserve.update("subscriber", {imsi})
+//                          .abort_unless(column("balance") > 0)
+//                          .set("balance", column("balance") - grant)
+//                          .set("reserved", column("reserved") + grant)
+//                          .returning({grant});
+//   reserve.insert("call_session", {imsi, session_id}).set("granted", debit.get_result(0));
+
+#include <cstdint>
+#include <initializer_list>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tessdb/expression.h"
+
+namespace tessdb {
+
+// The numeric values of these enumerations are part of the wire format: append only.
+enum class OperationKind : std::uint8_t { kRead, kInsert, kUpsert, kUpdate, kErase };
+enum class KeyKind : std::uint8_t { kPrimary, kPrefix, kUnique, kScan };
+enum class ConditionAction : std::uint8_t { kAbort, kSkip, kConflict };
+
+// Selects the rows of an operation. A braced list is a whole primary key. Partition key and unique
+// key values consist of literals and parameters; other key values may also use earlier results.
+// A key with a null value selects no row.
+struct KeySelector {
+  KeySelector() = default;
+  KeySelector(std::initializer_list<Expression> primary_key) : values(primary_key) {}
+  KeySelector(std::vector<Expression> primary_key) : values(std::move(primary_key)) {}
+
+  KeyKind kind = KeyKind::kPrimary;
+  std::string unique_key;
+  std::vector<Expression> values;
+};
+
+// The rows whose primary key starts with `prefix`, in key order. It covers the partition key.
+KeySelector by_prefix(std::vector<Expression> prefix);
+// The row with these values in the unique key `name`. The operation must precede every operation of
+// its program that inserts into the table or sets a column of that key.
+KeySelector by_unique_key(std::string name, std::vector<Expression> values);
+
+struct Condition {
+  Expression predicate;
+  ConditionAction action = ConditionAction::kAbort;  // Taken if `predicate` is false or null.
+};
+
+struct Assignment {
+  std::string column;
+  Expression value;
+};
+
+// OperationBuilder documents the fields.
+struct Operation {
+  OperationKind kind = OperationKind::kRead;
+  std::string table;
+  KeySelector key;
+  std::vector<Condition> conditions{};
+  std::vector<Assignment> assignments{};
+  std::vector<Assignment> conflict_assignments{};
+  std::vector<Expression> returned_values{};
+  bool returns_all_columns = false;
+  bool returns_version = false;
+  Expression expected_version{};
+  Expression expected_result{};
+  Expression row_limit{};
+  std::vector<Expression> start_key{};
+  bool is_start_exclusive = false;
+  bool is_descending = false;
+};
+
+struct Program;
+
+// Refers to one operation. The modifying methods require that its Program has not moved.
+class OperationBuilder {
+ public:
+  OperationBuilder(Program& program, std::uint32_t index) : program_(&program), index_(index) {}
+
+  // Conditions are evaluated in the order of these calls: for each row of a prefix, and otherwise
+  // once, even if the row is absent. If `predicate` is false or null,
+  OperationBuilder abort_unless(Expression predicate);     // aborts with kConditionFailed;
+  OperationBuilder skip_unless(Expression predicate);      // skips the row, like a filter;
+  OperationBuilder conflict_unless(Expression predicate);  // aborts with kConflict.
+
+  // Assigns a column outside the primary key. All values are computed from the row as it was before
+  // the operation. An insert or upsert without a key assigns its primary key columns in this way.
+  OperationBuilder set(std::string column_name, Expression value);
+  // If an upsert has such assignments and finds a row, it applies them instead of those of `set`.
+  OperationBuilder set_on_conflict(std::string column_name, Expression value);
+
+  // Appends values to return for each row that the operation reads or writes.
+  OperationBuilder returning(std::vector<Expression> values);
+  // Appends columns: after an insert, upsert or update, and before an erase.
+  OperationBuilder returning_columns(const std::vector<std::string>& column_names);
+  // Likewise for all columns in schema order, ahead of any other returned value.
+  OperationBuilder returning_all_columns();
+  // Sets OperationResult::get_version: that of the row, of its absence, or of the examined part of
+  // a prefix, at the start of the transaction.
+  OperationBuilder returning_version();
+
+  // Optimistic validation. Aborts with kConflict unless the operation has the get_version(), or the
+  // get_fingerprint(), of an earlier OperationResult.
+  OperationBuilder expect_version(Expression version);
+  OperationBuilder expect_result(Expression fingerprint);
+
+  // For by_prefix. The limit counts rows that pass the conditions; null means no limit.
+  OperationBuilder limit_rows(Expression row_limit);
+  OperationBuilder order_descending();
+  // For by_prefix. `key_values` continue the prefix. Rows that precede them in the operation's
+  // order are not examined.
+  OperationBuilder start_at(std::vector<Expression> key_values);
+  OperationBuilder start_after(std::vector<Expression> key_values);
+
+  // Makes this operation's partition coordinate the transaction, instead of that of the first
+  // write. Choose the most contended row: the home's rows are never locked across the network.
+  OperationBuilder set_as_home();
+
+  // Expressions for later operations with the same partition key values or with those of the home.
+  // Any operation can use the results from a reference table.
+  // The returned value at `value_index` of the first row; null if there is no row.
+  [[nodiscard]] Expression get_result(std::uint32_t value_index) const;
+  // The number of rows that the operation read or wrote.
+  [[nodiscard]] Expression get_row_count() const;
+
+  // Returns the index of the operation in its program and in the ResultSet.
+  [[nodiscard]] std::uint32_t get_index() const { return index_; }
+
+ private:
+  Operation& get_operation();
+
+  Program* program_;
+  std::uint32_t index_;
+};
+
+struct Program {
+  // A read returns only what `returning` and its variants request.
+  // read, update and erase do nothing if no row matches; see abort_unless(row_exists()).
+  OperationBuilder read(std::string table, KeySelector key);
+  OperationBuilder update(std::string table, KeySelector key);
+  OperationBuilder erase(std::string table, KeySelector key);
+  // Aborts with kDuplicateKey if the row exists. Columns that are not set get their defaults.
+  OperationBuilder insert(std::string table, KeySelector primary_key = {});
+  // Inserts the row, or updates it if it exists.
+  OperationBuilder upsert(std::string table, KeySelector primary_key = {});
+  // The only operation of a snapshot scan's program. It accepts conditions and returned values.
+  OperationBuilder scan(std::string table);
+
+  std::vector<Operation> operations;
+  std::optional<std::uint32_t> home_operation;
+};
+
+}  // namespace tessdb

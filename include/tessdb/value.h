@@ -1,0 +1,130 @@
+#pragma once
+
+#include <bit>
+#include <chrono>
+#include <concepts>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace tessdb {
+
+// The numeric values are part of the wire and log formats: append only.
+enum class ValueType : std::uint8_t { kNull, kBool, kInt64, kDouble, kTimestamp, kText, kBytes };
+
+// Returns "null", "bool", "int64", "double", "timestamp", "text" or "bytes".
+std::string_view to_string(ValueType type);
+std::optional<ValueType> parse_value_type(std::string_view name);
+
+constexpr bool is_string_type(ValueType type) { return type >= ValueType::kText; }
+
+using Timestamp = std::chrono::sys_time<std::chrono::microseconds>;
+
+// Marks a string as a value of type bytes instead of text.
+struct Bytes {
+  std::string_view data;
+};
+
+// A typed value or null. It does not own the characters of text and bytes.
+// A getter for another type than get_type() throws std::bad_variant_access.
+class ValueView {
+ public:
+  ValueView() = default;
+  ValueView(std::nullopt_t /*null*/) {}
+  template <std::integral T>
+  ValueView(T number)
+      : type_(std::same_as<T, bool> ? ValueType::kBool : ValueType::kInt64),
+        bits_(static_cast<std::int64_t>(number)) {}
+  ValueView(double number)
+      : type_(ValueType::kDouble), bits_(std::bit_cast<std::int64_t>(number)) {}
+  ValueView(Timestamp time)
+      : type_(ValueType::kTimestamp), bits_(time.time_since_epoch().count()) {}
+  ValueView(std::string_view text) : ValueView(ValueType::kText, text) {}
+  ValueView(const std::string& text) : ValueView(ValueType::kText, text) {}
+  ValueView(const char* text) : ValueView(ValueType::kText, text) {}
+  ValueView(Bytes bytes) : ValueView(ValueType::kBytes, bytes.data) {}
+  // Precondition: is_string_type(type). A size above 4 GiB saturates, and fails every size limit.
+  ValueView(ValueType type, std::string_view string)
+      : type_(type),
+        size_(string.size() > UINT32_MAX ? UINT32_MAX : static_cast<std::uint32_t>(string.size())),
+        data_(string.data()) {}
+  // The inverse of get_bits. Precondition: !is_string_type(type).
+  ValueView(ValueType type, std::int64_t bits) : type_(type), bits_(bits) {}
+
+  [[nodiscard]] ValueType get_type() const { return type_; }
+  [[nodiscard]] bool is_null() const { return type_ == ValueType::kNull; }
+  [[nodiscard]] bool get_bool() const { return get_checked_bits(ValueType::kBool) != 0; }
+  [[nodiscard]] std::int64_t get_int64() const { return get_checked_bits(ValueType::kInt64); }
+  [[nodiscard]] double get_double() const {
+    return std::bit_cast<double>(get_checked_bits(ValueType::kDouble));
+  }
+  [[nodiscard]] Timestamp get_timestamp() const {
+    return Timestamp(std::chrono::microseconds(get_checked_bits(ValueType::kTimestamp)));
+  }
+  // Returns the contents of a text or bytes value.
+  [[nodiscard]] std::string_view get_string() const {
+    if (!is_string_type(type_)) {
+      throw_type_error();
+    }
+    return {data_, size_};
+  }
+  // Returns the 64-bit representation; 0 for null. Precondition: !is_string_type(get_type()).
+  [[nodiscard]] std::int64_t get_bits() const { return bits_; }
+  // Returns the size of a text or bytes value, and 0 for any other.
+  [[nodiscard]] std::size_t get_string_size() const { return size_; }
+
+ private:
+  [[noreturn]] static void throw_type_error();
+  [[nodiscard]] std::int64_t get_checked_bits(ValueType expected_type) const {
+    if (type_ != expected_type) {
+      throw_type_error();
+    }
+    return bits_;
+  }
+
+  ValueType type_ = ValueType::kNull;
+  std::uint32_t size_ = 0;
+  union {
+    std::int64_t bits_ = 0;
+    const char* data_;
+  };
+};
+
+// Compares type and representation, so null equals null and 1 differs from 1.0.
+bool operator==(const ValueView& left, const ValueView& right);
+
+// Returns "null", "true", a number, a timestamp's microseconds, the text, or "\x" and hex digits.
+std::string to_string(const ValueView& value);
+
+// A value that owns its contents. It is constructible from everything that ValueView is.
+class Value {
+ public:
+  Value() = default;
+  Value(ValueView view);
+  template <typename T>
+  requires(!std::same_as<T, Value> && std::convertible_to<const T&, ValueView>)
+      Value(const T& value)
+      : Value(ValueView(value)) {}
+
+  // The view is valid until this value is modified, moved or destroyed.
+  [[nodiscard]] ValueView get_view() const {
+    return is_string_type(type_) ? ValueView(type_, string_) : ValueView(type_, bits_);
+  }
+  operator ValueView() const { return get_view(); }
+
+  [[nodiscard]] ValueType get_type() const { return type_; }
+  [[nodiscard]] bool is_null() const { return type_ == ValueType::kNull; }
+  [[nodiscard]] bool get_bool() const { return get_view().get_bool(); }
+  [[nodiscard]] std::int64_t get_int64() const { return get_view().get_int64(); }
+  [[nodiscard]] double get_double() const { return get_view().get_double(); }
+  [[nodiscard]] Timestamp get_timestamp() const { return get_view().get_timestamp(); }
+  [[nodiscard]] std::string_view get_string() const { return get_view().get_string(); }
+
+ private:
+  ValueType type_ = ValueType::kNull;
+  std::int64_t bits_ = 0;
+  std::string string_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "common/topology.h"
+#include "storage/compiled_program.h"
+
+namespace tessdb {
+
+// An entry of a unique key's hidden table.
+struct IndexKey {
+  [[nodiscard]] std::uint64_t get_hash() const { return hash_partition_key(key); }
+
+  TableId index;
+  ByteView key;
+};
+
+// The encoded primary key of the row that has a unique key's value, or std::nullopt if none has it.
+// The hints of a request are encode(output, hint) for each of unique_key_operations.
+using UniqueKeyHint = std::optional<ByteView>;
+
+struct OperationRoute {
+  // The hash of the partition key, which is the unit of locking. All reference tables share one.
+  std::uint64_t key_hash = 0;
+  PartitionId partition;
+  bool is_write = false;      // The operation needs an exclusive lock.
+  bool is_reference = false;  // It runs in every participant; `partition` is the home.
+  UniqueKeyHint hint;
+};
+
+// A program with the parameters of one execution, and the partition of each operation. Client and
+// server compute the same routes. It refers to the program, the parameters and the hints, and it
+// allocates nothing when it is reused. After an error, only bind and set_parameters may be called.
+class BoundProgram {
+ public:
+  // set_parameters, then route_operations.
+  Status bind(const CompiledProgram& program, ByteView parameters, ByteView hints,
+              const Topology& topology);
+
+  // `parameters` is the output of encode_parameters.
+  Status set_parameters(const CompiledProgram& program, ByteView parameters);
+  // Returns the entry to look up for one of unique_key_operations, valid until the next call on
+  // this object. Precondition: set_parameters succeeded.
+  Result<IndexKey> get_index_key(std::uint32_t operation_index);
+  // An operation by unique key goes to the partition of the hinted row, or to that of the index
+  // entry if the hint is std::nullopt. Precondition: set_parameters succeeded.
+  Status route_operations(ByteView hints, const Topology& topology);
+
+  [[nodiscard]] const CompiledProgram& get_program() const { return *program_; }
+  [[nodiscard]] std::span<const ValueView> get_parameters() const { return parameters_; }
+  // One route for each operation.
+  [[nodiscard]] std::span<const OperationRoute> get_routes() const { return routes_; }
+  [[nodiscard]] PartitionId get_home() const { return routes_[program_->home_operation].partition; }
+  // Returns the partitions that execute operations, in ascending order and with the home. Index
+  // changes can add further participants.
+  [[nodiscard]] std::span<const PartitionId> get_partitions() const { return partitions_; }
+
+ private:
+  Status encode_routing_key(std::uint32_t operation_index);
+  Status route_operation(std::uint32_t operation_index, Decoder& hints, OperationRoute& route);
+  Status check_dependencies() const;
+  void collect_partitions(const Topology& topology);
+
+  const CompiledProgram* program_ = nullptr;
+  std::vector<ValueView> parameters_;
+  std::vector<OperationRoute> routes_;
+  std::vector<PartitionId> partitions_;
+  Buffer key_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "tessdb/expression.h"
+#include "tessdb/status.h"
+
+namespace tessdb {
+
+struct Table;
+
+// The index of an expression's root in its ExpressionPool.
+using ExpressionId = std::uint32_t;
+inline constexpr ExpressionId kNoExpression = UINT32_MAX;
+
+struct CompiledNode {
+  Opcode opcode = Opcode::kLiteral;
+  // The operands of an operator. For a leaf: the index of its literal, parameter or column, or an
+  // operation index and a value index.
+  std::array<std::uint32_t, 3> operands{};
+};
+
+// What an expression may refer to. Each scope includes the previous ones, except for kCheck.
+enum class ExpressionScope : std::uint8_t { kParameters, kResults, kRow, kNewRow, kCheck };
+
+// Returns the operator's symbol or function name.
+std::string_view to_string(Opcode opcode);
+std::size_t get_operand_count(Opcode opcode);
+
+// The expressions of a program or a table, with column names resolved and depth checked.
+class ExpressionPool {
+ public:
+  // Does not check parameter, operation and value indexes. After an error the pool is unusable.
+  Result<ExpressionId> add_expression(const Expression& expression, const Table& table,
+                                      ExpressionScope scope);
+  ExpressionId add_node(CompiledNode node);
+
+  [[nodiscard]] const std::vector<CompiledNode>& get_nodes() const { return nodes_; }
+  [[nodiscard]] ValueView get_literal(std::uint32_t index) const { return literals_[index]; }
+
+ private:
+  Result<CompiledNode> compile_leaf(const ExpressionNode& leaf, const Table& table);
+
+  std::vector<CompiledNode> nodes_;
+  std::vector<Value> literals_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "storage/catalog.h"
+
+namespace tessdb {
+
+struct CompiledCondition {
+  ExpressionId predicate = kNoExpression;
+  ConditionAction action = ConditionAction::kAbort;
+};
+
+struct CompiledAssignment {
+  std::uint16_t column_index = 0;
+  ExpressionId value = kNoExpression;
+};
+
+// A set of columns. Columns from 63 on share the last bit.
+using ColumnMask = std::uint64_t;
+constexpr ColumnMask get_column_bit(std::size_t column_index) {
+  return ColumnMask{1} << std::min<std::size_t>(column_index, 63);
+}
+
+// An Operation with its names resolved.
+struct CompiledOperation {
+  [[nodiscard]] bool is_write() const { return kind != OperationKind::kRead; }
+  [[nodiscard]] bool can_insert() const {
+    return kind == OperationKind::kInsert || kind == OperationKind::kUpsert;
+  }
+
+  OperationKind kind = OperationKind::kRead;
+  KeyKind key_kind = KeyKind::kPrimary;
+  bool returns_version = false;
+  bool reads_version = false;
+  bool is_start_exclusive = false;
+  bool is_descending = false;
+  const Table* table = nullptr;
+  const UniqueKey* unique_key = nullptr;  // For KeyKind::kUnique.
+  ColumnMask read_columns = 0;
+  ExpressionId expected_version = kNoExpression;
+  ExpressionId expected_result = kNoExpression;
+  ExpressionId row_limit = kNoExpression;
+  std::vector<ExpressionId> key;
+  std::vector<ExpressionId> start_key;
+  std::vector<CompiledCondition> conditions;
+  std::vector<CompiledAssignment> assignments;
+  std::vector<CompiledAssignment> conflict_assignments;
+  std::vector<ExpressionId> returned_values;
+  std::vector<std::uint32_t> dependencies;  // The operations whose results this one uses.
+};
+
+// A Program that is valid for one schema version. Immutable and thread-safe.
+struct CompiledProgram {
+  [[nodiscard]] SchemaVersion get_schema_version() const { return catalog.get_version(); }
+
+  Catalog catalog;
+  ExpressionPool expressions;
+  std::vector<CompiledOperation> operations;         // Not empty.
+  std::vector<std::uint32_t> unique_key_operations;  // Each needs a hint, in this order.
+  std::uint32_t home_operation = 0;
+  std::uint32_t parameter_count = 0;
+  bool is_read_only = true;
+  bool is_scan = false;
+  bool writes_reference_table = false;
+  bool can_change_unique_keys = false;  // If false, no execution outputs an IndexChange.
+};
+
+// Takes time and memory linear in the size of the untrusted program. An error names the operation.
+Result<std::shared_ptr<const CompiledProgram>> compile_program(const Program& program,
+                                                               const Catalog& catalog);
+// `encoded_program` is encode_to_string(program).
+Result<std::shared_ptr<const CompiledProgram>> compile_program(ByteView encoded_program,
+                                                               const Catalog& catalog);
+
+}  // namespace tessdb

@@ -1,0 +1,63 @@
+#pragma once
+
+// The body of a row, in memory, in write sets and in snapshots:
+//   column count (2 bytes)
+//   for each column in order: a byte of null flags before every eighth column, then its slot
+//   the contents of the text and bytes columns
+// A slot holds a bool (1 byte), a number (8), or the end offset of a string in the body (4). A new
+// column moves no earlier slot, so rows with fewer columns than their table stay valid.
+
+#include <span>
+#include <vector>
+
+#include "common/buffer.h"
+#include "tessdb/value.h"
+
+namespace tessdb {
+
+class RowLayout {
+ public:
+  void add_column(ValueType type, Value default_value);
+
+  [[nodiscard]] std::size_t get_column_count() const { return slots_.size(); }
+  [[nodiscard]] ValueType get_type(std::size_t column_index) const {
+    return slots_[column_index].type;
+  }
+  [[nodiscard]] ValueView get_default(std::size_t column_index) const {
+    return defaults_[column_index];
+  }
+  static std::size_t get_stored_column_count(const char* body) {
+    return load_unaligned<std::uint16_t>(body);
+  }
+
+  // Returns the default for a column that `body` does not store.
+  [[nodiscard]] ValueView read_column(const char* body, std::size_t column_index) const;
+  // Reads the first values.size() columns.
+  void read_columns(const char* body, std::span<ValueView> values) const;
+
+  // `values` are the first columns, at least one. Each is null or has the type of its column.
+  [[nodiscard]] std::size_t compute_body_size(std::span<const ValueView> values) const;
+  void write_body(std::span<const ValueView> values, char* body) const;
+
+  // Precondition: `body` stores the column, and its string size equals that of `value`.
+  void overwrite_column(char* body, std::size_t column_index, ValueView value) const;
+
+  // Returns true if reading the untrusted `body` is safe.
+  [[nodiscard]] bool is_valid_body(ByteView body) const;
+
+ private:
+  struct Slot {
+    ValueType type;
+    std::uint16_t offset;
+    std::uint16_t end_offset;
+    std::uint16_t null_flags_offset;
+    std::uint16_t previous_string_offset;  // Of the nearest earlier string slot, or 0.
+  };
+
+  [[nodiscard]] std::size_t get_string_begin(const char* body, const Slot& slot) const;
+
+  std::vector<Slot> slots_;
+  std::vector<Value> defaults_;
+};
+
+}  // namespace tessdb

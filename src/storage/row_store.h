@@ -1,0 +1,76 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "storage/bound_program.h"
+#include "storage/write_set.h"
+
+namespace tessdb {
+
+class RowAllocator;
+class TableStore;
+
+// A lookup has two dependent cache misses. For a batch of requests, prefetch kIndex for all, then
+// kRow for all, then execute them.
+enum class PrefetchStage : std::uint8_t { kIndex, kRow };
+
+// The catalog and the rows of one partition replica. Construction is cheap. Not thread-safe.
+class RowStore {
+ public:
+  // `hash_seed` keeps clients from choosing colliding keys. It affects only the order of cursors,
+  // so replicas may have different seeds.
+  explicit RowStore(std::uint64_t hash_seed = 0);
+  ~RowStore();
+
+  [[nodiscard]] const Catalog& get_catalog() const { return catalog_; }
+  // Takes time linear in the number of tables. Dropped tables keep their rows, so that setting the
+  // previous catalog undoes the call, once all later writes are undone.
+  void set_catalog(Catalog catalog);
+  // Hands dropped tables to free_garbage. Call it when no set_catalog can be undone any more.
+  void release_dropped_tables();
+
+  // The only mutation of rows. Idempotent under replay; writes to unknown tables are skipped.
+  // Appends to `undo`, unless it is null, what `revert` needs. Returns false if a write is
+  // malformed; that write has no effect.
+  bool apply(ByteView write_set, RowVersion version, Buffer* undo);
+  // Undoes one or several consecutive calls of `apply`, given their concatenated undo bytes.
+  void revert(ByteView undo);
+
+  // Returns to the empty catalog at once and hands all rows to free_garbage.
+  void clear();
+  // Frees up to `row_limit` discarded rows and returns true if more remain. Call it in each poll.
+  bool free_garbage(std::size_t row_limit = 1024);
+
+  // The result is valid until the next mutation.
+  [[nodiscard]] UniqueKeyHint find_hint(const IndexKey& index_key) const;
+  void prefetch_writes(ByteView write_set, PrefetchStage stage) const;
+
+  // Returns the size of the catalog's rows with their index entries. Equal on all replicas.
+  [[nodiscard]] std::uint64_t get_logical_bytes() const;
+  // Returns the memory that the store holds, including free blocks and garbage.
+  [[nodiscard]] std::uint64_t get_allocated_bytes() const;
+  // Includes the rows of hidden tables.
+  [[nodiscard]] std::uint64_t get_row_count() const;
+
+  // For the cursors and the executor of this component. Null if the catalog has no such table.
+  [[nodiscard]] const TableStore* find_table(TableId id) const;
+  // Returns the table with the lowest ID >= `id`, be it dropped but not released, or null.
+  [[nodiscard]] const TableStore* find_next_table(TableId id) const;
+
+  // Installs a piece from RowSnapshotCursor. Rows of unknown tables and values of unknown columns
+  // are skipped: the log that follows the snapshot's start recreates them.
+  Status install_piece(ByteView piece);
+
+ private:
+  TableStore* find_mutable_table(TableId id);
+
+  std::uint64_t hash_seed_;
+  Catalog catalog_;
+  std::uint64_t logical_bytes_ = 0;
+  std::unique_ptr<RowAllocator> allocator_;
+  std::vector<std::unique_ptr<TableStore>> tables_;  // Ordered by ID.
+  std::vector<std::unique_ptr<TableStore>> garbage_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,65 @@
+#pragma once
+
+// A write set is a sequence of encoded RowWrites without a count, so write sets can be
+// concatenated.
+
+#include "common/ids.h"
+#include "protocol/log_record.h"
+#include "storage/compiled_program.h"
+
+namespace tessdb {
+
+// Increases with each record of a partition, also across failover and recovery, because a new term
+// outweighs any discarded log suffix. 0 precedes all writes.
+using RowVersion = std::uint64_t;
+
+constexpr RowVersion make_row_version(LogPosition position) {
+  return (RowVersion{position.term.value} << 40) + position.lsn;
+}
+
+enum class WriteKind : std::uint8_t {
+  kPut,     // The payload is a row body (row_format.h). It replaces any existing row.
+  kUpdate,  // The payload is ColumnWrites in ascending column order. An absent row stays absent.
+  kErase,   // No payload.
+};
+
+struct RowWrite {
+  WriteKind kind = WriteKind::kPut;
+  TableId table;
+  ByteView key;
+  ByteView payload;
+};
+
+struct ColumnWrite {
+  std::uint8_t column_index = 0;
+  ValueView value;
+};
+
+// A row, an absent row or a prefix on which the output of an execution depends.
+struct RowRead {
+  TableId table;
+  bool is_prefix = false;
+  bool reads_version = false;
+  ColumnMask columns = 0;
+  std::uint64_t key_hash = 0;  // As in OperationRoute.
+  ByteView key;
+};
+
+// Returns true if `write_set` may change the existence, a column or the version that `read` reads.
+bool is_read_changed(const RowRead& read, ByteView write_set);
+
+// Calls `visit` with each RowWrite. Returns false if it stops at a malformed one.
+template <typename Visitor>
+bool visit_writes(ByteView write_set, Visitor&& visit) {
+  Decoder decoder(write_set);
+  while (!decoder.get_remainder().empty()) {
+    const auto write = decoder.read<RowWrite>();
+    if (!decoder.is_ok() || write.kind > WriteKind::kErase) {
+      return false;
+    }
+    visit(write);
+  }
+  return true;
+}
+
+}  // namespace tessdb
