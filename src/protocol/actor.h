@@ -114,6 +114,15 @@ class ProcessControl {
   virtual void set_cluster_id(ClusterId cluster_id) = 0;
   // Flushes queued frames and ends the process; with a nonzero exit code if `status` is an error.
   virtual void request_exit(Status status) = 0;
+
+  // The defaults describe a host that is not an operating system process.
+  [[nodiscard]] virtual std::int32_t get_pid() const { return 0; }
+  // Returns each metric's sum over all actors of the process.
+  [[nodiscard]] virtual std::map<std::string, std::int64_t> collect_metrics() const { return {}; }
+  // Returns the time since 1970 at `now`. Only row expiry uses it.
+  [[nodiscard]] virtual Duration get_unix_time(TimePoint now) const {
+    return now.time_since_epoch();
+  }
 };
 
 // The environment of one actor of a node or the arbitrator. The referents outlive the actor.

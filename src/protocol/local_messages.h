@@ -63,4 +63,11 @@ struct WorkerReport {
   friend bool operator==(const WorkerReport&, const WorkerReport&) = default;
 };
 
+// Control to workers: the nodes that no view would admit now, for example because they flap. A
+// primary does not start to require their acknowledgements. A node may also list itself.
+struct LearnerHold {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 4);
+  std::vector<NodeId> nodes;
+};
+
 }  // namespace tessdb

@@ -7,13 +7,15 @@ namespace tessdb {
 
 // The [replication] table of the configuration file. Sizes apply to each partition.
 struct ReplicationSettings {
-  std::size_t retained_log_bytes = 8 * kMiB;
+  std::size_t retained_log_bytes = 4 * kMiB;
   std::size_t catch_up_log_bytes = 128 * kMiB;
   std::size_t uncommitted_log_bytes = 32 * kMiB;
   std::size_t copy_piece_bytes = 128 * kKiB;
   std::size_t learner_window_bytes = 4 * kMiB;
+  std::size_t max_batches_in_flight = 4;
   Duration retransmit_interval = 50ms;
   Duration learner_timeout = 30ms;
+  Duration copy_latency_budget = 1ms;
 
   // Calls visit(key, field, description) for each setting.
   template <typename Visitor>
@@ -24,13 +26,18 @@ struct ReplicationSettings {
           "Log kept in memory for an absent replica, by its peers and by witnesses");
     visit("uncommitted_log_bytes", uncommitted_log_bytes,
           "Unacknowledged log above which new writes are refused");
-    visit("copy_piece_bytes", copy_piece_bytes, "Size of one piece of a streamed copy");
+    visit("copy_piece_bytes", copy_piece_bytes,
+          "Size of one piece of a streamed copy, and the largest batch of log records");
     visit("learner_window_bytes", learner_window_bytes,
           "Unacknowledged data in flight to a joining replica");
+    visit("max_batches_in_flight", max_batches_in_flight,
+          "Unacknowledged batches above which only full batches are sent to a replica");
     visit("retransmit_interval", retransmit_interval,
           "Time without an acknowledgement after which a follower is probed");
     visit("learner_timeout", learner_timeout,
           "Time for which a replica that awaits admission may delay commits");
+    visit("copy_latency_budget", copy_latency_budget,
+          "Increase of the commit latency above which a copy slows down");
   }
 };
 

@@ -1,0 +1,1 @@
+tessdb_add_component(replication DEPENDS tessdb_protocol)

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "protocol/local_messages.h"
+#include "replication/replica_log.h"
+#include "replication/replication_context.h"
+
+namespace tessdb {
+
+// The receiving end of the stream from one primary. Backups, witnesses and learners all use it:
+// they differ only in whether the primary waits for them.
+class Follower {
+ public:
+  // Follows the primary of the context's view.
+  Follower(ReplicationContext& context, PartitionId partition, ReplicaLog& log);
+
+  // Ignores messages that are not from the primary.
+  void handle_message(Member sender, const Message& message, TimePoint now);
+  // Repeats an unanswered StreamRequest at the next poll.
+  void repeat_request();
+  TimePoint poll(TimePoint now);
+
+  // Returns false if the context's view deposes the primary of this stream.
+  [[nodiscard]] bool can_continue() const;
+  // Returns true if the log is complete and the stream has started.
+  [[nodiscard]] bool is_current() const { return log_.is_complete() && header_.sequence > 0; }
+  void add_to_report(WorkerReport& report) const;
+
+ private:
+  void open_stream();
+  // Returns true if `header` names the message that follows the received ones by `distance`. Opens
+  // a new stream if it reveals a gap.
+  bool accept_header(const StreamHeader& header, std::uint64_t distance, TimePoint now);
+  void handle_start(const StreamStart& start);
+  void handle_probe(const StreamProbe& probe, TimePoint now);
+
+  ReplicationContext& context_;
+  ReplicaLog& log_;
+  Member primary_;
+  StreamHeader header_;  // Of the last message received; sequence 0 before StreamStart.
+  bool needs_ack_ = false;
+  TimePoint retransmit_time_;
+  std::uint64_t copied_bytes_ = 0;
+  std::uint64_t copy_total_bytes_ = 0;
+};
+
+}  // namespace tessdb

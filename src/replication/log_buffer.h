@@ -1,0 +1,85 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "protocol/log_record.h"
+
+namespace tessdb {
+
+// What a peer needs to find the longest prefix that its log shares with this one.
+struct LogSummary {
+  LogPosition commit;
+  // The last position of each term after `commit`, in ascending order.
+  std::vector<LogPosition> term_ends;
+
+  [[nodiscard]] LogPosition get_tail() const {
+    return term_ends.empty() ? commit : term_ends.back();
+  }
+};
+
+// A run of whole records.
+struct RecordRange {
+  ByteView bytes;
+  Lsn last_lsn = 0;
+};
+
+// The records of one partition after a base position, in memory. Not thread-safe.
+class LogBuffer {
+ public:
+  // Discards all records. The next record follows `base`.
+  void reset(LogPosition base);
+
+  // Precondition: `record` has the LSN after the tail, and at least the tail's term.
+  void append(const LogRecord& record);
+  // Appends whole encoded records under the same precondition.
+  void append_encoded(ByteView records);
+
+  // Precondition: `lsn` is between the base and the tail.
+  void truncate_after(Lsn lsn);
+  // Frees some of the oldest records, up to `max_lsn`, while more than `retained_bytes` remain. One
+  // call does a bounded amount of work.
+  void trim(std::size_t retained_bytes, Lsn max_lsn);
+
+  // Returns a prefix of the records in (`after_lsn`, `last_lsn`] that has at least one record and
+  // otherwise at most `max_bytes`. It is valid until the buffer changes.
+  // Precondition: base <= `after_lsn` < `last_lsn` <= tail.
+  [[nodiscard]] RecordRange read(Lsn after_lsn, Lsn last_lsn, std::size_t max_bytes) const;
+
+  [[nodiscard]] LogPosition get_base() const { return base_; }
+  [[nodiscard]] LogPosition get_tail() const { return term_ends_.back(); }
+  // These three require an LSN between the base and the tail.
+  [[nodiscard]] LogPosition get_position(Lsn lsn) const;
+  [[nodiscard]] std::uint64_t count_bytes_after(Lsn lsn) const;
+  [[nodiscard]] LogSummary summarize(Lsn commit_lsn) const;
+  // Returns the size of all records since the last reset, trimmed ones included.
+  [[nodiscard]] std::uint64_t get_end_offset() const { return end_offset_; }
+
+  // Returns the last LSN up to which `other` equals this log, or std::nullopt if this buffer cannot
+  // extend `other`, because the records that follow are trimmed or its commit position differs.
+  [[nodiscard]] std::optional<Lsn> find_common_prefix(const LogSummary& other) const;
+
+ private:
+  struct Chunk {
+    Lsn first_lsn = 0;
+    std::uint64_t start_offset = 0;
+    Buffer bytes;
+    std::vector<std::uint32_t> record_ends;
+
+    [[nodiscard]] Lsn get_last_lsn() const { return first_lsn + record_ends.size() - 1; }
+    [[nodiscard]] std::size_t get_record_offset(Lsn lsn) const {
+      return lsn == first_lsn ? 0 : record_ends[lsn - first_lsn - 1];
+    }
+  };
+
+  [[nodiscard]] const Chunk& find_chunk(Lsn lsn) const;
+  void add_chunk(std::size_t record_size);
+
+  LogPosition base_;
+  std::vector<LogPosition> term_ends_{LogPosition{}};  // Covers the base; the last one is the tail.
+  std::uint64_t end_offset_ = 0;
+  std::deque<Chunk> chunks_;  // None is empty.
+  Chunk spare_chunk_;         // Keeps the steady state free of allocations.
+};
+
+}  // namespace tessdb

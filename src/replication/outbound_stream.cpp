@@ -1,0 +1,127 @@
+#include "replication/outbound_stream.h"
+
+namespace tessdb {
+
+OutboundStream::OutboundStream(ReplicationContext& context, const ReplicaLog& log, Member follower,
+                               const StreamRequest& request, Lsn start_lsn, bool is_copy,
+                               TimePoint now)
+    : context_(context),
+      log_(log),
+      follower_(follower),
+      header_{request.partition, request.stream},
+      sent_{start_lsn} {
+  StreamStart start{add_message(0, now), log.get_buffer().get_position(start_lsn)};
+  if (is_copy) {
+    cursor_ = log.get_state().start_snapshot();
+    start.copy_bytes = log.get_state().estimate_snapshot_bytes();
+  }
+  context_.send(follower_.node, start);
+}
+
+StreamHeader OutboundStream::add_message(std::size_t byte_count, TimePoint now) {
+  if (in_flight_.empty()) {
+    probe_time_ = now + context_.settings.retransmit_interval;
+  }
+  sent_.byte_count += byte_count;
+  sent_.time = now;
+  in_flight_.push_back(sent_);
+  ++header_.sequence;
+  return header_;
+}
+
+bool OutboundStream::can_send_batch(bool is_required) const {
+  const ReplicationSettings& settings = context_.settings;
+  if (in_flight_.empty()) {
+    return true;
+  }
+  if (get_bytes_in_flight() >=
+      (is_required ? settings.uncommitted_log_bytes : settings.learner_window_bytes)) {
+    return false;
+  }
+  return in_flight_.size() < settings.max_batches_in_flight || is_copying() ||
+         log_.get_buffer().count_bytes_after(sent_.lsn) >= settings.copy_piece_bytes;
+}
+
+TimePoint OutboundStream::send_batches(Barrier barrier, bool is_required, TimePoint now) {
+  const Lsn tail_lsn = log_.get_tail().lsn;
+  while ((sent_.lsn < tail_lsn || (is_required && sent_.barrier < barrier)) &&
+         can_send_batch(is_required)) {
+    const RecordRange range =
+        sent_.lsn < tail_lsn
+            ? log_.get_buffer().read(sent_.lsn, tail_lsn, context_.settings.copy_piece_bytes)
+            : RecordRange{{}, tail_lsn};
+    sent_.lsn = range.last_lsn;
+    if (sent_.lsn == tail_lsn) {
+      sent_.barrier = barrier;
+    }
+    sent_commit_lsn_ = log_.get_commit_lsn();
+    context_.send(follower_.node,
+                  LogBatch{add_message(range.bytes.size(), now), sent_commit_lsn_, {range.bytes}});
+  }
+  return send_probe(now);
+}
+
+TimePoint OutboundStream::send_probe(TimePoint now) {
+  const Lsn commit_lsn = log_.get_commit_lsn();
+  if (in_flight_.empty()) {
+    if (std::exchange(sent_commit_lsn_, commit_lsn) < commit_lsn) {
+      context_.send(follower_.node, StreamProbe{header_, commit_lsn, false}, Urgency::kDeferred);
+    }
+    return kNever;
+  }
+  if (now >= probe_time_) {
+    context_.send_unless_backlogged(follower_.node, StreamProbe{header_, commit_lsn, true});
+    probe_time_ = now + context_.settings.retransmit_interval;
+  }
+  return probe_time_;
+}
+
+bool OutboundStream::can_send_piece() const {
+  // The log has priority, so a copy accumulates no backlog.
+  return is_copying() && sent_.lsn == log_.get_tail().lsn && can_send_batch(false);
+}
+
+void OutboundStream::send_piece(TimePoint now) {
+  // The cursor writes straight into the send buffer.
+  Buffer& output = context_.actor.transport.get_send_buffer(context_.get_endpoint(follower_.node),
+                                                            Urgency::kImmediate);
+  const std::size_t frame_offset = begin_frame(output, CopyPiece::kType);
+  sent_commit_lsn_ = log_.get_commit_lsn();
+  encode(output,
+         CopyPiece{{header_.partition, header_.stream, header_.sequence + 1}, sent_commit_lsn_});
+  const std::size_t piece_offset = output.size();
+  while (cursor_ && output.size() == piece_offset) {
+    if (!cursor_->read_piece(output, context_.settings.copy_piece_bytes)) {
+      cursor_.reset();
+    }
+  }
+  finish_frame(output, frame_offset);
+  add_message(output.size() - piece_offset, now);
+}
+
+std::optional<Duration> OutboundStream::handle_ack(const StreamAck& ack, TimePoint now) {
+  is_admissible_ = ack.is_admissible;
+  const std::uint64_t remaining_count = header_.sequence - ack.header.sequence;
+  if (remaining_count >= in_flight_.size()) {
+    return std::nullopt;
+  }
+  while (in_flight_.size() > remaining_count) {
+    acked_ = in_flight_.front();
+    in_flight_.pop_front();
+  }
+  probe_time_ = now + context_.settings.retransmit_interval;
+  return now - acked_.time;
+}
+
+void OutboundStream::handle_link_failure(TimePoint now) {
+  // The delay bounds the rate of probes to a peer that refuses connections.
+  probe_time_ = std::min(probe_time_, now + context_.settings.retransmit_interval / 16);
+}
+
+bool OutboundStream::is_nearly_current() const {
+  const LogBuffer& buffer = log_.get_buffer();
+  return is_admissible_ && !is_copying() && acked_.lsn >= buffer.get_base().lsn &&
+         buffer.count_bytes_after(acked_.lsn) <= context_.settings.learner_window_bytes / 8;
+}
+
+}  // namespace tessdb

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+
+#include "replication/follower.h"
+#include "replication/primary.h"
+#include "replication/promotion.h"
+
+namespace tessdb {
+
+// One partition of the node's own group. Takes the role that the view assigns to it: at most one of
+// primary, follower and promotion, and none while it restores from disk.
+class PartitionReplica {
+ public:
+  PartitionReplica(ReplicationContext& context, PartitionId partition, ReplicatedState& state,
+                   ReplicaStore& store, PrimaryObserver& observer)
+      : context_(context), partition_(partition), observer_(observer), log_(state, store) {}
+
+  // Acts on the context's view, which has just changed.
+  void install_view(TimePoint now);
+  void handle_message(Member sender, const Message& message, TimePoint now);
+  void handle_link_failure(NodeId node, TimePoint now);
+  TimePoint poll(TimePoint now);
+
+  [[nodiscard]] PartitionId get_partition() const { return partition_; }
+  [[nodiscard]] bool is_restoring() const {
+    return log_.get_content() == ReplicaLog::Content::kRestoring;
+  }
+  [[nodiscard]] bool is_current_follower() const { return follower_ && follower_->is_current(); }
+  void add_to_report(WorkerReport& report) const;
+
+ private:
+  [[nodiscard]] const GroupView& get_group() const { return context_.view.get_group(partition_); }
+  [[nodiscard]] bool is_live() const {
+    return contains_member(get_group().live, context_.get_self());
+  }
+  void poll_restore(TimePoint now);
+  void assign_role(TimePoint now);
+  void start_primary(TimePoint now);
+  void clear_role(TimePoint now);
+  void trim_log();
+
+  ReplicationContext& context_;
+  PartitionId partition_;
+  PrimaryObserver& observer_;
+  ReplicaLog log_;
+  std::uint32_t generation_ = 0;
+  Term term_;
+  // The log after this LSN is kept for an absent replica, until it exceeds catch_up_log_bytes.
+  std::optional<Lsn> catch_up_lsn_;
+
+  std::optional<Primary> primary_;
+  std::optional<Follower> follower_;
+  std::optional<Promotion> promotion_;
+};
+
+}  // namespace tessdb

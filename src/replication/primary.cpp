@@ -1,0 +1,265 @@
+#include "replication/primary.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "common/errors.h"
+
+namespace tessdb {
+
+Primary::Primary(ReplicationContext& context, PartitionId partition, ReplicaLog& log)
+    : context_(context),
+      partition_(partition),
+      log_(log),
+      copy_pacer_(context.settings.copy_latency_budget) {
+  log_.apply_uncommitted_records();
+  start_term();
+}
+
+void Primary::start_term() {
+  const GroupView& group = context_.view.get_group(partition_);
+  const bool has_same_witness_log = group.witness_term == group_.witness_term;
+  group_ = group;
+  if (!has_same_witness_log) {
+    witness_start_offset_ = log_.get_buffer().get_end_offset();
+  }
+  // Other streams continue, so a copy survives the view change and a suspended node is a learner.
+  std::erase_if(streams_, [&](const auto& stream) {
+    const Member follower = stream->get_follower();
+    return !is_group_peer(follower.node) &&
+           !(has_same_witness_log && contains_member(group_.witnesses, follower));
+  });
+  required_followers_ = group_.get_ack_set();
+  std::erase(required_followers_, context_.get_self());
+  required_learners_.clear();
+  needs_new_term_ = needs_suspension_end_ = false;
+  term_start_lsn_ = append_record(RecordType::kTermStart, {}).lsn;
+  for (const Member follower : required_followers_) {
+    if (find_stream(follower) == nullptr) {
+      context_.send(follower.node, StreamProbe{{partition_}});
+    }
+  }
+}
+
+LogPosition Primary::append_record(RecordType type, ByteView payload) {
+  return log_.append_and_apply(type, group_.term, payload);
+}
+
+Barrier Primary::request_barrier() {
+  is_barrier_requested_ = true;
+  return issued_barrier_ + 1;
+}
+
+bool Primary::is_congested() const {
+  return log_.get_buffer().count_bytes_after(log_.get_commit_lsn()) >
+             context_.settings.uncommitted_log_bytes ||
+         get_witness_log_bytes() > context_.settings.catch_up_log_bytes;
+}
+
+OutboundStream* Primary::find_stream(Member follower) const {
+  const auto iterator = std::find_if(streams_.begin(), streams_.end(), [&](const auto& stream) {
+    return stream->get_follower() == follower;
+  });
+  return iterator == streams_.end() ? nullptr : iterator->get();
+}
+
+bool Primary::is_group_peer(NodeId node) const {
+  const Topology& topology = context_.view.topology;
+  return node != kArbitratorId && topology.get_group(node) == topology.get_group(partition_);
+}
+
+std::uint64_t Primary::get_witness_log_bytes() const {
+  return group_.witnesses.empty() ? 0 : log_.get_buffer().get_end_offset() - witness_start_offset_;
+}
+
+std::optional<Lsn> Primary::find_start_lsn(Member follower, const StreamRequest& request) const {
+  if (request.log) {
+    return log_.get_buffer().find_common_prefix(*request.log);
+  }
+  if (contains_member(group_.witnesses, follower)) {
+    // Nothing commits without this witness, so every suspended node holds the log up to here.
+    return log_.get_commit_lsn();
+  }
+  return std::nullopt;
+}
+
+void Primary::handle_stream_request(Member sender, const StreamRequest& request, TimePoint now) {
+  const OutboundStream* previous = find_stream(sender);
+  if (request.term != group_.term ||
+      (previous != nullptr && request.stream <= previous->get_id()) ||
+      !(is_group_peer(sender.node) || is_required(sender))) {
+    return;
+  }
+  const std::optional<Lsn> start_lsn = find_start_lsn(sender, request);
+  if (!start_lsn) {
+    TESSDB_CHECK(!is_required(sender), "partition {}: the log of node {} lacks committed records",
+                 partition_, sender.node);
+    if (contains_member(group_.suspended, sender)) {
+      // A copy discards the memory from which the node could be promoted.
+      needs_suspension_end_ = true;
+      return;
+    }
+    spdlog::info("partition {}: copying to node {}", partition_, sender.node);
+  }
+  std::erase_if(streams_, [&](const auto& stream) {
+    const Member follower = stream->get_follower();
+    return follower == sender || (follower.node == sender.node && !is_required(follower));
+  });
+  streams_.push_back(std::make_unique<OutboundStream>(
+      context_, log_, sender, request, start_lsn.value_or(log_.get_tail().lsn), !start_lsn, now));
+}
+
+void Primary::handle_stream_ack(Member sender, const StreamAck& ack, TimePoint now) {
+  OutboundStream* stream = find_stream(sender);
+  if (stream == nullptr || stream->get_id() != ack.header.stream) {
+    // The gap makes the follower open a new stream, if it has not done so.
+    context_.send(sender.node, StreamProbe{{partition_, ack.header.stream,
+                                            std::numeric_limits<std::uint64_t>::max()}});
+    return;
+  }
+  const std::optional<Duration> delay = stream->handle_ack(ack, now);
+  if (!delay) {
+    return;
+  }
+  if (contains_member(group_.live, sender) || contains_member(group_.witnesses, sender)) {
+    context_.record_ack_delay(sender.node, *delay, now);
+  } else if (!is_required(sender)) {
+    require_learner(*stream, *delay);
+  }
+  advance_commit(now);
+}
+
+void Primary::require_learner(const OutboundStream& stream, Duration ack_delay) {
+  const Member learner = stream.get_follower();
+  const std::vector<NodeId>& held = context_.held_learners;
+  if (!stream.is_nearly_current() || group_.is_promoting ||
+      log_.get_commit_lsn() < term_start_lsn_ ||
+      std::find(held.begin(), held.end(), learner.node) != held.end()) {
+    return;
+  }
+  // The timeout allows for a slow network. It is bounded, because `ack_delay` may include a pause.
+  const Duration base_timeout = context_.settings.learner_timeout;
+  required_followers_.push_back(learner);
+  required_learners_.push_back(
+      {learner, log_.get_tail().lsn, base_timeout + std::min(4 * ack_delay, 2 * base_timeout)});
+}
+
+TimePoint Primary::check_required_learners(TimePoint now) {
+  TimePoint deadline = kNever;
+  for (RequiredLearner& learner : required_learners_) {
+    const OutboundStream& stream = *find_stream(learner.member);
+    learner.is_ready |= stream.get_acked_lsn() >= learner.ready_lsn;
+    deadline = std::min(deadline, stream.get_ack_deadline(learner.timeout));
+  }
+  if (now >= deadline && !std::exchange(needs_new_term_, true)) {
+    context_.count_event("replication_learner_stalls_total",
+                         "Required learners that stalled before admission");
+  }
+  return needs_new_term_ ? kNever : deadline;
+}
+
+void Primary::handle_link_failure(NodeId node, TimePoint now) {
+  for (const auto& stream : streams_) {
+    if (stream->get_follower().node == node) {
+      stream->handle_link_failure(now);
+    }
+  }
+}
+
+TimePoint Primary::poll(TimePoint now) {
+  if (std::exchange(is_barrier_requested_, false)) {
+    ++issued_barrier_;
+    if (sampled_barrier_ == 0) {
+      sampled_barrier_ = issued_barrier_;
+      // The requests of this batch may have waited for the previous piece.
+      sample_start_time_ = last_piece_time_.value_or(now);
+    }
+  }
+  // Without followers the batch commits here, and its results are released by the next poll.
+  TimePoint deadline = required_followers_.empty() && advance_commit(now) ? now : kNever;
+  remove_stale_streams(now);
+  for (const auto& stream : streams_) {
+    deadline = std::min(
+        deadline, stream->send_batches(issued_barrier_, is_required(stream->get_follower()), now));
+  }
+  deadline = std::min(deadline, send_pieces(now));
+  return std::min(deadline, check_required_learners(now));
+}
+
+void Primary::remove_stale_streams(TimePoint now) {
+  const Duration timeout = 200 * context_.settings.retransmit_interval;
+  std::erase_if(streams_, [&](const auto& stream) {
+    return !is_required(stream->get_follower()) &&
+           (stream->get_sent_lsn() < log_.get_buffer().get_base().lsn ||
+            now >= stream->get_ack_deadline(timeout));
+  });
+}
+
+// Sends at most one piece for each stream, so a request never waits for more than that.
+TimePoint Primary::send_pieces(TimePoint now) {
+  last_piece_time_.reset();
+  for (const auto& stream : streams_) {
+    if (stream->can_send_piece()) {
+      if (now < copy_pacer_.get_next_piece_time()) {
+        return copy_pacer_.get_next_piece_time();
+      }
+      stream->send_piece(now);
+      last_piece_time_ = now;
+    }
+  }
+  if (!last_piece_time_) {
+    return kNever;
+  }
+  copy_pacer_.record_piece(now);
+  return now;
+}
+
+bool Primary::advance_commit(TimePoint now) {
+  Lsn commit_lsn = log_.get_tail().lsn;
+  Barrier barrier = issued_barrier_;
+  for (const Member follower : required_followers_) {
+    const OutboundStream* stream = find_stream(follower);
+    if (stream == nullptr || stream->get_acked_lsn() < term_start_lsn_) {
+      return false;
+    }
+    commit_lsn = std::min(commit_lsn, stream->get_acked_lsn());
+    barrier = std::min(barrier, stream->get_acked_barrier());
+  }
+  log_.advance_commit(commit_lsn);
+  if (barrier <= confirmed_barrier_) {
+    return false;
+  }
+  confirmed_barrier_ = barrier;
+  if (sampled_barrier_ != 0 && barrier >= sampled_barrier_) {
+    const bool is_copying = std::any_of(streams_.begin(), streams_.end(),
+                                        [](const auto& stream) { return stream->is_copying(); });
+    copy_pacer_.record_commit_latency(now - sample_start_time_, is_copying);
+    sampled_barrier_ = 0;
+  }
+  return true;
+}
+
+Lsn Primary::get_trim_limit() const {
+  Lsn limit = log_.get_commit_lsn();
+  for (const auto& stream : streams_) {
+    limit = std::min(limit, stream->get_acked_lsn());
+  }
+  return limit;
+}
+
+void Primary::add_to_report(WorkerReport& report) const {
+  for (const RequiredLearner& learner : required_learners_) {
+    if (learner.is_ready && !needs_new_term_) {
+      report.ready_learners.push_back({partition_, learner.member});
+    }
+  }
+  report.needs_new_term |= needs_new_term_;
+  // The request precedes the backpressure of is_congested, so normally no write is refused.
+  report.needs_suspension_end |=
+      needs_suspension_end_ ||
+      get_witness_log_bytes() > context_.settings.catch_up_log_bytes * 3 / 4;
+}
+
+}  // namespace tessdb

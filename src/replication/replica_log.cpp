@@ -1,0 +1,133 @@
+#include "replication/replica_log.h"
+
+#include <limits>
+
+#include "common/errors.h"
+
+namespace tessdb {
+namespace {
+
+constexpr std::size_t kUnlimitedBytes = std::numeric_limits<std::size_t>::max();
+
+}  // namespace
+
+void ReplicaLog::reset(LogPosition base, Content content) {
+  buffer_.reset(base);
+  content_ = content;
+  commit_lsn_ = applied_lsn_ = base.lsn;
+  reported_commit_lsn_ = 0;
+  pending_pieces_.clear();
+}
+
+void ReplicaLog::start_restore(const View& view, RestoreTarget target) {
+  reset({}, Content::kRestoring);
+  store_->start_restore(view, target);
+}
+
+std::optional<Status> ReplicaLog::poll_restore() {
+  const std::optional<Result<LogPosition>> result = store_->poll_restore();
+  if (!result) {
+    return std::nullopt;
+  }
+  if (result->is_ok()) {
+    reset(**result, Content::kComplete);
+    store_->set_applied_position(**result);
+  } else {
+    reset({}, Content::kEmpty);
+  }
+  return result->get_status();
+}
+
+void ReplicaLog::start_copy(const View& view, LogPosition start) {
+  reset(start, Content::kCopying);
+  store_->start_copy(view, start);
+  store_->set_applied_position(start);
+}
+
+void ReplicaLog::add_copy_piece(ByteView piece) {
+  TESSDB_CHECK(content_ == Content::kCopying);
+  if (reported_commit_lsn_ >= get_tail().lsn) {
+    advance_commit(reported_commit_lsn_);
+    install_copy_piece(piece);
+  } else {
+    pending_pieces_.push_back({get_tail().lsn, std::string(piece)});
+  }
+}
+
+void ReplicaLog::install_copy_piece(ByteView piece) {
+  if (piece.empty()) {
+    store_->finish_copy();
+    content_ = Content::kComplete;
+    return;
+  }
+  const Status status = state_->install_piece(piece);
+  TESSDB_CHECK(status.is_ok(), "the primary sent an invalid snapshot piece: {}", status);
+  store_->append_copy_piece(piece);
+}
+
+void ReplicaLog::truncate_after(Lsn lsn) {
+  TESSDB_CHECK(lsn >= commit_lsn_, "lsn is {}; expected at least commit_lsn ({})", lsn,
+               commit_lsn_);
+  buffer_.truncate_after(lsn);
+}
+
+void ReplicaLog::apply_uncommitted_records() { apply_records(get_tail().lsn, true); }
+
+LogPosition ReplicaLog::append_and_apply(RecordType type, Term term, ByteView payload) {
+  const LogRecord record{type, {term, ++applied_lsn_}, payload};
+  buffer_.append(record);
+  state_->apply_record(record, true);
+  store_->set_applied_position(record.position);
+  return record.position;
+}
+
+std::uint64_t ReplicaLog::revoke_uncommitted_records() {
+  const std::uint64_t record_count = applied_lsn_ - commit_lsn_;
+  if (record_count > 0) {
+    state_->revoke_records();
+    applied_lsn_ = commit_lsn_;
+    store_->handle_revocation();
+    store_->set_applied_position(buffer_.get_position(applied_lsn_));
+  }
+  return record_count;
+}
+
+void ReplicaLog::advance_commit(Lsn commit_lsn) {
+  reported_commit_lsn_ = std::max(reported_commit_lsn_, commit_lsn);
+  while (!pending_pieces_.empty() && pending_pieces_.front().lsn <= commit_lsn) {
+    commit_records(pending_pieces_.front().lsn);
+    install_copy_piece(pending_pieces_.front().bytes);
+    pending_pieces_.pop_front();
+  }
+  commit_records(std::min(commit_lsn, get_tail().lsn));
+}
+
+void ReplicaLog::apply_records(Lsn last_lsn, bool is_revocable) {
+  while (applied_lsn_ < last_lsn) {
+    RecordRange range = buffer_.read(applied_lsn_, last_lsn, kUnlimitedBytes);
+    while (const std::optional<LogRecord> record = consume_log_record(range.bytes)) {
+      state_->apply_record(*record, is_revocable);
+    }
+    applied_lsn_ = range.last_lsn;
+    store_->set_applied_position(buffer_.get_position(applied_lsn_));
+  }
+}
+
+void ReplicaLog::commit_records(Lsn last_lsn) {
+  if (last_lsn <= commit_lsn_) {
+    return;
+  }
+  if (is_witness()) {
+    commit_lsn_ = last_lsn;
+    return;
+  }
+  apply_records(last_lsn, false);
+  state_->confirm_records(last_lsn);
+  while (commit_lsn_ < last_lsn) {
+    const RecordRange range = buffer_.read(commit_lsn_, last_lsn, kUnlimitedBytes);
+    commit_lsn_ = range.last_lsn;
+    store_->append_committed(range.bytes, buffer_.get_position(commit_lsn_));
+  }
+}
+
+}  // namespace tessdb

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+
+#include "protocol/actor.h"
+#include "protocol/view.h"
+#include "replication/messages.h"
+
+namespace tessdb {
+
+// Receives the time that a member of the ack set took to acknowledge a batch.
+using AckDelayObserver = std::function<void(NodeId node, Duration delay, TimePoint now)>;
+
+// What the partition replicas of one worker share.
+struct ReplicationContext {
+  ActorContext actor;
+  const ReplicationSettings& settings;
+  AckDelayObserver record_ack_delay;
+  View view;
+  std::vector<NodeId> held_learners;  // See LearnerHold.
+  bool is_admissible = false;         // See StreamAck.
+  StreamId last_stream = 0;
+
+  [[nodiscard]] Member get_self() const { return {actor.self.node, actor.incarnation}; }
+  [[nodiscard]] Member get_primary(PartitionId partition) const {
+    return *find_member(view.get_group(partition).live, view.get_primary(partition));
+  }
+  // A partition has the same worker index on every node.
+  [[nodiscard]] Endpoint get_endpoint(NodeId node) const { return {node, actor.self.lane}; }
+
+  template <typename M>
+  void send(NodeId node, const M& message, Urgency urgency = Urgency::kImmediate) const {
+    actor.transport.send(get_endpoint(node), message, urgency);
+  }
+  // Sends a periodic message, unless earlier frames are still queued for a stalled peer.
+  template <typename M>
+  void send_unless_backlogged(NodeId node, const M& message) const {
+    if (actor.transport.get_queued_bytes(get_endpoint(node)) <=
+        settings.uncommitted_log_bytes + 16 * kMiB) {
+      send(node, message);
+    }
+  }
+  void count_event(std::string_view name, std::string_view help) const {
+    actor.metrics.get_counter(name, help).add();
+  }
+};
+
+}  // namespace tessdb

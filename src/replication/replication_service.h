@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "replication/partition_replica.h"
+#include "replication/witness.h"
+
+namespace tessdb {
+
+// The replication of all partitions of one worker: those of its own group, and those that it
+// witnesses. Handles kReplication and kLocal messages, and sends WorkerReport to the control
+// thread.
+class ReplicationService final : public Actor {
+ public:
+  // `observer` must outlive the service.
+  ReplicationService(const ActorContext& context, PrimaryObserver& observer,
+                     AckDelayObserver record_ack_delay);
+
+  // Called for each partition of the worker before the first message. The referents must outlive
+  // the service.
+  void add_partition(PartitionId partition, ReplicatedState& state, ReplicaStore& store);
+
+  void handle_message(const Message& message, TimePoint now) override;
+  void handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
+                           TimePoint now) override;
+  TimePoint poll(TimePoint now) override;
+
+ private:
+  [[nodiscard]] bool has_view() const { return !context_.view.groups.empty(); }
+  void install_view(View view, TimePoint now);
+  void route_message(const Message& message, TimePoint now);
+  void send_report(TimePoint now);
+
+  ReplicationContext context_;
+  PrimaryObserver& observer_;
+  std::vector<std::unique_ptr<PartitionReplica>> replicas_;
+  std::map<PartitionId, Witness> witnesses_;
+  WorkerReport sent_report_;
+  TimePoint next_progress_time_;
+};
+
+}  // namespace tessdb
