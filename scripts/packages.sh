@@ -1,0 +1,77 @@
+# shellcheck shell=bash
+# shellcheck disable=SC2034  # The scripts that source this file use the lists.
+# Every Debian 12 package that the project needs, and a function that installs them.
+
+BUILD_PACKAGES=(
+  ccache
+  cmake
+  g++
+  libabsl-dev
+  libbenchmark-dev
+  libboost-context1.81-dev
+  libboost1.81-dev
+  libcivetweb-dev
+  libcli11-dev
+  libfmt-dev
+  libgmock-dev
+  libgtest-dev
+  libspdlog-dev
+  libssl-dev
+  libtomlplusplus-dev
+  libxxhash-dev
+  mold
+  ninja-build
+  nlohmann-json3-dev
+  pkgconf
+  prometheus-cpp-dev
+  zlib1g-dev
+)
+
+# For the Python package in harness/, which the tests and the benchmarks share.
+HARNESS_PACKAGES=(
+  iproute2
+  nftables
+  python3
+  python3-psutil
+)
+
+TEST_PACKAGES=(
+  "${HARNESS_PACKAGES[@]}"
+  dpkg-dev
+  file
+  prometheus
+  python3-pytest
+  python3-pytest-timeout
+  python3-pytest-xdist
+  spin
+)
+
+PLOT_PACKAGES=(python3-matplotlib)
+VALKEY_PACKAGES=(python3-redis)
+FUZZ_PACKAGES=(clang libclang-rt-14-dev llvm)
+LINT_PACKAGES=(clang-format clang-tidy flake8 git mypy shellcheck)
+
+# Debian's Python packages are visible only to Debian's interpreter.
+PYTHON=/usr/bin/python3
+
+# Installs those of the given packages that are missing. Uses sudo unless the caller is root.
+install_packages() {
+  local package missing_packages=() apt_command=(env DEBIAN_FRONTEND=noninteractive apt-get -qq)
+  if ! command -v dpkg-query >/dev/null; then
+    echo "dpkg-query not found; assuming that equivalents of these packages are installed: $*" >&2
+    return
+  fi
+  local installed_packages
+  installed_packages=$(dpkg-query --show --showformat='${db:Status-Status} ${Package}\n')
+  for package in "$@"; do
+    grep -qxF "installed $package" <<<"$installed_packages" || missing_packages+=("$package")
+  done
+  if ((${#missing_packages[@]} == 0)); then
+    return
+  fi
+  echo "Installing ${missing_packages[*]}" >&2
+  ((EUID == 0)) || apt_command=(sudo "${apt_command[@]}")
+  "${apt_command[@]}" update >&2
+  "${apt_command[@]}" -o DPkg::Lock::Timeout=300 install --no-install-recommends \
+    "${missing_packages[@]}" >&2
+}

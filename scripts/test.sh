@@ -1,0 +1,23 @@
+#!/usr/bin/env bash
+# Installs missing packages, builds, and runs the tests: first CTest (unit tests, simulator and
+# models), then pytest (real processes). Tests that need root are skipped without it.
+#
+# Usage: scripts/test.sh [--preset release|debug|asan|tsan] [PYTEST_ARGUMENT...]
+source "$(dirname "$0")/common.sh"
+handle_help_option "$@"
+
+preset=release
+if [[ ${1:-} == --preset ]]; then
+  preset=${2:?--preset needs a value}
+  shift 2
+fi
+
+cd "$PROJECT_DIRECTORY"
+install_packages "${BUILD_PACKAGES[@]}" "${TEST_PACKAGES[@]}"
+build_preset "$preset"
+
+job_count=$(get_job_count)
+ctest --test-dir "build/$preset" --parallel "$job_count" --output-on-failure --no-tests=error
+# Each pytest worker runs a cluster, so it gets four cores.
+TESSDB_BUILD_DIRECTORY=$PROJECT_DIRECTORY/build/$preset \
+  "$PYTHON" -m pytest --numprocesses "$((job_count / 4))" "$@"
