@@ -101,8 +101,8 @@ class OperationBuilder {
   OperationBuilder returning_columns(const std::vector<std::string>& column_names);
   // Likewise for all columns in schema order, ahead of any other returned value.
   OperationBuilder returning_all_columns();
-  // Sets OperationResult::get_version: that of the row, of its absence, or of the examined part of
-  // a prefix, at the start of the transaction.
+  // Sets OperationResult::get_version: that of the row, of its absence, or of the prefix,
+  // at the start of the transaction.
   OperationBuilder returning_version();
 
   // Optimistic validation. Aborts with kConflict unless the operation has the get_version(), or the
@@ -150,6 +150,7 @@ struct Program {
   // Inserts the row, or updates it if it exists.
   OperationBuilder upsert(std::string table, KeySelector primary_key = {});
   // The only operation of a snapshot scan's program. It accepts conditions and returned values.
+  // "TABLE.UNIQUE_KEY" scans the entries of a unique key, whose only column is "primary_key".
   OperationBuilder scan(std::string table);
 
   std::vector<Operation> operations;

@@ -33,18 +33,30 @@ class RowSnapshotCursor {
   TableCursor cursor_;
 };
 
-// Computes a digest of all keys, values and versions that is independent of the row order. It is
-// meaningful if no row is written between the first and the last step.
+// Computes a digest of the keys, values and versions of the rows that the store has at the cursor's
+// construction. The digest is independent of the row order. It is void if a table is dropped or a
+// write is reverted meanwhile.
 class DigestCursor {
  public:
+  explicit DigestCursor(const RowStore& store) : store_(store) {}
+
+  // Call these around each RowStore::apply. They keep no before-images.
+  void begin_write(ByteView write_set) { add_unvisited_rows(write_set, 1); }
+  void finish_write(ByteView write_set) { add_unvisited_rows(write_set, -1); }
+
   // Digests about `target_bytes` of rows. Returns false when the digest is complete.
-  bool digest_rows(const RowStore& store, std::size_t target_bytes);
+  bool digest_rows(std::size_t target_bytes);
   [[nodiscard]] std::uint64_t get_digest() const { return digest_; }
+  [[nodiscard]] std::uint64_t get_row_count() const { return row_count_; }
 
  private:
+  void add_unvisited_rows(ByteView write_set, std::int64_t sign);
+
+  const RowStore& store_;
   TableId table_id_;
   TableCursor cursor_;
   std::uint64_t digest_ = 0;
+  std::uint64_t row_count_ = 0;
 };
 
 // Cycles through the tables that have an expiry column.

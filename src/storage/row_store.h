@@ -44,6 +44,9 @@ class RowStore {
 
   // The result is valid until the next mutation.
   [[nodiscard]] UniqueKeyHint find_hint(const IndexKey& index_key) const;
+  // Returns the version that `read` would have now. If it equals read.version, nothing that `read`
+  // covers was written since. `read` is untrusted; std::nullopt means that its table is unknown.
+  [[nodiscard]] std::optional<RowVersion> get_current_version(const RowRead& read) const;
   void prefetch_writes(ByteView write_set, PrefetchStage stage) const;
 
   // Returns the size of the catalog's rows with their index entries. Equal on all replicas.

@@ -42,6 +42,7 @@ struct RowRead {
   bool reads_version = false;
   ColumnMask columns = 0;
   std::uint64_t key_hash = 0;  // As in OperationRoute.
+  RowVersion version = 0;
   ByteView key;
 };
 
