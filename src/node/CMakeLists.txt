@@ -1,0 +1,2 @@
+tessdb_add_component(node
+  DEPENDS tessdb_transaction tessdb_membership tessdb_durability tessdb_replication)

@@ -1,0 +1,35 @@
+#include "node/actor_factory.h"
+
+#include "durability/disk_actors.h"
+#include "membership/voter_store.h"
+#include "node/controller.h"
+#include "node/worker.h"
+
+namespace tessdb {
+
+std::vector<Lane> list_lanes(const ClusterConfig& config, NodeId node) {
+  std::vector<Lane> lanes = {kControlLane, kVoterStoreLane};
+  if (node != kArbitratorId) {
+    for (std::uint32_t index = 0; index < config.topology.worker_count; ++index) {
+      lanes.push_back(kFirstWorkerLane + index);
+    }
+    const std::vector<Lane> durability_lanes = list_durability_lanes(config);
+    lanes.insert(lanes.end(), durability_lanes.begin(), durability_lanes.end());
+  }
+  return lanes;
+}
+
+std::unique_ptr<Actor> create_actor(const ActorContext& context, FileSystem& file_system) {
+  if (context.self.lane == kControlLane) {
+    return std::make_unique<Controller>(context);
+  }
+  if (context.self.lane < kFirstDiskLane) {
+    return std::make_unique<Worker>(context);
+  }
+  if (context.self.lane == kVoterStoreLane) {
+    return std::make_unique<VoterStore>(context, file_system);
+  }
+  return create_durability_actor(context, file_system);
+}
+
+}  // namespace tessdb

@@ -1,0 +1,57 @@
+#include "node/worker.h"
+
+namespace tessdb {
+
+Worker::Worker(const ActorContext& context)
+    : transactions_(context),
+      durability_(context),
+      monitor_(context),
+      replication_(context, transactions_, [this](NodeId node, Duration delay, TimePoint now) {
+        monitor_.record_ack_delay(node, delay, now);
+      }) {
+  const Topology& topology = context.config.topology;
+  for (const PartitionId partition :
+       topology.get_partitions(topology.get_group(context.self.node), context.get_worker_index())) {
+    ReplicatedState& state = transactions_.get_state(partition);
+    replication_.add_partition(partition, state, durability_.add_partition(partition, state));
+  }
+}
+
+void Worker::handle_message(const Message& message, TimePoint now) {
+  switch (get_family(message.type)) {
+    case MessageFamily::kClient:
+    case MessageFamily::kTransaction:
+      transactions_.handle_message(message, now);
+      break;
+    case MessageFamily::kReplication:
+      monitor_.record_contact(message.sender.node, now);
+      replication_.handle_message(message, now);
+      break;
+    case MessageFamily::kMembership:
+      monitor_.handle_message(message, now);
+      break;
+    case MessageFamily::kDurability:
+      durability_.handle_message(message, now);
+      break;
+    case MessageFamily::kLocal:
+      visit_components([&](auto& component) { component.handle_message(message, now); });
+      break;
+    case MessageFamily::kSession:
+    case MessageFamily::kAdmin:
+      break;
+  }
+}
+
+void Worker::handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
+                                 TimePoint now) {
+  visit_components(
+      [&](auto& component) { component.handle_link_failure(peer, failure, reason, now); });
+}
+
+TimePoint Worker::poll(TimePoint now) {
+  TimePoint deadline = kNever;
+  visit_components([&](auto& component) { deadline = std::min(deadline, component.poll(now)); });
+  return deadline;
+}
+
+}  // namespace tessdb
