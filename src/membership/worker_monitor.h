@@ -13,6 +13,9 @@ class WorkerMonitor final : public Actor {
   void record_contact(NodeId node, TimePoint now);
   // Records that `node` acknowledged a batch `delay` after it was sent.
   void record_ack_delay(NodeId node, Duration delay, TimePoint now);
+  // Returns true while the worker must drop all replication messages: the node is voting for a
+  // cluster recovery. The next view ends this.
+  [[nodiscard]] bool is_fenced() const;
 
   void handle_message(const Message& message, TimePoint now) override;
   void handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,

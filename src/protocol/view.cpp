@@ -42,10 +42,20 @@ std::vector<Member> GroupView::get_ack_set() const {
   return ack_set;
 }
 
+const Member* find_member(const View& view, NodeId node) {
+  if (node == kArbitratorId) {
+    return &view.arbitrator;
+  }
+  const GroupView& group = view.get_group(node);
+  const Member* live = find_member(group.live, node);
+  return live != nullptr ? live : find_member(group.suspended, node);
+}
+
 bool is_well_formed(const View& view) {
   const Topology& topology = view.topology;
   if (topology.worker_count == 0 || !is_data_node(topology, view.leader) ||
-      view.arbitrator.node != kArbitratorId || view.groups.size() != topology.group_count) {
+      view.arbitrator.node != kArbitratorId || view.groups.size() != topology.group_count ||
+      view.live_since.size() != topology.get_node_count() + 1) {
     return false;
   }
   for (std::uint16_t index = 0; index < topology.group_count; ++index) {

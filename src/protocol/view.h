@@ -49,6 +49,9 @@ struct View {
   NodeId leader;  // A live node. It announces epochs and is the first to propose views.
   Member arbitrator;
   std::vector<GroupView> groups;  // Indexed by GroupId.
+  // Indexed by NodeId: the view that last made the node live, or 0 if that view started the
+  // generation.
+  std::vector<Term> live_since;
 
   friend bool operator==(const View&, const View&) = default;
 
@@ -63,6 +66,10 @@ struct View {
     return get_group(partition).primaries[topology.get_index_in_group(partition)];
   }
 };
+
+// Returns the incarnation of the data node or arbitrator `node` that `view` lists as live,
+// suspended or arbitrator, or nullptr.
+const Member* find_member(const View& view, NodeId node);
 
 // Returns true if every node ID and vector size in `view` fits its topology, so that the accessors
 // are safe. Check it for each view that is read from a connection or a file.
