@@ -83,6 +83,9 @@ struct RegisterProgram {
   TrailingBytes program;
 };
 
+// Bounds the size of one session's outcome bitmaps. A higher sequence gets kSessionClosed.
+inline constexpr std::uint32_t kMaxSequence = (1U << 22) - 1;
+
 // With RequestHeader::partition, the TransactionId of a write. `session.opening_epoch` is an epoch
 // that some node has reported, such as CatalogReply::epoch. Sequences count from 0.
 struct WriteIdentity {
@@ -104,12 +107,6 @@ inline constexpr std::uint8_t kLowPriorityFlag = 1;       // Runs last and is re
 inline constexpr std::uint8_t kReplyWhenDurableFlag = 2;  // Delays a kWrite's reply.
 inline constexpr std::uint8_t kReturnReadSetFlag = 4;     // Fills ExecuteReply::read_set.
 
-// What the client believes about the row of an operation by unique key.
-struct UniqueKeyHint {
-  std::uint32_t operation_index = 0;
-  ByteView primary_key;  // HintReply::primary_key; empty if no row has the unique key.
-};
-
 // Runs one transaction. The home may be any partition, even one that no operation touches, but the
 // transaction takes the fast path only if all of its operations belong to the home.
 struct ExecuteRequest {
@@ -122,7 +119,7 @@ struct ExecuteRequest {
   SchemaVersion schema_version;  // Of the catalog with which the client routed the request.
   ProgramId program_id = kInlineProgramId;
   ByteView inline_program;
-  ByteView hints;  // Encoded UniqueKeyHints in operation order, without a count.
+  ByteView hints;  // One encoded UniqueKeyHint for each operation by unique key.
   // Any concatenation of earlier ExecuteReply::read_set values. They are validated atomically with
   // the program, which may be empty. If any of those reads has changed, the status is kConflict.
   ByteView read_set;
@@ -189,7 +186,7 @@ struct SchemaChangeRequest {
 };
 
 // Returns the outcome of the ID {session, header.partition, sequence} once that answer is durable.
-// An ID that has no outcome is aborted.
+// An ID that has no outcome is aborted, so the request requires Role::kWrite.
 struct OutcomeRequest {
   static constexpr MessageType kType = make_message_type(MessageFamily::kClient, 10);
   RequestHeader header;
@@ -203,9 +200,10 @@ struct OutcomeReply {
   ErrorCode outcome{};  // kOk if the transaction committed, kAborted or kExpired.
 };
 
+// Each partition holds all rows of a reference table.
 struct ScanTarget {
-  TableId table;  // A hidden index table is allowed. Each partition holds a whole reference table.
-  ByteView filter;  // An encoded expression; empty for all rows.
+  ByteView program;  // From Program::scan.
+  ByteView parameters;
 };
 
 // Registers a snapshot at the end of `epoch` in one partition. For a consistent snapshot, open the
@@ -245,10 +243,9 @@ struct ScanPageReply {
   // An error ends the scan: kAborted if this primary does not know it, kOutOfMemory if its
   // before-images exceed their limit, kSchemaChanged, or the error of a filter.
   Status status;
-  bool is_last = false;         // Of all targets.
-  TableId table;                // Targets are scanned in order, and a page has the rows of one.
-  std::uint32_t row_count = 0;  // May be 0 in any page.
-  TrailingBytes rows;           // All columns of each row, in no particular order of rows.
+  bool is_last = false;            // Of all targets.
+  std::uint32_t target_index = 0;  // Targets are scanned in order, and a page has the rows of one.
+  TrailingBytes rows;              // A ResultSet of one operation, which may have no row.
 };
 
 // Releases a scan early. It has no reply.
