@@ -38,6 +38,7 @@ class Follower {
   Member primary_;
   StreamHeader header_;  // Of the last message received; sequence 0 before StreamStart.
   bool needs_ack_ = false;
+  bool was_admissible_ = false;
   TimePoint retransmit_time_;
   std::uint64_t copied_bytes_ = 0;
   std::uint64_t copy_total_bytes_ = 0;

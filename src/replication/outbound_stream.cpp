@@ -110,7 +110,8 @@ std::optional<Duration> OutboundStream::handle_ack(const StreamAck& ack, TimePoi
     in_flight_.pop_front();
   }
   probe_time_ = now + context_.settings.retransmit_interval;
-  return now - acked_.time;
+  ack_delay_ = now - acked_.time;
+  return ack_delay_;
 }
 
 void OutboundStream::handle_link_failure(TimePoint now) {
@@ -118,9 +119,11 @@ void OutboundStream::handle_link_failure(TimePoint now) {
   probe_time_ = std::min(probe_time_, now + context_.settings.retransmit_interval / 16);
 }
 
-bool OutboundStream::is_nearly_current() const {
+bool OutboundStream::is_nearly_current(TimePoint now) const {
   const LogBuffer& buffer = log_.get_buffer();
-  return is_admissible_ && !is_copying() && acked_.lsn >= buffer.get_base().lsn &&
+  return is_admissible_ && !is_copying() &&
+         now < get_ack_deadline(context_.settings.learner_timeout) &&
+         acked_.lsn >= buffer.get_base().lsn &&
          buffer.count_bytes_after(acked_.lsn) <= context_.settings.learner_window_bytes / 8;
 }
 

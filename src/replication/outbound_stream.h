@@ -34,7 +34,8 @@ class OutboundStream {
   [[nodiscard]] Barrier get_acked_barrier() const { return acked_.barrier; }
   [[nodiscard]] bool is_copying() const { return cursor_ != nullptr; }
   // Returns true if requiring this follower's acknowledgements would cost about one round trip.
-  [[nodiscard]] bool is_nearly_current() const;
+  [[nodiscard]] bool is_nearly_current(TimePoint now) const;
+  [[nodiscard]] Duration get_ack_delay() const { return ack_delay_; }
   // Returns when the oldest unacknowledged message will be `timeout` old, or kNever without one.
   [[nodiscard]] TimePoint get_ack_deadline(Duration timeout) const {
     return in_flight_.empty() ? kNever : in_flight_.front().time + timeout;
@@ -67,6 +68,7 @@ class OutboundStream {
   std::deque<Progress> in_flight_;
   Lsn sent_commit_lsn_ = 0;
   TimePoint probe_time_;
+  Duration ack_delay_{};
   bool is_admissible_ = false;
 };
 

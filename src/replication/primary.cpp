@@ -125,25 +125,23 @@ void Primary::handle_stream_ack(Member sender, const StreamAck& ack, TimePoint n
   }
   if (contains_member(group_.live, sender) || contains_member(group_.witnesses, sender)) {
     context_.record_ack_delay(sender.node, *delay, now);
-  } else if (!is_required(sender)) {
-    require_learner(*stream, *delay);
   }
   advance_commit(now);
 }
 
-void Primary::require_learner(const OutboundStream& stream, Duration ack_delay) {
+void Primary::require_if_current(const OutboundStream& stream, TimePoint now) {
   const Member learner = stream.get_follower();
-  const std::vector<NodeId>& held = context_.held_learners;
-  if (!stream.is_nearly_current() || group_.is_promoting ||
-      log_.get_commit_lsn() < term_start_lsn_ ||
-      std::find(held.begin(), held.end(), learner.node) != held.end()) {
+  if (is_required(learner) || context_.is_held(learner.node) || group_.is_promoting ||
+      std::min(log_.get_commit_lsn(), stream.get_acked_lsn()) < term_start_lsn_ ||
+      !stream.is_nearly_current(now)) {
     return;
   }
-  // The timeout allows for a slow network. It is bounded, because `ack_delay` may include a pause.
+  // The timeout allows for a slow network. It is bounded, because the delay may include a pause.
   const Duration base_timeout = context_.settings.learner_timeout;
   required_followers_.push_back(learner);
   required_learners_.push_back(
-      {learner, log_.get_tail().lsn, base_timeout + std::min(4 * ack_delay, 2 * base_timeout)});
+      {learner, log_.get_tail().lsn,
+       base_timeout + std::min(4 * stream.get_ack_delay(), 2 * base_timeout)});
 }
 
 TimePoint Primary::check_required_learners(TimePoint now) {
@@ -181,6 +179,7 @@ TimePoint Primary::poll(TimePoint now) {
   TimePoint deadline = required_followers_.empty() && advance_commit(now) ? now : kNever;
   remove_stale_streams(now);
   for (const auto& stream : streams_) {
+    require_if_current(*stream, now);
     deadline = std::min(
         deadline, stream->send_batches(issued_barrier_, is_required(stream->get_follower()), now));
   }

@@ -51,7 +51,7 @@ class Primary final : public PrimaryLog {
   [[nodiscard]] std::uint64_t get_witness_log_bytes() const;
   [[nodiscard]] std::optional<Lsn> find_start_lsn(Member follower,
                                                   const StreamRequest& request) const;
-  void require_learner(const OutboundStream& stream, Duration ack_delay);
+  void require_if_current(const OutboundStream& stream, TimePoint now);
   TimePoint check_required_learners(TimePoint now);
   void remove_stale_streams(TimePoint now);
   TimePoint send_pieces(TimePoint now);

@@ -25,6 +25,9 @@ struct ReplicationContext {
   [[nodiscard]] Member get_primary(PartitionId partition) const {
     return *find_member(view.get_group(partition).live, view.get_primary(partition));
   }
+  [[nodiscard]] bool is_held(NodeId node) const {
+    return std::find(held_learners.begin(), held_learners.end(), node) != held_learners.end();
+  }
   // A partition has the same worker index on every node.
   [[nodiscard]] Endpoint get_endpoint(NodeId node) const { return {node, actor.self.lane}; }
 

@@ -70,17 +70,13 @@ TimePoint ReplicationService::poll(TimePoint now) {
   if (!has_view()) {
     return kNever;
   }
-  const std::vector<NodeId>& held = context_.held_learners;
-  context_.is_admissible =
-      std::find(held.begin(), held.end(), context_.actor.self.node) == held.end() &&
-      std::all_of(replicas_.begin(), replicas_.end(),
-                  [](const auto& replica) { return replica->is_current_follower(); });
+  context_.is_admissible = !context_.is_held(context_.actor.self.node) &&
+                           std::all_of(replicas_.begin(), replicas_.end(), [](const auto& replica) {
+                             return replica->is_current_follower();
+                           });
   TimePoint deadline = kNever;
   for (const auto& replica : replicas_) {
     deadline = std::min(deadline, replica->poll(now));
-    if (replica->is_restoring()) {
-      deadline = std::min(deadline, now + context_.settings.retransmit_interval);
-    }
   }
   for (auto& [partition, witness] : witnesses_) {
     deadline = std::min(deadline, witness.poll(now));
