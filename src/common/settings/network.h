@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "common/buffer.h"
 #include "common/time.h"
@@ -9,6 +10,7 @@ namespace tessdb {
 
 // The [network] table of the configuration file. Limits apply to each thread.
 struct NetworkSettings {
+  std::string listen_address;
   Duration connect_timeout = 250ms;
   Duration handshake_timeout = 5s;
   Duration reconnect_interval = 20ms;
@@ -24,6 +26,8 @@ struct NetworkSettings {
   // Calls visit(key, field, description) for each setting.
   template <typename Visitor>
   void visit_fields(Visitor&& visit) {
+    visit("listen_address", listen_address,
+          "Local address of the listeners, such as 0.0.0.0; empty means the process's host");
     visit("connect_timeout", connect_timeout,
           "Time after which an unanswered TCP connection attempt fails");
     visit("handshake_timeout", handshake_timeout, "Time within which a peer must authenticate");

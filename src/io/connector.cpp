@@ -1,0 +1,307 @@
+#include "io/connector.h"
+
+#include "io/event_loop.h"
+
+namespace tessdb {
+namespace {
+
+constexpr int kAcceptsPerIteration = 16;
+constexpr Duration kAcceptPause = 100ms;
+constexpr Duration kMinBackoff = 1ms;
+// A rejection lasts until an operator acts, so it is retried less often.
+constexpr int kRejectionBackoffFactor = 10;
+constexpr std::size_t kHandshakeReadSize = 4 * kKiB;
+
+// A TLS handshake record starts with these bytes. As the start of a frame they would declare at
+// least 790 bytes, which no valid Hello has.
+Result<bool> starts_with_tls_record(const FileDescriptor& socket) {
+  constexpr ByteView kPrefix = "\x16\x03";
+  std::array<char, kPrefix.size()> bytes{};
+  const ssize_t count = recv(socket.get(), bytes.data(), bytes.size(), MSG_PEEK);
+  if (count <= 0) {
+    return Status(ErrorCode::kIoError, "the peer closed the connection without sending data");
+  }
+  return kPrefix.starts_with(ByteView(bytes.data(), count));
+}
+
+}  // namespace
+
+Connector::Connector(LoopContext& context, Observer& observer)
+    : context_(context),
+      observer_(observer),
+      incoming_count_(context.metrics.get_gauge("unauthenticated_connections",
+                                                "Incoming connections in their handshake")),
+      rejection_count_(context.metrics.get_counter(
+          "rejected_connections_total",
+          "Incoming connections that failed authentication, timed out or exceeded a limit")) {}
+
+Status Connector::start_listening(FileDescriptor listener) {
+  listener_ = std::move(listener);
+  return context_.poller.add_descriptor(listener_, EPOLLIN, this);
+}
+
+void Connector::set_address(NodeId node, const std::string& host, std::uint16_t port) {
+  addresses_[node] = {host, port};
+}
+
+void Connector::start_dial(Endpoint peer) {
+  Dial& dial = dials_[peer];
+  if (dial.attempt != nullptr) {
+    return;
+  }
+  dial.is_waiting = false;
+  if (context_.now < dial.earliest_time) {
+    schedule_dial(dial, dial.earliest_time);
+  } else if (const Status status = open_outgoing_connection(peer, dial); !status.is_ok()) {
+    fail_dial(peer, status, Stage::kOpening);
+  }
+}
+
+void Connector::cancel_dial(Endpoint peer) {
+  if (const auto iterator = dials_.find(peer); iterator != dials_.end()) {
+    Dial& dial = iterator->second;
+    if (dial.attempt != nullptr) {
+      close_attempt(*dial.attempt);
+    }
+    dial = {};
+  }
+}
+
+Status Connector::open_outgoing_connection(Endpoint peer, Dial& dial) {
+  const auto target = addresses_.find(peer.node);
+  if (target == addresses_.end() || peer.lane >= kFirstDiskLane) {
+    return make_error(ErrorCode::kIoError, "lane {} of node {} has no address", peer.lane,
+                      peer.node);
+  }
+  const auto lookup = resolver_.find_address(target->second.host, context_.now);
+  if (!lookup) {
+    schedule_dial(dial, context_.now + kMinBackoff);
+    return {};
+  }
+  TESSDB_ASSIGN_OR_RETURN(address, *lookup);
+  address.set_port(target->second.port + peer.lane);
+  TESSDB_ASSIGN_OR_RETURN(socket, start_connect(address));
+  TESSDB_ASSIGN_OR_RETURN(attempt, add_attempt(std::move(socket), address, peer));
+  dial.attempt = attempt;
+  return {};
+}
+
+void Connector::schedule_dial(Dial& dial, TimePoint time) {
+  dial.is_waiting = true;
+  dial.earliest_time = time;
+  next_deadline_ = std::min(next_deadline_, time);
+}
+
+void Connector::fail_dial(Endpoint peer, const Status& status, Stage stage) {
+  Dial& dial = dials_[peer];
+  const Duration interval = context_.settings.reconnect_interval;
+  if (status.get_code() == ErrorCode::kAlreadyExists) {
+    // The peer's own connection is about to arrive and will carry the queued frames.
+    schedule_dial(dial, context_.now + interval);
+    return;
+  }
+  const bool is_refused = stage == Stage::kOpening && status.get_code() == ErrorCode::kNotFound;
+  const LinkFailure failure = is_refused ? LinkFailure::kRefused : classify_failure(status);
+  dial.backoff = std::min(std::max(2 * dial.backoff, kMinBackoff), interval);
+  if (failure == LinkFailure::kRejected) {
+    dial.backoff = kRejectionBackoffFactor * interval;
+    context_.log_warning("handshake with " + describe_process(peer.node) + " failed", status);
+  }
+  dial.earliest_time = context_.now + dial.backoff;
+  observer_.handle_dial_failure(peer, failure, status);
+}
+
+void Connector::accept_connections() {
+  for (int index = 0; index < kAcceptsPerIteration; ++index) {
+    SocketAddress address;
+    Result<FileDescriptor> socket = accept_connection(listener_, address);
+    if (!socket.is_ok()) {
+      // Without a free descriptor, the listener would stay readable and the loop would spin.
+      context_.log_warning("listener paused", socket.get_status());
+      context_.poller.set_events(listener_, 0, this);
+      accept_resume_time_ = context_.now + kAcceptPause;
+      next_deadline_ = std::min(next_deadline_, accept_resume_time_);
+      return;
+    }
+    if (!socket->is_open() || !add_attempt(std::move(*socket), address, std::nullopt).is_ok()) {
+      return;
+    }
+    if (incoming_count_.get() > context_.settings.max_unauthenticated_connections) {
+      evict_oldest_incoming();
+    }
+  }
+}
+
+// Refusing the newest connection instead would let idle connections lock everyone out.
+void Connector::evict_oldest_incoming() {
+  const auto oldest = std::find_if(attempts_.begin(), attempts_.end(),
+                                   [](const auto& entry) { return !entry.second.dialed_peer; });
+  fail_attempt(oldest->second,
+               make_error(ErrorCode::kOverloaded, "max_unauthenticated_connections ({}) is reached",
+                          context_.settings.max_unauthenticated_connections));
+}
+
+Result<Connector::Attempt*> Connector::add_attempt(FileDescriptor socket,
+                                                   const SocketAddress& address,
+                                                   std::optional<Endpoint> dialed_peer) {
+  const NetworkSettings& settings = context_.settings;
+  configure_connection(socket, settings);
+  const std::uint64_t id = ++sequence_;
+  TESSDB_ASSIGN_OR_RETURN(connection, Connection::create(std::move(socket), context_.poller, id,
+                                                         dialed_peer.has_value()));
+  const TimePoint deadline =
+      context_.now + (dialed_peer ? settings.connect_timeout : settings.handshake_timeout);
+  next_deadline_ = std::min(next_deadline_, deadline);
+  incoming_count_.add(dialed_peer ? 0 : 1);
+  return &(attempts_[id] = {std::move(connection), address, dialed_peer, deadline});
+}
+
+void Connector::handle_event(Connection& connection) {
+  Attempt& attempt = attempts_.at(connection.get_id());
+  if (const Status status = advance_attempt(attempt); !status.is_ok()) {
+    fail_attempt(attempt, status);
+  }
+}
+
+// Removes `attempt` if its handshake completes.
+Status Connector::advance_attempt(Attempt& attempt) {
+  Connection& connection = *attempt.connection;
+  if (attempt.stage == Stage::kOpening) {
+    TESSDB_RETURN_IF_ERROR(attempt.dialed_peer ? start_outgoing_handshake(attempt)
+                                               : start_incoming_handshake(attempt));
+    attempt.stage = Stage::kAwaitingFirst;
+  }
+  TESSDB_ASSIGN_OR_RETURN(
+      frames, connection.read_frames(context_.arena, kHandshakeReadSize, kMaxNodePayloadSize));
+  while (const std::optional<Frame> frame = consume_frame(frames)) {
+    Buffer answer;
+    TESSDB_RETURN_IF_ERROR(check_payload_size(frame->payload.size(), kMaxHandshakePayloadSize));
+    TESSDB_ASSIGN_OR_RETURN(peer, attempt.handshake->handle_frame(*frame, ++sequence_, answer));
+    if (peer && !attempt.dialed_peer) {
+      TESSDB_RETURN_IF_ERROR(check_admission(*peer));
+    }
+    connection.get_send_buffer().append(answer.get_view());
+    if (peer) {
+      return complete_attempt(attempt, std::move(*peer), frames);
+    }
+    attempt.stage = Stage::kAwaitingFinal;
+  }
+  // Frames that follow the Welcome may be large, so read_frames cannot apply this limit.
+  TESSDB_RETURN_IF_ERROR(
+      check_payload_size(connection.get_partial_payload_size(), kMaxHandshakePayloadSize));
+  return connection.flush(/*is_writable=*/true);
+}
+
+Status Connector::start_outgoing_handshake(Attempt& attempt) {
+  Connection& connection = *attempt.connection;
+  Authenticator& authenticator = *context_.authenticator;
+  const NodeId node = attempt.dialed_peer->node;
+  TESSDB_RETURN_IF_ERROR(finish_connect(connection.get_socket(), attempt.address));
+  if (authenticator.get_tls_policy().requires_tls(attempt.address.is_loopback())) {
+    TESSDB_ASSIGN_OR_RETURN(session, authenticator.create_tls_client(addresses_.at(node).host));
+    TESSDB_RETURN_IF_ERROR(connection.start_tls(std::move(session)));
+  }
+  attempt.handshake =
+      initiate_handshake(authenticator, context_.self.lane,
+                         node < kFirstSeedNodeId ? attempt.dialed_peer : std::nullopt, ++sequence_,
+                         connection.get_send_buffer());
+  attempt.deadline = context_.now + context_.settings.handshake_timeout;
+  next_deadline_ = std::min(next_deadline_, attempt.deadline);
+  return {};
+}
+
+Status Connector::start_incoming_handshake(Attempt& attempt) {
+  const Authenticator& authenticator = *context_.authenticator;
+  attempt.handshake = accept_handshake(authenticator, context_.self.lane);
+  TESSDB_ASSIGN_OR_RETURN(is_tls, starts_with_tls_record(attempt.connection->get_socket()));
+  if (is_tls) {
+    TESSDB_ASSIGN_OR_RETURN(session, authenticator.create_tls_server());
+    return attempt.connection->start_tls(std::move(session));
+  }
+  if (authenticator.get_tls_policy().requires_tls(attempt.address.is_loopback())) {
+    return make_error(ErrorCode::kUnauthenticated, "{} requires TLS",
+                      describe_process(context_.self.node));
+  }
+  return {};
+}
+
+Status Connector::check_admission(const AuthenticatedPeer& peer) {
+  const auto dial = dials_.find(peer.identity.endpoint);
+  if (dial != dials_.end() && context_.self < dial->first && dial->second.attempt != nullptr &&
+      dial->second.attempt->stage == Stage::kAwaitingFinal) {
+    return {ErrorCode::kAlreadyExists, "a connection in the opposite direction has precedence"};
+  }
+  TESSDB_RETURN_IF_ERROR(context_.authenticator->revalidate_peer(peer));
+  return observer_.check_admission(peer);
+}
+
+Status Connector::complete_attempt(Attempt& attempt, AuthenticatedPeer peer, ByteView frames) {
+  TESSDB_RETURN_IF_ERROR(attempt.connection->flush(/*is_writable=*/true));
+  const Endpoint endpoint = attempt.dialed_peer.value_or(peer.identity.endpoint);
+  std::unique_ptr<Connection> connection = remove_attempt(attempt);
+  cancel_dial(endpoint);
+  observer_.handle_connected(endpoint, std::move(peer), std::move(connection), frames);
+  return {};
+}
+
+void Connector::fail_attempt(Attempt& attempt, const Status& status) {
+  const std::optional<Endpoint> dialed_peer = attempt.dialed_peer;
+  const Stage stage = attempt.stage;
+  if (!dialed_peer && status.get_code() != ErrorCode::kIoError) {
+    if (status.get_code() != ErrorCode::kAlreadyExists) {
+      rejection_count_.add();
+      context_.log_warning("rejected the connection from " + to_string(attempt.address), status);
+    }
+    attempt.connection->send_rejection(status);
+  }
+  close_attempt(attempt);
+  if (dialed_peer) {
+    fail_dial(*dialed_peer, status, stage);
+  }
+}
+
+std::unique_ptr<Connection> Connector::remove_attempt(Attempt& attempt) {
+  if (attempt.dialed_peer) {
+    dials_[*attempt.dialed_peer].attempt = nullptr;
+  } else {
+    incoming_count_.add(-1);
+  }
+  std::unique_ptr<Connection> connection = std::move(attempt.connection);
+  attempts_.erase(connection->get_id());
+  return connection;
+}
+
+void Connector::close_attempt(Attempt& attempt) {
+  closed_connections_.push_back(remove_attempt(attempt));
+  closed_connections_.back()->close();
+}
+
+void Connector::run_timers() {
+  closed_connections_.clear();
+  if (context_.now < next_deadline_) {
+    return;
+  }
+  if (context_.now >= accept_resume_time_) {
+    context_.poller.set_events(listener_, EPOLLIN, this);
+    accept_resume_time_ = kNever;
+  }
+  next_deadline_ = accept_resume_time_;
+  for (auto iterator = attempts_.begin(); iterator != attempts_.end();) {
+    Attempt& attempt = (iterator++)->second;
+    if (context_.now < attempt.deadline) {
+      next_deadline_ = std::min(next_deadline_, attempt.deadline);
+      continue;
+    }
+    const bool is_connecting = attempt.dialed_peer && attempt.stage == Stage::kOpening;
+    fail_attempt(attempt, make_error(ErrorCode::kDeadlineExceeded, "{} expired for {}",
+                                     is_connecting ? "connect_timeout" : "handshake_timeout",
+                                     to_string(attempt.address)));
+  }
+  for (const auto& [peer, dial] : dials_) {
+    if (dial.is_waiting) {
+      start_dial(peer);
+    }
+  }
+}
+
+}  // namespace tessdb

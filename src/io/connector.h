@@ -1,0 +1,108 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "io/connection.h"
+#include "io/loop_context.h"
+#include "io/resolver.h"
+#include "security/handshake.h"
+
+namespace tessdb {
+
+// Dials, accepts and authenticates the connections of one event loop. If two nodes dial each other
+// at once, both keep the connection that the lower endpoint initiated. Not thread-safe.
+class Connector {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+
+    // An error rejects the incoming connection of `peer`.
+    virtual Status check_admission(const AuthenticatedPeer& peer) = 0;
+    // `endpoint` is the dialed endpoint, or the one that an incoming peer claims. `frames` arrived
+    // together with the end of the handshake.
+    virtual void handle_connected(Endpoint endpoint, AuthenticatedPeer peer,
+                                  std::unique_ptr<Connection> connection, ByteView frames) = 0;
+    virtual void handle_dial_failure(Endpoint peer, LinkFailure failure, const Status& status) = 0;
+  };
+
+  // `context` and `observer` must outlive the connector.
+  Connector(LoopContext& context, Observer& observer);
+
+  // The connector's address is the token of `listener` in the poller.
+  Status start_listening(FileDescriptor listener);
+  void set_address(NodeId node, const std::string& host, std::uint16_t port);
+
+  // Connects to `peer` after its backoff, unless an attempt is under way. The observer receives one
+  // result, possibly before this returns.
+  void start_dial(Endpoint peer);
+  void cancel_dial(Endpoint peer);
+
+  void accept_connections();
+  void handle_event(Connection& connection);
+  // Call after the events of each iteration.
+  void run_timers();
+  [[nodiscard]] TimePoint get_next_deadline() const { return next_deadline_; }
+
+ private:
+  enum class Stage : std::uint8_t {
+    kOpening,        // Awaits the TCP connection if outgoing, and the first bytes if incoming.
+    kAwaitingFirst,  // Awaits the Hello or Challenge.
+    kAwaitingFinal,  // Awaits the Proof or Welcome.
+  };
+
+  struct Attempt {
+    std::unique_ptr<Connection> connection;
+    SocketAddress address;
+    std::optional<Endpoint> dialed_peer;  // Empty for an incoming connection.
+    TimePoint deadline;
+    Stage stage = Stage::kOpening;
+    std::unique_ptr<Handshake> handshake;
+  };
+
+  struct Dial {
+    Attempt* attempt = nullptr;
+    bool is_waiting = false;
+    TimePoint earliest_time;
+    Duration backoff{};
+  };
+
+  struct HostPort {
+    std::string host;
+    std::uint16_t port = 0;
+  };
+
+  Status open_outgoing_connection(Endpoint peer, Dial& dial);
+  void schedule_dial(Dial& dial, TimePoint time);
+  void fail_dial(Endpoint peer, const Status& status, Stage stage);
+
+  Result<Attempt*> add_attempt(FileDescriptor socket, const SocketAddress& address,
+                               std::optional<Endpoint> dialed_peer);
+  Status advance_attempt(Attempt& attempt);
+  Status start_outgoing_handshake(Attempt& attempt);
+  Status start_incoming_handshake(Attempt& attempt);
+  Status complete_attempt(Attempt& attempt, AuthenticatedPeer peer, ByteView frames);
+  Status check_admission(const AuthenticatedPeer& peer);
+  void fail_attempt(Attempt& attempt, const Status& status);
+  std::unique_ptr<Connection> remove_attempt(Attempt& attempt);
+  void close_attempt(Attempt& attempt);
+  void evict_oldest_incoming();
+
+  LoopContext& context_;
+  Observer& observer_;
+  FileDescriptor listener_;
+  TimePoint accept_resume_time_ = kNever;
+  Resolver resolver_;
+  std::map<NodeId, HostPort> addresses_;
+  std::map<Endpoint, Dial> dials_;
+  std::map<std::uint64_t, Attempt> attempts_;  // By connection ID, so the oldest is first.
+  std::vector<std::unique_ptr<Connection>> closed_connections_;
+  std::uint64_t sequence_ = 0;  // Source of connection IDs and handshake sequence numbers.
+  TimePoint next_deadline_ = kNever;
+  Metric& incoming_count_;
+  Metric& rejection_count_;
+};
+
+}  // namespace tessdb

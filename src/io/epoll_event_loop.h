@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "io/event_loop.h"
+#include "io/link_table.h"
+
+namespace tessdb {
+
+struct EventLoopOptions {
+  Lane lane = kControlLane;
+  NetworkSettings settings;
+  std::shared_ptr<Authenticator> authenticator;
+  MailboxMap mailboxes;     // One for each lane of the process, including `lane`.
+  FileDescriptor listener;  // Not open for a client or a disk lane.
+};
+
+// The event loop of every server thread and of the client library. One iteration makes at most one
+// read and one write for each connection.
+class EpollEventLoop final : public EventLoop {
+ public:
+  static Result<std::unique_ptr<EpollEventLoop>> create(EventLoopOptions options);
+
+  // Returns the registry of the loop's metrics, to which its actor may add its own.
+  MetricRegistry& get_metrics() { return context_.metrics; }
+
+  Buffer& get_send_buffer(Endpoint receiver, Urgency urgency) override {
+    return links_.get_send_buffer(receiver, urgency);
+  }
+  [[nodiscard]] std::size_t get_queued_bytes(Endpoint receiver) const override {
+    return links_.get_queued_bytes(receiver);
+  }
+  void close_link(Endpoint peer) override { links_.close_link(peer); }
+
+  void set_address(NodeId node, const std::string& host, std::uint16_t port) override {
+    links_.get_connector().set_address(node, host, port);
+  }
+  void run_once(Actor& actor, Duration max_wait) override;
+  void flush() override { links_.flush(); }
+  void wake() override { mailbox_->wake(); }
+  [[nodiscard]] int get_descriptor() const override { return context_.poller.get_descriptor(); }
+  [[nodiscard]] TimePoint get_next_deadline() const override {
+    return std::min(actor_deadline_, links_.get_next_deadline());
+  }
+
+ private:
+  EpollEventLoop(const EventLoopOptions& options, const SessionIdentity& identity, Poller poller);
+
+  std::span<const epoll_event> wait_for_events(Duration max_wait);
+  void handle_events(std::span<const epoll_event> events, Actor& actor);
+  void deliver_local_frames(Actor& actor);
+
+  LoopContext context_;
+  std::shared_ptr<Mailbox> mailbox_;
+  LinkTable links_;
+  std::vector<Mailbox::Batch> local_batches_;
+  TimePoint actor_deadline_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,337 @@
+#include "io/link_table.h"
+
+namespace tessdb {
+namespace {
+
+constexpr Duration kShrinkInterval = 2s;
+
+bool is_permitted(MessageFamily family, Endpoint sender) {
+  if (sender.is_client()) {
+    return family == MessageFamily::kClient || family == MessageFamily::kAdmin;
+  }
+  return family != MessageFamily::kSession && family != MessageFamily::kLocal;
+}
+
+Status make_frame_error(const Frame& frame, Endpoint sender) {
+  if (frame.type == SessionRejection::kType) {
+    return decode_rejection(frame.payload);
+  }
+  return make_error(ErrorCode::kPermissionDenied, "{} may not send a frame of type {:#06x}",
+                    describe_process(sender.node), static_cast<unsigned>(frame.type));
+}
+
+std::size_t count_queued_bytes(const Link& link) {
+  return link.connection ? link.connection->get_queued_bytes() : link.pending_frames.size();
+}
+
+}  // namespace
+
+LinkTable::LinkTable(LoopContext& context, MailboxMap mailboxes)
+    : context_(context),
+      mailboxes_(std::move(mailboxes)),
+      connector_(context, *this),
+      client_count_(
+          context.metrics.get_gauge("client_connections", "Authenticated client connections")),
+      client_buffer_bytes_(context.metrics.get_gauge(
+          "client_buffer_bytes", "Unsent replies and incomplete requests of all clients")),
+      dropped_count_(context.metrics.get_counter(
+          "dropped_connections_total",
+          "Connections closed for an invalid frame, a buffer limit or a changed user")),
+      received_bytes_(context.metrics.get_counter("network_received_bytes_total",
+                                                  "Bytes of the frames received over TCP")),
+      write_count_(context.metrics.get_counter("network_flushes_total",
+                                               "Batches of frames flushed to TCP connections")) {}
+
+Link* LinkTable::find_link(Endpoint endpoint) const {
+  const auto iterator = links_.find(endpoint);
+  return iterator == links_.end() ? nullptr : iterator->second.get();
+}
+
+Link& LinkTable::create_link(Endpoint endpoint) {
+  Link& link = *(links_[endpoint] = std::make_unique<Link>());
+  link.endpoint = endpoint;
+  if (endpoint.node == context_.self.node) {
+    TESSDB_CHECK(mailboxes_.contains(endpoint.lane), "this process has no lane {}", endpoint.lane);
+    link.mailbox = mailboxes_[endpoint.lane].get();
+  }
+  return link;
+}
+
+Buffer& LinkTable::get_send_buffer(Endpoint receiver, Urgency urgency) {
+  Link* link = find_link(receiver);
+  if (link == nullptr) [[unlikely]] {
+    if (receiver.is_client()) {
+      discarded_frames_ = Buffer();
+      return discarded_frames_;
+    }
+    link = &create_link(receiver);
+  }
+  if (urgency == Urgency::kImmediate) {
+    schedule_flush(*link);
+  } else if (!link->has_deferred_frames && !link->has_immediate_frames) {
+    defer_flush(*link);
+  }
+  return link->connection ? link->connection->get_send_buffer() : link->pending_frames;
+}
+
+std::size_t LinkTable::get_queued_bytes(Endpoint receiver) const {
+  const Link* link = find_link(receiver);
+  return link == nullptr ? 0 : count_queued_bytes(*link);
+}
+
+void LinkTable::close_link(Endpoint peer) {
+  Link* link = find_link(peer);
+  if (link == nullptr || link->mailbox != nullptr) {
+    return;
+  }
+  link->is_closed = true;
+  if (link->connection) {
+    link->connection->close();
+  } else {
+    connector_.cancel_dial(peer);
+  }
+  if (peer.is_client()) {
+    client_count_.add(-1);
+    client_buffer_bytes_.add(-static_cast<std::int64_t>(link->accounted_bytes));
+  }
+  closed_links_.push_back(std::move(links_[peer]));
+  links_.erase(peer);
+}
+
+void LinkTable::fail_link(Link& link, const Status& status) {
+  if (link.connection && status.get_code() != ErrorCode::kIoError) {
+    dropped_count_.add();
+    context_.log_warning(fmt::format("closed the connection with {} ({})",
+                                     describe_process(link.endpoint.node), link.peer.identity.name),
+                         status);
+    link.connection->send_rejection(status);
+  }
+  failures_.push_back({link.endpoint, classify_failure(status), status.get_message()});
+  close_link(link.endpoint);
+}
+
+Status LinkTable::check_admission(const AuthenticatedPeer& peer) {
+  const std::uint32_t max_count = context_.settings.max_client_connections;
+  if (peer.identity.endpoint.is_client()) {
+    if (client_count_.get() >= max_count) {
+      return make_error(ErrorCode::kOverloaded, "max_client_connections ({}) is reached",
+                        max_count);
+    }
+    return {};
+  }
+  const Link* link = find_link(peer.identity.endpoint);
+  if (link != nullptr && link->peer.identity.incarnation == peer.identity.incarnation &&
+      link->peer.sequence > peer.sequence) {
+    return {ErrorCode::kAlreadyExists, "a newer connection is established"};
+  }
+  return {};
+}
+
+void LinkTable::handle_connected(Endpoint endpoint, AuthenticatedPeer peer,
+                                 std::unique_ptr<Connection> connection, ByteView frames) {
+  if (endpoint.is_client()) {
+    endpoint.lane = ++last_client_lane_;
+    client_count_.add();
+  }
+  Link* link = find_link(endpoint);
+  if (link != nullptr && link->connection) {
+    fail_link(*link, {ErrorCode::kIoError, "the peer opened a new connection"});
+  }
+  if (link == nullptr || link->is_closed) {
+    link = &create_link(endpoint);
+  }
+  link->peer = std::move(peer);
+  link->connection = std::move(connection);
+  link->connection->set_link(link);
+  link->connection->get_send_buffer().append(link->pending_frames.get_view());
+  link->pending_frames = Buffer();
+  schedule_flush(*link);
+  deliver_frames(*link, frames);
+}
+
+void LinkTable::handle_dial_failure(Endpoint peer, LinkFailure failure, const Status& status) {
+  failures_.push_back({peer, failure, status.get_message()});
+  links_.at(peer)->pending_frames = Buffer();
+}
+
+void LinkTable::handle_event(Link& link, std::uint32_t events, std::size_t quota) {
+  if ((events & ~EPOLLOUT) != 0) {
+    const Result<ByteView> frames = link.connection->read_frames(
+        context_.arena, quota,
+        link.endpoint.is_client() ? kMaxClientPayloadSize : kMaxNodePayloadSize);
+    if (!frames.is_ok()) {
+      fail_link(link, frames.get_status());
+      return;
+    }
+    deliver_frames(link, *frames);
+  }
+  if ((events & EPOLLOUT) != 0) {
+    flush_link(link, /*is_writable=*/true);
+  }
+  account_client_buffers(link);
+}
+
+void LinkTable::deliver_frames(Link& link, ByteView frames) {
+  received_bytes_.add(std::ssize(frames));
+  Message message{.sender = link.endpoint, .role = link.peer.user.role};
+  if (link.endpoint.is_client()) {
+    message.user = link.peer.identity.name;
+  } else {
+    message.incarnation = link.peer.identity.incarnation;
+  }
+  while (!frames.empty() && !link.is_closed) {
+    const Frame frame = *consume_frame(frames);
+    if (!is_permitted(get_family(frame.type), link.endpoint)) [[unlikely]] {
+      fail_link(link, make_frame_error(frame, link.endpoint));
+      return;
+    }
+    message.type = frame.type;
+    message.payload = frame.payload;
+    actor_->handle_message(message, context_.now);
+  }
+}
+
+void LinkTable::schedule_flush(Link& link) {
+  if (!link.has_immediate_frames) {
+    link.has_immediate_frames = true;
+    immediate_links_.push_back(&link);
+  }
+}
+
+void LinkTable::defer_flush(Link& link) {
+  link.has_deferred_frames = true;
+  link.deferred_deadline = context_.now + context_.settings.deferred_flush_delay;
+  deferred_deadline_ = std::min(deferred_deadline_, link.deferred_deadline);
+  if (!std::exchange(link.is_in_deferred_list, true)) {
+    deferred_links_.push_back(&link);
+  }
+}
+
+void LinkTable::flush() {
+  for (Link* link : immediate_links_) {
+    link->has_immediate_frames = false;
+    link->has_deferred_frames = false;
+    if (count_queued_bytes(*link) != 0) {
+      flush_link(*link, /*is_writable=*/false);
+      account_client_buffers(*link);
+    }
+  }
+  immediate_links_.clear();
+}
+
+void LinkTable::flush_link(Link& link, bool is_writable) {
+  const NetworkSettings& settings = context_.settings;
+  if (link.is_closed) {
+    return;
+  }
+  if (link.mailbox != nullptr) {
+    link.mailbox->post_batch({context_.self.lane, std::exchange(link.pending_frames, Buffer())});
+  } else if (count_queued_bytes(link) > settings.peer_send_buffer_bytes) {
+    fail_link(link, make_error(ErrorCode::kOverloaded, "peer_send_buffer_bytes ({}) is exceeded",
+                               settings.peer_send_buffer_bytes));
+  } else if (!link.connection) {
+    context_.now = read_clock();  // A client may flush long after its last iteration.
+    connector_.start_dial(link.endpoint);
+  } else {
+    write_count_.add();
+    shrink_time_ = std::min(shrink_time_, context_.now + kShrinkInterval);
+    const Status status = link.connection->flush(
+        is_writable, link.endpoint.is_client() ? settings.client_send_buffer_bytes : SIZE_MAX);
+    if (!status.is_ok()) {
+      fail_link(link, status);
+    }
+  }
+}
+
+void LinkTable::account_client_buffers(Link& link) {
+  if (!link.endpoint.is_client() || link.is_closed) {
+    return;
+  }
+  const std::size_t bytes = link.connection->get_buffered_bytes();
+  client_buffer_bytes_.add(
+      static_cast<std::int64_t>(bytes - std::exchange(link.accounted_bytes, bytes)));
+  const std::size_t limit = context_.settings.total_client_buffer_bytes;
+  while (std::cmp_greater(client_buffer_bytes_.get(), limit)) {
+    const auto largest =
+        std::max_element(links_.begin(), links_.end(), [](const auto& left, const auto& right) {
+          return left.second->accounted_bytes < right.second->accounted_bytes;
+        });
+    fail_link(*largest->second, make_error(ErrorCode::kOverloaded,
+                                           "total_client_buffer_bytes ({}) is exceeded", limit));
+  }
+}
+
+void LinkTable::revalidate_peers() {
+  const std::uint64_t revision = context_.authenticator->get_revision();
+  if (std::exchange(validated_revision_, revision) == revision) {
+    return;
+  }
+  std::vector<Link*> connected_links;
+  for (const auto& [endpoint, link] : links_) {
+    if (link->connection) {
+      connected_links.push_back(link.get());
+    }
+  }
+  for (Link* link : connected_links) {
+    if (const Status status = context_.authenticator->revalidate_peer(link->peer);
+        !status.is_ok()) {
+      fail_link(*link, status);
+    }
+  }
+}
+
+void LinkTable::run_timers() {
+  connector_.run_timers();
+  if (context_.now >= deferred_deadline_) {
+    schedule_due_deferred_links();
+  }
+  if (context_.now >= shrink_time_) {
+    shrink_buffers();
+  }
+  for (const Failure& failure : failures_) {
+    actor_->handle_link_failure(failure.peer, failure.kind, failure.reason, context_.now);
+  }
+  failures_.clear();
+}
+
+void LinkTable::schedule_due_deferred_links() {
+  // Links that are nearly due share this wake-up.
+  const TimePoint due_time = context_.now + context_.settings.deferred_flush_delay / 4;
+  deferred_deadline_ = kNever;
+  std::erase_if(deferred_links_, [&](Link* link) {
+    link->is_in_deferred_list = link->has_deferred_frames && link->deferred_deadline > due_time;
+    if (link->is_in_deferred_list) {
+      deferred_deadline_ = std::min(deferred_deadline_, link->deferred_deadline);
+    } else if (link->has_deferred_frames) {
+      schedule_flush(*link);
+    }
+    return !link->is_in_deferred_list;
+  });
+}
+
+void LinkTable::shrink_buffers() {
+  shrink_time_ = kNever;
+  for (const auto& [endpoint, link] : links_) {
+    if (link->connection && link->connection->shrink_buffers()) {
+      shrink_time_ = context_.now + kShrinkInterval;
+    }
+  }
+}
+
+void LinkTable::release_closed_links() {
+  if (!closed_links_.empty()) {
+    const auto is_closed = [](const Link* link) { return link->is_closed; };
+    std::erase_if(immediate_links_, is_closed);
+    std::erase_if(deferred_links_, is_closed);
+    closed_links_.clear();
+  }
+}
+
+TimePoint LinkTable::get_next_deadline() const {
+  if (!failures_.empty() || !immediate_links_.empty()) {
+    return context_.now;
+  }
+  return std::min({deferred_deadline_, shrink_time_, connector_.get_next_deadline()});
+}
+
+}  // namespace tessdb

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+#include <vector>
+
+#include "io/connector.h"
+#include "io/mailbox.h"
+
+namespace tessdb {
+
+// The path to one endpoint: a mailbox, a connection, or neither while it is being dialed. A link
+// never changes its connection: a failure closes the link, and the next frame creates another.
+struct Link {
+  Endpoint endpoint;
+  bool is_closed = false;
+  bool has_immediate_frames = false;
+  bool has_deferred_frames = false;
+  bool is_in_deferred_list = false;
+  std::unique_ptr<Connection> connection;
+  Mailbox* mailbox = nullptr;
+  Buffer pending_frames;  // Used while there is no connection.
+  TimePoint deferred_deadline;
+  std::size_t accounted_bytes = 0;  // A client's share of total_client_buffer_bytes.
+  AuthenticatedPeer peer;
+};
+
+// The links of one event loop: queues and flushes outgoing frames, delivers incoming ones and
+// enforces the buffer limits. See Transport for the contract of its methods. Not thread-safe.
+class LinkTable final : private Connector::Observer {
+ public:
+  // `context` must outlive the table. `mailboxes` has the lanes of this process.
+  LinkTable(LoopContext& context, MailboxMap mailboxes);
+
+  Connector& get_connector() { return connector_; }
+  // Sets the receiver of messages and link failures.
+  void set_actor(Actor& actor) { actor_ = &actor; }
+
+  Buffer& get_send_buffer(Endpoint receiver, Urgency urgency);
+  [[nodiscard]] std::size_t get_queued_bytes(Endpoint receiver) const;
+  void close_link(Endpoint peer);
+
+  // Reads about `quota` bytes if `events` allows it.
+  void handle_event(Link& link, std::uint32_t events, std::size_t quota);
+  // Closes the links of peers that the authenticator no longer accepts.
+  void revalidate_peers();
+  // Runs the timers and reports link failures. Call before Actor::poll.
+  void run_timers();
+  void flush();
+  // Frees closed links. Call after Actor::poll, because delivered messages refer to them.
+  void release_closed_links();
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+ private:
+  struct Failure {
+    Endpoint peer;
+    LinkFailure kind;
+    std::string reason;
+  };
+
+  Status check_admission(const AuthenticatedPeer& peer) override;
+  void handle_connected(Endpoint endpoint, AuthenticatedPeer peer,
+                        std::unique_ptr<Connection> connection, ByteView frames) override;
+  void handle_dial_failure(Endpoint peer, LinkFailure failure, const Status& status) override;
+
+  [[nodiscard]] Link* find_link(Endpoint endpoint) const;
+  Link& create_link(Endpoint endpoint);
+  void fail_link(Link& link, const Status& status);
+  void deliver_frames(Link& link, ByteView frames);
+  void schedule_flush(Link& link);
+  void defer_flush(Link& link);
+  void flush_link(Link& link, bool is_writable);
+  void account_client_buffers(Link& link);
+  void schedule_due_deferred_links();
+  void shrink_buffers();
+
+  LoopContext& context_;
+  MailboxMap mailboxes_;
+  Connector connector_;
+  Actor* actor_ = nullptr;
+  boost::unordered_flat_map<Endpoint, std::unique_ptr<Link>> links_;
+  std::vector<Link*> immediate_links_;
+  std::vector<Link*> deferred_links_;
+  std::vector<std::unique_ptr<Link>> closed_links_;
+  std::vector<Failure> failures_;
+  Buffer discarded_frames_;
+  Lane last_client_lane_ = 0;
+  std::uint64_t validated_revision_ = 0;
+  TimePoint deferred_deadline_ = kNever;
+  TimePoint shrink_time_ = kNever;
+
+  Metric& client_count_;
+  Metric& client_buffer_bytes_;
+  Metric& dropped_count_;
+  Metric& received_bytes_;
+  Metric& write_count_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,48 @@
+#pragma once
+
+// Non-blocking TCP sockets. A refused connection is kNotFound; other failures are kIoError.
+
+#include <netinet/in.h>
+
+#include <optional>
+#include <string>
+
+#include "common/file_descriptor.h"
+#include "common/settings/network.h"
+
+namespace tessdb {
+
+// An IPv4 or IPv6 address and a port.
+union SocketAddress {
+  sockaddr_in6 ipv6{};
+  sockaddr_in ipv4;
+  sockaddr generic;
+
+  [[nodiscard]] bool is_ipv4() const { return generic.sa_family == AF_INET; }
+  [[nodiscard]] bool is_loopback() const;
+  [[nodiscard]] std::uint16_t get_port() const { return ntohs(ipv4.sin_port); }
+  void set_port(std::uint16_t port) { ipv4.sin_port = htons(port); }
+};
+
+// Returns "ADDRESS:PORT", with an IPv6 address in brackets.
+std::string to_string(const SocketAddress& address);
+
+// Returns std::nullopt unless `host` is a numeric address. Never blocks.
+std::optional<SocketAddress> parse_numeric_address(const std::string& host);
+// May block on DNS. Prefers IPv4, so that a listener and its peers choose the same address.
+Result<SocketAddress> resolve_address(const std::string& host, std::uint16_t port);
+
+Result<FileDescriptor> open_listener(const SocketAddress& address);
+SocketAddress get_local_address(const FileDescriptor& socket);
+// Returns a descriptor that is not open if no connection is pending.
+Result<FileDescriptor> accept_connection(const FileDescriptor& listener,
+                                         SocketAddress& peer_address);
+
+// The socket becomes writable when the attempt ends; finish_connect then returns its result.
+Result<FileDescriptor> start_connect(const SocketAddress& address);
+Status finish_connect(const FileDescriptor& socket, const SocketAddress& address);
+
+// Disables Nagle's algorithm and makes the kernel detect a peer that vanished or stopped reading.
+void configure_connection(const FileDescriptor& socket, const NetworkSettings& settings);
+
+}  // namespace tessdb

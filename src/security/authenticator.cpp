@@ -1,0 +1,179 @@
+#include "security/authenticator.h"
+
+#include "security/secret_file.h"
+
+namespace tessdb {
+namespace {
+
+// The cluster key is random, so a constant salt suffices and lets each node derive the keys once.
+constexpr const char* kClusterKeySalt = "tessdb cluster key";
+constexpr std::size_t kMinClusterKeySize = 32;
+
+std::string format_address(const ProcessConfig& process) {
+  return fmt::format("{}:{}", process.host, process.port);
+}
+
+std::string describe_topology(const Topology& topology) {
+  return fmt::format("{} groups of {} nodes with {} workers", topology.group_count,
+                     topology.replica_count, topology.worker_count);
+}
+
+Result<std::string> read_cluster_key(const SecuritySettings& settings) {
+  const std::string path = get_credential_path(settings, kClusterKeyFile);
+  Result<std::string> key = read_secret_file(path);
+  if (key.get_code() == ErrorCode::kNotFound) {
+    return make_error(ErrorCode::kNotFound,
+                      "{} does not exist; run `tessdb credentials` once for the cluster and copy "
+                      "its files to this host",
+                      path);
+  }
+  if (key.is_ok() && key->size() < kMinClusterKeySize) {
+    return make_error(ErrorCode::kInvalidArgument, "{} has {} characters; expected at least {}",
+                      path, key->size(), kMinClusterKeySize);
+  }
+  return key;
+}
+
+}  // namespace
+
+std::string describe_process(NodeId node) {
+  if (node == kClientNodeId) {
+    return "the client";
+  }
+  return node == kArbitratorId ? "the arbitrator" : fmt::format("node {}", node);
+}
+
+Authenticator::Authenticator(const ClientCredentials& credentials)
+    : identity_{.name = credentials.user},
+      password_(credentials.password),
+      tls_policy_(credentials.tls),
+      ca_file_(credentials.ca_file) {}
+
+Result<std::shared_ptr<Authenticator>> Authenticator::create_for_node(const ClusterConfig& config,
+                                                                      NodeId node,
+                                                                      Incarnation incarnation,
+                                                                      bool needs_tls) {
+  const SecuritySettings& settings = config.security;
+  const ProcessConfig& process = config.processes.at(node.value);
+  TESSDB_ASSIGN_OR_RETURN(key, read_cluster_key(settings));
+  auto result = std::make_shared<Authenticator>(
+      ClientCredentials{"", key, get_credential_path(settings, kCaCertificateFile), settings.tls});
+  result->identity_ = {{}, {node}, incarnation, config.topology, format_address(process)};
+  result->config_ = &config;
+  result->cluster_verifier_ =
+      result->password_.derive_keys(kClusterKeySalt, kScramIterationCount).verifier;
+  TESSDB_RETURN_IF_ERROR(result->users_.emplace(settings).reload().get_status());
+  if (needs_tls) {
+    const std::string path = get_credential_path(settings, get_host_certificate_file(process.host));
+    TESSDB_ASSIGN_OR_RETURN(context, TlsContext::create_server(path));
+    result->server_context_ = context;
+    TESSDB_RETURN_IF_ERROR(result->load_client_context());
+  }
+  return result;
+}
+
+SessionIdentity Authenticator::get_identity(Lane lane) const {
+  SessionIdentity identity = identity_;
+  identity.cluster_id = cluster_id_;
+  identity.endpoint.lane = lane;
+  return identity;
+}
+
+void Authenticator::set_cluster_id(ClusterId cluster_id) {
+  if (cluster_id_.exchange(cluster_id) != cluster_id) {
+    ++revision_;
+  }
+}
+
+Result<bool> Authenticator::reload_users() {
+  TESSDB_ASSIGN_OR_RETURN(has_changed, users_->reload());
+  if (has_changed) {
+    ++revision_;
+  }
+  return has_changed;
+}
+
+Result<std::string> Authenticator::compute_proof(ScramClient& exchange,
+                                                 const std::string& server_first,
+                                                 const std::string& binding_data) {
+  // The threads of a node share `password_`, so they must not update its cached keys.
+  ScramPassword copy = password_;
+  return exchange.handle_server_first(server_first, config_ != nullptr ? copy : password_,
+                                      binding_data);
+}
+
+User Authenticator::get_user(const SessionIdentity& peer) const {
+  return peer.endpoint.is_client() ? users_->get_user(peer.name)
+                                   : User{Role::kNode, cluster_verifier_};
+}
+
+Status Authenticator::validate_identity(const SessionIdentity& peer) const {
+  const ClusterId cluster_id = cluster_id_;
+  if (cluster_id.value != 0 && peer.cluster_id.value != 0 && peer.cluster_id != cluster_id) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} has cluster ID {:016x}, but {} has cluster ID {:016x}",
+                      describe_process(peer.endpoint.node), peer.cluster_id,
+                      describe_process(identity_.endpoint.node), cluster_id);
+  }
+  return config_ == nullptr || peer.endpoint.is_client() ? Status() : validate_node(peer);
+}
+
+// Only one process can listen at an address, so the address check excludes a second process that
+// claims the ID of a running node.
+Status Authenticator::validate_node(const SessionIdentity& peer) const {
+  const NodeId node = peer.endpoint.node;
+  const auto make_mismatch_error = [&](std::string_view actual, std::string_view expected) {
+    return make_error(ErrorCode::kFailedPrecondition, "{} is configured with {}, but {} expects {}",
+                      describe_process(node), actual, describe_process(identity_.endpoint.node),
+                      expected);
+  };
+  if (peer.topology != config_->topology || node.value >= config_->processes.size()) {
+    return make_mismatch_error(describe_topology(peer.topology),
+                               describe_topology(config_->topology));
+  }
+  const std::string address = format_address(config_->processes[node.value]);
+  if (peer.name != address) {
+    return make_mismatch_error("address " + peer.name, address);
+  }
+  if (node == identity_.endpoint.node) {
+    return make_error(ErrorCode::kFailedPrecondition, "{} is already running at {}",
+                      describe_process(node), address);
+  }
+  return {};
+}
+
+Status Authenticator::revalidate_peer(const AuthenticatedPeer& peer) const {
+  if (peer.identity.endpoint.is_client() && get_user(peer.identity) != peer.user) {
+    // Not a final error: the handshake of the next connection decides.
+    return make_error(ErrorCode::kUnavailable, "user \"{}\" was changed or removed",
+                      peer.identity.name);
+  }
+  return validate_identity(peer.identity);
+}
+
+Status Authenticator::load_client_context() {
+  TESSDB_ASSIGN_OR_RETURN(context, TlsContext::create_client(ca_file_));
+  client_context_ = context;
+  return {};
+}
+
+Result<std::unique_ptr<TlsSession>> Authenticator::create_tls_client(const std::string& host) {
+  if (!client_context_ && config_ != nullptr) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} requires TLS, but this process started with loopback peers only", host);
+  }
+  if (!client_context_) {
+    TESSDB_RETURN_IF_ERROR(load_client_context());
+  }
+  return std::make_unique<TlsSession>(*client_context_, host);
+}
+
+Result<std::unique_ptr<TlsSession>> Authenticator::create_tls_server() const {
+  if (!server_context_) {
+    return make_error(ErrorCode::kFailedPrecondition, "{} is configured without TLS",
+                      describe_process(identity_.endpoint.node));
+  }
+  return std::make_unique<TlsSession>(*server_context_);
+}
+
+}  // namespace tessdb

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+
+#include "security/credentials.h"
+#include "security/session_messages.h"
+#include "security/tls.h"
+#include "security/user_store.h"
+
+namespace tessdb {
+
+// The result of a handshake.
+struct AuthenticatedPeer {
+  SessionIdentity identity;
+  User user;  // For a node, only the role is meaningful.
+  // Of two connections with one incarnation of a peer, the peer uses the one with the higher value.
+  std::uint64_t sequence = 0;
+};
+
+// Returns "node N", "the arbitrator" or "the client".
+std::string describe_process(NodeId node);
+
+// The identity and secrets of one server process or one client, and the rules for its peers.
+// A server's authenticator is thread-safe; a client's is not.
+class Authenticator {
+ public:
+  // Reads the credentials directory. `config` must outlive the result. `needs_tls` makes the
+  // certificates required.
+  static Result<std::shared_ptr<Authenticator>> create_for_node(const ClusterConfig& config,
+                                                                NodeId node,
+                                                                Incarnation incarnation,
+                                                                bool needs_tls);
+  // Creates the authenticator of a client.
+  explicit Authenticator(const ClientCredentials& credentials);
+
+  [[nodiscard]] SessionIdentity get_identity(Lane lane) const;
+  void set_cluster_id(ClusterId cluster_id);
+  // Rereads the users file and returns whether it changed. Precondition: this is a node.
+  Result<bool> reload_users();
+
+  // Returns the client-final message of `exchange`.
+  Result<std::string> compute_proof(ScramClient& exchange, const std::string& server_first,
+                                    const std::string& binding_data);
+  // Returns the role and verifier that apply to `peer`. Precondition: this is a node.
+  [[nodiscard]] User get_user(const SessionIdentity& peer) const;
+
+  // Returns an error if `peer` belongs to another cluster or contradicts the configuration.
+  Status validate_identity(const SessionIdentity& peer) const;
+  // Returns an error if `peer` would no longer be accepted. The result can change only when
+  // get_revision does.
+  Status revalidate_peer(const AuthenticatedPeer& peer) const;
+  [[nodiscard]] std::uint64_t get_revision() const { return revision_; }
+
+  [[nodiscard]] const TlsPolicy& get_tls_policy() const { return tls_policy_; }
+  Result<std::unique_ptr<TlsSession>> create_tls_client(const std::string& host);
+  Result<std::unique_ptr<TlsSession>> create_tls_server() const;
+
+ private:
+  Status load_client_context();
+  Status validate_node(const SessionIdentity& peer) const;
+
+  SessionIdentity identity_;
+  std::atomic<ClusterId> cluster_id_;
+  std::atomic<std::uint64_t> revision_ = 0;
+  ScramPassword password_;
+  TlsPolicy tls_policy_;
+  std::string ca_file_;
+  std::optional<TlsContext> client_context_;
+
+  // Only a node has these.
+  const ClusterConfig* config_ = nullptr;
+  ScramVerifier cluster_verifier_;
+  std::optional<UserStore> users_;
+  std::optional<TlsContext> server_context_;
+};
+
+}  // namespace tessdb

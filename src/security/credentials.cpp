@@ -1,0 +1,147 @@
+#include "security/credentials.h"
+
+#include <absl/strings/ascii.h>
+
+#include <filesystem>
+
+#include "security/certificates.h"
+#include "security/crypto.h"
+#include "security/secret_file.h"
+#include "security/user_store.h"
+
+namespace tessdb {
+namespace {
+
+Status create_private_directory(const std::string& path) {
+  std::error_code error;
+  if (std::filesystem::create_directories(path, error)) {
+    std::filesystem::permissions(path, std::filesystem::perms::owner_all, error);
+  }
+  if (error) {
+    return make_error(ErrorCode::kIoError, "cannot create {}: {}", path, error.message());
+  }
+  return {};
+}
+
+Status validate_host(const std::string& host) {
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) ||
+           std::string_view(".-_:").find(character) != std::string_view::npos;
+  };
+  if (host.empty() || !std::all_of(host.begin(), host.end(), is_allowed)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "host is \"{}\"; expected a DNS name or a numeric address", host);
+  }
+  return {};
+}
+
+// Each step writes last the file whose presence skips it, so an interrupted run can be repeated.
+class CredentialGenerator {
+ public:
+  explicit CredentialGenerator(const SecuritySettings& settings) : settings_(settings) {}
+
+  Status create_cluster_key() {
+    return has_file(kClusterKeyFile) ? Status()
+                                     : write_file(kClusterKeyFile, generate_secret() + "\n");
+  }
+
+  Status create_admin_user() {
+    if (has_file(kUsersFile)) {
+      return {};
+    }
+    if (!has_file(kAdminPasswordFile)) {
+      TESSDB_RETURN_IF_ERROR(write_file(kAdminPasswordFile, generate_secret() + "\n"));
+    }
+    TESSDB_ASSIGN_OR_RETURN(password, read_file(kAdminPasswordFile));
+    created_paths_.push_back(get_credential_path(settings_, kUsersFile));
+    return add_user(settings_, std::string(kAdminUser), Role::kAdmin, password);
+  }
+
+  Status create_authority() {
+    if (has_file(kCaCertificateFile)) {
+      return {};
+    }
+    TESSDB_ASSIGN_OR_RETURN(authority, create_certificate_authority());
+    TESSDB_RETURN_IF_ERROR(write_file(kCaKeyFile, authority.private_key));
+    return write_file(kCaCertificateFile, authority.certificate);
+  }
+
+  Status create_host_certificate(const std::string& host) {
+    TESSDB_RETURN_IF_ERROR(validate_host(host));
+    const std::string file_name = get_host_certificate_file(host);
+    if (has_file(file_name)) {
+      return {};
+    }
+    TESSDB_ASSIGN_OR_RETURN(key, read_file(kCaKeyFile));
+    TESSDB_ASSIGN_OR_RETURN(certificate, read_file(kCaCertificateFile));
+    TESSDB_ASSIGN_OR_RETURN(issued, issue_host_certificate({key, certificate}, host));
+    return write_file(file_name, issued.private_key + issued.certificate);
+  }
+
+  [[nodiscard]] const std::vector<std::string>& get_created_paths() const { return created_paths_; }
+
+ private:
+  [[nodiscard]] bool has_file(std::string_view name) const {
+    return access(get_credential_path(settings_, name).c_str(), F_OK) == 0;
+  }
+
+  Result<std::string> read_file(std::string_view name) const {
+    return read_secret_file(get_credential_path(settings_, name));
+  }
+
+  Status write_file(std::string_view name, std::string_view content) {
+    created_paths_.push_back(get_credential_path(settings_, name));
+    return write_secret_file(created_paths_.back(), content);
+  }
+
+  const SecuritySettings& settings_;
+  std::vector<std::string> created_paths_;
+};
+
+}  // namespace
+
+std::string get_host_certificate_file(std::string_view host) {
+  return fmt::format("host-{}.pem", host);
+}
+
+std::string get_credential_path(const SecuritySettings& settings, std::string_view file_name) {
+  return (std::filesystem::path(settings.credentials_directory) / file_name).lexically_normal();
+}
+
+Result<std::vector<std::string>> generate_credentials(const ClusterConfig& config,
+                                                      const std::vector<std::string>& extra_hosts) {
+  TESSDB_RETURN_IF_ERROR(create_private_directory(config.security.credentials_directory));
+  CredentialGenerator generator(config.security);
+  TESSDB_RETURN_IF_ERROR(generator.create_cluster_key());
+  TESSDB_RETURN_IF_ERROR(generator.create_admin_user());
+  TESSDB_RETURN_IF_ERROR(generator.create_authority());
+  for (const ProcessConfig& process : config.processes) {
+    TESSDB_RETURN_IF_ERROR(generator.create_host_certificate(process.host));
+  }
+  for (const std::string& host : extra_hosts) {
+    TESSDB_RETURN_IF_ERROR(generator.create_host_certificate(host));
+  }
+  return generator.get_created_paths();
+}
+
+Result<ClientCredentials> load_client_credentials(const SecuritySettings& settings) {
+  const char* user = std::getenv("TESSDB_USER");
+  ClientCredentials credentials{.user = std::string(user != nullptr ? user : kAdminUser),
+                                .ca_file = get_credential_path(settings, kCaCertificateFile),
+                                .tls = settings.tls};
+  if (const char* password = std::getenv("TESSDB_PASSWORD")) {
+    credentials.password = password;
+    return credentials;
+  }
+  const Result<std::string> password =
+      read_secret_file(get_credential_path(settings, credentials.user + "_password"));
+  if (!password.is_ok()) {
+    return make_error(ErrorCode::kUnauthenticated,
+                      "no password for user \"{}\": TESSDB_PASSWORD is not set; {}",
+                      credentials.user, password.get_status().get_message());
+  }
+  credentials.password = *password;
+  return credentials;
+}
+
+}  // namespace tessdb

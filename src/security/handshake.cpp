@@ -1,0 +1,171 @@
+#include "security/handshake.h"
+
+#include <absl/strings/ascii.h>
+
+#include "common/errors.h"
+
+namespace tessdb {
+namespace {
+
+using Progress = std::optional<AuthenticatedPeer>;
+
+constexpr const char* kBindingType = "tessdb-identities";
+
+// Keeps text from a peer from forging log lines.
+std::string make_printable(std::string_view text) {
+  constexpr std::size_t kMaxSize = 400;
+  std::string result(text.substr(0, kMaxSize));
+  std::replace_if(result.begin(), result.end(), std::not_fn(absl::ascii_isprint), '?');
+  return result;
+}
+
+std::string bind_identities(const SessionIdentity& initiator, const SessionIdentity& acceptor) {
+  return compute_sha256(encode_to_string(kProtocolVersion, initiator, acceptor));
+}
+
+template <typename M>
+Result<M> decode_expected(const Frame& frame) {
+  if (frame.type == SessionRejection::kType) {
+    return decode_rejection(frame.payload);
+  }
+  std::optional<M> message = frame.type == M::kType ? decode<M>(frame.payload) : std::nullopt;
+  if (!message) {
+    return make_error(ErrorCode::kCorruption,
+                      "malformed handshake frame of type {:#06x}; expected a valid frame of type "
+                      "{:#06x}",
+                      static_cast<unsigned>(frame.type), static_cast<unsigned>(M::kType));
+  }
+  return std::move(*message);
+}
+
+class InitiatorHandshake final : public Handshake {
+ public:
+  InitiatorHandshake(Authenticator& authenticator, Lane lane, std::optional<Endpoint> expected_peer,
+                     std::uint64_t sequence, Buffer& output)
+      : authenticator_(authenticator),
+        identity_(authenticator.get_identity(lane)),
+        expected_peer_(expected_peer) {
+    append_frame(output,
+                 SessionHello{kProtocolVersion, identity_, sequence, exchange_.get_client_first()});
+  }
+
+  Result<Progress> handle_frame(const Frame& frame, std::uint64_t /*sequence*/,
+                                Buffer& output) override {
+    return peer_ ? handle_welcome(frame) : handle_challenge(frame, output);
+  }
+
+ private:
+  Result<Progress> handle_challenge(const Frame& frame, Buffer& output) {
+    TESSDB_ASSIGN_OR_RETURN(challenge, decode_expected<SessionChallenge>(frame));
+    peer_ = challenge.identity;
+    const Endpoint actual = peer_->endpoint;
+    const Endpoint expected = expected_peer_.value_or(actual);
+    if (actual.is_client()) {
+      return Status(ErrorCode::kCorruption, "the server claims to be a client");
+    }
+    if (actual != expected) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the address belongs to lane {} of {}; expected lane {} of {}", actual.lane,
+                        describe_process(actual.node), expected.lane,
+                        describe_process(expected.node));
+    }
+    TESSDB_ASSIGN_OR_RETURN(proof,
+                            authenticator_.compute_proof(exchange_, challenge.server_first,
+                                                         bind_identities(identity_, *peer_)));
+    append_frame(output, SessionProof{proof});
+    return Progress();
+  }
+
+  Result<Progress> handle_welcome(const Frame& frame) {
+    TESSDB_ASSIGN_OR_RETURN(welcome, decode_expected<SessionWelcome>(frame));
+    TESSDB_RETURN_IF_ERROR(exchange_.handle_server_final(welcome.server_final));
+    TESSDB_RETURN_IF_ERROR(authenticator_.validate_identity(*peer_));
+    if (identity_.endpoint.is_client() && peer_->cluster_id.value != 0) {
+      authenticator_.set_cluster_id(peer_->cluster_id);
+    }
+    return Progress({*peer_, {Role::kNode}, welcome.sequence});
+  }
+
+  Authenticator& authenticator_;
+  SessionIdentity identity_;
+  std::optional<Endpoint> expected_peer_;
+  ScramClient exchange_{kBindingType};
+  std::optional<SessionIdentity> peer_;
+};
+
+class AcceptorHandshake final : public Handshake {
+ public:
+  AcceptorHandshake(const Authenticator& authenticator, Lane lane)
+      : authenticator_(authenticator), lane_(lane) {}
+
+  Result<Progress> handle_frame(const Frame& frame, std::uint64_t sequence,
+                                Buffer& output) override {
+    return exchange_ ? handle_proof(frame, sequence, output) : handle_hello(frame, output);
+  }
+
+ private:
+  Result<Progress> handle_hello(const Frame& frame, Buffer& output) {
+    const auto version = Decoder(frame.payload).read<std::uint16_t>();
+    if (frame.type == SessionHello::kType && version != kProtocolVersion) {
+      return make_error(ErrorCode::kFailedPrecondition, "protocol version is {}; expected {}",
+                        version, kProtocolVersion);
+    }
+    TESSDB_ASSIGN_OR_RETURN(hello, decode_expected<SessionHello>(frame));
+    const SessionIdentity identity = authenticator_.get_identity(lane_);
+    peer_ = {hello.identity, authenticator_.get_user(hello.identity), hello.sequence};
+    exchange_.emplace(peer_.user.verifier,
+                      ChannelBinding{kBindingType, bind_identities(hello.identity, identity)});
+    TESSDB_ASSIGN_OR_RETURN(server_first, exchange_->handle_client_first(hello.client_first));
+    append_frame(output, SessionChallenge{identity, server_first});
+    return Progress();
+  }
+
+  Result<Progress> handle_proof(const Frame& frame, std::uint64_t sequence, Buffer& output) {
+    TESSDB_ASSIGN_OR_RETURN(proof, decode_expected<SessionProof>(frame));
+    const Result<std::string> server_final = exchange_->handle_client_final(proof.client_final);
+    if (!server_final.is_ok()) {
+      return make_authentication_error();
+    }
+    TESSDB_RETURN_IF_ERROR(authenticator_.validate_identity(peer_.identity));
+    append_frame(output, SessionWelcome{sequence, *server_final});
+    return Progress(peer_);
+  }
+
+  Status make_authentication_error() const {
+    if (peer_.identity.endpoint.is_client()) {
+      return make_error(ErrorCode::kUnauthenticated,
+                        "password authentication failed for user \"{}\"",
+                        make_printable(peer_.identity.name));
+    }
+    return make_error(ErrorCode::kUnauthenticated, "{} and {} have different cluster keys",
+                      describe_process(peer_.identity.endpoint.node),
+                      describe_process(authenticator_.get_identity(lane_).endpoint.node));
+  }
+
+  const Authenticator& authenticator_;
+  Lane lane_;
+  AuthenticatedPeer peer_;
+  std::optional<ScramServer> exchange_;
+};
+
+}  // namespace
+
+std::unique_ptr<Handshake> initiate_handshake(Authenticator& authenticator, Lane lane,
+                                              std::optional<Endpoint> expected_peer,
+                                              std::uint64_t sequence, Buffer& output) {
+  return std::make_unique<InitiatorHandshake>(authenticator, lane, expected_peer, sequence, output);
+}
+
+std::unique_ptr<Handshake> accept_handshake(const Authenticator& authenticator, Lane lane) {
+  return std::make_unique<AcceptorHandshake>(authenticator, lane);
+}
+
+Status decode_rejection(ByteView payload) {
+  const std::optional<SessionRejection> rejection = decode<SessionRejection>(payload);
+  if (!rejection || rejection->status.is_ok()) {
+    return {ErrorCode::kCorruption, "malformed rejection frame"};
+  }
+  return {rejection->status.get_code(), make_printable(rejection->status.get_message())};
+}
+
+}  // namespace tessdb

@@ -1,0 +1,53 @@
+#pragma once
+
+// The kSession family. The initiator sends Hello and Proof; the acceptor answers with Challenge and
+// Welcome. Either side may send Rejection at any time, and then closes the connection.
+
+#include "protocol/actor.h"
+
+namespace tessdb {
+
+// The largest payload that is accepted from a peer that has not authenticated.
+inline constexpr std::size_t kMaxHandshakePayloadSize = kKiB;
+
+// What one side of a connection claims to be.
+struct SessionIdentity {
+  ClusterId cluster_id;
+  Endpoint endpoint{kClientNodeId};
+  Incarnation incarnation;
+  Topology topology;
+  std::string name;  // The user name of a client, or the configured HOST:PORT of a node.
+};
+
+struct SessionHello {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kSession, 0);
+  std::uint16_t protocol_version = kProtocolVersion;  // The first field in every version.
+  SessionIdentity identity;
+  std::uint64_t sequence = 0;  // Increases with each Hello and Welcome that an actor sends.
+  std::string client_first;
+};
+
+struct SessionChallenge {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kSession, 1);
+  SessionIdentity identity;
+  std::string server_first;
+};
+
+struct SessionProof {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kSession, 2);
+  std::string client_final;
+};
+
+struct SessionWelcome {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kSession, 3);
+  std::uint64_t sequence = 0;
+  std::string server_final;
+};
+
+// Has the same encoding in every protocol version.
+struct SessionRejection {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kSession, 4);
+  Status status;
+};
+
+}  // namespace tessdb
