@@ -1,0 +1,121 @@
+// The snapshot format of PartitionState. A piece is a PieceKind and its content. One header comes
+// first, then the sessions, then the rows.
+
+#include "common/errors.h"
+#include "partition/partition_state.h"
+
+namespace tessdb {
+namespace {
+
+enum class PieceKind : std::uint8_t { kHeader = 1, kSessions, kRows };
+
+struct StoredPrepare {
+  LogPosition position;
+  Epoch vote_epoch;
+  ByteView payload;
+};
+
+struct SnapshotHeader {
+  Epoch epoch;
+  Epoch closed_epoch;
+  Epoch expiry_epoch;
+  Catalog catalog;
+  std::vector<StoredPrepare> prepares;
+  DecisionMap decisions;
+};
+
+class PartitionSnapshotCursor final : public SnapshotCursor {
+ public:
+  PartitionSnapshotCursor(const PartitionState& state, Buffer header)
+      : outcomes_(state.get_outcomes()), header_(std::move(header)), rows_(state.get_store()) {}
+
+  bool read_piece(Buffer& output, std::size_t target_bytes) override {
+    if (!header_.empty()) {
+      encode(output, PieceKind::kHeader, TrailingBytes{header_.get_view()});
+      header_ = Buffer();
+      return true;
+    }
+    if (next_session_) {
+      encode(output, PieceKind::kSessions);
+      next_session_ = outcomes_.write_sessions(*next_session_, target_bytes, output);
+      return true;
+    }
+    const std::size_t start_size = output.size();
+    encode(output, PieceKind::kRows);
+    const bool has_rows = rows_.read_piece(output, target_bytes);
+    if (!has_rows) {
+      output.truncate(start_size);
+    }
+    return has_rows;
+  }
+
+ private:
+  const OutcomeTable& outcomes_;
+  Buffer header_;  // Empty once it is read.
+  std::optional<SessionId> next_session_ = SessionId();
+  RowSnapshotCursor rows_;
+};
+
+}  // namespace
+
+std::unique_ptr<SnapshotCursor> PartitionState::start_snapshot() {
+  Buffer header;
+  write_header(header);
+  return std::make_unique<PartitionSnapshotCursor>(*this, std::move(header));
+}
+
+Status PartitionState::install_piece(ByteView piece) {
+  digest_.reset();
+  Decoder decoder(piece);
+  const auto kind = decoder.read<PieceKind>();
+  switch (kind) {
+    case PieceKind::kHeader:
+      return install_header(decoder.get_remainder());
+    case PieceKind::kSessions:
+      return outcomes_.install_sessions(decoder.get_remainder());
+    case PieceKind::kRows:
+      return store_.install_piece(decoder.get_remainder());
+  }
+  return make_error(ErrorCode::kCorruption, "snapshot piece has the unknown kind {}",
+                    static_cast<int>(kind));
+}
+
+std::uint64_t PartitionState::estimate_snapshot_bytes() const {
+  constexpr std::uint64_t kTypicalSessionBytes = 64;
+  return store_.get_logical_bytes() + outcomes_.get_reply_bytes() +
+         outcomes_.get_session_count() * kTypicalSessionBytes;
+}
+
+void PartitionState::write_header(Buffer& output) const {
+  SnapshotHeader header{epoch_, closed_epoch_, outcomes_.get_expiry_epoch(), get_catalog(),
+                        {},     decisions_};
+  for (const auto& [id, prepare] : prepares_.get_prepares()) {
+    header.prepares.push_back(
+        {prepare->position, prepare->vote_epoch, prepare->payload.get_view()});
+  }
+  encode(output, header);
+}
+
+Status PartitionState::install_header(ByteView encoded) {
+  std::optional<SnapshotHeader> header = decode<SnapshotHeader>(encoded);
+  if (!header) {
+    return make_error(ErrorCode::kCorruption, "malformed snapshot header of {} bytes",
+                      encoded.size());
+  }
+  clear();
+  epoch_ = header->epoch;
+  closed_epoch_ = header->closed_epoch;
+  outcomes_.set_expiry_epoch(header->expiry_epoch);
+  store_.set_catalog(std::move(header->catalog));
+  decisions_ = std::move(header->decisions);
+  for (const StoredPrepare& stored : header->prepares) {
+    const auto prepare = Prepare::parse_record(stored.payload, stored.position, stored.vote_epoch);
+    if (!prepare || !prepares_.add_prepare(prepare)) {
+      return make_error(ErrorCode::kCorruption, "snapshot has an invalid prepare of LSN {}",
+                        stored.position.lsn);
+    }
+  }
+  return {};
+}
+
+}  // namespace tessdb

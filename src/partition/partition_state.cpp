@@ -1,0 +1,246 @@
+#include "partition/partition_state.h"
+
+#include "common/errors.h"
+
+namespace tessdb {
+
+PartitionState::PartitionState(std::uint64_t hash_seed, std::size_t retained_result_bytes)
+    : retained_result_bytes_(retained_result_bytes),
+      store_(hash_seed),
+      outcomes_(retained_result_bytes) {}
+
+template <typename Action>
+void PartitionState::add_undo_action(Action&& undo) {
+  if (is_revocable_) {
+    undo_log_.add_action(position_.lsn, std::forward<Action>(undo));
+  }
+}
+
+template <typename Record>
+bool PartitionState::apply_payload(ByteView payload) {
+  const std::optional<Record> record = decode<Record>(payload);
+  return record && apply_change(*record);
+}
+
+void PartitionState::apply_record(const LogRecord& record, bool is_revocable) {
+  const bool is_applied = dispatch_record(record, is_revocable);
+  TESSDB_CHECK(is_applied, "invalid record of type {} at LSN {}", static_cast<int>(record.type),
+               record.position.lsn);
+}
+
+void PartitionState::confirm_records(Lsn commit_lsn) {
+  undo_log_.discard_entries(commit_lsn);
+  if (unconfirmed_removal_lsn_ != 0 && unconfirmed_removal_lsn_ <= commit_lsn) {
+    unconfirmed_removal_lsn_ = 0;
+    store_.release_dropped_tables();
+  }
+}
+
+void PartitionState::revoke_records() {
+  digest_.reset();
+  undo_log_.revert_entries(store_, outcomes_);
+  unconfirmed_removal_lsn_ = 0;
+  store_.release_dropped_tables();
+}
+
+Status PartitionState::replay_record(const LogRecord& record,
+                                     const std::vector<Epoch>& restart_epochs) {
+  const bool is_in_lost_epoch = epoch_.generation > 0 && is_epoch_lost(restart_epochs, epoch_);
+  bool is_valid = true;
+  if (!is_in_lost_epoch || record.type == RecordType::kEpochAdvance) {
+    is_valid = record.type == kDigestRecordType || dispatch_record(record, false);
+  } else if (record.type == ResolveRecord::kType) {
+    // A prepare of a surviving epoch may be resolved, and even commit, after that epoch.
+    std::optional<ResolveRecord> resolve = decode<ResolveRecord>(record.payload);
+    is_valid = resolve.has_value();
+    if (resolve && prepares_.get_prepares().contains(resolve->id)) {
+      if (resolve->commit_epoch && is_epoch_lost(restart_epochs, *resolve->commit_epoch)) {
+        resolve->commit_epoch.reset();
+      }
+      is_valid = dispatch_record({record.type, record.position, encode_to_string(*resolve)}, false);
+    }
+  }
+  return is_valid ? Status()
+                  : make_error(ErrorCode::kCorruption, "invalid record of type {} at LSN {}",
+                               static_cast<int>(record.type), record.position.lsn);
+}
+
+void PartitionState::clear() {
+  digest_.reset();
+  undo_log_ = UndoLog();
+  unconfirmed_removal_lsn_ = 0;
+  store_.clear();
+  prepares_ = PrepareTable();
+  decisions_.clear();
+  outcomes_ = OutcomeTable(retained_result_bytes_);
+  epoch_ = closed_epoch_ = Epoch();
+}
+
+bool PartitionState::run_background_step(std::size_t digest_bytes) {
+  bool has_work = store_.free_garbage();
+  if (unconfirmed_removal_lsn_ == 0) {
+    has_work |= outcomes_.free_expired_sessions();
+  }
+  if (digest_ && digest_->cursor) {
+    if (digest_->cursor->digest_rows(digest_bytes)) {
+      return true;
+    }
+    digest_->digest.row_count = digest_->cursor->get_row_count();
+    digest_->digest.row_hash = digest_->cursor->get_digest();
+    digest_->cursor.reset();
+  }
+  return has_work;
+}
+
+std::optional<StateDigest> PartitionState::get_digest(Lsn lsn) const {
+  return has_digest(lsn) && !digest_->cursor ? std::optional(digest_->digest) : std::nullopt;
+}
+
+bool PartitionState::dispatch_record(const LogRecord& record, bool is_revocable) {
+  position_ = record.position;
+  is_revocable_ = is_revocable;
+  const RecordType type = record.type;
+  if (type == OutcomeRecord::kType) [[likely]] {
+    return apply_payload<OutcomeRecord>(record.payload);
+  }
+  if (type == PrepareRecord::kType) {
+    return apply_prepare(record.payload);
+  }
+  if (type == ResolveRecord::kType) {
+    return apply_payload<ResolveRecord>(record.payload);
+  }
+  if (type == DecisionRecord::kType) {
+    return apply_payload<DecisionRecord>(record.payload);
+  }
+  if (type == ForgetDecisionsRecord::kType) {
+    return apply_payload<ForgetDecisionsRecord>(record.payload);
+  }
+  if (type == ExpireSessionsRecord::kType) {
+    return apply_payload<ExpireSessionsRecord>(record.payload);
+  }
+  if (type == RecordType::kEpochAdvance || type == RecordType::kEpochClose) {
+    return apply_epoch(record.payload, type == RecordType::kEpochAdvance ? epoch_ : closed_epoch_);
+  }
+  if (type == kDigestRecordType) {
+    start_digest();
+    return true;
+  }
+  return type == RecordType::kTermStart;
+}
+
+bool PartitionState::apply_change(const OutcomeRecord& record) {
+  if (record.identity.sequence > kMaxSequence) {
+    return false;
+  }
+  if (outcomes_.add_outcome(record, epoch_) && is_revocable_) {
+    undo_log_.add_outcome(position_.lsn, record.identity);
+  }
+  return apply_effects(record.effects, epoch_);
+}
+
+bool PartitionState::apply_prepare(ByteView payload) {
+  const auto prepare = Prepare::parse_record(payload, position_, epoch_);
+  if (!prepare || !prepares_.add_prepare(prepare)) {
+    return false;
+  }
+  add_undo_action([this, id = prepare->record.id] { prepares_.remove_prepare(id); });
+  return true;
+}
+
+bool PartitionState::apply_change(const ResolveRecord& record) {
+  const auto prepare = prepares_.remove_prepare(record.id);
+  if (!prepare) {
+    return false;
+  }
+  add_undo_action([this, prepare] { prepares_.add_prepare(prepare); });
+  return !record.commit_epoch || apply_effects(prepare->record.effects, *record.commit_epoch);
+}
+
+bool PartitionState::apply_change(const DecisionRecord& record) {
+  if (!decisions_.emplace(record.attempt, Decision{epoch_, record.prepares}).second) {
+    return false;
+  }
+  add_undo_action([this, attempt = record.attempt] { decisions_.erase(attempt); });
+  return apply_change(record.outcome);
+}
+
+bool PartitionState::apply_change(const ForgetDecisionsRecord& record) {
+  DecisionMap removed;
+  for (const AttemptId& attempt : record.attempts) {
+    removed.insert(decisions_.extract(attempt));
+  }
+  add_undo_action([this, removed = std::move(removed)]() mutable { decisions_.merge(removed); });
+  return true;
+}
+
+bool PartitionState::apply_change(const ExpireSessionsRecord& record) {
+  add_undo_action(
+      [this, previous = outcomes_.get_expiry_epoch()] { outcomes_.set_expiry_epoch(previous); });
+  outcomes_.set_expiry_epoch(record.expiry_epoch);
+  if (is_revocable_) {
+    unconfirmed_removal_lsn_ = position_.lsn;
+  }
+  return true;
+}
+
+bool PartitionState::apply_epoch(ByteView payload, Epoch& field) {
+  const std::optional<Epoch> epoch = decode<Epoch>(payload);
+  if (epoch) {
+    add_undo_action([&field, previous = field] { field = previous; });
+    field = *epoch;
+  }
+  return epoch.has_value();
+}
+
+bool PartitionState::apply_effects(const Effects& effects, Epoch commit_epoch) {
+  return (effects.write_set.empty() || apply_write_set(effects.write_set, commit_epoch)) &&
+         (effects.catalog_change.empty() || apply_catalog_change(effects.catalog_change));
+}
+
+bool PartitionState::apply_write_set(ByteView write_set, Epoch commit_epoch) {
+  if (write_observer_ != nullptr) {
+    write_observer_->observe_write(write_set, commit_epoch);
+  }
+  DigestCursor* digest_cursor = digest_ ? digest_->cursor.get() : nullptr;
+  if (digest_cursor != nullptr) {
+    digest_cursor->begin_write(write_set);
+  }
+  const bool is_well_formed = is_revocable_
+                                  ? undo_log_.apply_write_set(store_, write_set, position_)
+                                  : store_.apply(write_set, make_row_version(position_), nullptr);
+  if (digest_cursor != nullptr) {
+    digest_cursor->finish_write(write_set);
+  }
+  return is_well_formed;
+}
+
+bool PartitionState::apply_catalog_change(ByteView encoded_change) {
+  const std::optional<CatalogChange> change = decode<CatalogChange>(encoded_change);
+  if (!change) {
+    return false;
+  }
+  Result<Catalog> catalog = get_catalog().apply_change(*change);
+  if (!catalog.is_ok()) {
+    return false;
+  }
+  digest_.reset();
+  add_undo_action([this, previous = get_catalog()] { store_.set_catalog(previous); });
+  store_.set_catalog(*std::move(catalog));
+  if (is_revocable_) {
+    unconfirmed_removal_lsn_ = position_.lsn;
+  } else {
+    store_.release_dropped_tables();
+  }
+  return true;
+}
+
+void PartitionState::start_digest() {
+  Buffer metadata;
+  write_header(metadata);
+  outcomes_.write_summary(metadata);
+  digest_ = DigestJob{position_.lsn,
+                      {.metadata_hash = hash_partition_key(metadata.get_view())},
+                      std::make_unique<DigestCursor>(store_)};
+}
+
+}  // namespace tessdb

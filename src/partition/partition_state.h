@@ -1,0 +1,124 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "partition/outcome_table.h"
+#include "partition/prepare_table.h"
+#include "partition/replicated_state.h"
+#include "partition/undo_log.h"
+#include "storage/row_cursors.h"
+#include "storage/row_store.h"
+
+namespace tessdb {
+
+// A commit that some participant may not have logged yet.
+struct Decision {
+  Epoch commit_epoch;
+  std::vector<PrepareLocation> prepares;
+};
+
+using DecisionMap = std::map<AttemptId, Decision>;
+
+// Sees each write set before it is applied.
+class WriteObserver {
+ public:
+  virtual ~WriteObserver() = default;
+  virtual void observe_write(ByteView write_set, Epoch commit_epoch) = 0;
+};
+
+// Everything that the replicas of a partition agree on. Only log records and snapshot pieces change
+// it, on primaries, backups and learners alike. Not thread-safe.
+class PartitionState final : public ReplicatedState {
+ public:
+  PartitionState(std::uint64_t hash_seed, std::size_t retained_result_bytes);
+  PartitionState(const PartitionState&) = delete;
+  PartitionState& operator=(const PartitionState&) = delete;
+
+  void apply_record(const LogRecord& record, bool is_revocable) override;
+  void confirm_records(Lsn commit_lsn) override;
+  void revoke_records() override;
+  Status replay_record(const LogRecord& record, const std::vector<Epoch>& restart_epochs) override;
+  std::unique_ptr<SnapshotCursor> start_snapshot() override;
+  Status install_piece(ByteView piece) override;
+  void clear() override;
+  // After a replay it may be a lost epoch, until the next generation's first advance.
+  [[nodiscard]] Epoch get_epoch() const override { return epoch_; }
+  [[nodiscard]] std::uint64_t estimate_snapshot_bytes() const override;
+
+  [[nodiscard]] Epoch get_closed_epoch() const { return closed_epoch_; }
+  [[nodiscard]] const RowStore& get_store() const { return store_; }
+  [[nodiscard]] const Catalog& get_catalog() const { return store_.get_catalog(); }
+  [[nodiscard]] const PrepareTable& get_prepare_table() const { return prepares_; }
+  [[nodiscard]] const DecisionMap& get_decisions() const { return decisions_; }
+  [[nodiscard]] const OutcomeTable& get_outcomes() const { return outcomes_; }
+
+  // Needs no record, because retained replies are a cache.
+  void free_acknowledged_replies(const SessionId& session, std::uint32_t acknowledged_below) {
+    outcomes_.free_acknowledged_replies(session, acknowledged_below);
+  }
+  void free_replies_before(Epoch epoch) { outcomes_.free_replies_before(epoch); }
+
+  // `observer` may be null. It is not told about revocations.
+  void set_write_observer(WriteObserver* observer) { write_observer_ = observer; }
+
+  // Frees a bounded amount of discarded data and digests about `digest_bytes` of rows. Returns true
+  // if work remains.
+  bool run_background_step(std::size_t digest_bytes);
+  // Returns true if the digest of the record at `lsn` is running or complete. A later digest
+  // record, a catalog change, a revocation or a snapshot piece cancels it.
+  [[nodiscard]] bool has_digest(Lsn lsn) const { return digest_ && digest_->lsn == lsn; }
+  // Returns that digest once it is complete.
+  [[nodiscard]] std::optional<StateDigest> get_digest(Lsn lsn) const;
+
+ private:
+  struct DigestJob {
+    Lsn lsn = 0;
+    StateDigest digest;
+    std::unique_ptr<DigestCursor> cursor;  // Null once `digest` is complete.
+  };
+
+  // These return false if the record is malformed or contradicts the state.
+  bool dispatch_record(const LogRecord& record, bool is_revocable);
+  template <typename Record>
+  bool apply_payload(ByteView payload);
+  bool apply_change(const OutcomeRecord& record);
+  bool apply_change(const ResolveRecord& record);
+  bool apply_change(const DecisionRecord& record);
+  bool apply_change(const ForgetDecisionsRecord& record);
+  bool apply_change(const ExpireSessionsRecord& record);
+  bool apply_prepare(ByteView payload);
+  bool apply_epoch(ByteView payload, Epoch& field);
+  bool apply_effects(const Effects& effects, Epoch commit_epoch);
+  bool apply_write_set(ByteView write_set, Epoch commit_epoch);
+  bool apply_catalog_change(ByteView encoded_change);
+
+  // Keeps `undo` if the current record is revocable.
+  template <typename Action>
+  void add_undo_action(Action&& undo);
+  void start_digest();
+  // Appends the part of a snapshot that is captured atomically.
+  void write_header(Buffer& output) const;
+  Status install_header(ByteView encoded);
+
+  std::size_t retained_result_bytes_;
+  RowStore store_;
+  PrepareTable prepares_;
+  DecisionMap decisions_;
+  OutcomeTable outcomes_;
+  Epoch epoch_;
+  Epoch closed_epoch_;
+
+  // The record that is being applied.
+  LogPosition position_;
+  bool is_revocable_ = false;
+
+  UndoLog undo_log_;
+  // The last unconfirmed record that drops a table or expires sessions, or 0. Their memory is kept
+  // until it is confirmed.
+  Lsn unconfirmed_removal_lsn_ = 0;
+  WriteObserver* write_observer_ = nullptr;
+  std::optional<DigestJob> digest_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,113 @@
+#pragma once
+
+// The payloads of the log records that change a partition's state. Except for ResolveRecord, a
+// record belongs to the epoch of the last kEpochAdvance before it.
+
+#include <optional>
+#include <vector>
+
+#include "protocol/client_messages.h"
+#include "protocol/log_record.h"
+
+namespace tessdb {
+
+constexpr RecordType make_state_record_type(std::uint8_t number) {
+  return static_cast<RecordType>(static_cast<std::uint8_t>(RecordType::kFirstStateRecord) + number);
+}
+
+// One run of a transaction by the primary of `home` in `term`. Never reused.
+struct AttemptId {
+  PartitionId home;
+  Term term;
+  std::uint64_t transaction_number = 0;
+  std::uint32_t attempt_index = 0;
+
+  friend constexpr auto operator<=>(const AttemptId&, const AttemptId&) = default;
+};
+
+// An attempt may prepare twice in one partition: its operations, then its unique-key entries.
+struct PrepareId {
+  AttemptId attempt;
+  std::uint32_t step_index = 0;
+
+  friend constexpr auto operator<=>(const PrepareId&, const PrepareId&) = default;
+};
+
+// The priority of a transaction in wait-die: a lower value is older.
+struct TransactionAge {
+  std::int64_t start_microseconds = 0;
+  std::uint64_t tie_breaker = 0;
+
+  friend constexpr auto operator<=>(const TransactionAge&, const TransactionAge&) = default;
+};
+
+struct Lock {
+  std::uint64_t key_hash = 0;
+  bool is_exclusive = false;
+
+  friend constexpr auto operator<=>(const Lock&, const Lock&) = default;
+};
+
+// What a committed transaction changes in one partition.
+struct Effects {
+  ByteView write_set;
+  ByteView catalog_change;  // An encoded CatalogChange, or empty.
+};
+
+// The outcome of a transaction at its home. It is the only record of a single-partition write.
+struct OutcomeRecord {
+  static constexpr RecordType kType = make_state_record_type(0);
+  WriteIdentity identity;
+  bool is_committed = false;
+  Effects effects;
+  TrailingBytes reply;  // Retained for a resent ID; may be empty.
+};
+
+// The locks and pending effects of a participant.
+struct PrepareRecord {
+  static constexpr RecordType kType = make_state_record_type(1);
+  PrepareId id;
+  TransactionAge age;
+  std::vector<Lock> locks;  // At most one for each key.
+  std::uint64_t reserved_bytes = 0;
+  Effects effects;
+};
+
+// Ends a prepare and releases its locks.
+struct ResolveRecord {
+  static constexpr RecordType kType = make_state_record_type(2);
+  PrepareId id;
+  std::optional<Epoch> commit_epoch;  // Absent for an abort.
+};
+
+struct PrepareLocation {
+  PartitionId partition;
+  LogPosition position;
+
+  friend constexpr auto operator<=>(const PrepareLocation&, const PrepareLocation&) = default;
+};
+
+// Commits an attempt that has prepared in other partitions, together with the home's effects.
+struct DecisionRecord {
+  static constexpr RecordType kType = make_state_record_type(3);
+  AttemptId attempt;
+  std::vector<PrepareLocation> prepares;
+  OutcomeRecord outcome;
+};
+
+// Removes decisions that every participant has acknowledged.
+struct ForgetDecisionsRecord {
+  static constexpr RecordType kType = make_state_record_type(4);
+  std::vector<AttemptId> attempts;
+};
+
+// Expires the sessions that opened before `expiry_epoch`.
+struct ExpireSessionsRecord {
+  static constexpr RecordType kType = make_state_record_type(5);
+  Epoch expiry_epoch;
+};
+
+// Has no payload. Makes each replica compute the digest of its state at this record.
+inline constexpr RecordType kDigestRecordType = make_state_record_type(6);
+
+}  // namespace tessdb
