@@ -1,0 +1,90 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "tessdb/scan.h"
+#include "tessdb/schema.h"
+#include "tessdb/transaction.h"
+
+namespace tessdb {
+
+template <typename T>
+using ResultCallback = std::function<void(Result<T>)>;
+using StatusCallback = std::function<void(Status)>;
+
+// The comparison of the whole state of one partition's live replicas.
+struct ReplicaComparison {
+  PartitionId partition;
+  std::vector<NodeId> nodes;
+  std::uint64_t row_count = 0;  // Of the first of `nodes`, hidden tables included.
+  bool is_identical = false;
+};
+
+struct ClientComponents;
+
+// The asynchronous calls of Client. Each runs its callback exactly once, and never from within the
+// call itself. A callback must not block or throw; it may start further asynchronous calls.
+// Concurrent calls have no order.
+class AsyncClient {
+ public:
+  AsyncClient() = default;
+  AsyncClient(const AsyncClient&) = delete;
+  AsyncClient& operator=(const AsyncClient&) = delete;
+  virtual ~AsyncClient() = default;
+
+  // Executes `transaction` atomically, at most once. Failovers are retried until the timeout.
+  void execute_async(const PreparedTransaction& transaction, Parameters parameters,
+                     const TransactionOptions& options, TransactionCallback callback) {
+    submit({transaction, parameters, options}, std::move(callback));
+  }
+
+  // Creates an ID for TransactionOptions::id, without a round trip. Use it within a few minutes.
+  // It works for any write, and is fastest for `transaction` with these `parameters`.
+  void create_transaction_id_async(const PreparedTransaction& transaction, Parameters parameters,
+                                   ResultCallback<TransactionId> callback);
+  // Returns the final, durable outcome of any client's transaction. One that has not executed yet
+  // is aborted.
+  void get_outcome_async(const TransactionId& id, ResultCallback<Outcome> callback);
+
+  void get_durable_epoch_async(ResultCallback<Epoch> callback);
+  void get_epoch_status_async(Epoch epoch, ResultCallback<EpochStatus> callback);
+  // Fails with kAborted if a cluster recovery lost `epoch`.
+  void wait_until_durable_async(Epoch epoch, StatusCallback callback);
+
+  // Schema changes are transactions: their results have an ID and an epoch.
+  void create_table_async(TableSchema schema, TransactionCallback callback);
+  void drop_table_async(std::string table, TransactionCallback callback);
+  void add_column_async(std::string table, ColumnSchema column, TransactionCallback callback);
+  // Both reflect every acknowledged schema change. Tables are listed in name order.
+  void list_tables_async(ResultCallback<std::vector<TableSchema>> callback);
+  void describe_table_async(std::string table, ResultCallback<TableSchema> callback);
+
+  // Opens one snapshot for all `queries`. It includes every commit acknowledged before this call.
+  void open_scan_async(std::vector<ScanQuery> queries, ResultCallback<ScanCursor> callback);
+  // Reads the next page; one call at a time for each scan. A change of primary, or a pause of
+  // transaction.scan_idle_timeout between calls, fails the scan with kAborted.
+  void read_scan_page_async(const ScanCursor& cursor, ResultCallback<ScanPage> callback);
+
+  // Compares the replicas of each partition, while writes continue. Requires the admin role.
+  void compare_replicas_async(ResultCallback<std::vector<ReplicaComparison>> callback);
+
+  // The arguments of one execution.
+  struct Submission {
+    const PreparedTransaction& transaction;
+    Parameters parameters;
+    const TransactionOptions& options;
+    std::string_view read_set{};      // Earlier reads of an optimistic transaction, to validate.
+    bool is_optimistic_read = false;  // Discards writes and returns a read set.
+  };
+
+ protected:
+  friend class AsyncOptimisticTransaction;
+
+  virtual void submit(const Submission& submission, TransactionCallback&& callback) = 0;
+  // Runs `task` later, on the thread that runs callbacks.
+  virtual void post(std::function<void(ClientComponents&)> task) = 0;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,86 @@
+#pragma once
+
+// The tessdb client library. docs/client.md is its guide.
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "tessdb/async_client.h"
+#include "tessdb/client_options.h"
+#include "tessdb/optimistic_transaction.h"
+
+namespace tessdb {
+
+class ClientDriver;
+
+// A connection to a cluster. ClientOptions::threading determines its thread safety.
+class Client final : public AsyncClient {
+ public:
+  // Connects to the cluster that `config_file` describes. The user is $TESSDB_USER, or "admin". The
+  // password is $TESSDB_PASSWORD, or the file USER_password in the credentials directory.
+  static Result<std::unique_ptr<Client>> connect(const std::filesystem::path& config_file,
+                                                 const ClientOptions& options = {});
+  // Connects through any of `addresses`, each the "HOST:PORT" of a data node.
+  static Result<std::unique_ptr<Client>> connect(const std::vector<std::string>& addresses,
+                                                 const Credentials& credentials,
+                                                 const ClientOptions& options = {});
+
+  // Completes unfinished calls with kCancelled, or kOutcomeUnknown if a write may have executed.
+  // Precondition: it is not called from a callback, and no other thread uses the client.
+  ~Client() override;
+
+  // The blocking forms of the calls that AsyncClient documents. In a callback they fail with
+  // kFailedPrecondition. A caller-driven client runs the callbacks of other calls meanwhile.
+  TransactionResult execute(const PreparedTransaction& transaction, Parameters parameters = {},
+                            const TransactionOptions& options = {});
+  Result<TransactionId> create_transaction_id(const PreparedTransaction& transaction = {},
+                                              Parameters parameters = {});
+  Result<Outcome> get_outcome(const TransactionId& id);
+  Result<Epoch> get_durable_epoch();
+  Result<EpochStatus> get_epoch_status(Epoch epoch);
+  Status wait_until_durable(Epoch epoch);
+  Status create_table(TableSchema schema);
+  Status drop_table(std::string table);
+  Status add_column(std::string table, ColumnSchema column);
+  Result<std::vector<TableSchema>> list_tables();
+  Result<TableSchema> describe_table(std::string table);
+  Result<ScanCursor> open_scan(std::vector<ScanQuery> queries);
+  Result<ScanPage> read_scan_page(const ScanCursor& cursor);
+  Result<std::vector<ReplicaComparison>> compare_replicas();
+
+  // Runs a whole scan, calls `visit_page` on the calling thread, and returns the snapshot's epoch.
+  // An error from `visit_page` ends the scan.
+  Result<Epoch> scan(std::vector<ScanQuery> queries,
+                     const std::function<Status(const ScanPage&)>& visit_page);
+
+  // Calls `body` and commits, unless it returns an error. After kConflict it starts again, with a
+  // randomized backoff, until the timeout of `options`. `options` must have no ID.
+  TransactionResult run_optimistic(const std::function<Status(OptimisticTransaction&)>& body,
+                                   const TransactionOptions& options = {});
+
+  // The remaining methods require Threading::kCallerDriven, and must not be called from a callback.
+
+  // Sends submitted calls, waits up to `max_wait` for input, and runs callbacks. The timeout of a
+  // call counts from the poll that first processes it.
+  void poll(std::chrono::nanoseconds max_wait = {});
+  // For use inside another event loop: call poll when this descriptor is readable and at
+  // get_next_poll_time. Every call on the client can change that time.
+  [[nodiscard]] int get_descriptor() const;
+  [[nodiscard]] std::chrono::steady_clock::time_point get_next_poll_time() const;
+
+ private:
+  friend class OptimisticTransaction;
+
+  explicit Client(std::unique_ptr<ClientDriver> driver);
+
+  void submit(const Submission& submission, TransactionCallback&& callback) override;
+  void post(std::function<void(ClientComponents&)> task) override;
+
+  std::unique_ptr<ClientDriver> driver_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,141 @@
+#pragma once
+
+// The inputs and the result of one execution of a Program.
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <initializer_list>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "tessdb/ids.h"
+#include "tessdb/program.h"
+#include "tessdb/result_set.h"
+
+namespace tessdb {
+
+// A Program in its wire format. Immutable, thread-safe and cheap to copy. It works with any client
+// and across schema changes, because names are resolved when it is executed.
+class PreparedTransaction {
+ public:
+  // A transaction without operations.
+  PreparedTransaction();
+  // Implicit, so that a Program that runs once can be passed directly.
+  PreparedTransaction(const Program& program);
+
+  [[nodiscard]] std::string_view get_encoding() const { return *encoding_; }
+  [[nodiscard]] std::uint64_t get_hash() const { return hash_; }
+  [[nodiscard]] std::size_t get_operation_count() const { return operation_count_; }
+
+ private:
+  std::shared_ptr<const std::string> encoding_;
+  std::uint64_t hash_;
+  std::size_t operation_count_;
+};
+
+// A view of the values of parameter(0), parameter(1) and so on, for use as a function argument.
+// Every function copies the values before it returns.
+class Parameters {
+ public:
+  Parameters() = default;
+  Parameters(std::initializer_list<ValueView> values) : views_(values) {}
+  Parameters(std::span<const ValueView> values) : views_(values) {}
+  Parameters(const std::vector<ValueView>& values) : views_(values) {}
+  Parameters(const std::vector<Value>& values) : values_(values) {}
+
+  [[nodiscard]] std::size_t size() const { return views_.size() + values_.size(); }
+  ValueView operator[](std::size_t index) const {
+    return values_.empty() ? views_[index] : values_[index].get_view();
+  }
+
+ private:
+  std::span<const ValueView> views_;
+  std::span<const Value> values_;
+};
+
+enum class Priority : std::uint8_t {
+  kNormal,
+  kLow,  // For batch work: runs last and is refused first.
+};
+
+struct TransactionOptions {
+  // Covers all retries. Zero selects ClientOptions::default_timeout.
+  std::chrono::nanoseconds timeout{};
+  Priority priority = Priority::kNormal;
+  // Delays the result of a write until its epoch is durable.
+  bool waits_for_durability = false;
+  // From create_transaction_id. Without it, the client assigns an ID to each write. Executing the
+  // same transaction again with the ID of a kOutcomeUnknown result is safe: it commits at most
+  // once.
+  std::optional<TransactionId> id{};
+};
+
+// The result that a callback receives refers to the client's receive buffer. A copy of it, such as
+// the return value of a blocking call, owns its values.
+class [[nodiscard]] TransactionResult {
+ public:
+  TransactionResult() = default;
+  explicit TransactionResult(Status status) { summary_.status = std::move(status); }
+  TransactionResult(const TransactionResult& other);
+  TransactionResult& operator=(const TransactionResult& other);
+  TransactionResult(TransactionResult&&) noexcept = default;
+  TransactionResult& operator=(TransactionResult&&) noexcept = default;
+
+  // Every error means that nothing changed, except kOutcomeUnknown and kResultsDiscarded.
+  [[nodiscard]] const Status& get_status() const { return summary_.status; }
+  [[nodiscard]] ErrorCode get_code() const { return summary_.status.get_code(); }
+  [[nodiscard]] bool is_ok() const { return summary_.status.is_ok(); }
+  // Returns the index of the operation that aborted the transaction.
+  [[nodiscard]] std::optional<std::uint32_t> get_failed_operation() const {
+    return summary_.failed_operation;
+  }
+  // Returns std::nullopt for a read-only transaction, and for a write that was never sent.
+  [[nodiscard]] const std::optional<TransactionId>& get_id() const { return summary_.id; }
+  // Returns the commit epoch, or an upper bound of the epochs of everything that was read. It is
+  // Epoch{} if no server reported one.
+  [[nodiscard]] Epoch get_epoch() const { return summary_.epoch; }
+
+  // Returns the number of operation results, which is 0 after an error.
+  [[nodiscard]] std::size_t size() const { return results_.size() - summary_.first_operation; }
+  // Both throw std::out_of_range if the index is not below size().
+  const OperationResult& operator[](std::size_t operation_index) const {
+    return results_[summary_.first_operation + operation_index];
+  }
+  const OperationResult& operator[](const OperationBuilder& operation) const {
+    return (*this)[operation.get_index()];
+  }
+
+ private:
+  friend class TransactionCall;
+  friend class AsyncOptimisticTransaction;
+
+  struct Summary {
+    Status status;
+    std::optional<std::uint32_t> failed_operation;
+    std::optional<TransactionId> id;
+    Epoch epoch;
+    std::size_t first_operation = 0;  // Earlier elements of `results_` are hidden.
+  };
+
+  Summary summary_;
+  ResultSet results_;
+  std::string_view encoded_results_;
+  std::vector<char> storage_;  // Holds `encoded_results_` in a copy.
+  std::string_view read_set_;  // Empty in a copy.
+};
+
+// A lambda that captures at most two pointers or integers is stored without an allocation.
+using TransactionCallback = std::function<void(const TransactionResult&)>;
+
+enum class Outcome : std::uint8_t { kCommitted, kAborted, kExpired };
+enum class EpochStatus : std::uint8_t { kDurable, kPending, kLost };
+
+// Both return the lower-case name, such as "committed" or "durable".
+std::string_view to_string(Outcome outcome);
+std::string_view to_string(EpochStatus status);
+
+}  // namespace tessdb

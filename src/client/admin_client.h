@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "common/config.h"
+#include "common/time.h"
+#include "protocol/admin_messages.h"
+
+namespace tessdb {
+
+class EventLoop;
+
+// Sends blocking requests to the control threads of single processes. It needs no view or quorum,
+// and keeps its connections between calls. Not thread-safe.
+//
+// A request fails with kUnavailable if the connection is refused or breaks, with kUnauthenticated
+// if the handshake is rejected, and with kDeadlineExceeded after `timeout`.
+class AdminClient {
+ public:
+  // Loads the credentials as load_client_credentials does.
+  static Result<std::unique_ptr<AdminClient>> create(const ClusterConfig& config);
+  ~AdminClient();
+
+  // Asks all processes in parallel. The result is indexed by NodeId.
+  std::vector<Result<NodeStatus>> get_statuses(Duration timeout, bool includes_metrics = false);
+  Result<NodeStatus> get_status(NodeId node, Duration timeout, bool includes_metrics = false);
+
+  // The error of the command itself is AdminReply::status.
+  Result<AdminReply> send_command(NodeId node, const AdminCommand& command, Duration timeout);
+
+ private:
+  AdminClient(std::unique_ptr<EventLoop> loop, std::size_t process_count);
+
+  std::unique_ptr<EventLoop> loop_;
+  std::size_t process_count_;
+  std::uint64_t last_request_id_ = 0;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "protocol/actor.h"
+#include "tessdb/async_client.h"
+#include "tessdb/client_options.h"
+
+namespace tessdb {
+
+class HintCache;
+
+// The referents outlive the core.
+struct ClientEnvironment {
+  Transport& transport;
+  MetricRegistry& metrics;
+  std::uint64_t random_seed = 0;   // Must differ between clients: it determines the session IDs.
+  std::vector<NodeId> seed_nodes;  // The nodes to ask for the first view. Not empty.
+  // Null creates a private cache of ClientOptions::hint_cache_bytes.
+  std::shared_ptr<HintCache> hint_cache{};
+  // If set, it receives the address of each process with the first view.
+  std::function<void(NodeId, const std::string& host, std::uint16_t port)> set_address{};
+};
+
+// All routing and retry logic of the client library, without I/O. Calls of AsyncClient are only
+// queued; the next poll starts them. Callbacks run within the methods of Actor. Not thread-safe.
+class ClientCore final : public Actor, public AsyncClient {
+ public:
+  ClientCore(ClientEnvironment environment, const ClientOptions& options);
+  // Discards unfinished calls without running their callbacks.
+  ~ClientCore() override;
+
+  void handle_message(const Message& message, TimePoint now) override;
+  void handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
+                           TimePoint now) override;
+  TimePoint poll(TimePoint now) override;
+
+  void submit(const Submission& submission, TransactionCallback&& callback) override;
+  // Like submit, with `encoded_parameters` ahead of those of `submission`.
+  void submit_encoded(const Submission& submission, ByteView encoded_parameters,
+                      TransactionCallback&& callback);
+  void post(std::function<void(ClientComponents&)> task) override;
+
+  // Returns when poll will start the queued calls, or kNever if there is none.
+  [[nodiscard]] TimePoint get_next_start_time() const;
+
+  // Completes every unfinished call, and those that their callbacks start, with an error.
+  void cancel_calls();
+
+ private:
+  std::unique_ptr<ClientComponents> components_;
+};
+
+}  // namespace tessdb
