@@ -1,0 +1,125 @@
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "load_generator/report.h"
+#include "load_generator/zipf_distribution.h"
+
+namespace tessdb::bench {
+namespace {
+
+TEST(ZipfDistributionTest, FrequenciesMatchTheExponent) {
+  constexpr int kRankCount = 50;
+  constexpr int kSampleCount = 200'000;
+  for (const double exponent : {0.0, 0.5, 0.9, 0.99, 1.0, 1.5}) {
+    const ZipfDistribution distribution(kRankCount, exponent);
+    Random random(1);
+    std::vector<int> counts(kRankCount);
+    for (int index = 0; index < kSampleCount; ++index) {
+      ++counts.at(distribution.draw_rank(random));
+    }
+    double total_weight = 0;
+    for (int rank = 0; rank < kRankCount; ++rank) {
+      total_weight += std::pow(rank + 1, -exponent);
+    }
+    for (int rank = 0; rank < kRankCount; ++rank) {
+      const double expected = kSampleCount * std::pow(rank + 1, -exponent) / total_weight;
+      EXPECT_NEAR(counts[rank], expected, 5 * std::sqrt(expected)) << exponent << " " << rank;
+    }
+  }
+}
+
+TEST(LatencyHistogramTest, QuantilesRoundUpByLessThanOnePercent) {
+  LatencyHistogram histogram;
+  EXPECT_EQ(histogram.get_quantile(0.99), 0s);
+  for (int index = 1; index <= 1000; ++index) {
+    histogram.record_latency(index * 1ms);
+  }
+  for (const int permille : {1, 500, 990, 999}) {
+    EXPECT_GE(histogram.get_quantile(permille / 1000.0), permille * 1ms);
+    EXPECT_LE(histogram.get_quantile(permille / 1000.0), permille * 1010us);
+  }
+  histogram.record_latency(100h);
+  EXPECT_EQ(histogram.get_maximum(), 100h);
+}
+
+TEST(RecorderTest, FastFailureCountsAsLateAndAsError) {
+  Statistics statistics;
+  statistics.record_transaction(1us, Verdict::kUnknownOutcome);
+  EXPECT_EQ(statistics.completed_count, 0U);
+  EXPECT_EQ(statistics.error_count, 1U);
+  EXPECT_EQ(statistics.unknown_count, 1U);
+  EXPECT_EQ(statistics.late_count, 1U);
+  EXPECT_GT(statistics.latency.get_quantile(0.99), kLateThreshold);
+}
+
+TEST(RecorderTest, IntervalIsCompleteWhenEveryThreadHasPassedIt) {
+  const TimePoint start(1h);
+  IntervalCollector collector(2, start, 100ms);
+  Recorder first(1, start, start, collector, 0);
+  Recorder second(1, start, start, collector, 1);
+  first.record_transaction(0, start, start + 1ms, Verdict::kRightAnswer);
+  second.record_transaction(0, start, start + 9ms, Verdict::kRightAnswer);
+
+  first.advance_time(start + 350ms);
+  EXPECT_TRUE(collector.take_complete_intervals().empty());
+  second.advance_time(start + 100ms);
+  const auto intervals = collector.take_complete_intervals();
+
+  ASSERT_EQ(intervals.size(), 1U);
+  EXPECT_EQ(intervals.at(start + 100ms).completed_count, 2U);
+  EXPECT_EQ(intervals.at(start + 100ms).late_count, 1U);
+}
+
+// Blocks its thread once for `stall`, and otherwise answers at the next poll.
+class StallingDriver : public Driver {
+ public:
+  StallingDriver(Recorder& recorder, Duration stall) : recorder_(recorder), stall_(stall) {}
+
+  void start_transaction(TimePoint scheduled_time) override { pending_.push_back(scheduled_time); }
+  void poll(TimePoint deadline) override {
+    std::this_thread::sleep_until(deadline + std::exchange(stall_, 0s));
+    for (const TimePoint scheduled_time : std::exchange(pending_, {})) {
+      recorder_.record_transaction(0, scheduled_time, std::chrono::steady_clock::now(),
+                                   Verdict::kRightAnswer);
+    }
+  }
+  [[nodiscard]] std::size_t get_pending_count() const override { return pending_.size(); }
+
+ private:
+  Recorder& recorder_;
+  Duration stall_;
+  std::vector<TimePoint> pending_;
+};
+
+Json run_with_stall(Duration stall, Duration timeout) {
+  const LoadOptions options{.rate = 10'000,
+                            .duration = 400ms,
+                            .warm_up = 0s,
+                            .timeout = timeout,
+                            .thread_count = 2,
+                            .seed = 7};
+  const auto create_driver = [&](std::size_t, Random&, Recorder& recorder) {
+    return std::make_unique<StallingDriver>(recorder, stall);
+  };
+  const std::string_view type_names[] = {"read"};
+  return make_report(options, *run_open_loop(options, 1, create_driver), type_names);
+}
+
+TEST(OpenLoopTest, StallDelaysArrivalsWithoutOmittingThem) {
+  const Json report = run_with_stall(200ms, 60s);
+  EXPECT_NEAR(report["count"], 4000, 300);
+  EXPECT_EQ(report["count"], run_with_stall(0s, 60s)["count"]);
+  EXPECT_GT(report["late_count"], 1700);
+  EXPECT_GT(report["longest_stall_ms"], 195);
+  EXPECT_EQ(report["error_count"], 0);
+}
+
+TEST(OpenLoopTest, ExpiredArrivalsCountAsErrors) {
+  const Json report = run_with_stall(300ms, 200ms);
+  EXPECT_GT(report["error_count"], 1700);
+  EXPECT_NEAR(report["count"].get<int>() + report["error_count"].get<int>(), 4000, 300);
+}
+
+}  // namespace
+}  // namespace tessdb::bench

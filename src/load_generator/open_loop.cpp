@@ -1,0 +1,162 @@
+#include "load_generator/open_loop.h"
+
+#include <sys/prctl.h>
+
+#include <atomic>
+#include <csignal>
+#include <ctime>
+#include <future>
+
+#include "common/errors.h"
+#include "load_generator/interval_reporter.h"
+
+namespace tessdb::bench {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// Bounds a thread's memory under overload.
+constexpr std::size_t kMaxPendingCount = 1 << 18;
+// Makes a thread that is behind its schedule still read replies.
+constexpr std::size_t kMaxBatchSize = 4096;
+constexpr Duration kMaxPollDuration = 10ms;
+// Time beyond the timeout for which a thread waits for a driver's last transactions.
+constexpr Duration kDrainMargin = 5s;
+
+std::atomic<bool> is_stop_requested;
+
+// Makes the first SIGINT or SIGTERM of its lifetime set is_stop_requested.
+class StopSignalHandler {
+ public:
+  StopSignalHandler() {
+    is_stop_requested = false;
+    set_handler([](int) {
+      is_stop_requested = true;
+      set_handler(SIG_DFL);
+    });
+  }
+  ~StopSignalHandler() { set_handler(SIG_DFL); }
+
+ private:
+  static void set_handler(void (*handler)(int)) {
+    std::signal(SIGINT, handler);
+    std::signal(SIGTERM, handler);
+  }
+};
+
+// The arrivals of one thread.
+class ArrivalLoop {
+ public:
+  ArrivalLoop(const LoadOptions& options, TimePoint start_time, Random random, Driver& driver,
+              Recorder& recorder)
+      : options_(options),
+        mean_gap_nanoseconds_(1e9 * options.thread_count / options.rate),
+        random_(random),
+        driver_(driver),
+        recorder_(recorder),
+        end_time_(start_time + options.warm_up + options.duration),
+        arrival_time_(start_time + draw_gap()) {}
+
+  void run_to_completion() {
+    TimePoint batch_time = arrival_time_;
+    while (arrival_time_ < end_time_ && !is_stop_requested) {
+      const TimePoint now = Clock::now();
+      if (now >= batch_time) {
+        start_batch(now);
+        batch_time = std::max(arrival_time_, now + options_.batch_interval);
+      }
+      poll_driver(now, batch_time);
+    }
+    drain_transactions();
+  }
+
+ private:
+  Duration draw_gap() {
+    return Duration(std::llrint(random_.generate_exponential(mean_gap_nanoseconds_)));
+  }
+
+  void start_batch(TimePoint now) {
+    const TimePoint due_time = std::min(now, end_time_);
+    for (std::size_t batch_size = 0; arrival_time_ <= due_time && batch_size < kMaxBatchSize;
+         arrival_time_ += draw_gap()) {
+      const Duration age = now - arrival_time_;
+      // The second half of the timeout is left to the database.
+      if (age < options_.timeout / 2 && driver_.get_pending_count() < kMaxPendingCount) {
+        driver_.start_transaction(arrival_time_);
+        ++batch_size;
+      } else {
+        recorder_.record_dropped_transaction(age, Verdict::kError);
+      }
+    }
+  }
+
+  void poll_driver(TimePoint now, TimePoint deadline) {
+    recorder_.advance_time(now);
+    driver_.poll(std::min(deadline, now + kMaxPollDuration));
+  }
+
+  void drain_transactions() {
+    const TimePoint deadline = Clock::now() + options_.timeout + kDrainMargin;
+    while (driver_.get_pending_count() > 0 && Clock::now() < deadline) {
+      const TimePoint now = Clock::now();
+      poll_driver(now, now + options_.batch_interval);
+    }
+    for (std::size_t index = 0; index < driver_.get_pending_count(); ++index) {
+      recorder_.record_dropped_transaction(options_.timeout + kDrainMargin,
+                                           Verdict::kUnknownOutcome);
+    }
+  }
+
+  const LoadOptions& options_;
+  const double mean_gap_nanoseconds_;
+  Random random_;
+  Driver& driver_;
+  Recorder& recorder_;
+  const TimePoint end_time_;
+  TimePoint arrival_time_;
+};
+
+}  // namespace
+
+Result<LoadResult> run_open_loop(const LoadOptions& options, std::size_t type_count,
+                                 const DriverFactory& create_driver) {
+  const StopSignalHandler signal_handler;
+  const std::clock_t start_cpu_time = std::clock();
+  const TimePoint start_time = Clock::now();
+  const TimePoint measurement_start_time = start_time + options.warm_up;
+  IntervalCollector collector(options.thread_count, start_time, options.report_interval);
+  IntervalReporter reporter(start_time, measurement_start_time);
+  TESSDB_RETURN_IF_ERROR(reporter.open_file(options.interval_path));
+
+  const auto run_thread = [&](std::size_t thread_index, Random random) {
+    prctl(PR_SET_TIMERSLACK, 1000UL);  // Nanoseconds. The default delays each batch by 50 us.
+    Recorder recorder(type_count, start_time, measurement_start_time, collector, thread_index);
+    const Random arrival_random(random.generate_bits());
+    const std::unique_ptr<Driver> driver = create_driver(thread_index, random, recorder);
+    ArrivalLoop(options, start_time, arrival_random, *driver, recorder).run_to_completion();
+    return recorder.finish_run();
+  };
+  Random seeds(options.seed);
+  std::vector<std::future<RunStatistics>> threads(options.thread_count);
+  for (std::size_t index = 0; index < threads.size(); ++index) {
+    threads[index] =
+        std::async(std::launch::async, run_thread, index, Random(seeds.generate_bits()));
+  }
+
+  LoadResult result;
+  for (std::future<RunStatistics>& thread : threads) {
+    for (bool is_running = true; is_running;) {
+      is_running = thread.wait_for(20ms) == std::future_status::timeout;
+      reporter.report_intervals(collector.take_complete_intervals());
+    }
+    result.statistics.merge_statistics(thread.get());
+  }
+  result.measured_duration =
+      std::max(is_stop_requested ? 1ms : options.duration,
+               result.statistics.last_completion_time - measurement_start_time);
+  result.cpu_core_count = static_cast<double>(std::clock() - start_cpu_time) / CLOCKS_PER_SEC /
+                          ((Clock::now() - start_time) / 1.0s);
+  return result;
+}
+
+}  // namespace tessdb::bench
