@@ -1,25 +1,13 @@
 #pragma once
 
-#include <memory>
 #include <optional>
 
-#include "durability/disk_summary.h"
+#include "durability/disk_messages.h"
+#include "durability/epoch_leader.h"
 #include "protocol/actor.h"
 #include "protocol/local_messages.h"
 
 namespace tessdb {
-
-// The progress of a clean stop. It only advances, until a new generation resets it.
-enum class StopPhase : std::uint8_t {
-  kRunning,
-  kRefusingWrites,
-  // ControlDurability has sent ServingUpdate{false}. The controller must not send `true` any more.
-  kRefusingRequests,
-  // Every acknowledged commit is durable. The controller answers the stop request, tells the
-  // arbitrator to exit and proposes no more views.
-  kStopped,
-  kExiting,  // The other nodes had time to learn of the stop. The controller ends the process.
-};
 
 // The durability part of a data node's control thread: the epoch protocol, EpochUpdate messages to
 // the workers, and the clean stop. The controller passes it the messages of family kDurability, and
@@ -27,7 +15,6 @@ enum class StopPhase : std::uint8_t {
 class ControlDurability final : public Actor {
  public:
   explicit ControlDurability(const ActorContext& context);
-  ~ControlDurability() override;
 
   void handle_message(const Message& message, TimePoint now) override;
   TimePoint poll(TimePoint now) override;
@@ -36,15 +23,17 @@ class ControlDurability final : public Actor {
   void install_view(const View& view, TimePoint now);
   // While frozen, the node helps no further epoch to become durable. Freeze it before its disk
   // summary is used in a vote for cluster recovery. A view of a new generation unfreezes it.
-  void set_frozen(bool is_frozen);
+  void set_frozen(bool is_frozen) { is_frozen_ = is_frozen; }
   // Starts a clean stop of the whole cluster. Any node may call it.
   void request_cluster_stop();
 
   // Returns std::nullopt until the data directory has been read.
-  [[nodiscard]] std::optional<DiskSummary> get_disk_summary() const;
+  [[nodiscard]] std::optional<DiskSummary> get_disk_summary() const { return disk_.summary; }
   // Returns the last update sent to the workers. `durable` is at least the last restart epoch.
-  [[nodiscard]] const EpochUpdate& get_epochs() const;
-  [[nodiscard]] StopPhase get_stop_phase() const;
+  [[nodiscard]] const EpochUpdate& get_epochs() const { return worker_update_; }
+  [[nodiscard]] StopPhase get_stop_phase() const {
+    return is_exiting_ ? StopPhase::kExiting : known_.stop_phase;
+  }
 
   // Both answer for any data node, from the leader's last announcement.
   // Returns true if `node` is live and its disk alone restores its group (it counts for P2).
@@ -54,8 +43,48 @@ class ControlDurability final : public Actor {
   [[nodiscard]] bool has_unhealthy_disk(NodeId node) const;
 
  private:
-  class Impl;
-  std::unique_ptr<Impl> impl_;
+  [[nodiscard]] bool has_view() const { return view_.number != ViewNumber{}; }
+  void start_generation(TimePoint now);
+  void handle_announcement(EpochAnnouncement announcement, TimePoint now);
+  void handle_report(Member sender, EpochReport report, TimePoint now);
+  void handle_fence_echo(const StopFence& echo);
+  void enter_stop_phase(StopPhase phase, TimePoint now);
+
+  void announce_epoch(EpochLeader& leader, TimePoint now);
+  [[nodiscard]] bool is_syncing_watermark() const;
+  void sync_watermark(TimePoint now);
+  void send_report(TimePoint now);
+  void update_workers(TimePoint now);
+  template <typename M>
+  void send_to_workers(const M& message);
+  template <typename M>
+  void send_to_peer(NodeId node, const M& message);
+
+  ActorContext context_;
+  const DurabilitySettings& settings_;
+  View view_;
+  std::optional<EpochLeader> leader_;  // Set while this node is the leader.
+  TimePoint next_announcement_time_;
+
+  EpochAnnouncement known_;  // The newest of everything that this node has heard.
+  TimePoint durable_advance_time_;
+  EpochUpdate worker_update_;
+
+  DiskReport disk_;
+  bool needs_watermark_sync_ = false;
+  std::uint64_t watermark_request_number_ = 0;
+  TimePoint watermark_request_time_;
+
+  bool is_frozen_ = false;
+  std::uint32_t unanswered_announcement_count_ = 0;
+  Epoch closed_at_announcement_;
+
+  std::uint32_t fenced_worker_count_ = 0;
+  TimePoint exit_time_ = kNever;
+  bool is_exiting_ = false;
+
+  Metric& durable_lag_;
+  Metric& disk_unhealthy_;
 };
 
 }  // namespace tessdb

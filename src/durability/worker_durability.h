@@ -18,8 +18,7 @@ class WorkerDurability final : public Actor {
   explicit WorkerDurability(const ActorContext& context);
   ~WorkerDurability() override;
 
-  // `state` must outlive this object. The result lives as long as this object. When a restore ends,
-  // poll requests another iteration, in which ReplicaStore::poll_restore returns its result.
+  // `state` must outlive this object. The result lives as long as this object.
   ReplicaStore& add_partition(PartitionId partition, ReplicatedState& state);
 
   void handle_message(const Message& message, TimePoint now) override;

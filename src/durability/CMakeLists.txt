@@ -1,0 +1,2 @@
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+tessdb_add_component(durability DEPENDS tessdb_protocol PkgConfig::xxhash)

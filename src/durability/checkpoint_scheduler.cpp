@@ -1,0 +1,87 @@
+#include "durability/checkpoint_scheduler.h"
+
+#include "durability/disk_messages.h"
+
+namespace tessdb {
+namespace {
+
+constexpr double kProgressStep = 0.002;
+
+std::uint64_t sum_data_bytes(const DataDirectory& directory) {
+  std::uint64_t data_bytes = 0;
+  for (const auto& [partition, images] : directory.get_partitions()) {
+    data_bytes += images.get_data_bytes();
+  }
+  return data_bytes;
+}
+
+}  // namespace
+
+void CheckpointScheduler::record_end(PartitionId partition, bool is_written,
+                                     const DataDirectory& directory, TimePoint now) {
+  Origin origin{directory.get_appended_bytes(), now};
+  if (running_ && running_->partition == partition) {
+    origin = running_->origin;
+    running_.reset();
+  }
+  PartitionSchedule& state = states_[partition];
+  if (is_written) {
+    state.origin = origin;
+  } else {
+    state.has_writes = true;
+    state.retry_time = now + context_.config.durability.disk_retry_interval;
+  }
+}
+
+void CheckpointScheduler::poll(const DataDirectory& directory, TimePoint now) {
+  if (running_) {
+    require_progress(*running_, directory);
+  } else {
+    start_due_checkpoint(directory, now);
+  }
+}
+
+void CheckpointScheduler::start_due_checkpoint(const DataDirectory& directory, TimePoint now) {
+  const DurabilitySettings& settings = context_.config.durability;
+  const std::uint64_t data_bytes = sum_data_bytes(directory);
+  std::optional<PartitionId> chosen;
+  std::uint64_t max_log_bytes = 0;
+  for (const auto& [partition, images] : directory.get_partitions()) {
+    PartitionSchedule& state = states_[partition];
+    const Origin origin = state.origin.value_or(Origin{0, now});
+    state.origin = origin;
+    const std::uint64_t log_bytes = directory.get_appended_bytes() - origin.log_bytes;
+    // The epoch records of an idle node also fill the log.
+    const bool is_outdated =
+        state.has_writes || log_bytes > data_bytes + settings.log_segment_bytes;
+    const bool is_due = images.lacks_base() ||
+                        log_bytes > settings.checkpoint_log_bytes + data_bytes / 8 ||
+                        (is_outdated && now - origin.time >= settings.checkpoint_interval);
+    // Checkpoints would accumulate while the durable epoch stalls.
+    const bool awaits_durable_epoch = images.count_current_checkpoints() > 1;
+    if (is_due && !awaits_durable_epoch && now >= state.retry_time && log_bytes > max_log_bytes) {
+      chosen = partition;
+      max_log_bytes = log_bytes;
+    }
+  }
+  if (chosen) {
+    states_[*chosen].has_writes = false;
+    running_ = RunningCheckpoint{*chosen, {directory.get_appended_bytes(), now}};
+    send_to_partition_worker(context_, StartCheckpoint{*chosen});
+  }
+}
+
+void CheckpointScheduler::require_progress(RunningCheckpoint& running,
+                                           const DataDirectory& directory) {
+  const std::uint64_t round_log_bytes =
+      context_.config.durability.checkpoint_log_bytes + sum_data_bytes(directory) / 4;
+  const std::uint64_t log_bytes = directory.get_appended_bytes() - running.origin.log_bytes;
+  const double fraction = static_cast<double>(log_bytes * states_.size()) /
+                          static_cast<double>(std::max<std::uint64_t>(round_log_bytes, 1));
+  if (fraction >= running.required_fraction + kProgressStep) {
+    running.required_fraction = fraction;
+    send_to_partition_worker(context_, RequireProgress{running.partition, fraction});
+  }
+}
+
+}  // namespace tessdb

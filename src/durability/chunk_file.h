@@ -1,0 +1,89 @@
+#pragma once
+
+// Every durability file is a sequence of chunks: checksum (8), payload size (4), padding flag (1),
+// payload. The checksum depends on the file's ID and the chunk's offset, so it also detects
+// misplaced blocks. A padded chunk is followed by zeros up to the next block boundary.
+
+#include <boost/align/aligned_allocator.hpp>
+#include <vector>
+
+#include "common/file_system.h"
+
+namespace tessdb {
+
+inline constexpr std::size_t kChunkHeaderSize = 13;
+
+using AlignedBytes = std::vector<char, boost::alignment::aligned_allocator<char, kDiskBlockSize>>;
+
+constexpr std::uint64_t round_down_to_block(std::uint64_t offset) {
+  return offset / kDiskBlockSize * kDiskBlockSize;
+}
+constexpr std::uint64_t round_up_to_block(std::uint64_t offset) {
+  return round_down_to_block(offset + kDiskBlockSize - 1);
+}
+
+// Writes chunks in whole, aligned blocks, each of them once. After an error it must be discarded.
+class ChunkWriter {
+ public:
+  // Precondition: `offset` is a multiple of kDiskBlockSize. `file` outlives the writer.
+  ChunkWriter(File& file, std::uint64_t file_id, std::uint64_t offset)
+      : file_(file), file_id_(file_id), buffer_offset_(offset) {}
+
+  // Buffers a chunk and returns its offset.
+  std::uint64_t append_chunk(ByteView payload, bool is_padded);
+  // Writes the complete blocks of the buffer. After a padded chunk that is all of it.
+  Status write_blocks();
+
+  [[nodiscard]] std::size_t get_buffered_bytes() const { return buffered_bytes_; }
+  [[nodiscard]] std::uint64_t get_end_offset() const { return buffer_offset_ + buffered_bytes_; }
+
+ private:
+  File& file_;
+  std::uint64_t file_id_;
+  std::uint64_t buffer_offset_;
+  AlignedBytes buffer_;
+  std::size_t buffered_bytes_ = 0;
+};
+
+struct Chunk {
+  ByteView payload;
+  bool is_padded = false;
+  std::uint64_t next_offset = 0;
+};
+
+// Reads chunks through an aligned read-ahead buffer.
+class ChunkReader {
+ public:
+  struct Options {
+    std::uint64_t file_id = 0;
+    std::size_t read_ahead_bytes = kDiskBlockSize;
+    bool is_direct = false;
+  };
+
+  // A missing file is kCorruption, because callers open only files that should exist.
+  static Result<ChunkReader> open(FileSystem& files, const std::string& name, Options options);
+
+  // Returns kCorruption unless a valid chunk starts at `offset`. The payload is valid until the
+  // next call.
+  Result<Chunk> read_chunk(std::uint64_t offset);
+
+  [[nodiscard]] const std::string& get_name() const { return name_; }
+  [[nodiscard]] std::uint64_t get_file_size() const { return file_size_; }
+
+ private:
+  ChunkReader(std::unique_ptr<File> file, std::string name, std::uint64_t file_size,
+              Options options)
+      : file_(std::move(file)), name_(std::move(name)), file_size_(file_size), options_(options) {}
+
+  Result<ByteView> read_range(std::uint64_t offset, std::size_t size);
+
+  std::unique_ptr<File> file_;
+  std::string name_;
+  std::uint64_t file_size_;
+  Options options_;
+  AlignedBytes buffer_;
+  std::uint64_t buffer_offset_ = 0;
+  std::size_t buffered_bytes_ = 0;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,248 @@
+#include "durability/control_durability.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tessdb {
+namespace {
+
+constexpr const char* kStopReason = "the cluster is stopping";
+// Each epoch message supersedes the earlier ones, so a peer that does not read is sent no more.
+constexpr std::size_t kMaxQueuedBytes = 16 * kKiB;
+
+bool contains_node(const std::vector<NodeId>& nodes, NodeId node) {
+  return std::find(nodes.begin(), nodes.end(), node) != nodes.end();
+}
+
+}  // namespace
+
+ControlDurability::ControlDurability(const ActorContext& context)
+    : context_(context),
+      settings_(context.config.durability),
+      durable_lag_(context.metrics.get_gauge("durable_epoch_lag_milliseconds",
+                                             "Age of the last epoch that is reported durable")),
+      disk_unhealthy_(context.metrics.get_gauge("disk_unhealthy",
+                                                "1 while the node's disk fails, stalls or lags")) {}
+
+template <typename M>
+void ControlDurability::send_to_workers(const M& message) {
+  for (std::uint32_t worker = 0; worker < context_.config.topology.worker_count; ++worker) {
+    context_.transport.send(get_worker_endpoint(context_.self.node, worker), message);
+  }
+}
+
+template <typename M>
+void ControlDurability::send_to_peer(NodeId node, const M& message) {
+  const Endpoint peer = get_control_endpoint(node);
+  if (context_.transport.get_queued_bytes(peer) < kMaxQueuedBytes) {
+    context_.transport.send(peer, message);
+  }
+}
+
+void ControlDurability::handle_message(const Message& message, TimePoint now) {
+  const auto is_current = [&](Epoch announced) {
+    return has_view() && announced.generation == view_.get_generation();
+  };
+  dispatch_message<DiskReport>(message, [&](DiskReport& report) { disk_ = std::move(report); });
+  dispatch_message<StopFence>(message, [&](const StopFence& echo) { handle_fence_echo(echo); });
+  dispatch_message<EpochAnnouncement>(message, [&](EpochAnnouncement& announcement) {
+    if (is_current(announcement.announced)) {
+      handle_announcement(std::move(announcement), now);
+    }
+  });
+  dispatch_message<EpochReport>(message, [&](EpochReport& report) {
+    if (is_current(report.announced) && message.sender.node != kArbitratorId) {
+      handle_report({message.sender.node, message.incarnation}, std::move(report), now);
+    }
+  });
+}
+
+TimePoint ControlDurability::poll(TimePoint now) {
+  if (!has_view()) {
+    return kNever;
+  }
+  if (leader_ && now >= next_announcement_time_) {
+    announce_epoch(*leader_, now);
+  }
+  sync_watermark(now);
+  send_report(now);
+  update_workers(now);
+  is_exiting_ = now >= exit_time_;
+  return std::min(leader_ ? next_announcement_time_ : kNever, is_exiting_ ? kNever : exit_time_);
+}
+
+void ControlDurability::install_view(const View& view, TimePoint now) {
+  const bool is_new_generation = !has_view() || view.get_generation() != view_.get_generation();
+  view_ = view;
+  if (is_new_generation) {
+    start_generation(now);
+  }
+  if (view_.leader != context_.self.node) {
+    leader_.reset();
+  } else if (leader_) {
+    leader_->handle_view_change();
+  } else {
+    leader_.emplace(view_, settings_.disk_timeout);
+    next_announcement_time_ = now;
+  }
+}
+
+void ControlDurability::start_generation(TimePoint now) {
+  const Epoch restart_epoch = get_last_restart_epoch(view_);
+  known_ = {.announced = {view_.get_generation(), 1},
+            .watermark = restart_epoch,
+            .durable = restart_epoch};
+  durable_advance_time_ = now;
+  leader_.reset();
+  is_frozen_ = false;
+  fenced_worker_count_ = 0;
+  exit_time_ = kNever;
+}
+
+void ControlDurability::request_cluster_stop() {
+  known_.stop_phase = std::max(known_.stop_phase, StopPhase::kRefusingWrites);
+}
+
+bool ControlDurability::is_durable_replica(NodeId node) const {
+  return has_view() && find_member(view_.get_group(node).live, node) != nullptr &&
+         known_.view_number >= view_.live_since[node.value] &&
+         !contains_node(known_.non_durable_replicas, node);
+}
+
+bool ControlDurability::has_unhealthy_disk(NodeId node) const {
+  return contains_node(known_.unhealthy_disks, node);
+}
+
+void ControlDurability::handle_announcement(EpochAnnouncement announcement, TimePoint now) {
+  if (announcement.view_number >= known_.view_number) {
+    known_.view_number = announcement.view_number;
+    known_.non_durable_replicas = std::move(announcement.non_durable_replicas);
+    known_.unhealthy_disks = std::move(announcement.unhealthy_disks);
+    disk_unhealthy_.set(has_unhealthy_disk(context_.self.node) ? 1 : 0);
+  }
+  known_.announced = std::max(known_.announced, announcement.announced);
+  known_.watermark = std::max(known_.watermark, announcement.watermark);
+  if (announcement.durable > known_.durable) {
+    known_.durable = announcement.durable;
+    durable_advance_time_ = now;
+  }
+  enter_stop_phase(announcement.stop_phase, now);
+  needs_watermark_sync_ = true;
+  closed_at_announcement_ = disk_.closed_epoch;
+  ++unanswered_announcement_count_;
+}
+
+void ControlDurability::handle_report(Member sender, EpochReport report, TimePoint now) {
+  known_.announced = std::max(known_.announced, report.announced);
+  enter_stop_phase(report.stop_phase, now);
+  if (leader_) {
+    leader_->record_report(sender, std::move(report));
+  }
+}
+
+void ControlDurability::handle_fence_echo(const StopFence& echo) {
+  if (echo.generation == view_.get_generation()) {
+    // A partition can be ahead of its node's announcements, and the stop must include its epoch.
+    known_.announced = std::max(known_.announced, echo.partition_epoch);
+    ++fenced_worker_count_;
+  }
+}
+
+void ControlDurability::enter_stop_phase(StopPhase phase, TimePoint now) {
+  const auto is_entering = [&](StopPhase next) {
+    return known_.stop_phase < next && next <= phase;
+  };
+  if (is_entering(StopPhase::kRefusingRequests)) {
+    send_to_workers(ServingUpdate{false, kStopReason});
+    send_to_workers(StopFence{view_.get_generation()});
+  }
+  if (is_entering(StopPhase::kStopped)) {
+    spdlog::info("clean stop: every acknowledged commit is durable");
+    exit_time_ = now + settings_.stop_linger;
+  }
+  known_.stop_phase = std::clamp(phase, known_.stop_phase, StopPhase::kStopped);
+}
+
+void ControlDurability::announce_epoch(EpochLeader& leader, TimePoint now) {
+  next_announcement_time_ = now + settings_.epoch_interval;
+  EpochAnnouncement announcement = leader.make_announcement(known_, now);
+  for (std::uint32_t index = 1; index <= view_.topology.get_node_count(); ++index) {
+    if (const NodeId node{static_cast<std::uint16_t>(index)}; node != context_.self.node) {
+      send_to_peer(node, announcement);
+    }
+  }
+  handle_announcement(std::move(announcement), now);
+}
+
+bool ControlDurability::is_syncing_watermark() const {
+  return disk_.synced_request_number < watermark_request_number_;
+}
+
+void ControlDurability::sync_watermark(TimePoint now) {
+  if (!needs_watermark_sync_ || is_syncing_watermark()) {
+    return;
+  }
+  needs_watermark_sync_ = false;
+  watermark_request_time_ = now;
+  context_.transport.send({context_.self.node, kLogLane},
+                          SyncWatermark{++watermark_request_number_, view_.cluster_id,
+                                        known_.watermark, known_.durable, view_.restart_epochs});
+}
+
+// An announcement causes a watermark sync and a log sync, and one report follows both. If they take
+// longer than an epoch, the next announcement is answered at once too.
+void ControlDurability::send_report(TimePoint now) {
+  const bool has_synced_both =
+      !is_syncing_watermark() && disk_.closed_epoch > closed_at_announcement_;
+  const std::uint32_t remaining_count = has_synced_both ? 0 : 1;
+  if (is_frozen_ || unanswered_announcement_count_ <= remaining_count) {
+    return;
+  }
+  unanswered_announcement_count_ = remaining_count;
+  const bool is_stalled =
+      is_syncing_watermark() && now - watermark_request_time_ > settings_.disk_timeout;
+  EpochReport report{.term = view_.get_group(context_.self.node).term,
+                     .announced = known_.announced,
+                     .closed = disk_.closed_epoch,
+                     .disk = disk_.summary.value_or(DiskSummary{}),
+                     .has_disk_failure = disk_.has_error || is_stalled,
+                     .stop_phase = known_.stop_phase,
+                     .is_fenced = fenced_worker_count_ == view_.topology.worker_count};
+  if (leader_) {
+    leader_->record_report({context_.self.node, context_.incarnation}, std::move(report));
+  } else {
+    send_to_peer(view_.leader, report);
+  }
+}
+
+void ControlDurability::update_workers(TimePoint now) {
+  const Epoch durable = std::max(known_.durable, Epoch{view_.get_generation(), 0});
+  const Duration lag = settings_.epoch_interval *
+                       static_cast<std::int64_t>(known_.announced.number - durable.number);
+  durable_lag_.set(std::max(lag, now - durable_advance_time_) / 1ms);
+
+  EpochUpdate update{known_.announced, known_.watermark, known_.durable};
+  if (known_.stop_phase != StopPhase::kRunning) {
+    update.write_refusal = Status(ErrorCode::kUnavailable, kStopReason);
+  } else if (lag > settings_.max_durable_lag) {
+    update.write_refusal = make_error(
+        ErrorCode::kUnavailable,
+        "the durable epoch {} is {} ms old; expected at most durability.max_durable_lag ({} ms)",
+        known_.durable, lag / 1ms, settings_.max_durable_lag / 1ms);
+  }
+  const bool is_refusal_changed =
+      update.write_refusal.is_ok() != worker_update_.write_refusal.is_ok();
+  if (is_refusal_changed && !update.write_refusal.is_ok()) {
+    spdlog::warn("refusing writes: {}", update.write_refusal.get_message());
+    context_.metrics
+        .get_counter("write_refusal_periods_total", "Write refusals for a stop or a lagging disk")
+        .add();
+  }
+  if (is_refusal_changed ||
+      std::tie(update.announced, update.watermark, update.durable) !=
+          std::tie(worker_update_.announced, worker_update_.watermark, worker_update_.durable)) {
+    worker_update_ = std::move(update);
+    send_to_workers(worker_update_);
+  }
+}
+
+}  // namespace tessdb

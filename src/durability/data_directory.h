@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+
+#include "common/config.h"
+#include "durability/partition_images.h"
+#include "durability/watermark_file.h"
+
+namespace tessdb {
+
+// The watermark, the redo log and the index of the checkpoints of one node. All partitions share
+// the log, so an epoch costs one log sync. Calls block. Not thread-safe.
+class DataDirectory {
+ public:
+  using PartitionMap = std::map<PartitionId, PartitionImages>;
+
+  // Reads the directory and makes what it finds durable. Damaged files are left out of the index
+  // and reported by get_damage. Returns kFailedPrecondition if the files belong to another node or
+  // format version, and kIoError if the disk fails.
+  static Result<std::unique_ptr<DataDirectory>> open(FileSystem& files, const ClusterConfig& config,
+                                                     NodeId node);
+
+  // Syncs encoded LogEntry values and indexes them. After an error none of them is part of the
+  // log, and the next call writes to a new segment. Precondition: `entries` is not empty.
+  Status append_entries(std::span<const ByteView> entries);
+  // Syncs the watermark; neither value decreases. Returns kFailedPrecondition if the directory
+  // belongs to another cluster.
+  Status write_watermark(ClusterId cluster_id, Epoch watermark, Term covered_term);
+  // Returns the names of the files that are no longer needed, damaged ones included.
+  std::vector<std::string> release_obsolete_files(Epoch durable_epoch,
+                                                  const std::vector<Epoch>& restart_epochs);
+
+  // Precondition: `partition` belongs to the node's group.
+  PartitionImages& get_images(PartitionId partition) { return partitions_.at(partition); }
+  [[nodiscard]] const PartitionMap& get_partitions() const { return partitions_; }
+  [[nodiscard]] const std::vector<Status>& get_damage() const { return damage_; }
+  [[nodiscard]] DiskSummary summarize() const;
+  // Returns the last epoch that is closed and synced in every partition.
+  [[nodiscard]] Epoch get_closed_epoch() const;
+  // Returns the size of the log at start plus all bytes appended since.
+  [[nodiscard]] std::uint64_t get_appended_bytes() const { return appended_bytes_; }
+  [[nodiscard]] std::uint64_t sum_file_bytes() const;
+
+ private:
+  DataDirectory(FileSystem& files, const ClusterConfig& config, NodeId node);
+
+  Status load_files();
+  Status load_watermark(bool has_other_files);
+  Status load_checkpoint(const std::string& name);
+  Status load_log(const std::vector<std::uint64_t>& segments);
+  // Returns the end of each segment of the log, oldest first. The last end is unbounded.
+  Result<std::vector<LogOffset>> find_segment_chain(const std::vector<std::uint64_t>& segments);
+  // Indexes the entries before `end` and advances log_end_. Stops with kCorruption at invalid data.
+  Status scan_segment(LogOffset end);
+  Status start_segment();
+  void index_entry(const LogEntry& entry, EntryLocation location);
+  void advance_log_end(LogOffset end);
+
+  FileSystem& files_;
+  const DurabilitySettings& settings_;
+  PartitionMap partitions_;
+
+  WatermarkFile watermark_file_;
+  WatermarkState watermark_state_ = WatermarkState::kAbsent;
+  WatermarkRecord watermark_;
+
+  std::optional<SegmentWriter> segment_writer_;
+  std::map<std::uint64_t, std::uint64_t> segment_sizes_;
+  LogOffset log_end_;
+  std::uint64_t next_segment_ = 1;
+  std::uint64_t appended_bytes_ = 0;
+
+  std::vector<Status> damage_;
+  std::vector<std::string> unusable_files_;
+};
+
+}  // namespace tessdb

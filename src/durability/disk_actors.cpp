@@ -1,0 +1,23 @@
+#include "durability/disk_actors.h"
+
+#include <numeric>
+
+#include "durability/checkpoint_actor.h"
+#include "durability/log_actor.h"
+
+namespace tessdb {
+
+std::vector<Lane> list_durability_lanes(const ClusterConfig& config) {
+  std::vector<Lane> lanes(1 + get_checkpoint_lane_count(config.topology));
+  std::iota(lanes.begin(), lanes.end(), kLogLane);
+  return lanes;
+}
+
+std::unique_ptr<Actor> create_durability_actor(const ActorContext& context, FileSystem& files) {
+  if (context.self.lane == kLogLane) {
+    return std::make_unique<LogActor>(context, files);
+  }
+  return std::make_unique<CheckpointActor>(context, files);
+}
+
+}  // namespace tessdb

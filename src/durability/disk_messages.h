@@ -1,0 +1,205 @@
+#pragma once
+
+// Messages between the threads of one data node:
+//   log lane          owns the DataDirectory; its writes are small and decide the durable epoch
+//   checkpoint lanes  write checkpoints, read images and remove files, which may take long
+
+#include "durability/image_reader.h"
+#include "protocol/actor.h"
+
+namespace tessdb {
+
+inline constexpr Lane kLogLane = kFirstDurabilityLane;
+inline constexpr Lane kFirstCheckpointLane = kLogLane + 1;
+
+// Several lanes keep the disk and all workers busy during a restore.
+inline std::uint32_t get_checkpoint_lane_count(const Topology& topology) {
+  constexpr std::uint32_t kMaxLaneCount = 4;
+  return std::min(topology.get_partitions_per_group(), kMaxLaneCount);
+}
+
+inline Lane get_checkpoint_lane(const Topology& topology, PartitionId partition) {
+  return kFirstCheckpointLane +
+         topology.get_index_in_group(partition) % get_checkpoint_lane_count(topology);
+}
+
+// Sends `message` to the worker of this node that owns `message.partition`.
+template <typename M>
+void send_to_partition_worker(const ActorContext& context, const M& message) {
+  const std::uint32_t worker_index = context.config.topology.get_worker_index(message.partition);
+  context.transport.send(get_worker_endpoint(context.self.node, worker_index), message);
+}
+
+constexpr MessageType make_durability_type(std::uint8_t number) {
+  return make_message_type(MessageFamily::kDurability, number);
+}
+
+// Distinguishes the replies to a partition's current restore attempt from those to earlier ones.
+using RestoreId = std::uint64_t;
+
+// Control to log lane. It is written even if nothing changed, so it also probes the disk.
+struct SyncWatermark {
+  static constexpr MessageType kType = make_durability_type(16);
+  std::uint64_t request_number = 0;
+  ClusterId cluster_id;
+  Epoch watermark;
+  Epoch durable;
+  std::vector<Epoch> restart_epochs;
+};
+
+// Log lane to control, whenever a field changes.
+struct DiskReport {
+  static constexpr MessageType kType = make_durability_type(17);
+  std::uint64_t synced_request_number = 0;
+  std::optional<DiskSummary> summary;  // Absent until the directory has been read.
+  Epoch closed_epoch;
+  bool has_error = false;
+
+  friend bool operator==(const DiskReport&, const DiskReport&) = default;
+};
+
+// Facts about a LogEntry that are not stored.
+struct EntryAttributes {
+  Term closed_term;  // The term of the record that closes LogEntry::closed_epoch.
+  bool has_state_records = false;
+};
+
+// Worker to log lane.
+struct AppendEntry {
+  static constexpr MessageType kType = make_durability_type(18);
+  EntryAttributes attributes;
+  LogEntry entry;
+};
+
+// Disk lane to worker: the lane no longer holds this many bytes of records or pieces.
+struct ReleaseBacklog {
+  static constexpr MessageType kType = make_durability_type(19);
+  PartitionId partition;
+  std::uint64_t byte_count = 0;
+};
+
+// Log lane to worker. The worker always answers with CheckpointEnded.
+struct StartCheckpoint {
+  static constexpr MessageType kType = make_durability_type(20);
+  PartitionId partition;
+};
+
+// Log lane to worker: the fraction of the checkpoint that must be written to bound the log's size.
+struct RequireProgress {
+  static constexpr MessageType kType = make_durability_type(21);
+  PartitionId partition;
+  double fraction = 0;
+};
+
+// Worker to log lane.
+struct CheckpointEnded {
+  static constexpr MessageType kType = make_durability_type(22);
+  PartitionId partition;
+  std::optional<CheckpointHeader> checkpoint;  // Absent if it failed or was cancelled.
+};
+
+// Worker to checkpoint lane.
+struct CreateCheckpoint {
+  static constexpr MessageType kType = make_durability_type(23);
+  PartitionId partition;
+  CheckpointId id;
+};
+
+struct WritePiece {
+  static constexpr MessageType kType = make_durability_type(24);
+  PartitionId partition;
+  TrailingBytes piece;
+};
+
+struct FinishCheckpoint {
+  static constexpr MessageType kType = make_durability_type(25);
+  CheckpointHeader checkpoint;
+};
+
+// Checkpoint lane to worker: the answer to FinishCheckpoint, or an earlier error.
+struct CheckpointWritten {
+  static constexpr MessageType kType = make_durability_type(26);
+  PartitionId partition;
+  CheckpointHeader checkpoint;  // After an error, only the ID is set.
+  Status status;
+};
+
+// Worker to checkpoint lane: abandons the partition's checkpoint or restore.
+struct CancelDiskWork {
+  static constexpr MessageType kType = make_durability_type(27);
+  PartitionId partition;
+};
+
+// To a checkpoint lane.
+struct RemoveFiles {
+  static constexpr MessageType kType = make_durability_type(28);
+  std::vector<std::string> names;
+};
+
+struct DamagedSource {
+  ImageId image;
+  std::optional<CheckpointId> checkpoint;  // Absent if the image's log is damaged.
+};
+
+// Worker to log lane.
+struct PlanRestore {
+  static constexpr MessageType kType = make_durability_type(29);
+  PartitionId partition;
+  RestoreId restore_id = 0;
+  RestoreTarget target{};
+  std::vector<Epoch> restart_epochs;
+  std::optional<DamagedSource> damaged_source;  // Found by the previous attempt.
+};
+
+// Log lane to worker, which forwards a successful one to the checkpoint lane.
+struct RestorePlanned {
+  static constexpr MessageType kType = make_durability_type(30);
+  PartitionId partition;
+  RestoreId restore_id = 0;
+  Status status;
+  RestorePlan plan;
+};
+
+// Checkpoint lane to worker.
+struct RestoreData {
+  static constexpr MessageType kType = make_durability_type(31);
+  PartitionId partition;
+  RestoreId restore_id = 0;
+  ImageDataKind kind{};
+  TrailingBytes data;
+};
+
+// Worker to checkpoint lane.
+struct RestoreDataConsumed {
+  static constexpr MessageType kType = make_durability_type(32);
+  PartitionId partition;
+  std::uint64_t byte_count = 0;
+};
+
+// Checkpoint lane to worker.
+struct RestoreEnded {
+  static constexpr MessageType kType = make_durability_type(33);
+  PartitionId partition;
+  RestoreId restore_id = 0;
+  Status status;
+  LogPosition position;
+  std::optional<CheckpointId> unread_checkpoint;  // Set if the error occurred in the checkpoint.
+};
+
+// Accumulates the bytes that a disk lane has processed for one partition, and wakes the worker only
+// for a substantial part of the backlog limit.
+class BacklogReleaser {
+ public:
+  void release_bytes(const ActorContext& context, PartitionId partition, std::size_t byte_count) {
+    unreported_bytes_ += byte_count;
+    if (unreported_bytes_ > context.config.durability.disk_backlog_bytes / 8) {
+      send_to_partition_worker(context,
+                               ReleaseBacklog{partition, std::exchange(unreported_bytes_, 0)});
+    }
+  }
+
+ private:
+  std::uint64_t unreported_bytes_ = 0;
+};
+
+}  // namespace tessdb

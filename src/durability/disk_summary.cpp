@@ -1,0 +1,65 @@
+#include "durability/disk_summary.h"
+
+#include <algorithm>
+
+namespace tessdb {
+namespace {
+
+// Some node of every group synced each durable epoch as its watermark.
+bool has_all_watermarks(const Topology& topology, GroupId group, const DiskSummaries& summaries) {
+  for (std::uint32_t index = 0; index < topology.replica_count; ++index) {
+    const auto entry = summaries.find(topology.get_node(group, index));
+    if (entry == summaries.end() || entry->second.watermark_state != WatermarkState::kValid) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// A power loss just after `cluster init` leaves disks that have not written a watermark yet.
+bool precedes_first_watermark(const Topology& topology, const DiskSummaries& summaries) {
+  return summaries.size() >= topology.get_node_count() &&
+         std::all_of(summaries.begin(), summaries.end(), [](const auto& entry) {
+           return entry.second.watermark_state != WatermarkState::kDamaged &&
+                  entry.second.watermark == Epoch{};
+         });
+}
+
+}  // namespace
+
+bool DiskSummary::can_restore(Epoch epoch) const {
+  return epoch == Epoch{} ||
+         std::any_of(restorable.begin(), restorable.end(),
+                     [&](const EpochRange& range) { return range.contains(epoch); });
+}
+
+Epoch get_last_restart_epoch(const View& view) {
+  return view.restart_epochs.empty() ? Epoch{} : view.restart_epochs.back();
+}
+
+Epoch choose_restart_epoch(const View& latest_view, const DiskSummaries& summaries) {
+  Epoch restart_epoch = get_last_restart_epoch(latest_view);
+  for (const auto& [node, summary] : summaries) {
+    if (!is_epoch_lost(latest_view.restart_epochs, summary.watermark)) {
+      restart_epoch = std::max(restart_epoch, summary.watermark);
+    }
+  }
+  return restart_epoch;
+}
+
+bool covers_durable_epoch(const View& latest_view, const DiskSummaries& summaries) {
+  const Topology& topology = latest_view.topology;
+  return precedes_first_watermark(topology, summaries) ||
+         std::any_of(summaries.begin(), summaries.end(), [&](const auto& entry) {
+           return has_authoritative_watermark(latest_view, entry.first, entry.second) ||
+                  has_all_watermarks(topology, topology.get_group(entry.first), summaries);
+         });
+}
+
+bool has_authoritative_watermark(const View& view, NodeId node, const DiskSummary& summary) {
+  return summary.watermark_state == WatermarkState::kValid &&
+         find_member(view.get_group(node).live, node) != nullptr &&
+         summary.covered_term >= view.live_since[node.value];
+}
+
+}  // namespace tessdb

@@ -1,0 +1,209 @@
+#include "durability/log_actor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "durability/damage_report.h"
+
+namespace tessdb {
+
+LogActor::LogActor(const ActorContext& context, FileSystem& files)
+    : context_(context),
+      settings_(context.config.durability),
+      files_(files),
+      scheduler_(context),
+      sync_count_(context.metrics.get_counter("log_syncs_total", "Syncs of the redo log")),
+      written_bytes_(context.metrics.get_counter("log_written_bytes_total",
+                                                 "Bytes written to the redo log, with padding")),
+      file_bytes_(context.metrics.get_gauge("disk_used_bytes",
+                                            "Size of the redo log and the complete checkpoints")) {}
+
+void LogActor::handle_message(const Message& message, TimePoint now) {
+  dispatch_message<AppendEntry>(
+      message, [&](const AppendEntry& request) { queue_entry(request, message.payload, now); });
+  dispatch_message<SyncWatermark>(
+      message, [&](SyncWatermark& request) { pending_watermark_ = std::move(request); });
+  dispatch_message<CheckpointEnded>(
+      message, [&](const CheckpointEnded& ended) { ended_checkpoints_.push_back(ended); });
+  dispatch_message<PlanRestore>(message,
+                                [&](PlanRestore& request) { queue_restore(std::move(request)); });
+}
+
+TimePoint LogActor::poll(TimePoint now) {
+  if (now >= retry_time_.value_or(now)) {
+    record_disk_status(write_pending_data(now), now);
+  }
+  if (directory_) {
+    answer_worker_requests(now);
+  }
+  send_report();
+  if (retry_time_) {
+    return *retry_time_;
+  }
+  scheduler_.poll(*directory_, now);
+  return std::max(now, get_batch_deadline());
+}
+
+void LogActor::queue_entry(const AppendEntry& request, ByteView payload, TimePoint now) {
+  const LogEntry& entry = request.entry;
+  Decoder decoder(payload);
+  decoder.read<EntryAttributes>();
+  pending_entries_.push_back(
+      {entry.partition, entry.records.bytes.size(), now, std::string(decoder.get_remainder())});
+  pending_bytes_ += entry.records.bytes.size();
+  if (entry.closed_epoch != Epoch{}) {
+    inputs_[entry.partition].closed_epoch = entry.closed_epoch;
+    first_closed_epochs_.try_emplace(request.attributes.closed_term, entry.closed_epoch);
+  }
+  if (request.attributes.has_state_records) {
+    scheduler_.record_write(entry.partition);
+  }
+}
+
+void LogActor::release_entry(const PendingEntry& entry) {
+  pending_bytes_ -= entry.record_bytes;
+  inputs_[entry.partition].backlog.release_bytes(context_, entry.partition, entry.record_bytes);
+}
+
+// The restore ends within the synced log, and the worker appends from there.
+void LogActor::queue_restore(PlanRestore request) {
+  std::erase_if(pending_entries_, [&](const PendingEntry& entry) {
+    if (entry.partition == request.partition) {
+      release_entry(entry);
+    }
+    return entry.partition == request.partition;
+  });
+  inputs_[request.partition].closed_epoch = {};
+  restore_requests_.push_back(std::move(request));
+}
+
+void LogActor::answer_worker_requests(TimePoint now) {
+  for (const CheckpointEnded& ended : std::exchange(ended_checkpoints_, {})) {
+    if (ended.checkpoint) {
+      directory_->get_images(ended.partition).add_checkpoint(*ended.checkpoint);
+    }
+    scheduler_.record_end(ended.partition, ended.checkpoint.has_value(), *directory_, now);
+  }
+  for (const PlanRestore& request : std::exchange(restore_requests_, {})) {
+    PartitionImages& images = directory_->get_images(request.partition);
+    if (request.damaged_source) {
+      images.discard_source(request.damaged_source->image, request.damaged_source->checkpoint);
+    }
+    const Result<RestorePlan> plan = images.plan_restore(request.target, request.restart_epochs);
+    send_to_partition_worker(
+        context_, RestorePlanned{request.partition, request.restore_id, plan.get_status(),
+                                 plan.is_ok() ? *plan : RestorePlan{}});
+  }
+}
+
+Status LogActor::write_pending_data(TimePoint now) {
+  if (!directory_) {
+    TESSDB_RETURN_IF_ERROR(open_directory());
+  }
+  if (pending_watermark_) {
+    TESSDB_RETURN_IF_ERROR(write_watermark(*pending_watermark_));
+    pending_watermark_.reset();
+  }
+  return now >= get_batch_deadline() ? write_batch() : Status();
+}
+
+Status LogActor::open_directory() {
+  TESSDB_ASSIGN_OR_RETURN(directory,
+                          DataDirectory::open(files_, context_.config, context_.self.node));
+  directory_ = std::move(directory);
+  for (const Status& damage : directory_->get_damage()) {
+    report_damage(context_, damage);
+  }
+  return {};
+}
+
+Status LogActor::write_watermark(const SyncWatermark& request) {
+  Term covered_term;
+  for (const auto& [term, epoch] : first_closed_epochs_) {
+    covered_term = epoch <= request.watermark ? term : covered_term;
+  }
+  TESSDB_RETURN_IF_ERROR(
+      directory_->write_watermark(request.cluster_id, request.watermark, covered_term));
+  std::erase_if(first_closed_epochs_,
+                [&](const auto& entry) { return entry.first < covered_term; });
+  synced_request_number_ = request.request_number;
+
+  // Nothing is removed until the generation has a durable epoch of its own: if the recovery cannot
+  // complete, damaged files may be all that is left of the group's data.
+  if (request.durable.generation > request.restart_epochs.size()) {
+    RemoveFiles removal{
+        directory_->release_obsolete_files(request.durable, request.restart_epochs)};
+    if (!removal.names.empty()) {
+      context_.transport.send({context_.self.node, kFirstCheckpointLane}, removal);
+    }
+  }
+  file_bytes_.set(static_cast<std::int64_t>(directory_->sum_file_bytes()));
+  return {};
+}
+
+Status LogActor::write_batch() {
+  std::vector<ByteView> batch;
+  std::size_t batch_bytes = 0;
+  for (const PendingEntry& entry : pending_entries_) {
+    batch.push_back(entry.encoded_entry);
+    batch_bytes += entry.encoded_entry.size();
+    if (batch_bytes >= settings_.log_batch_bytes) {
+      break;
+    }
+  }
+  const std::uint64_t previous_bytes = directory_->get_appended_bytes();
+  TESSDB_RETURN_IF_ERROR(directory_->append_entries(batch));
+  sync_count_.add();
+  written_bytes_.add(static_cast<std::int64_t>(directory_->get_appended_bytes() - previous_bytes));
+  for (std::size_t count = 0; count < batch.size(); ++count) {
+    release_entry(pending_entries_.front());
+    pending_entries_.pop_front();
+  }
+  return {};
+}
+
+// A sync advances the node's closed epoch only once every partition has closed a later epoch, so
+// entries wait for that, within limits of size and time.
+TimePoint LogActor::get_batch_deadline() const {
+  if (pending_entries_.empty()) {
+    return kNever;
+  }
+  const Epoch synced_epoch = directory_->get_closed_epoch();
+  const std::size_t advanced_count =
+      std::count_if(inputs_.begin(), inputs_.end(),
+                    [&](const auto& input) { return input.second.closed_epoch > synced_epoch; });
+  const bool is_due = advanced_count == directory_->get_partitions().size() ||
+                      pending_bytes_ >= settings_.log_batch_bytes;
+  return pending_entries_.front().arrival_time + (is_due ? 0ns : settings_.epoch_interval);
+}
+
+void LogActor::record_disk_status(const Status& status, TimePoint now) {
+  if (status.is_ok()) {
+    if (std::exchange(retry_time_, std::nullopt)) {
+      spdlog::info("the redo log is writable again");
+    }
+  } else if (status.get_code() == ErrorCode::kFailedPrecondition) {
+    retry_time_ = kNever;
+    context_.process.request_exit(status);
+  } else {
+    if (!std::exchange(retry_time_, now + settings_.disk_retry_interval)) {
+      spdlog::error("the redo log is not writable: {}", status);
+    }
+    context_.metrics.get_counter("log_errors_total", "Failed disk operations of the redo log")
+        .add();
+  }
+}
+
+void LogActor::send_report() {
+  DiskReport report{.synced_request_number = synced_request_number_,
+                    .has_error = retry_time_.has_value()};
+  if (directory_) {
+    report.summary = directory_->summarize();
+    report.closed_epoch = directory_->get_closed_epoch();
+  }
+  if (report != last_report_) {
+    context_.transport.send(get_control_endpoint(context_.self.node), report);
+    last_report_ = std::move(report);
+  }
+}
+
+}  // namespace tessdb

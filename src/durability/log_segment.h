@@ -1,0 +1,72 @@
+#pragma once
+
+// A redo log segment is a header block followed by batches of LogEntry chunks. The last chunk of a
+// batch is padded, so no write touches a block that holds synced data.
+
+#include <span>
+
+#include "durability/file_format.h"
+
+namespace tessdb {
+
+// The location of an entry in the log.
+struct EntryLocation {
+  std::uint64_t segment = 0;
+  std::uint64_t offset = 0;
+  std::uint64_t next_offset = 0;
+};
+
+// Appends to one segment with direct I/O. After an error the writer must be discarded: a later
+// sync of the same file may succeed although the failed blocks were never written.
+class SegmentWriter {
+ public:
+  // Creates or replaces the segment, and makes its header and its name durable.
+  static Result<SegmentWriter> create(FileSystem& files, std::uint64_t segment,
+                                      const SegmentHeader& header);
+
+  // Writes and syncs `payloads`, and returns their locations.
+  Result<std::vector<EntryLocation>> write_batch(std::span<const ByteView> payloads);
+
+  [[nodiscard]] LogOffset get_end() const { return {segment_, chunks_.get_end_offset()}; }
+
+ private:
+  SegmentWriter(std::unique_ptr<File> file, std::uint64_t segment)
+      : file_(std::move(file)), segment_(segment), chunks_(*file_, segment, 0) {}
+
+  std::unique_ptr<File> file_;
+  std::uint64_t segment_;
+  ChunkWriter chunks_;
+};
+
+struct LocatedEntry {
+  LogEntry entry;
+  EntryLocation location;
+};
+
+// Reads one segment through the page cache, because the start-up scan and then each partition's
+// restore read the same blocks. Damaged, torn or missing data is kCorruption.
+class SegmentReader {
+ public:
+  static Result<SegmentReader> open(FileSystem& files, std::uint64_t segment,
+                                    std::size_t read_bytes);
+
+  Result<SegmentHeader> read_header() { return read_file_header<SegmentHeader>(chunks_); }
+  // The first entry is at kDiskBlockSize. The records are valid until the next call.
+  Result<LocatedEntry> read_entry(std::uint64_t offset);
+
+  [[nodiscard]] std::uint64_t get_segment() const { return segment_; }
+
+ private:
+  SegmentReader(ChunkReader chunks, std::uint64_t segment)
+      : chunks_(std::move(chunks)), segment_(segment) {}
+
+  ChunkReader chunks_;
+  std::uint64_t segment_;
+};
+
+// Writes the blocks from `start_offset` to `end` again, and syncs them. Data that an earlier
+// process wrote may be readable but not durable, and after a failed sync another sync alone does
+// not write it.
+Status rewrite_segment_tail(FileSystem& files, std::uint64_t start_offset, LogOffset end);
+
+}  // namespace tessdb

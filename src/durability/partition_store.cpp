@@ -1,0 +1,152 @@
+#include "durability/partition_store.h"
+
+#include <spdlog/spdlog.h>
+#include <xxhash.h>
+
+namespace tessdb {
+
+PartitionStore::PartitionStore(const ActorContext& context, PartitionId partition,
+                               ReplicatedState& state)
+    : channel_(context, partition),
+      state_(state),
+      restorer_(channel_, state),
+      checkpointer_(channel_, state),
+      next_entry_{.entry = {.partition = partition}} {}
+
+void PartitionStore::reset(const View& view) {
+  send_buffered_records();
+  restorer_.cancel();
+  checkpointer_.cancel();
+  state_.clear();
+  is_state_complete_ = false;
+  restore_result_.reset();
+  next_entry_.entry.generation = view.get_generation();
+}
+
+void PartitionStore::start_restore(const View& view, RestoreTarget target) {
+  reset(view);
+  restorer_.start(target, view.restart_epochs);
+}
+
+void PartitionStore::finish_restore(const Result<RestoredImage>& outcome) {
+  if (!outcome.is_ok()) {
+    spdlog::info("partition {} is not restored from disk: {}", get_partition(),
+                 outcome.get_status().get_message());
+    restore_result_ = outcome.get_status();
+    return;
+  }
+  spdlog::info("partition {} is restored up to LSN {}", get_partition(), outcome->position.lsn);
+  continue_image(outcome->image.value_or(ImageId{generate_id()}), outcome->position);
+  is_state_complete_ = true;
+  restore_result_ = outcome->position;
+}
+
+void PartitionStore::continue_image(ImageId image, LogPosition position) {
+  next_entry_.entry.image = image;
+  next_entry_.entry.first_lsn = position.lsn + 1;
+  applied_ = position;
+  committed_ = position;
+}
+
+void PartitionStore::append_committed(ByteView records, LogPosition last) {
+  buffered_records_.append(records);
+  while (const std::optional<LogRecord> record = consume_log_record(records)) {
+    TESSDB_CHECK(record->position.lsn == committed_.lsn + 1, "LSN {} follows LSN {}",
+                 record->position.lsn, committed_.lsn);
+    committed_ = record->position;
+    next_entry_.attributes.has_state_records |= record->type >= RecordType::kFirstStateRecord;
+    if (record->type == RecordType::kEpochClose) {
+      next_entry_.entry.closed_epoch = Decoder(record->payload).read<Epoch>();
+      next_entry_.attributes.closed_term = record->position.term;
+    }
+  }
+  TESSDB_CHECK(records.empty() && committed_.lsn == last.lsn);
+  if (applied_.lsn < committed_.lsn) {
+    applied_ = committed_;
+  }
+  if (next_entry_.entry.closed_epoch != Epoch{} ||
+      buffered_records_.size() >= channel_.get_settings().log_entry_bytes) {
+    send_buffered_records();
+  }
+}
+
+void PartitionStore::send_buffered_records() {
+  if (buffered_records_.empty()) {
+    return;
+  }
+  LogEntry& entry = next_entry_.entry;
+  entry.last_lsn = committed_.lsn;
+  entry.records = {buffered_records_.get_view()};
+  channel_.send_entry(next_entry_);
+  buffered_records_.clear();
+  entry.first_lsn = committed_.lsn + 1;
+  entry.closed_epoch = {};
+  next_entry_.attributes = {};
+}
+
+void PartitionStore::handle_revocation() {
+  applied_ = committed_;
+  checkpointer_.handle_revocation();
+}
+
+void PartitionStore::start_copy(const View& view, LogPosition start) {
+  reset(view);
+  continue_image(ImageId{generate_id()}, start);
+  checkpointer_.start_copy(make_checkpoint_header());
+}
+
+// After a disk error the copy continues in memory only. The log lane then finds that the image
+// lacks a base, and requests a checkpoint.
+void PartitionStore::append_copy_piece(ByteView piece) {
+  if (checkpointer_.is_active()) {
+    channel_.send_piece(piece, Urgency::kImmediate);
+  }
+}
+
+void PartitionStore::finish_copy() {
+  is_state_complete_ = true;
+  if (checkpointer_.is_active()) {
+    checkpointer_.end_pieces(applied_.lsn);
+  }
+}
+
+void PartitionStore::handle_message(const Message& message, TimePoint now) {
+  dispatch_message<ReleaseBacklog>(
+      message, [&](const auto& release) { channel_.release_backlog(release.byte_count); });
+  dispatch_message<StartCheckpoint>(message, [&](const auto&) { start_checkpoint(now); });
+  restorer_.handle_message(message, now);
+  checkpointer_.handle_message(message);
+  if (const auto outcome = restorer_.take_outcome()) {
+    finish_restore(*outcome);
+  }
+}
+
+TimePoint PartitionStore::poll(TimePoint now) {
+  return std::min(restorer_.poll(now), checkpointer_.poll(applied_.lsn, committed_.lsn, now));
+}
+
+void PartitionStore::start_checkpoint(TimePoint now) {
+  if (!is_state_complete_) {
+    channel_.send_to_log_lane(CheckpointEnded{get_partition(), std::nullopt});
+  } else if (!checkpointer_.is_active()) {  // Otherwise the active one answers the request.
+    checkpointer_.start_scan(make_checkpoint_header(), now);
+  }
+}
+
+// The state's epoch can still be the restart epoch. A checkpoint that starts after the record that
+// closed it cannot restore that epoch at the common position, so its epoch is in this generation.
+CheckpointHeader PartitionStore::make_checkpoint_header() {
+  return {.partition = get_partition(),
+          .id = {generate_id()},
+          .image = next_entry_.entry.image,
+          .start = applied_,
+          .epoch = {next_entry_.entry.generation, 1}};
+}
+
+std::uint64_t PartitionStore::generate_id() {
+  const ActorContext& context = channel_.get_context();
+  const std::string input = encode_to_string(context.incarnation, get_partition(), ++id_count_);
+  return XXH3_64bits_withSeed(input.data(), input.size(), context.random_seed);
+}
+
+}  // namespace tessdb

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "durability/checkpointer.h"
+#include "durability/restorer.h"
+#include "replication/replica_store.h"
+
+namespace tessdb {
+
+// The ReplicaStore of one partition. It runs on the worker and leaves all I/O to the disk lanes.
+class PartitionStore final : public ReplicaStore {
+ public:
+  PartitionStore(const ActorContext& context, PartitionId partition, ReplicatedState& state);
+
+  void start_restore(const View& view, RestoreTarget target) override;
+  std::optional<Result<LogPosition>> poll_restore() override { return restore_result_; }
+  void append_committed(ByteView records, LogPosition last) override;
+  void set_applied_position(LogPosition position) override { applied_ = position; }
+  void handle_revocation() override;
+  void start_copy(const View& view, LogPosition start) override;
+  void append_copy_piece(ByteView piece) override;
+  void finish_copy() override;
+  [[nodiscard]] bool is_backlogged() const override { return channel_.is_backlogged(); }
+
+  [[nodiscard]] PartitionId get_partition() const { return channel_.get_partition(); }
+  [[nodiscard]] Epoch get_epoch() const { return state_.get_epoch(); }
+  // Precondition: `message` comes from a disk lane and names this partition.
+  void handle_message(const Message& message, TimePoint now);
+  TimePoint poll(TimePoint now);
+
+ private:
+  void reset(const View& view);
+  void finish_restore(const Result<RestoredImage>& outcome);
+  void continue_image(ImageId image, LogPosition position);
+  void send_buffered_records();
+  void start_checkpoint(TimePoint now);
+  CheckpointHeader make_checkpoint_header();
+  std::uint64_t generate_id();
+
+  DiskChannel channel_;
+  ReplicatedState& state_;
+  Restorer restorer_;
+  Checkpointer checkpointer_;
+  std::uint64_t id_count_ = 0;
+
+  bool is_state_complete_ = false;  // False before and during a restore or a copy.
+  std::optional<Result<LogPosition>> restore_result_;
+  LogPosition applied_;
+  LogPosition committed_;
+  AppendEntry next_entry_;  // Describes buffered_records_.
+  Buffer buffered_records_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,42 @@
+#include "durability/worker_durability.h"
+
+#include "durability/epoch_messages.h"
+#include "durability/partition_store.h"
+
+namespace tessdb {
+
+WorkerDurability::WorkerDurability(const ActorContext& context) : context_(context) {}
+
+WorkerDurability::~WorkerDurability() = default;
+
+ReplicaStore& WorkerDurability::add_partition(PartitionId partition, ReplicatedState& state) {
+  return *stores_.emplace_back(std::make_unique<PartitionStore>(context_, partition, state));
+}
+
+void WorkerDurability::handle_message(const Message& message, TimePoint now) {
+  if (message.type == StopFence::kType) {
+    auto echo = Decoder(message.payload).read<StopFence>();
+    for (const auto& store : stores_) {
+      echo.partition_epoch = std::max(echo.partition_epoch, store->get_epoch());
+    }
+    context_.transport.send(message.sender, echo);
+  } else if (message.sender.node == context_.self.node && message.sender.lane >= kLogLane) {
+    // Every message from a disk lane starts with its partition.
+    const auto partition = Decoder(message.payload).read<PartitionId>();
+    for (const auto& store : stores_) {
+      if (store->get_partition() == partition) {
+        store->handle_message(message, now);
+      }
+    }
+  }
+}
+
+TimePoint WorkerDurability::poll(TimePoint now) {
+  TimePoint next_poll_time = kNever;
+  for (const auto& store : stores_) {
+    next_poll_time = std::min(next_poll_time, store->poll(now));
+  }
+  return next_poll_time;
+}
+
+}  // namespace tessdb
