@@ -25,7 +25,10 @@ void Worker::handle_message(const Message& message, TimePoint now) {
       break;
     case MessageFamily::kReplication:
       monitor_.record_contact(message.sender.node, now);
-      replication_.handle_message(message, now);
+      // A node that has voted for a cluster recovery acknowledges nothing more.
+      if (!monitor_.is_fenced()) {
+        replication_.handle_message(message, now);
+      }
       break;
     case MessageFamily::kMembership:
       monitor_.handle_message(message, now);

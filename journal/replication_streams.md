@@ -1,0 +1,33 @@
+# Streams that outlive terms
+
+## Problem
+
+DESIGN.md fences a deposed primary by requiring acknowledgements "in the current term". The literal
+implementation puts the term into each batch and resynchronizes every follower at each view change. That
+restarts a 10 GB copy whenever another learner is admitted, and adds a round trip to every failover.
+
+## Decision
+
+Batches carry no term. A follower accepts one numbered stream from one primary incarnation and abandons
+it on installing a view with another primary. Continuing a stream across a view that keeps the primary
+is indistinguishable from installing that view late, so it is safe. The primary counts an
+acknowledgement only once it covers the latest term-start record, which gives "in the current term".
+
+Two cases needed extra rules, both found by reasoning about skipped views:
+
+- A follower's log can be ahead of its view. If it then installed an older view that makes it primary,
+  terms in its log would decrease. It ignores a view whose term is below its last record's.
+- A promoted node can miss a view in which another node was promoted and committed. So it fetches from a
+  witness again in every term that is marked as promoting, even if it is already primary.
+
+## Simplification: no later witnesses
+
+The design lets later witnesses join as learners. Here a witness set only shrinks, and the suspended
+node is failed when that is not enough. A suspension lasts at most 5 s, so the feature would matter only
+for a second fault in the witness group within that time followed by a third in the first group.
+
+## Wrong guess
+
+The primary first decided to require a learner only when an acknowledgement made progress. A unit test
+showed that the partition whose copy ends first then waits for the next record, up to one epoch on an
+idle cluster. The decision moved into `poll`, and a learner acknowledges when it becomes admissible.
