@@ -18,7 +18,12 @@ EpollEventLoop::EpollEventLoop(const EventLoopOptions& options, const SessionIde
                std::move(poller)},
       mailbox_(options.mailboxes.at(options.lane)),
       links_(context_, options.mailboxes),
-      actor_deadline_(read_clock()) {
+      actor_deadline_(read_clock()),
+      iteration_count_(
+          context_.metrics.get_counter("loop_iterations_total", "Iterations of the event loop")),
+      busy_nanoseconds_(
+          context_.metrics.get_counter("loop_busy_nanoseconds_total",
+                                       "Time that the thread spent neither sleeping nor polling")) {
   context_.now = actor_deadline_;
 }
 
@@ -40,7 +45,7 @@ void EpollEventLoop::run_once(Actor& actor, Duration max_wait) {
   links_.set_actor(actor);
   links_.flush();
   const std::span<const epoll_event> events = wait_for_events(max_wait);
-  context_.now = read_clock();
+  const TimePoint start_time = context_.now = read_clock();
   links_.revalidate_peers();
   if (!events.empty()) {
     handle_events(events, actor);
@@ -52,6 +57,19 @@ void EpollEventLoop::run_once(Actor& actor, Duration max_wait) {
   links_.release_closed_links();
   context_.arena.clear();
   local_batches_.clear();
+  iteration_count_.add();
+  busy_nanoseconds_.add((read_clock() - start_time).count());
+}
+
+void EpollEventLoop::send_remaining_frames(Duration timeout) {
+  struct : Actor {
+    void handle_message(const Message& /*message*/, TimePoint /*now*/) override {}
+    TimePoint poll(TimePoint /*now*/) override { return kNever; }
+  } discarding_actor;
+  const TimePoint deadline = read_clock() + timeout;
+  while (links_.has_queued_frames() && context_.now < deadline) {
+    run_once(discarding_actor, deadline - context_.now);
+  }
 }
 
 std::span<const epoll_event> EpollEventLoop::wait_for_events(Duration max_wait) {

@@ -24,6 +24,11 @@ class EpollEventLoop final : public EventLoop {
 
   // Returns the registry of the loop's metrics, to which its actor may add its own.
   MetricRegistry& get_metrics() { return context_.metrics; }
+  // Thread-safe.
+  [[nodiscard]] std::int64_t get_iteration_count() const { return iteration_count_.get(); }
+  // Sends the queued frames for at most `timeout`, and discards all input. Ends the use of the
+  // loop.
+  void send_remaining_frames(Duration timeout);
 
   Buffer& get_send_buffer(Endpoint receiver, Urgency urgency) override {
     return links_.get_send_buffer(receiver, urgency);
@@ -56,6 +61,8 @@ class EpollEventLoop final : public EventLoop {
   LinkTable links_;
   std::vector<Mailbox::Batch> local_batches_;
   TimePoint actor_deadline_;
+  Metric& iteration_count_;
+  Metric& busy_nanoseconds_;
 };
 
 }  // namespace tessdb

@@ -79,6 +79,11 @@ std::size_t LinkTable::get_queued_bytes(Endpoint receiver) const {
   return link == nullptr ? 0 : count_queued_bytes(*link);
 }
 
+bool LinkTable::has_queued_frames() const {
+  return std::any_of(links_.begin(), links_.end(),
+                     [](const auto& entry) { return count_queued_bytes(*entry.second) != 0; });
+}
+
 void LinkTable::close_link(Endpoint peer) {
   Link* link = find_link(peer);
   if (link == nullptr || link->mailbox != nullptr) {

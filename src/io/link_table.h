@@ -39,6 +39,7 @@ class LinkTable final : private Connector::Observer {
   Buffer& get_send_buffer(Endpoint receiver, Urgency urgency);
   [[nodiscard]] std::size_t get_queued_bytes(Endpoint receiver) const;
   void close_link(Endpoint peer);
+  [[nodiscard]] bool has_queued_frames() const;
 
   // Reads about `quota` bytes if `events` allows it.
   void handle_event(Link& link, std::uint32_t events, std::size_t quota);

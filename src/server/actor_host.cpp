@@ -1,0 +1,172 @@
+#include "server/actor_host.h"
+
+#include <spdlog/spdlog.h>
+
+#include "server/descriptor_limit.h"
+
+namespace tessdb {
+namespace {
+
+constexpr Duration kFinalFlushTimeout = 50ms;
+
+std::uint64_t generate_nonzero_random() {
+  return load_unaligned<std::uint64_t>(generate_random_bytes(sizeof(std::uint64_t)).data()) | 1;
+}
+
+}  // namespace
+
+std::string get_lane_name(Lane lane) {
+  if (lane == kControlLane) {
+    return "control";
+  }
+  if (lane < kFirstDiskLane) {
+    return fmt::format("worker-{}", lane - kFirstWorkerLane);
+  }
+  return lane == kVoterStoreLane ? "voter-store"
+                                 : fmt::format("disk-{}", lane - kFirstDurabilityLane);
+}
+
+Result<SocketAddress> resolve_listen_address(const ClusterConfig& config, NodeId node) {
+  const std::string& address = config.network.listen_address;
+  return resolve_address(address.empty() ? config.processes.at(node.value).host : address, 0);
+}
+
+ActorHost::ActorHost(const ClusterConfig& config, NodeId node,
+                     std::function<void()> on_exit_request)
+    : config_(config),
+      node_(node),
+      incarnation_{generate_nonzero_random()},
+      on_exit_request_(std::move(on_exit_request)) {}
+
+ActorHost::~ActorHost() {
+  stop(0s);
+  threads_.clear();
+}
+
+void ActorHost::start(const ActorFactory& factory) {
+  for (const auto& [lane, loop] : loops_) {
+    threads_.push_back(std::async(std::launch::async, &ActorHost::run_lane, this, lane, factory));
+  }
+}
+
+Status ActorHost::listen(const std::vector<Lane>& lanes) {
+  TESSDB_ASSIGN_OR_RETURN(address, resolve_listen_address(config_, node_));
+  const bool needs_tls = config_.security.tls.requires_tls(address.is_loopback());
+  TESSDB_ASSIGN_OR_RETURN(authenticator,
+                          Authenticator::create_for_node(config_, node_, incarnation_, needs_tls));
+  authenticator_ = authenticator;
+  for (const Lane lane : lanes) {
+    TESSDB_ASSIGN_OR_RETURN(mailbox, Mailbox::create());
+    mailboxes_[lane] = mailbox;
+  }
+  const NetworkSettings settings = fit_connection_limits(config_, get_descriptor_limit());
+  const std::uint16_t port = config_.processes[node_.value].port;
+  for (const Lane lane : lanes) {
+    EventLoopOptions options{lane, settings, authenticator_, mailboxes_};
+    if (lane < kFirstDiskLane) {
+      address.set_port(port + lane);
+      TESSDB_ASSIGN_OR_RETURN(listener, open_listener(address));
+      options.listener = std::move(listener);
+    }
+    TESSDB_ASSIGN_OR_RETURN(loop, EpollEventLoop::create(std::move(options)));
+    for (const ProcessConfig& process : config_.processes) {
+      loop->set_address(process.id, process.host, process.port);
+    }
+    contexts_.emplace(lane, ActorContext{config_,
+                                         {node_, lane},
+                                         incarnation_,
+                                         generate_nonzero_random(),
+                                         *loop,
+                                         loop->get_metrics(),
+                                         *this});
+    loops_[lane] = std::move(loop);
+  }
+  address.set_port(port);
+  spdlog::info("listening on {} {} TLS: pid {}, incarnation {:016x}, max_client_connections {}",
+               to_string(address), needs_tls ? "with" : "without", get_pid(), incarnation_,
+               settings.max_client_connections);
+  return {};
+}
+
+// Returns the actor, so that the timeout of stop does not include freeing its memory. An exception
+// must end the process instead of being stored in the future.
+std::unique_ptr<Actor> ActorHost::run_lane(Lane lane, const ActorFactory& factory) noexcept {
+  pthread_setname_np(pthread_self(), get_lane_name(lane).c_str());
+  EpollEventLoop& loop = *loops_.at(lane);
+  std::unique_ptr<Actor> actor = factory(contexts_.at(lane));
+  while (!is_stopping_.load(std::memory_order_relaxed)) {
+    loop.run_once(*actor, Duration::max());
+  }
+  loop.send_remaining_frames(kFinalFlushTimeout);
+  return actor;
+}
+
+bool ActorHost::stop(Duration timeout) {
+  is_stopping_ = true;
+  for (const auto& [lane, loop] : loops_) {
+    loop->wake();
+  }
+  const TimePoint deadline = read_clock() + timeout;
+  return std::all_of(threads_.begin(), threads_.end(), [&](const auto& thread) {
+    return thread.wait_until(deadline) == std::future_status::ready;
+  });
+}
+
+void ActorHost::post_frames(Lane lane, Buffer frames) {
+  mailboxes_.at(lane)->post_batch({lane, std::move(frames)});
+}
+
+Status ActorHost::check_responsiveness(Duration timeout) const {
+  const TimePoint deadline = read_clock() + timeout;
+  for (const auto& [lane, loop] : loops_) {
+    const std::int64_t iteration_count = loop->get_iteration_count();
+    while (lane < kFirstDiskLane && loop->get_iteration_count() == iteration_count) {
+      if (read_clock() >= deadline) {
+        return make_error(ErrorCode::kUnavailable, "thread {} did not respond within {} ms",
+                          get_lane_name(lane), timeout / 1ms);
+      }
+      loop->wake();
+      std::this_thread::sleep_for(1ms);
+    }
+  }
+  return {};
+}
+
+void ActorHost::request_exit(Status status) {
+  const std::lock_guard lock(exit_mutex_);
+  if (!exit_status_) {
+    exit_status_ = std::move(status);
+    is_stopping_ = true;
+    on_exit_request_();
+  }
+}
+
+std::optional<Status> ActorHost::get_exit_status() const {
+  const std::lock_guard lock(exit_mutex_);
+  return exit_status_;
+}
+
+std::map<std::string, const MetricRegistry*> ActorHost::get_registries() const {
+  std::map<std::string, const MetricRegistry*> registries;
+  for (const auto& [lane, loop] : loops_) {
+    registries[get_lane_name(lane)] = &loop->get_metrics();
+  }
+  return registries;
+}
+
+std::map<std::string, std::int64_t> ActorHost::collect_metrics() const {
+  std::map<std::string, std::int64_t> sums;
+  for (const auto& [lane, loop] : loops_) {
+    loop->get_metrics().visit_metrics(
+        [&](const std::string& name, const MetricRegistry::Entry& entry) {
+          sums[name] += entry.metric.get();
+        });
+  }
+  return sums;
+}
+
+Duration ActorHost::get_unix_time(TimePoint /*now*/) const {
+  return std::chrono::system_clock::now().time_since_epoch();
+}
+
+}  // namespace tessdb

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+#include <future>
+#include <mutex>
+
+#include "io/epoll_event_loop.h"
+
+namespace tessdb {
+
+// Returns "control", "worker-N", "voter-store" or "disk-N".
+std::string get_lane_name(Lane lane);
+
+// Returns the address, without a port, on which `node` listens.
+Result<SocketAddress> resolve_listen_address(const ClusterConfig& config, NodeId node);
+
+// Runs the actors of one process, each on its own thread and event loop. After listen, all methods
+// but start and stop are thread-safe.
+class ActorHost final : public ProcessControl {
+ public:
+  using ActorFactory = std::function<std::unique_ptr<Actor>(const ActorContext&)>;
+
+  // `config` must outlive the host. `on_exit_request` is called on an actor's thread.
+  ActorHost(const ClusterConfig& config, NodeId node, std::function<void()> on_exit_request);
+  // Waits for the threads without a timeout.
+  ~ActorHost() override;
+
+  // Loads the credentials and opens the listeners.
+  Status listen(const std::vector<Lane>& lanes);
+  // Starts the threads, each of which calls `factory` once. Precondition: listen succeeded.
+  void start(const ActorFactory& factory);
+  // Returns false if a thread still runs after `timeout`.
+  bool stop(Duration timeout);
+
+  // Delivers `frames` to `lane`, with that lane as their sender.
+  void post_frames(Lane lane, Buffer frames);
+  Result<bool> reload_users() { return authenticator_->reload_users(); }
+  // Returns an error that names a network thread that completed no iteration within `timeout`.
+  Status check_responsiveness(Duration timeout) const;
+  // Returns the status of the first exit request.
+  [[nodiscard]] std::optional<Status> get_exit_status() const;
+  // Returns the registries by thread name.
+  [[nodiscard]] std::map<std::string, const MetricRegistry*> get_registries() const;
+
+  void set_cluster_id(ClusterId cluster_id) override { authenticator_->set_cluster_id(cluster_id); }
+  void request_exit(Status status) override;
+  [[nodiscard]] std::int32_t get_pid() const override { return getpid(); }
+  [[nodiscard]] std::map<std::string, std::int64_t> collect_metrics() const override;
+  [[nodiscard]] Duration get_unix_time(TimePoint now) const override;
+
+ private:
+  std::unique_ptr<Actor> run_lane(Lane lane, const ActorFactory& factory) noexcept;
+
+  const ClusterConfig& config_;
+  NodeId node_;
+  Incarnation incarnation_;
+  std::function<void()> on_exit_request_;
+  std::shared_ptr<Authenticator> authenticator_;
+  MailboxMap mailboxes_;
+  std::map<Lane, std::unique_ptr<EpollEventLoop>> loops_;
+  std::map<Lane, ActorContext> contexts_;
+  std::atomic<bool> is_stopping_ = false;
+  mutable std::mutex exit_mutex_;
+  std::optional<Status> exit_status_;
+  std::vector<std::future<std::unique_ptr<Actor>>> threads_;
+};
+
+}  // namespace tessdb

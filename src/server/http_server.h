@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "io/socket.h"
+
+struct mg_context;
+
+namespace tessdb {
+
+// Serves plain text over HTTP from its own threads.
+class HttpServer {
+ public:
+  // A value is sent with status 200, and an error's message with status 503. Must be thread-safe.
+  using Handler = std::function<Result<std::string>()>;
+
+  explicit HttpServer(std::map<std::string, Handler> handler_by_path);
+  HttpServer(const HttpServer&) = delete;
+  HttpServer& operator=(const HttpServer&) = delete;
+  ~HttpServer();
+
+  Status start(const SocketAddress& address);
+
+ private:
+  std::map<std::string, Handler> handler_by_path_;
+  mg_context* context_ = nullptr;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,149 @@
+#include "server/server.h"
+
+#include <spdlog/async.h>
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "io/posix_file_system.h"
+#include "node/actor_factory.h"
+#include "protocol/admin_messages.h"
+#include "server/actor_host.h"
+#include "server/descriptor_limit.h"
+#include "server/http_server.h"
+#include "server/prometheus_format.h"
+
+namespace tessdb {
+namespace {
+
+constexpr timespec kUserReloadInterval{0, Duration(500ms).count()};
+constexpr Duration kHealthTimeout = 1s;
+constexpr Duration kStopTimeout = 2s;
+
+// Blocks the handled signals in this thread and in those that it starts, and returns them.
+sigset_t block_signals() {
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal : {SIGTERM, SIGINT, SIGHUP}) {
+    sigaddset(&signals, signal);
+  }
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+// If standard error blocks, the oldest queued messages are dropped and no actor waits.
+void start_logging(NodeId node) {
+  constexpr std::size_t kQueueCapacity = 2048;
+  spdlog::init_thread_pool(kQueueCapacity, 1);
+  spdlog::set_default_logger(
+      spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(describe_process(node)));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l [%n] %v", spdlog::pattern_time_type::utc);
+  spdlog::cfg::load_env_levels();
+}
+
+Result<std::string> report_health(const ActorHost& host) {
+  TESSDB_RETURN_IF_ERROR(host.check_responsiveness(kHealthTimeout));
+  return std::string("ok\n");
+}
+
+Result<std::string> report_readiness(const ActorHost& host) {
+  std::map<std::string, std::int64_t> metrics = host.collect_metrics();
+  if (metrics["node_live"] == 0) {
+    return Status(ErrorCode::kUnavailable, "this process is not a live member of a view");
+  }
+  if (metrics["serving"] == 0) {
+    return Status(ErrorCode::kUnavailable, "this process does not serve; see `tessdb status`");
+  }
+  return report_health(host);
+}
+
+Status start_http_server(HttpServer& server, const ClusterConfig& config, NodeId node) {
+  const std::uint16_t port = config.processes[node.value].metrics_port;
+  if (port == 0) {
+    return {};
+  }
+  TESSDB_ASSIGN_OR_RETURN(address, resolve_listen_address(config, node));
+  address.set_port(port);
+  return server.start(address);
+}
+
+// Logs an error only if it differs from `last_error`, which it updates.
+void reload_users(ActorHost& host, std::string& last_error) {
+  const Result<bool> has_changed = host.reload_users();
+  const std::string error = has_changed.get_status().get_message();
+  if (has_changed.is_ok() && *has_changed) {
+    spdlog::info("applied the changed users file");
+  } else if (!has_changed.is_ok() && error != last_error) {
+    spdlog::error("keeping the previous users: {}", error);
+  }
+  last_error = error;
+}
+
+Status wait_for_exit_request(ActorHost& host, const sigset_t& signals) {
+  bool is_draining = false;
+  std::string last_reload_error;
+  while (true) {
+    const int signal = sigtimedwait(&signals, nullptr, &kUserReloadInterval);
+    if (const std::optional<Status> status = host.get_exit_status()) {
+      return *status;
+    }
+    if (signal != SIGTERM && signal != SIGINT) {
+      reload_users(host, last_reload_error);
+    } else if (std::exchange(is_draining, true)) {
+      return {ErrorCode::kCancelled, "a second signal interrupted the drain"};
+    } else {
+      spdlog::info("draining because of SIG{}", sigabbrev_np(signal));
+      Buffer frame;
+      append_frame(frame, AdminRequest{0, DrainCommand{.is_forced = true}});
+      host.post_frames(kControlLane, std::move(frame));
+    }
+  }
+}
+
+// Runs no destructor: a disk thread may be blocked, and the kernel frees the rows faster.
+[[noreturn]] void exit_process(const Status& status) {
+  if (status.is_ok()) {
+    spdlog::info("stopped");
+  } else {
+    spdlog::error("stopped: {}", status);
+  }
+  // The queue is ordered, so the messages are written once this flush request has left it.
+  spdlog::default_logger()->flush();
+  const TimePoint deadline = read_clock() + kStopTimeout;
+  while (spdlog::thread_pool()->queue_size() != 0 && read_clock() < deadline) {
+    std::this_thread::sleep_for(1ms);
+  }
+  std::_Exit(status.is_ok() ? EXIT_SUCCESS : EXIT_FAILURE);
+}
+
+}  // namespace
+
+Status run_server(const ClusterConfig& config, NodeId node) {
+  const sigset_t signals = block_signals();
+  reserve_descriptors();
+  TESSDB_ASSIGN_OR_RETURN(file_system,
+                          open_posix_file_system(config.processes.at(node.value).data_directory));
+  start_logging(node);
+
+  ActorHost host(config, node, [] { kill(getpid(), SIGHUP); });
+  TESSDB_RETURN_IF_ERROR(host.listen(list_lanes(config, node)));
+  HttpServer http_server({
+      {"/metrics", [&] { return format_prometheus_metrics(host.get_registries()); }},
+      {"/health", [&] { return report_health(host); }},
+      {"/ready", [&] { return report_readiness(host); }},
+  });
+  TESSDB_RETURN_IF_ERROR(start_http_server(http_server, config, node));
+  host.start([&](const ActorContext& context) { return create_actor(context, *file_system); });
+
+  const Status status = wait_for_exit_request(host, signals);
+  if (!host.stop(kStopTimeout)) {
+    spdlog::warn("a thread did not stop within {} s", kStopTimeout / 1s);
+  }
+  exit_process(status);
+}
+
+}  // namespace tessdb
