@@ -4,6 +4,7 @@ tessdb_add_component(cli DEPENDS
   CLI11::CLI11
   nlohmann_json::nlohmann_json
   tessdb_config
+  tessdb_security
 )
 
 add_executable(tessdb main.cpp)

@@ -7,5 +7,8 @@
 namespace tessdb {
 
 void add_config_command(CLI::App& app);
+void add_credentials_command(CLI::App& app);
+void add_node_commands(CLI::App& app);
+void add_user_command(CLI::App& app);
 
 }  // namespace tessdb

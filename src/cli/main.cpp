@@ -13,6 +13,8 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
 
   tessdb::add_config_command(app);
+  tessdb::add_credentials_command(app);
+  tessdb::add_user_command(app);
 
   CLI11_PARSE(app, argc, argv);
   return 0;
