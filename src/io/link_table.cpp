@@ -293,10 +293,9 @@ void LinkTable::run_timers() {
   if (context_.now >= shrink_time_) {
     shrink_buffers();
   }
-  for (const Failure& failure : failures_) {
+  for (const Failure& failure : std::exchange(failures_, {})) {
     actor_->handle_link_failure(failure.peer, failure.kind, failure.reason, context_.now);
   }
-  failures_.clear();
 }
 
 void LinkTable::schedule_due_deferred_links() {

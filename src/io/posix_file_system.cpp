@@ -144,7 +144,8 @@ Result<std::unique_ptr<FileSystem>> open_posix_file_system(const std::string& di
   if (directory.empty()) {
     return Status(ErrorCode::kInvalidArgument, "the directory path is empty");
   }
-  const std::filesystem::path path = std::filesystem::absolute(directory);
+  // The form without a trailing slash.
+  const std::filesystem::path path = (std::filesystem::absolute(directory) / "").parent_path();
   TESSDB_RETURN_IF_ERROR(create_durable_directory(path, S_IRWXU));
   FileDescriptor descriptor = open_directory(path);
   if (!descriptor.is_open()) {
