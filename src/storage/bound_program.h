@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "common/topology.h"
-#include "storage/compiled_program.h"
+#include "storage/evaluator.h"
 
 namespace tessdb {
 
@@ -58,8 +58,8 @@ class BoundProgram {
   [[nodiscard]] std::span<const PartitionId> get_partitions() const { return partitions_; }
 
  private:
-  Status encode_routing_key(std::uint32_t operation_index);
-  Status route_operation(std::uint32_t operation_index, Decoder& hints, OperationRoute& route);
+  ByteView encode_routing_key(const CompiledOperation& operation);
+  Status get_operation_error(std::size_t operation_index) const;
   Status check_dependencies() const;
   void collect_partitions(const Topology& topology);
 
@@ -67,6 +67,7 @@ class BoundProgram {
   std::vector<ValueView> parameters_;
   std::vector<OperationRoute> routes_;
   std::vector<PartitionId> partitions_;
+  Evaluator evaluator_;
   Buffer key_;
 };
 

@@ -26,7 +26,10 @@ enum class ExpressionScope : std::uint8_t { kParameters, kResults, kRow, kNewRow
 
 // Returns the operator's symbol or function name.
 std::string_view to_string(Opcode opcode);
-std::size_t get_operand_count(Opcode opcode);
+
+constexpr std::size_t get_operand_count(Opcode opcode) {
+  return (opcode >= Opcode::kNot) + (opcode >= Opcode::kAdd) + (opcode >= Opcode::kIfElse);
+}
 
 // The expressions of a program or a table, with column names resolved and depth checked.
 class ExpressionPool {
@@ -40,7 +43,7 @@ class ExpressionPool {
   [[nodiscard]] ValueView get_literal(std::uint32_t index) const { return literals_[index]; }
 
  private:
-  Result<CompiledNode> compile_leaf(const ExpressionNode& leaf, const Table& table);
+  Result<CompiledNode> compile_node(const ExpressionNode& source, const Table& table);
 
   std::vector<CompiledNode> nodes_;
   std::vector<Value> literals_;

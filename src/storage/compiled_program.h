@@ -34,6 +34,8 @@ struct CompiledOperation {
   KeyKind key_kind = KeyKind::kPrimary;
   bool returns_version = false;
   bool reads_version = false;
+  bool conditions_read_new_row = false;
+  bool is_result_used = false;  // By a later operation.
   bool is_start_exclusive = false;
   bool is_descending = false;
   const Table* table = nullptr;
@@ -54,6 +56,8 @@ struct CompiledOperation {
 // A Program that is valid for one schema version. Immutable and thread-safe.
 struct CompiledProgram {
   [[nodiscard]] SchemaVersion get_schema_version() const { return catalog.get_version(); }
+  // Fails with kSchemaChanged unless the program was compiled for the version of `current`.
+  Status check_schema_version(const Catalog& current) const;
 
   Catalog catalog;
   ExpressionPool expressions;

@@ -5,17 +5,9 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <string>
-
 #include "storage/row_store.h"
 
 namespace tessdb {
-
-// A position in the iteration order of one table of one RowStore.
-struct TableCursor {
-  std::string next_position;  // Rows at lower positions have been visited.
-  bool is_finished = false;
-};
 
 // Reads the rows of a fuzzy snapshot (see partition/replicated_state.h). The caller's first piece
 // holds the catalog at the cursor's construction; RowStore::install_piece takes the others.

@@ -4,16 +4,13 @@
 #include <vector>
 
 #include "storage/bound_program.h"
+#include "storage/row_index.h"
 #include "storage/write_set.h"
 
 namespace tessdb {
 
 class RowAllocator;
 class TableStore;
-
-// A lookup has two dependent cache misses. For a batch of requests, prefetch kIndex for all, then
-// kRow for all, then execute them.
-enum class PrefetchStage : std::uint8_t { kIndex, kRow };
 
 // The catalog and the rows of one partition replica. Construction is cheap. Not thread-safe.
 class RowStore {
@@ -66,7 +63,12 @@ class RowStore {
   Status install_piece(ByteView piece);
 
  private:
-  TableStore* find_mutable_table(TableId id);
+  [[nodiscard]] std::size_t find_table_index(TableId id) const;
+  [[nodiscard]] TableStore* find_mutable_table(TableId id) const;
+  void attach_table(const std::shared_ptr<const Table>& table);
+  // Returns the freed logical bytes. Precondition: there is garbage.
+  std::uint64_t free_garbage_rows(std::size_t row_limit);
+  void compensate_growth(std::uint64_t initial_bytes);
 
   std::uint64_t hash_seed_;
   Catalog catalog_;

@@ -1,0 +1,130 @@
+#include "storage/bound_program.h"
+
+#include "storage/storage_errors.h"
+
+namespace tessdb {
+
+Status BoundProgram::bind(const CompiledProgram& program, ByteView parameters, ByteView hints,
+                          const Topology& topology) {
+  TESSDB_RETURN_IF_ERROR(set_parameters(program, parameters));
+  return route_operations(hints, topology);
+}
+
+Status BoundProgram::set_parameters(const CompiledProgram& program, ByteView parameters) {
+  program_ = &program;
+  parameters_.resize(program.parameter_count);
+  Decoder decoder(parameters);
+  std::size_t count = 0;
+  for (ValueView excess; !decoder.get_remainder().empty(); ++count) {
+    decoder.read_into(count < parameters_.size() ? parameters_[count] : excess);
+  }
+  if (!decoder.is_ok()) {
+    return make_error(ErrorCode::kInvalidArgument, "parameter {} is malformed", count - 1);
+  }
+  if (count != parameters_.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "the request has {} parameters; expected {}",
+                      count, parameters_.size());
+  }
+  evaluator_.reset(&program.expressions, parameters_);
+  return {};
+}
+
+Result<IndexKey> BoundProgram::get_index_key(std::uint32_t operation_index) {
+  const CompiledOperation& operation = program_->operations[operation_index];
+  const ByteView key = encode_routing_key(operation);
+  if (evaluator_.has_failed()) {
+    return get_operation_error(operation_index);
+  }
+  return IndexKey{operation.unique_key->index->id, key};
+}
+
+Status BoundProgram::route_operations(ByteView hints, const Topology& topology) {
+  if (program_->is_scan) {
+    return {ErrorCode::kInvalidArgument, "a scan cannot be executed as a transaction"};
+  }
+  Decoder hint_decoder(hints);
+  routes_.resize(program_->operations.size());
+  for (std::size_t index = 0; index < routes_.size(); ++index) {
+    const CompiledOperation& operation = program_->operations[index];
+    OperationRoute& route = routes_[index];
+    route.hint.reset();
+    if (operation.unique_key != nullptr) {
+      hint_decoder.read_into(route.hint);
+    }
+    route.key_hash = route.hint ? operation.table->hash_key(*route.hint)
+                                : hash_partition_key(encode_routing_key(operation));
+    if (evaluator_.has_failed()) {
+      return get_operation_error(index);
+    }
+    route.partition = topology.get_partition(route.key_hash);
+    route.is_write = operation.is_write();
+    route.is_reference = operation.table->schema.is_reference;
+  }
+  if (!hint_decoder.is_complete()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the unique key hints are malformed; expected {}",
+                      program_->unique_key_operations.size());
+  }
+  collect_partitions(topology);
+  return check_dependencies();
+}
+
+// A key with a null value is cut short. It matches no row, so any deterministic route is right.
+ByteView BoundProgram::encode_routing_key(const CompiledOperation& operation) {
+  const Table& table =
+      operation.unique_key != nullptr ? *operation.unique_key->index : *operation.table;
+  key_.clear();
+  evaluator_.evaluate_key(std::span(operation.key).first(table.partition_key_length),
+                          table.key_types, key_);
+  return key_.get_view();
+}
+
+Status BoundProgram::get_operation_error(std::size_t operation_index) const {
+  return add_operation_context(evaluator_.get_error(), operation_index,
+                               program_->operations[operation_index].table->schema.name);
+}
+
+// Compares keys instead of partitions, so that validity does not depend on the cluster's size.
+Status BoundProgram::check_dependencies() const {
+  const std::uint64_t home_hash = routes_[program_->home_operation].key_hash;
+  for (std::size_t index = 1; index < routes_.size(); ++index) {
+    const OperationRoute& route = routes_[index];
+    if (route.key_hash == home_hash && !route.is_reference) {
+      continue;
+    }
+    for (const std::uint32_t dependency : program_->operations[index].dependencies) {
+      const OperationRoute& source = routes_[dependency];
+      if (!source.is_reference && (route.is_reference || source.key_hash != route.key_hash)) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "operation {} uses the result of operation {}, which has a different "
+                          "partition key; only operations with the home's partition key may do so",
+                          index, dependency);
+      }
+    }
+  }
+  return {};
+}
+
+void BoundProgram::collect_partitions(const Topology& topology) {
+  const PartitionId home = get_home();
+  partitions_.clear();
+  partitions_.push_back(home);
+  for (OperationRoute& route : routes_) {
+    if (route.is_reference) {
+      route.partition = home;
+    } else if (route.partition != home) {
+      partitions_.push_back(route.partition);
+    }
+  }
+  if (program_->writes_reference_table) {
+    for (std::uint32_t index = 0; index < topology.get_partition_count(); ++index) {
+      partitions_.push_back({static_cast<std::uint16_t>(index)});
+    }
+  }
+  if (partitions_.size() > 1) {
+    std::sort(partitions_.begin(), partitions_.end());
+    partitions_.erase(std::unique(partitions_.begin(), partitions_.end()), partitions_.end());
+  }
+}
+
+}  // namespace tessdb

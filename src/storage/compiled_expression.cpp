@@ -1,0 +1,116 @@
+#include "storage/compiled_expression.h"
+
+#include "common/errors.h"
+#include "storage/table.h"
+#include "tessdb/limits.h"
+
+namespace tessdb {
+namespace {
+
+// clang-format off
+constexpr auto kOpcodeNames = std::to_array<std::string_view>({
+    "literal", "parameter", "column", "new_column", "row_exists", "row_version", "get_result",
+    "get_row_count",
+    "!", "-", "is_null", "cast_to_int64", "cast_to_double", "cast_to_text", "get_length",
+    "+", "-", "*", "/", "%", "==", "!=", "<", "<=", ">", ">=", "is_distinct", "minimum", "maximum",
+    "concatenate", "&&", "||", "coalesce",
+    "if_else", "check_range"});
+// clang-format on
+static_assert(kOpcodeNames.size() == static_cast<std::size_t>(Opcode::kCheckRange) + 1);
+
+bool is_in_scope(Opcode opcode, ExpressionScope scope) {
+  if (opcode == Opcode::kLiteral || get_operand_count(opcode) > 0) {
+    return true;
+  }
+  if (scope == ExpressionScope::kCheck) {
+    return opcode == Opcode::kColumn;
+  }
+  switch (opcode) {
+    case Opcode::kParameter:
+      return true;
+    case Opcode::kResult:
+    case Opcode::kResultRowCount:
+      return scope >= ExpressionScope::kResults;
+    case Opcode::kNewColumn:
+      return scope >= ExpressionScope::kNewRow;
+    default:
+      return scope >= ExpressionScope::kRow;
+  }
+}
+
+Status check_opcode(Opcode opcode, ExpressionScope scope) {
+  constexpr auto kScopeNames = std::to_array<std::string_view>(
+      {"a partition key or unique key", "a key, a limit or an expected value",
+       "this condition or assignment", "this expression", "a check constraint"});
+  if (opcode > Opcode::kCheckRange) {
+    return make_error(ErrorCode::kInvalidArgument, "expression has the unknown opcode {}",
+                      static_cast<int>(opcode));
+  }
+  if (!is_in_scope(opcode, scope)) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not allowed in {}", to_string(opcode),
+                      kScopeNames[static_cast<std::size_t>(scope)]);
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string_view to_string(Opcode opcode) { return kOpcodeNames[static_cast<std::size_t>(opcode)]; }
+
+Result<ExpressionId> ExpressionPool::add_expression(const Expression& expression,
+                                                    const Table& table, ExpressionScope scope) {
+  struct Subtree {
+    ExpressionId root;
+    std::size_t depth;
+  };
+  std::vector<Subtree> stack;
+  for (const ExpressionNode& source : expression.get_nodes()) {
+    TESSDB_RETURN_IF_ERROR(check_opcode(source.opcode, scope));
+    const std::size_t operand_count = get_operand_count(source.opcode);
+    if (stack.size() < operand_count) {
+      return make_error(ErrorCode::kInvalidArgument, "operator {} has {} operands; expected {}",
+                        to_string(source.opcode), stack.size(), operand_count);
+    }
+    TESSDB_ASSIGN_OR_RETURN(node, compile_node(source, table));
+    std::size_t depth = 1;
+    for (std::size_t index = operand_count; index-- > 0; stack.pop_back()) {
+      node.operands[index] = stack.back().root;
+      depth = std::max(depth, stack.back().depth + 1);
+    }
+    if (depth > kMaxExpressionDepth) {
+      return make_error(ErrorCode::kLimitExceeded, "expression depth exceeds {}",
+                        kMaxExpressionDepth);
+    }
+    stack.push_back({add_node(node), depth});
+  }
+  if (stack.size() != 1) {
+    return make_error(ErrorCode::kInvalidArgument, "expression yields {} values; expected 1",
+                      stack.size());
+  }
+  return stack.back().root;
+}
+
+ExpressionId ExpressionPool::add_node(CompiledNode node) {
+  nodes_.push_back(node);
+  return static_cast<ExpressionId>(nodes_.size() - 1);
+}
+
+Result<CompiledNode> ExpressionPool::compile_node(const ExpressionNode& source,
+                                                  const Table& table) {
+  const ValueView value = source.value;
+  CompiledNode node{source.opcode, {source.index}};
+  if (source.opcode == Opcode::kLiteral) {
+    node.operands[0] = literals_.size();
+    literals_.push_back(source.value);
+  } else if (source.opcode == Opcode::kColumn || source.opcode == Opcode::kNewColumn) {
+    TESSDB_ASSIGN_OR_RETURN(column_index, table.resolve_column(to_string(value)));
+    node.operands[0] = column_index;
+  } else if (source.opcode == Opcode::kResult) {
+    const bool is_valid = value.get_type() == ValueType::kInt64;
+    node.operands[1] =
+        is_valid ? std::min<std::uint64_t>(value.get_int64(), UINT32_MAX) : UINT32_MAX;
+  }
+  return node;
+}
+
+}  // namespace tessdb

@@ -1,0 +1,238 @@
+#include "storage/executor.h"
+
+#include <tuple>
+
+#include "storage/operation_runner.h"
+#include "storage/result_codec.h"
+#include "storage/storage_errors.h"
+
+namespace tessdb {
+
+struct Executor::Workspace : ExecutionState {
+  std::vector<IndexChange> sorted_changes;
+  Evaluator prefetch_evaluator;
+};
+
+namespace {
+
+constexpr std::size_t kMaxPrefetchedOperationCount = 8;
+
+// Encodes a kPut RowWrite with its body in place. Returns the row's logical size.
+std::int64_t append_put(const Table& table, ByteView key, std::span<const ValueView> values,
+                        Buffer& write_set) {
+  const std::size_t body_size = table.layout.compute_body_size(values);
+  encode(write_set, WriteKind::kPut, table.id, key);
+  encode_varint(write_set, body_size);
+  table.layout.write_body(values, write_set.extend(body_size));
+  return get_logical_row_size(key.size(), body_size);
+}
+
+// Encodes the changed columns. Returns the row's new logical size.
+std::int64_t append_update(const RowState& row, std::span<const ValueView> values, Buffer& payload,
+                           Buffer& write_set) {
+  const RowLayout& layout = row.table->layout;
+  const char* body = row.stored->get_body().data();
+  std::size_t column_count = RowLayout::get_stored_column_count(body);
+  payload.clear();
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    if (values[index] != layout.read_column(body, index)) {
+      encode(payload, ColumnWrite{static_cast<std::uint8_t>(index), values[index]});
+      column_count = std::max(column_count, index + 1);
+    }
+  }
+  encode(write_set, RowWrite{WriteKind::kUpdate, row.table->id, row.key, payload.get_view()});
+  return get_logical_row_size(row.key.size(), layout.compute_body_size(values.first(column_count)));
+}
+
+// Adds the difference between the stored and the final state of `row` to the write set.
+void add_write(const RowState& row, ExecutionState& state, ExecutionOutput& output) {
+  if (row.stored != nullptr) {
+    output.memory_growth -= get_logical_row_size(row.key.size(), row.stored->body_size);
+  }
+  if (row.values != nullptr) {
+    const std::span values(row.values, row.table->layout.get_column_count());
+    output.memory_growth += row.stored != nullptr
+                                ? append_update(row, values, state.payload, output.write_set)
+                                : append_put(*row.table, row.key, values, output.write_set);
+  } else if (row.stored != nullptr) {
+    encode(output.write_set, RowWrite{WriteKind::kErase, row.table->id, row.key});
+  }
+  if (output.write_set.size() > kMaxWriteSetSize) {
+    state.evaluator.set_error(
+        make_limit_error("size of the written data", output.write_set.size(), kMaxWriteSetSize));
+  }
+}
+
+void add_index_changes(const RowState& row, ExecutionState& state, ExecutionOutput& output) {
+  ScratchArena& arena = state.evaluator.get_arena();
+  const RowImage old_image = row.get_stored_image();
+  const RowImage new_image = row.get_image();
+  for (const UniqueKey& unique_key : row.table->unique_keys) {
+    if (std::all_of(unique_key.columns.begin(), unique_key.columns.end(), [&](std::uint16_t index) {
+          return old_image.get_column(index) == new_image.get_column(index);
+        })) {
+      continue;
+    }
+    for (const bool is_insert : {false, true}) {
+      if (!encode_index_key(unique_key, is_insert ? new_image : old_image, state.key)) {
+        continue;
+      }
+      if (state.key.size() > kMaxKeySize) {
+        state.evaluator.set_error(
+            make_limit_error("unique key size", state.key.size(), kMaxKeySize));
+        return;
+      }
+      // The steps bound the memory of the index changes.
+      state.evaluator.consume_steps((state.key.size() + row.key.size()) / 4);
+      output.index_changes.push_back(
+          {{unique_key.index->id, arena.copy_bytes(state.key.get_view())},
+           is_insert,
+           arena.copy_bytes(row.key),
+           row.operation_index});
+    }
+  }
+}
+
+// `changes` concern one entry, and an erasure comes first.
+Status change_index_entry(const RowStore& store, std::span<const IndexChange> changes,
+                          ExecutionState& state, ExecutionOutput& output) {
+  const IndexKey& entry = changes.front().entry;
+  const TableStore* index = store.find_table(entry.index);
+  if (index == nullptr || !index->get_table().key_columns.empty()) {
+    return make_error(ErrorCode::kSchemaChanged, "unique key {} does not exist", entry.index);
+  }
+  RowState row{&index->get_table(), state.evaluator.get_arena().copy_bytes(entry.key),
+               index->find_row(entry.key)};
+  const std::uint64_t key_hash = entry.get_hash();
+  const RowVersion version =
+      row.stored != nullptr ? row.stored->version : index->get_stripe_version(key_hash);
+  add_read(output, {entry.index, false, false, ~ColumnMask{0}, key_hash, version, row.key});
+  bool is_present = row.stored != nullptr;
+  for (const IndexChange& change : changes) {
+    if (std::exchange(is_present, change.is_insert) && change.is_insert) {
+      output.failed_operation = change.operation_index;
+      return add_operation_context(
+          {ErrorCode::kDuplicateKey, "a row with this unique key already exists"},
+          change.operation_index, row.table->schema.name);
+    }
+  }
+  const ValueView primary_key = Bytes{changes.back().primary_key};
+  row.values = is_present ? &primary_key : nullptr;
+  add_write(row, state, output);
+  return state.evaluator.get_error();
+}
+
+Status check_memory_limit(const RowStore& store, std::int64_t growth, std::uint64_t memory_limit) {
+  if (growth > 0 && store.get_logical_bytes() + growth > memory_limit) {
+    return make_error(
+        ErrorCode::kOutOfMemory,
+        "the write adds {} bytes to a partition that holds {}; its memory limit is {}", growth,
+        store.get_logical_bytes(), memory_limit);
+  }
+  return {};
+}
+
+}  // namespace
+
+Executor::Executor() : workspace_(std::make_unique<Workspace>()) {}
+
+Executor::~Executor() = default;
+
+void Executor::reset() {
+  output_.results.clear();
+  output_.write_set.clear();
+  output_.index_changes.clear();
+  output_.memory_growth = 0;
+  output_.reads.clear();
+  output_.read_version = 0;
+  output_.failed_operation.reset();
+  output_.has_stale_hint = false;
+  workspace_->evaluator.reset(nullptr, {});
+  workspace_->overlay.clear();
+  workspace_->examined_row_count = 0;
+}
+
+Status Executor::execute(const RowStore& store, const BoundProgram& program,
+                         const ExecutionOptions& options) {
+  reset();
+  const CompiledProgram& compiled = program.get_program();
+  TESSDB_RETURN_IF_ERROR(compiled.check_schema_version(store.get_catalog()));
+  ExecutionState& state = *workspace_;
+  state.results.assign(compiled.operations.size(), {});
+  if (!ResultCodec::parse_results(options.imported_results, state.results)) {
+    return {ErrorCode::kCorruption, "the results of a participant are malformed"};
+  }
+  state.evaluator.get_inputs() = {&compiled.expressions, program.get_parameters(), state.results};
+
+  const auto fail_operation = [&](std::uint32_t index) {
+    output_.failed_operation = index;
+    return add_operation_context(state.evaluator.get_error(), index,
+                                 compiled.operations[index].table->schema.name);
+  };
+  const std::span<const OperationRoute> routes = program.get_routes();
+  for (std::uint32_t index = 0; index < routes.size(); ++index) {
+    const std::size_t results_size = output_.results.size();
+    if (routes[index].partition == options.partition) {
+      run_operation(store, program, index, state, output_);
+    } else if (routes[index].is_reference) {
+      run_operation(store, program, index, state, output_);
+      output_.results.truncate(results_size);  // The home reports this result.
+    }
+    if (state.evaluator.has_failed()) {
+      return fail_operation(index);
+    }
+  }
+  for (const RowState& row : state.overlay.get_written_rows()) {
+    add_write(row, state, output_);
+    if (compiled.can_change_unique_keys) {
+      add_index_changes(row, state, output_);
+    }
+    if (state.evaluator.has_failed()) {
+      return fail_operation(row.operation_index);
+    }
+  }
+  return check_memory_limit(store, output_.memory_growth, options.memory_limit);
+}
+
+Status Executor::execute_index_changes(const RowStore& store, std::span<const IndexChange> changes,
+                                       std::uint64_t memory_limit) {
+  std::vector<IndexChange>& sorted = workspace_->sorted_changes;
+  sorted.assign(changes.begin(), changes.end());
+  const auto get_sort_key = [](const IndexChange& change) {
+    return std::tie(change.entry.index, change.entry.key, change.is_insert, change.operation_index);
+  };
+  std::sort(sorted.begin(), sorted.end(), [&](const IndexChange& left, const IndexChange& right) {
+    return get_sort_key(left) < get_sort_key(right);
+  });
+  for (auto first = sorted.begin(); first != sorted.end();) {
+    const auto last = std::find_if(first, sorted.end(), [&](const IndexChange& change) {
+      return change.entry.index != first->entry.index || change.entry.key != first->entry.key;
+    });
+    TESSDB_RETURN_IF_ERROR(change_index_entry(store, {first, last}, *workspace_, output_));
+    first = last;
+  }
+  return check_memory_limit(store, output_.memory_growth, memory_limit);
+}
+
+void Executor::prefetch_rows(const RowStore& store, const BoundProgram& program,
+                             PartitionId partition, PrefetchStage stage) {
+  const CompiledProgram& compiled = program.get_program();
+  Evaluator& evaluator = workspace_->prefetch_evaluator;
+  evaluator.reset(&compiled.expressions, program.get_parameters());
+  Buffer& key = workspace_->key;
+  const std::size_t count = std::min(compiled.operations.size(), kMaxPrefetchedOperationCount);
+  for (std::size_t index = 0; index < count; ++index) {
+    const CompiledOperation& operation = compiled.operations[index];
+    const OperationRoute& route = program.get_routes()[index];
+    const bool is_selected = route.partition == partition && !operation.table->is_ordered();
+    const TableStore* table = is_selected ? store.find_table(operation.table->id) : nullptr;
+    key.clear();
+    if (table != nullptr &&
+        (route.hint || (operation.unique_key == nullptr &&
+                        evaluator.evaluate_key(operation.key, operation.table->key_types, key)))) {
+      table->get_index().prefetch_row(route.hint.value_or(key.get_view()), stage);
+    }
+  }
+}
+
+}  // namespace tessdb

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <vector>
+
+#include "storage/row_allocator.h"
+#include "storage/row_index.h"
+
+namespace tessdb {
+
+// Extendible hashing. The high bits of a hash select a 4 KiB segment, which is a linear-probing
+// table. Growth splits one segment at a time and reads no row, so it causes no pause. A row's
+// position is its hash, which neither splits nor merges change.
+class HashIndex final : public RowIndex {
+ public:
+  HashIndex(RowAllocator& allocator, std::uint64_t seed) : allocator_(allocator), seed_(seed) {}
+  HashIndex(const HashIndex&) = delete;
+  ~HashIndex() override;
+
+  [[nodiscard]] Row** find_slot(ByteView key) const override;
+  Row* put_row(Row* row) override;
+  Row* remove_row(ByteView key) override;
+  void prefetch_row(ByteView key, PrefetchStage stage) const override;
+  void visit_rows(TableCursor& cursor, RowVisitor visit) const override;
+  [[nodiscard]] std::string get_position(ByteView key) const override;
+
+ private:
+  struct Segment;
+
+  [[nodiscard]] std::uint64_t hash_key(ByteView key) const;
+  [[nodiscard]] std::size_t get_directory_index(std::uint64_t hash) const;
+  [[nodiscard]] Segment& get_segment(std::uint64_t hash) const;
+  // Directs all hashes that share `depth` high bits with `hash` to a new, empty segment.
+  void create_segment(std::uint64_t hash, unsigned depth);
+  // Moves the entries of a segment that has left the directory to its successors, and frees it.
+  void redistribute_segment(Segment& segment);
+  void split_segment(std::uint64_t hash);
+  void merge_sparse_segments(std::uint64_t hash);
+
+  RowAllocator& allocator_;
+  std::uint64_t seed_;
+  unsigned depth_ = 0;
+  std::vector<Segment*> directory_;  // 2^depth_ elements, or none before the first insertion.
+};
+
+}  // namespace tessdb

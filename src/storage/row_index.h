@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <string>
+
+#include "common/buffer.h"
+
+namespace tessdb {
+
+// A row in memory: this header, the encoded key and the body (row_format.h).
+struct Row {
+  [[nodiscard]] ByteView get_key() const {
+    return {reinterpret_cast<const char*>(this + 1), key_size};
+  }
+  [[nodiscard]] ByteView get_body() const { return {get_key().data() + key_size, body_size}; }
+  [[nodiscard]] char* get_mutable_body() { return reinterpret_cast<char*>(this + 1) + key_size; }
+
+  std::uint64_t version;
+  std::uint32_t key_size;
+  std::uint32_t body_size;
+};
+
+// A lookup has two dependent cache misses. For a batch of requests, prefetch kIndex for all, then
+// kRow for all, then execute them.
+enum class PrefetchStage : std::uint8_t { kIndex, kRow };
+
+// A position in the iteration order of one RowIndex. It stays valid across all mutations.
+struct TableCursor {
+  [[nodiscard]] bool has_visited(ByteView position) const {
+    return is_finished || position < next_position;
+  }
+
+  std::string next_position;
+  bool is_finished = false;
+};
+
+// Returns false to request the end of the iteration. It must not modify the index.
+using RowVisitor = absl::FunctionRef<bool(const Row&)>;
+
+// Maps the keys of one table to its rows, which it does not own.
+class RowIndex {
+ public:
+  virtual ~RowIndex() = default;
+
+  // Returns the address of the pointer to the row, through which a row with the same key may
+  // replace it, or null. It is valid until the next insertion or removal.
+  [[nodiscard]] virtual Row** find_slot(ByteView key) const = 0;
+  // Returns the row that `row` replaces, or null.
+  virtual Row* put_row(Row* row) = 0;
+  // Returns the removed row, or null.
+  virtual Row* remove_row(ByteView key) = 0;
+  virtual void prefetch_row(ByteView /*key*/, PrefetchStage /*stage*/) const {}
+
+  // Visits rows in the order of their positions and advances `cursor` past them. It stops only
+  // between different positions.
+  virtual void visit_rows(TableCursor& cursor, RowVisitor visit) const = 0;
+  // Positions compare bytewise, and none is a proper prefix of another.
+  [[nodiscard]] virtual std::string get_position(ByteView key) const = 0;
+};
+
+}  // namespace tessdb

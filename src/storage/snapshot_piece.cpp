@@ -1,0 +1,76 @@
+#include "storage/snapshot_piece.h"
+
+#include "tessdb/limits.h"
+
+namespace tessdb {
+namespace {
+
+// Returns std::nullopt unless `types` and `known_layout` agree on the columns that both have.
+std::optional<RowLayout> build_piece_layout(const std::vector<ValueType>& types,
+                                            const RowLayout& known_layout) {
+  RowLayout layout;
+  for (std::size_t index = 0; index < types.size(); ++index) {
+    const bool is_valid = index < known_layout.get_column_count()
+                              ? types[index] == known_layout.get_type(index)
+                              : index < kMaxColumnCount;
+    if (!is_valid) {
+      return std::nullopt;
+    }
+    layout.add_column(types[index], Value());
+  }
+  return layout;
+}
+
+ByteView truncate_body(ByteView body, const RowLayout& layout, std::size_t column_count,
+                       Buffer& storage) {
+  if (RowLayout::get_stored_column_count(body.data()) <= column_count) {
+    return body;
+  }
+  std::vector<ValueView> values(column_count);
+  layout.read_columns(body.data(), values);
+  storage.clear();
+  layout.write_body(values, storage.extend(layout.compute_body_size(values)));
+  return storage.get_view();
+}
+
+}  // namespace
+
+void append_piece(const TableStore& table, TableCursor& cursor, std::size_t target_bytes,
+                  Buffer& output) {
+  const std::size_t initial_size = output.size();
+  PieceHeader header{table.get_id()};
+  for (const ColumnSchema& column : table.get_table().schema.columns) {
+    header.column_types.push_back(column.type);
+  }
+  if (cursor.next_position.empty()) {
+    header.stripe_versions = table.list_stripe_versions();
+  }
+  encode(output, header);
+  table.get_index().visit_rows(cursor, [&](const Row& row) {
+    encode(output, PieceRow{row.version, row.get_key(), row.get_body()});
+    return output.size() - initial_size < target_bytes;
+  });
+}
+
+bool install_piece_rows(const PieceHeader& header, Decoder& rows, TableStore& table) {
+  const RowLayout& known_layout = table.get_table().layout;
+  const std::optional<RowLayout> layout = build_piece_layout(header.column_types, known_layout);
+  if (!layout || !table.install_stripe_versions(header.stripe_versions)) {
+    return false;
+  }
+  Buffer storage;
+  while (!rows.get_remainder().empty()) {
+    const auto row = rows.read<PieceRow>();
+    if (!layout->is_valid_body(row.body)) {
+      return false;
+    }
+    const ByteView body =
+        truncate_body(row.body, *layout, known_layout.get_column_count(), storage);
+    if (!table.install_row(row.key, body, row.version)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace tessdb

@@ -1,0 +1,33 @@
+#pragma once
+
+// Errors that compilation, routing and execution share. None of them contains row data.
+
+#include "common/errors.h"
+#include "tessdb/limits.h"
+#include "tessdb/schema.h"
+
+namespace tessdb {
+
+[[gnu::cold]] inline Status make_limit_error(std::string_view quantity, std::size_t value,
+                                             std::size_t limit) {
+  return make_error(ErrorCode::kLimitExceeded, "{} is {}; expected at most {}", quantity, value,
+                    limit);
+}
+
+[[gnu::cold]] inline Status make_type_error(std::string_view subject, ValueView value,
+                                            ValueType expected_type) {
+  return make_error(ErrorCode::kTypeMismatch, "{} has type {}; expected {}", subject,
+                    to_string(value.get_type()), to_string(expected_type));
+}
+
+[[gnu::cold]] inline Status make_column_type_error(const ColumnSchema& column, ValueView value) {
+  return make_type_error(fmt::format("value for column '{}'", column.name), value, column.type);
+}
+
+[[gnu::cold]] inline Status add_operation_context(const Status& error, std::size_t operation_index,
+                                                  std::string_view table_name) {
+  return make_error(error.get_code(), "operation {} on '{}': {}", operation_index,
+                    table_name.substr(0, kMaxNameSize), error.get_message());
+}
+
+}  // namespace tessdb
