@@ -90,7 +90,12 @@ Result<Catalog> Catalog::apply_change(const CatalogChange& change) const {
                       "the catalog would have {} bytes; expected at most {}", size,
                       kMaxCatalogSize);
   }
+  next.update_fingerprint();
   return next;
+}
+
+void Catalog::update_fingerprint() {
+  fingerprint_ = version_.value == 0 ? 0 : std::hash<std::string>()(encode_to_string(*this));
 }
 
 void Codec<Catalog>::write(Buffer& output, const Catalog& catalog) {
@@ -114,6 +119,7 @@ void Codec<Catalog>::read(Decoder& input, Catalog& catalog) {
     }
   }
   catalog.tables_ = std::make_shared<const Catalog::TableMap>(std::move(tables));
+  catalog.update_fingerprint();
 }
 
 }  // namespace tessdb

@@ -33,6 +33,8 @@ class Catalog {
   using TableMap = std::map<std::string, std::shared_ptr<const Table>, std::less<>>;
 
   [[nodiscard]] SchemaVersion get_version() const { return version_; }
+  // Distinguishes catalogs of the same version, which arise when a change is undone.
+  [[nodiscard]] std::uint64_t get_fingerprint() const { return fingerprint_; }
   // All IDs below this one are or were in use.
   [[nodiscard]] TableId get_next_table_id() const { return next_table_id_; }
   // Excludes the hidden tables.
@@ -46,7 +48,10 @@ class Catalog {
  private:
   friend struct Codec<Catalog>;
 
+  void update_fingerprint();
+
   SchemaVersion version_;
+  std::uint64_t fingerprint_ = 0;
   TableId next_table_id_{1};
   std::shared_ptr<const TableMap> tables_;
 };

@@ -342,7 +342,7 @@ std::uint32_t choose_home_operation(const std::vector<CompiledOperation>& operat
 }  // namespace
 
 Status CompiledProgram::check_schema_version(const Catalog& current) const {
-  if (get_schema_version() != current.get_version()) {
+  if (catalog.get_fingerprint() != current.get_fingerprint()) {
     return make_error(ErrorCode::kSchemaChanged, "the program has schema version {}; expected {}",
                       get_schema_version(), current.get_version());
   }

@@ -56,7 +56,7 @@ struct CompiledOperation {
 // A Program that is valid for one schema version. Immutable and thread-safe.
 struct CompiledProgram {
   [[nodiscard]] SchemaVersion get_schema_version() const { return catalog.get_version(); }
-  // Fails with kSchemaChanged unless the program was compiled for the version of `current`.
+  // Fails with kSchemaChanged unless the program was compiled for `current`.
   Status check_schema_version(const Catalog& current) const;
 
   Catalog catalog;
