@@ -1,6 +1,7 @@
 #include "partition/partition_state.h"
 
 #include "common/errors.h"
+#include "protocol/view.h"
 
 namespace tessdb {
 
@@ -45,7 +46,7 @@ void PartitionState::revoke_records() {
 
 Status PartitionState::replay_record(const LogRecord& record,
                                      const std::vector<Epoch>& restart_epochs) {
-  const bool is_in_lost_epoch = epoch_.generation > 0 && is_epoch_lost(restart_epochs, epoch_);
+  const bool is_in_lost_epoch = is_epoch_lost(restart_epochs, epoch_);
   bool is_valid = true;
   if (!is_in_lost_epoch || record.type == RecordType::kEpochAdvance) {
     is_valid = record.type == kDigestRecordType || dispatch_record(record, false);
