@@ -15,6 +15,14 @@ std::uint64_t sum_data_bytes(const DataDirectory& directory) {
   return data_bytes;
 }
 
+// A superseded checkpoint stays on disk until its successor's epoch is durable.
+bool has_superseded_checkpoint(const DataDirectory& directory) {
+  const DataDirectory::PartitionMap& partitions = directory.get_partitions();
+  return std::any_of(partitions.begin(), partitions.end(), [](const auto& entry) {
+    return entry.second.count_current_checkpoints() > 1;
+  });
+}
+
 }  // namespace
 
 void CheckpointScheduler::record_end(PartitionId partition, bool is_written,
@@ -44,6 +52,7 @@ void CheckpointScheduler::poll(const DataDirectory& directory, TimePoint now) {
 void CheckpointScheduler::start_due_checkpoint(const DataDirectory& directory, TimePoint now) {
   const DurabilitySettings& settings = context_.config.durability;
   const std::uint64_t data_bytes = sum_data_bytes(directory);
+  const bool awaits_removal = has_superseded_checkpoint(directory);
   std::optional<PartitionId> chosen;
   std::uint64_t max_log_bytes = 0;
   for (const auto& [partition, images] : directory.get_partitions()) {
@@ -54,12 +63,10 @@ void CheckpointScheduler::start_due_checkpoint(const DataDirectory& directory, T
     // The epoch records of an idle node also fill the log.
     const bool is_outdated =
         state.has_writes || log_bytes > data_bytes + settings.log_segment_bytes;
-    const bool is_due = images.lacks_base() ||
-                        log_bytes > settings.checkpoint_log_bytes + data_bytes / 8 ||
+    const bool is_due = log_bytes > settings.checkpoint_log_bytes + data_bytes / 8 ||
                         (is_outdated && now - origin.time >= settings.checkpoint_interval);
-    // Checkpoints would accumulate while the durable epoch stalls.
-    const bool awaits_durable_epoch = images.count_current_checkpoints() > 1;
-    if (is_due && !awaits_durable_epoch && now >= state.retry_time && log_bytes > max_log_bytes) {
+    if ((images.lacks_base() || (is_due && !awaits_removal)) && now >= state.retry_time &&
+        log_bytes > max_log_bytes) {
       chosen = partition;
       max_log_bytes = log_bytes;
     }

@@ -1,6 +1,5 @@
 #include "durability/partition_store.h"
 
-#include <spdlog/spdlog.h>
 #include <xxhash.h>
 
 namespace tessdb {
@@ -30,12 +29,9 @@ void PartitionStore::start_restore(const View& view, RestoreTarget target) {
 
 void PartitionStore::finish_restore(const Result<RestoredImage>& outcome) {
   if (!outcome.is_ok()) {
-    spdlog::info("partition {} is not restored from disk: {}", get_partition(),
-                 outcome.get_status().get_message());
     restore_result_ = outcome.get_status();
     return;
   }
-  spdlog::info("partition {} is restored up to LSN {}", get_partition(), outcome->position.lsn);
   continue_image(outcome->image.value_or(ImageId{generate_id()}), outcome->position);
   is_state_complete_ = true;
   restore_result_ = outcome->position;
