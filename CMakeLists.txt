@@ -7,6 +7,11 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 
+# The installed shared library links the same objects as the program, with the same inlining.
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_VISIBILITY_INLINES_HIDDEN ON)
+add_compile_options(-fno-semantic-interposition)
+
 option(TESSDB_BUILD_TESTS "Build the unit tests and microbenchmarks" ON)
 option(TESSDB_BUILD_FUZZERS "Build the libFuzzer targets (requires clang)" OFF)
 
