@@ -1,10 +1,18 @@
 #pragma once
 
+#include <random>
+#include <vector>
+
+#include "membership/adaptive_timeout.h"
+#include "membership/messages.h"
+#include "membership/slowness_detector.h"
 #include "protocol/actor.h"
 
 namespace tessdb {
 
-// The fast failure detector. It is a component of each worker.
+// The fast failure detector. It is a component of each worker, and watches the workers of equal
+// index on the nodes with which it shares a group or an ack set, so a stalled worker counts even
+// while its control thread runs. It sends its suspicions to the control thread.
 class WorkerMonitor final : public Actor {
  public:
   explicit WorkerMonitor(const ActorContext& context);
@@ -15,12 +23,53 @@ class WorkerMonitor final : public Actor {
   void record_ack_delay(NodeId node, Duration delay, TimePoint now);
   // Returns true while the worker must drop all replication messages: the node is voting for a
   // cluster recovery. The next view ends this.
-  [[nodiscard]] bool is_fenced() const;
+  [[nodiscard]] bool is_fenced() const { return fenced_view_.has_value(); }
 
   void handle_message(const Message& message, TimePoint now) override;
-  void handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
+  void handle_link_failure(Endpoint endpoint, LinkFailure failure, std::string_view reason,
                            TimePoint now) override;
   TimePoint poll(TimePoint now) override;
+
+ private:
+  struct Peer {
+    Member member;                // With the incarnation that a view last listed.
+    bool is_listed = false;       // The view lists it as live or suspended.
+    bool shares_ack_set = false;  // Only then does its silence delay this worker's commits.
+    bool is_stopped = false;
+    bool may_reconnect = true;
+    TimePoint last_contact;
+    // `last_contact`, advanced by the time for which this worker did not run.
+    TimePoint silence_start;
+    TimePoint next_link_reset;
+    TimePoint last_heartbeat;
+    SlownessDetector slowness;
+  };
+
+  [[nodiscard]] Peer* find_peer(NodeId node);
+  [[nodiscard]] Endpoint get_endpoint(const Peer& peer) const;
+  void install_view(const View& view, TimePoint now);
+  void handle_heartbeat(Member sender, const WorkerHeartbeat& heartbeat, TimePoint now);
+  void discount_own_pause(TimePoint now);
+  void send_heartbeats(TimePoint now);
+  void finish_slowness_window(TimePoint now);
+  [[nodiscard]] Duration get_exclusion_timeout() const;
+  [[nodiscard]] Fault get_fault(const Peer& peer, TimePoint now) const;
+  void report_suspicions(TimePoint now);
+  [[nodiscard]] TimePoint get_next_deadline(TimePoint now) const;
+
+  ActorContext context_;
+  const MembershipSettings& settings_;
+  std::minstd_rand random_;
+  std::vector<Peer> peers_;
+  AdaptiveTimeout timeout_;
+  DurationMean own_scheduling_delay_;
+  std::vector<Suspicion> suspicions_;
+  std::optional<ViewNumber> fenced_view_;
+  TimePoint last_poll_;
+  TimePoint next_heartbeat_;
+  TimePoint slowness_window_end_;
+  TimePoint next_deadline_ = kNever;
+  Metric& timeout_gauge_;
 };
 
 }  // namespace tessdb

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <list>
 #include <memory>
 
-#include "protocol/actor.h"
+#include "node/admin_operations.h"
+#include "node/subscriptions.h"
 
 namespace tessdb {
 
@@ -11,16 +13,38 @@ namespace tessdb {
 class Controller final : public Actor {
  public:
   explicit Controller(const ActorContext& context);
-  ~Controller() override;
 
   void handle_message(const Message& message, TimePoint now) override;
   void handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
                            TimePoint now) override;
   TimePoint poll(TimePoint now) override;
 
+  // Returns the status as of the last poll, without metrics.
+  [[nodiscard]] NodeStatus get_status() const { return membership_.get_status(last_poll_time_); }
+
  private:
-  struct Components;
-  std::unique_ptr<Components> components_;
+  struct RunningCommand {
+    Endpoint client;
+    std::uint64_t request_id = 0;
+    std::unique_ptr<AdminOperation> operation;
+  };
+
+  void handle_admin_message(const Message& message, TimePoint now);
+  void start_command(const Message& message, const AdminRequest& request, TimePoint now);
+  // Returns true if the command has ended.
+  bool poll_command(RunningCommand& command, TimePoint now);
+  void handle_cluster_stopped(const ClusterStopped& stopped);
+  void finish_cluster_stop();
+  void exit_process();
+
+  ActorContext context_;
+  std::unique_ptr<ControlDurability> durability_;  // nullptr on the arbitrator.
+  MembershipService membership_;
+  Subscriptions subscriptions_;
+  std::list<RunningCommand> commands_;
+  TimePoint last_poll_time_;
+  bool has_stopped_arbitrator_ = false;
+  bool is_exiting_ = false;
 };
 
 }  // namespace tessdb

@@ -68,10 +68,16 @@ struct SubscribeRequest {
   bool includes_epochs = false;
 };
 
+struct ProcessAddress {
+  std::string host;
+  std::uint16_t port = 0;
+};
+
 // Always followed by an EpochNotification.
 struct ViewNotification {
   static constexpr MessageType kType = make_message_type(MessageFamily::kAdmin, 3);
   View view;
+  std::vector<ProcessAddress> addresses;  // Indexed by NodeId.
 };
 
 // An epoch is lost if is_epoch_lost says so for the last view, else durable if it is at most

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/errors.h"
+
 namespace tessdb {
 namespace {
 
@@ -42,6 +44,12 @@ std::vector<Member> GroupView::get_ack_set() const {
   return ack_set;
 }
 
+std::vector<Member> GroupView::get_replicas() const {
+  std::vector<Member> replicas = live;
+  replicas.insert(replicas.end(), suspended.begin(), suspended.end());
+  return replicas;
+}
+
 const Member* find_member(const View& view, NodeId node) {
   if (node == kArbitratorId) {
     return &view.arbitrator;
@@ -64,6 +72,29 @@ bool is_well_formed(const View& view) {
     }
   }
   return true;
+}
+
+Status check_topology(const View& view, const Topology& configured) {
+  if (view.topology == configured) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "the configuration has {} nodes, replica_count {} and worker_count {}; expected "
+      "{}, {} and {}, with which cluster {:016x} was initialized",
+      configured.get_node_count(), configured.replica_count, configured.worker_count,
+      view.topology.get_node_count(), view.topology.replica_count, view.topology.worker_count,
+      view.cluster_id);
+}
+
+std::vector<NodeId> list_group_peers(const Topology& topology, NodeId node) {
+  std::vector<NodeId> peers;
+  for (std::uint32_t index = 0; index < topology.replica_count; ++index) {
+    if (const NodeId peer = topology.get_node(topology.get_group(node), index); peer != node) {
+      peers.push_back(peer);
+    }
+  }
+  return peers;
 }
 
 bool is_epoch_lost(const std::vector<Epoch>& restart_epochs, Epoch epoch) {

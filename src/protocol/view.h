@@ -37,6 +37,8 @@ struct GroupView {
 
   // Returns the live replicas followed by the witnesses.
   [[nodiscard]] std::vector<Member> get_ack_set() const;
+  // Returns the live replicas followed by the suspended ones.
+  [[nodiscard]] std::vector<Member> get_replicas() const;
 };
 
 struct View {
@@ -74,6 +76,12 @@ const Member* find_member(const View& view, NodeId node);
 // Returns true if every node ID and vector size in `view` fits its topology, so that the accessors
 // are safe. Check it for each view that is read from a connection or a file.
 bool is_well_formed(const View& view);
+
+// Returns kFailedPrecondition if the cluster of `view` does not have the topology `configured`.
+Status check_topology(const View& view, const Topology& configured);
+
+// Returns the other configured nodes of the group of the data node `node`.
+std::vector<NodeId> list_group_peers(const Topology& topology, NodeId node);
 
 // Returns true if a cluster recovery discarded `epoch`.
 bool is_epoch_lost(const std::vector<Epoch>& restart_epochs, Epoch epoch);

@@ -1,0 +1,2 @@
+tessdb_add_component(membership DEPENDS tessdb_durability tessdb_protocol
+                     TEST_DEPENDS tessdb_sim_kernel)

@@ -1,0 +1,70 @@
+#include "membership/cluster_facts.h"
+
+namespace tessdb {
+
+ClusterFacts::ClusterFacts(const View& view, NodeId proposer, std::vector<NodeFacts> nodes)
+    : view_(view),
+      proposer_(proposer),
+      nodes_(std::move(nodes)),
+      evidence_{make_node_set(view.topology), true} {
+  for (std::size_t index = 0; index < nodes_.size(); ++index) {
+    const NodeReport* report = nodes_[index].report;
+    evidence_.is_every_process_present &= report != nullptr && report->view == view.number;
+    if (report == nullptr) {
+      continue;
+    }
+    processes_.push_back({NodeId{static_cast<std::uint16_t>(index)}, nodes_[index].incarnation});
+    for (const Member declared : report->declared_stopped) {
+      const Member* listed = find_member(view, declared.node);
+      // A process that answers disproves the declaration.
+      if (listed != nullptr && *listed == declared && find_report(declared) == nullptr) {
+        evidence_.declared_stopped[declared.node.value] = true;
+      }
+    }
+  }
+}
+
+const NodeReport* ClusterFacts::find_report(Member member) const {
+  const NodeFacts& node = get_node(member.node);
+  return node.incarnation == member.incarnation ? node.report : nullptr;
+}
+
+const WorkerReport& ClusterFacts::get_replication_report(Member member) const {
+  static const WorkerReport kEmptyReport;
+  const NodeReport* report = find_report(member);
+  return report != nullptr && report->replication.term == view_.get_group(member.node).term
+             ? report->replication
+             : kEmptyReport;
+}
+
+bool ClusterFacts::has_lost_memory(Member member) const {
+  return get_node(member.node).is_replaced || evidence_.declared_stopped[member.node.value] ||
+         get_replication_report(member).has_lost_data;
+}
+
+bool ClusterFacts::has_unfinished_round() const {
+  return std::ranges::any_of(nodes_, [&](const NodeFacts& node) {
+    return node.report != nullptr && node.report->view == view_.number &&
+           (node.has_undecided_vote || node.report->fenced_disk);
+  });
+}
+
+Member ClusterFacts::get_arbitrator() const {
+  const NodeFacts& node = get_node(kArbitratorId);
+  return node.is_replaced && node.report != nullptr ? Member{kArbitratorId, node.incarnation}
+                                                    : view_.arbitrator;
+}
+
+Responders ClusterFacts::get_responders() const {
+  Responders responders(view_.topology);
+  for (const Member process : processes_) {
+    // The report of a listed incarnation may predate the view that admitted it.
+    const Member* listed = find_member(view_, process.node);
+    if ((listed != nullptr && *listed == process) || find_report(process)->is_voter) {
+      responders.add_process(view_, process);
+    }
+  }
+  return responders;
+}
+
+}  // namespace tessdb

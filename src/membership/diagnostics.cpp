@@ -1,0 +1,93 @@
+#include "membership/diagnostics.h"
+
+#include <fmt/format.h>
+
+namespace tessdb {
+
+std::string describe_processes(const std::vector<NodeId>& nodes) {
+  std::vector<std::string> names(nodes.size());
+  std::ranges::transform(nodes, names.begin(), [](NodeId node) {
+    return node == kArbitratorId ? "the arbitrator" : fmt::format("node {}", node);
+  });
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+Blocker describe_missing_quorum(const ClusterFacts& facts) {
+  const Responders responders = facts.get_responders();
+  Blocker blocker{fmt::format("no quorum of view {} is reachable", facts.get_view().number)};
+  for (const Member voter : list_voters(facts.get_view())) {
+    if (responders.contains(voter.node)) {
+      continue;
+    }
+    blocker.awaited_nodes.push_back(voter.node);
+    if (facts.get_node(voter.node).report != nullptr) {
+      blocker.reason += fmt::format("; node {} restarted without its voter state", voter.node);
+    }
+  }
+  if (blocker.awaited_nodes.empty()) {
+    // The only live node of a one-group cluster has restarted: see is_recovery_quorum.
+    for (NodeId node{1}; node.value <= facts.get_view().topology.get_node_count(); ++node.value) {
+      if (facts.get_node(node).report == nullptr) {
+        blocker.awaited_nodes.push_back(node);
+      }
+    }
+  }
+  return blocker;
+}
+
+Blocker describe_unavailable_groups(const ClusterFacts& facts) {
+  Blocker blocker;
+  std::vector<GroupId> groups;
+  for (const GroupView& group : facts.get_view().groups) {
+    const std::vector<Member> replicas = group.get_replicas();
+    if (std::ranges::any_of(replicas,
+                            [&](Member member) { return facts.find_report(member) != nullptr; })) {
+      continue;
+    }
+    groups.push_back(facts.get_view().topology.get_group(replicas.front().node));
+    for (const Member member : replicas) {
+      if (!facts.has_lost_memory(member)) {
+        blocker.awaited_nodes.push_back(member.node);
+      }
+    }
+  }
+  if (!groups.empty()) {
+    blocker.reason = fmt::format("no replica of group {} is reachable", fmt::join(groups, ", "));
+  }
+  return blocker;
+}
+
+std::string describe_declaration(const View& view, const std::vector<Member>& declared) {
+  if (declared.empty()) {
+    return fmt::format("View {} lists none of these nodes, so nothing changes.", view.number);
+  }
+  std::vector<NodeId> nodes(declared.size());
+  std::ranges::transform(declared, nodes.begin(), &Member::node);
+  std::string text = fmt::format(
+      "The votes of {} no longer count in view {}.\n"
+      "A later view that only these processes know is lost, with every commit made in it. If any "
+      "of "
+      "them still runs, two clusters may serve at once.",
+      describe_processes(nodes), view.number);
+  for (std::size_t index = 0; index < view.groups.size(); ++index) {
+    const std::vector<Member> replicas = view.groups[index].get_replicas();
+    const auto declared_count = std::ranges::count_if(
+        replicas, [&](Member member) { return contains_member(declared, member); });
+    if (declared_count == std::ssize(replicas)) {
+      text += fmt::format(
+          "\nGroup {} loses every replica, so the cluster recovers from disk and loses the commits "
+          "above the last durable epoch that a remaining disk knows. If no disk of the group "
+          "restores that epoch, restore a backup.",
+          index);
+    } else if (declared_count > 0) {
+      text += fmt::format(
+          "\nGroup {} loses {} of {} replicas. If the others have restarted, the cluster recovers "
+          "from disk and loses the commits above the last durable epoch that a remaining disk "
+          "knows.",
+          index, declared_count, replicas.size());
+    }
+  }
+  return text;
+}
+
+}  // namespace tessdb

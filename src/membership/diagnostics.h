@@ -1,0 +1,21 @@
+#pragma once
+
+// Explanations for the operator.
+
+#include "membership/cluster_facts.h"
+
+namespace tessdb {
+
+// Returns a text such as "the arbitrator, node 3".
+std::string describe_processes(const std::vector<NodeId>& nodes);
+
+// Names the voters that have not answered, or that have restarted without their voter state.
+Blocker describe_missing_quorum(const ClusterFacts& facts);
+
+// Names the nodes that may still hold the rows of a group of which no replica answers.
+Blocker describe_unavailable_groups(const ClusterFacts& facts);
+
+// Says what may be lost if `declared`, which `view` lists, are declared permanently stopped.
+std::string describe_declaration(const View& view, const std::vector<Member>& declared);
+
+}  // namespace tessdb

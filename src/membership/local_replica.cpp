@@ -1,0 +1,153 @@
+#include "membership/local_replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace tessdb {
+namespace {
+
+bool is_witness(const View& view, Member member) {
+  return std::ranges::any_of(view.groups, [&](const GroupView& group) {
+    return contains_member(group.witnesses, member);
+  });
+}
+
+}  // namespace
+
+LocalReplica::LocalReplica(const ActorContext& context, ControlDurability& durability)
+    : context_(context),
+      self_{context.self.node, context.incarnation},
+      group_peers_(list_group_peers(context.config.topology, context.self.node)),
+      durability_(durability),
+      workers_(context),
+      flap_damper_(context.config.membership) {}
+
+void LocalReplica::record_view(const std::optional<View>& previous, const View& view,
+                               TimePoint now) {
+  const GroupView& group = view.get_group(self_.node);
+  const bool is_same_generation = previous && previous->get_generation() == view.get_generation();
+  has_complete_memory_ &= is_same_generation && contains_member(group.live, self_);
+  for (const NodeId node : group_peers_) {
+    const bool was_live =
+        is_same_generation && find_member(previous->get_group(node).live, node) != nullptr;
+    const bool is_live = find_member(group.live, node) != nullptr;
+    if (was_live && !is_live) {
+      record_disturbance(node, now);
+    } else if (is_live && !was_live) {
+      flap_damper_.record_admission(node, now);
+    }
+  }
+  install_view(view, false, now);
+  if (std::exchange(is_fencing_, false)) {
+    durability_.set_frozen(false);
+  }
+}
+
+void LocalReplica::install_view(const View& view, bool is_in_service, TimePoint now) {
+  if (view.number == installed_view_ || (installed_view_ == ViewNumber{} && !is_in_service &&
+                                         get_node_state(view, self_) == NodeState::kJoining)) {
+    return;
+  }
+  installed_view_ = view.number;
+  workers_.install_view(view);
+  durability_.install_view(view, now);
+}
+
+void LocalReplica::start_fence(const View& view) {
+  if (std::exchange(is_fencing_, true)) {
+    return;
+  }
+  spdlog::warn("ending the service of view {} for a cluster recovery", view.number);
+  context_.metrics.get_counter("recovery_fences_total", "Stops of service for a cluster recovery")
+      .add();
+  durability_.set_frozen(true);
+  workers_.set_serving({false, "cluster recovery is starting"});
+  workers_.start_fence(view.number);
+}
+
+TimePoint LocalReplica::update_report(const View& view, NodeReport& report, TimePoint now) {
+  const GroupView& group = view.get_group(self_.node);
+  for (const Suspicion& suspicion : workers_.list_suspicions()) {
+    add_suspicion(report, suspicion);
+  }
+  report.replication = workers_.merge_reports(group.term);
+  record_replication(group, report.replication, now);
+  report.has_complete_memory = has_complete_memory_;
+  report.has_complete_disk = has_complete_memory_ && durability_.is_durable_replica(self_.node);
+  report.has_bad_disk |= durability_.has_unhealthy_disk(self_.node);
+  if (is_fencing_ && workers_.is_fenced(view.number)) {
+    report.fenced_disk = durability_.get_disk_summary();
+  }
+  return hold_learners(view, report, now);
+}
+
+void LocalReplica::fill_status(NodeStatus& status, TimePoint now) const {
+  status.copied_bytes = copy_.copied_bytes;
+  status.copy_total_bytes = copy_.total_bytes;
+  if (copy_.copied_bytes > 0 && copy_.total_bytes > copy_.copied_bytes) {
+    const double remaining_ratio =
+        static_cast<double>(copy_.total_bytes - copy_.copied_bytes) / copy_.copied_bytes;
+    status.copy_time_remaining =
+        std::chrono::duration_cast<Duration>((now - copy_.start_time) * remaining_ratio);
+  }
+  status.announced_epoch = durability_.get_epochs().announced;
+  status.durable_epoch = durability_.get_epochs().durable;
+}
+
+void LocalReplica::record_disturbance(NodeId node, TimePoint now) {
+  if (const Duration delay = flap_damper_.record_disturbance(node, now); delay > Duration{}) {
+    spdlog::warn("node {} flaps; delaying its readmission by {} ms", node, delay / 1ms);
+    context_.metrics
+        .get_counter("delayed_readmissions_total", "Readmissions delayed because a node flaps")
+        .add();
+  }
+}
+
+// Takes the copy progress out of `replication`, because each change of the report is published.
+void LocalReplica::record_replication(const GroupView& group, WorkerReport& replication,
+                                      TimePoint now) {
+  has_complete_memory_ |= replication.is_started && contains_member(group.live, self_);
+  if (copy_.copied_bytes == 0 || replication.copied_bytes < copy_.copied_bytes) {
+    copy_.start_time = now;
+  }
+  copy_.copied_bytes = std::exchange(replication.copied_bytes, 0);
+  copy_.total_bytes = std::exchange(replication.copy_total_bytes, 0);
+  if (replication.needs_new_term &&
+      std::exchange(stalled_learner_term_, group.term) != group.term) {
+    for (const NodeId node : group_peers_) {
+      if (find_member(group.live, node) == nullptr) {
+        record_disturbance(node, now);
+      }
+    }
+  }
+}
+
+TimePoint LocalReplica::hold_learners(const View& view, NodeReport& report, TimePoint now) {
+  const GroupView& group = view.get_group(self_.node);
+  std::vector<NodeId> held_nodes;
+  TimePoint deadline = kNever;
+  for (const NodeId node : group_peers_) {
+    if (find_member(group.live, node) != nullptr) {
+      continue;
+    }
+    const TimePoint readmission_time = flap_damper_.get_readmission_time(node);
+    if (readmission_time > now) {
+      deadline = std::min(deadline, readmission_time);
+    }
+    if (readmission_time > now || has_suspicion(report, node, Fault::kSlow) ||
+        is_witness(view, self_)) {
+      held_nodes.push_back(node);
+    }
+  }
+  if (report.has_bad_disk || report.is_draining) {
+    held_nodes.push_back(self_.node);
+  }
+  std::erase_if(report.replication.ready_learners, [&](const WorkerReport::ReadyLearner& ready) {
+    return std::ranges::count(held_nodes, ready.learner.node) > 0;
+  });
+  workers_.hold_learners(std::move(held_nodes));
+  return deadline;
+}
+
+}  // namespace tessdb

@@ -1,0 +1,146 @@
+#pragma once
+
+// The messages of family kMembership.
+
+#include "common/time.h"
+#include "membership/node_report.h"
+
+namespace tessdb {
+
+constexpr MessageType make_membership_type(std::uint8_t number) {
+  return make_message_type(MessageFamily::kMembership, number);
+}
+
+// Between control threads.
+
+// Identifies a heartbeat. Only its sender interprets `time`.
+struct HeartbeatStamp {
+  Incarnation incarnation;
+  Duration time{};
+};
+
+// A probe, or the reply to one.
+struct Heartbeat {
+  static constexpr MessageType kType = make_membership_type(0);
+  ClusterId cluster_id;
+  std::uint64_t sequence = 0;  // Orders the reports of one sender.
+  Duration time{};             // Since the sender's start.
+  std::optional<HeartbeatStamp> answered_probe;
+  // The time since the sender sent probes that a quorum answered.
+  std::optional<Duration> quorum_age;
+  // The sender gets no replies. They use a separate connection, which the receiver must reset.
+  bool is_receiver_unreachable = false;
+  bool has_undecided_vote = false;  // The sender has accepted a successor of its view.
+  NodeReport report;
+};
+
+struct Proposal {
+  View view;
+  std::string cause;
+};
+
+struct ChosenView {
+  static constexpr MessageType kType = make_membership_type(1);
+  Proposal proposal;
+};
+
+// The Paxos instance that chooses the successor of `view`.
+struct Instance {
+  ClusterId cluster_id;
+  ViewNumber view;
+
+  friend bool operator==(const Instance&, const Instance&) = default;
+};
+
+inline Instance get_instance(const View& view) { return {view.cluster_id, view.number}; }
+
+struct Ballot {
+  std::uint64_t round = 0;
+  Member proposer;
+
+  friend constexpr auto operator<=>(const Ballot&, const Ballot&) = default;
+};
+
+struct AcceptedProposal {
+  Ballot ballot;
+  Proposal proposal;
+};
+
+// Phase 1 without a proposal, phase 2 with one.
+struct VoteRequest {
+  static constexpr MessageType kType = make_membership_type(2);
+  Instance instance;
+  Ballot ballot;
+  std::optional<Proposal> proposal;
+};
+
+enum class ViewVoteKind : std::uint8_t { kPromised, kAccepted, kRejected };
+
+struct ViewVote {
+  static constexpr MessageType kType = make_membership_type(3);
+  Instance instance;
+  Ballot ballot;
+  ViewVoteKind kind = ViewVoteKind::kRejected;
+  Ballot promised;
+  std::optional<AcceptedProposal> accepted;  // Only with kPromised.
+};
+
+// To the arbitrator, after a clean stop. Only the named incarnation exits.
+struct ClusterStopped {
+  static constexpr MessageType kType = make_membership_type(4);
+  Incarnation arbitrator;
+};
+
+// Between workers of equal index.
+
+struct WorkerHeartbeat {
+  static constexpr MessageType kType = make_membership_type(16);
+  Duration scheduling_delay{};  // How late the timer of this heartbeat fired.
+};
+
+// Between the control thread and the workers of one process.
+
+// Replaces the worker's earlier suspicions.
+struct WorkerSuspicions {
+  static constexpr MessageType kType = make_membership_type(32);
+  std::vector<Suspicion> suspicions;
+};
+
+// The worker stops acknowledging until it installs a view after `view`, and returns the message.
+struct WorkerFence {
+  static constexpr MessageType kType = make_membership_type(33);
+  ViewNumber view;
+};
+
+// Between the control thread and the voter store.
+
+struct VoterState {
+  // The processes that have used this state, oldest first.
+  std::vector<Incarnation> incarnations;
+  std::optional<Proposal> chosen;  // The latest known view.
+  // The acceptor's state in the instance of that view.
+  Ballot promised;
+  std::optional<AcceptedProposal> accepted;
+};
+
+struct LoadVoterState {
+  static constexpr MessageType kType = make_membership_type(48);
+};
+
+struct VoterStateLoaded {
+  static constexpr MessageType kType = make_membership_type(49);
+  Status status;
+  VoterState state;
+};
+
+struct SaveVoterState {
+  static constexpr MessageType kType = make_membership_type(50);
+  VoterState state;
+};
+
+struct VoterStateSaved {
+  static constexpr MessageType kType = make_membership_type(51);
+  Status status;
+};
+
+}  // namespace tessdb

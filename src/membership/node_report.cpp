@@ -1,0 +1,46 @@
+#include "membership/node_report.h"
+
+#include <algorithm>
+
+namespace tessdb {
+
+std::string_view to_string(Fault fault) {
+  switch (fault) {
+    case Fault::kSilent:
+      return "silent";
+    case Fault::kSlow:
+      return "slow";
+    case Fault::kUnreachable:
+      return "unreachable";
+    case Fault::kStopped:
+      return "stopped";
+    case Fault::kNone:
+      break;
+  }
+  return "healthy";
+}
+
+void add_suspicion(NodeReport& report, Suspicion suspicion) {
+  const auto known = std::ranges::find(report.suspicions, suspicion.suspect, &Suspicion::suspect);
+  if (known == report.suspicions.end()) {
+    report.suspicions.push_back(suspicion);
+  } else {
+    known->fault = std::max(known->fault, suspicion.fault);
+  }
+}
+
+bool has_suspicion(const NodeReport& report, NodeId node, Fault fault) {
+  return std::ranges::any_of(report.suspicions, [&](const Suspicion& suspicion) {
+    return suspicion.suspect.node == node && suspicion.fault == fault;
+  });
+}
+
+bool is_well_formed(const NodeReport& report, const Topology& topology) {
+  const auto is_configured = [&](Member member) {
+    return member.node.value <= topology.get_node_count();
+  };
+  return std::ranges::all_of(report.suspicions, is_configured, &Suspicion::suspect) &&
+         std::ranges::all_of(report.declared_stopped, is_configured);
+}
+
+}  // namespace tessdb

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "durability/disk_summary.h"
+#include "protocol/local_messages.h"
+
+namespace tessdb {
+
+// In ascending order of severity.
+enum class Fault : std::uint8_t {
+  kNone,
+  kSilent,       // For the adaptive timeout. It justifies a suspension, but not a failure.
+  kSlow,         // The node answers, but it has delayed its peers for slow_node_timeout.
+  kUnreachable,  // Silent for exclusion_timeout or control_timeout.
+  kStopped,      // The port refuses connections, or the node has lost its memory.
+};
+
+// Returns "healthy", "silent", "slow", "unreachable" or "stopped".
+std::string_view to_string(Fault fault);
+
+struct Suspicion {
+  Member suspect;
+  Fault fault = Fault::kNone;
+
+  friend bool operator==(const Suspicion&, const Suspicion&) = default;
+};
+
+// Why the cluster, or one group, cannot serve. `reason` is empty if nothing is blocked.
+struct Blocker {
+  std::string reason;
+  std::vector<NodeId> awaited_nodes;
+
+  friend bool operator==(const Blocker&, const Blocker&) = default;
+};
+
+// Everything that a proposer needs to know about one process.
+struct NodeReport {
+  ViewNumber view;        // The latest view that the process knows; 0 if it has none.
+  bool is_voter = false;  // It has the voter state of the incarnation that `view` lists.
+  bool is_empty = false;  // Its disk belongs to no cluster.
+  std::vector<Suspicion> suspicions;
+  WorkerReport replication;  // Of all workers together, without the copy progress.
+  bool has_complete_memory = false;
+  bool has_complete_disk = false;
+  bool has_bad_disk = false;
+  bool is_draining = false;
+  // Present once the node has stopped serving and acknowledging in `view`, for a cluster recovery.
+  std::optional<DiskSummary> fenced_disk;
+  std::vector<Member> declared_stopped;  // By a running command of the operator.
+  // The remaining fields are set only by nodes that probe every process.
+  bool is_proposer = false;  // It reaches a quorum.
+  bool requests_fence = false;
+  Blocker blocker;
+
+  friend bool operator==(const NodeReport&, const NodeReport&) = default;
+};
+
+// Keeps one suspicion for each suspect: the most severe.
+void add_suspicion(NodeReport& report, Suspicion suspicion);
+// Returns true if `report` suspects any incarnation of `node` of exactly `fault`.
+bool has_suspicion(const NodeReport& report, NodeId node, Fault fault);
+
+// Returns true if every node ID in `report` exists in `topology`.
+bool is_well_formed(const NodeReport& report, const Topology& topology);
+
+}  // namespace tessdb

@@ -1,0 +1,139 @@
+#include "membership/recovery_planner.h"
+
+#include <fmt/format.h>
+
+#include "membership/view_planner.h"
+
+namespace tessdb {
+namespace {
+
+// Replaces all groups of `view`. Precondition: `replicas` is sorted and covers every group.
+void start_generation(View& view, const std::vector<Member>& replicas) {
+  view.leader = replicas.front().node;
+  view.live_since.assign(view.topology.get_node_count() + 1, Term{});
+  view.groups.assign(view.topology.group_count, GroupView{.term = view.number});
+  for (const Member replica : replicas) {
+    view.groups[view.topology.get_group(replica.node).value].live.push_back(replica);
+  }
+  for (std::uint16_t index = 0; index < view.topology.group_count; ++index) {
+    assign_primaries(view.topology, GroupId{index}, view.groups[index]);
+  }
+}
+
+DiskSummaries collect_fenced_disks(const ClusterFacts& facts) {
+  DiskSummaries summaries;
+  for (const Member process : facts.get_processes()) {
+    const NodeReport& report = *facts.find_report(process);
+    if (process.node != kArbitratorId && report.view == facts.get_view().number &&
+        report.fenced_disk) {
+      summaries[process.node] = *report.fenced_disk;
+    }
+  }
+  return summaries;
+}
+
+// One member that no longer acknowledges is enough to keep an ack set from confirming anything.
+bool is_generation_fenced(const ClusterFacts& facts, const DiskSummaries& summaries) {
+  return std::ranges::all_of(facts.get_view().groups, [&](const GroupView& group) {
+    return std::ranges::any_of(group.get_ack_set(), [&](Member member) {
+      const bool is_fenced =
+          facts.find_report(member) != nullptr && summaries.contains(member.node);
+      return is_fenced || facts.has_lost_memory(member);
+    });
+  });
+}
+
+// Returns the data nodes without a summary, of `groups` or, if that is empty, of all groups.
+std::vector<NodeId> list_missing_disks(const Topology& topology, const DiskSummaries& summaries,
+                                       const std::vector<GroupId>& groups = {}) {
+  std::vector<NodeId> nodes;
+  for (NodeId node{1}; node.value <= topology.get_node_count(); ++node.value) {
+    if (!summaries.contains(node) &&
+        (groups.empty() || std::ranges::count(groups, topology.get_group(node)) > 0)) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
+std::vector<GroupId> list_uncovered_groups(const Topology& topology,
+                                           const std::vector<Member>& replicas) {
+  std::vector<GroupId> groups;
+  for (GroupId group{0}; group.value < topology.group_count; ++group.value) {
+    if (std::ranges::none_of(
+            replicas, [&](Member replica) { return topology.get_group(replica.node) == group; })) {
+      groups.push_back(group);
+    }
+  }
+  return groups;
+}
+
+// The operator accepts the loss of epochs that only the declared nodes knew to be durable.
+bool are_missing_disks_declared(const ClusterFacts& facts, const DiskSummaries& summaries) {
+  const NodeSet& declared = facts.get_recovery_evidence().declared_stopped;
+  const std::vector<Member> voters = list_voters(facts.get_view());
+  return std::any_of(declared.begin() + 1, declared.end(), std::identity()) &&
+         std::all_of(voters.begin() + 1, voters.end(), [&](Member voter) {
+           return summaries.contains(voter.node) || declared[voter.node.value];
+         });
+}
+
+}  // namespace
+
+View make_first_view(ClusterId cluster_id, const Topology& topology,
+                     const std::vector<Member>& processes) {
+  View view{.cluster_id = cluster_id,
+            .number = ViewNumber{1},
+            .topology = topology,
+            .arbitrator = processes.front()};
+  start_generation(view, {processes.begin() + 1, processes.end()});
+  return view;
+}
+
+std::optional<GroupId> find_lost_group(const ClusterFacts& facts) {
+  const auto has_lost_memory = [&](Member member) { return facts.has_lost_memory(member); };
+  for (const GroupView& group : facts.get_view().groups) {
+    if (std::ranges::all_of(group.live, has_lost_memory) &&
+        std::ranges::all_of(group.suspended, has_lost_memory)) {
+      return facts.get_view().topology.get_group(group.live.front().node);
+    }
+  }
+  return std::nullopt;
+}
+
+std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts, GroupId lost_group) {
+  const View& view = facts.get_view();
+  const DiskSummaries summaries = collect_fenced_disks(facts);
+  if (!is_generation_fenced(facts, summaries)) {
+    return Blocker{"cluster recovery waits for a node of each group to stop serving",
+                   list_missing_disks(view.topology, summaries)};
+  }
+  if (!covers_durable_epoch(view, summaries) && !are_missing_disks_declared(facts, summaries)) {
+    return Blocker{"cluster recovery waits for a disk that knows the last durable epoch",
+                   list_missing_disks(view.topology, summaries)};
+  }
+  const Epoch restart_epoch = choose_restart_epoch(view, summaries);
+  std::vector<Member> replicas;
+  for (const auto& [node, summary] : summaries) {
+    if (summary.can_restore(restart_epoch)) {
+      replicas.push_back({node, facts.get_node(node).incarnation});
+    }
+  }
+  const std::vector<GroupId> uncovered = list_uncovered_groups(view.topology, replicas);
+  if (!uncovered.empty()) {
+    return Blocker{fmt::format("cluster recovery waits for a disk that restores epoch {} in group "
+                               "{}; if none is left, restore a backup",
+                               restart_epoch, fmt::join(uncovered, ", ")),
+                   list_missing_disks(view.topology, summaries, uncovered)};
+  }
+  View next = view;
+  ++next.number.value;
+  next.restart_epochs.push_back(restart_epoch);
+  next.arbitrator = facts.get_arbitrator();
+  start_generation(next, replicas);
+  return Proposal{std::move(next),
+                  fmt::format("cluster recovery to epoch {}, because group {} lost its memory",
+                              restart_epoch, lost_group)};
+}
+
+}  // namespace tessdb

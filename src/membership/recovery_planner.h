@@ -1,0 +1,24 @@
+#pragma once
+
+// Pure functions that plan the first view of a generation.
+
+#include <variant>
+
+#include "membership/cluster_facts.h"
+#include "membership/messages.h"
+
+namespace tessdb {
+
+// Returns view 1. `processes` holds the arbitrator and every data node, in node order.
+View make_first_view(ClusterId cluster_id, const Topology& topology,
+                     const std::vector<Member>& processes);
+
+// Returns a group whose live and suspended nodes are all known to have lost their memory. Only
+// such a group justifies a cluster recovery.
+std::optional<GroupId> find_lost_group(const ClusterFacts& facts);
+
+// Returns the view that starts the next generation from the disks of the fenced nodes, or what that
+// view still needs.
+std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts, GroupId lost_group);
+
+}  // namespace tessdb

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+#include "common/settings/membership.h"
+
+namespace tessdb {
+
+// The mean of the durations added since the last take_mean.
+class DurationMean {
+ public:
+  void add_sample(Duration sample) {
+    sum_ += sample;
+    ++count_;
+  }
+  // Returns zero without samples.
+  Duration take_mean() {
+    const std::int64_t count = std::exchange(count_, 0);
+    return count == 0 ? Duration{} : std::exchange(sum_, {}) / count;
+  }
+
+ private:
+  Duration sum_{};
+  std::int64_t count_ = 0;
+};
+
+// Decides whether one peer is persistently slow. Both ends of a slow pair see late
+// acknowledgements, and under overload everybody does, so the peer must also report a much larger
+// scheduling delay than the observer has.
+class SlownessDetector {
+ public:
+  // slow_node_timeout spans this many windows, in each of which the peer must be slow.
+  static constexpr int kWindowCount = 3;
+
+  void record_ack_delay(Duration delay) { ack_delay_.add_sample(delay); }
+  void record_peer_scheduling_delay(Duration delay) { peer_scheduling_delay_.add_sample(delay); }
+  void finish_window(const MembershipSettings& settings, Duration own_scheduling_delay,
+                     TimePoint now);
+
+  // Stays true until the peer has been fast for max_readmission_delay.
+  [[nodiscard]] bool is_slow(TimePoint now) const { return now < slow_until_; }
+
+ private:
+  DurationMean ack_delay_;
+  DurationMean peer_scheduling_delay_;
+  int slow_window_count_ = 0;
+  TimePoint slow_until_ = TimePoint::min();
+};
+
+}  // namespace tessdb

@@ -1,0 +1,201 @@
+#include "membership/view_changer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "membership/diagnostics.h"
+#include "membership/recovery_planner.h"
+#include "membership/view_planner.h"
+
+namespace tessdb {
+namespace {
+
+constexpr unsigned kMaxBackoffExponent = 5;
+
+}  // namespace
+
+ViewChanger::ViewChanger(const ActorContext& context, const Acceptor& acceptor, PeerTable& peers,
+                         HeartbeatExchange& heartbeats)
+    : context_(context),
+      settings_(context.config.membership),
+      acceptor_(acceptor),
+      peers_(peers),
+      heartbeats_(heartbeats),
+      random_(context.random_seed) {}
+
+void ViewChanger::start_instance() {
+  round_.reset();
+  attempts_ = {};
+  needs_cluster_recovery_ = false;
+  blocker_ = {};
+}
+
+void ViewChanger::handle_vote(Member voter, ViewVote vote) {
+  if (round_) {
+    round_->handle_vote(voter, std::move(vote));
+    attempts_.highest_round = round_->get_highest_round();
+  }
+}
+
+std::optional<Proposal> ViewChanger::poll(TimePoint now) {
+  if (!peers_.take_change_flag() && !round_ && now < deadline_) {
+    return std::nullopt;
+  }
+  deadline_ = kNever;
+  needs_cluster_recovery_ = false;
+  blocker_ = {};
+  if (round_ || heartbeats_.is_supervising(now)) {
+    return advance(now);
+  }
+  reaches_quorum_ = false;
+  outage_start_ = attempts_.needed_since = kNever;
+  return std::nullopt;
+}
+
+void ViewChanger::fill_report(NodeReport& report) const {
+  report.is_proposer = reaches_quorum_;
+  report.requests_fence = needs_cluster_recovery_;
+  report.blocker = blocker_;
+}
+
+std::optional<Proposal> ViewChanger::advance(TimePoint now) {
+  const ClusterFacts facts = peers_.collect_facts(now - settings_.control_timeout, now);
+  update_reachability(facts, now);
+  if (!reaches_quorum_) {
+    blocker_ = describe_missing_quorum(facts);
+    abandon_round();
+    return std::nullopt;
+  }
+  if (round_ && round_->get_proposal()) {
+    if (has_quorum_of_votes(facts)) {
+      return round_->get_proposal();
+    }
+  } else if (std::optional<Proposal> plan = plan_successor(facts); !plan) {
+    abandon_round();
+  } else if (!round_) {
+    attempts_.needed_since = std::min(attempts_.needed_since, now);
+    deadline_ = get_start_time(facts);
+    if (now >= deadline_) {
+      spdlog::debug("proposing view {}: {}", plan->view.number, plan->cause);
+      start_round(now);
+    }
+  } else if (has_quorum_of_votes(facts)) {
+    start_phase_two(std::move(plan), now);
+  }
+  if (round_) {
+    run_round_timers(now);
+  }
+  return std::nullopt;
+}
+
+// After an outage the links return one by one. Until all had time to, suspicions are outdated.
+void ViewChanger::update_reachability(const ClusterFacts& facts, TimePoint now) {
+  const Responders responders = facts.get_responders();
+  needs_recovery_round_ = !is_quorum(facts.get_view(), responders.verified);
+  reaches_quorum_ = !needs_recovery_round_ ||
+                    is_recovery_quorum(facts.get_view(), responders, facts.get_recovery_evidence());
+  outage_start_ = reaches_quorum_ ? kNever : std::min(outage_start_, now);
+  if (outage_start_ <= now - 2 * settings_.control_heartbeat_interval) {
+    settled_at_ = now + settings_.control_timeout;
+  }
+}
+
+std::optional<Proposal> ViewChanger::plan_successor(const ClusterFacts& facts) {
+  const std::optional<GroupId> lost_group = find_lost_group(facts);
+  if (!lost_group) {
+    blocker_ = describe_unavailable_groups(facts);
+    return plan_view(facts, settings_.use_witnesses);
+  }
+  needs_cluster_recovery_ = true;
+  std::variant<Proposal, Blocker> plan = plan_recovery(facts, *lost_group);
+  if (Blocker* blocker = std::get_if<Blocker>(&plan)) {
+    blocker_ = std::move(*blocker);
+    return std::nullopt;
+  }
+  return std::get<Proposal>(std::move(plan));
+}
+
+bool ViewChanger::has_quorum_of_votes(const ClusterFacts& facts) const {
+  const Responders& votes = round_->get_responders();
+  return is_quorum(facts.get_view(), votes.verified) ||
+         (needs_recovery_round_ &&
+          is_recovery_quorum(facts.get_view(), votes, facts.get_recovery_evidence()));
+}
+
+TimePoint ViewChanger::get_start_time(const ClusterFacts& facts) const {
+  const TimePoint turn = attempts_.needed_since + get_rank(facts) * settings_.proposal_timeout;
+  if (!needs_cluster_recovery_) {
+    return std::max(turn, settled_at_);
+  }
+  return facts.get_recovery_evidence().is_every_process_present ? turn
+                                                                : turn + settings_.recovery_delay;
+}
+
+// Returns the number of unsuspected proposers that precede this node: the leader, then by node ID.
+int ViewChanger::get_rank(const ClusterFacts& facts) const {
+  const auto get_order = [&](NodeId node) {
+    return std::pair(node != facts.get_view().leader, node);
+  };
+  const std::vector<Suspicion>& suspicions = peers_.get_self().report.suspicions;
+  return std::ranges::count_if(facts.get_processes(), [&](Member process) {
+    return get_order(process.node) < get_order(context_.self.node) &&
+           facts.find_report(process)->is_proposer &&
+           std::ranges::count(suspicions, process, &Suspicion::suspect) == 0;
+  });
+}
+
+void ViewChanger::start_round(TimePoint now) {
+  context_.metrics.get_counter("view_ballots_total", "Ballots that this node started").add();
+  attempts_.highest_round =
+      std::max(attempts_.highest_round, acceptor_.get_promised_ballot().round) + 1;
+  attempts_.round_start = now;
+  attempts_.resend_time = now + settings_.proposal_timeout / 2;
+  attempts_.retry_time.reset();
+  heartbeats_.probe_all(now);
+  round_.emplace(context_.transport, *peers_.get_view(),
+                 Ballot{attempts_.highest_round, {context_.self.node, context_.incarnation}});
+}
+
+void ViewChanger::start_phase_two(std::optional<Proposal> plan, TimePoint now) {
+  if (round_->get_prior_proposal()) {
+    context_.metrics
+        .get_counter("adopted_view_proposals_total", "Proposals taken over from an earlier ballot")
+        .add();
+    plan = round_->get_prior_proposal()->proposal;
+  } else if (!needs_cluster_recovery_) {
+    const TimePoint since = std::max(attempts_.round_start, now - settings_.control_timeout);
+    plan = plan_view(peers_.collect_facts(since, now), settings_.use_witnesses);
+  }
+  if (!plan) {
+    return;
+  }
+  if (needs_recovery_round_) {
+    context_.metrics
+        .get_counter("recovery_rounds_total", "Proposals without a quorum of verified voters")
+        .add();
+  }
+  round_->propose(std::move(*plan));
+}
+
+// A ballot is resent, not replaced, until it is rejected, so it completes however slow the disks
+// are. A rejected ballot may still win while the backoff runs.
+void ViewChanger::run_round_timers(TimePoint now) {
+  if (round_->is_rejected() && !attempts_.retry_time) {
+    const Duration backoff = settings_.proposal_timeout *
+                             (1 << std::min(attempts_.rejection_count++, kMaxBackoffExponent));
+    attempts_.retry_time = now + backoff * static_cast<std::int64_t>(64 + random_() % 64) / 128;
+  }
+  if (now >= attempts_.retry_time.value_or(kNever)) {
+    start_round(now);
+  } else if (now >= attempts_.resend_time) {
+    attempts_.resend_time = now + settings_.proposal_timeout / 2;
+    round_->send_requests();
+  }
+  deadline_ = std::min(attempts_.resend_time, attempts_.retry_time.value_or(kNever));
+}
+
+void ViewChanger::abandon_round() {
+  round_.reset();
+  attempts_.needed_since = kNever;
+}
+
+}  // namespace tessdb

@@ -1,0 +1,59 @@
+#include "membership/view_metrics.h"
+
+#include "protocol/admin_messages.h"
+
+namespace tessdb {
+namespace {
+
+void count_group_changes(MetricRegistry& metrics, const GroupView& previous,
+                         const GroupView& next) {
+  const std::vector<Member> next_replicas = next.get_replicas();
+  for (const Member member : previous.get_replicas()) {
+    if (!contains_member(next_replicas, member)) {
+      metrics.get_counter("node_failures_total", "Nodes removed from the view").add();
+    } else if (contains_member(previous.live, member) && contains_member(next.suspended, member)) {
+      metrics.get_counter("node_suspensions_total", "Nodes suspended onto witnesses").add();
+    }
+  }
+  for (const Member member : next.live) {
+    if (contains_member(previous.live, member)) {
+      continue;
+    }
+    if (!contains_member(previous.suspended, member)) {
+      metrics.get_counter("node_admissions_total", "Learners admitted to the view").add();
+    } else if (next.is_promoting) {
+      metrics.get_counter("node_promotions_total", "Suspended nodes promoted from a witness").add();
+    } else {
+      metrics.get_counter("node_resumptions_total", "Suspended nodes readmitted").add();
+    }
+  }
+}
+
+}  // namespace
+
+void count_view_changes(MetricRegistry& metrics, const View& previous, const View& next) {
+  metrics.get_counter("view_changes_total", "Views that this node proposed successfully").add();
+  metrics.get_counter("leader_changes_total", "Views with a new leader")
+      .add(next.leader != previous.leader);
+  metrics.get_counter("arbitrator_replacements_total", "Views with a new arbitrator process")
+      .add(next.arbitrator != previous.arbitrator);
+  if (next.get_generation() != previous.get_generation()) {
+    metrics.get_counter("cluster_recoveries_total", "Views that started a generation").add();
+    return;
+  }
+  for (std::size_t index = 0; index < next.groups.size(); ++index) {
+    count_group_changes(metrics, previous.groups[index], next.groups[index]);
+  }
+}
+
+void set_view_gauges(MetricRegistry& metrics, const View& view, Member process) {
+  metrics.get_gauge("view_number", "Number of the latest known view").set(view.number.value);
+  metrics.get_gauge("node_live", "1 if the view lists the process as live")
+      .set(get_node_state(view, process) == NodeState::kLive);
+  if (process.node != kArbitratorId) {
+    metrics.get_gauge("group_live_replicas", "Live replicas of the node's group")
+        .set(std::ssize(view.get_group(process.node).live));
+  }
+}
+
+}  // namespace tessdb

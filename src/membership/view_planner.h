@@ -1,0 +1,19 @@
+#pragma once
+
+#include "membership/cluster_facts.h"
+#include "membership/messages.h"
+
+namespace tessdb {
+
+// Returns the successor, in the same generation, that `facts` call for, or std::nullopt if no
+// change is both needed and allowed. A pure function.
+//
+// In every result, each group keeps a complete copy and a member of its previous ack set. The
+// witnesses of a group are exactly the live nodes of another group that has no suspended node.
+std::optional<Proposal> plan_view(const ClusterFacts& facts, bool use_witnesses);
+
+// Gives each partition its preferred primary if that node is live. Any other partition keeps a live
+// primary, or gets the live node with the fewest partitions. Precondition: `group` has a live node.
+void assign_primaries(const Topology& topology, GroupId group_id, GroupView& group);
+
+}  // namespace tessdb

@@ -1,0 +1,63 @@
+#include "membership/worker_channel.h"
+
+#include <algorithm>
+
+namespace tessdb {
+
+WorkerChannel::WorkerChannel(const ActorContext& context)
+    : context_(context), workers_(context.config.topology.worker_count) {}
+
+void WorkerChannel::handle_message(const Message& message) {
+  const std::uint32_t index = message.sender.lane - kFirstWorkerLane;
+  if (message.sender.node != context_.self.node || index >= workers_.size()) {
+    return;
+  }
+  WorkerState& worker = workers_[index];
+  dispatch_message<WorkerReport>(message,
+                                 [&](WorkerReport& report) { worker.report = std::move(report); });
+  dispatch_message<WorkerSuspicions>(
+      message, [&](WorkerSuspicions& update) { worker.suspicions = std::move(update.suspicions); });
+  dispatch_message<WorkerFence>(message,
+                                [&](const WorkerFence& fence) { worker.fenced_view = fence.view; });
+}
+
+void WorkerChannel::hold_learners(std::vector<NodeId> nodes) {
+  if (nodes != held_learners_) {
+    held_learners_ = std::move(nodes);
+    send_to_workers(LearnerHold{held_learners_});
+  }
+}
+
+bool WorkerChannel::is_fenced(ViewNumber view) const {
+  return std::ranges::all_of(workers_,
+                             [&](const WorkerState& worker) { return worker.fenced_view == view; });
+}
+
+WorkerReport WorkerChannel::merge_reports(Term term) const {
+  WorkerReport merged{.term = term, .is_started = true};
+  for (const WorkerState& worker : workers_) {
+    const WorkerReport& report = worker.report;
+    merged.is_started &= report.term == term && report.is_started;
+    if (report.term != term) {
+      continue;
+    }
+    merged.ready_learners.insert(merged.ready_learners.end(), report.ready_learners.begin(),
+                                 report.ready_learners.end());
+    merged.needs_new_term |= report.needs_new_term;
+    merged.needs_suspension_end |= report.needs_suspension_end;
+    merged.has_lost_data |= report.has_lost_data;
+    merged.copied_bytes += report.copied_bytes;
+    merged.copy_total_bytes += report.copy_total_bytes;
+  }
+  return merged;
+}
+
+std::vector<Suspicion> WorkerChannel::list_suspicions() const {
+  std::vector<Suspicion> suspicions;
+  for (const WorkerState& worker : workers_) {
+    suspicions.insert(suspicions.end(), worker.suspicions.begin(), worker.suspicions.end());
+  }
+  return suspicions;
+}
+
+}  // namespace tessdb

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "membership/messages.h"
+#include "protocol/actor.h"
+
+namespace tessdb {
+
+// The control thread's side of the membership messages to and from its process's workers.
+class WorkerChannel {
+ public:
+  explicit WorkerChannel(const ActorContext& context);
+
+  // Ignores messages that do not come from a worker of this process.
+  void handle_message(const Message& message);
+
+  void install_view(const View& view) { send_to_workers(InstallView{view}); }
+  void set_serving(const ServingUpdate& update) { send_to_workers(update); }
+  void start_fence(ViewNumber view) { send_to_workers(WorkerFence{view}); }
+  // Sends a message only if `nodes` differs from the last call.
+  void hold_learners(std::vector<NodeId> nodes);
+
+  // Returns true once every worker has stopped acknowledging in `view`.
+  [[nodiscard]] bool is_fenced(ViewNumber view) const;
+  // Combines the reports for `term`. A worker that has not reported on it has not started.
+  [[nodiscard]] WorkerReport merge_reports(Term term) const;
+  [[nodiscard]] std::vector<Suspicion> list_suspicions() const;
+
+ private:
+  struct WorkerState {
+    WorkerReport report;
+    std::vector<Suspicion> suspicions;
+    ViewNumber fenced_view;
+  };
+
+  template <typename M>
+  void send_to_workers(const M& message) {
+    for (std::uint32_t index = 0; index < workers_.size(); ++index) {
+      context_.transport.send(get_worker_endpoint(context_.self.node, index), message);
+    }
+  }
+
+  ActorContext context_;
+  std::vector<WorkerState> workers_;
+  std::vector<NodeId> held_learners_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,246 @@
+#include "membership/worker_monitor.h"
+
+#include <algorithm>
+#include <map>
+
+namespace tessdb {
+namespace {
+
+// Returns the nodes that `self` watches, and for each whether it shares an ack set with `self`.
+std::map<NodeId, bool> list_watched_nodes(const View& view, Member self) {
+  std::map<NodeId, bool> nodes;
+  for (const NodeId node : list_group_peers(view.topology, self.node)) {
+    nodes[node] = false;
+  }
+  for (const GroupView& group : view.groups) {
+    if (contains_member(group.live, self) || contains_member(group.witnesses, self)) {
+      for (const Member member : group.get_ack_set()) {
+        nodes[member.node] = true;
+      }
+    }
+  }
+  nodes.erase(self.node);
+  return nodes;
+}
+
+}  // namespace
+
+WorkerMonitor::WorkerMonitor(const ActorContext& context)
+    : context_(context),
+      settings_(context.config.membership),
+      random_(context.random_seed),
+      timeout_(settings_),
+      timeout_gauge_(context.metrics.get_gauge("suspicion_timeout_microseconds",
+                                               "Silence after which the worker suspects a peer")) {}
+
+void WorkerMonitor::record_contact(NodeId node, TimePoint now) {
+  Peer* peer = find_peer(node);
+  if (peer == nullptr) {
+    return;
+  }
+  if (peer->is_listed) {
+    timeout_.record_gap(now - peer->last_contact);
+  }
+  if (peer->shares_ack_set && !suspicions_.empty()) {
+    next_deadline_ = now;
+  }
+  peer->last_contact = peer->silence_start = now;
+  peer->is_stopped = false;
+  peer->may_reconnect = true;
+}
+
+void WorkerMonitor::record_ack_delay(NodeId node, Duration delay, TimePoint /*now*/) {
+  if (Peer* peer = find_peer(node)) {
+    peer->slowness.record_ack_delay(delay);
+  }
+}
+
+void WorkerMonitor::handle_message(const Message& message, TimePoint now) {
+  dispatch_message<WorkerHeartbeat>(message, [&](const WorkerHeartbeat& heartbeat) {
+    handle_heartbeat({message.sender.node, message.incarnation}, heartbeat, now);
+  });
+  dispatch_message<InstallView>(
+      message, [&](const InstallView& install) { install_view(install.view, now); });
+  dispatch_message<WorkerFence>(message, [&](const WorkerFence& fence) {
+    fenced_view_ = fence.view;
+    context_.transport.send(message.sender, fence);
+  });
+}
+
+void WorkerMonitor::handle_link_failure(Endpoint endpoint, LinkFailure failure,
+                                        std::string_view /*reason*/, TimePoint now) {
+  Peer* peer = find_peer(endpoint.node);
+  if (peer == nullptr) {
+    return;
+  }
+  if (failure == LinkFailure::kRefused) {
+    peer->is_stopped = true;
+    next_deadline_ = now;
+  } else if (endpoint == get_endpoint(*peer) && std::exchange(peer->may_reconnect, false)) {
+    // The new connection is refused at once if the process has ended.
+    context_.transport.send(endpoint, WorkerHeartbeat{});
+  }
+}
+
+TimePoint WorkerMonitor::poll(TimePoint now) {
+  discount_own_pause(now);
+  if (now < next_deadline_) {
+    return next_deadline_;
+  }
+  if (now >= next_heartbeat_) {
+    send_heartbeats(now);
+    timeout_.advance_window(now);
+    timeout_gauge_.set(timeout_.get_timeout() / 1us);
+  }
+  if (now >= slowness_window_end_) {
+    finish_slowness_window(now);
+  }
+  report_suspicions(now);
+  next_deadline_ = get_next_deadline(now);
+  return next_deadline_;
+}
+
+WorkerMonitor::Peer* WorkerMonitor::find_peer(NodeId node) {
+  const auto iterator =
+      std::ranges::find_if(peers_, [&](const Peer& peer) { return peer.member.node == node; });
+  return iterator == peers_.end() ? nullptr : &*iterator;
+}
+
+Endpoint WorkerMonitor::get_endpoint(const Peer& peer) const {
+  return {peer.member.node, context_.self.lane};
+}
+
+void WorkerMonitor::install_view(const View& view, TimePoint now) {
+  if (fenced_view_ && view.number > *fenced_view_) {
+    fenced_view_.reset();
+  }
+  if (next_deadline_ == kNever) {
+    last_poll_ = next_heartbeat_ = slowness_window_end_ = now;
+  }
+  std::vector<Peer> peers;
+  for (const auto& [node, shares_ack_set] :
+       list_watched_nodes(view, {context_.self.node, context_.incarnation})) {
+    const Member* listed = find_member(view, node);
+    const Peer* known = find_peer(node);
+    // Evidence from before a node entered the ack set does not count against it.
+    const bool is_new = known == nullptr || (shares_ack_set && !known->shares_ack_set) ||
+                        (listed != nullptr && *listed != known->member);
+    Peer peer = is_new ? Peer{.member = listed != nullptr ? *listed : Member{node},
+                              .last_contact = now,
+                              .silence_start = now,
+                              .next_link_reset = now,
+                              .last_heartbeat = now}
+                       : *known;
+    peer.is_listed = listed != nullptr;
+    peer.shares_ack_set = shares_ack_set;
+    peers.push_back(peer);
+  }
+  peers_ = std::move(peers);
+  next_deadline_ = now;
+}
+
+void WorkerMonitor::handle_heartbeat(Member sender, const WorkerHeartbeat& heartbeat,
+                                     TimePoint now) {
+  Peer* peer = find_peer(sender.node);
+  if (peer == nullptr || (peer->is_listed && sender != peer->member)) {
+    return;
+  }
+  record_contact(sender.node, now);
+  if (sender == peer->member) {
+    peer->slowness.record_peer_scheduling_delay(
+        std::clamp(heartbeat.scheduling_delay, Duration{}, settings_.slow_node_timeout));
+  } else {
+    peer->slowness = {};
+  }
+}
+
+// A worker that did not run cannot tell whether its peers did.
+void WorkerMonitor::discount_own_pause(TimePoint now) {
+  const Duration elapsed = now - std::exchange(last_poll_, now);
+  if (elapsed <= settings_.worker_heartbeat_interval * 3 / 2) {
+    return;
+  }
+  for (Peer& peer : peers_) {
+    peer.silence_start = std::min(now, peer.silence_start + elapsed);
+  }
+}
+
+void WorkerMonitor::send_heartbeats(TimePoint now) {
+  const WorkerHeartbeat heartbeat{now - next_heartbeat_};
+  own_scheduling_delay_.add_sample(heartbeat.scheduling_delay);
+  for (Peer& peer : peers_) {
+    if (now - peer.silence_start >= settings_.control_timeout) {
+      if (now < peer.last_heartbeat + settings_.control_heartbeat_interval) {
+        continue;
+      }
+      // After a partition, a new connection does not wait for TCP's retransmission backoff.
+      if (now >= peer.next_link_reset) {
+        context_.transport.close_link(get_endpoint(peer));
+        peer.next_link_reset = now + settings_.control_timeout / 2;
+      }
+    }
+    peer.last_heartbeat = now;
+    context_.transport.send(get_endpoint(peer), heartbeat);
+  }
+  // Random intervals keep a periodic stall, such as CPU throttling, from hiding between the timers.
+  const Duration interval = settings_.worker_heartbeat_interval;
+  next_heartbeat_ = std::max(next_heartbeat_, now - interval);
+  while (next_heartbeat_ <= now) {
+    next_heartbeat_ += interval * static_cast<std::int64_t>(65 + random_() % 64) / 128 + 1ns;
+  }
+}
+
+void WorkerMonitor::finish_slowness_window(TimePoint now) {
+  slowness_window_end_ = now + settings_.slow_node_timeout / SlownessDetector::kWindowCount;
+  const Duration own_delay = own_scheduling_delay_.take_mean();
+  for (Peer& peer : peers_) {
+    peer.slowness.finish_window(settings_, own_delay, now);
+  }
+}
+
+// Jitter extends this timeout by as much as it extends the suspicion timeout.
+Duration WorkerMonitor::get_exclusion_timeout() const {
+  return timeout_.get_timeout() +
+         std::max(Duration{}, settings_.exclusion_timeout - settings_.min_suspicion_timeout);
+}
+
+Fault WorkerMonitor::get_fault(const Peer& peer, TimePoint now) const {
+  const Duration silence = peer.shares_ack_set ? now - peer.silence_start : Duration{};
+  if (peer.shares_ack_set && peer.is_stopped) {
+    return Fault::kStopped;
+  }
+  if (silence >= get_exclusion_timeout()) {
+    return Fault::kUnreachable;
+  }
+  if (peer.slowness.is_slow(now)) {
+    return Fault::kSlow;
+  }
+  return silence >= timeout_.get_timeout() ? Fault::kSilent : Fault::kNone;
+}
+
+void WorkerMonitor::report_suspicions(TimePoint now) {
+  std::vector<Suspicion> suspicions;
+  for (const Peer& peer : peers_) {
+    if (const Fault fault = get_fault(peer, now); fault != Fault::kNone) {
+      suspicions.push_back({peer.member, fault});
+    }
+  }
+  if (suspicions != suspicions_) {
+    suspicions_ = std::move(suspicions);
+    context_.transport.send(get_control_endpoint(context_.self.node),
+                            WorkerSuspicions{suspicions_});
+  }
+}
+
+TimePoint WorkerMonitor::get_next_deadline(TimePoint now) const {
+  TimePoint deadline = next_heartbeat_;
+  for (const Peer& peer : peers_) {
+    const TimePoint suspicion_time = peer.silence_start + timeout_.get_timeout();
+    if (peer.shares_ack_set && suspicion_time > now) {
+      deadline = std::min(deadline, suspicion_time);
+    }
+  }
+  return deadline;
+}
+
+}  // namespace tessdb

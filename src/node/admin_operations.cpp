@@ -1,0 +1,299 @@
+#include "node/admin_operations.h"
+
+#include "membership/diagnostics.h"
+#include "membership/recovery_planner.h"
+
+namespace tessdb {
+namespace {
+
+template <typename Command>
+class OperationBase : public AdminOperation {
+ public:
+  OperationBase(const AdminEnvironment& environment, Command command, TimePoint now)
+      : context_(environment.context),
+        settings_(environment.context.config.membership),
+        membership_(environment.membership),
+        durability_(environment.durability),
+        command_(std::move(command)),
+        start_time_(now) {}
+
+ protected:
+  const ActorContext& context_;
+  const MembershipSettings& settings_;
+  MembershipService& membership_;
+  ControlDurability* durability_;
+  Command command_;
+  TimePoint start_time_;
+};
+
+template <typename Command>
+class Operation;
+
+// Only the arbitrator initializes, so two concurrent commands cannot create two clusters.
+template <>
+class Operation<InitCommand> final : public OperationBase<InitCommand> {
+ public:
+  using OperationBase::OperationBase;
+
+  [[nodiscard]] std::string get_description() const override { return "cluster init"; }
+
+  Progress poll(TimePoint now) override {
+    if (context_.self.node != kArbitratorId) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "node {} received the init command; expected the arbitrator",
+                        context_.self.node);
+    }
+    if (!is_published_) {
+      return collect_processes(now);
+    }
+    if (membership_.has_saved_view()) {
+      return fmt::format("initialized cluster {:016x}", membership_.get_view()->cluster_id);
+    }
+    return std::nullopt;
+  }
+
+ private:
+  Progress collect_processes(TimePoint now) {
+    std::vector<Member> processes;
+    std::vector<NodeId> silent_nodes;
+    for (NodeId node; node.value <= context_.config.topology.get_node_count(); ++node.value) {
+      const PeerTable::Peer& peer = membership_.get_peers().get_peer(node);
+      if (!membership_.is_ready() || peer.answered_at < start_time_) {
+        silent_nodes.push_back(node);
+      } else if (peer.report.is_empty) {
+        processes.push_back({node, peer.incarnation});
+      } else {
+        return make_error(ErrorCode::kAlreadyExists,
+                          "the data directory of {} belongs to a cluster; expected it to be empty",
+                          describe_processes({node}));
+      }
+    }
+    if (silent_nodes.empty()) {
+      publish_first_view(processes, now);
+    } else if (now >= start_time_ + settings_.quorum_timeout) {
+      return make_error(ErrorCode::kUnavailable, "no answer from {}",
+                        describe_processes(silent_nodes));
+    } else if (membership_.is_ready() && now >= next_probe_time_) {
+      next_probe_time_ = now + settings_.control_heartbeat_interval / 2;
+      membership_.probe_all(now);
+    }
+    return std::nullopt;
+  }
+
+  void publish_first_view(const std::vector<Member>& processes, TimePoint now) {
+    // An incarnation is random and nonzero, and initializes at most one cluster.
+    const ClusterId cluster_id{context_.incarnation.value};
+    membership_.publish_view(
+        {make_first_view(cluster_id, context_.config.topology, processes), "cluster init"}, now);
+    is_published_ = true;
+  }
+
+  TimePoint next_probe_time_ = TimePoint::min();
+  bool is_published_ = false;
+};
+
+template <>
+class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
+ public:
+  using OperationBase::OperationBase;
+
+  [[nodiscard]] std::string get_description() const override {
+    return command_.is_forced ? "forced drain" : "drain";
+  }
+
+  [[nodiscard]] bool ends_process(const Status& result) const override {
+    return command_.is_forced || result.is_ok();
+  }
+
+  Progress poll(TimePoint now) override {
+    if (durability_ == nullptr || membership_.get_state() == NodeState::kJoining) {
+      return fmt::format("{} holds no live replica and exits",
+                         describe_processes({context_.self.node}));
+    }
+    if (last_epoch_) {
+      return wait_until_durable(now);
+    }
+    Status obstacle = find_obstacle(now);
+    membership_.get_intent().is_draining = obstacle.is_ok();
+    if (obstacle.is_ok()) {
+      return std::nullopt;
+    }
+    if (!command_.is_forced || !membership_.is_serving()) {
+      return obstacle;
+    }
+    // A commit may be in an epoch that the leader has announced to other nodes only.
+    last_epoch_ = durability_->get_epochs().announced;
+    ++last_epoch_->number;
+    start_time_ = now;
+    membership_.get_intent().is_terminating = true;
+    return std::nullopt;
+  }
+
+ private:
+  [[nodiscard]] Status find_obstacle(TimePoint now) const {
+    const NodeId node = context_.self.node;
+    if (membership_.get_view()->get_group(node).get_replicas().size() == 1) {
+      return make_error(ErrorCode::kFailedPrecondition, "node {} is the last replica of group {}",
+                        node, context_.config.topology.get_group(node));
+    }
+    if (!membership_.is_serving()) {
+      return make_error(ErrorCode::kUnavailable, "node {} cannot leave the view: {}", node,
+                        membership_.get_status(now).reason);
+    }
+    if (now >= start_time_ + settings_.command_timeout) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "no peer of node {} had complete memory and a complete disk within "
+                        "command_timeout ({} ms)",
+                        node, settings_.command_timeout / 1ms);
+    }
+    return {};
+  }
+
+  Progress wait_until_durable(TimePoint now) {
+    if (durability_->get_epochs().durable >= *last_epoch_) {
+      return fmt::format("node {} exits without leaving the view; epoch {} is durable",
+                         context_.self.node, *last_epoch_);
+    }
+    if (now >= start_time_ + settings_.quorum_timeout) {
+      return make_error(ErrorCode::kUnavailable,
+                        "node {} exits without leaving the view; epoch {} is not durable",
+                        context_.self.node, *last_epoch_);
+    }
+    return std::nullopt;
+  }
+
+  std::optional<Epoch> last_epoch_;
+};
+
+template <>
+class Operation<StopClusterCommand> final : public OperationBase<StopClusterCommand> {
+ public:
+  using OperationBase::OperationBase;
+
+  [[nodiscard]] std::string get_description() const override { return "cluster stop"; }
+
+  Progress poll(TimePoint now) override {
+    if (durability_ == nullptr) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the arbitrator received the stop command; expected a data node");
+    }
+    if (durability_->get_stop_phase() >= StopPhase::kStopped) {
+      return fmt::format("stopped at durable epoch {}", durability_->get_epochs().durable);
+    }
+    if (!std::exchange(is_requested_, true) &&
+        durability_->get_stop_phase() == StopPhase::kRunning) {
+      if (!membership_.is_serving()) {
+        return make_error(ErrorCode::kUnavailable, "node {} cannot stop the cluster: {}",
+                          context_.self.node, membership_.get_status(now).reason);
+      }
+      durability_->request_cluster_stop();
+    }
+    if (now >= start_time_ + settings_.command_timeout) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the last epoch was not durable within command_timeout ({} ms); the "
+                        "cluster stops as soon as it is",
+                        settings_.command_timeout / 1ms);
+    }
+    return std::nullopt;
+  }
+
+ private:
+  bool is_requested_ = false;
+};
+
+// The declaration is part of this node's report, and holds only while the command runs.
+template <>
+class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStoppedCommand> {
+ public:
+  using OperationBase::OperationBase;
+
+  [[nodiscard]] std::string get_description() const override {
+    return fmt::format("declare-stopped {}{}", fmt::join(command_.nodes, ","),
+                       command_.is_dry_run ? " (dry run)" : "");
+  }
+
+  Progress poll(TimePoint now) override {
+    if (declared_.empty()) {
+      TESSDB_RETURN_IF_ERROR(resolve_incarnations(now));
+      consequences_ = describe_declaration(*membership_.get_view(), declared_);
+    }
+    if (command_.is_dry_run) {
+      return consequences_;
+    }
+    std::vector<Member>& published = membership_.get_intent().declared_stopped;
+    std::erase_if(published, [&](Member member) { return contains_member(declared_, member); });
+    if (has_taken_effect(now)) {
+      return consequences_;
+    }
+    if (now >= start_time_ + settings_.command_timeout) {
+      return make_timeout_error(now);
+    }
+    published.insert(published.end(), declared_.begin(), declared_.end());
+    return std::nullopt;
+  }
+
+ private:
+  // Nodes that the view does not list are skipped, because they hold no vote.
+  Status resolve_incarnations(TimePoint now) {
+    const std::optional<View>& view = membership_.get_view();
+    if (!view) {
+      return make_error(ErrorCode::kUnavailable, "node {} has no view", context_.self.node);
+    }
+    for (const NodeId node : command_.nodes) {
+      if (node.value > view->topology.get_node_count()) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "node is {}; expected 0 (the arbitrator) to {}", node,
+                          view->topology.get_node_count());
+      }
+      const Member* listed = find_member(*view, node);
+      if (listed != nullptr && is_running(*listed, now)) {
+        return make_error(ErrorCode::kFailedPrecondition, "{} still answers; stop it first",
+                          describe_processes({node}));
+      }
+      if (listed != nullptr && !contains_member(declared_, *listed)) {
+        declared_.push_back(*listed);
+      }
+    }
+    return {};
+  }
+
+  [[nodiscard]] bool is_running(Member member, TimePoint now) const {
+    return membership_.get_peers()
+               .collect_facts(now - settings_.control_timeout, now)
+               .find_report(member) != nullptr;
+  }
+
+  // A view keeps listing a stopped arbitrator until another one runs.
+  [[nodiscard]] bool has_taken_effect(TimePoint now) const {
+    return std::ranges::all_of(declared_, [&](Member member) {
+      return get_node_state(*membership_.get_view(), member) == NodeState::kJoining ||
+             (member.node == kArbitratorId && membership_.has_quorum(now));
+    });
+  }
+
+  [[nodiscard]] Status make_timeout_error(TimePoint now) const {
+    const NodeStatus status = membership_.get_status(now);
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the declaration had no effect within command_timeout ({} ms): {}{}{}",
+                      settings_.command_timeout / 1ms,
+                      status.reason.empty() ? "a declared process still answers" : status.reason,
+                      status.awaited_nodes.empty() ? "" : "; waiting for ",
+                      describe_processes(status.awaited_nodes));
+  }
+
+  std::vector<Member> declared_;
+  std::string consequences_;
+};
+
+}  // namespace
+
+std::unique_ptr<AdminOperation> create_admin_operation(const AdminEnvironment& environment,
+                                                       const AdminCommand& command, TimePoint now) {
+  return std::visit(
+      [&]<typename Command>(const Command& alternative) -> std::unique_ptr<AdminOperation> {
+        return std::make_unique<Operation<Command>>(environment, alternative, now);
+      },
+      command);
+}
+
+}  // namespace tessdb
