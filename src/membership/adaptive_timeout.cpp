@@ -15,11 +15,10 @@ void AdaptiveTimeout::advance_window(TimePoint now) {
 }
 
 void AdaptiveTimeout::update_timeout() {
-  std::array<Duration, 2> longest{};
-  std::partial_sort_copy(longest_gaps_.begin(), longest_gaps_.end(), longest.begin(), longest.end(),
-                         std::greater<>());
+  auto gaps = longest_gaps_;
+  std::ranges::nth_element(gaps, gaps.begin() + 1, std::greater<>());
   const auto scaled =
-      std::chrono::duration_cast<Duration>(longest.back() * settings_.suspicion_jitter_factor);
+      std::chrono::duration_cast<Duration>(gaps[1] * settings_.suspicion_jitter_factor);
   timeout_ =
       std::max(settings_.min_suspicion_timeout, std::min(scaled, settings_.max_suspicion_timeout));
 }
