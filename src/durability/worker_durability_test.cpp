@@ -141,8 +141,11 @@ TEST_F(WorkerDurabilityTest, BoundsDiskUseWhenTheLogOutrunsTheNormalCheckpointRa
     max_disk_bytes = std::max(max_disk_bytes, disk_bytes);
   }
   const std::size_t data_bytes = 2 * get_partition().state.estimate_snapshot_bytes();
+  // The retained log spans three checkpoint completions, and each waits up to four epochs.
+  const std::size_t waiting_log_bytes = 3 * 4 * (kSettings.epoch_interval / 10ms) * 10000;
   EXPECT_LT(max_disk_bytes,
-            2 * (data_bytes + kSettings.checkpoint_log_bytes + kSettings.log_segment_bytes));
+            2 * (data_bytes + kSettings.checkpoint_log_bytes + kSettings.log_segment_bytes) +
+                waiting_log_bytes);
 }
 
 TEST_F(WorkerDurabilityTest, ACopyCountsOnlyOnceItIsComplete) {
