@@ -41,8 +41,7 @@ struct TableSchema {
   // A reference table is stored in every partition: reads are local to any transaction, and writes
   // involve all partitions. It has no partition key, unique key or expiry column.
   bool is_reference = false;
-  // Empty, or a timestamp column. A row is deleted in the background after that time. A table with
-  // an expiry column has no unique key.
+  // Empty, or a timestamp column. A row is deleted in the background after that time.
   std::string expiry_column{};
   std::string annotation{};  // Stored, but not interpreted.
 };

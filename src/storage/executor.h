@@ -26,7 +26,8 @@ inline constexpr std::uint64_t kNoMemoryLimit = std::numeric_limits<std::uint64_
 
 struct ExecutionOptions {
   PartitionId partition;  // Selects the operations to execute.
-  // For the home: the concatenated results of the other participants.
+  // For the home: the concatenated results of the other participants. An operation that uses a
+  // result which is missing here fails with kAborted.
   ByteView imported_results;
   // A write set that grows RowStore::get_logical_bytes beyond this fails with kOutOfMemory.
   std::uint64_t memory_limit = kNoMemoryLimit;

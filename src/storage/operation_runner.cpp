@@ -26,7 +26,9 @@ class OperationRunner {
     state_.key.clear();
     state_.payload.clear();
     inputs_.row_version = 0;
-    if (operation_.key_kind == KeyKind::kPrimary) {
+    if (lacks_used_result()) {
+      evaluator_.set_error({ErrorCode::kAborted, "the result of an earlier operation is missing"});
+    } else if (operation_.key_kind == KeyKind::kPrimary) {
       run_by_primary_key();
     } else if (operation_.key_kind == KeyKind::kUnique) {
       run_by_unique_key();
@@ -39,6 +41,12 @@ class OperationRunner {
   }
 
  private:
+  [[nodiscard]] bool lacks_used_result() const {
+    return std::any_of(
+        operation_.dependencies.begin(), operation_.dependencies.end(),
+        [&](std::uint32_t index) { return state_.results[index].get_fingerprint().data.empty(); });
+  }
+
   void run_by_primary_key() {
     if (operation_.can_insert()) {
       key_values_ = evaluator_.get_arena().allocate_array<ValueView>(operation_.key.size()).data();

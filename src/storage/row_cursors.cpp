@@ -81,9 +81,8 @@ void DigestCursor::add_unvisited_rows(ByteView write_set, std::int64_t sign) {
   });
 }
 
-bool ExpiryCursor::collect_expired_rows(const RowStore& store, Timestamp now, std::size_t row_limit,
-                                        absl::FunctionRef<bool(std::uint64_t)> is_locked,
-                                        Buffer& write_set) {
+bool ExpiryCursor::visit_expired_rows(const RowStore& store, Timestamp now, std::size_t row_limit,
+                                      Visitor visit) {
   const TableStore* rows = seek_table(store, table_id_, cursor_, [](const TableStore& candidate) {
     return !candidate.is_dropped() && candidate.get_table().expiry_column;
   });
@@ -95,9 +94,13 @@ bool ExpiryCursor::collect_expired_rows(const RowStore& store, Timestamp now, st
   std::size_t row_count = 0;
   rows->get_index().visit_rows(cursor_, [&](const Row& row) {
     const ValueView expiry = table.layout.read_column(row.get_body().data(), *table.expiry_column);
-    if (!expiry.is_null() && expiry.get_timestamp() <= now &&
-        !is_locked(table.hash_key(row.get_key()))) {
-      encode(write_set, RowWrite{WriteKind::kErase, table.id, row.get_key()});
+    if (!expiry.is_null() && expiry.get_timestamp() <= now) {
+      std::vector<Value> primary_key;
+      primary_key.reserve(table.key_columns.size());
+      for (const std::uint16_t column_index : table.key_columns) {
+        primary_key.emplace_back(table.layout.read_column(row.get_body().data(), column_index));
+      }
+      visit(table, std::move(primary_key));
     }
     return ++row_count < row_limit;
   });

@@ -54,10 +54,12 @@ class DigestCursor {
 // Cycles through the tables that have an expiry column.
 class ExpiryCursor {
  public:
-  // Examines about `row_limit` rows. Appends to `write_set` the erasure of each row that expired at
-  // or before `now`, unless is_locked(key hash). Returns false at the end of a cycle.
-  bool collect_expired_rows(const RowStore& store, Timestamp now, std::size_t row_limit,
-                            absl::FunctionRef<bool(std::uint64_t)> is_locked, Buffer& write_set);
+  using Visitor = absl::FunctionRef<void(const Table&, std::vector<Value> primary_key)>;
+
+  // Examines about `row_limit` rows and visits those that expired at or before `now`. `visit` must
+  // not modify the store. Returns false at the end of a cycle.
+  bool visit_expired_rows(const RowStore& store, Timestamp now, std::size_t row_limit,
+                          Visitor visit);
 
  private:
   TableId table_id_;

@@ -137,11 +137,6 @@ Status build_expiry(Table& table) {
                       "expiry column '{}' has type {}; expected timestamp", schema.expiry_column,
                       to_string(table.layout.get_type(column_index)));
   }
-  // Expiry is a write within one partition, and index entries are in other partitions.
-  if (!schema.unique_keys.empty()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "table '{}' cannot have both an expiry column and a unique key", schema.name);
-  }
   table.expiry_column = column_index;
   return {};
 }
