@@ -116,8 +116,8 @@ bool PartitionState::dispatch_record(const LogRecord& record, bool is_revocable)
   if (type == ForgetDecisionsRecord::kType) {
     return apply_payload<ForgetDecisionsRecord>(record.payload);
   }
-  if (type == ExpireSessionsRecord::kType) {
-    return apply_payload<ExpireSessionsRecord>(record.payload);
+  if (type == ExpireOutcomesRecord::kType) {
+    return apply_payload<ExpireOutcomesRecord>(record.payload);
   }
   if (type == RecordType::kEpochAdvance || type == RecordType::kEpochClose) {
     return apply_epoch(record.payload, type == RecordType::kEpochAdvance ? epoch_ : closed_epoch_);
@@ -174,10 +174,11 @@ bool PartitionState::apply_change(const ForgetDecisionsRecord& record) {
   return true;
 }
 
-bool PartitionState::apply_change(const ExpireSessionsRecord& record) {
+bool PartitionState::apply_change(const ExpireOutcomesRecord& record) {
   add_undo_action(
       [this, previous = outcomes_.get_expiry_epoch()] { outcomes_.set_expiry_epoch(previous); });
   outcomes_.set_expiry_epoch(record.expiry_epoch);
+  outcomes_.free_replies_before(record.reply_expiry_epoch);
   if (is_revocable_) {
     unconfirmed_removal_lsn_ = position_.lsn;
   }

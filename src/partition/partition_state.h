@@ -57,7 +57,6 @@ class PartitionState final : public ReplicatedState {
   void free_acknowledged_replies(const SessionId& session, std::uint32_t acknowledged_below) {
     outcomes_.free_acknowledged_replies(session, acknowledged_below);
   }
-  void free_replies_before(Epoch epoch) { outcomes_.free_replies_before(epoch); }
 
   // `observer` may be null. It is not told about revocations.
   void set_write_observer(WriteObserver* observer) { write_observer_ = observer; }
@@ -86,7 +85,7 @@ class PartitionState final : public ReplicatedState {
   bool apply_change(const ResolveRecord& record);
   bool apply_change(const DecisionRecord& record);
   bool apply_change(const ForgetDecisionsRecord& record);
-  bool apply_change(const ExpireSessionsRecord& record);
+  bool apply_change(const ExpireOutcomesRecord& record);
   bool apply_prepare(ByteView payload);
   bool apply_epoch(ByteView payload, Epoch& field);
   bool apply_effects(const Effects& effects, Epoch commit_epoch);

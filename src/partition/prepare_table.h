@@ -47,6 +47,7 @@ class PrepareTable {
     }
     return {found->second.data(), found->second.size()};
   }
+  [[nodiscard]] std::size_t get_locked_key_count() const { return holders_by_key_.size(); }
   // Returns true while a catalog change is prepared. It excludes all other transactions.
   [[nodiscard]] bool is_catalog_locked() const { return catalog_change_count_ > 0; }
   // Returns the memory that the pending writes add if they commit.

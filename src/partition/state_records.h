@@ -101,10 +101,10 @@ struct ForgetDecisionsRecord {
   std::vector<AttemptId> attempts;
 };
 
-// Expires the sessions that opened before `expiry_epoch`.
-struct ExpireSessionsRecord {
+struct ExpireOutcomesRecord {
   static constexpr RecordType kType = make_state_record_type(5);
-  Epoch expiry_epoch;
+  Epoch expiry_epoch;        // Sessions that opened earlier are expired.
+  Epoch reply_expiry_epoch;  // Retained replies of earlier epochs are freed.
 };
 
 // Has no payload. Makes each replica compute the digest of its state at this record.

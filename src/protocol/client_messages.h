@@ -282,4 +282,13 @@ struct DigestReply {
   std::vector<ReplicaDigest> replicas;  // The replicas are identical if all digests are equal.
 };
 
+// Any worker in any state answers a Ping at once.
+struct Ping {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kClient, 19);
+};
+
+struct Pong {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kClient, 20);
+};
+
 }  // namespace tessdb

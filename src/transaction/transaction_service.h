@@ -1,12 +1,20 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "partition/replicated_state.h"
 #include "protocol/actor.h"
 #include "replication/primary_log.h"
 
 namespace tessdb {
+
+class PartitionServer;
+class RequestForwarder;
+struct Requester;
+struct RequestHeader;
+struct View;
+struct WorkerEnvironment;
 
 // The transaction layer of one worker. It handles the families kClient, kTransaction and kLocal,
 // and owns the state of the worker's partitions in its own group.
@@ -32,8 +40,34 @@ class TransactionService final : public Actor, public PrimaryObserver {
   void stop_primary(PartitionId partition, TimePoint now) override;
 
  private:
-  struct Components;
-  std::unique_ptr<Components> components_;
+  struct Replica;
+
+  // Returns nullptr if this worker does not own `partition`.
+  Replica* find_replica(PartitionId partition);
+  template <typename Visitor>
+  void visit_servers(Visitor&& visit);
+
+  void handle_execute_request(const Message& message);
+  void handle_other_request(const Message& message, Role required_role);
+  // Returns true if the request may go on. Otherwise refuses it.
+  bool admit_request(const Message& message, const Requester& requester,
+                     const RequestHeader& header, Role required_role);
+  // Returns nullptr unless this worker is the primary of `partition`.
+  PartitionServer* find_server(PartitionId partition);
+  // For a request whose primary is not this worker.
+  void forward_request(const Requester& requester, const RequestHeader& header, MessageType type,
+                       ByteView payload);
+  void refuse_malformed_request(const Message& message, const Requester& requester);
+  void handle_notification(const Message& message);
+  void handle_local_message(const Message& message);
+  void install_view(const View& view);
+  void update_gauges();
+
+  std::unique_ptr<WorkerEnvironment> environment_;
+  std::unique_ptr<RequestForwarder> forwarder_;
+  PartitionId first_partition_;
+  std::vector<std::unique_ptr<Replica>> replicas_;  // Of consecutive partitions.
+  TimePoint next_gauge_time_ = TimePoint::min();
 };
 
 }  // namespace tessdb

@@ -1,0 +1,95 @@
+#include "transaction/attempt.h"
+
+#include <algorithm>
+
+#include "common/errors.h"
+#include "tessdb/limits.h"
+
+namespace tessdb {
+
+void Attempt::send_step(StepRequest request) {
+  const WorkerEnvironment& environment = primary_.environment;
+  request.id = {id_, static_cast<std::uint32_t>(steps_.size())};
+  request.coordinator = environment.context.self;
+  Step step{request.partition, request.kind, environment.get_primary_endpoint(request.partition)};
+  environment.context.transport.send(step.receiver, request);
+  if (request.kind == StepKind::kRead) {
+    request.kind = StepKind::kValidate;
+    append_frame(step.validation_frame, request);
+  }
+  has_locking_steps_ |= takes_locks(step.kind);
+  ++pending_vote_count_;
+  steps_.push_back(std::move(step));
+}
+
+void Attempt::send_validations() {
+  for (Step& step : steps_) {
+    if (step.kind == StepKind::kRead) {
+      step.kind = StepKind::kValidate;
+      step.receiver = primary_.environment.get_primary_endpoint(step.partition);
+      step.is_pending = true;
+      ++pending_vote_count_;
+      primary_.environment.context.transport.get_send_buffer(step.receiver, Urgency::kImmediate)
+          .append(step.validation_frame.get_view());
+    }
+  }
+}
+
+void Attempt::send_aborts() {
+  const WorkerEnvironment& environment = primary_.environment;
+  for (const Step& step : steps_) {
+    if (takes_locks(step.kind) || step.is_pending) {
+      environment.context.transport.send(environment.get_primary_endpoint(step.partition),
+                                         Resolution{step.partition, id_});
+    }
+  }
+}
+
+bool Attempt::record_vote(const Vote& vote) {
+  Step* step = vote.id.step_index < steps_.size() ? &steps_[vote.id.step_index] : nullptr;
+  if (step == nullptr || !step->is_pending || step->kind != vote.step_kind) {
+    return false;
+  }
+  step->is_pending = false;
+  --pending_vote_count_;
+  has_changed_reads_ |= step->kind == StepKind::kValidate && step->fingerprint != vote.fingerprint;
+  step->fingerprint = vote.fingerprint;
+
+  if (takes_locks(step->kind)) {
+    totals_.prepares.push_back({step->partition, vote.position});
+  }
+  if (vote.failure.precedes(totals_.failure)) {
+    totals_.failure = vote.failure;
+  }
+  totals_.epoch = std::max(totals_.epoch, vote.epoch);
+  totals_.read_set.append(vote.read_set);
+  totals_.index_changes.append(vote.index_changes);
+  if (totals_.results.size() + vote.results.size() <= kMaxResultsSize) {
+    totals_.results.append(vote.results);
+  } else {
+    totals_.failure = {make_error(ErrorCode::kLimitExceeded,
+                                  "the results of the participants exceed {} bytes",
+                                  kMaxResultsSize)};
+  }
+  return true;
+}
+
+std::vector<PartitionId> Attempt::list_pending_partitions() const {
+  std::vector<PartitionId> partitions;
+  for (const Step& step : steps_) {
+    if (step.is_pending) {
+      partitions.push_back(step.partition);
+    }
+  }
+  return partitions;
+}
+
+bool Attempt::has_lost_step(std::optional<Endpoint> failed_peer) const {
+  return std::any_of(steps_.begin(), steps_.end(), [&](const Step& step) {
+    return step.is_pending &&
+           (step.receiver == failed_peer ||
+            step.receiver != primary_.environment.get_primary_endpoint(step.partition));
+  });
+}
+
+}  // namespace tessdb

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "transaction/outcome_service.h"
+
+namespace tessdb {
+
+// The remote side of one run of a transaction: the steps that its coordinator has sent, and what
+// their votes add up to.
+class Attempt {
+ public:
+  struct Totals {
+    [[nodiscard]] TransactionResult get_result() const {
+      return {failure, read_set.get_view(), results.get_view()};
+    }
+
+    Failure failure;  // The first in operation order.
+    Epoch epoch;      // The highest.
+    Buffer results;
+    Buffer read_set;
+    Buffer index_changes;
+    boost::container::small_vector<PrepareLocation, 2> prepares;
+  };
+
+  Attempt(PrimaryPartition& primary, const AttemptId& id) : primary_(primary), id_(id) {}
+
+  // Fills in the step's ID and coordinator, and sends it to the primary of its partition.
+  void send_step(StepRequest request);
+  // Sends each kRead step again as kValidate.
+  void send_validations();
+  // Makes every participant release the attempt's locks and drop its waiting steps. It needs no
+  // barrier, because only this coordinator could have committed the attempt.
+  void send_aborts();
+
+  // Returns false, without a change, if no step waits for `vote`.
+  bool record_vote(const Vote& vote);
+
+  [[nodiscard]] const AttemptId& get_id() const { return id_; }
+  [[nodiscard]] Totals& get_totals() { return totals_; }
+  [[nodiscard]] bool has_pending_votes() const { return pending_vote_count_ > 0; }
+  [[nodiscard]] bool has_locking_steps() const { return has_locking_steps_; }
+  // Returns true if a kValidate step found that its rows were written after the kRead.
+  [[nodiscard]] bool has_changed_reads() const { return has_changed_reads_; }
+  [[nodiscard]] std::vector<PartitionId> list_pending_partitions() const;
+  // Returns true if a pending step went to `failed_peer`, or to a worker that is no longer the
+  // primary of its partition.
+  [[nodiscard]] bool has_lost_step(std::optional<Endpoint> failed_peer) const;
+
+ private:
+  struct Step {
+    PartitionId partition;
+    StepKind kind{};
+    Endpoint receiver;
+    bool is_pending = true;
+    std::uint64_t fingerprint = 0;
+    Buffer validation_frame;  // For kRead.
+  };
+
+  PrimaryPartition& primary_;
+  AttemptId id_;
+  boost::container::small_vector<Step, 2> steps_;
+  std::uint32_t pending_vote_count_ = 0;
+  bool has_locking_steps_ = false;
+  bool has_changed_reads_ = false;
+  Totals totals_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+#include <set>
+
+#include "transaction/running_transaction.h"
+
+namespace tessdb {
+
+// Owns the running transactions of one home and routes events to them.
+class Coordinator {
+ public:
+  explicit Coordinator(const HomeServices& home);
+
+  // Runs `plan`, or joins `requester` to the running transaction that has the same ID.
+  // `requester` is null for a transaction that the server starts.
+  void start_transaction(const Requester* requester, TransactionPlan plan);
+
+  void handle_vote(const Vote& vote);
+  void handle_resolution_request(const ResolutionRequest& request);
+  void handle_lock_release(const AttemptId& attempt);
+  // Reports a link failure, or a new view if `failed_peer` is absent.
+  void handle_route_change(std::optional<Endpoint> failed_peer);
+  // Aborts all attempts. None of them has an outcome, so their sends did not execute.
+  void refuse_all(RefusalReason reason, const Status& status);
+  // Runs the timers that are due. Returns the time of the next one.
+  TimePoint poll();
+
+  [[nodiscard]] bool is_running(const WriteIdentity& identity) const {
+    return numbers_by_id_.contains(get_id(identity));
+  }
+  [[nodiscard]] std::size_t get_transaction_count() const { return entries_.size(); }
+
+ private:
+  struct Entry {
+    std::unique_ptr<RunningTransaction> transaction;
+    TimePoint timer_time = kNever;  // Its key in `timers_`; at most the transaction's wake time.
+  };
+
+  [[nodiscard]] TransactionId get_id(const WriteIdentity& identity) const {
+    return {identity.session, home_.primary.id, identity.sequence};
+  }
+  [[nodiscard]] bool is_running(const AttemptId& attempt) const;
+  [[nodiscard]] bool has_capacity(const ExecuteRequest& request) const;
+  void refuse_as_overloaded(const Requester* requester);
+  // Calls `update` with the transaction, and then reschedules or removes it.
+  template <typename Update>
+  void update_transaction(std::uint64_t number, Update&& update);
+  template <typename Update>
+  void update_all_transactions(Update&& update);
+
+  HomeServices home_;
+  std::uint64_t next_number_;
+  boost::unordered_flat_map<std::uint64_t, Entry> entries_;
+  boost::unordered_flat_map<TransactionId, std::uint64_t> numbers_by_id_;  // Of writes.
+  std::set<std::pair<TimePoint, std::uint64_t>> timers_;
+  std::size_t request_bytes_ = 0;
+};
+
+}  // namespace tessdb

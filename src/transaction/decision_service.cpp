@@ -1,0 +1,108 @@
+#include "transaction/decision_service.h"
+
+#include <algorithm>
+
+namespace tessdb {
+namespace {
+
+// The number of checks in each attempt_timeout. Only memory depends on them: a participant that
+// still holds locks asks by itself.
+constexpr int kChecksPerTimeout = 8;
+
+}  // namespace
+
+DecisionService::DecisionService(PrimaryPartition& primary) : primary_(primary) {
+  for (const auto& entry : primary_.state.get_decisions()) {
+    primary_.environment.count_event("takeover_decisions_total",
+                                     "Decisions that a new primary found in its log");
+    start_delivery(entry.first);
+  }
+}
+
+void DecisionService::start_delivery(const AttemptId& attempt) {
+  Delivery& delivery = deliveries_[attempt];
+  auto& participants = delivery.participants;
+  for (const PrepareLocation& prepare : primary_.state.get_decisions().at(attempt).prepares) {
+    participants.push_back(prepare.partition);
+  }
+  std::sort(participants.begin(), participants.end());
+  participants.erase(std::unique(participants.begin(), participants.end()), participants.end());
+  send_decision(attempt, delivery);
+}
+
+void DecisionService::handle_acknowledgement(const CommitAcknowledgement& acknowledgement) {
+  const auto delivery = deliveries_.find(acknowledgement.attempt);
+  if (delivery == deliveries_.end()) {
+    return;
+  }
+  auto& participants = delivery->second.participants;
+  participants.erase(
+      std::remove(participants.begin(), participants.end(), acknowledgement.participant),
+      participants.end());
+  if (participants.empty()) {
+    deliveries_.erase(delivery);
+    acknowledged_.attempts.push_back(acknowledgement.attempt);
+  }
+}
+
+void DecisionService::answer_participant(const ResolutionRequest& request) {
+  if (request.attempt.term > primary_.log.get_term()) {
+    return;  // This primary is deposed.
+  }
+  Resolution resolution{request.participant, request.attempt};
+  const DecisionMap& decisions = primary_.state.get_decisions();
+  if (const auto decision = decisions.find(request.attempt); decision != decisions.end()) {
+    resolution.decision = decision->second;
+    primary_.environment.count_event("requested_commits_total",
+                                     "Commits sent because a participant asked");
+  } else {
+    primary_.environment.count_event("requested_aborts_total",
+                                     "Aborts sent because a participant asked");
+  }
+  primary_.replies.queue_message(primary_.environment.get_primary_endpoint(request.participant),
+                                 resolution);
+}
+
+void DecisionService::handle_view_change() {
+  for (auto& [attempt, delivery] : deliveries_) {
+    send_decision(attempt, delivery);
+  }
+}
+
+TimePoint DecisionService::poll() {
+  if (deliveries_.empty() && acknowledged_.attempts.empty()) {
+    return kNever;
+  }
+  const TimePoint now = primary_.environment.now;
+  if (now >= next_check_time_) {
+    const Duration timeout = primary_.environment.settings.attempt_timeout;
+    next_check_time_ = now + timeout / kChecksPerTimeout;
+    for (auto& [attempt, delivery] : deliveries_) {
+      if (now - delivery.send_time >= timeout) {
+        send_decision(attempt, delivery);
+      }
+    }
+    if (!acknowledged_.attempts.empty()) {
+      primary_.append_record(acknowledged_);
+      acknowledged_.attempts.clear();
+    }
+  }
+  return next_check_time_;
+}
+
+void DecisionService::send_decision(const AttemptId& attempt, Delivery& delivery) {
+  // A stalled primary must not queue a further copy after each timeout.
+  if (delivery.barrier > primary_.log.get_confirmed_barrier()) {
+    return;
+  }
+  delivery.send_time = primary_.environment.now;
+  delivery.barrier = primary_.log.request_barrier();
+  Resolution resolution{{}, attempt, primary_.state.get_decisions().at(attempt)};
+  for (const PartitionId participant : delivery.participants) {
+    resolution.partition = participant;
+    primary_.replies.queue_message(primary_.environment.get_primary_endpoint(participant),
+                                   resolution);
+  }
+}
+
+}  // namespace tessdb

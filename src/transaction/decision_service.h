@@ -1,0 +1,43 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <map>
+
+#include "transaction/primary_partition.h"
+
+namespace tessdb {
+
+// The second phase at the home: delivers each logged decision until all of its participants have
+// acknowledged it, and answers participants about attempts that are not running. A new primary
+// takes over by constructing one, because it needs nothing but the partition's state.
+class DecisionService {
+ public:
+  explicit DecisionService(PrimaryPartition& primary);
+
+  // Precondition: the state has a decision for `attempt`.
+  void start_delivery(const AttemptId& attempt);
+  void handle_acknowledgement(const CommitAcknowledgement& acknowledgement);
+  // Precondition: this primary is not running request.attempt.
+  void answer_participant(const ResolutionRequest& request);
+
+  // Resends all decisions, because a participant may have a new primary.
+  void handle_view_change();
+  // Resends overdue decisions and forgets acknowledged ones. Returns the time of the next call.
+  TimePoint poll();
+
+ private:
+  struct Delivery {
+    boost::container::small_vector<PartitionId, 4> participants;  // Those yet to acknowledge.
+    TimePoint send_time;
+    Barrier barrier = 0;  // Of the last send.
+  };
+
+  void send_decision(const AttemptId& attempt, Delivery& delivery);
+
+  PrimaryPartition& primary_;
+  std::map<AttemptId, Delivery> deliveries_;
+  ForgetDecisionsRecord acknowledged_;
+  TimePoint next_check_time_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,79 @@
+#include "transaction/epoch_logger.h"
+
+namespace tessdb {
+namespace {
+
+// Retained data is freed at most this fraction of its retention late.
+constexpr std::uint64_t kExpiryChecksPerRetention = 16;
+
+}  // namespace
+
+Epoch subtract_epochs(Epoch epoch, std::uint64_t count, const std::vector<Epoch>& restart_epochs) {
+  while (epoch.number <= count) {
+    if (epoch.generation < 2 || epoch.generation > restart_epochs.size() + 1) {
+      return {};
+    }
+    count -= epoch.number;
+    epoch = restart_epochs[epoch.generation - 2];
+  }
+  return {epoch.generation, epoch.number - count};
+}
+
+EpochLogger::EpochLogger(PrimaryPartition& primary) : primary_(primary) {
+  primary_.advance_epoch({primary_.environment.view.get_generation(), 1});
+  advance_to_announced_epoch();
+}
+
+void EpochLogger::advance_to_announced_epoch() {
+  const Epoch announced = primary_.environment.epochs.announced;
+  if (announced.generation == primary_.state.get_epoch().generation) {
+    primary_.advance_epoch(announced);
+    expire_outcomes();
+  }
+}
+
+void EpochLogger::close_epochs() {
+  const PrepareTable::PrepareMap& prepares = primary_.state.get_prepare_table().get_prepares();
+  const auto can_close_before = [&](Epoch epoch) {
+    return epoch.number > 1 &&
+           Epoch{epoch.generation, epoch.number - 1} > primary_.state.get_closed_epoch();
+  };
+  Epoch first_open_epoch = primary_.state.get_epoch();
+  if (!can_close_before(first_open_epoch) ||
+      (blocking_prepare_ && prepares.contains(*blocking_prepare_))) {
+    return;
+  }
+  blocking_prepare_.reset();
+  for (const auto& [id, prepare] : prepares) {
+    if (prepare->vote_epoch < first_open_epoch) {
+      first_open_epoch = prepare->vote_epoch;
+      blocking_prepare_ = id;
+    }
+  }
+  if (can_close_before(first_open_epoch)) {
+    primary_.log.append_record(
+        RecordType::kEpochClose,
+        encode_to_string(Epoch{first_open_epoch.generation, first_open_epoch.number - 1}));
+  }
+}
+
+void EpochLogger::expire_outcomes() {
+  const WorkerEnvironment& environment = primary_.environment;
+  const Epoch epoch = primary_.state.get_epoch();
+  if (epoch < next_expiry_check_) {
+    return;
+  }
+  const Duration epoch_interval = environment.context.config.durability.epoch_interval;
+  const std::uint64_t outcome_epochs = environment.settings.outcome_retention / epoch_interval + 1;
+  const std::uint64_t result_epochs = environment.settings.result_retention / epoch_interval + 1;
+  next_expiry_check_ = {
+      epoch.generation,
+      epoch.number + 1 + std::min(outcome_epochs, result_epochs) / kExpiryChecksPerRetention};
+  const std::vector<Epoch>& restart_epochs = environment.view.restart_epochs;
+  primary_.append_record(
+      ExpireOutcomesRecord{std::max(subtract_epochs(epoch, outcome_epochs, restart_epochs),
+                                    primary_.state.get_outcomes().get_expiry_epoch()),
+                           subtract_epochs(epoch, result_epochs, restart_epochs)});
+}
+
+}  // namespace tessdb

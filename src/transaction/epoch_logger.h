@@ -1,0 +1,29 @@
+#pragma once
+
+#include "transaction/primary_partition.h"
+
+namespace tessdb {
+
+// Returns the epoch `count` surviving epochs before `epoch`, or the zero epoch if there is none.
+Epoch subtract_epochs(Epoch epoch, std::uint64_t count, const std::vector<Epoch>& restart_epochs);
+
+// Logs a primary's epoch advances and closes, and the expiry of what is retained for a time.
+// Retention is counted in epochs, so it survives failovers and excludes the cluster's downtime.
+class EpochLogger {
+ public:
+  // Advances the partition into the view's generation.
+  explicit EpochLogger(PrimaryPartition& primary);
+
+  void advance_to_announced_epoch();
+  // Closes the highest epoch that the partition has passed and that no unresolved prepare voted.
+  void close_epochs();
+
+ private:
+  void expire_outcomes();
+
+  PrimaryPartition& primary_;
+  std::optional<PrepareId> blocking_prepare_;  // The one with the lowest vote, at the last search.
+  Epoch next_expiry_check_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,91 @@
+#include "transaction/lock_waiters.h"
+
+namespace tessdb {
+
+WaitResult LockWaiters::add_waiter(std::uint64_t key_hash, LockWaiter waiter) {
+  if (!mark_blocking_attempts(key_hash, waiter) && waiter.holds_locks) {
+    return WaitResult::kMustDie;
+  }
+  const AttemptId attempt = waiter.attempt;
+  if (waiters_.contains(attempt)) {
+    return WaitResult::kWaiting;
+  }
+  std::vector<AttemptId>& queue = queues_[key_hash];
+  if (queue.size() >= max_queue_length_) {
+    return WaitResult::kQueueFull;
+  }
+  queue.push_back(attempt);
+  waiters_.emplace(attempt, QueuedWaiter{key_hash, std::move(waiter)});
+  return WaitResult::kWaiting;
+}
+
+void LockWaiters::remove_waiter(const AttemptId& attempt) {
+  const auto removed = waiters_.extract(attempt);
+  if (removed.empty()) {
+    return;
+  }
+  const QueuedWaiter& queued = removed.mapped();
+  if (queued.waiter.changes_catalog) {
+    wake_queue(kCatalogKey);  // The others may have been waiting only for their turn.
+  } else if (const auto queue = queues_.find(queued.key_hash); queue != queues_.end()) {
+    std::erase(queue->second, attempt);
+    if (queue->second.empty()) {
+      queues_.erase(queue);
+    }
+  }
+}
+
+void LockWaiters::release_locks(const Prepare& prepare) {
+  blocking_attempts_.erase(prepare.record.id.attempt);
+  if (queues_.empty()) {
+    return;
+  }
+  for (const Lock& lock : prepare.record.locks) {
+    wake_queue(lock.key_hash);
+  }
+  if (prepares_.empty()) {
+    wake_queue(kCatalogKey);
+  }
+}
+
+std::optional<LockWaiter> LockWaiters::pop_woken_waiter() {
+  while (!woken_attempts_.empty()) {
+    auto woken = waiters_.extract(woken_attempts_.front());
+    woken_attempts_.pop_front();
+    if (!woken.empty()) {
+      return std::move(woken.mapped().waiter);
+    }
+  }
+  return std::nullopt;
+}
+
+bool LockWaiters::mark_blocking_attempts(std::uint64_t key_hash, const LockWaiter& waiter) {
+  // A catalog change counts as older than every other kind of transaction.
+  bool is_oldest = key_hash != kCatalogKey || waiter.changes_catalog;
+  const auto mark_attempt = [&](const PrepareRecord& holder) {
+    if (holder.id.attempt != waiter.attempt) {
+      blocking_attempts_.insert(holder.id.attempt);
+      is_oldest &= waiter.age < holder.age ||
+                   (waiter.changes_catalog && holder.effects.catalog_change.empty());
+    }
+  };
+  if (key_hash != kCatalogKey) {
+    for (const LockHolder& holder : prepares_.get_holders(key_hash)) {
+      mark_attempt(holder.prepare->record);
+    }
+  } else if (waiter.changes_catalog || prepares_.is_catalog_locked()) {
+    for (const auto& entry : prepares_.get_prepares()) {
+      mark_attempt(entry.second->record);
+    }
+  }
+  return is_oldest;
+}
+
+void LockWaiters::wake_queue(std::uint64_t key_hash) {
+  if (const auto queue = queues_.find(key_hash); queue != queues_.end()) {
+    woken_attempts_.insert(woken_attempts_.end(), queue->second.begin(), queue->second.end());
+    queues_.erase(queue);
+  }
+}
+
+}  // namespace tessdb

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <map>
+#include <set>
+#include <string>
+
+#include "partition/prepare_table.h"
+
+namespace tessdb {
+
+// The key on which transactions wait for a catalog change, and a catalog change for prepares.
+inline constexpr std::uint64_t kCatalogKey = ~std::uint64_t{0};
+
+struct LockWaiter {
+  AttemptId attempt;
+  TransactionAge age;
+  bool holds_locks = false;  // In any partition. Only then can waiting deadlock.
+  bool changes_catalog = false;
+  std::string step;  // A participant's encoded StepRequest; empty for the home's own operations.
+};
+
+enum class WaitResult : std::uint8_t { kWaiting, kMustDie, kQueueFull };
+
+// The attempts that wait for locks at one primary, in a bounded FIFO queue for each key. A released
+// key wakes its whole queue; each woken attempt evaluates again and may wait again.
+class LockWaiters {
+ public:
+  LockWaiters(const PrepareTable& prepares, std::size_t max_queue_length)
+      : prepares_(prepares), max_queue_length_(max_queue_length) {}
+
+  // Applies wait-die: an attempt that holds locks may wait only for younger ones.
+  WaitResult add_waiter(std::uint64_t key_hash, LockWaiter waiter);
+  void remove_waiter(const AttemptId& attempt);
+  // Wakes the waiters of a prepare that was just resolved.
+  void release_locks(const Prepare& prepare);
+  // Removes and returns the next woken waiter.
+  std::optional<LockWaiter> pop_woken_waiter();
+
+  [[nodiscard]] bool has_waiters(std::uint64_t key_hash) const {
+    return queues_.contains(key_hash);
+  }
+  // Returns true if an attempt has waited or died for a lock that `holder` still holds.
+  [[nodiscard]] bool is_blocking(const AttemptId& holder) const {
+    return blocking_attempts_.contains(holder);
+  }
+
+ private:
+  struct QueuedWaiter {
+    std::uint64_t key_hash = 0;
+    LockWaiter waiter;
+  };
+
+  // Marks the attempts for which `waiter` would wait. Returns true if it is older than all of them.
+  bool mark_blocking_attempts(std::uint64_t key_hash, const LockWaiter& waiter);
+  void wake_queue(std::uint64_t key_hash);
+
+  const PrepareTable& prepares_;
+  std::size_t max_queue_length_;
+  std::map<AttemptId, QueuedWaiter> waiters_;
+  boost::unordered_flat_map<std::uint64_t, std::vector<AttemptId>> queues_;
+  std::deque<AttemptId> woken_attempts_;
+  std::set<AttemptId> blocking_attempts_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,189 @@
+#include "transaction/outcome_service.h"
+
+#include "common/errors.h"
+
+namespace tessdb {
+namespace {
+
+// An ExecuteReply whose fields from `status` on are already encoded.
+struct EncodedExecuteReply {
+  static constexpr MessageType kType = ExecuteReply::kType;
+  RequestId request_id = 0;
+  Epoch epoch;
+  TrailingBytes body;
+};
+
+ByteView get_results(const TransactionResult& result) {
+  return result.failure.is_set() ? ByteView() : result.results;
+}
+
+}  // namespace
+
+bool OutcomeService::admit_write(Requesters requesters, const WriteIdentity& identity,
+                                 Epoch last_seen_epoch) {
+  WorkerEnvironment& environment = primary_.environment;
+  const OutcomeTable& outcomes = primary_.state.get_outcomes();
+  const SessionOutcomes* session =
+      outcomes.is_expired(identity.session) ? nullptr : outcomes.find_session(identity.session);
+  if (session != nullptr && session->has_outcome(identity.sequence)) [[unlikely]] {
+    repeat_reply(requesters, *session, identity.sequence);
+    return false;
+  }
+  if (is_session_closed(identity.session, identity.sequence)) [[unlikely]] {
+    environment.refuse_requests(
+        requesters, RefusalReason::kSessionClosed,
+        make_error(ErrorCode::kExpired, "transaction {} can no longer execute in epoch {}",
+                   TransactionId{identity.session, primary_.id, identity.sequence},
+                   primary_.state.get_epoch()));
+    return false;
+  }
+  if (!environment.epochs.write_refusal.is_ok()) [[unlikely]] {
+    environment.refuse_requests(requesters, RefusalReason::kNotServing,
+                                environment.epochs.write_refusal);
+    return false;
+  }
+  if (last_seen_epoch > primary_.state.get_epoch()) [[unlikely]] {
+    if (const Status status = check_epoch_announced(last_seen_epoch); !status.is_ok()) {
+      environment.refuse_requests(requesters, RefusalReason::kNotServing, status);
+      return false;
+    }
+    primary_.advance_epoch(last_seen_epoch);
+  }
+  return session != nullptr || admit_session(requesters, identity.session);
+}
+
+bool OutcomeService::admit_schema_version(Requesters requesters, SchemaVersion schema_version) {
+  const SchemaVersion current_version = primary_.state.get_catalog().get_version();
+  if (schema_version != current_version) [[unlikely]] {
+    primary_.environment.refuse_requests(
+        requesters, RefusalReason::kSchemaChanged,
+        make_error(ErrorCode::kSchemaChanged, "schema_version is {}; partition {} has version {}",
+                   schema_version, primary_.id, current_version));
+  }
+  return schema_version == current_version;
+}
+
+void OutcomeService::finish_write(Requesters requesters, const WriteIdentity& identity,
+                                  const TransactionResult& result, const Effects& effects,
+                                  const AttemptId& attempt,
+                                  std::span<const PrepareLocation> prepares) {
+  TransactionMetrics& metrics = primary_.environment.metrics;
+  const bool is_committed = !result.failure.is_set();
+  const OutcomeRecord record{
+      identity, is_committed, is_committed ? effects : Effects(), {encode_reply_body(result)}};
+  if (prepares.empty()) {
+    primary_.append_record(record);
+  } else {
+    TESSDB_CHECK(is_committed);
+    primary_.append_record(DecisionRecord{attempt, {prepares.begin(), prepares.end()}, record});
+    metrics.multi_partition_commits.add();
+  }
+  (is_committed ? metrics.commits : metrics.aborts).add();
+  queue_write_replies(requesters, primary_.state.get_epoch(), record.reply.bytes);
+}
+
+void OutcomeService::finish_read(Requesters requesters, const TransactionResult& result,
+                                 Epoch epoch, Barrier barrier) {
+  primary_.environment.metrics.reads.add();
+  for (const Requester& requester : requesters) {
+    primary_.replies.queue_reply(requester,
+                                 ExecuteReply{requester.request_id,
+                                              epoch,
+                                              result.failure.status,
+                                              result.failure.operation_index,
+                                              result.read_set,
+                                              {get_results(result)}},
+                                 barrier);
+  }
+}
+
+void OutcomeService::handle_outcome_request(const Requester& requester,
+                                            const OutcomeRequest& request) {
+  const OutcomeTable& outcomes = primary_.state.get_outcomes();
+  ErrorCode outcome = ErrorCode::kExpired;
+  if (!outcomes.is_expired(request.session)) {
+    const SessionOutcomes* session = outcomes.find_session(request.session);
+    const bool has_outcome = session != nullptr && session->has_outcome(request.sequence);
+    outcome = has_outcome && session->is_committed(request.sequence) ? ErrorCode::kOk
+                                                                     : ErrorCode::kAborted;
+    if (!has_outcome && !is_session_closed(request.session, request.sequence)) {
+      if (session == nullptr && !admit_session({&requester, 1}, request.session)) {
+        return;
+      }
+      const Failure fence{{ErrorCode::kAborted, "get_outcome aborted the transaction"}};
+      finish_write({}, {request.session, request.sequence}, {fence}, {});
+      primary_.environment.count_event("fenced_transactions_total",
+                                       "IDs without an outcome that get_outcome aborted");
+    }
+  }
+  primary_.replies.queue_durable_reply(requester, OutcomeReply{requester.request_id, outcome},
+                                       primary_.state.get_epoch());
+}
+
+bool OutcomeService::is_session_closed(const SessionId& session, std::uint32_t sequence) const {
+  return sequence > kMaxSequence || primary_.state.get_outcomes().is_expired(session) ||
+         session.opening_epoch.generation < primary_.state.get_epoch().generation;
+}
+
+Status OutcomeService::check_epoch_announced(Epoch epoch) const {
+  // A client may learn the next epoch before this worker does, which must not delay its commit.
+  Epoch limit =
+      std::max(primary_.environment.epochs.announced, {primary_.state.get_epoch().generation, 1});
+  ++limit.number;
+  if (epoch <= primary_.state.get_epoch() ||
+      (epoch <= limit && epoch.generation == primary_.state.get_epoch().generation)) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable, "the request names epoch {}; partition {} is at {}",
+                    epoch, primary_.id, primary_.state.get_epoch());
+}
+
+bool OutcomeService::admit_session(Requesters requesters, const SessionId& session) {
+  WorkerEnvironment& environment = primary_.environment;
+  if (const Status status = check_epoch_announced(session.opening_epoch); !status.is_ok()) {
+    environment.refuse_requests(requesters, RefusalReason::kNotServing, status);
+    return false;
+  }
+  if (primary_.state.get_outcomes().get_session_count() >= environment.settings.max_session_count) {
+    environment.refuse_requests(
+        requesters, RefusalReason::kOverloaded,
+        make_error(ErrorCode::kOverloaded, "partition {} has max_session_count ({}) sessions",
+                   primary_.id, environment.settings.max_session_count));
+    return false;
+  }
+  return true;
+}
+
+void OutcomeService::repeat_reply(Requesters requesters, const SessionOutcomes& session,
+                                  std::uint32_t sequence) {
+  primary_.environment.metrics.resent_writes.add();
+  if (const std::optional<RetainedReply> retained = session.find_reply(sequence)) {
+    queue_write_replies(requesters, retained->epoch, retained->reply);
+    return;
+  }
+  const Failure discarded{
+      session.is_committed(sequence)
+          ? Status(ErrorCode::kResultsDiscarded,
+                   "the transaction committed; its results were freed")
+          : Status(ErrorCode::kAborted, "the transaction aborted; its error was freed")};
+  queue_write_replies(requesters, primary_.state.get_epoch(), encode_reply_body({discarded}));
+}
+
+ByteView OutcomeService::encode_reply_body(const TransactionResult& result) {
+  reply_body_.clear();
+  encode(reply_body_, result.failure, result.read_set, TrailingBytes{get_results(result)});
+  return reply_body_.get_view();
+}
+
+void OutcomeService::queue_write_replies(Requesters requesters, Epoch epoch, ByteView body) {
+  for (const Requester& requester : requesters) {
+    const EncodedExecuteReply reply{requester.request_id, epoch, {body}};
+    if (requester.waits_for_durability) [[unlikely]] {
+      primary_.replies.queue_durable_reply(requester, reply, epoch);
+    } else {
+      primary_.replies.queue_reply(requester, reply);
+    }
+  }
+}
+
+}  // namespace tessdb

@@ -1,0 +1,225 @@
+#include "transaction/participant.h"
+
+#include <algorithm>
+
+namespace tessdb {
+namespace {
+
+// The interval between requests about one prepare grows to this multiple of resolve_interval.
+constexpr int kMaxResolveIntervalFactor = 16;
+
+// Returns the strongest lock of each key.
+std::vector<Lock> collect_locks(const LocalWork& work, bool allows_exclusive) {
+  std::vector<Lock> locks;
+  work.visit_locks([&](Lock lock) {
+    locks.push_back({lock.key_hash, lock.is_exclusive && allows_exclusive});
+  });
+  std::sort(locks.begin(), locks.end(), std::greater<>());
+  locks.erase(std::unique(locks.begin(), locks.end(),
+                          [](Lock left, Lock right) { return left.key_hash == right.key_hash; }),
+              locks.end());
+  return locks;
+}
+
+}  // namespace
+
+void send_retry_vote(WorkerEnvironment& environment, const StepRequest& step) {
+  environment.context.transport.send(step.coordinator, Vote{step.id, step.kind, VoteKind::kRetry});
+}
+
+void Participant::handle_step(const StepRequest& step) {
+  LocalWork work{primary_.id, nullptr, step.read_set, step.imported_results};
+  primary_.environment.evaluator.clear_output();
+  if (primary_.state.get_prepare_table().get_prepares().contains(step.id)) {
+    primary_.environment.count_event("duplicate_prepares_total",
+                                     "Ignored requests for a prepare that exists");
+  } else if (step.kind == StepKind::kProbe) {
+    primary_.replies.queue_message(step.coordinator, Vote{step.id, step.kind});
+  } else if (must_wait_for_catalog(step)) {
+    wait_for_key(step, kCatalogKey);
+  } else if (!bind_step(step, work)) {
+    send_retry_vote(primary_.environment, step);
+  } else if (takes_locks(step.kind)) {
+    run_prepare(step, work);
+  } else {
+    run_read(step, work);
+  }
+}
+
+void Participant::handle_resolution(const Resolution& resolution) {
+  primary_.waiters.remove_waiter(resolution.attempt);
+  const PrepareTable::PrepareMap& prepares = primary_.state.get_prepare_table().get_prepares();
+  for (auto entry = prepares.lower_bound({resolution.attempt});
+       entry != prepares.end() && entry->first.attempt == resolution.attempt;) {
+    const std::shared_ptr<const Prepare> prepare = (entry++)->second;
+    resolve_prepare(prepare, resolution.decision);
+  }
+  if (resolution.decision) {
+    primary_.replies.queue_message(
+        primary_.environment.get_primary_endpoint(resolution.attempt.home),
+        CommitAcknowledgement{resolution.attempt, primary_.id}, Urgency::kDeferred);
+  }
+}
+
+TimePoint Participant::poll() {
+  WorkerEnvironment& environment = primary_.environment;
+  const PrepareTable& prepares = primary_.state.get_prepare_table();
+  const bool is_view_changed = std::exchange(is_view_changed_, false);
+  if (prepares.empty()) {
+    prepare_times_.clear();
+    return kNever;
+  }
+  const TimePoint now = environment.now;
+  if (now < next_check_time_ && !is_view_changed) {
+    return next_check_time_;
+  }
+  const Duration interval = environment.settings.resolve_interval;
+  next_check_time_ = now + interval;
+  std::map<AttemptId, PrepareTimes> previous_times = std::exchange(prepare_times_, {});
+  for (const auto& entry : prepares.get_prepares()) {
+    const AttemptId& attempt = entry.first.attempt;
+    prepare_times_.insert(previous_times.extract(attempt));
+    PrepareTimes& times =
+        prepare_times_.try_emplace(attempt, PrepareTimes{now, next_check_time_}).first->second;
+    const Duration age = now - times.first_seen;
+    const bool is_blocking = primary_.waiters.is_blocking(attempt);
+    if (is_view_changed || now >= times.next_request || (is_blocking && age >= interval)) {
+      times.next_request = now + std::min(age, interval * kMaxResolveIntervalFactor);
+      environment.context.transport.send(environment.get_primary_endpoint(attempt.home),
+                                         ResolutionRequest{attempt, is_blocking});
+    }
+  }
+  return next_check_time_;
+}
+
+Duration Participant::get_oldest_prepare_age() const {
+  Duration oldest_age{};
+  for (const auto& [attempt, times] : prepare_times_) {
+    oldest_age = std::max(oldest_age, primary_.environment.now - times.first_seen);
+  }
+  return oldest_age;
+}
+
+bool Participant::bind_step(const StepRequest& step, LocalWork& work) {
+  WorkerEnvironment& environment = primary_.environment;
+  const Catalog& catalog = primary_.state.get_catalog();
+  const bool refuses_writes =
+      primary_.log.is_congested() || !environment.epochs.write_refusal.is_ok();
+  if (step.schema_version != catalog.get_version() ||
+      (step.kind == StepKind::kPrepare && refuses_writes)) {
+    return false;
+  }
+  if (!step.program.empty()) {
+    InternedProgram& program = environment.programs.intern_program(step.program);
+    if (!environment.programs.compile(program, catalog).is_ok() ||
+        !program_.bind(*program.compiled, step.parameters, step.hints, environment.topology)
+             .is_ok()) {
+      return false;
+    }
+    work.program = &program_;
+  }
+  index_changes_.clear();
+  const bool is_well_formed = visit_encoded<IndexChange>(
+      step.index_changes, [&](const IndexChange& change) { index_changes_.push_back(change); });
+  work.index_changes = index_changes_;
+  return is_well_formed;
+}
+
+bool Participant::must_wait_for_catalog(const StepRequest& step) const {
+  const PrepareTable& prepares = primary_.state.get_prepare_table();
+  // New prepares queue behind a waiting catalog change, which would otherwise starve.
+  return !prepares.empty() &&
+         (prepares.is_catalog_locked() || !step.catalog_change.empty() ||
+          (takes_locks(step.kind) && primary_.waiters.has_waiters(kCatalogKey)));
+}
+
+void Participant::run_read(const StepRequest& step, const LocalWork& work) {
+  WorkEvaluator& evaluator = primary_.environment.evaluator;
+  if (const auto key = evaluator.evaluate_unless_blocked(primary_.state, work, false)) {
+    wait_for_key(step, *key);
+    return;
+  }
+  Vote vote = build_vote(step);
+  vote.fingerprint = evaluator.compute_fingerprint(primary_.log.get_term());
+  if (step.kind == StepKind::kRead) {
+    primary_.environment.context.transport.send(step.coordinator, vote);
+  } else {
+    primary_.replies.queue_message(step.coordinator, vote);
+  }
+}
+
+void Participant::run_prepare(const StepRequest& step, const LocalWork& work) {
+  const PrepareTable& prepares = primary_.state.get_prepare_table();
+  PrepareRecord record{step.id, step.age, collect_locks(work, step.kind == StepKind::kPrepare)};
+  for (Lock lock : record.locks) {
+    // A shared lock does not overtake the waiters of its key.
+    lock.is_exclusive |= primary_.waiters.has_waiters(lock.key_hash);
+    if (is_lock_blocked(prepares, lock, step.id.attempt)) {
+      wait_for_key(step, lock.key_hash);
+      return;
+    }
+  }
+  primary_.environment.evaluator.evaluate(primary_.state, work);
+  Vote vote = build_vote(step);
+  // A step with a failure holds its locks too, so the abort is serialized like any other outcome.
+  if (vote.kind == VoteKind::kEvaluated) {
+    const ExecutionOutput& output = primary_.environment.evaluator.get_output();
+    if (step.kind == StepKind::kPrepare && !vote.failure.is_set()) {
+      record.reserved_bytes = std::max<std::int64_t>(output.memory_growth, 0);
+      record.effects = {output.write_set.get_view(), step.catalog_change};
+    }
+    vote.position = primary_.append_record(record);
+  }
+  primary_.replies.queue_message(step.coordinator, vote);
+}
+
+Vote Participant::build_vote(const StepRequest& step) {
+  const WorkEvaluator& evaluator = primary_.environment.evaluator;
+  Vote vote{step.id, step.kind,
+            evaluator.has_stale_hint() ? VoteKind::kStaleHint : VoteKind::kEvaluated,
+            primary_.state.get_epoch()};
+  vote.failure = evaluator.get_failure();
+  if (step.kind == StepKind::kValidate) {
+    return vote;
+  }
+  if (step.returns_read_set) {
+    read_set_.clear();
+    evaluator.write_read_set(primary_.id, read_set_);
+    vote.read_set = read_set_.get_view();
+  }
+  if (!vote.failure.is_set()) {
+    encoded_index_changes_.clear();
+    for (const IndexChange& change : evaluator.get_output().index_changes) {
+      encode(encoded_index_changes_, change);
+    }
+    vote.index_changes = encoded_index_changes_.get_view();
+    vote.results = evaluator.get_output().results.get_view();
+  }
+  return vote;
+}
+
+void Participant::wait_for_key(const StepRequest& step, std::uint64_t key_hash) {
+  const WaitResult result =
+      primary_.waiters.add_waiter(key_hash, {step.id.attempt, step.age, step.holds_locks,
+                                             !step.catalog_change.empty(), encode_to_string(step)});
+  if (result == WaitResult::kWaiting) {
+    primary_.environment.metrics.lock_waits.add();
+  } else {
+    send_retry_vote(primary_.environment, step);
+  }
+}
+
+void Participant::resolve_prepare(const std::shared_ptr<const Prepare>& prepare,
+                                  const std::optional<Decision>& decision) {
+  ResolveRecord record{prepare->record.id};
+  if (decision &&
+      std::find(decision->prepares.begin(), decision->prepares.end(),
+                PrepareLocation{primary_.id, prepare->position}) != decision->prepares.end()) {
+    primary_.advance_epoch(decision->commit_epoch);
+    record.commit_epoch = decision->commit_epoch;
+  }
+  primary_.append_record(record);
+  primary_.waiters.release_locks(*prepare);
+}
+
+}  // namespace tessdb

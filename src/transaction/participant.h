@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "transaction/primary_partition.h"
+
+namespace tessdb {
+
+// The participant of two-phase commit at one primary. It never decides a prepare by itself: it
+// asks the home's current primary until it gets a Resolution.
+class Participant {
+ public:
+  explicit Participant(PrimaryPartition& primary) : primary_(primary) {}
+
+  // Votes, or queues the step as a lock waiter.
+  void handle_step(const StepRequest& step);
+  void handle_resolution(const Resolution& resolution);
+
+  // Makes the next poll ask about every prepare, because a home may have a new primary.
+  void handle_view_change() { is_view_changed_ = true; }
+  // Asks about the prepares that are overdue. Returns the time of the next call.
+  TimePoint poll();
+
+  // The result is too low by at most `resolve_interval`, and restarts after a failover.
+  [[nodiscard]] Duration get_oldest_prepare_age() const;
+
+ private:
+  struct PrepareTimes {
+    TimePoint first_seen;
+    TimePoint next_request;
+  };
+
+  // Returns false if this partition cannot run `step` now, or cannot decode it.
+  bool bind_step(const StepRequest& step, LocalWork& work);
+  [[nodiscard]] bool must_wait_for_catalog(const StepRequest& step) const;
+  void run_read(const StepRequest& step, const LocalWork& work);
+  void run_prepare(const StepRequest& step, const LocalWork& work);
+  // Returns the vote for the last evaluation, valid until the next one.
+  Vote build_vote(const StepRequest& step);
+  void wait_for_key(const StepRequest& step, std::uint64_t key_hash);
+
+  void resolve_prepare(const std::shared_ptr<const Prepare>& prepare,
+                       const std::optional<Decision>& decision);
+
+  PrimaryPartition& primary_;
+  BoundProgram program_;
+  std::vector<IndexChange> index_changes_;
+  Buffer encoded_index_changes_;
+  Buffer read_set_;
+
+  std::map<AttemptId, PrepareTimes> prepare_times_;  // As of the last check.
+  TimePoint next_check_time_;
+  bool is_view_changed_ = true;
+};
+
+// Tells the coordinator of `step` to try again later.
+void send_retry_vote(WorkerEnvironment& environment, const StepRequest& step);
+
+}  // namespace tessdb

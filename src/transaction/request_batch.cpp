@@ -1,0 +1,116 @@
+#include "transaction/request_batch.h"
+
+#include "common/errors.h"
+
+namespace tessdb {
+
+void RequestBatch::add_request(const QueuedRequest& queued) {
+  const std::size_t queued_count = queues_[0].size() + queues_[1].size();
+  if (!is_below_limit(queued_count, primary_.environment.settings.max_batch_requests,
+                      queued.request)) [[unlikely]] {
+    primary_.environment.refuse_request(
+        queued.requester, RefusalReason::kOverloaded,
+        make_error(ErrorCode::kOverloaded, "partition {} has {} queued requests", primary_.id,
+                   queued_count));
+    return;
+  }
+  queues_[(queued.request.flags & kLowPriorityFlag) != 0 ? 1 : 0].push_back(queued);
+}
+
+void RequestBatch::execute_requests() {
+  for (std::vector<QueuedRequest>& queue : queues_) {
+    for (std::size_t offset = 0; offset < queue.size(); offset += kWindowSize) {
+      execute_window({queue.data() + offset, std::min(kWindowSize, queue.size() - offset)});
+    }
+    queue.clear();
+  }
+}
+
+void RequestBatch::refuse_all(RefusalReason reason, const Status& status) {
+  for (std::vector<QueuedRequest>& queue : queues_) {
+    for (const QueuedRequest& queued : queue) {
+      primary_.environment.refuse_request(queued.requester, reason, status);
+    }
+    queue.clear();
+  }
+}
+
+void RequestBatch::execute_window(std::span<const QueuedRequest> window) {
+  WorkEvaluator& evaluator = primary_.environment.evaluator;
+  std::array<bool, kWindowSize> is_local{};
+  for (std::size_t index = 0; index < window.size(); ++index) {
+    is_local[index] = bind_local_request(window[index], programs_[index]);
+  }
+  if (window.size() > 1) {
+    for (const PrefetchStage stage : {PrefetchStage::kIndex, PrefetchStage::kRow}) {
+      for (std::size_t index = 0; index < window.size(); ++index) {
+        if (is_local[index]) {
+          evaluator.prefetch_rows(primary_.state, programs_[index], primary_.id, stage);
+        }
+      }
+    }
+  }
+  for (std::size_t index = 0; index < window.size(); ++index) {
+    const QueuedRequest& queued = window[index];
+    if (check_backlog(queued) &&
+        !(is_local[index] && execute_local_request(queued, programs_[index]))) {
+      coordinator_.start_transaction(&queued.requester, {queued.payload, *queued.program});
+    }
+  }
+}
+
+bool RequestBatch::bind_local_request(const QueuedRequest& queued, BoundProgram& program) {
+  const ExecuteRequest& request = queued.request;
+  const Catalog& catalog = primary_.state.get_catalog();
+  const bool is_simple = request.read_set.empty() && (request.flags & kReturnReadSetFlag) == 0 &&
+                         request.header.timeout_milliseconds > 0;
+  return is_simple && request.schema_version == catalog.get_version() &&
+         !primary_.state.get_prepare_table().is_catalog_locked() &&
+         primary_.environment.programs.compile(*queued.program, catalog).is_ok() &&
+         !queued.program->compiled->can_change_unique_keys &&
+         bind_execute_request(request, *queued.program->compiled, primary_.environment.topology,
+                              program)
+             .is_ok() &&
+         program.get_partitions().size() == 1 && program.get_partitions()[0] == primary_.id;
+}
+
+bool RequestBatch::check_backlog(const QueuedRequest& queued) {
+  const std::size_t reply_bytes = primary_.replies.get_queued_bytes();
+  const bool is_admitted =
+      is_below_limit(reply_bytes, primary_.environment.settings.pending_reply_bytes,
+                     queued.request) &&
+      !(queued.request.identity && primary_.log.is_congested());
+  if (!is_admitted) [[unlikely]] {
+    primary_.environment.refuse_request(
+        queued.requester, RefusalReason::kOverloaded,
+        make_error(ErrorCode::kOverloaded,
+                   "partition {} waits for its replicas with {} bytes of replies", primary_.id,
+                   reply_bytes));
+  }
+  return is_admitted;
+}
+
+bool RequestBatch::execute_local_request(const QueuedRequest& queued, const BoundProgram& program) {
+  const std::optional<WriteIdentity>& identity = queued.request.identity;
+  const Requesters requesters(&queued.requester, 1);
+  if (identity && !outcomes_.admit_write(requesters, *identity, queued.request.last_seen_epoch)) {
+    return true;
+  }
+  WorkEvaluator& evaluator = primary_.environment.evaluator;
+  if (evaluator.evaluate_unless_blocked(primary_.state, {primary_.id, &program},
+                                        identity.has_value()) ||
+      evaluator.has_stale_hint()) [[unlikely]] {
+    return false;
+  }
+  const ExecutionOutput& output = evaluator.get_output();
+  const TransactionResult result{evaluator.get_failure(), {}, output.results.get_view()};
+  if (identity) {
+    outcomes_.finish_write(requesters, *identity, result, {output.write_set.get_view()});
+  } else {
+    outcomes_.finish_read(requesters, result, primary_.state.get_epoch(),
+                          primary_.log.request_barrier());
+  }
+  return true;
+}
+
+}  // namespace tessdb

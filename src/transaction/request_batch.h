@@ -1,0 +1,51 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "transaction/coordinator.h"
+
+namespace tessdb {
+
+// The views and `program` are valid until the end of the next poll.
+struct QueuedRequest {
+  Requester requester;
+  ExecuteRequest request;
+  ByteView payload;  // The encoding of `request`.
+  InternedProgram* program = nullptr;
+};
+
+// The ExecuteRequests that one primary has received since the last poll, and the fast path: a
+// request that needs neither another partition nor a locked key runs here, without allocating.
+// All others go to the Coordinator.
+class RequestBatch {
+ public:
+  RequestBatch(PrimaryPartition& primary, OutcomeService& outcomes, Coordinator& coordinator)
+      : primary_(primary), outcomes_(outcomes), coordinator_(coordinator) {}
+
+  // Refuses the request if the batch is full.
+  void add_request(const QueuedRequest& queued);
+  // Both leave the batch empty. Low-priority requests execute last.
+  void execute_requests();
+  void refuse_all(RefusalReason reason, const Status& status);
+
+ private:
+  // The number of requests whose cache misses overlap.
+  static constexpr std::size_t kWindowSize = 16;
+
+  void execute_window(std::span<const QueuedRequest> window);
+  // Returns false if the request is not valid, not simple or not for this partition alone.
+  bool bind_local_request(const QueuedRequest& queued, BoundProgram& program);
+  // Refuses the request and returns false if the partition has too much unconfirmed work.
+  bool check_backlog(const QueuedRequest& queued);
+  // Returns false if the request must wait for a lock or has a stale hint.
+  bool execute_local_request(const QueuedRequest& queued, const BoundProgram& program);
+
+  PrimaryPartition& primary_;
+  OutcomeService& outcomes_;
+  Coordinator& coordinator_;
+  std::array<std::vector<QueuedRequest>, 2> queues_;  // Normal priority, then low priority.
+  std::array<BoundProgram, kWindowSize> programs_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,127 @@
+#pragma once
+
+// The messages between the workers that run a multi-partition transaction. Each starts with the
+// partition whose primary handles it. docs/transactions.md describes the protocol.
+
+#include "partition/partition_state.h"
+#include "protocol/actor.h"
+#include "protocol/client_messages.h"
+
+namespace tessdb {
+
+// Why a transaction aborts. The default value means that it does not.
+struct Failure {
+  [[nodiscard]] bool is_set() const { return !status.is_ok(); }
+  // Returns true if serial execution would meet this failure before `other`. A failure without an
+  // operation, such as that of a read set, precedes all operations.
+  [[nodiscard]] bool precedes(const Failure& other) const {
+    return is_set() && (!other.is_set() || operation_index + 1 < other.operation_index + 1);
+  }
+
+  Status status;
+  std::uint32_t operation_index = kNoOperationIndex;
+};
+
+enum class StepKind : std::uint8_t {
+  kProbe,        // Votes under the reply rule, which shows that the partition is not stalled.
+  kRead,         // Evaluates without locks and votes at once.
+  kValidate,     // Repeats a kRead and votes, without results, under the reply rule.
+  kLockForRead,  // Prepares with shared locks and no effects.
+  kPrepare,
+};
+
+constexpr bool takes_locks(StepKind kind) { return kind >= StepKind::kLockForRead; }
+
+// Coordinator to participant. It has a catalog change, or index changes, or any of a program and a
+// read set, of which the participant evaluates its own part.
+struct StepRequest {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 0);
+  PartitionId partition;
+  PrepareId id;
+  Endpoint coordinator;
+  StepKind kind{};
+  TransactionAge age;
+  bool holds_locks = false;  // The attempt has other locking steps, so waiting could deadlock.
+  bool returns_read_set = false;
+  SchemaVersion schema_version;
+  ByteView catalog_change;
+  ByteView index_changes;  // Encoded IndexChanges, without a count.
+  ByteView read_set;
+  ByteView program;
+  ByteView hints;
+  ByteView parameters;
+  ByteView imported_results;
+};
+
+enum class VoteKind : std::uint8_t {
+  kEvaluated,  // A locking step holds its locks even if it has a failure.
+  kRetry,      // The step lost a lock conflict, or this worker cannot run it now.
+  kStaleHint,  // For the operation of `failure`.
+};
+
+struct Vote {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 1);
+  PrepareId id;
+  StepKind step_kind{};
+  VoteKind kind{};
+  Epoch epoch;
+  LogPosition position;           // Of the prepare record.
+  std::uint64_t fingerprint = 0;  // Equal for kRead and kValidate if nothing read was written.
+  Failure failure;
+  ByteView index_changes;
+  ByteView read_set;
+  ByteView results;
+};
+
+// Home to participant. Commits the attempt's prepares that `decision` names and aborts its others.
+struct Resolution {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 2);
+  PartitionId partition;
+  AttemptId attempt;
+  std::optional<Decision> decision;
+};
+
+// Participant to home, under the reply rule: `participant` has no prepare of a committed attempt.
+struct CommitAcknowledgement {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 3);
+  AttemptId attempt;
+  PartitionId participant;
+};
+
+// Participant to home. The answer is a Resolution, unless the attempt is still running.
+struct ResolutionRequest {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 4);
+  AttemptId attempt;
+  PartitionId participant;
+  bool is_blocking = false;  // Another transaction needs a lock of this attempt.
+};
+
+// Primary to another replica, which answers once the digest of the record at `lsn` is complete.
+struct ReplicaDigestRequest {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 5);
+  PartitionId partition;
+  Lsn lsn = 0;
+};
+
+struct ReplicaDigestReply {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 6);
+  PartitionId partition;
+  Lsn lsn = 0;
+  StateDigest digest;
+};
+
+// Calls `visit` with each T of `encoded`, a sequence without a count. Returns false if it stops at
+// a malformed element.
+template <typename T, typename Visitor>
+bool visit_encoded(ByteView encoded, Visitor&& visit) {
+  for (Decoder decoder(encoded); !decoder.get_remainder().empty();) {
+    const T element = decoder.read<T>();
+    if (!decoder.is_ok()) {
+      return false;
+    }
+    visit(element);
+  }
+  return true;
+}
+
+}  // namespace tessdb

@@ -1,0 +1,106 @@
+#include "transaction/transaction_plan.h"
+
+#include <algorithm>
+
+#include "common/errors.h"
+
+namespace tessdb {
+
+TransactionPlan::TransactionPlan(ByteView payload, InternedProgram& program)
+    : program_(program.shared_from_this()) {
+  payload_.append(payload);
+  Decoder(payload_.get_view()).read_into(request_);
+}
+
+TransactionPlan::TransactionPlan(const SchemaChangeRequest& request)
+    : request_{request.header, ExecuteMode::kWrite, 0, request.identity} {
+  payload_.append(request.change.bytes);
+}
+
+Status TransactionPlan::bind_request(const PrimaryPartition& home) {
+  home_ = home.id;
+  participants_.clear();
+  TESSDB_RETURN_IF_ERROR(changes_catalog() ? bind_catalog_change(home) : bind_program(home));
+
+  const bool is_well_formed = visit_encoded<ReadSetEntry>(
+      request_.read_set,
+      [&](const ReadSetEntry& entry) { participants_.push_back(entry.partition); });
+  std::sort(participants_.begin(), participants_.end());
+  if (!is_well_formed ||
+      (!participants_.empty() &&
+       participants_.back().value >= home.environment.topology.get_partition_count())) {
+    return make_error(ErrorCode::kInvalidArgument, "the read_set of {} bytes is malformed",
+                      request_.read_set.size());
+  }
+  const auto unique_end = std::unique(participants_.begin(), participants_.end());
+  participants_.erase(
+      std::remove(participants_.begin(), unique_end, last_participant_.value_or(home_)),
+      participants_.end());
+  return {};
+}
+
+LocalWork TransactionPlan::get_local_work() const {
+  if (!is_local(home_)) {
+    return {home_};
+  }
+  return {home_, has_operations(home_) ? &bound_program_ : nullptr, request_.read_set};
+}
+
+void TransactionPlan::describe_step(StepRequest& step) const {
+  step.catalog_change = get_catalog_change();
+  step.read_set = request_.read_set;
+  if (has_operations(step.partition)) {
+    step.program = program_->encoded;
+    step.hints = request_.hints;
+    step.parameters = request_.parameters.bytes;
+  }
+}
+
+Status TransactionPlan::bind_catalog_change(const PrimaryPartition& home) {
+  const std::optional<CatalogChange> change = decode<CatalogChange>(payload_.get_view());
+  if (!change) {
+    return make_error(ErrorCode::kInvalidArgument, "the schema change of {} bytes is malformed",
+                      payload_.size());
+  }
+  const Catalog& catalog = home.state.get_catalog();
+  request_.schema_version = catalog.get_version();
+  catalog_status_ = catalog.apply_change(*change).get_status();
+  if (catalog_status_.is_ok()) {
+    for (std::uint32_t index = 0; index < home.environment.topology.get_partition_count();
+         ++index) {
+      participants_.push_back({static_cast<std::uint16_t>(index)});
+    }
+  }
+  return {};
+}
+
+Status TransactionPlan::bind_program(const PrimaryPartition& home) {
+  if (program_->encoded.empty()) {
+    return {};  // The request only validates its read set.
+  }
+  TESSDB_RETURN_IF_ERROR(home.environment.programs.compile(*program_, home.state.get_catalog()));
+  compiled_program_ = program_->compiled;
+  TESSDB_RETURN_IF_ERROR(bind_execute_request(request_, *compiled_program_,
+                                              home.environment.topology, bound_program_));
+  const std::span<const PartitionId> partitions = bound_program_.get_partitions();
+  participants_.assign(partitions.begin(), partitions.end());
+  if (bound_program_.get_home() != home_) {
+    last_participant_ = bound_program_.get_home();
+  }
+  return {};
+}
+
+bool TransactionPlan::has_operations(PartitionId partition) const {
+  const std::span<const PartitionId> partitions = bound_program_.get_partitions();
+  return std::binary_search(partitions.begin(), partitions.end(), partition);
+}
+
+Status bind_execute_request(const ExecuteRequest& request, const CompiledProgram& program,
+                            const Topology& topology, BoundProgram& bound_program) {
+  if (request.mode == ExecuteMode::kRead && !program.is_read_only) [[unlikely]] {
+    return {ErrorCode::kInvalidArgument, "the mode is read, but the program has a write operation"};
+  }
+  return bound_program.bind(program, request.parameters.bytes, request.hints, topology);
+}
+
+}  // namespace tessdb

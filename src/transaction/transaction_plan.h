@@ -1,0 +1,69 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "transaction/primary_partition.h"
+
+namespace tessdb {
+
+// A copy of a request, and the partitions that evaluate it under the home's current catalog.
+class TransactionPlan {
+ public:
+  // `payload` is a well-formed ExecuteRequest, and `program` is the program that it names.
+  TransactionPlan(ByteView payload, InternedProgram& program);
+  explicit TransactionPlan(const SchemaChangeRequest& request);
+
+  // Validates the request and finds its partitions. Only the next four functions may precede it.
+  Status bind_request(const PrimaryPartition& home);
+
+  [[nodiscard]] const ExecuteRequest& get_request() const { return request_; }
+  [[nodiscard]] std::size_t get_size() const { return payload_.size(); }
+  [[nodiscard]] bool changes_catalog() const { return program_ == nullptr; }
+  [[nodiscard]] ByteView get_catalog_change() const {
+    return changes_catalog() ? payload_.get_view() : ByteView();
+  }
+
+  // Returns why the catalog change does not apply, which aborts the transaction.
+  [[nodiscard]] const Status& get_catalog_status() const { return catalog_status_; }
+  // Returns true if the coordinator evaluates the work of `partition` itself, without locks.
+  [[nodiscard]] bool is_local(PartitionId partition) const {
+    return partition == home_ && !last_participant_;
+  }
+  // Returns the partitions that are sent their operations first, in parallel.
+  [[nodiscard]] std::span<const PartitionId> get_participants() const {
+    return {participants_.data(), participants_.size()};
+  }
+  // Returns the partition of the program's home operations if it is not the home in the
+  // transaction's ID, as after a corrected hint. It needs the results of all other partitions, so
+  // the ID's home is then an ordinary participant.
+  [[nodiscard]] std::optional<PartitionId> get_last_participant() const {
+    return last_participant_;
+  }
+
+  // Returns the operations and validations that the coordinator evaluates itself.
+  [[nodiscard]] LocalWork get_local_work() const;
+  // Fills in what step.partition evaluates.
+  void describe_step(StepRequest& step) const;
+
+ private:
+  Status bind_catalog_change(const PrimaryPartition& home);
+  Status bind_program(const PrimaryPartition& home);
+  [[nodiscard]] bool has_operations(PartitionId partition) const;
+
+  Buffer payload_;
+  ExecuteRequest request_;                    // Points into `payload_`.
+  std::shared_ptr<InternedProgram> program_;  // Null for a catalog change.
+
+  PartitionId home_;
+  std::shared_ptr<const CompiledProgram> compiled_program_;  // Null if there is no operation.
+  BoundProgram bound_program_;
+  Status catalog_status_;
+  boost::container::small_vector<PartitionId, 4> participants_;
+  std::optional<PartitionId> last_participant_;
+};
+
+// Checks that the request's mode allows `program`, and binds the request's parameters and hints.
+Status bind_execute_request(const ExecuteRequest& request, const CompiledProgram& program,
+                            const Topology& topology, BoundProgram& bound_program);
+
+}  // namespace tessdb

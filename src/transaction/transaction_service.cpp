@@ -1,0 +1,328 @@
+#include "transaction/transaction_service.h"
+
+#include "common/errors.h"
+#include "transaction/partition_server.h"
+#include "transaction/request_forwarder.h"
+
+namespace tessdb {
+namespace {
+
+constexpr Duration kGaugeInterval = 100ms;
+
+// Returns std::nullopt unless `type` is a request, other than ExecuteRequest, that has a reply.
+std::optional<Role> find_required_role(MessageType type) {
+  if (type == SchemaChangeRequest::kType) {
+    return Role::kAdmin;
+  }
+  if (type == OutcomeRequest::kType) {
+    return Role::kWrite;
+  }
+  const bool is_read = type == HintRequest::kType || type == CatalogRequest::kType ||
+                       type == OpenScanRequest::kType || type == ScanPageRequest::kType ||
+                       type == DigestRequest::kType;
+  return is_read ? std::optional(Role::kRead) : std::nullopt;
+}
+
+}  // namespace
+
+struct TransactionService::Replica {
+  explicit Replica(WorkerEnvironment& environment)
+      : state(environment.random(), environment.settings.retained_result_bytes) {}
+
+  PartitionState state;
+  std::unique_ptr<PartitionServer> server;  // Null unless this worker is the primary.
+};
+
+TransactionService::TransactionService(const ActorContext& context)
+    : environment_(std::make_unique<WorkerEnvironment>(context)),
+      forwarder_(std::make_unique<RequestForwarder>(*environment_)) {
+  const Topology& topology = context.config.topology;
+  const std::vector<PartitionId> partitions =
+      topology.get_partitions(topology.get_group(context.self.node), context.get_worker_index());
+  first_partition_ = partitions.front();
+  replicas_.resize(partitions.size());
+  for (std::unique_ptr<Replica>& replica : replicas_) {
+    replica = std::make_unique<Replica>(*environment_);
+  }
+}
+
+TransactionService::~TransactionService() = default;
+
+template <typename Visitor>
+void TransactionService::visit_servers(Visitor&& visit) {
+  for (const std::unique_ptr<Replica>& replica : replicas_) {
+    if (replica->server) {
+      visit(*replica->server);
+    }
+  }
+}
+
+ReplicatedState& TransactionService::get_state(PartitionId partition) {
+  return find_replica(partition)->state;
+}
+
+void TransactionService::handle_message(const Message& message, TimePoint now) {
+  environment_->now = now;
+  const MessageType type = message.type;
+  if (type == ExecuteRequest::kType) [[likely]] {
+    handle_execute_request(message);
+  } else if (get_family(type) == MessageFamily::kTransaction || type == AcknowledgeResults::kType ||
+             type == CloseScan::kType) {
+    handle_notification(message);
+  } else if (const std::optional<Role> required_role = find_required_role(type)) {
+    handle_other_request(message, *required_role);
+  } else if (get_family(type) == MessageFamily::kLocal) {
+    handle_local_message(message);
+  } else if (type == Ping::kType) {
+    environment_->context.transport.send(message.sender, Pong());
+  } else if (!dispatch_message<RegisterProgram>(message, [&](const auto& registration) {
+               environment_->programs.register_program(message.sender, registration);
+             })) {
+    forwarder_->relay_answer(message);
+  }
+}
+
+void TransactionService::handle_link_failure(Endpoint peer, LinkFailure /*failure*/,
+                                             std::string_view /*reason*/, TimePoint now) {
+  environment_->now = now;
+  if (peer.is_client()) {
+    environment_->programs.remove_client(peer);
+    return;
+  }
+  forwarder_->handle_link_failure(peer);
+  visit_servers([&](PartitionServer& server) { server.handle_link_failure(peer); });
+}
+
+TimePoint TransactionService::poll(TimePoint now) {
+  environment_->now = now;
+  TimePoint wake_time = forwarder_->poll();
+  visit_servers([&](PartitionServer& server) { wake_time = std::min(wake_time, server.poll()); });
+  environment_->programs.release_programs();
+  for (const std::unique_ptr<Replica>& replica : replicas_) {
+    if (replica->state.run_background_step(environment_->settings.scan_page_bytes)) {
+      wake_time = now;
+    }
+  }
+  if (now >= next_gauge_time_) {
+    next_gauge_time_ = now + kGaugeInterval;
+    update_gauges();
+  }
+  return std::min(wake_time, next_gauge_time_);
+}
+
+void TransactionService::start_primary(PartitionId partition, PrimaryLog& log, TimePoint now) {
+  environment_->now = now;
+  TESSDB_CHECK(environment_->has_view());
+  environment_->programs.invalidate_compilations();
+  Replica& replica = *find_replica(partition);
+  replica.server = std::make_unique<PartitionServer>(*environment_, partition, replica.state, log);
+}
+
+void TransactionService::stop_primary(PartitionId partition, TimePoint now) {
+  environment_->now = now;
+  if (const std::unique_ptr<PartitionServer> server = std::move(find_replica(partition)->server)) {
+    server->refuse_all(
+        RefusalReason::kNotPrimary,
+        make_error(ErrorCode::kUnavailable, "node {} is no longer the primary of partition {}",
+                   environment_->context.self.node, partition));
+  }
+  environment_->programs.invalidate_compilations();
+}
+
+TransactionService::Replica* TransactionService::find_replica(PartitionId partition) {
+  const auto index = static_cast<std::size_t>(partition.value) - first_partition_.value;
+  return index < replicas_.size() ? replicas_[index].get() : nullptr;
+}
+
+PartitionServer* TransactionService::find_server(PartitionId partition) {
+  Replica* replica = find_replica(partition);
+  return replica == nullptr ? nullptr : replica->server.get();
+}
+
+void TransactionService::handle_execute_request(const Message& message) {
+  QueuedRequest queued{.payload = message.payload};
+  ExecuteRequest& request = queued.request;
+  Decoder decoder(message.payload);
+  decoder.read_into(request);
+  const bool is_write = request.mode == ExecuteMode::kWrite;
+  queued.requester = {message.sender, request.header.request_id, environment_->now,
+                      (request.flags & kReplyWhenDurableFlag) != 0};
+  if (!decoder.is_complete() || request.mode > ExecuteMode::kDryRun ||
+      is_write != request.identity.has_value()) [[unlikely]] {
+    refuse_malformed_request(message, queued.requester);
+    return;
+  }
+  if (!admit_request(message, queued.requester, request.header,
+                     is_write ? Role::kWrite : Role::kRead)) [[unlikely]] {
+    return;
+  }
+  queued.program = environment_->programs.find_program(message.sender, request);
+  if (queued.program == nullptr) [[unlikely]] {
+    environment_->refuse_request(
+        queued.requester, RefusalReason::kUnknownProgram,
+        make_error(ErrorCode::kNotFound, "program_id {} is not registered", request.program_id));
+  } else if (PartitionServer* server = find_server(request.header.partition)) [[likely]] {
+    server->add_execute_request(queued);
+  } else {
+    request.program_id = kInlineProgramId;
+    request.inline_program = queued.program->encoded;
+    forward_request(queued.requester, request.header, message.type, encode_to_string(request));
+  }
+}
+
+void TransactionService::handle_other_request(const Message& message, Role required_role) {
+  Decoder decoder(message.payload);
+  const auto header = decoder.read<RequestHeader>();
+  const Requester requester{message.sender, header.request_id, environment_->now};
+  if (!decoder.is_ok()) {
+    refuse_malformed_request(message, requester);
+    return;
+  }
+  if (!admit_request(message, requester, header, required_role)) {
+    return;
+  }
+  if (PartitionServer* server = find_server(header.partition); server == nullptr) {
+    forward_request(requester, header, message.type, message.payload);
+  } else if (!server->handle_request(requester, message)) {
+    refuse_malformed_request(message, requester);
+  }
+}
+
+bool TransactionService::admit_request(const Message& message, const Requester& requester,
+                                       const RequestHeader& header, Role required_role) {
+  const std::uint32_t partition_count = environment_->topology.get_partition_count();
+  if (message.role < required_role) [[unlikely]] {
+    environment_->refuse_request(
+        requester, RefusalReason::kInvalid,
+        make_error(ErrorCode::kPermissionDenied, "user {} needs the role {} for this request",
+                   message.user, required_role == Role::kAdmin ? "admin" : "write"));
+  } else if (header.partition.value >= partition_count) [[unlikely]] {
+    environment_->refuse_request(
+        requester, RefusalReason::kInvalid,
+        make_error(ErrorCode::kInvalidArgument, "partition is {}; expected less than {}",
+                   header.partition, partition_count));
+  } else if (!environment_->serving_status.is_ok()) [[unlikely]] {
+    environment_->refuse_request(requester, RefusalReason::kNotServing,
+                                 environment_->serving_status);
+  } else {
+    return true;
+  }
+  return false;
+}
+
+void TransactionService::forward_request(const Requester& requester, const RequestHeader& header,
+                                         MessageType type, ByteView payload) {
+  const Endpoint self = environment_->context.self;
+  if (requester.endpoint.is_client() && environment_->has_view() &&
+      environment_->get_primary_endpoint(header.partition) != self) {
+    forwarder_->forward_request(requester, header, type, payload);
+    return;
+  }
+  environment_->refuse_request(
+      requester, RefusalReason::kNotPrimary,
+      make_error(ErrorCode::kUnavailable, "node {} is not serving as the primary of partition {}",
+                 self.node, header.partition));
+}
+
+void TransactionService::refuse_malformed_request(const Message& message,
+                                                  const Requester& requester) {
+  environment_->refuse_request(
+      requester, RefusalReason::kInvalid,
+      make_error(ErrorCode::kInvalidArgument, "malformed request of type {:#06x} and {} bytes",
+                 static_cast<unsigned>(message.type), message.payload.size()));
+}
+
+void TransactionService::handle_notification(const Message& message) {
+  Replica* replica = find_replica(Decoder(message.payload).read<PartitionId>());
+  if (replica == nullptr) {
+    return;
+  }
+  dispatch_message<ReplicaDigestRequest>(message, [&](const ReplicaDigestRequest& request) {
+    if (const std::optional<StateDigest> digest = replica->state.get_digest(request.lsn)) {
+      environment_->context.transport.send(
+          message.sender, ReplicaDigestReply{request.partition, request.lsn, *digest});
+    }
+  });
+  dispatch_message<AcknowledgeResults>(message, [&](const AcknowledgeResults& results) {
+    if (message.role >= Role::kWrite) {
+      replica->state.free_acknowledged_replies(results.session, results.acknowledged_below);
+    }
+  });
+  if (replica->server) {
+    replica->server->handle_notification(message);
+  } else {
+    dispatch_message<StepRequest>(
+        message, [&](const StepRequest& step) { send_retry_vote(*environment_, step); });
+  }
+}
+
+void TransactionService::handle_local_message(const Message& message) {
+  dispatch_message<InstallView>(message,
+                                [&](const InstallView& install) { install_view(install.view); });
+  dispatch_message<EpochUpdate>(message, [&](const EpochUpdate& update) {
+    environment_->epochs = update;
+    visit_servers(std::mem_fn(&PartitionServer::handle_epoch_update));
+  });
+  dispatch_message<ServingUpdate>(message, [&](const ServingUpdate& update) {
+    Status& status = environment_->serving_status;
+    status = Status();
+    if (!update.is_serving) {
+      status = make_error(ErrorCode::kUnavailable, "node {} is not serving: {}",
+                          environment_->context.self.node, update.reason);
+      forwarder_->interrupt_all(status);
+      visit_servers(
+          [&](PartitionServer& server) { server.refuse_all(RefusalReason::kNotServing, status); });
+    }
+  });
+}
+
+void TransactionService::install_view(const View& view) {
+  environment_->view = view;
+  forwarder_->handle_view_change();
+  visit_servers(std::mem_fn(&PartitionServer::handle_view_change));
+}
+
+void TransactionService::update_gauges() {
+  const auto set_gauge = [&](std::string_view name, std::string_view help, std::int64_t value) {
+    environment_->context.metrics.get_gauge(name, help).set(value);
+  };
+  const auto sum_states = [&](auto&& get_value) {
+    std::int64_t sum = 0;
+    for (const std::unique_ptr<Replica>& replica : replicas_) {
+      sum += get_value(replica->state);
+    }
+    return sum;
+  };
+  set_gauge("memory_used_bytes", "Size of the rows and indexes",
+            sum_states([](auto& state) { return state.get_store().get_logical_bytes(); }));
+  set_gauge("memory_allocated_bytes", "Memory held for rows and indexes, with free blocks",
+            sum_states([](auto& state) { return state.get_store().get_allocated_bytes(); }));
+  set_gauge("memory_limit_bytes", "Value of memory_used_bytes above which growing writes abort",
+            environment_->settings.memory_limit_bytes / environment_->topology.worker_count);
+  set_gauge("rows", "Rows and unique-key entries",
+            sum_states([](auto& state) { return state.get_store().get_row_count(); }));
+  set_gauge(
+      "locked_keys", "Keys that prepared transactions have locked",
+      sum_states([](auto& state) { return state.get_prepare_table().get_locked_key_count(); }));
+  set_gauge("prepared_transactions", "Unresolved prepares", sum_states([](auto& state) {
+              return state.get_prepare_table().get_prepares().size();
+            }));
+  set_gauge("decisions", "Commit decisions that wait for a participant's acknowledgement",
+            sum_states([](auto& state) { return state.get_decisions().size(); }));
+  set_gauge("sessions", "Client sessions whose outcomes are retained, counted for each partition",
+            sum_states([](auto& state) { return state.get_outcomes().get_session_count(); }));
+  set_gauge("retained_result_bytes", "Results kept for resent transactions",
+            sum_states([](auto& state) { return state.get_outcomes().get_reply_bytes(); }));
+
+  Duration oldest_prepare_age{};
+  std::size_t running_count = 0;
+  visit_servers([&](const PartitionServer& server) {
+    oldest_prepare_age = std::max(oldest_prepare_age, server.get_oldest_prepare_age());
+    running_count += server.get_running_transaction_count();
+  });
+  set_gauge("oldest_prepare_age_milliseconds", "Age of the oldest unresolved prepare",
+            oldest_prepare_age / 1ms);
+  set_gauge("running_transactions", "Transactions that wait for locks or votes", running_count);
+}
+
+}  // namespace tessdb

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "storage/executor.h"
+#include "transaction/transaction_messages.h"
+
+namespace tessdb {
+
+// An element of ExecuteRequest::read_set. It names the partition because each one has its own
+// versions for the rows of a reference table.
+struct ReadSetEntry {
+  PartitionId partition;
+  RowRead read;
+};
+
+// The part of a transaction that one partition evaluates.
+struct LocalWork {
+  // Calls `visit` with each Lock that a write transaction needs. Keys may repeat.
+  template <typename Visitor>
+  void visit_locks(Visitor&& visit) const {
+    if (program != nullptr) {
+      for (const OperationRoute& route : program->get_routes()) {
+        if (route.partition == partition || route.is_reference) {
+          visit(Lock{route.key_hash, route.is_write});
+        }
+      }
+    }
+    visit_validated_reads([&](const RowRead& read) { visit(Lock{read.key_hash, false}); });
+    for (const IndexChange& change : index_changes) {
+      visit(Lock{change.entry.get_hash(), true});
+    }
+  }
+
+  template <typename Visitor>
+  void visit_validated_reads(Visitor&& visit) const {
+    visit_encoded<ReadSetEntry>(read_set, [&](const ReadSetEntry& entry) {
+      if (entry.partition == partition) {
+        visit(entry.read);
+      }
+    });
+  }
+
+  PartitionId partition;
+  const BoundProgram* program = nullptr;  // Null if the partition executes no operation.
+  ByteView read_set;                      // Of all partitions.
+  ByteView imported_results;
+  std::span<const IndexChange> index_changes;  // Of this partition; excludes the other work.
+};
+
+// Returns true if a prepare of an attempt other than `attempt` holds a lock that excludes `lock`.
+bool is_lock_blocked(const PrepareTable& prepares, Lock lock, const AttemptId& attempt = {});
+
+// Evaluates LocalWork without changing the partition, for the home and for participants alike.
+// Each worker has one, and its results are valid until the next evaluation.
+class WorkEvaluator {
+ public:
+  explicit WorkEvaluator(std::uint64_t partition_memory_limit)
+      : memory_limit_(partition_memory_limit) {}
+
+  // If `work` has index changes, adds them to the output, which must have no failure. Otherwise
+  // replaces the output: validates the read set, then executes the program.
+  void evaluate(const PartitionState& state, const LocalWork& work);
+  // Like evaluate, for work that takes no locks. Returns the key for which it must wait instead: a
+  // write waits for any conflicting lock, and a read only for a pending write of what it reads.
+  std::optional<std::uint64_t> evaluate_unless_blocked(const PartitionState& state,
+                                                       const LocalWork& work, bool is_write);
+  void clear_output();
+
+  [[nodiscard]] const Failure& get_failure() const { return failure_; }
+  [[nodiscard]] bool has_stale_hint() const {
+    return failure_.is_set() && get_output().has_stale_hint;
+  }
+  [[nodiscard]] const ExecutionOutput& get_output() const { return executor_.get_output(); }
+
+  // Returns a value that differs between two evaluations in `term` if a row that they read was
+  // written in between.
+  [[nodiscard]] std::uint64_t compute_fingerprint(Term term) const;
+  // Appends the program's reads as ReadSetEntries.
+  void write_read_set(PartitionId partition, Buffer& output) const;
+
+  void prefetch_rows(const PartitionState& state, const BoundProgram& program,
+                     PartitionId partition, PrefetchStage stage) {
+    executor_.prefetch_rows(state.get_store(), program, partition, stage);
+  }
+
+ private:
+  [[nodiscard]] std::optional<std::uint64_t> find_pending_write(const PrepareTable& prepares,
+                                                                const LocalWork& work) const;
+  [[nodiscard]] std::uint64_t get_memory_limit(const PartitionState& state) const;
+  void record_status(Status status);
+
+  std::uint64_t memory_limit_;
+  Executor executor_;
+  Failure failure_;
+};
+
+}  // namespace tessdb

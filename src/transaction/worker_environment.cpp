@@ -1,0 +1,37 @@
+#include "transaction/worker_environment.h"
+
+#include "common/errors.h"
+
+namespace tessdb {
+
+WorkerEnvironment::WorkerEnvironment(const ActorContext& actor_context)
+    : context(actor_context),
+      settings(context.config.transaction),
+      topology(context.config.topology),
+      metrics(context.metrics),
+      evaluator(settings.memory_limit_bytes / topology.get_partitions_per_group()),
+      random(context.random_seed),
+      serving_status(make_error(ErrorCode::kUnavailable, "node {} has not joined a cluster yet",
+                                context.self.node)) {}
+
+Timestamp WorkerEnvironment::get_wall_time() const {
+  return Timestamp(
+      std::chrono::duration_cast<Timestamp::duration>(context.process.get_unix_time(now)));
+}
+
+void WorkerEnvironment::refuse_request(const Requester& requester, RefusalReason reason,
+                                       const Status& status, std::uint32_t operation_index) {
+  metrics.count_refusal(reason);
+  const Epoch epoch = has_view() ? std::max(epochs.announced, {view.get_generation(), 1}) : Epoch();
+  context.transport.send(requester.endpoint, Refusal{requester.request_id, reason, status,
+                                                     view.number, epoch, operation_index});
+}
+
+void WorkerEnvironment::refuse_requests(Requesters requesters, RefusalReason reason,
+                                        const Status& status, std::uint32_t operation_index) {
+  for (const Requester& requester : requesters) {
+    refuse_request(requester, reason, status, operation_index);
+  }
+}
+
+}  // namespace tessdb

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <optional>
+#include <random>
+#include <span>
+
+#include "protocol/actor.h"
+#include "protocol/local_messages.h"
+#include "transaction/program_registry.h"
+#include "transaction/transaction_metrics.h"
+#include "transaction/work_evaluator.h"
+
+namespace tessdb {
+
+// The sender of one request: a client, or a worker that forwards for one.
+struct Requester {
+  Endpoint endpoint;
+  RequestId request_id = 0;
+  TimePoint arrival_time;
+  bool waits_for_durability = false;
+};
+
+// The sends of one transaction. Empty for a transaction that the server started.
+using Requesters = std::span<const Requester>;
+
+// Returns true if a queue of `size` admits `request`. Low priority may fill half of `limit`.
+inline bool is_below_limit(std::size_t size, std::size_t limit, const ExecuteRequest& request) {
+  return ((request.flags & kLowPriorityFlag) != 0 ? 2 * size : size) < limit;
+}
+
+// What the transaction components of one worker share.
+struct WorkerEnvironment {
+  explicit WorkerEnvironment(const ActorContext& actor_context);
+
+  // Precondition: has_view().
+  [[nodiscard]] Endpoint get_primary_endpoint(PartitionId partition) const {
+    return get_worker_endpoint(view.get_primary(partition), topology.get_worker_index(partition));
+  }
+  [[nodiscard]] bool has_view() const { return view.number != ViewNumber(); }
+  [[nodiscard]] Timestamp get_wall_time() const;
+
+  void refuse_request(const Requester& requester, RefusalReason reason, const Status& status,
+                      std::uint32_t operation_index = 0);
+  void refuse_requests(Requesters requesters, RefusalReason reason, const Status& status,
+                       std::uint32_t operation_index = 0);
+  // Counts a rare event.
+  void count_event(std::string_view name, std::string_view help) const {
+    context.metrics.get_counter(name, help).add();
+  }
+
+  const ActorContext context;
+  const TransactionSettings& settings;
+  const Topology topology;
+  TransactionMetrics metrics;
+  ProgramRegistry programs;
+  WorkEvaluator evaluator;
+  std::mt19937_64 random;
+
+  TimePoint now;  // Of the current call into the service.
+  View view;      // Its number is 0 before the first InstallView.
+  EpochUpdate epochs;
+  Status serving_status;  // An error while the node refuses all requests.
+};
+
+}  // namespace tessdb
