@@ -16,6 +16,12 @@
 namespace tessdb {
 
 class ClientDriver;
+struct Topology;
+
+struct KeyLocation {
+  PartitionId partition;
+  GroupId group;
+};
 
 // A connection to a cluster. ClientOptions::threading determines its thread safety.
 class Client final : public AsyncClient {
@@ -62,6 +68,11 @@ class Client final : public AsyncClient {
   TransactionResult run_optimistic(const std::function<Status(OptimisticTransaction&)>& body,
                                    const TransactionOptions& options = {});
 
+  // Returns where the rows with these partition key values are stored, for grouping bulk writes.
+  // The values must have their columns' types. Neither method blocks, and both are thread-safe.
+  [[nodiscard]] KeyLocation locate_key(Parameters partition_key) const;
+  [[nodiscard]] std::size_t get_partition_count() const;
+
   // The remaining methods require Threading::kCallerDriven, and must not be called from a callback.
 
   // Sends submitted calls, waits up to `max_wait` for input, and runs callbacks. The timeout of a
@@ -76,11 +87,13 @@ class Client final : public AsyncClient {
   friend class OptimisticTransaction;
 
   explicit Client(std::unique_ptr<ClientDriver> driver);
+  static Result<std::unique_ptr<Client>> finish_connecting(std::unique_ptr<ClientDriver> driver);
 
   void submit(const Submission& submission, TransactionCallback&& callback) override;
   void post(std::function<void(ClientComponents&)> task) override;
 
   std::unique_ptr<ClientDriver> driver_;
+  std::unique_ptr<const Topology> topology_;
 };
 
 }  // namespace tessdb

@@ -93,17 +93,19 @@ class [[nodiscard]] TransactionResult {
   [[nodiscard]] std::optional<std::uint32_t> get_failed_operation() const {
     return summary_.failed_operation;
   }
-  // Returns std::nullopt for a read-only transaction, and for a write that was never sent.
+  // Returns std::nullopt for a read-only transaction, and for a write that failed before routing.
   [[nodiscard]] const std::optional<TransactionId>& get_id() const { return summary_.id; }
   // Returns the commit epoch, or an upper bound of the epochs of everything that was read. It is
   // Epoch{} if no server reported one.
   [[nodiscard]] Epoch get_epoch() const { return summary_.epoch; }
 
   // Returns the number of operation results, which is 0 after an error.
-  [[nodiscard]] std::size_t size() const { return results_.size() - summary_.first_operation; }
+  [[nodiscard]] std::size_t size() const {
+    return is_ok() ? results_.size() - summary_.first_operation : 0;
+  }
   // Both throw std::out_of_range if the index is not below size().
   const OperationResult& operator[](std::size_t operation_index) const {
-    return results_[summary_.first_operation + operation_index];
+    return results_[is_ok() ? summary_.first_operation + operation_index : results_.size()];
   }
   const OperationResult& operator[](const OperationBuilder& operation) const {
     return (*this)[operation.get_index()];
@@ -120,6 +122,9 @@ class [[nodiscard]] TransactionResult {
     Epoch epoch;
     std::size_t first_operation = 0;  // Earlier elements of `results_` are hidden.
   };
+
+  // Returns a copy in which `first_operation` has the index 0.
+  TransactionResult copy_from_operation(std::uint32_t first_operation) const;
 
   Summary summary_;
   ResultSet results_;

@@ -47,11 +47,16 @@ class ClientCore final : public Actor, public AsyncClient {
   // Returns when poll will start the queued calls, or kNever if there is none.
   [[nodiscard]] TimePoint get_next_start_time() const;
 
-  // Completes every unfinished call, and those that their callbacks start, with an error.
+  // Completes every unfinished call with an error. Calls that their callbacks make never start.
   void cancel_calls();
 
  private:
+  void handle_admin_message(const Message& message);
+  void run_tasks();
+
   std::unique_ptr<ClientComponents> components_;
+  decltype(ClientEnvironment::set_address) set_address_;
+  std::vector<std::function<void(ClientComponents&)>> tasks_;
 };
 
 }  // namespace tessdb

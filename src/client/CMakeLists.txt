@@ -1,0 +1,1 @@
+tessdb_add_component(client DEPENDS tessdb_storage tessdb_io tessdb_config)

@@ -1,0 +1,203 @@
+#include "tessdb/async_client.h"
+
+#include "client/client_components.h"
+#include "common/errors.h"
+
+namespace tessdb {
+namespace {
+
+using Task = std::function<void(ClientComponents&)>;
+
+// Returns the home of an execution, as far as the cached catalog and hints determine it.
+Result<PartitionId> predict_home(ClientComponents& client, const PreparedTransaction& transaction,
+                                 ByteView parameters) {
+  const std::shared_ptr<CachedProgram> program = client.programs.find_or_add(transaction);
+  TESSDB_RETURN_IF_ERROR(program->compile(client.catalog));
+  if (!program->compiled) {
+    return client.choose_random_partition();
+  }
+  BoundProgram& bound = client.bound_program;
+  TESSDB_RETURN_IF_ERROR(bound.set_parameters(*program->compiled, parameters));
+  HintResolver hints(client.dispatcher, *client.hint_cache);
+  TESSDB_RETURN_IF_ERROR(hints.set_keys(bound));
+  hints.read_cache();
+  TESSDB_RETURN_IF_ERROR(bound.route_operations(hints.encode_hints(), client.get_topology()));
+  return bound.get_home();
+}
+
+Task make_schema_change_task(CatalogChange change, TransactionCallback callback) {
+  return [change = std::move(change), callback = std::move(callback)](ClientComponents& client) {
+    client.schema_changes.emplace_back(client).start(change, callback);
+  };
+}
+
+// Returns a task that fetches the catalog and passes read(catalog) to `callback`.
+template <typename T, typename Read>
+Task make_catalog_task(ResultCallback<T> callback, Read read) {
+  return [callback = std::move(callback), read](ClientComponents& client) {
+    client.catalog.fetch_catalog(kAnyPartition, [callback, read, &client](const Status& status) {
+      callback(status.is_ok() ? read(client.catalog.get_catalog()) : Result<T>(status));
+    });
+  };
+}
+
+// Returns a task that watches `epoch` and passes read(answer) to `callback`.
+template <typename T, typename Read>
+Task make_epoch_task(Epoch epoch, bool waits_while_pending, std::function<void(T)> callback,
+                     Read read) {
+  return [=, callback = std::move(callback)](ClientComponents& client) {
+    client.epochs.watch_epoch(
+        epoch, waits_while_pending, [callback, read](const Result<EpochWatcher::Answer>& answer) {
+          callback(answer.is_ok() ? T(std::invoke(read, *answer)) : T(answer.get_status()));
+        });
+  };
+}
+
+ReplicaComparison compare_digests(PartitionId partition, const DigestReply& reply) {
+  ReplicaComparison comparison{.partition = partition, .is_identical = !reply.replicas.empty()};
+  for (const ReplicaDigest& replica : reply.replicas) {
+    comparison.nodes.push_back(replica.node);
+    comparison.row_count = reply.replicas.front().digest.row_count;
+    comparison.is_identical &= replica.digest == reply.replicas.front().digest;
+  }
+  return comparison;
+}
+
+void request_digests(ClientComponents& client,
+                     const ResultCallback<std::vector<ReplicaComparison>>& callback) {
+  struct Progress {
+    Result<std::vector<ReplicaComparison>> comparisons;
+    std::size_t unanswered_count;
+  };
+  const std::size_t partition_count = client.router.get_partition_count();
+  const auto progress = std::make_shared<Progress>(
+      Progress{std::vector<ReplicaComparison>(partition_count), partition_count});
+  for (PartitionId partition; partition.value < partition_count; ++partition.value) {
+    client.dispatcher.submit_query<DigestReply>(
+        {partition, client.context.compute_deadline()}, DigestRequest{},
+        [progress, partition, callback](const Result<DigestReply>& reply) {
+          if (!reply.is_ok()) {
+            progress->comparisons = reply.get_status();
+          } else if (progress->comparisons.is_ok()) {
+            (*progress->comparisons)[partition.value] = compare_digests(partition, *reply);
+          }
+          if (--progress->unanswered_count == 0) {
+            callback(std::move(progress->comparisons));
+          }
+        });
+  }
+}
+
+// Returns a task that calls run(client, callback) once the view, an epoch and a catalog are known.
+template <typename T, typename Run>
+Task make_connected_task(ResultCallback<T> callback, Run run) {
+  return [callback = std::move(callback), run](ClientComponents& client) {
+    if (client.catalog.is_valid()) {
+      return run(client, callback);
+    }
+    client.catalog.fetch_catalog(kAnyPartition, [callback, run, &client](const Status& status) {
+      status.is_ok() ? run(client, callback) : callback(status);
+    });
+  };
+}
+
+}  // namespace
+
+void AsyncClient::create_transaction_id_async(const PreparedTransaction& transaction,
+                                              Parameters parameters,
+                                              ResultCallback<TransactionId> callback) {
+  Buffer buffer;
+  append_parameters(buffer, parameters);
+  post(make_connected_task(
+      std::move(callback), [transaction, encoded_parameters = std::string(buffer.get_view())](
+                               ClientComponents& client, const auto& complete) {
+        // Any home is correct, and the execution will report what is wrong with the arguments.
+        const Result<PartitionId> home = predict_home(client, transaction, encoded_parameters);
+        Session& session = *client.sessions.get_open_session(SessionKind::kApplication);
+        complete(session.create_id(home.is_ok() ? *home : client.choose_random_partition()));
+      }));
+}
+
+void AsyncClient::get_outcome_async(const TransactionId& id, ResultCallback<Outcome> callback) {
+  post([id, callback = std::move(callback)](ClientComponents& client) {
+    client.dispatcher.submit_query<OutcomeReply>(
+        {id.home, client.context.compute_deadline()}, OutcomeRequest{{}, id.session, id.sequence},
+        [callback](const Result<OutcomeReply>& reply) {
+          if (!reply.is_ok()) {
+            callback(reply.get_status());
+          } else if (reply->outcome == ErrorCode::kOk) {
+            callback(Outcome::kCommitted);
+          } else {
+            callback(reply->outcome == ErrorCode::kAborted ? Outcome::kAborted : Outcome::kExpired);
+          }
+        });
+  });
+}
+
+void AsyncClient::get_durable_epoch_async(ResultCallback<Epoch> callback) {
+  post(make_epoch_task({}, false, std::move(callback), &EpochWatcher::Answer::durable_epoch));
+}
+
+void AsyncClient::get_epoch_status_async(Epoch epoch, ResultCallback<EpochStatus> callback) {
+  post(make_epoch_task(epoch, false, std::move(callback), &EpochWatcher::Answer::status));
+}
+
+void AsyncClient::wait_until_durable_async(Epoch epoch, StatusCallback callback) {
+  post(make_epoch_task(epoch, true, std::move(callback), [epoch](EpochWatcher::Answer answer) {
+    return answer.status == EpochStatus::kDurable
+               ? Status()
+               : make_error(ErrorCode::kAborted, "epoch {} was lost in a cluster recovery", epoch);
+  }));
+}
+
+void AsyncClient::create_table_async(TableSchema schema, TransactionCallback callback) {
+  post(make_schema_change_task(CreateTable{std::move(schema)}, std::move(callback)));
+}
+
+void AsyncClient::drop_table_async(std::string table, TransactionCallback callback) {
+  post(make_schema_change_task(DropTable{std::move(table)}, std::move(callback)));
+}
+
+void AsyncClient::add_column_async(std::string table, ColumnSchema column,
+                                   TransactionCallback callback) {
+  post(
+      make_schema_change_task(AddColumn{std::move(table), std::move(column)}, std::move(callback)));
+}
+
+void AsyncClient::list_tables_async(ResultCallback<std::vector<TableSchema>> callback) {
+  post(make_catalog_task(std::move(callback), [](const Catalog& catalog) {
+    std::vector<TableSchema> schemas;
+    for (const auto& [name, table] : catalog.get_tables()) {
+      schemas.push_back(table->schema);
+    }
+    return schemas;
+  }));
+}
+
+void AsyncClient::describe_table_async(std::string table, ResultCallback<TableSchema> callback) {
+  post(make_catalog_task(std::move(callback),
+                         [name = std::move(table)](const Catalog& catalog) -> Result<TableSchema> {
+                           TESSDB_ASSIGN_OR_RETURN(found_table, catalog.find_table(name));
+                           return found_table->schema;
+                         }));
+}
+
+void AsyncClient::open_scan_async(std::vector<ScanQuery> queries,
+                                  ResultCallback<ScanCursor> callback) {
+  post([queries = std::move(queries), callback = std::move(callback)](ClientComponents& client) {
+    client.scans.open_scan(queries, callback);
+  });
+}
+
+void AsyncClient::read_scan_page_async(const ScanCursor& cursor,
+                                       ResultCallback<ScanPage> callback) {
+  post([cursor, callback = std::move(callback)](ClientComponents& client) {
+    client.scans.read_page(cursor, callback);
+  });
+}
+
+void AsyncClient::compare_replicas_async(ResultCallback<std::vector<ReplicaComparison>> callback) {
+  post(make_connected_task(std::move(callback), request_digests));
+}
+
+}  // namespace tessdb

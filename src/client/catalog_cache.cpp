@@ -1,0 +1,65 @@
+#include "client/catalog_cache.h"
+
+namespace tessdb {
+
+void CatalogCache::fetch_catalog(TargetPartition partition, StatusCallback callback) {
+  dispatcher_.submit_query<CatalogReply>(
+      {partition, context_.compute_deadline(), Admission::kUnlimited}, CatalogRequest{},
+      [this, callback = std::move(callback)](const Result<CatalogReply>& reply) {
+        callback(reply.is_ok() ? install_catalog(*reply) : reply.get_status());
+      });
+}
+
+Status CatalogCache::install_catalog(const CatalogReply& reply) {
+  std::optional<Catalog> catalog = decode<Catalog>(reply.catalog.bytes);
+  if (!catalog) {
+    return {ErrorCode::kCorruption, "the server sent a malformed catalog"};
+  }
+  context_.observe_epoch(reply.epoch);
+  if (revision_ == 0 || std::pair(reply.epoch.generation, catalog->get_version()) >
+                            std::pair(generation_, catalog_.get_version())) {
+    catalog_ = std::move(*catalog);
+    generation_ = reply.epoch.generation;
+    ++revision_;
+  }
+  return {};
+}
+
+void CatalogCache::wait_for_refresh(Request& request) {
+  const TargetPartition partition = request.target.partition;
+  const RequestId id = dispatcher_.hold(request);
+  if (!dispatcher_.is_pending(id)) {
+    return;
+  }
+  const bool is_fetching = next_waiters_.contains(partition);
+  next_waiters_[partition].push_back(id);
+  if (!is_fetching) {
+    fetch_for_waiters(partition);
+  }
+}
+
+void CatalogCache::fetch_for_waiters(TargetPartition partition) {
+  std::vector<RequestId> waiters = std::exchange(next_waiters_[partition], {});
+  std::erase_if(waiters, [this](RequestId id) { return !dispatcher_.is_pending(id); });
+  if (waiters.empty()) {
+    next_waiters_.erase(partition);
+    return;
+  }
+  fetch_catalog(partition, [this, partition, waiters = std::move(waiters)](const Status& status) {
+    resume_waiters(partition, waiters, status);
+    fetch_for_waiters(partition);
+  });
+}
+
+void CatalogCache::resume_waiters(TargetPartition partition, const std::vector<RequestId>& waiters,
+                                  const Status& status) {
+  for (const RequestId id : waiters) {
+    if (status.get_code() == ErrorCode::kDeadlineExceeded) {
+      next_waiters_[partition].push_back(id);  // It has a deadline of its own.
+    } else if (Request* request = dispatcher_.end_hold(id)) {
+      status.is_ok() ? request->handle_catalog_refresh() : request->handle_failure(status);
+    }
+  }
+}
+
+}  // namespace tessdb

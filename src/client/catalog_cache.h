@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "client/dispatcher.h"
+#include "storage/catalog.h"
+
+namespace tessdb {
+
+// The client's copy of the catalog.
+class CatalogCache {
+ public:
+  CatalogCache(ClientContext& context, Dispatcher& dispatcher)
+      : context_(context), dispatcher_(dispatcher) {}
+
+  // Returns false until the catalog is fetched in the current generation. A cluster recovery can
+  // undo schema changes, after which the same version denotes another catalog.
+  [[nodiscard]] bool is_valid() const {
+    return revision_ != 0 && generation_ >= context_.latest_epoch.generation;
+  }
+  [[nodiscard]] const Catalog& get_catalog() const { return catalog_; }
+  // Increases whenever the catalog is replaced.
+  [[nodiscard]] std::uint32_t get_revision() const { return revision_; }
+
+  // Updates the catalog with every schema change that is acknowledged by now.
+  void fetch_catalog(TargetPartition partition, StatusCallback callback);
+  // Like fetch_catalog, but waiting requests share fetches. Ends with the handle_catalog_refresh or
+  // the handle_failure of `request`, whose target names the partition to ask.
+  void wait_for_refresh(Request& request);
+
+ private:
+  void fetch_for_waiters(TargetPartition partition);
+  void resume_waiters(TargetPartition partition, const std::vector<RequestId>& waiters,
+                      const Status& status);
+  Status install_catalog(const CatalogReply& reply);
+
+  ClientContext& context_;
+  Dispatcher& dispatcher_;
+  Catalog catalog_;
+  std::uint32_t generation_ = 0;
+  std::uint32_t revision_ = 0;
+  // For each partition with a fetch in progress, the requests that wait for the next fetch.
+  std::map<TargetPartition, std::vector<RequestId>> next_waiters_;
+};
+
+}  // namespace tessdb

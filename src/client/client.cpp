@@ -1,0 +1,204 @@
+#include "tessdb/client.h"
+
+#include <thread>
+
+#include "client/client_components.h"
+#include "client/client_driver.h"
+#include "common/errors.h"
+#include "storage/key_encoding.h"
+
+namespace tessdb {
+namespace {
+
+constexpr Duration kFirstConflictDelay = 100us;
+constexpr Duration kMaxConflictDelay = 20ms;
+
+// Calls the asynchronous `method` of `object` and returns a copy of what its callback receives.
+template <typename T, typename Object, typename Method, typename... Arguments>
+T call_and_wait(ClientDriver& driver, Object* object, Method method, Arguments&&... arguments) {
+  if (driver.is_in_callback()) {
+    return T(Status(ErrorCode::kFailedPrecondition, "a callback made a blocking call"));
+  }
+  std::optional<T> result;
+  CompletionEvent event;
+  std::invoke(method, object, std::forward<Arguments>(arguments)..., [&](auto&& value) {
+    result.emplace(std::forward<decltype(value)>(value));
+    event.set();
+  });
+  driver.wait_for(event);
+  return std::move(*result);
+}
+
+}  // namespace
+
+Client::Client(std::unique_ptr<ClientDriver> driver) : driver_(std::move(driver)) {}
+
+Client::~Client() { driver_->shut_down(); }
+
+Result<std::unique_ptr<Client>> Client::finish_connecting(std::unique_ptr<ClientDriver> driver) {
+  std::unique_ptr<Client> client(new Client(std::move(driver)));
+  const auto fetch_topology = [](Client* self, const StatusCallback& callback) {
+    self->post([self, callback](ClientComponents& components) {
+      components.catalog.fetch_catalog(kAnyPartition, [=, &components](const Status& status) {
+        if (status.is_ok()) {
+          self->topology_ = std::make_unique<Topology>(components.get_topology());
+        }
+        callback(status);
+      });
+    });
+  };
+  TESSDB_RETURN_IF_ERROR(call_and_wait<Status>(*client->driver_, client.get(), fetch_topology));
+  return client;
+}
+
+void Client::submit(const Submission& submission, TransactionCallback&& callback) {
+  driver_->submit(submission, std::move(callback));
+}
+
+void Client::post(std::function<void(ClientComponents&)> task) { driver_->post(std::move(task)); }
+
+TransactionResult Client::execute(const PreparedTransaction& transaction, Parameters parameters,
+                                  const TransactionOptions& options) {
+  return call_and_wait<TransactionResult>(*driver_, this, &Client::execute_async, transaction,
+                                          parameters, options);
+}
+
+Result<TransactionId> Client::create_transaction_id(const PreparedTransaction& transaction,
+                                                    Parameters parameters) {
+  return call_and_wait<Result<TransactionId>>(*driver_, this, &Client::create_transaction_id_async,
+                                              transaction, parameters);
+}
+
+Result<Outcome> Client::get_outcome(const TransactionId& id) {
+  return call_and_wait<Result<Outcome>>(*driver_, this, &Client::get_outcome_async, id);
+}
+
+Result<Epoch> Client::get_durable_epoch() {
+  return call_and_wait<Result<Epoch>>(*driver_, this, &Client::get_durable_epoch_async);
+}
+
+Result<EpochStatus> Client::get_epoch_status(Epoch epoch) {
+  return call_and_wait<Result<EpochStatus>>(*driver_, this, &Client::get_epoch_status_async, epoch);
+}
+
+Status Client::wait_until_durable(Epoch epoch) {
+  return call_and_wait<Status>(*driver_, this, &Client::wait_until_durable_async, epoch);
+}
+
+Status Client::create_table(TableSchema schema) {
+  return call_and_wait<TransactionResult>(*driver_, this, &Client::create_table_async,
+                                          std::move(schema))
+      .get_status();
+}
+
+Status Client::drop_table(std::string table) {
+  return call_and_wait<TransactionResult>(*driver_, this, &Client::drop_table_async,
+                                          std::move(table))
+      .get_status();
+}
+
+Status Client::add_column(std::string table, ColumnSchema column) {
+  return call_and_wait<TransactionResult>(*driver_, this, &Client::add_column_async,
+                                          std::move(table), std::move(column))
+      .get_status();
+}
+
+Result<std::vector<TableSchema>> Client::list_tables() {
+  return call_and_wait<Result<std::vector<TableSchema>>>(*driver_, this,
+                                                         &Client::list_tables_async);
+}
+
+Result<TableSchema> Client::describe_table(std::string table) {
+  return call_and_wait<Result<TableSchema>>(*driver_, this, &Client::describe_table_async,
+                                            std::move(table));
+}
+
+Result<ScanCursor> Client::open_scan(std::vector<ScanQuery> queries) {
+  return call_and_wait<Result<ScanCursor>>(*driver_, this, &Client::open_scan_async,
+                                           std::move(queries));
+}
+
+Result<ScanPage> Client::read_scan_page(const ScanCursor& cursor) {
+  return call_and_wait<Result<ScanPage>>(*driver_, this, &Client::read_scan_page_async, cursor);
+}
+
+Result<std::vector<ReplicaComparison>> Client::compare_replicas() {
+  return call_and_wait<Result<std::vector<ReplicaComparison>>>(*driver_, this,
+                                                               &Client::compare_replicas_async);
+}
+
+Result<Epoch> Client::scan(std::vector<ScanQuery> queries,
+                           const std::function<Status(const ScanPage&)>& visit_page) {
+  TESSDB_ASSIGN_OR_RETURN(cursor, open_scan(std::move(queries)));
+  for (bool is_finished = false; !is_finished;) {
+    TESSDB_ASSIGN_OR_RETURN(page, read_scan_page(cursor));
+    TESSDB_RETURN_IF_ERROR(visit_page(page));
+    is_finished = page.is_last;
+  }
+  return cursor.get_epoch();
+}
+
+TransactionResult Client::run_optimistic(const std::function<Status(OptimisticTransaction&)>& body,
+                                         const TransactionOptions& options) {
+  using Clock = std::chrono::steady_clock;
+  if (options.id) {
+    return TransactionResult(
+        {ErrorCode::kInvalidArgument, "options.id is set, but each attempt needs its own ID"});
+  }
+  TransactionOptions attempt_options = options;
+  attempt_options.timeout = resolve_timeout(options.timeout, driver_->get_options());
+  const TimePoint deadline = Clock::now() + attempt_options.timeout;
+  std::minstd_rand random(deadline.time_since_epoch().count());
+  for (std::uint32_t retry_count = 0;; ++retry_count) {
+    OptimisticTransaction transaction(*this, attempt_options);
+    const Status status = body(transaction);
+    TransactionResult result = status.is_ok() ? transaction.commit() : TransactionResult(status);
+    const Duration delay =
+        compute_backoff(retry_count, kFirstConflictDelay, kMaxConflictDelay, random());
+    attempt_options.timeout = deadline - Clock::now() - delay;
+    if (result.get_code() != ErrorCode::kConflict || attempt_options.timeout <= 0ns) {
+      return result;
+    }
+    std::this_thread::sleep_for(delay);
+  }
+}
+
+KeyLocation Client::locate_key(Parameters partition_key) const {
+  thread_local Buffer key;
+  key.clear();
+  for (std::size_t index = 0; index < partition_key.size(); ++index) {
+    append_key_value(key, partition_key[index]);
+  }
+  const PartitionId partition = topology_->get_partition(hash_partition_key(key.get_view()));
+  return {partition, topology_->get_group(partition)};
+}
+
+std::size_t Client::get_partition_count() const { return topology_->get_partition_count(); }
+
+void Client::poll(std::chrono::nanoseconds max_wait) {
+  TESSDB_CHECK(driver_->get_options().threading == Threading::kCallerDriven);
+  driver_->poll(max_wait);
+}
+
+int Client::get_descriptor() const { return driver_->get_descriptor(); }
+
+std::chrono::steady_clock::time_point Client::get_next_poll_time() const {
+  return driver_->get_next_poll_time();
+}
+
+OptimisticTransaction::OptimisticTransaction(Client& client, const TransactionOptions& options)
+    : AsyncOptimisticTransaction(client, options), blocking_client_(&client) {}
+
+TransactionResult OptimisticTransaction::execute(const PreparedTransaction& statement,
+                                                 Parameters parameters) {
+  return call_and_wait<TransactionResult>(*blocking_client_->driver_, this,
+                                          &OptimisticTransaction::execute_async, statement,
+                                          parameters);
+}
+
+TransactionResult OptimisticTransaction::commit() {
+  return call_and_wait<TransactionResult>(*blocking_client_->driver_, this,
+                                          &OptimisticTransaction::commit_async);
+}
+
+}  // namespace tessdb

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <list>
+
+#include "client/call_scheduler.h"
+#include "client/client_core.h"
+#include "client/epoch_watcher.h"
+#include "client/scan_manager.h"
+#include "client/schema_change_call.h"
+
+namespace tessdb {
+
+// The parts of one ClientCore. Each depends only on the ones before it.
+struct ClientComponents {
+  ClientComponents(const ClientEnvironment& environment, const ClientOptions& options)
+      : context{environment.transport, environment.metrics, options,
+                std::mt19937_64(environment.random_seed)},
+        views(context, environment.seed_nodes),
+        hint_cache(environment.hint_cache ? environment.hint_cache
+                                          : std::make_shared<HintCache>(options.hint_cache_bytes)) {
+  }
+
+  // Both require a view, which a valid catalog implies.
+  [[nodiscard]] const Topology& get_topology() const { return views.get_view()->topology; }
+  PartitionId choose_random_partition() { return get_topology().get_partition(context.random()); }
+
+  ClientContext context;
+  ViewTracker views;
+  EpochWatcher epochs{context, views};
+  Router router{context, views};
+  Dispatcher dispatcher{context, views, router};
+  SessionManager sessions{context, router};
+  CatalogCache catalog{context, dispatcher};
+  ScanManager scans{context, router, dispatcher, catalog};
+  ProgramCache programs;
+  std::shared_ptr<HintCache> hint_cache;
+  BoundProgram bound_program;  // Scratch space for routing one call.
+  CallScheduler scheduler{*this};
+  std::list<SchemaChangeCall> schema_changes;
+};
+
+}  // namespace tessdb

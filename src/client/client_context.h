@@ -1,0 +1,55 @@
+#pragma once
+
+#include <algorithm>
+#include <random>
+
+#include "protocol/actor.h"
+#include "tessdb/client_options.h"
+
+namespace tessdb {
+
+// Returns a delay for retry number `retry_count`, from 0, with exponential growth and jitter.
+inline Duration compute_backoff(std::uint32_t retry_count, Duration first_delay, Duration max_delay,
+                                std::uint64_t random_value) {
+  const Duration limit = std::min(max_delay, first_delay * (1 << std::min(retry_count, 20U)));
+  return limit - Duration(random_value % (limit.count() / 2 + 1));
+}
+
+inline constexpr Duration kMaxTimeout = 24h * 365;
+
+// A `timeout` of zero selects the default.
+inline Duration resolve_timeout(Duration timeout, const ClientOptions& options) {
+  return std::clamp(timeout == 0ns ? options.default_timeout : timeout, -kMaxTimeout, kMaxTimeout);
+}
+
+// The state that all components of one ClientCore share.
+struct ClientContext {
+  [[nodiscard]] TimePoint compute_deadline(Duration timeout = {}) const {
+    return now + resolve_timeout(timeout, options);
+  }
+
+  void observe_epoch(Epoch epoch) { latest_epoch = std::max(latest_epoch, epoch); }
+
+  // For rare events only: it looks the counter up by name.
+  void count_event(std::string_view name, std::string_view help) const {
+    metrics.get_counter(name, help).add();
+  }
+
+  Transport& transport;
+  MetricRegistry& metrics;
+  const ClientOptions options;
+  std::mt19937_64 random;
+  TimePoint now{};
+  Epoch latest_epoch{};     // The highest that any node has reported.
+  Epoch last_seen_epoch{};  // The highest of any transaction's result.
+  bool is_closing = false;
+};
+
+inline Status make_link_error(LinkFailure failure, std::string reason) {
+  return {failure == LinkFailure::kRejected ? ErrorCode::kUnauthenticated : ErrorCode::kUnavailable,
+          std::move(reason)};
+}
+
+inline Status make_cancelled_error() { return {ErrorCode::kCancelled, "the client was destroyed"}; }
+
+}  // namespace tessdb

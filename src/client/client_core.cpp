@@ -1,0 +1,104 @@
+#include "client/client_core.h"
+
+#include "client/client_components.h"
+
+namespace tessdb {
+
+ClientCore::ClientCore(ClientEnvironment environment, const ClientOptions& options)
+    : components_(std::make_unique<ClientComponents>(environment, options)),
+      set_address_(std::move(environment.set_address)) {}
+
+ClientCore::~ClientCore() = default;
+
+void ClientCore::submit(const Submission& submission, TransactionCallback&& callback) {
+  submit_encoded(submission, {}, std::move(callback));
+}
+
+void ClientCore::submit_encoded(const Submission& submission, ByteView encoded_parameters,
+                                TransactionCallback&& callback) {
+  ProgramCall& call = components_->scheduler.acquire_call();
+  call.initialize(submission, encoded_parameters, std::move(callback));
+  components_->scheduler.enqueue(call);
+}
+
+void ClientCore::post(std::function<void(ClientComponents&)> task) {
+  tasks_.push_back(std::move(task));
+}
+
+void ClientCore::run_tasks() {
+  for (const auto& task : std::exchange(tasks_, {})) {
+    task(*components_);
+  }
+}
+
+TimePoint ClientCore::get_next_start_time() const {
+  return tasks_.empty() ? components_->scheduler.get_next_batch_time() : components_->context.now;
+}
+
+void ClientCore::handle_message(const Message& message, TimePoint now) {
+  components_->context.now = now;
+  if (get_family(message.type) == MessageFamily::kClient) [[likely]] {
+    components_->router.record_contact(message.sender);
+    components_->dispatcher.handle_message(message);
+  } else {
+    handle_admin_message(message);
+  }
+}
+
+void ClientCore::handle_admin_message(const Message& message) {
+  ClientComponents& client = *components_;
+  dispatch_message<ViewNotification>(message, [&](ViewNotification& notification) {
+    if (!client.views.install_view(std::move(notification.view))) {
+      return;
+    }
+    if (const auto set_address = std::exchange(set_address_, nullptr)) {
+      for (NodeId node; const auto& address : notification.addresses) {
+        set_address(node, address.host, address.port);
+        ++node.value;
+      }
+    }
+    client.router.handle_view_change();
+  });
+  dispatch_message<EpochNotification>(message, [&](const EpochNotification& notification) {
+    client.views.handle_notification(message.sender.node, notification);
+    client.epochs.handle_notification(notification);
+  });
+}
+
+void ClientCore::handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
+                                     TimePoint now) {
+  components_->context.now = now;
+  if (peer.lane == kControlLane) {
+    components_->views.handle_link_failure(peer.node, failure, reason);
+  } else {
+    components_->router.handle_link_failure(peer);
+  }
+}
+
+TimePoint ClientCore::poll(TimePoint now) {
+  ClientComponents& client = *components_;
+  client.context.now = now;
+  client.router.poll();
+  client.dispatcher.poll();
+  run_tasks();
+  if (now >= client.scheduler.get_next_batch_time()) {
+    client.scheduler.run_batch();
+  }
+  // A braced list is evaluated in order, and each of these can bring the later times forward.
+  return std::max(now, std::min({client.scans.poll(), client.sessions.poll(), client.epochs.poll(),
+                                 client.views.poll(), client.router.get_next_poll_time(),
+                                 client.dispatcher.get_next_poll_time(), get_next_start_time()}));
+}
+
+void ClientCore::cancel_calls() {
+  ClientComponents& client = *components_;
+  client.context.is_closing = true;
+  run_tasks();
+  client.scheduler.run_batch();
+  client.dispatcher.cancel_requests();
+  client.epochs.poll();
+  client.scans.poll();
+  client.sessions.poll();
+}
+
+}  // namespace tessdb

@@ -1,0 +1,102 @@
+#include "client/client_driver.h"
+
+#include <random>
+
+#include "client/hint_cache.h"
+#include "common/errors.h"
+
+namespace tessdb {
+namespace {
+
+// Marks the calling thread as running the callbacks of a driver. Scopes nest if a callback uses
+// another client.
+class CallbackScope {
+ public:
+  explicit CallbackScope(const ClientDriver& driver)
+      : driver_(driver), outer_(std::exchange(innermost_, this)) {}
+  CallbackScope(const CallbackScope&) = delete;
+  CallbackScope& operator=(const CallbackScope&) = delete;
+  ~CallbackScope() { innermost_ = outer_; }
+
+  static bool is_active(const ClientDriver& driver) {
+    const CallbackScope* scope = innermost_;
+    while (scope != nullptr && &scope->driver_ != &driver) {
+      scope = scope->outer_;
+    }
+    return scope != nullptr;
+  }
+
+ private:
+  static inline thread_local const CallbackScope* innermost_ = nullptr;
+
+  const ClientDriver& driver_;
+  const CallbackScope* outer_;
+};
+
+ClientEnvironment make_environment(EventLoop& loop, MetricRegistry& metrics,
+                                   const std::vector<NodeId>& seed_nodes,
+                                   const ClientOptions& options) {
+  std::random_device entropy;
+  ClientEnvironment environment{loop, metrics, std::uint64_t{entropy()} << 32 | entropy(),
+                                seed_nodes,
+                                HintCache::get_shared_instance(options.hint_cache_bytes)};
+  if (seed_nodes.front() >= kFirstSeedNodeId) {
+    environment.set_address = std::bind_front(&EventLoop::set_address, &loop);
+  }
+  return environment;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<EventLoop>> create_configured_event_loop(const ClusterConfig& config) {
+  TESSDB_ASSIGN_OR_RETURN(credentials, load_client_credentials(config.security));
+  TESSDB_ASSIGN_OR_RETURN(loop, create_client_event_loop(credentials, config.network));
+  for (const ProcessConfig& process : config.processes) {
+    loop->set_address(process.id, process.host, process.port);
+  }
+  return std::move(loop);
+}
+
+ClientDriver::ClientDriver(std::unique_ptr<EventLoop> loop, const std::vector<NodeId>& seed_nodes,
+                           const ClientOptions& options)
+    : options_(options),
+      loop_(std::move(loop)),
+      core_(make_environment(*loop_, metrics_, seed_nodes, options), options) {}
+
+void ClientDriver::submit(const AsyncClient::Submission& submission,
+                          TransactionCallback&& callback) {
+  core_.submit(submission, std::move(callback));
+}
+
+void ClientDriver::post(Task task) { core_.post(std::move(task)); }
+
+bool ClientDriver::is_in_callback() const { return CallbackScope::is_active(*this); }
+
+void ClientDriver::wait_for(CompletionEvent& event) {
+  while (!event.is_set()) {
+    poll(Duration::max());
+  }
+}
+
+void ClientDriver::shut_down() {
+  const CallbackScope scope(*this);
+  core_.cancel_calls();
+  loop_->flush();
+}
+
+void ClientDriver::poll(Duration max_wait) {
+  TESSDB_CHECK(!is_in_callback(), "Client::poll was called from a callback");
+  // The loop knows only the time that the core's last poll returned.
+  if (const TimePoint start_time = core_.get_next_start_time();
+      start_time != kNever && max_wait > 0ns) {
+    max_wait = std::clamp(start_time - std::chrono::steady_clock::now(), 0ns, max_wait);
+  }
+  const CallbackScope scope(*this);
+  loop_->run_once(core_, std::max(max_wait, 0ns));
+}
+
+TimePoint ClientDriver::get_next_poll_time() const {
+  return std::min(loop_->get_next_deadline(), core_.get_next_start_time());
+}
+
+}  // namespace tessdb

@@ -1,0 +1,335 @@
+#include "client/dispatcher.h"
+
+#include "common/errors.h"
+
+namespace tessdb {
+namespace {
+
+constexpr unsigned kSlotIndexBits = 24;
+constexpr std::size_t kMaxSlotCount = std::size_t{1} << kSlotIndexBits;
+
+constexpr Duration kFirstRetryDelay = 500us;
+constexpr Duration kMaxRetryDelay = 200ms;
+// Each reply adds 1 to the budget, so retries add at most 10% to the load of an overloaded server.
+constexpr std::uint32_t kRetryCost = 10;
+constexpr std::uint32_t kMaxRetryBudget = 100 * kRetryCost;
+
+// Deadlines are found by a scan of all slots, which costs nothing while none expires. These keep
+// the scans below a few percent of the time while many do.
+constexpr Duration kMinExpiryScanInterval = 1ms;
+constexpr Duration kExpiryScanIntervalPerSlot = 100ns;
+
+// The server gives up slightly earlier than the client, so that its refusal arrives in time to turn
+// an unknown outcome into "not executed".
+std::uint32_t compute_server_timeout_milliseconds(Duration remaining_time) {
+  return std::clamp<std::int64_t>((remaining_time - remaining_time / 8) / 1ms, 1, UINT32_MAX);
+}
+
+}  // namespace
+
+Status make_malformed_reply_error(const Message& message) {
+  return make_error(ErrorCode::kCorruption, "node {} sent a malformed reply of type {:#06x}",
+                    message.sender.node, static_cast<unsigned>(message.type));
+}
+
+Dispatcher::Dispatcher(ClientContext& context, ViewTracker& views, Router& router)
+    : context_(context), views_(views), router_(router), retry_budget_(kMaxRetryBudget) {}
+
+void Dispatcher::submit(Request& request) {
+  if (Slot* slot = allocate_slot(request)) {
+    send_request(*slot);
+  }
+}
+
+void Dispatcher::submit_owned(std::unique_ptr<Request> request) {
+  if (Slot* slot = allocate_slot(*request)) {
+    slot->owned_request = std::move(request);
+    send_request(*slot);
+  }
+}
+
+RequestId Dispatcher::hold(Request& request) {
+  const Slot* slot = allocate_slot(request);
+  return slot != nullptr ? get_request_id(*slot) : 0;
+}
+
+Request* Dispatcher::end_hold(RequestId id) {
+  Slot* slot = find_slot(id);
+  return slot != nullptr ? &release_slot(*slot) : nullptr;
+}
+
+Dispatcher::Load& Dispatcher::get_load(TargetPartition partition) {
+  const std::size_t index = partition ? partition->value + 1 : 0;
+  if (index >= loads_.size()) [[unlikely]] {
+    loads_.resize(index + 1);
+  }
+  return loads_[index];
+}
+
+bool Dispatcher::exceeds_limits(const Request& request, const Load& load) const {
+  if (free_slot_indexes_.empty() && slots_.size() == kMaxSlotCount) {
+    return true;
+  }
+  const std::size_t weight = request.target.admission == Admission::kHalfLimit ? 2 : 1;
+  return (load.request_count * weight >= context_.options.max_pending_per_partition ||
+          load.byte_count * weight >= context_.options.max_pending_bytes_per_partition) &&
+         request.target.admission != Admission::kUnlimited && !request.has_open_send;
+}
+
+Dispatcher::Slot* Dispatcher::allocate_slot(Request& request) {
+  if (context_.is_closing) [[unlikely]] {
+    request.handle_failure(make_cancelled_error());
+    return nullptr;
+  }
+  Load& load = get_load(request.target.partition);
+  if (exceeds_limits(request, load)) [[unlikely]] {
+    request.handle_failure(
+        make_error(ErrorCode::kOverloaded,
+                   "the client's queue for the partition is full: {} requests of {} bytes",
+                   load.request_count, load.byte_count));
+    return nullptr;
+  }
+  ++load.request_count;
+  load.byte_count += request.target.size;
+
+  if (free_slot_indexes_.empty()) {
+    free_slot_indexes_.push_back(slots_.size());
+    slots_.emplace_back();
+  }
+  Slot& slot = slots_[free_slot_indexes_.back()];
+  free_slot_indexes_.pop_back();
+  slot.request = &request;
+  slot.first_send_number = ++slot.send_number;
+  slot.deadline = request.target.deadline;
+  slot.state = State::kHeld;
+  slot.open_send_count = 0;
+  slot.retry_count = 0;
+  earliest_deadline_ = std::min(earliest_deadline_, slot.deadline);
+  return &slot;
+}
+
+RequestId Dispatcher::get_request_id(const Slot& slot) const {
+  return slot.send_number << kSlotIndexBits | (&slot - slots_.data());
+}
+
+Dispatcher::Slot* Dispatcher::find_slot(RequestId id) {
+  const std::size_t index = id % kMaxSlotCount;
+  if (index >= slots_.size()) {
+    return nullptr;
+  }
+  Slot& slot = slots_[index];
+  const std::uint64_t send_number = id >> kSlotIndexBits;
+  const bool is_current = send_number >= slot.first_send_number && send_number <= slot.send_number;
+  return slot.request != nullptr && is_current ? &slot : nullptr;
+}
+
+Request& Dispatcher::release_slot(Slot& slot) {
+  mark_waiting(slot);
+  Request& request = *slot.request;
+  request.has_open_send = may_have_executed(slot);
+  Load& load = get_load(request.target.partition);
+  --load.request_count;
+  load.byte_count -= request.target.size;
+  slot.request = nullptr;
+  slot.last_refusal.reset();
+  free_slot_indexes_.push_back(&slot - slots_.data());
+  return request;
+}
+
+void Dispatcher::fail_request(Slot& slot, Status status) {
+  const std::unique_ptr<Request> owned_request = std::move(slot.owned_request);
+  release_slot(slot).handle_failure(std::move(status));
+}
+
+bool Dispatcher::may_have_executed(const Slot& slot) {
+  return slot.request->has_open_send || (slot.request->target.is_write && slot.open_send_count > 0);
+}
+
+void Dispatcher::mark_waiting(Slot& slot) {
+  if (std::exchange(slot.state, State::kWaiting) == State::kSent) {
+    router_.remove_unanswered_request(*slot.route.link);
+  }
+}
+
+void Dispatcher::send_request(Slot& slot) {
+  mark_waiting(slot);
+  slot.route = {};
+  slot.partition = {};
+  const std::size_t partition_count = router_.get_partition_count();
+  if (views_.is_unavailable() || context_.now >= slot.deadline) [[unlikely]] {
+    earliest_deadline_ = context_.now;
+    return;
+  }
+  if (partition_count == 0) [[unlikely]] {
+    return;
+  }
+  const TargetPartition target = slot.request->target.partition;
+  slot.partition.value = target ? target->value : context_.random() % partition_count;
+  if (slot.partition.value >= partition_count) [[unlikely]] {
+    slot.request->has_open_send = false;
+    fail_request(slot, make_error(ErrorCode::kInvalidArgument,
+                                  "the transaction ID's home is {}; expected a partition below {}",
+                                  slot.partition, partition_count));
+    return;
+  }
+  slot.route = router_.get_route(slot.partition);
+  WorkerLink* link = slot.route.link;
+  if (link == nullptr) [[unlikely]] {
+    return;
+  }
+  slot.state = State::kSent;
+  ++slot.send_number;
+  ++slot.open_send_count;
+  router_.add_unanswered_request(*link);
+  const RequestHeader header{get_request_id(slot), slot.partition,
+                             compute_server_timeout_milliseconds(slot.deadline - context_.now)};
+  slot.request->append_frames(
+      context_.transport.get_send_buffer(link->endpoint, Urgency::kImmediate), header, *link);
+}
+
+void Dispatcher::handle_message(const Message& message) {
+  Slot* slot = find_slot(Decoder(message.payload).read<RequestId>());
+  if (slot == nullptr || slot->open_send_count == 0) {
+    return;
+  }
+  if (message.type == Refusal::kType) [[unlikely]] {
+    dispatch_message<Refusal>(message, [&](Refusal& refusal) { handle_refusal(*slot, refusal); });
+    return;
+  }
+  retry_budget_ = std::min(retry_budget_ + 1, kMaxRetryBudget);
+  const std::unique_ptr<Request> owned_request = std::move(slot->owned_request);
+  release_slot(*slot).handle_reply(message);
+}
+
+void Dispatcher::handle_refusal(Slot& slot, Refusal& refusal) {
+  context_.observe_epoch(refusal.epoch);
+  if (refusal.reason != RefusalReason::kInterrupted) {
+    --slot.open_send_count;
+  }
+  if (slot.state != State::kSent || refusal.request_id != get_request_id(slot)) {
+    return;
+  }
+  if (refusal.status.is_ok()) {
+    refusal.status = {ErrorCode::kUnavailable, "the request was refused"};
+  }
+  switch (refusal.reason) {
+    case RefusalReason::kNotPrimary:
+    case RefusalReason::kNotServing:
+    case RefusalReason::kInterrupted:
+      views_.verify_subscriptions();
+      return schedule_retry(slot, std::move(refusal.status));
+    case RefusalReason::kOverloaded:
+      if (retry_budget_ >= kRetryCost) {
+        retry_budget_ -= kRetryCost;
+        return schedule_retry(slot, std::move(refusal.status));
+      }
+      [[fallthrough]];
+    case RefusalReason::kDeadlineExceeded:
+      if (may_have_executed(slot)) {
+        return schedule_retry(slot, std::move(refusal.status));
+      }
+      [[fallthrough]];
+    default:
+      const std::unique_ptr<Request> owned_request = std::move(slot.owned_request);
+      release_slot(slot).handle_refusal(refusal);
+  }
+}
+
+void Dispatcher::schedule_retry(Slot& slot, Status refusal_status) {
+  mark_waiting(slot);
+  slot.last_refusal = std::make_unique<Status>(std::move(refusal_status));
+  const Duration delay =
+      compute_backoff(slot.retry_count++, kFirstRetryDelay, kMaxRetryDelay, context_.random());
+  retries_.emplace(context_.now + delay, get_request_id(slot));
+  context_.count_event("client_retries_total", "Requests retried after a transient refusal");
+}
+
+void Dispatcher::poll() {
+  const bool is_unavailable = views_.is_unavailable();
+  const bool has_availability_changed =
+      std::exchange(was_unavailable_, is_unavailable) != is_unavailable;
+  if (has_availability_changed) {
+    earliest_deadline_ = context_.now;
+  }
+  if (router_.consume_route_change() || has_availability_changed) {
+    resend_requests(has_availability_changed);
+  }
+  run_retries();
+  if (context_.now >= std::max(earliest_deadline_, earliest_expiry_scan_time_)) {
+    expire_requests();
+  }
+}
+
+TimePoint Dispatcher::get_next_poll_time() const {
+  return std::min(retries_.empty() ? kNever : retries_.top().first,
+                  std::max(earliest_deadline_, earliest_expiry_scan_time_));
+}
+
+void Dispatcher::resend_requests(bool includes_all_waiting) {
+  if (router_.get_partition_count() == 0) {
+    return;
+  }
+  Metric& resend_count = context_.metrics.get_counter("client_rerouted_requests_total",
+                                                      "Requests whose route changed");
+  for (std::size_t index = 0; index < slots_.size(); ++index) {
+    Slot& slot = slots_[index];
+    if (slot.request != nullptr && slot.state != State::kHeld &&
+        (slot.route != router_.get_route(slot.partition) ||
+         (includes_all_waiting && slot.state == State::kWaiting))) {
+      resend_count.add();
+      slot.retry_count = 0;
+      send_request(slot);
+    }
+  }
+}
+
+void Dispatcher::run_retries() {
+  while (!retries_.empty() && retries_.top().first <= context_.now) {
+    const RequestId id = retries_.top().second;
+    retries_.pop();
+    if (Slot* slot = find_slot(id); slot != nullptr && get_request_id(*slot) == id) {
+      send_request(*slot);
+    }
+  }
+}
+
+void Dispatcher::expire_requests() {
+  earliest_deadline_ = kNever;
+  earliest_expiry_scan_time_ =
+      context_.now + kMinExpiryScanInterval + kExpiryScanIntervalPerSlot * std::ssize(slots_);
+  for (std::size_t index = 0; index < slots_.size(); ++index) {
+    Slot& slot = slots_[index];
+    if (slot.request == nullptr) {
+      continue;
+    }
+    if (was_unavailable_ && !may_have_executed(slot)) {
+      fail_request(slot, views_.describe_unavailability());
+    } else if (context_.now >= slot.deadline) {
+      fail_request(slot, describe_timeout(slot));
+    } else {
+      earliest_deadline_ = std::min(earliest_deadline_, slot.deadline);
+    }
+  }
+}
+
+Status Dispatcher::describe_timeout(const Slot& slot) {
+  if (slot.last_refusal) {
+    return *slot.last_refusal;
+  }
+  if (slot.state == State::kSent) {
+    return make_error(ErrorCode::kDeadlineExceeded,
+                      "node {} did not answer for partition {} before the timeout",
+                      slot.route.link->endpoint.node, slot.partition);
+  }
+  return {ErrorCode::kDeadlineExceeded, "the partition could not be reached before the timeout"};
+}
+
+void Dispatcher::cancel_requests() {
+  for (Slot& slot : slots_) {
+    if (slot.request != nullptr) {
+      fail_request(slot, make_cancelled_error());
+    }
+  }
+}
+
+}  // namespace tessdb

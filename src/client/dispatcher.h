@@ -1,0 +1,126 @@
+#pragma once
+
+#include <memory>
+#include <queue>
+#include <vector>
+
+#include "client/request.h"
+#include "tessdb/async_client.h"
+
+namespace tessdb {
+
+// Sends requests and resends them after route changes and transient refusals, until an answer or
+// the deadline. Bounds the requests of each partition, and tracks which writes may have executed.
+class Dispatcher {
+ public:
+  Dispatcher(ClientContext& context, ViewTracker& views, Router& router);
+
+  // `request` must stay alive until its submission ends, which may happen within this call.
+  void submit(Request& request);
+  // Submits a Query message, whose header is filled in for each send, and decodes its Reply.
+  template <typename Reply, typename Query>
+  void submit_query(const RequestTarget& target, Query query, ResultCallback<Reply> callback);
+
+  // Like submit, but only applies the limits and the deadline, and never sends the request. Returns
+  // an ID for end_hold.
+  RequestId hold(Request& request);
+  // Returns nullptr if the request has failed meanwhile.
+  Request* end_hold(RequestId id);
+  [[nodiscard]] bool is_pending(RequestId id) { return find_slot(id) != nullptr; }
+
+  void handle_message(const Message& message);
+  void poll();
+  [[nodiscard]] TimePoint get_next_poll_time() const;
+  void cancel_requests();
+
+ private:
+  enum class State : std::uint8_t { kHeld, kWaiting, kSent };
+
+  // A RequestId is a slot's index and one of its send numbers.
+  struct Slot {
+    Request* request = nullptr;  // Null in a free slot.
+    std::uint64_t send_number = 0;
+    std::uint64_t first_send_number = 0;  // Answers with lower ones are for earlier requests.
+    TimePoint deadline;
+    Route route;            // Of the last send or attempt to send.
+    PartitionId partition;  // Of `route`.
+    State state{};
+    std::uint32_t open_send_count = 0;
+    std::uint32_t retry_count = 0;
+    std::unique_ptr<Status> last_refusal;
+    std::unique_ptr<Request> owned_request;
+  };
+
+  struct Load {
+    std::size_t request_count = 0;
+    std::size_t byte_count = 0;
+  };
+
+  template <typename Reply, typename Query>
+  class QueryRequest;
+  using Retry = std::pair<TimePoint, RequestId>;
+
+  void submit_owned(std::unique_ptr<Request> request);
+  Slot* allocate_slot(Request& request);
+  [[nodiscard]] bool exceeds_limits(const Request& request, const Load& load) const;
+  Load& get_load(TargetPartition partition);
+  Slot* find_slot(RequestId id);
+  [[nodiscard]] RequestId get_request_id(const Slot& slot) const;
+  Request& release_slot(Slot& slot);
+  void fail_request(Slot& slot, Status status);
+
+  void send_request(Slot& slot);
+  void mark_waiting(Slot& slot);
+  void handle_refusal(Slot& slot, Refusal& refusal);
+  void schedule_retry(Slot& slot, Status refusal_status);
+  [[nodiscard]] static bool may_have_executed(const Slot& slot);
+  void resend_requests(bool includes_all_waiting);
+  void run_retries();
+  void expire_requests();
+  [[nodiscard]] static Status describe_timeout(const Slot& slot);
+
+  ClientContext& context_;
+  ViewTracker& views_;
+  Router& router_;
+  std::vector<Slot> slots_;  // May grow during any call of a Request's handle_ methods.
+  std::vector<std::uint32_t> free_slot_indexes_;
+  std::vector<Load> loads_;
+  std::priority_queue<Retry, std::vector<Retry>, std::greater<>> retries_;
+  std::uint32_t retry_budget_;
+  bool was_unavailable_ = false;
+  TimePoint earliest_deadline_ = kNever;  // A lower bound.
+  TimePoint earliest_expiry_scan_time_ = TimePoint::min();
+};
+
+template <typename Reply, typename Query>
+class Dispatcher::QueryRequest final : public Request {
+ public:
+  QueryRequest(Query query, ResultCallback<Reply> callback)
+      : query_(std::move(query)), callback_(std::move(callback)) {}
+
+  void append_frames(Buffer& output, const RequestHeader& header, WorkerLink& /*link*/) override {
+    query_.header = header;
+    append_frame(output, query_);
+  }
+  void handle_reply(const Message& message) override {
+    if (!dispatch_message<Reply>(message, [this](Reply& reply) { callback_(std::move(reply)); })) {
+      callback_(make_malformed_reply_error(message));
+    }
+  }
+  void handle_failure(Status status) override { callback_(std::move(status)); }
+
+ private:
+  Query query_;
+  ResultCallback<Reply> callback_;
+};
+
+template <typename Reply, typename Query>
+void Dispatcher::submit_query(const RequestTarget& target, Query query,
+                              ResultCallback<Reply> callback) {
+  auto request =
+      std::make_unique<QueryRequest<Reply, Query>>(std::move(query), std::move(callback));
+  request->target = target;
+  submit_owned(std::move(request));
+}
+
+}  // namespace tessdb

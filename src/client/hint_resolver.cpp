@@ -1,0 +1,109 @@
+#include "client/hint_resolver.h"
+
+#include "common/errors.h"
+
+namespace tessdb {
+
+class HintResolver::Lookup final : public Request {
+ public:
+  explicit Lookup(HintResolver& resolver) : resolver_(resolver) {}
+
+  void set_key(const IndexKey& index_key) {
+    index_ = index_key.index;
+    key_.clear();
+    key_.append(index_key.key);
+    key_hash_ = index_key.get_hash();
+    primary_key_.clear();
+  }
+  bool read_cache() { return resolver_.cache_.find_hint(get_cache_hash(), primary_key_); }
+  [[nodiscard]] std::uint64_t get_key_hash() const { return key_hash_; }
+  [[nodiscard]] UniqueKeyHint get_hint() const {
+    return primary_key_.empty() ? std::nullopt : UniqueKeyHint(primary_key_);
+  }
+
+  void append_frames(Buffer& output, const RequestHeader& header, WorkerLink& /*link*/) override {
+    append_frame(output, HintRequest{header, index_, {key_.get_view()}});
+  }
+  void handle_reply(const Message& message) override {
+    const bool is_valid = dispatch_message<HintReply>(message, [this](const HintReply& reply) {
+      primary_key_ = reply.primary_key.bytes;
+      resolver_.cache_.store_hint(get_cache_hash(), primary_key_);
+    });
+    resolver_.finish_lookup(is_valid ? Status() : make_malformed_reply_error(message));
+  }
+  void handle_failure(Status status) override { resolver_.finish_lookup(std::move(status)); }
+
+ private:
+  // Equal values in different unique keys use different cache entries.
+  [[nodiscard]] std::uint64_t get_cache_hash() const {
+    constexpr std::uint64_t kGoldenRatioMultiplier = 0x9E3779B97F4A7C15;
+    return key_hash_ ^ (index_.value * kGoldenRatioMultiplier);
+  }
+
+  HintResolver& resolver_;
+  TableId index_;
+  Buffer key_;
+  std::uint64_t key_hash_ = 0;
+  std::string primary_key_;
+};
+
+HintResolver::HintResolver(Dispatcher& dispatcher, HintCache& cache)
+    : dispatcher_(dispatcher), cache_(cache) {}
+
+HintResolver::~HintResolver() = default;
+
+Status HintResolver::set_keys(BoundProgram& program) {
+  key_count_ = 0;
+  for (const std::uint32_t operation_index : program.get_program().unique_key_operations) {
+    TESSDB_ASSIGN_OR_RETURN(index_key, program.get_index_key(operation_index));
+    if (key_count_ == lookups_.size()) {
+      lookups_.push_back(std::make_unique<Lookup>(*this));
+    }
+    lookups_[key_count_++]->set_key(index_key);
+  }
+  return {};
+}
+
+bool HintResolver::read_cache() {
+  bool has_all_hints = true;
+  for (const auto& lookup : get_lookups()) {
+    has_all_hints &= lookup->read_cache();
+  }
+  return has_all_hints;
+}
+
+void HintResolver::request_missing_hints(const RequestTarget& target, const Topology& topology,
+                                         Listener& listener) {
+  listener_ = &listener;
+  unfinished_count_ = 1;  // Keeps a lookup that fails at once from ending the resolution early.
+  Admission admission = target.admission;
+  for (const auto& lookup : get_lookups()) {
+    if (!lookup->get_hint() && status_.is_ok()) {
+      // The limits count transactions, so they apply only to the first lookup.
+      lookup->target = {topology.get_partition(lookup->get_key_hash()), target.deadline,
+                        std::exchange(admission, Admission::kUnlimited)};
+      ++unfinished_count_;
+      dispatcher_.submit(*lookup);
+    }
+  }
+  finish_lookup({});
+}
+
+void HintResolver::finish_lookup(Status status) {
+  if (status_.is_ok() && !status.is_ok()) {
+    status_ = std::move(status);
+  }
+  if (--unfinished_count_ == 0) {
+    listener_->handle_hints(std::exchange(status_, {}));
+  }
+}
+
+ByteView HintResolver::encode_hints() {
+  encoded_hints_.clear();
+  for (const auto& lookup : get_lookups()) {
+    encode(encoded_hints_, lookup->get_hint());
+  }
+  return encoded_hints_.get_view();
+}
+
+}  // namespace tessdb

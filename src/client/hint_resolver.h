@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "client/dispatcher.h"
+#include "client/hint_cache.h"
+#include "storage/bound_program.h"
+
+namespace tessdb {
+
+// Obtains the hints of one transaction's operations by unique key, from the cache or from the index
+// partitions. It allocates nothing when it is reused.
+class HintResolver {
+ public:
+  class Listener {
+   public:
+    // Called when the last lookup has ended, with the first error of any.
+    virtual void handle_hints(const Status& status) = 0;
+
+   protected:
+    ~Listener() = default;
+  };
+
+  HintResolver(Dispatcher& dispatcher, HintCache& cache);
+  ~HintResolver();
+
+  // Collects the unique keys of `program`, whose parameters are set.
+  Status set_keys(BoundProgram& program);
+  // Returns true if the cache has a hint for every key.
+  bool read_cache();
+  // Requests the hints that read_cache did not supply, with the deadline and admission of `target`.
+  // The listener may be called from within this call.
+  void request_missing_hints(const RequestTarget& target, const Topology& topology,
+                             Listener& listener);
+  // Returns ExecuteRequest::hints, valid until the next call.
+  ByteView encode_hints();
+
+ private:
+  class Lookup;
+
+  [[nodiscard]] std::span<const std::unique_ptr<Lookup>> get_lookups() const {
+    return {lookups_.data(), key_count_};
+  }
+  void finish_lookup(Status status);
+
+  Dispatcher& dispatcher_;
+  HintCache& cache_;
+  Listener* listener_ = nullptr;
+  std::vector<std::unique_ptr<Lookup>> lookups_;
+  std::size_t key_count_ = 0;
+  std::size_t unfinished_count_ = 0;
+  Status status_;
+  Buffer encoded_hints_;
+};
+
+}  // namespace tessdb

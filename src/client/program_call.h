@@ -1,0 +1,57 @@
+#pragma once
+
+#include <boost/intrusive/list_hook.hpp>
+
+#include "client/hint_resolver.h"
+#include "client/program_cache.h"
+#include "client/transaction_call.h"
+
+namespace tessdb {
+
+void append_parameters(Buffer& output, Parameters parameters);
+
+// One execution of a program: compiles it, obtains hints, routes it and sends it, and repeats these
+// steps when the schema or a hint turns out to be outdated. Objects are reused.
+class ProgramCall final : public TransactionCall,
+                          public boost::intrusive::list_base_hook<>,
+                          private HintResolver::Listener {
+ public:
+  explicit ProgramCall(ClientComponents& client);
+
+  // Copies the arguments of ClientCore::submit_encoded.
+  void initialize(const AsyncClient::Submission& submission, ByteView encoded_parameters,
+                  TransactionCallback&& callback);
+  // Takes the next step of a call that was queued in the CallScheduler.
+  void resume();
+  // Returns false if the object holds too much memory to keep it.
+  [[nodiscard]] bool is_reusable() const;
+
+ private:
+  void append_transaction(Buffer& output, const RequestHeader& header, WorkerLink& link) override;
+  void handle_refusal(const Refusal& refusal) override;
+  void handle_catalog_refresh() override;
+  void handle_hints(const Status& status) override;
+  void release() override;
+
+  void prepare_and_submit();
+  // Returns false if the call must wait for hints.
+  Result<bool> bind_parameters();
+  void choose_home();
+
+  std::shared_ptr<CachedProgram> program_;
+  TransactionOptions options_;
+  Buffer arguments_;  // The read set, followed by the parameters.
+  std::size_t read_set_size_ = 0;
+  std::size_t operation_count_ = 0;
+  ByteView hints_;
+  SchemaVersion schema_version_;
+  std::uint32_t catalog_revision_ = 0;  // With which the call was last bound.
+  bool is_optimistic_read_ = false;
+  bool is_started_ = false;
+  bool has_refreshed_catalog_ = false;
+  bool has_requested_hints_ = false;
+  bool has_stale_hint_ = false;
+  HintResolver hint_resolver_;
+};
+
+}  // namespace tessdb

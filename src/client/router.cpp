@@ -1,0 +1,188 @@
+#include "client/router.h"
+
+#include "protocol/client_messages.h"
+
+namespace tessdb {
+namespace {
+
+using State = WorkerLink::State;
+
+// After this many link timeouts, a new connection replaces one that is in retransmission backoff.
+constexpr int kReconnectTimeoutFactor = 3;
+
+}  // namespace
+
+WorkerLink* Router::find_link(Endpoint endpoint) {
+  if (links_.empty()) {
+    return nullptr;
+  }
+  const std::size_t index =
+      (std::size_t{endpoint.node.value} - 1) * views_.get_view()->topology.worker_count +
+      (endpoint.lane - kFirstWorkerLane);
+  return index < links_.size() && links_[index].endpoint == endpoint ? &links_[index] : nullptr;
+}
+
+void Router::handle_view_change() {
+  const Topology& topology = views_.get_view()->topology;
+  if (links_.empty()) {
+    routes_.resize(topology.get_partition_count());
+    for (const NodeId node : list_data_nodes(topology)) {
+      for (std::uint32_t worker = 0; worker < topology.worker_count; ++worker) {
+        links_.push_back({get_worker_endpoint(node, worker)});
+      }
+    }
+  }
+  update_routes();
+  next_poll_time_ = context_.now;
+}
+
+void Router::mark_reachable(Endpoint sender) {
+  last_sender_ = sender;
+  last_contact_time_ = context_.now;
+  WorkerLink* link = find_link(sender);
+  if (link == nullptr) {
+    return;
+  }
+  link->has_answered = true;
+  link->silence_start = context_.now;
+  link->probe_time = kNever;
+  if (std::exchange(link->state, State::kReachable) != State::kReachable) {
+    update_routes();
+  }
+}
+
+void Router::handle_link_failure(Endpoint peer) {
+  WorkerLink* link = find_link(peer);
+  if (link == nullptr) {
+    return;
+  }
+  reset_connection(*link);
+  if (link->state == State::kReachable) {
+    link->state = State::kReconnecting;
+    link->silence_start = context_.now;
+    send_probe(*link);
+    views_.verify_subscriptions();
+    update_routes();
+  }
+  next_poll_time_ = std::min(next_poll_time_, context_.now + context_.options.probe_delay);
+}
+
+void Router::reset_connection(WorkerLink& link) {
+  ++link.connection_number;
+  link.has_answered = false;
+  link.probe_time = kNever;
+  link.registered_programs.clear();
+  last_sender_ = {};
+}
+
+void Router::send_probe(WorkerLink& link) {
+  if (link.probe_time == kNever) {
+    link.probe_time = context_.now;
+    context_.transport.send(link.endpoint, Ping{});
+  }
+}
+
+void Router::poll() {
+  if (context_.now < next_poll_time_) {
+    return;
+  }
+  bool needs_check = false;
+  bool has_unreachable_link = false;
+  for (WorkerLink& link : links_) {
+    extend_probe_during_upload(link);
+    needs_check |=
+        link.state == State::kReachable ? check_reachable_link(link) : check_failed_link(link);
+    has_unreachable_link |= link.state == State::kUnreachable;
+  }
+  if (has_unreachable_link) {
+    update_routes();
+  }
+  next_poll_time_ = needs_check ? context_.now + context_.options.probe_delay : kNever;
+}
+
+// A probe that is queued behind a large request has not reached the worker yet.
+void Router::extend_probe_during_upload(WorkerLink& link) {
+  if (link.probe_time != kNever) {
+    const std::size_t queued_bytes = context_.transport.get_queued_bytes(link.endpoint);
+    if (queued_bytes < std::exchange(link.queued_bytes, queued_bytes)) {
+      link.probe_time = context_.now;
+    }
+  }
+}
+
+bool Router::check_reachable_link(WorkerLink& link) {
+  if (link.unanswered_count == 0 && link.probe_time == kNever) {
+    return false;
+  }
+  if (link.probe_time != kNever ||
+      context_.now - link.silence_start >= context_.options.probe_delay) {
+    send_probe(link);
+    views_.verify_subscriptions();
+    // Counting from the probe keeps a pause of this client from being blamed on the worker.
+    if (context_.now - link.probe_time >= context_.options.link_timeout) {
+      link.state = State::kUnreachable;
+    }
+  }
+  return true;
+}
+
+bool Router::check_failed_link(WorkerLink& link) {
+  const NodeId node = link.endpoint.node;
+  if (find_member(views_.get_view()->get_group(node).live, node) == nullptr) {
+    return false;
+  }
+  const Duration timeout = context_.options.link_timeout;
+  if (context_.now - link.silence_start >= timeout) {
+    link.state = State::kUnreachable;
+  }
+  if (link.has_answered && link.probe_time != kNever &&
+      context_.now - link.probe_time >= kReconnectTimeoutFactor * timeout) {
+    context_.transport.close_link(link.endpoint);
+    reset_connection(link);
+  }
+  send_probe(link);
+  return true;
+}
+
+void Router::update_routes() {
+  const View& view = *views_.get_view();
+  for (std::size_t index = 0; index < routes_.size(); ++index) {
+    const PartitionId partition{static_cast<std::uint16_t>(index)};
+    const Member primary =
+        *find_member(view.get_group(partition).live, view.get_primary(partition));
+    WorkerLink& primary_link =
+        *find_link(get_worker_endpoint(primary.node, view.topology.get_worker_index(partition)));
+    if (primary != routes_[index].primary) {
+      // What is known about the link may date from before the node's restart or resumption.
+      primary_link.state = State::kReachable;
+      primary_link.probe_time = kNever;
+    }
+    WorkerLink* link = choose_link(partition, primary_link);
+    const Route route{link, link != nullptr ? link->connection_number : 0, primary};
+    has_route_change_ |= std::exchange(routes_[index], route) != route;
+  }
+}
+
+WorkerLink* Router::choose_link(PartitionId partition, WorkerLink& primary_link) {
+  if (primary_link.state != State::kUnreachable) {
+    return primary_link.state == State::kReachable ? &primary_link : nullptr;
+  }
+  WorkerLink* forwarder = nullptr;
+  for (const NodeId node : views_.list_serving_nodes()) {
+    WorkerLink* link = find_link({node, primary_link.endpoint.lane});
+    if (link->state != State::kReachable) {
+      continue;
+    }
+    if (link == get_route(partition).link) {
+      return link;
+    }
+    forwarder = link;
+  }
+  if (forwarder != nullptr) {
+    context_.count_event("client_forwarded_routes_total",
+                         "Routes through another node because the primary was unreachable");
+  }
+  return forwarder;
+}
+
+}  // namespace tessdb

@@ -1,0 +1,252 @@
+#include "client/scan_manager.h"
+
+#include <deque>
+
+#include "client/program_call.h"
+#include "common/errors.h"
+#include "storage/compiled_program.h"
+
+namespace tessdb {
+namespace {
+
+constexpr Duration kCursorCheckInterval = 100ms;
+// Every partition holds all rows of a reference table, so only this one scans them.
+constexpr PartitionId kReferencePartition{0};
+
+struct EncodedQuery {
+  std::string program;
+  std::string parameters;
+  bool is_reference = false;
+};
+
+struct BufferedPage {
+  ScanPage page;  // `is_last` refers to the partition.
+  PartitionId partition;
+  std::uint32_t page_index = 0;
+};
+
+Result<ScanPage> parse_page(const Result<ScanPageReply>& reply,
+                            const std::vector<std::size_t>& query_indexes) {
+  TESSDB_RETURN_IF_ERROR(reply.get_status());
+  TESSDB_RETURN_IF_ERROR(reply->status);
+  auto storage = std::make_shared<const std::string>(reply->rows.bytes);
+  ResultSet results;
+  TESSDB_RETURN_IF_ERROR(results.parse(*storage));
+  if (results.size() != 1 || reply->target_index >= query_indexes.size()) {
+    return make_error(ErrorCode::kCorruption, "a scan page has {} results and target index {}",
+                      results.size(), reply->target_index);
+  }
+  return ScanPage{query_indexes[reply->target_index], results[0], reply->is_last, storage};
+}
+
+}  // namespace
+
+struct ScanManager::Scan {
+  [[nodiscard]] std::vector<std::size_t> list_query_indexes(PartitionId partition) const {
+    std::vector<std::size_t> indexes;
+    for (std::size_t index = 0; index < queries.size(); ++index) {
+      if (!queries[index].is_reference || partition == kReferencePartition) {
+        indexes.push_back(index);
+      }
+    }
+    return indexes;
+  }
+
+  std::vector<EncodedQuery> queries;
+  ScanId id = 0;
+  Epoch epoch;
+  Status error;
+
+  TimePoint open_deadline;
+  std::uint32_t open_attempt_count = 0;
+  std::size_t unanswered_open_count = 0;
+  bool needs_reopening = false;
+  ResultCallback<ScanCursor> open_callback;
+
+  std::weak_ptr<const ScanId> cursor;
+  std::size_t unfinished_partition_count = 0;
+  std::deque<BufferedPage> pages;
+  ResultCallback<ScanPage> page_callback;
+};
+
+void ScanManager::open_scan(const std::vector<ScanQuery>& queries,
+                            ResultCallback<ScanCursor> callback) {
+  const auto scan = std::make_shared<Scan>();
+  for (const ScanQuery& query : queries) {
+    Buffer parameters;
+    append_parameters(parameters, query.parameters);
+    scan->queries.push_back({encode_to_string(query.program), std::string(parameters.get_view())});
+  }
+  scan->open_deadline = context_.compute_deadline();
+  scan->open_callback = std::move(callback);
+  fetch_catalog_and_open(scan);
+}
+
+// The catalog's reply also supplies a recent epoch.
+void ScanManager::fetch_catalog_and_open(const ScanPointer& scan) {
+  catalog_.fetch_catalog(kAnyPartition, [this, scan](const Status& fetch_status) {
+    Status status = fetch_status.is_ok() ? compile_queries(*scan) : fetch_status;
+    status.is_ok() ? open_partitions(scan) : scan->open_callback(std::move(status));
+  });
+}
+
+Status ScanManager::compile_queries(Scan& scan) const {
+  std::size_t total_size = 0;
+  for (EncodedQuery& query : scan.queries) {
+    TESSDB_ASSIGN_OR_RETURN(program, compile_program(query.program, catalog_.get_catalog()));
+    if (!program->is_scan) {
+      return {ErrorCode::kInvalidArgument, "a query's program is not from Program::scan"};
+    }
+    query.is_reference = program->operations.front().table->schema.is_reference;
+    total_size += query.program.size() + query.parameters.size();
+  }
+  if (scan.queries.empty()) {
+    return {ErrorCode::kInvalidArgument, "the scan has no query"};
+  }
+  constexpr std::size_t kMaxTotalSize = kMaxClientPayloadSize / 2;
+  if (total_size > kMaxTotalSize) {
+    return make_error(ErrorCode::kLimitExceeded, "the queries have {} bytes; expected at most {}",
+                      total_size, kMaxTotalSize);
+  }
+  return {};
+}
+
+void ScanManager::open_partitions(const ScanPointer& scan) {
+  // Each attempt has its own ID, so that a delayed request of an earlier one cannot replace it.
+  scan->id = context_.random();
+  scan->epoch = context_.latest_epoch;
+  scan->epoch.number += ++scan->open_attempt_count;
+  scan->needs_reopening = false;
+  scan->unanswered_open_count = router_.get_partition_count();
+  for (PartitionId partition; partition.value < router_.get_partition_count(); ++partition.value) {
+    OpenScanRequest request{{}, scan->id, scan->epoch, catalog_.get_catalog().get_version()};
+    for (const std::size_t index : scan->list_query_indexes(partition)) {
+      request.targets.push_back({scan->queries[index].program, scan->queries[index].parameters});
+    }
+    if (request.targets.empty()) {
+      // It is opened only to prove that this partition has not committed beyond the epoch.
+      request.targets.push_back({scan->queries[0].program, scan->queries[0].parameters});
+    }
+    dispatcher_.submit_query<OpenScanReply>(
+        {partition, scan->open_deadline, Admission::kUnlimited}, std::move(request),
+        [this, scan](const Result<OpenScanReply>& reply) { handle_open_reply(scan, reply); });
+  }
+}
+
+void ScanManager::handle_open_reply(const ScanPointer& scan, const Result<OpenScanReply>& reply) {
+  if (reply.is_ok()) {
+    context_.observe_epoch(reply->partition_epoch);
+    scan->needs_reopening |= !reply->is_open;
+  } else if (reply.get_code() == ErrorCode::kSchemaChanged) {
+    scan->needs_reopening = true;
+  } else {
+    scan->error = reply.get_status();
+  }
+  if (--scan->unanswered_open_count > 0) {
+    return;
+  }
+  if (scan->error.is_ok() && !scan->needs_reopening) {
+    return finish_opening(scan);
+  }
+  close_scan(*scan);
+  scan->error.is_ok() ? fetch_catalog_and_open(scan) : scan->open_callback(scan->error);
+}
+
+void ScanManager::finish_opening(const ScanPointer& scan) {
+  ScanCursor cursor;
+  cursor.scan_id_ = std::make_shared<const ScanId>(scan->id);
+  cursor.epoch_ = scan->epoch;
+  scan->cursor = cursor.scan_id_;
+  open_scans_.emplace(scan->id, scan);
+  next_poll_time_ = std::min(next_poll_time_, context_.now + kCursorCheckInterval);
+  for (PartitionId partition; partition.value < router_.get_partition_count(); ++partition.value) {
+    if (scan->list_query_indexes(partition).empty()) {
+      close_partition(*scan, partition);
+    } else {
+      ++scan->unfinished_partition_count;
+      request_page(scan, partition, 0);
+    }
+  }
+  std::exchange(scan->open_callback, nullptr)(std::move(cursor));
+}
+
+void ScanManager::request_page(const ScanPointer& scan, PartitionId partition,
+                               std::uint32_t page_index) {
+  dispatcher_.submit_query<ScanPageReply>(
+      {partition, context_.compute_deadline(), Admission::kUnlimited},
+      ScanPageRequest{{}, scan->id, page_index},
+      [this, scan, partition, page_index](const Result<ScanPageReply>& reply) {
+        if (Result<ScanPage> page = parse_page(reply, scan->list_query_indexes(partition));
+            page.is_ok()) {
+          // A later write may depend on these rows, so it must not get an earlier epoch.
+          context_.last_seen_epoch = std::max(context_.last_seen_epoch, scan->epoch);
+          scan->pages.push_back({std::move(*page), partition, page_index});
+        } else if (scan->error.is_ok()) {
+          scan->error = page.get_status();
+        }
+        deliver_page(scan);
+      });
+}
+
+void ScanManager::read_page(const ScanCursor& cursor, ResultCallback<ScanPage> callback) {
+  const auto entry = cursor.scan_id_ ? open_scans_.find(*cursor.scan_id_) : open_scans_.end();
+  if (entry == open_scans_.end()) {
+    return callback(Status(ErrorCode::kFailedPrecondition, "the scan is not open"));
+  }
+  const ScanPointer scan = entry->second;
+  if (scan->page_callback) {
+    return callback(Status(ErrorCode::kFailedPrecondition, "the scan has an unfinished read"));
+  }
+  scan->page_callback = std::move(callback);
+  deliver_page(scan);
+}
+
+void ScanManager::deliver_page(const ScanPointer& scan) {
+  if (!scan->page_callback || (scan->error.is_ok() && scan->pages.empty())) {
+    return;
+  }
+  const ResultCallback<ScanPage> callback = std::exchange(scan->page_callback, nullptr);
+  if (!scan->error.is_ok()) {
+    close_scan(*scan);
+    return callback(scan->error);
+  }
+  BufferedPage buffered = std::move(scan->pages.front());
+  scan->pages.pop_front();
+  if (!buffered.page.is_last) {
+    request_page(scan, buffered.partition, buffered.page_index + 1);
+  } else if (--scan->unfinished_partition_count > 0) {
+    buffered.page.is_last = false;
+  } else {
+    open_scans_.erase(scan->id);
+  }
+  callback(std::move(buffered.page));
+}
+
+void ScanManager::close_partition(const Scan& scan, PartitionId partition) {
+  if (const WorkerLink* link = router_.get_route(partition).link) {
+    context_.transport.send(link->endpoint, CloseScan{partition, scan.id});
+  }
+}
+
+void ScanManager::close_scan(Scan& scan) {
+  for (PartitionId partition; partition.value < router_.get_partition_count(); ++partition.value) {
+    close_partition(scan, partition);
+  }
+  open_scans_.erase(scan.id);
+}
+
+TimePoint ScanManager::poll() {
+  if (context_.now < next_poll_time_ && !context_.is_closing) {
+    return next_poll_time_;
+  }
+  for (auto entry = open_scans_.begin(); entry != open_scans_.end();) {
+    const ScanPointer scan = (entry++)->second;
+    if (context_.is_closing || (scan->cursor.expired() && !scan->page_callback)) {
+      close_scan(*scan);
+    }
+  }
+  next_poll_time_ = open_scans_.empty() ? kNever : context_.now + kCursorCheckInterval;
+  return next_poll_time_;
+}
+
+}  // namespace tessdb

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "client/transaction_call.h"
+#include "storage/catalog.h"
+
+namespace tessdb {
+
+// One schema change. It is an element of ClientComponents::schema_changes until it completes.
+class SchemaChangeCall final : public TransactionCall {
+ public:
+  using TransactionCall::TransactionCall;
+
+  void start(const CatalogChange& change, TransactionCallback callback);
+
+ private:
+  void append_transaction(Buffer& output, const RequestHeader& header, WorkerLink& link) override;
+  void handle_catalog_refresh() override;
+  void release() override;
+
+  std::string encoded_change_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,99 @@
+#include "client/session.h"
+
+#include "protocol/client_messages.h"
+
+namespace tessdb {
+
+TransactionId Session::create_id(PartitionId home) {
+  Home& state = homes_[home.value];
+  const std::uint32_t sequence = state.first_unfinished + state.window.size();
+  if (state.window.full()) {
+    state.window.set_capacity(std::max<std::size_t>(16, 2 * state.window.size()));
+  }
+  state.window.push_back(SequenceState::kCreated);
+  is_closed_ |= sequence == kMaxSequence;
+  return {id_, home, sequence};
+}
+
+bool Session::start_transaction(const TransactionId& id) {
+  if (id.home.value >= homes_.size()) {
+    return false;
+  }
+  Home& home = homes_[id.home.value];
+  const std::uint32_t offset = id.sequence - home.first_unfinished;
+  if (offset >= home.window.size() || home.window[offset] != SequenceState::kCreated) {
+    return false;
+  }
+  home.window[offset] = SequenceState::kStarted;
+  return true;
+}
+
+void Session::finish_transaction(const TransactionId& id) {
+  Home& home = homes_[id.home.value];
+  home.window[id.sequence - home.first_unfinished] = SequenceState::kFinished;
+  while (!home.window.empty() && home.window.front() == SequenceState::kFinished) {
+    home.window.pop_front();
+    ++home.first_unfinished;
+  }
+}
+
+std::uint32_t Session::take_acknowledgement(PartitionId home) {
+  Home& state = homes_[home.value];
+  state.acknowledged_below = state.first_unfinished;
+  return state.acknowledged_below;
+}
+
+bool Session::has_new_acknowledgement(PartitionId home) const {
+  return homes_[home.value].acknowledged_below < homes_[home.value].first_unfinished;
+}
+
+const std::shared_ptr<Session>& SessionManager::get_open_session(SessionKind kind) {
+  std::shared_ptr<Session>& session = open_sessions_[static_cast<std::size_t>(kind)];
+  if (!session || session->is_closed() ||
+      session->get_id().opening_epoch.generation < context_.latest_epoch.generation ||
+      context_.now - session->get_opening_time() >= kSessionLifetime) [[unlikely]] {
+    session = std::make_shared<Session>(SessionId{context_.latest_epoch, context_.random()},
+                                        context_.now, router_.get_partition_count());
+    std::erase_if(sessions_, [this](const std::shared_ptr<Session>& old_session) {
+      return old_session.use_count() == 1 &&
+             context_.now - old_session->get_opening_time() >= 2 * kSessionLifetime;
+    });
+    sessions_.push_back(session);
+  }
+  return session;
+}
+
+std::shared_ptr<Session> SessionManager::find_session(const SessionId& id) const {
+  const auto session = std::ranges::find(sessions_, id, &Session::get_id);
+  return session != sessions_.end() ? *session : nullptr;
+}
+
+void SessionManager::finish_transaction(Session& session, const TransactionId& id) {
+  session.finish_transaction(id);
+  next_poll_time_ = std::min(next_poll_time_, context_.now + kAcknowledgementDelay);
+}
+
+TimePoint SessionManager::poll() {
+  if (context_.now >= next_poll_time_ || context_.is_closing) {
+    next_poll_time_ = kNever;
+    for (const std::shared_ptr<Session>& session : sessions_) {
+      send_acknowledgements(*session);
+    }
+  }
+  return next_poll_time_;
+}
+
+// A lost acknowledgement is harmless: the home also frees results after a bounded time.
+void SessionManager::send_acknowledgements(Session& session) {
+  for (PartitionId home; home.value < router_.get_partition_count(); ++home.value) {
+    const WorkerLink* link = router_.get_route(home).link;
+    if (link != nullptr && session.has_new_acknowledgement(home)) {
+      context_.transport.send(
+          link->endpoint,
+          AcknowledgeResults{home, session.get_id(), session.take_acknowledgement(home)},
+          context_.is_closing ? Urgency::kImmediate : Urgency::kDeferred);
+    }
+  }
+}
+
+}  // namespace tessdb

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+#include <memory>
+#include <vector>
+
+#include "client/router.h"
+
+namespace tessdb {
+
+// Assigns dense sequence numbers for each home, and tracks which of them may still be sent.
+class Session {
+ public:
+  Session(SessionId id, TimePoint opening_time, std::size_t partition_count)
+      : id_(id), opening_time_(opening_time), homes_(partition_count) {}
+
+  [[nodiscard]] const SessionId& get_id() const { return id_; }
+  [[nodiscard]] TimePoint get_opening_time() const { return opening_time_; }
+  // A closed session creates no further ID.
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
+  void close() { is_closed_ = true; }
+
+  TransactionId create_id(PartitionId home);
+  // Returns true if `id` came from create_id and this is its first use.
+  bool start_transaction(const TransactionId& id);
+  // Precondition: start_transaction returned true for `id`.
+  void finish_transaction(const TransactionId& id);
+
+  // Returns the sequence below which all are finished, and records that the home is told so.
+  std::uint32_t take_acknowledgement(PartitionId home);
+  [[nodiscard]] bool has_new_acknowledgement(PartitionId home) const;
+
+ private:
+  enum class SequenceState : std::uint8_t { kCreated, kStarted, kFinished };
+
+  struct Home {
+    std::uint32_t first_unfinished = 0;
+    std::uint32_t acknowledged_below = 0;
+    boost::circular_buffer<SequenceState> window;  // Starts at `first_unfinished`.
+  };
+
+  SessionId id_;
+  TimePoint opening_time_;
+  bool is_closed_ = false;
+  std::vector<Home> homes_;
+};
+
+// IDs that the application requests have sessions of their own, because one that is never used
+// blocks the acknowledgement of all later results of its session and home.
+enum class SessionKind : std::uint8_t { kAutomatic, kApplication };
+
+// Opens and rotates sessions, and acknowledges results that no later write acknowledges.
+class SessionManager {
+ public:
+  static constexpr Duration kSessionLifetime = 10min;
+  static constexpr Duration kAcknowledgementDelay = 100ms;
+
+  SessionManager(ClientContext& context, const Router& router)
+      : context_(context), router_(router) {}
+
+  // Precondition: the view and an epoch are known.
+  const std::shared_ptr<Session>& get_open_session(SessionKind kind);
+  // Returns null for a session of another client, or one that was rotated long ago.
+  [[nodiscard]] std::shared_ptr<Session> find_session(const SessionId& id) const;
+  void finish_transaction(Session& session, const TransactionId& id);
+
+  TimePoint poll();
+
+ private:
+  void send_acknowledgements(Session& session);
+
+  ClientContext& context_;
+  const Router& router_;
+  std::vector<std::shared_ptr<Session>> sessions_;
+  std::array<std::shared_ptr<Session>, 2> open_sessions_;  // Indexed by SessionKind.
+  TimePoint next_poll_time_ = kNever;
+};
+
+}  // namespace tessdb

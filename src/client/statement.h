@@ -1,0 +1,31 @@
+#pragma once
+
+// The statements of an optimistic transaction, and their combination into one program.
+
+#include <span>
+#include <vector>
+
+#include "storage/catalog.h"
+#include "tessdb/transaction.h"
+
+namespace tessdb {
+
+// A program with its own copy of the parameters.
+struct Statement {
+  // Fails unless the program uses exactly as many parameters as are given.
+  static Result<Statement> create(const PreparedTransaction& transaction, Parameters parameters);
+
+  [[nodiscard]] bool has_write() const;
+  // Appends the operations and parameters of `other`, and renumbers its references to them.
+  void append(const Statement& other);
+
+  Program program;
+  std::vector<Value> parameters;
+};
+
+// Returns the concatenation of those `buffered` statements that can affect the result of `next`.
+// Leaving the others out keeps their rows out of the transaction's read set.
+Statement combine_dependencies(std::span<const Statement> buffered, const Statement& next,
+                               const Catalog& catalog);
+
+}  // namespace tessdb

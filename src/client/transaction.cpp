@@ -1,0 +1,56 @@
+#include "tessdb/transaction.h"
+
+#include "storage/codecs.h"
+#include "tessdb/scan.h"
+
+namespace tessdb {
+
+PreparedTransaction::PreparedTransaction() : PreparedTransaction(Program()) {}
+
+PreparedTransaction::PreparedTransaction(const Program& program)
+    : encoding_(std::make_shared<const std::string>(encode_to_string(program))),
+      hash_(std::hash<std::string>()(*encoding_)),
+      operation_count_(program.operations.size()) {}
+
+TransactionResult::TransactionResult(const TransactionResult& other)
+    : summary_(other.summary_),
+      storage_(other.encoded_results_.begin(), other.encoded_results_.end()) {
+  encoded_results_ = {storage_.data(), storage_.size()};
+  if (!storage_.empty()) {
+    summary_.status = results_.parse(encoded_results_);
+  }
+}
+
+TransactionResult& TransactionResult::operator=(const TransactionResult& other) {
+  *this = TransactionResult(other);
+  return *this;
+}
+
+TransactionResult TransactionResult::copy_from_operation(std::uint32_t first_operation) const {
+  TransactionResult copy(*this);
+  copy.summary_.first_operation = first_operation;
+  if (summary_.failed_operation >= first_operation) {
+    *copy.summary_.failed_operation -= first_operation;
+  } else {
+    copy.summary_.failed_operation.reset();
+  }
+  return copy;
+}
+
+ScanQuery ScanQuery::for_table(std::string table) {
+  ScanQuery query;
+  query.program.scan(std::move(table)).returning_all_columns();
+  return query;
+}
+
+std::string_view to_string(Outcome outcome) {
+  constexpr std::array<std::string_view, 3> kNames{"committed", "aborted", "expired"};
+  return kNames.at(static_cast<std::size_t>(outcome));
+}
+
+std::string_view to_string(EpochStatus status) {
+  constexpr std::array<std::string_view, 3> kNames{"durable", "pending", "lost"};
+  return kNames.at(static_cast<std::size_t>(status));
+}
+
+}  // namespace tessdb

@@ -1,0 +1,224 @@
+#include "client/view_tracker.h"
+
+#include "common/errors.h"
+
+namespace tessdb {
+namespace {
+
+constexpr std::ptrdiff_t kSubscriptionCount = 2;
+constexpr Duration kKeepaliveInterval = 1s;
+// Reconnecting avoids TCP's retransmission backoff after a network partition.
+constexpr Duration kReconnectTimeout = 1s;
+constexpr Duration kFailureRetryDelay = 50ms;
+constexpr Duration kRejectionRetryDelay = 1s;
+
+}  // namespace
+
+std::vector<NodeId> list_data_nodes(const Topology& topology) {
+  std::vector<NodeId> nodes;
+  for (NodeId node{1}; node.value <= topology.get_node_count(); ++node.value) {
+    nodes.push_back(node);
+  }
+  return nodes;
+}
+
+ViewTracker::ViewTracker(ClientContext& context, const std::vector<NodeId>& seed_nodes)
+    : context_(context) {
+  set_sources(seed_nodes);
+}
+
+void ViewTracker::set_sources(const std::vector<NodeId>& nodes) {
+  std::vector<Source> sources;
+  for (const NodeId node : nodes) {
+    Source* existing = find_source(node);
+    sources.push_back(existing != nullptr ? std::exchange(*existing, {node}) : Source{node});
+    // A random order spreads the subscriptions of many clients over the nodes.
+    std::swap(sources.back(), sources[context_.random() % sources.size()]);
+  }
+  for (Source& removed : sources_) {
+    disconnect(removed);
+  }
+  sources_ = std::move(sources);
+  next_poll_time_ = TimePoint::min();
+}
+
+ViewTracker::Source* ViewTracker::find_source(NodeId node) {
+  const auto source = std::ranges::find(sources_, node, &Source::node);
+  return source == sources_.end() ? nullptr : &*source;
+}
+
+bool ViewTracker::install_view(View view) {
+  if (!is_well_formed(view) ||
+      (view_ && (view.number <= view_->number || view.topology != view_->topology))) {
+    return false;
+  }
+  if (!view_) {
+    set_sources(list_data_nodes(view.topology));
+  }
+  view_ = std::move(view);
+  return true;
+}
+
+void ViewTracker::handle_notification(NodeId sender, const EpochNotification& notification) {
+  Source* source = find_source(sender);
+  if (source == nullptr || source->state == State::kDisconnected) {
+    return;
+  }
+  const State state = notification.is_serving ? State::kServing : State::kNotServing;
+  if (state == State::kNotServing && source->state != state) {
+    needs_verification_ = true;
+  }
+  *source = {.node = sender, .state = state, .event_time = context_.now};
+  if (notification.is_serving) {
+    context_.observe_epoch(notification.announced);
+    unavailable_time_ = kNever;
+  }
+  next_poll_time_ = context_.now;
+}
+
+void ViewTracker::handle_link_failure(NodeId node, LinkFailure failure, std::string_view reason) {
+  Source* source = find_source(node);
+  if (source == nullptr) {
+    return;
+  }
+  const bool is_rejected = failure == LinkFailure::kRejected;
+  *source = {.node = node,
+             .retry_time = context_.now + (is_rejected ? kRejectionRetryDelay : kFailureRetryDelay),
+             .failure = make_link_error(failure, std::string(reason))};
+  next_poll_time_ = context_.now;
+}
+
+void ViewTracker::verify_subscriptions() {
+  needs_verification_ = true;
+  next_poll_time_ = context_.now;
+}
+
+void ViewTracker::request_notification(bool includes_epochs) {
+  includes_epochs_ = includes_epochs;
+  for (Source& source : sources_) {
+    if (source.state != State::kDisconnected) {
+      subscribe(source);
+    }
+  }
+  next_poll_time_ = context_.now;
+}
+
+bool ViewTracker::is_silent(const Source& source) const {
+  return source.awaits_reply &&
+         context_.now - source.event_time >= 2 * context_.options.probe_delay;
+}
+
+bool ViewTracker::is_serving(const Source& source) const {
+  return source.state == State::kServing && !is_silent(source);
+}
+
+void ViewTracker::subscribe(Source& source) {
+  context_.transport.send(get_control_endpoint(source.node),
+                          SubscribeRequest{view_ ? view_->number : ViewNumber{}, includes_epochs_});
+  source.state = std::max(source.state, State::kConnecting);
+  if (!std::exchange(source.awaits_reply, true)) {
+    source.event_time = context_.now;
+  }
+}
+
+void ViewTracker::disconnect(Source& source) {
+  if (std::exchange(source.state, State::kDisconnected) != State::kDisconnected) {
+    context_.transport.close_link(get_control_endpoint(source.node));
+    source.awaits_reply = false;
+  }
+}
+
+TimePoint ViewTracker::poll() {
+  if (context_.now < next_poll_time_) {
+    return next_poll_time_;
+  }
+  check_subscriptions();
+  const bool has_enough = std::ssize(list_serving_nodes()) >= kSubscriptionCount;
+  if (has_enough) {
+    remove_surplus_subscriptions();
+  } else {
+    add_subscriptions();
+    update_availability();
+  }
+  const bool is_settled = has_enough && std::ranges::none_of(sources_, &Source::awaits_reply);
+  next_poll_time_ = context_.now + (is_settled ? kKeepaliveInterval : context_.options.probe_delay);
+  return next_poll_time_;
+}
+
+void ViewTracker::check_subscriptions() {
+  const Duration interval =
+      std::exchange(needs_verification_, false) ? context_.options.probe_delay : kKeepaliveInterval;
+  for (Source& source : sources_) {
+    if (!source.is_subscribed()) {
+      continue;
+    }
+    const Duration elapsed = context_.now - source.event_time;
+    if (source.awaits_reply && elapsed >= kReconnectTimeout) {
+      disconnect(source);
+    } else if (!source.awaits_reply && elapsed >= interval) {
+      subscribe(source);
+    }
+  }
+}
+
+void ViewTracker::add_subscriptions() {
+  std::ptrdiff_t count = std::ranges::count_if(sources_, [this](const Source& source) {
+    return is_serving(source) || (source.state == State::kConnecting && !is_silent(source));
+  });
+  for (std::size_t step = 0; step < sources_.size() && count < kSubscriptionCount; ++step) {
+    Source& source = sources_[next_source_index_++ % sources_.size()];
+    if (source.state == State::kDisconnected && context_.now >= source.retry_time) {
+      subscribe(source);
+      ++count;
+    }
+  }
+}
+
+void ViewTracker::remove_surplus_subscriptions() {
+  std::ptrdiff_t serving_count = 0;
+  for (Source& source : sources_) {
+    if (!is_serving(source) || ++serving_count > kSubscriptionCount) {
+      disconnect(source);
+    }
+  }
+}
+
+// Silence alone proves nothing: every process may be paused, and then resumes without loss.
+void ViewTracker::update_availability() {
+  if (unavailable_time_ != kNever || !list_serving_nodes().empty()) {
+    return;
+  }
+  if (std::ranges::count(sources_, State::kNotServing, &Source::state) > 0 ||
+      std::ranges::none_of(sources_, &Status::is_ok, &Source::failure)) {
+    unavailable_time_ = context_.now + context_.options.unavailable_timeout;
+  }
+}
+
+std::vector<NodeId> ViewTracker::list_serving_nodes() const {
+  std::vector<NodeId> nodes;
+  for (const Source& source : sources_) {
+    if (is_serving(source)) {
+      nodes.push_back(source.node);
+    }
+  }
+  return nodes;
+}
+
+Status ViewTracker::describe_unavailability() const {
+  if (std::ranges::count(sources_, State::kNotServing, &Source::state) > 0) {
+    return {ErrorCode::kUnavailable, "no reachable node is serving"};
+  }
+  std::string_view reason = "timeout";
+  for (const Source& source : sources_) {
+    if (source.failure.get_code() == ErrorCode::kUnauthenticated) {
+      return source.failure;
+    }
+    if (!source.failure.is_ok()) {
+      reason = source.failure.get_message();
+    }
+  }
+  return make_error(ErrorCode::kUnavailable, "none of {} nodes is reachable: {}", sources_.size(),
+                    reason);
+}
+
+}  // namespace tessdb

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "client/client_context.h"
+#include "protocol/admin_messages.h"
+
+namespace tessdb {
+
+std::vector<NodeId> list_data_nodes(const Topology& topology);
+
+// Keeps subscriptions to two serving nodes, so that the view that follows one node's death or pause
+// arrives without a timeout. Replaces a node that fails, is silent or stops serving.
+class ViewTracker {
+ public:
+  ViewTracker(ClientContext& context, const std::vector<NodeId>& seed_nodes);
+
+  // Returns true if `view` is well formed and newer than the current one, which it then replaces.
+  bool install_view(View view);
+  void handle_notification(NodeId sender, const EpochNotification& notification);
+  void handle_link_failure(NodeId node, LinkFailure failure, std::string_view reason);
+  TimePoint poll();
+
+  // Checks soon that the subscribed nodes still answer, because the view may be outdated.
+  void verify_subscriptions();
+  // Asks for an EpochNotification now and, if `includes_epochs`, for each later epoch.
+  void request_notification(bool includes_epochs);
+
+  [[nodiscard]] const std::optional<View>& get_view() const { return view_; }
+  [[nodiscard]] std::vector<NodeId> list_serving_nodes() const;
+  // Returns true if no reachable node has served for ClientOptions::unavailable_timeout.
+  [[nodiscard]] bool is_unavailable() const { return context_.now >= unavailable_time_; }
+  [[nodiscard]] Status describe_unavailability() const;
+
+ private:
+  enum class State : std::uint8_t { kDisconnected, kConnecting, kServing, kNotServing };
+
+  struct Source {
+    [[nodiscard]] bool is_subscribed() const { return state >= State::kServing; }
+
+    NodeId node;
+    State state = State::kDisconnected;
+    bool awaits_reply = false;
+    TimePoint event_time{};  // Of the oldest unanswered request, or else of the last reply.
+    TimePoint retry_time = TimePoint::min();
+    Status failure{};  // The last link failure, unless the node has answered since.
+  };
+
+  void set_sources(const std::vector<NodeId>& nodes);
+  Source* find_source(NodeId node);
+  [[nodiscard]] bool is_silent(const Source& source) const;
+  [[nodiscard]] bool is_serving(const Source& source) const;
+  void subscribe(Source& source);
+  void disconnect(Source& source);
+  void check_subscriptions();
+  void add_subscriptions();
+  void remove_surplus_subscriptions();
+  void update_availability();
+
+  ClientContext& context_;
+  std::optional<View> view_;
+  std::vector<Source> sources_;
+  std::size_t next_source_index_ = 0;
+  bool includes_epochs_ = false;
+  bool needs_verification_ = false;
+  TimePoint next_poll_time_ = TimePoint::min();
+  TimePoint unavailable_time_ = kNever;
+};
+
+}  // namespace tessdb
