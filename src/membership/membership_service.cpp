@@ -147,7 +147,7 @@ void MembershipService::handle_chosen_view(Proposal chosen, TimePoint now) {
     context_.process.request_exit(std::move(status));
     return;
   }
-  spdlog::info("view {}: {}", view.number, chosen.cause);
+  spdlog::info("view {}: {} [{}]", view.number, chosen.cause, format_groups(view));
   acceptor_.record_chosen(std::move(chosen));
   install_view(acceptor_.get_chosen()->view, now);
 }

@@ -59,6 +59,24 @@ const Member* find_member(const View& view, NodeId node) {
   return live != nullptr ? live : find_member(group.suspended, node);
 }
 
+std::string format_groups(const View& view) {
+  std::vector<std::string> words;
+  const auto append_members = [&](std::string_view prefix, const std::vector<Member>& members) {
+    for (const Member member : members) {
+      words.push_back(fmt::format("{}{}", prefix, member.node));
+    }
+  };
+  for (const GroupView& group : view.groups) {
+    if (!words.empty()) {
+      words.emplace_back("|");
+    }
+    append_members("", group.live);
+    append_members("s", group.suspended);
+    append_members("w", group.witnesses);
+  }
+  return fmt::format("{}", fmt::join(words, " "));
+}
+
 bool is_well_formed(const View& view) {
   const Topology& topology = view.topology;
   if (topology.worker_count == 0 || !is_data_node(topology, view.leader) ||

@@ -73,6 +73,10 @@ struct View {
 // suspended or arbitrator, or nullptr.
 const Member* find_member(const View& view, NodeId node);
 
+// Returns a text such as "1 2 | 3 s4 w1 w2": the live nodes, suspended nodes and witnesses of each
+// group.
+std::string format_groups(const View& view);
+
 // Returns true if every node ID and vector size in `view` fits its topology, so that the accessors
 // are safe. Check it for each view that is read from a connection or a file.
 bool is_well_formed(const View& view);

@@ -1,0 +1,102 @@
+#include <gtest/gtest.h>
+
+#include "membership/adaptive_timeout.h"
+#include "membership/flap_damper.h"
+#include "membership/peer_table.h"
+#include "membership/slowness_detector.h"
+#include "membership/test_facts.h"
+
+namespace tessdb {
+namespace {
+
+constexpr TimePoint kStart{1h};
+
+TEST(AdaptiveTimeoutTest, FollowsRecurringJitterButNotPauses) {
+  const MembershipSettings settings{
+      .min_suspicion_timeout = 30ms, .max_suspicion_timeout = 200ms, .suspicion_jitter_factor = 3};
+  AdaptiveTimeout timeout(settings);
+  TimePoint now = kStart;
+  const auto record_window = [&](Duration gap) {
+    timeout.advance_window(now += 1s);
+    timeout.record_gap(gap);
+    return timeout.get_timeout();
+  };
+  EXPECT_EQ(record_window(300ms), 30ms);
+  EXPECT_EQ(record_window(300ms), 30ms);
+  EXPECT_EQ(record_window(90ms), 30ms);
+  EXPECT_EQ(record_window(20ms), 60ms);
+  EXPECT_EQ(record_window(90ms), 200ms);
+  for (int window_count = 0; window_count < 30; ++window_count) {
+    record_window(1ms);
+  }
+  EXPECT_EQ(timeout.get_timeout(), 30ms);
+}
+
+TEST(SlownessDetectorTest, NeedsLateAcknowledgementsAndALatePeer) {
+  const auto is_slow = [](Duration ack_delay, Duration peer_delay, Duration own_delay,
+                          int window_count) {
+    SlownessDetector detector;
+    for (int index = 0; index < window_count; ++index) {
+      detector.record_ack_delay(ack_delay);
+      detector.record_peer_scheduling_delay(peer_delay);
+      detector.finish_window({}, own_delay, kStart);
+    }
+    return detector.is_slow(kStart);
+  };
+  EXPECT_TRUE(is_slow(5ms, 5ms, 100us, 3));
+  EXPECT_FALSE(is_slow(5ms, 5ms, 100us, 2));
+  EXPECT_FALSE(is_slow(5ms, 100us, 5ms, 3));  // The observer is the slow node.
+  EXPECT_FALSE(is_slow(20ms, 8ms, 5ms, 3));   // Both nodes are overloaded.
+  EXPECT_FALSE(is_slow(300us, 5ms, 100us, 3));
+}
+
+TEST(FlapDamperTest, DoublesTheDelayUntilTheNodeIsStable) {
+  const MembershipSettings settings{.max_readmission_delay = 500ms};
+  FlapDamper damper(settings);
+  const NodeId node{2};
+  TimePoint now = kStart;
+  for (const Duration expected : {0ms, 100ms, 200ms, 400ms, 500ms}) {
+    EXPECT_EQ(damper.record_disturbance(node, now += 1s), expected);
+    EXPECT_EQ(damper.get_readmission_time(node), now + expected);
+    damper.record_admission(node, now += 5s);
+  }
+  EXPECT_EQ(damper.record_disturbance(node, now + 3s), 0ms);
+}
+
+// The table of node 1 in a cluster of two nodes.
+class PeerTableTest : public testing::Test {
+ protected:
+  PeerTableTest() { peers_.install_view(facts_.get_view(), kStart); }
+
+  ClusterConfig config_;
+  TestFacts facts_{1, 2};
+  PeerTable peers_{config_, facts_.get_member(1)};
+  Member peer_ = facts_.get_member(2);
+  Member other_process_{peer_.node, Incarnation{999}};
+};
+
+TEST_F(PeerTableTest, OnlyAReplyAfterTheViewProvesARestart) {
+  peers_.record_reply(other_process_, kStart - 1ms);
+  EXPECT_FALSE(peers_.collect_facts(kStart, kStart).has_lost_memory(peer_));
+  peers_.record_reply(other_process_, kStart + 1ms);
+  EXPECT_TRUE(peers_.collect_facts(kStart, kStart).has_lost_memory(peer_));
+}
+
+TEST_F(PeerTableTest, SecondProcessCannotDisplaceALiveNode) {
+  peers_.record_reply(peer_, kStart);
+  Heartbeat heartbeat{.sequence = 1, .report = {.is_draining = true}};
+  peers_.record_report(other_process_, heartbeat, kStart);
+  EXPECT_EQ(peers_.get_peer(peer_.node).incarnation, peer_.incarnation);
+  EXPECT_FALSE(peers_.get_peer(peer_.node).report.is_draining);
+  EXPECT_FALSE(plan_view(peers_.collect_facts(kStart, kStart), true).has_value());
+}
+
+TEST_F(PeerTableTest, QuorumEvidenceDatesFromTheProbe) {
+  EXPECT_EQ(peers_.get_quorum_time(kStart), TimePoint::min());
+  peers_.record_reply(facts_.get_member(0), kStart + 1s);
+  peers_.record_reply(other_process_, kStart + 2s);
+  EXPECT_EQ(peers_.get_quorum_time(kStart + 9s), kStart + 1s);
+}
+
+}  // namespace
+}  // namespace tessdb

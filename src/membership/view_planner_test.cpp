@@ -1,0 +1,230 @@
+#include <gmock/gmock.h>
+
+#include "membership/test_facts.h"
+
+namespace tessdb {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(ViewPlannerTest, SilenceWithoutSuspicionChangesNothing) {
+  TestFacts facts(2, 2);
+  facts.set_answering(0, false);
+  facts.set_answering(3, false);
+  EXPECT_EQ(facts.change_view(), "unchanged");
+}
+
+TEST(ViewPlannerTest, FailsAStoppedNodeAndChangesOnlyItsGroup) {
+  TestFacts facts(2, 2);
+  facts.silence_node(3, 4, Fault::kStopped);
+  EXPECT_EQ(plan_view(facts.collect_facts(), true).value_or(Proposal{}).cause,
+            "failed node 3 (stopped)");
+  EXPECT_EQ(facts.change_view(), "1 2 | 4");
+  EXPECT_EQ(facts.get_view().groups[0].term, Term{1});
+  EXPECT_EQ(facts.get_view().groups[1].term, Term{2});
+  EXPECT_THAT(facts.get_view().groups[1].primaries, ElementsAre(NodeId{4}, NodeId{4}));
+}
+
+TEST(ViewPlannerTest, KeepsARestartedNodeUntilItsPeerAnswers) {
+  TestFacts facts(2, 2);
+  facts.restart_node(3);
+  facts.silence_node(4, 1, Fault::kUnreachable);
+  EXPECT_EQ(facts.change_view(), "unchanged");
+  facts.set_answering(4, true);
+  EXPECT_EQ(facts.change_view(), "1 2 | 4");
+}
+
+TEST(ViewPlannerTest, IgnoresASuspicionOfAnEarlierIncarnation) {
+  TestFacts facts(2, 2);
+  facts.get_report(4).suspicions.push_back({{{3}, Incarnation{999}}, Fault::kStopped});
+  EXPECT_EQ(facts.change_view(), "unchanged");
+}
+
+TEST(ViewPlannerTest, SuspendsAndResumesASilentLeader) {
+  TestFacts facts(3, 2);
+  facts.silence_node(1, 2, Fault::kSilent);
+  EXPECT_EQ(facts.change_view(2), "2 s1 w3 w4 | 3 4 | 5 6");
+  EXPECT_EQ(facts.get_view().leader, NodeId{2});
+  EXPECT_EQ(facts.get_view().groups[0].witness_term, Term{2});
+  facts.report_ready(1);
+  EXPECT_EQ(facts.change_view(2), "1 2 | 3 4 | 5 6");
+  EXPECT_EQ(facts.get_view().live_since[1], Term{3});
+  EXPECT_THAT(facts.get_view().groups[0].primaries, ElementsAre(NodeId{1}, NodeId{2}));
+}
+
+TEST(ViewPlannerTest, SpreadsWitnessesOverHealthyGroups) {
+  TestFacts facts(5, 2);
+  facts.silence_node(2, 1, Fault::kSilent);
+  facts.silence_node(4, 3, Fault::kSilent);
+  facts.set_answering(5, false);
+  EXPECT_EQ(facts.change_view(), "1 s2 w7 w8 | 3 s4 w9 w10 | 5 6 | 7 8 | 9 10");
+}
+
+TEST(ViewPlannerTest, SplitFailsTheOtherSideOnlyAfterTheLongerTimeout) {
+  TestFacts facts(2, 3);
+  for (const Fault fault : {Fault::kSilent, Fault::kUnreachable}) {
+    for (const std::uint16_t node : {1, 2, 4, 5}) {
+      facts.silence_node(node, 3, fault);
+    }
+    EXPECT_EQ(facts.change_view(3), fault == Fault::kSilent ? "unchanged" : "3 | 6");
+  }
+}
+
+TEST(ViewPlannerTest, MutualSuspicionKeepsTheLeader) {
+  TestFacts facts(2, 2);
+  facts.accuse_node(1, 2, Fault::kSilent);
+  facts.accuse_node(2, 1, Fault::kSilent);
+  EXPECT_EQ(facts.change_view(3), "1 s2 w3 w4 | 3 4");
+}
+
+TEST(ViewPlannerTest, RemovesTheNodeWithTheMostAccusers) {
+  TestFacts facts(1, 3);
+  for (const std::uint16_t node : {2, 3}) {
+    facts.accuse_node(1, node, Fault::kUnreachable);
+    facts.accuse_node(node, 1, Fault::kUnreachable);
+  }
+  EXPECT_EQ(facts.change_view(), "2 3");
+}
+
+TEST(ViewPlannerTest, MovesTheLeaderIfNeitherEndOfABrokenLinkCanBeRemoved) {
+  TestFacts facts(3, 2);
+  facts.restart_node(2);
+  facts.restart_node(4);
+  ASSERT_EQ(facts.change_view(), "1 | 3 | 5 6");
+  facts.accuse_node(1, 3, Fault::kUnreachable);
+  facts.accuse_node(3, 1, Fault::kUnreachable);
+  EXPECT_EQ(facts.change_view(6), "1 | 3 | 5 6");
+  EXPECT_EQ(facts.get_view().leader, NodeId{6});
+}
+
+TEST(ViewPlannerTest, DrainNeedsAPeerWithACompleteDisk) {
+  TestFacts facts(1, 2);
+  facts.get_report(1).is_draining = true;
+  facts.get_report(2).has_complete_disk = false;
+  EXPECT_EQ(facts.change_view(), "unchanged");
+  facts.get_report(2).has_complete_disk = true;
+  facts.get_report(2).is_draining = true;
+  EXPECT_EQ(facts.change_view(), "2");
+}
+
+TEST(ViewPlannerTest, FailsABadDiskOnlyInFavorOfAGoodOne) {
+  TestFacts facts(1, 2);
+  facts.get_report(1).has_bad_disk = facts.get_report(2).has_bad_disk = true;
+  EXPECT_EQ(facts.change_view(), "unchanged");
+  facts.get_report(1).has_bad_disk = false;
+  EXPECT_EQ(facts.change_view(), "1");
+}
+
+TEST(ViewPlannerTest, AdmitsANewArbitratorWithoutChangingATerm) {
+  TestFacts facts(1, 2);
+  facts.restart_node(0);
+  EXPECT_EQ(facts.change_view(), "1 2");
+  EXPECT_EQ(facts.get_view().arbitrator, facts.get_member(0));
+  EXPECT_EQ(facts.get_view().groups[0].term, Term{1});
+}
+
+TEST(ViewPlannerTest, EndsAFenceThatNoRecoveryFollows) {
+  TestFacts facts(1, 2);
+  facts.get_report(2).fenced_disk = DiskSummary{};
+  EXPECT_EQ(facts.change_view(), "1 2");
+}
+
+// Node 3 has restarted and been failed.
+class AdmissionTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    facts_.restart_node(3);
+    ASSERT_EQ(facts_.change_view(), "1 2 | 4 5 6");
+    facts_.report_ready(3);
+  }
+
+  TestFacts facts_{2, 3};
+};
+
+TEST_F(AdmissionTest, AdmitsAReadyLearner) { EXPECT_EQ(facts_.change_view(), "1 2 3 | 4 5 6"); }
+
+TEST_F(AdmissionTest, NeedsEveryPartition) {
+  facts_.get_replication(1).ready_learners.pop_back();
+  EXPECT_EQ(facts_.change_view(), "unchanged");
+}
+
+TEST_F(AdmissionTest, IgnoresReadinessInAnEarlierTerm) {
+  facts_.get_report(2).replication.term = Term{1};
+  EXPECT_EQ(facts_.change_view(), "unchanged");
+}
+
+TEST_F(AdmissionTest, IgnoresReadinessOfAnEarlierIncarnation) {
+  facts_.restart_node(3);
+  EXPECT_EQ(facts_.change_view(), "unchanged");
+}
+
+TEST_F(AdmissionTest, NeedsAHealthyDisk) {
+  facts_.get_report(3).has_bad_disk = true;
+  EXPECT_EQ(facts_.change_view(), "unchanged");
+}
+
+TEST_F(AdmissionTest, NeedsALinkToEveryLiveNode) {
+  facts_.get_report(5).suspicions.push_back({{{3}}, Fault::kUnreachable});
+  EXPECT_EQ(facts_.change_view(), "unchanged");
+}
+
+TEST_F(AdmissionTest, ChangesTheTermForAStalledLearner) {
+  facts_.set_answering(3, false);
+  facts_.get_replication(1).needs_new_term = true;
+  EXPECT_EQ(facts_.change_view(), "1 2 | 4 5 6");
+  EXPECT_EQ(facts_.get_view().groups[0].term, Term{3});
+}
+
+// Node 4 is suspended, and group 0 witnesses for it.
+class SuspensionTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    facts_.silence_node(4, 3, Fault::kSilent);
+    ASSERT_EQ(facts_.change_view(), "1 2 | 3 s4 w1 w2");
+  }
+
+  TestFacts facts_{2, 2};
+};
+
+TEST_F(SuspensionTest, ExpiryReleasesTheWitnesses) {
+  facts_.expire_suspension(4);
+  EXPECT_EQ(facts_.change_view(), "1 2 | 3");
+}
+
+TEST_F(SuspensionTest, FullWitnessLogEndsTheSuspension) {
+  facts_.get_replication(3).needs_suspension_end = true;
+  EXPECT_EQ(facts_.change_view(), "1 2 | 3");
+}
+
+TEST_F(SuspensionTest, LastCopyDoesNotExpire) {
+  facts_.restart_node(3);
+  facts_.expire_suspension(4);
+  EXPECT_EQ(facts_.change_view(), "unchanged");
+  EXPECT_EQ(find_lost_group(facts_.collect_facts()), std::nullopt);
+}
+
+TEST_F(SuspensionTest, WitnessIsFailedInsteadOfSuspended) {
+  facts_.silence_node(2, 1, Fault::kSilent);
+  EXPECT_EQ(facts_.change_view(), "unchanged");
+  facts_.silence_node(2, 3, Fault::kUnreachable);
+  EXPECT_EQ(facts_.change_view(), "1 | 3 s4 w1");
+  facts_.report_ready(2);
+  EXPECT_EQ(facts_.change_view(), "unchanged");
+}
+
+TEST_F(SuspensionTest, PromotionKeepsTheWitnessesUntilTheTermHasStarted) {
+  facts_.set_answering(4, true);
+  facts_.silence_node(3, 1, Fault::kSilent);
+  EXPECT_EQ(facts_.change_view(), "unchanged");
+  facts_.restart_node(3);
+  EXPECT_EQ(facts_.change_view(), "1 2 | 4 w1 w2");
+  EXPECT_TRUE(facts_.get_view().groups[1].is_promoting);
+  facts_.report_ready(3);
+  EXPECT_EQ(facts_.change_view(), "unchanged");
+  facts_.get_replication(4).is_started = true;
+  EXPECT_EQ(facts_.change_view(), "1 2 | 4");
+  EXPECT_FALSE(facts_.get_view().groups[1].is_promoting);
+}
+
+}  // namespace
+}  // namespace tessdb

@@ -1,0 +1,176 @@
+// Restarted voters, cluster recovery and the administrative commands.
+
+#include <gmock/gmock.h>
+
+#include "node/test_cluster.h"
+
+namespace tessdb {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class RestartTest : public testing::TestWithParam<std::uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, RestartTest, testing::Range<std::uint64_t>(1, 6));
+
+TEST_P(RestartTest, InitNeedsEveryProcessWithAnEmptyDisk) {
+  TestCluster cluster(1, 2, GetParam());
+  cluster.start_nodes({0, 1});
+  EXPECT_EQ(to_string(cluster.run_command(0, InitCommand{}).status),
+            "unavailable: no answer from node 2");
+  cluster.start_nodes({2});
+  cluster.run_for(3s);
+  EXPECT_FALSE(cluster.get_status(1).view.has_value());
+  EXPECT_EQ(cluster.run_command(1, InitCommand{}).status.get_code(), ErrorCode::kInvalidArgument);
+  EXPECT_TRUE(cluster.run_command(0, InitCommand{}).status.is_ok());
+  ASSERT_TRUE(cluster.wait_until_serving({1, 2}, 1s));
+
+  cluster.crash_nodes({0});
+  cluster.get_disk(0).set_image({});
+  cluster.start_nodes({0});
+  EXPECT_EQ(cluster.run_command(0, InitCommand{}).status.get_code(), ErrorCode::kAlreadyExists);
+}
+
+TEST_P(RestartTest, ClusterRecoversFromRepeatedPowerLoss) {
+  TestCluster cluster(3, 2, GetParam());
+  cluster.form_cluster();
+  for (std::uint32_t generation = 2; generation <= 4; ++generation) {
+    const Epoch durable = cluster.get_status(1).durable_epoch;
+    cluster.cut_power(cluster.list_processes());
+    cluster.start_nodes(cluster.list_processes());
+    ASSERT_TRUE(cluster.wait_until_serving(cluster.list_processes(), 1s));
+    ASSERT_EQ(cluster.get_view(1).get_generation(), generation);
+    EXPECT_GE(cluster.get_view(1).restart_epochs.back(), durable);
+    cluster.run_for(300ms);
+  }
+}
+
+TEST_P(RestartTest, ClusterRecoversWithoutTheLeaderOrWithAnEmptyDisk) {
+  TestCluster cluster(3, 2, GetParam());
+  cluster.form_cluster();
+  cluster.cut_power(cluster.list_processes());
+  cluster.get_disk(4).set_image({});
+  cluster.start_nodes({0, 2, 3, 4, 5, 6});
+  EXPECT_TRUE(cluster.wait_until_serving({2, 3, 4, 5, 6}, 4s));
+}
+
+TEST_P(RestartTest, LossOfOneGroupStartsAGeneration) {
+  TestCluster cluster(2, 2, GetParam());
+  cluster.form_cluster();
+  cluster.crash_nodes({3, 4});
+  EXPECT_TRUE(cluster.wait_until_refusing({1, 2}, 1100ms));
+  cluster.start_nodes({3, 4});
+  EXPECT_TRUE(cluster.wait_until_serving({1, 2, 3, 4}, 1s));
+  EXPECT_EQ(cluster.get_view(1).get_generation(), 2);
+}
+
+TEST_P(RestartTest, ClusterWaitsForAnUnreachableReplicaThatHasItsMemory) {
+  TestCluster cluster(3, 2, GetParam());
+  cluster.form_cluster();
+  cluster.partition_nodes({4}, {0, 1, 2, 3, 5, 6});
+  cluster.crash_nodes({3});
+  cluster.start_nodes({3});
+  cluster.run_for(10s);
+  EXPECT_THAT(cluster.get_status(5).awaited_nodes, ElementsAre(NodeId{4}));
+  cluster.get_network().heal_partitions();
+  EXPECT_TRUE(cluster.wait_until_serving(cluster.list_processes(), 2s));
+  EXPECT_EQ(cluster.get_view(1).get_generation(), 1);
+}
+
+TEST_P(RestartTest, OutdatedReplicaWaitsForTheLastOne) {
+  TestCluster cluster(1, 2, GetParam());
+  cluster.form_cluster();
+  cluster.crash_nodes({1});
+  cluster.run_for(1s);
+  const Epoch durable = cluster.get_status(2).durable_epoch;
+  cluster.cut_power({2});
+  cluster.start_nodes({1});
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.get_status(1).awaited_nodes, ElementsAre(NodeId{2}));
+  cluster.start_nodes({2});
+  ASSERT_TRUE(cluster.wait_until_serving({1, 2}, 2s));
+  EXPECT_GE(cluster.get_view(1).restart_epochs.at(0), durable);
+}
+
+TEST_P(RestartTest, EmptyAndRolledBackVotersChooseNoSecondView) {
+  TestCluster cluster(2, 2, GetParam());
+  cluster.form_cluster();
+  const sim::DiskImage old_image = cluster.get_disk(3).get_image();
+  cluster.partition_nodes({0, 1, 3}, {2, 4});
+  ASSERT_TRUE(cluster.wait_for_groups(1, "1 | 3", 1s));
+  cluster.cut_power({0, 1, 3});
+  cluster.get_disk(1).set_image({});
+  cluster.get_disk(3).set_image(old_image);
+  cluster.get_network().heal_partitions();
+  cluster.start_nodes({1, 3});
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.get_counter("view_changes_total"), 1);
+  EXPECT_THAT(cluster.list_serving({1, 2, 3, 4}), IsEmpty());
+}
+
+TEST_P(RestartTest, DeclarationEndsTheWaitForADestroyedNode) {
+  TestCluster cluster(1, 2, GetParam());
+  cluster.form_cluster();
+  EXPECT_THAT(cluster.run_command(1, DeclareStoppedCommand{{{2}}}).status.get_message(),
+              HasSubstr("node 2 still answers"));
+  cluster.cut_power({0, 1, 2});
+  cluster.start_nodes({0, 2});
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.run_command(2, DeclareStoppedCommand{{{3}}}).status.get_code(),
+            ErrorCode::kInvalidArgument);
+  EXPECT_THAT(cluster.run_command(2, DeclareStoppedCommand{{{1}}, true}).text,
+              HasSubstr("Group 0 loses 1 of 2 replicas"));
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.get_status(2).awaited_nodes, ElementsAre(NodeId{1}));
+  EXPECT_EQ(to_string(cluster.run_command(2, DeclareStoppedCommand{{{1}}}).status), "ok");
+  EXPECT_TRUE(cluster.wait_until_serving({2}, 1s));
+}
+
+TEST_P(RestartTest, DrainHandsOverAndRefusesTheLastReplica) {
+  TestCluster cluster(2, 2, GetParam());
+  cluster.form_cluster();
+  EXPECT_EQ(to_string(cluster.run_command(1, DrainCommand{}).status), "ok");
+  EXPECT_TRUE(cluster.wait_for_groups(2, "2 | 3 4", 5ms));
+  EXPECT_EQ(to_string(cluster.run_command(2, DrainCommand{}).status),
+            "failed_precondition: node 2 is the last replica of group 0");
+  EXPECT_THAT(cluster.list_serving({1, 2}), ElementsAre(2));
+  EXPECT_THAT(cluster.run_command(2, DrainCommand{.is_forced = true}).text,
+              HasSubstr("is durable"));
+  EXPECT_EQ(cluster.get_exit_statuses().size(), 2);
+}
+
+TEST_P(RestartTest, CleanStopEndsEveryProcess) {
+  TestCluster cluster(2, 2, GetParam());
+  cluster.form_cluster();
+  EXPECT_EQ(to_string(cluster.run_command(4, StopClusterCommand{}).status), "ok");
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.get_exit_statuses().size(), 5);
+  EXPECT_EQ(cluster.get_counter("view_changes_total"), 0);
+  cluster.start_nodes(cluster.list_processes());
+  EXPECT_TRUE(cluster.wait_until_serving(cluster.list_processes(), 1s));
+}
+
+TEST_P(RestartTest, NodeWithTheDiskOfAnotherNodeOrClusterExits) {
+  sim::DiskImage foreign_image;
+  {
+    TestCluster other(2, 2, GetParam() + 100);
+    other.form_cluster();
+    foreign_image = other.get_disk(4).get_image();
+  }
+  TestCluster cluster(2, 2, GetParam());
+  cluster.form_cluster();
+  cluster.crash_nodes({2, 4});
+  cluster.get_disk(2).set_image(cluster.get_disk(1).get_image());
+  cluster.get_disk(4).set_image(foreign_image);
+  cluster.start_nodes({2, 4});
+  cluster.run_for(3s);
+  ASSERT_EQ(cluster.get_exit_statuses().size(), 2);
+  EXPECT_THAT(cluster.get_exit_statuses().at(2).get_message(), HasSubstr("node 1"));
+  EXPECT_THAT(cluster.get_exit_statuses().at(4).get_message(),
+              HasSubstr("cannot join the cluster"));
+  EXPECT_THAT(cluster.list_serving({1, 3}), ElementsAre(1, 3));
+}
+
+}  // namespace
+}  // namespace tessdb
