@@ -7,6 +7,9 @@
 namespace tessdb {
 namespace {
 
+// Bounds the additional load of a witness.
+constexpr std::size_t kMaxWitnessedGroupCount = 3;
+
 PartitionId get_partition(const Topology& topology, GroupId group_id, std::size_t index_in_group) {
   return {static_cast<std::uint16_t>(group_id.value * topology.get_partitions_per_group() +
                                      index_in_group)};
@@ -170,8 +173,7 @@ class ViewPlanner {
       const GroupId candidate_id{
           static_cast<std::uint16_t>((group_id.value + offset) % group_count)};
       const GroupView& candidate = next_.groups[candidate_id.value];
-      if (!candidate.witnesses.empty() ||
-          !std::ranges::all_of(candidate.live, [&](Member member) { return is_healthy(member); })) {
+      if (!can_witness(candidate_id)) {
         continue;
       }
       const std::pair cost{count_witnessed_groups(candidate_id), -std::ssize(candidate.live)};
@@ -181,6 +183,23 @@ class ViewPlanner {
       }
     }
     return best;
+  }
+
+  // Faults in several groups and no complete group indicate a split. Witnessing for each other
+  // would only add to the load of the survivors, so the other side is failed.
+  [[nodiscard]] bool can_witness(GroupId group_id) const {
+    const GroupView& group = next_.groups[group_id.value];
+    return group.witnesses.empty() &&
+           std::ranges::all_of(group.live, [&](Member member) { return is_healthy(member); }) &&
+           (group.live.size() == view_.topology.replica_count || count_faulty_groups() == 1) &&
+           count_witnessed_groups(group_id) < kMaxWitnessedGroupCount;
+  }
+
+  [[nodiscard]] std::size_t count_faulty_groups() const {
+    return std::ranges::count_if(view_.groups, [&](const GroupView& group) {
+      return std::ranges::any_of(
+          group.live, [&](Member member) { return get_health(member).fault != Fault::kNone; });
+    });
   }
 
   // A node may leave by choice only if a peer counts for both P1 and P2.

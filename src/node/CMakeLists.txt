@@ -1,2 +1,3 @@
 tessdb_add_component(node
-  DEPENDS tessdb_transaction tessdb_membership tessdb_durability tessdb_replication)
+  DEPENDS tessdb_transaction tessdb_membership tessdb_durability tessdb_replication
+  TEST_DEPENDS tessdb_sim_kernel)

@@ -161,9 +161,11 @@ TEST_P(FailoverTest, ArbitratorDecidesAnEvenSplit) {
   const TestCluster::Nodes right{2, 4, 5, 7};
   cluster.partition_nodes(left, right);
   cluster.run_for(1s);
-  const std::string groups = format_groups(cluster.get_view(0));
-  ASSERT_THAT(groups, testing::AnyOf("1 | 3 | 6 | 8", "2 | 4 | 5 | 7"));
-  EXPECT_EQ(cluster.list_serving({1, 2, 3, 4, 5, 6, 7, 8}), groups[0] == '1' ? left : right);
+  const TestCluster::Nodes winners =
+      get_node_state(cluster.get_view(0), cluster.get_status(1).process) == NodeState::kLive
+          ? left
+          : right;
+  EXPECT_EQ(cluster.list_serving({1, 2, 3, 4, 5, 6, 7, 8}), winners);
   cluster.run_for(1s);
   cluster.get_network().heal_partitions();
   EXPECT_TRUE(cluster.wait_for_groups(0, "1 2 | 3 4 | 5 6 | 7 8", 1s));
@@ -239,9 +241,10 @@ TEST(ControlTrafficTest, GrowsLinearlyWithTheNodeCount) {
     cluster.run_for(1s);
     return (cluster.get_counter("control_heartbeats_total") - initial_count) / (2 * group_count);
   };
-  // Ten times per second: a probe and a reply for two supervisors, the leader and one more peer.
-  EXPECT_LE(count_heartbeats_per_node(3), 85);
-  EXPECT_LE(count_heartbeats_per_node(72), 85);
+  // Ten times per second: a probe and a reply for two supervisors, the leader and one more peer,
+  // which probes back on first contact.
+  EXPECT_LE(count_heartbeats_per_node(3), 105);
+  EXPECT_LE(count_heartbeats_per_node(72), 105);
 }
 
 }  // namespace

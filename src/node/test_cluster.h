@@ -14,6 +14,24 @@
 
 namespace tessdb {
 
+// Sends one administrative command and stores the reply.
+class AdminCommandSender final : public Actor {
+ public:
+  AdminCommandSender(Transport& transport, NodeId node, const AdminCommand& command,
+                     std::optional<AdminReply>& reply)
+      : reply_(reply) {
+    transport.send(get_control_endpoint(node), AdminRequest{0, command});
+  }
+
+  void handle_message(const Message& message, TimePoint /*now*/) override {
+    reply_ = decode<AdminReply>(message.payload);
+  }
+  TimePoint poll(TimePoint /*now*/) override { return kNever; }
+
+ private:
+  std::optional<AdminReply>& reply_;
+};
+
 // It fails the running test if two different views have one number. Set TESSDB_TEST_LOG to print
 // the nodes' log.
 class TestCluster {
@@ -80,10 +98,12 @@ class TestCluster {
     run_for(500ms + simulation_.get_incarnation({1}).value % 100 * 1ms);
   }
 
-  AdminReply run_command(std::uint16_t node, AdminCommand command) {
-    const Endpoint endpoint = get_control_endpoint({node});
+  AdminReply run_command(std::uint16_t node, const AdminCommand& command) {
     admin_reply_.reset();
-    simulation_.inject_message(endpoint, endpoint, AdminRequest{0, std::move(command)});
+    simulation_.start_client([&](const ActorContext& context, FileSystem&) {
+      return std::make_unique<AdminCommandSender>(context.transport, NodeId{node}, command,
+                                                  admin_reply_);
+    });
     EXPECT_TRUE(wait_until([&] { return admin_reply_.has_value(); }, 30s));
     return admin_reply_.value_or(AdminReply{});
   }
@@ -150,9 +170,7 @@ class TestCluster {
   }
 
   void observe_frame(const sim::FrameEvent& event) {
-    if (std::optional<AdminReply> reply = event.decode_as<AdminReply>()) {
-      admin_reply_ = std::move(reply);
-    } else if (const std::optional<ChosenView> chosen = event.decode_as<ChosenView>()) {
+    if (const std::optional<ChosenView> chosen = event.decode_as<ChosenView>()) {
       const View& view = chosen->proposal.view;
       EXPECT_TRUE(chosen_views_.try_emplace({view.cluster_id, view.number}, view).first->second ==
                   view)
