@@ -86,7 +86,7 @@ TimePoint Participant::poll() {
     if (is_view_changed || now >= times.next_request || (is_blocking && age >= interval)) {
       times.next_request = now + std::min(age, interval * kMaxResolveIntervalFactor);
       environment.context.transport.send(environment.get_primary_endpoint(attempt.home),
-                                         ResolutionRequest{attempt, is_blocking});
+                                         ResolutionRequest{attempt, primary_.id, is_blocking});
     }
   }
   return next_check_time_;
