@@ -113,7 +113,7 @@ void AsyncClient::create_transaction_id_async(const PreparedTransaction& transac
                                ClientComponents& client, const auto& complete) {
         // Any home is correct, and the execution will report what is wrong with the arguments.
         const Result<PartitionId> home = predict_home(client, transaction, encoded_parameters);
-        Session& session = *client.sessions.get_open_session(SessionKind::kApplication);
+        WriteSession& session = *client.sessions.get_open_session(SessionKind::kApplication);
         complete(session.create_id(home.is_ok() ? *home : client.choose_random_partition()));
       }));
 }

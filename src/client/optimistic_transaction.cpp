@@ -1,13 +1,13 @@
 #include "tessdb/optimistic_transaction.h"
 
 #include "client/client_components.h"
-#include "client/statement.h"
+#include "client/optimistic_statement.h"
 
 namespace tessdb {
 
 // Between the start of a call and its callback, only the client's thread uses the state.
 struct AsyncOptimisticTransaction::State {
-  std::vector<Statement> buffered_statements;
+  std::vector<OptimisticStatement> buffered_statements;
   std::string read_set;
   Epoch read_epoch;
   Status error;  // Fails all later calls.
@@ -19,7 +19,8 @@ AsyncOptimisticTransaction::AsyncOptimisticTransaction(AsyncClient& client,
 
 void AsyncOptimisticTransaction::write(const PreparedTransaction& statement,
                                        Parameters parameters) {
-  if (Result<Statement> created = Statement::create(statement, parameters); created.is_ok()) {
+  if (Result<OptimisticStatement> created = OptimisticStatement::create(statement, parameters);
+      created.is_ok()) {
     state_->buffered_statements.push_back(std::move(*created));
   } else {
     state_->error = created.get_status();
@@ -29,13 +30,14 @@ void AsyncOptimisticTransaction::write(const PreparedTransaction& statement,
 void AsyncOptimisticTransaction::execute_async(const PreparedTransaction& statement,
                                                Parameters parameters,
                                                TransactionCallback callback) {
-  auto next = std::make_shared<Result<Statement>>(Statement::create(statement, parameters));
+  auto next = std::make_shared<Result<OptimisticStatement>>(
+      OptimisticStatement::create(statement, parameters));
   client_->post([client = client_, options = options_, state = state_, next,
                  callback = std::move(callback)](ClientComponents& components) {
     if (!state->error.is_ok() || !next->is_ok()) {
       return callback(TransactionResult(next->is_ok() ? state->error : next->get_status()));
     }
-    Statement combined =
+    OptimisticStatement combined =
         combine_dependencies(state->buffered_statements, **next, components.catalog.get_catalog());
     const std::uint32_t first_operation = combined.program.operations.size();
     combined.append(**next);
@@ -65,8 +67,8 @@ void AsyncOptimisticTransaction::commit_async(TransactionCallback callback) {
       result.summary_.epoch = state->read_epoch;
       return callback(result);
     }
-    Statement combined;
-    for (const Statement& statement : state->buffered_statements) {
+    OptimisticStatement combined;
+    for (const OptimisticStatement& statement : state->buffered_statements) {
       combined.append(statement);
     }
     client->submit({combined.program, combined.parameters, options, state->read_set},

@@ -4,7 +4,7 @@
 
 namespace tessdb {
 
-TransactionId Session::create_id(PartitionId home) {
+TransactionId WriteSession::create_id(PartitionId home) {
   Home& state = homes_[home.value];
   const std::uint32_t sequence = state.first_unfinished + state.window.size();
   if (state.window.full()) {
@@ -15,7 +15,7 @@ TransactionId Session::create_id(PartitionId home) {
   return {id_, home, sequence};
 }
 
-bool Session::start_transaction(const TransactionId& id) {
+bool WriteSession::start_transaction(const TransactionId& id) {
   if (id.home.value >= homes_.size()) {
     return false;
   }
@@ -28,7 +28,7 @@ bool Session::start_transaction(const TransactionId& id) {
   return true;
 }
 
-void Session::finish_transaction(const TransactionId& id) {
+void WriteSession::finish_transaction(const TransactionId& id) {
   Home& home = homes_[id.home.value];
   home.window[id.sequence - home.first_unfinished] = SequenceState::kFinished;
   while (!home.window.empty() && home.window.front() == SequenceState::kFinished) {
@@ -37,24 +37,24 @@ void Session::finish_transaction(const TransactionId& id) {
   }
 }
 
-std::uint32_t Session::take_acknowledgement(PartitionId home) {
+std::uint32_t WriteSession::take_acknowledgement(PartitionId home) {
   Home& state = homes_[home.value];
   state.acknowledged_below = state.first_unfinished;
   return state.acknowledged_below;
 }
 
-bool Session::has_new_acknowledgement(PartitionId home) const {
+bool WriteSession::has_new_acknowledgement(PartitionId home) const {
   return homes_[home.value].acknowledged_below < homes_[home.value].first_unfinished;
 }
 
-const std::shared_ptr<Session>& SessionManager::get_open_session(SessionKind kind) {
-  std::shared_ptr<Session>& session = open_sessions_[static_cast<std::size_t>(kind)];
+const std::shared_ptr<WriteSession>& SessionManager::get_open_session(SessionKind kind) {
+  std::shared_ptr<WriteSession>& session = open_sessions_[static_cast<std::size_t>(kind)];
   if (!session || session->is_closed() ||
       session->get_id().opening_epoch.generation < context_.latest_epoch.generation ||
       context_.now - session->get_opening_time() >= kSessionLifetime) [[unlikely]] {
-    session = std::make_shared<Session>(SessionId{context_.latest_epoch, context_.random()},
-                                        context_.now, router_.get_partition_count());
-    std::erase_if(sessions_, [this](const std::shared_ptr<Session>& old_session) {
+    session = std::make_shared<WriteSession>(SessionId{context_.latest_epoch, context_.random()},
+                                             context_.now, router_.get_partition_count());
+    std::erase_if(sessions_, [this](const std::shared_ptr<WriteSession>& old_session) {
       return old_session.use_count() == 1 &&
              context_.now - old_session->get_opening_time() >= 2 * kSessionLifetime;
     });
@@ -63,12 +63,12 @@ const std::shared_ptr<Session>& SessionManager::get_open_session(SessionKind kin
   return session;
 }
 
-std::shared_ptr<Session> SessionManager::find_session(const SessionId& id) const {
-  const auto session = std::ranges::find(sessions_, id, &Session::get_id);
+std::shared_ptr<WriteSession> SessionManager::find_session(const SessionId& id) const {
+  const auto session = std::ranges::find(sessions_, id, &WriteSession::get_id);
   return session != sessions_.end() ? *session : nullptr;
 }
 
-void SessionManager::finish_transaction(Session& session, const TransactionId& id) {
+void SessionManager::finish_transaction(WriteSession& session, const TransactionId& id) {
   session.finish_transaction(id);
   next_poll_time_ = std::min(next_poll_time_, context_.now + kAcknowledgementDelay);
 }
@@ -76,7 +76,7 @@ void SessionManager::finish_transaction(Session& session, const TransactionId& i
 TimePoint SessionManager::poll() {
   if (context_.now >= next_poll_time_ || context_.is_closing) {
     next_poll_time_ = kNever;
-    for (const std::shared_ptr<Session>& session : sessions_) {
+    for (const std::shared_ptr<WriteSession>& session : sessions_) {
       send_acknowledgements(*session);
     }
   }
@@ -84,7 +84,7 @@ TimePoint SessionManager::poll() {
 }
 
 // A lost acknowledgement is harmless: the home also frees results after a bounded time.
-void SessionManager::send_acknowledgements(Session& session) {
+void SessionManager::send_acknowledgements(WriteSession& session) {
   for (PartitionId home; home.value < router_.get_partition_count(); ++home.value) {
     const WorkerLink* link = router_.get_route(home).link;
     if (link != nullptr && session.has_new_acknowledgement(home)) {

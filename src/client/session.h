@@ -9,9 +9,9 @@
 namespace tessdb {
 
 // Assigns dense sequence numbers for each home, and tracks which of them may still be sent.
-class Session {
+class WriteSession {
  public:
-  Session(SessionId id, TimePoint opening_time, std::size_t partition_count)
+  WriteSession(SessionId id, TimePoint opening_time, std::size_t partition_count)
       : id_(id), opening_time_(opening_time), homes_(partition_count) {}
 
   [[nodiscard]] const SessionId& get_id() const { return id_; }
@@ -59,20 +59,20 @@ class SessionManager {
       : context_(context), router_(router) {}
 
   // Precondition: the view and an epoch are known.
-  const std::shared_ptr<Session>& get_open_session(SessionKind kind);
+  const std::shared_ptr<WriteSession>& get_open_session(SessionKind kind);
   // Returns null for a session of another client, or one that was rotated long ago.
-  [[nodiscard]] std::shared_ptr<Session> find_session(const SessionId& id) const;
-  void finish_transaction(Session& session, const TransactionId& id);
+  [[nodiscard]] std::shared_ptr<WriteSession> find_session(const SessionId& id) const;
+  void finish_transaction(WriteSession& session, const TransactionId& id);
 
   TimePoint poll();
 
  private:
-  void send_acknowledgements(Session& session);
+  void send_acknowledgements(WriteSession& session);
 
   ClientContext& context_;
   const Router& router_;
-  std::vector<std::shared_ptr<Session>> sessions_;
-  std::array<std::shared_ptr<Session>, 2> open_sessions_;  // Indexed by SessionKind.
+  std::vector<std::shared_ptr<WriteSession>> sessions_;
+  std::array<std::shared_ptr<WriteSession>, 2> open_sessions_;  // Indexed by SessionKind.
   TimePoint next_poll_time_ = kNever;
 };
 

@@ -42,7 +42,7 @@ class TransactionCall : public Request {
 
   TransactionCallback callback_;
   TransactionResult result_;
-  std::shared_ptr<Session> session_;  // Null unless this call is the first use of its ID.
+  std::shared_ptr<WriteSession> session_;  // Null unless this call is the first use of its ID.
   bool is_id_adopted_ = false;
   bool is_abandoned_ = false;
 };

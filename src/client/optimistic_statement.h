@@ -11,13 +11,14 @@
 namespace tessdb {
 
 // A program with its own copy of the parameters.
-struct Statement {
+struct OptimisticStatement {
   // Fails unless the program uses exactly as many parameters as are given.
-  static Result<Statement> create(const PreparedTransaction& transaction, Parameters parameters);
+  static Result<OptimisticStatement> create(const PreparedTransaction& transaction,
+                                            Parameters parameters);
 
   [[nodiscard]] bool has_write() const;
   // Appends the operations and parameters of `other`, and renumbers its references to them.
-  void append(const Statement& other);
+  void append(const OptimisticStatement& other);
 
   Program program;
   std::vector<Value> parameters;
@@ -25,7 +26,7 @@ struct Statement {
 
 // Returns the concatenation of those `buffered` statements that can affect the result of `next`.
 // Leaving the others out keeps their rows out of the transaction's read set.
-Statement combine_dependencies(std::span<const Statement> buffered, const Statement& next,
-                               const Catalog& catalog);
+OptimisticStatement combine_dependencies(std::span<const OptimisticStatement> buffered,
+                                         const OptimisticStatement& next, const Catalog& catalog);
 
 }  // namespace tessdb

@@ -1,4 +1,4 @@
-#include "client/statement.h"
+#include "client/optimistic_statement.h"
 
 #include <algorithm>
 
@@ -35,7 +35,7 @@ void renumber_references(Expression& expression, std::uint32_t operation_offset,
 }
 
 // Returns null unless `expression` is a literal or a parameter.
-ValueView get_constant(const Expression& expression, const Statement& statement) {
+ValueView get_constant(const Expression& expression, const OptimisticStatement& statement) {
   const std::vector<ExpressionNode>& nodes = expression.get_nodes();
   if (nodes.size() == 1 && nodes[0].opcode == Opcode::kParameter) {
     return statement.parameters[nodes[0].index];
@@ -50,7 +50,7 @@ struct RowRange {
   std::vector<ValueView> key_prefix;  // Null stands for any value.
 };
 
-RowRange get_row_range(const Operation& operation, const Statement& statement) {
+RowRange get_row_range(const Operation& operation, const OptimisticStatement& statement) {
   RowRange range{operation.table, {}};
   if (operation.key.kind != KeyKind::kUnique) {
     for (const Expression& value : operation.key.values) {
@@ -73,7 +73,7 @@ bool can_overlap(const RowRange& left, const RowRange& right) {
   return left.table == right.table;
 }
 
-void add_read_ranges(const Statement& statement, const Catalog& catalog,
+void add_read_ranges(const OptimisticStatement& statement, const Catalog& catalog,
                      std::vector<RowRange>& ranges) {
   for (const Operation& operation : statement.program.operations) {
     ranges.push_back(get_row_range(operation, statement));
@@ -88,7 +88,7 @@ void add_read_ranges(const Statement& statement, const Catalog& catalog,
   }
 }
 
-bool can_write_any(const Statement& statement, const std::vector<RowRange>& ranges) {
+bool can_write_any(const OptimisticStatement& statement, const std::vector<RowRange>& ranges) {
   return std::ranges::any_of(statement.program.operations, [&](const Operation& operation) {
     return operation.kind != OperationKind::kRead &&
            std::ranges::any_of(ranges,
@@ -98,7 +98,8 @@ bool can_write_any(const Statement& statement, const std::vector<RowRange>& rang
 
 }  // namespace
 
-Result<Statement> Statement::create(const PreparedTransaction& transaction, Parameters parameters) {
+Result<OptimisticStatement> OptimisticStatement::create(const PreparedTransaction& transaction,
+                                                        Parameters parameters) {
   std::optional<Program> program = decode<Program>(transaction.get_encoding());
   if (!program) {
     return Status(ErrorCode::kInvalidArgument, "the program is malformed or exceeds a limit");
@@ -117,20 +118,20 @@ Result<Statement> Statement::create(const PreparedTransaction& transaction, Para
     return make_error(ErrorCode::kInvalidArgument, "the parameter count is {}; expected {}",
                       parameters.size(), expected_count);
   }
-  Statement statement{std::move(*program), {}};
+  OptimisticStatement statement{std::move(*program), {}};
   for (std::size_t index = 0; index < parameters.size(); ++index) {
     statement.parameters.emplace_back(parameters[index]);
   }
   return statement;
 }
 
-bool Statement::has_write() const {
+bool OptimisticStatement::has_write() const {
   return std::ranges::any_of(program.operations, [](const Operation& operation) {
     return operation.kind != OperationKind::kRead;
   });
 }
 
-void Statement::append(const Statement& other) {
+void OptimisticStatement::append(const OptimisticStatement& other) {
   const std::uint32_t operation_offset = program.operations.size();
   const std::uint32_t parameter_offset = parameters.size();
   for (const Operation& operation : other.program.operations) {
@@ -144,18 +145,18 @@ void Statement::append(const Statement& other) {
   parameters.insert(parameters.end(), other.parameters.begin(), other.parameters.end());
 }
 
-Statement combine_dependencies(std::span<const Statement> buffered, const Statement& next,
-                               const Catalog& catalog) {
+OptimisticStatement combine_dependencies(std::span<const OptimisticStatement> buffered,
+                                         const OptimisticStatement& next, const Catalog& catalog) {
   std::vector<RowRange> read_ranges;
   add_read_ranges(next, catalog, read_ranges);
-  std::vector<const Statement*> dependencies;
+  std::vector<const OptimisticStatement*> dependencies;
   for (auto statement = buffered.rbegin(); statement != buffered.rend(); ++statement) {
     if (can_write_any(*statement, read_ranges)) {
       dependencies.push_back(&*statement);
       add_read_ranges(*statement, catalog, read_ranges);
     }
   }
-  Statement combined;
+  OptimisticStatement combined;
   for (auto statement = dependencies.rbegin(); statement != dependencies.rend(); ++statement) {
     combined.append(**statement);
   }

@@ -1,0 +1,237 @@
+#include "client/test_fixture.h"
+
+namespace tessdb {
+namespace {
+
+using enum ErrorCode;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class FailoverTest : public ClientCoreFixture {
+ protected:
+  // Returns the second send of a debit whose first send is open.
+  Send start_interrupted_debit(const TransactionOptions& options = {}) {
+    start(debit_, 7, options);
+    refuse(take_send(), RefusalReason::kInterrupted);
+    return take_send(1ms);
+  }
+
+  void answer_outcome_request(const TransactionId& expected_id, ErrorCode outcome) {
+    const auto request = take_send<OutcomeRequest>();
+    EXPECT_EQ((TransactionId{request->session, request->header.partition, request->sequence}),
+              expected_id);
+    deliver(request.receiver, OutcomeReply{request->header.request_id, outcome});
+  }
+};
+
+TEST_F(FailoverTest, ResendsTheSameIdToTheNewPrimaryWithoutDelayWhicheverNodePauses) {
+  const View initial_view = view;
+  std::set<NodeId> paused_nodes;
+  for (int key = 0; paused_nodes.size() < 4; ++key) {
+    start(debit_, key);
+    const Send first = take_send();
+    paused_nodes.insert(first.receiver.node);
+    pause_node(first.receiver.node);
+    exclude_node(first.receiver.node);
+
+    const Send second = take_send();
+    EXPECT_EQ(second.receiver.node, view.get_primary(first->header.partition));
+    EXPECT_EQ(get_id(second), get_id(first));
+    commit(second, key);
+    commit(first, -1);
+    ASSERT_EQ(results_.size(), key + 1);
+    EXPECT_EQ(results_.back()[0].get_value(0), key);
+
+    silent_endpoints.clear();
+    view.groups = initial_view.groups;
+    ++view.number.value;
+    notify_subscribers();
+  }
+}
+
+TEST_F(FailoverTest, ReplacesSubscriptionsThatAreSilentWhileARequestStalls) {
+  start(read_);
+  pause_node(take_send().receiver.node);
+  const auto old_subscriptions = subscriptions;
+  ASSERT_EQ(old_subscriptions.size(), 2);
+  for (const auto& [endpoint, request] : old_subscriptions) {
+    silent_endpoints.insert(endpoint);
+  }
+  run_for(100ms);
+  EXPECT_TRUE(std::ranges::any_of(
+      subscriptions, [&](const auto& entry) { return !silent_endpoints.contains(entry.first); }));
+}
+
+TEST_F(FailoverTest, ResendsAndRegistersAgainAfterAConnectionBreaks) {
+  start(debit_);
+  commit(take_send());
+  start(debit_);
+  const Send first = take_send();
+  EXPECT_EQ(take_send<RegisterProgram>()->program_id, first->program_id);
+  fail_link(first.receiver);
+  const Send second = take_send();
+  EXPECT_EQ(second.receiver, first.receiver);
+  EXPECT_EQ(get_id(second), get_id(first));
+  EXPECT_EQ(take_send<RegisterProgram>()->program_id, second->program_id);
+}
+
+TEST_F(FailoverTest, ForwardsThroughAnotherNodeWhileThePrimaryIsUnreachable) {
+  start(debit_);
+  const Send first = take_send();
+  silent_endpoints.insert(first.receiver);
+  const Send forwarded = take_send(500ms);
+  EXPECT_NE(forwarded.receiver, first.receiver);
+  EXPECT_EQ(get_id(forwarded), get_id(first));
+  commit(forwarded);
+  EXPECT_THAT(get_codes(), ElementsAre(kOk));
+
+  silent_endpoints.clear();
+  run_for(2s);
+  start(debit_);
+  EXPECT_EQ(take_send().receiver, first.receiver);
+}
+
+TEST_F(FailoverTest, DoesNotResendASlowRequestWhileTheWorkerAnswersProbes) {
+  start(debit_);
+  commit(take_send(5s));
+  EXPECT_THAT(get_codes(), ElementsAre(kOk));
+}
+
+TEST_F(FailoverTest, UnansweredWriteIsUnknownAndUnansweredReadIsNot) {
+  start(debit_, 7, {.timeout = 100ms});
+  start(read_, 7, {.timeout = 200ms});
+  run_for(99ms);
+  EXPECT_THAT(results_, IsEmpty());
+  run_for(102ms);
+  EXPECT_THAT(get_codes(), ElementsAre(kOutcomeUnknown, kDeadlineExceeded));
+  EXPECT_EQ(results_[0].get_id(), get_id(take_messages<ExecuteRequest>().at(0)));
+}
+
+TEST_F(FailoverTest, RefusalOfTheOnlySendMeansNotExecuted) {
+  start(debit_);
+  refuse(take_send(), RefusalReason::kDeadlineExceeded, kDeadlineExceeded);
+  EXPECT_THAT(get_codes(), ElementsAre(kDeadlineExceeded));
+}
+
+TEST_F(FailoverTest, RefusalAfterAnOpenSendIsRetriedUntilTheDeadline) {
+  refuse(start_interrupted_debit({.timeout = 100ms}), RefusalReason::kDeadlineExceeded);
+  refuse(take_send(5ms), RefusalReason::kOverloaded, kOverloaded);
+  run_for(90ms);
+  EXPECT_THAT(results_, IsEmpty());
+  run_for(10ms);
+  EXPECT_THAT(get_codes(), ElementsAre(kOutcomeUnknown));
+}
+
+TEST_F(FailoverTest, LateRefusalClosesAnEarlierSend) {
+  start(debit_);
+  const Send first = take_send();
+  exclude_node(first.receiver.node);
+  const Send second = take_send();
+  refuse(first, RefusalReason::kNotPrimary);
+  refuse(second, RefusalReason::kDeadlineExceeded, kDeadlineExceeded);
+  EXPECT_THAT(get_codes(), ElementsAre(kDeadlineExceeded));
+}
+
+TEST_F(FailoverTest, FinalRefusalAfterAnOpenSendIsResolvedByTheOutcome) {
+  for (const ErrorCode outcome : {kOk, kAborted, kExpired}) {
+    const Send send = start_interrupted_debit();
+    refuse(send, RefusalReason::kInvalid, kUnknownTable);
+    answer_outcome_request(get_id(send), outcome);
+  }
+  EXPECT_THAT(get_codes(), ElementsAre(kResultsDiscarded, kUnknownTable, kOutcomeUnknown));
+}
+
+TEST_F(FailoverTest, CompilationErrorAfterAnOpenSendIsResolvedByTheOutcome) {
+  const Send send = start_interrupted_debit();
+  change_schema(DropTable{"account"});
+  refuse(send, RefusalReason::kSchemaChanged, kSchemaChanged);
+  answer_outcome_request(get_id(send), kOk);
+  EXPECT_THAT(get_codes(), ElementsAre(kResultsDiscarded));
+}
+
+TEST_F(FailoverTest, ClosedSessionYieldsANewIdOnlyWithoutAnOpenSend) {
+  start(debit_);
+  const Send first = take_send();
+  epochs.announced = {1, 500};
+  refuse(first, RefusalReason::kSessionClosed, kAborted);
+  const Send second = take_send();
+  EXPECT_EQ(get_id(second).session.opening_epoch, epochs.announced);
+  commit(second);
+  EXPECT_EQ(results_.at(0).get_id(), get_id(second));
+
+  const Send interrupted = start_interrupted_debit();
+  refuse(interrupted, RefusalReason::kSessionClosed, kAborted);
+  answer_outcome_request(get_id(interrupted), kAborted);
+  EXPECT_THAT(get_codes(), ElementsAre(kOk, kAborted));
+  EXPECT_THAT(take_messages<ExecuteRequest>(), IsEmpty());
+}
+
+TEST_F(FailoverTest, SecondUseOfAnIdIsNeverReportedAsNotExecuted) {
+  start(debit_, 7, {.timeout = 10ms});
+  const TransactionId id = get_id(take_send(20ms));
+  start(debit_, 7, {.timeout = 10ms, .id = id});
+  refuse(take_send(), RefusalReason::kNotServing);
+  epochs.is_serving = false;
+  run_for(20ms);
+  EXPECT_THAT(get_codes(), ElementsAre(kOutcomeUnknown, kOutcomeUnknown));
+}
+
+TEST_F(FailoverTest, LosingSideIsUnavailablePromptlyExceptForOpenWrites) {
+  start(debit_);
+  const Send open_send = take_send();
+  start(read_);
+  take_send();
+  epochs.is_serving = false;
+  notify_subscribers();
+  run_for(300ms);
+  EXPECT_THAT(get_codes(), ElementsAre(kUnavailable));
+
+  refuse(open_send, RefusalReason::kInterrupted);
+  start(debit_);
+  run_for(2ms);
+  EXPECT_THAT(get_codes(), ElementsAre(kUnavailable, kUnavailable));
+  EXPECT_THAT(take_messages<ExecuteRequest>(), IsEmpty());
+
+  epochs.is_serving = true;
+  notify_subscribers();
+  const Send resend = take_send();
+  EXPECT_EQ(get_id(resend), get_id(open_send));
+}
+
+TEST_F(FailoverTest, PauseOfEveryNodeCausesNoError) {
+  start(read_);
+  const Send send = take_send();
+  for (const NodeId node : list_data_nodes(view.topology)) {
+    pause_node(node);
+  }
+  run_for(5s);
+  commit(send);
+  EXPECT_THAT(get_codes(), ElementsAre(kOk));
+}
+
+TEST_F(FailoverTest, ReportsWhyNoNodeCanBeReached) {
+  connection_failure = LinkFailure::kRefused;
+  start(debit_);
+  run_for(300ms);
+  connection_failure = LinkFailure::kRejected;
+  run_for(100ms);
+  start(debit_);
+  run_for(2ms);
+  EXPECT_THAT(get_codes(), ElementsAre(kUnavailable, kUnauthenticated));
+}
+
+TEST_F(FailoverTest, CancellationDistinguishesSentWrites) {
+  start(debit_);
+  start(read_);
+  std::optional<TransactionResult> unsent;
+  client->execute_async(debit_, {7}, {}, store_in(unsent));
+  std::optional<Status> epoch_wait;
+  client->wait_until_durable_async({1, 99}, store_in(epoch_wait));
+  client->cancel_calls();
+  EXPECT_THAT(get_codes(), testing::UnorderedElementsAre(kOutcomeUnknown, kCancelled));
+  EXPECT_EQ(unsent.value().get_code(), kCancelled);
+  EXPECT_EQ(epoch_wait.value().get_code(), kCancelled);
+}
+
+}  // namespace
+}  // namespace tessdb
