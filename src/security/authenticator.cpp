@@ -45,7 +45,7 @@ std::string describe_process(NodeId node) {
 
 Authenticator::Authenticator(const ClientCredentials& credentials)
     : identity_{.name = credentials.user},
-      password_(credentials.password),
+      password_(get_shared_scram_password(credentials.password)),
       tls_policy_(credentials.tls),
       ca_file_(credentials.ca_file) {}
 
@@ -61,7 +61,7 @@ Result<std::shared_ptr<Authenticator>> Authenticator::create_for_node(const Clus
   result->identity_ = {{}, {node}, incarnation, config.topology, format_address(process)};
   result->config_ = &config;
   result->cluster_verifier_ =
-      result->password_.derive_keys(kClusterKeySalt, kScramIterationCount).verifier;
+      result->password_->derive_keys(kClusterKeySalt, kScramIterationCount).verifier;
   TESSDB_RETURN_IF_ERROR(result->users_.emplace(settings).reload().get_status());
   if (needs_tls) {
     const std::string path = get_credential_path(settings, get_host_certificate_file(process.host));
@@ -91,15 +91,6 @@ Result<bool> Authenticator::reload_users() {
     ++revision_;
   }
   return has_changed;
-}
-
-Result<std::string> Authenticator::compute_proof(ScramClient& exchange,
-                                                 const std::string& server_first,
-                                                 const std::string& binding_data) {
-  // The threads of a node share `password_`, so they must not update its cached keys.
-  ScramPassword copy = password_;
-  return exchange.handle_server_first(server_first, config_ != nullptr ? copy : password_,
-                                      binding_data);
 }
 
 User Authenticator::get_user(const SessionIdentity& peer) const {

@@ -40,9 +40,7 @@ class Authenticator {
   // Rereads the users file and returns whether it changed. Precondition: this is a node.
   Result<bool> reload_users();
 
-  // Returns the client-final message of `exchange`.
-  Result<std::string> compute_proof(ScramClient& exchange, const std::string& server_first,
-                                    const std::string& binding_data);
+  ScramPassword& get_password() { return *password_; }
   // Returns the role and verifier that apply to `peer`. Precondition: this is a node.
   [[nodiscard]] User get_user(const SessionIdentity& peer) const;
 
@@ -64,7 +62,7 @@ class Authenticator {
   SessionIdentity identity_;
   std::atomic<ClusterId> cluster_id_;
   std::atomic<std::uint64_t> revision_ = 0;
-  ScramPassword password_;
+  std::shared_ptr<ScramPassword> password_;
   TlsPolicy tls_policy_;
   std::string ca_file_;
   std::optional<TlsContext> client_context_;

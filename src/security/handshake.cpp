@@ -69,9 +69,9 @@ class InitiatorHandshake final : public Handshake {
                         describe_process(actual.node), expected.lane,
                         describe_process(expected.node));
     }
-    TESSDB_ASSIGN_OR_RETURN(proof,
-                            authenticator_.compute_proof(exchange_, challenge.server_first,
-                                                         bind_identities(identity_, *peer_)));
+    TESSDB_ASSIGN_OR_RETURN(
+        proof, exchange_.handle_server_first(challenge.server_first, authenticator_.get_password(),
+                                             bind_identities(identity_, *peer_)));
     append_frame(output, SessionProof{proof});
     return Progress();
   }

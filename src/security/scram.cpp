@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <map>
 #include <vector>
 
 #include "common/errors.h"
@@ -96,7 +97,8 @@ Result<ScramVerifier> parse_scram_verifier(const std::string& text) {
   return verifier;
 }
 
-const ScramKeys& ScramPassword::derive_keys(const std::string& salt, int iteration_count) {
+ScramKeys ScramPassword::derive_keys(const std::string& salt, int iteration_count) {
+  const std::lock_guard lock(mutex_);
   if (!keys_ || keys_->verifier.salt != salt ||
       keys_->verifier.iteration_count != iteration_count) {
     const std::string salted_password = compute_pbkdf2_sha256(password_, salt, iteration_count);
@@ -106,6 +108,19 @@ const ScramKeys& ScramPassword::derive_keys(const std::string& salt, int iterati
                        compute_hmac_sha256(salted_password, "Server Key")}};
   }
   return *keys_;
+}
+
+std::shared_ptr<ScramPassword> get_shared_scram_password(const std::string& password) {
+  static std::mutex mutex;
+  static std::map<std::string, std::weak_ptr<ScramPassword>> instance_by_digest;
+  const std::lock_guard lock(mutex);
+  std::erase_if(instance_by_digest, [](const auto& entry) { return entry.second.expired(); });
+  std::weak_ptr<ScramPassword>& entry = instance_by_digest[compute_sha256(password)];
+  std::shared_ptr<ScramPassword> instance = entry.lock();
+  if (!instance) {
+    entry = instance = std::make_shared<ScramPassword>(password);
+  }
+  return instance;
 }
 
 ScramClient::ScramClient(const std::string& binding_type)
@@ -125,7 +140,7 @@ Result<std::string> ScramClient::handle_server_first(const std::string& message,
       !parse_iteration_count((*values)[2], iteration_count)) {
     return make_malformed_error("server-first");
   }
-  const ScramKeys& keys = password.derive_keys(salt, iteration_count);
+  const ScramKeys keys = password.derive_keys(salt, iteration_count);
   const std::string without_proof = make_final_without_proof(header_ + binding_data, (*values)[0]);
   const std::string transcript =
       fmt::format("{},{},{}", get_client_first().substr(header_.size()), message, without_proof);

@@ -3,6 +3,8 @@
 // SCRAM-SHA-256 (RFC 5802, RFC 7677), for the native handshake and the PostgreSQL gateway.
 // Malformed messages are kInvalidArgument; a wrong proof or signature is kUnauthenticated.
 
+#include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 
@@ -36,18 +38,23 @@ struct ScramKeys {
   ScramVerifier verifier;
 };
 
-// A password and the keys last derived from it. Not thread-safe.
+// A password and the keys last derived from it. Thread-safe.
 class ScramPassword {
  public:
   explicit ScramPassword(std::string password) : password_(std::move(password)) {}
 
   // Takes about a millisecond, unless the arguments equal those of the previous call.
-  const ScramKeys& derive_keys(const std::string& salt, int iteration_count);
+  ScramKeys derive_keys(const std::string& salt, int iteration_count);
 
  private:
   std::string password_;
+  std::mutex mutex_;
   std::optional<ScramKeys> keys_;
 };
+
+// Returns the instance that all current holders of `password` in this process share, so that any
+// number of clients derive the keys once. Thread-safe.
+std::shared_ptr<ScramPassword> get_shared_scram_password(const std::string& password);
 
 // Data that both sides must agree on for the exchange to succeed. An empty `type` means none.
 struct ChannelBinding {
