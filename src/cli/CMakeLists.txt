@@ -4,7 +4,7 @@ tessdb_add_component(cli DEPENDS
   CLI11::CLI11
   nlohmann_json::nlohmann_json
   tessdb_config
-  tessdb_security
+  tessdb_server
 )
 
 add_executable(tessdb main.cpp)

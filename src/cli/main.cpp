@@ -14,6 +14,7 @@ int main(int argc, char** argv) {
 
   tessdb::add_config_command(app);
   tessdb::add_credentials_command(app);
+  tessdb::add_node_commands(app);
   tessdb::add_user_command(app);
 
   CLI11_PARSE(app, argc, argv);
