@@ -45,6 +45,19 @@ void start_logging(NodeId node) {
   spdlog::cfg::load_env_levels();
 }
 
+std::string report_metrics(const ActorHost& host, const Topology& topology, NodeId node) {
+  MetricRegistry constants;
+  constants.get_gauge("node_id", "ID of the data node; 0 for the arbitrator").set(node.value);
+  if (node != kArbitratorId) {
+    constants.get_gauge("group_id", "ID of the node's group").set(topology.get_group(node).value);
+    constants.get_gauge("group_configured_replicas", "Data nodes in a complete group")
+        .set(topology.replica_count);
+  }
+  std::map<std::string, const MetricRegistry*> registries = host.get_registries();
+  registries["main"] = &constants;
+  return format_prometheus_metrics(registries);
+}
+
 Result<std::string> report_health(const ActorHost& host) {
   TESSDB_RETURN_IF_ERROR(host.check_responsiveness(kHealthTimeout));
   return std::string("ok\n");
@@ -132,7 +145,7 @@ Status run_server(const ClusterConfig& config, NodeId node) {
   ActorHost host(config, node, [] { kill(getpid(), SIGHUP); });
   TESSDB_RETURN_IF_ERROR(host.listen(list_lanes(config, node)));
   HttpServer http_server({
-      {"/metrics", [&] { return format_prometheus_metrics(host.get_registries()); }},
+      {"/metrics", [&] { return report_metrics(host, config.topology, node); }},
       {"/health", [&] { return report_health(host); }},
       {"/ready", [&] { return report_readiness(host); }},
   });
