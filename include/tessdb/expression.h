@@ -50,6 +50,8 @@ enum class Opcode : std::uint8_t {
   kCoalesce,
   kIfElse,
   kCheckRange,
+  kTrimSpaces,
+  kFitText,
 };
 
 struct ExpressionNode {
@@ -137,6 +139,11 @@ Expression if_else(Expression condition, const Expression& if_true, const Expres
 Expression concatenate(Expression left, const Expression& right);
 // The number of UTF-8 characters of text, or the size of bytes.
 Expression get_length(Expression operand);
+Expression trim_trailing_spaces(Expression text);
+// Cuts trailing spaces beyond `max_length` characters, as SQL's varchar does. If `text` is still
+// longer, aborts with kOverflow and a message that contains kTextTooLongMessage.
+Expression fit_text(Expression text, const Expression& max_length);
+inline constexpr std::string_view kTextTooLongMessage = "value too long";
 // Converts a bool, a timestamp or a double (rounded half to even).
 Expression cast_to_int64(Expression operand);
 Expression cast_to_double(Expression operand);

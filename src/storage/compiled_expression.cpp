@@ -14,9 +14,9 @@ constexpr auto kOpcodeNames = std::to_array<std::string_view>({
     "!", "-", "is_null", "cast_to_int64", "cast_to_double", "cast_to_text", "get_length",
     "+", "-", "*", "/", "%", "==", "!=", "<", "<=", ">", ">=", "is_distinct", "minimum", "maximum",
     "concatenate", "&&", "||", "coalesce",
-    "if_else", "check_range"});
+    "if_else", "check_range", "trim_trailing_spaces", "fit_text"});
 // clang-format on
-static_assert(kOpcodeNames.size() == static_cast<std::size_t>(Opcode::kCheckRange) + 1);
+static_assert(kOpcodeNames.size() == static_cast<std::size_t>(Opcode::kFitText) + 1);
 
 bool is_in_scope(Opcode opcode, ExpressionScope scope) {
   if (opcode == Opcode::kLiteral || get_operand_count(opcode) > 0) {
@@ -42,7 +42,7 @@ Status check_opcode(Opcode opcode, ExpressionScope scope) {
   constexpr auto kScopeNames = std::to_array<std::string_view>(
       {"a partition key or unique key", "a key, a limit or an expected value",
        "this condition or assignment", "this expression", "a check constraint"});
-  if (opcode > Opcode::kCheckRange) {
+  if (opcode > Opcode::kFitText) {
     return make_error(ErrorCode::kInvalidArgument, "expression has the unknown opcode {}",
                       static_cast<int>(opcode));
   }

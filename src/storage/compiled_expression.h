@@ -28,6 +28,9 @@ enum class ExpressionScope : std::uint8_t { kParameters, kResults, kRow, kNewRow
 std::string_view to_string(Opcode opcode);
 
 constexpr std::size_t get_operand_count(Opcode opcode) {
+  if (opcode > Opcode::kCheckRange) {
+    return opcode == Opcode::kTrimSpaces ? 1 : 2;
+  }
   return (opcode >= Opcode::kNot) + (opcode >= Opcode::kAdd) + (opcode >= Opcode::kIfElse);
 }
 

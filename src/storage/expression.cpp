@@ -47,6 +47,14 @@ Expression get_length(Expression operand) {
   return Expression::apply_operator(Opcode::kLength, std::move(operand));
 }
 
+Expression trim_trailing_spaces(Expression text) {
+  return Expression::apply_operator(Opcode::kTrimSpaces, std::move(text));
+}
+
+Expression fit_text(Expression text, const Expression& max_length) {
+  return Expression::apply_operator(Opcode::kFitText, std::move(text), max_length);
+}
+
 Expression cast_to_int64(Expression operand) {
   return Expression::apply_operator(Opcode::kToInt64, std::move(operand));
 }

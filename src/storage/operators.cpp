@@ -168,6 +168,25 @@ std::size_t count_characters(std::string_view text) {
   return std::count_if(text.begin(), text.end(), [](char byte) { return (byte & 0xC0) != 0x80; });
 }
 
+std::string_view trim_spaces(std::string_view text) {
+  return text.substr(0, text.find_last_not_of(' ') + 1);
+}
+
+ValueView fit_to_length(ValueView value, ValueView max_length, Status& error) {
+  if (value.get_type() != kText || max_length.get_type() != kInt64) {
+    return fail_operand_types(Opcode::kFitText, value, max_length, error);
+  }
+  const std::string_view text = value.get_string();
+  const auto length = static_cast<std::int64_t>(count_characters(text));
+  const std::size_t excess = length - std::clamp<std::int64_t>(max_length.get_int64(), 0, length);
+  if (excess > text.size() - trim_spaces(text).size()) {
+    error = make_error(ErrorCode::kOverflow, "{}: it has {} characters; expected at most {}",
+                       kTextTooLongMessage, length, max_length.get_int64());
+    return {};
+  }
+  return text.substr(0, text.size() - excess);
+}
+
 }  // namespace
 
 ValueView apply_unary_operator(Opcode opcode, ValueView operand, ScratchArena& arena,
@@ -193,6 +212,9 @@ ValueView apply_unary_operator(Opcode opcode, ValueView operand, ScratchArena& a
   if (opcode == Opcode::kToText) {
     return type == kText ? operand : arena.copy_bytes(to_string(operand));
   }
+  if (opcode == Opcode::kTrimSpaces && type == kText) {
+    return trim_spaces(operand.get_string());
+  }
   if (opcode == Opcode::kLength && is_string_type(type)) {
     return type == kText ? count_characters(operand.get_string()) : operand.get_string_size();
   }
@@ -212,6 +234,9 @@ ValueView apply_binary_operator(Opcode opcode, ValueView left, ValueView right, 
   }
   if (opcode <= Opcode::kModulo) {
     return apply_arithmetic(opcode, left, right, error);
+  }
+  if (opcode == Opcode::kFitText) {
+    return fit_to_length(left, right, error);
   }
   return opcode == Opcode::kConcatenate ? concatenate_strings(left, right, arena, error)
                                         : apply_comparison(opcode, left, right, error);
