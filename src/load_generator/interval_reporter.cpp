@@ -1,23 +1,20 @@
 #include "load_generator/interval_reporter.h"
 
-#include "common/errors.h"
+#include "common/file_descriptor.h"
 #include "load_generator/report.h"
 
 namespace tessdb::bench {
 
 IntervalReporter::IntervalReporter(TimePoint start_time, TimePoint measurement_start_time)
     : measurement_start_time_(measurement_start_time),
-      unix_time_offset_(std::chrono::system_clock::now().time_since_epoch() -
-                        std::chrono::steady_clock::now().time_since_epoch()),
+      unix_time_offset_(get_wall_clock_offset()),
       progress_start_time_(start_time) {}
 
 Status IntervalReporter::open_file(const std::string& path) {
   if (!path.empty()) {
     file_.open(path);
   }
-  return file_ ? Status()
-               : make_error(ErrorCode::kIoError, "cannot write {}: {}", path,
-                            std::generic_category().message(errno));
+  return file_ ? Status() : make_system_error("write", path);
 }
 
 void IntervalReporter::report_intervals(const std::map<TimePoint, Statistics>& intervals) {

@@ -1,5 +1,6 @@
 #include "load_generator/open_loop.h"
 
+#include <sched.h>
 #include <sys/prctl.h>
 
 #include <atomic>
@@ -117,6 +118,15 @@ class ArrivalLoop {
 };
 
 }  // namespace
+
+std::size_t get_core_count() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+Duration get_wall_clock_offset() {
+  return std::chrono::system_clock::now().time_since_epoch() - Clock::now().time_since_epoch();
+}
 
 Result<LoadResult> run_open_loop(const LoadOptions& options, std::size_t type_count,
                                  const DriverFactory& create_driver) {

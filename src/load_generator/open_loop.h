@@ -48,6 +48,12 @@ struct LoadResult {
   double cpu_core_count = 0;  // The generator's mean CPU use.
 };
 
+// Returns the number of cores on which this process may run.
+std::size_t get_core_count();
+
+// Returns the Unix time minus the time of the steady clock.
+Duration get_wall_clock_offset();
+
 // Runs the load and prints its progress to standard error. SIGINT or SIGTERM ends the arrivals
 // early. Precondition: options.rate and options.thread_count are positive.
 Result<LoadResult> run_open_loop(const LoadOptions& options, std::size_t type_count,

@@ -63,11 +63,14 @@ Recorder::Recorder(std::size_t type_count, TimePoint start_time, TimePoint measu
 }
 
 void Recorder::record_transaction(std::size_t type_index, TimePoint scheduled_time, TimePoint now,
-                                  Verdict verdict) {
-  Statistics& statistics =
-      scheduled_time >= measurement_start_time_ ? run_.by_type[type_index] : run_.warm_up;
+                                  Verdict verdict, bool is_in_subset) {
+  const bool is_measured = scheduled_time >= measurement_start_time_;
+  Statistics& statistics = is_measured ? run_.by_type[type_index] : run_.warm_up;
   statistics.record_transaction(now - scheduled_time, verdict);
   interval_.record_transaction(now - scheduled_time, verdict);
+  if (is_measured && is_in_subset) {
+    run_.subset.record_transaction(now - scheduled_time, verdict);
+  }
   if (verdict == Verdict::kRightAnswer) {
     run_.last_completion_time = now;
   }

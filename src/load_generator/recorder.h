@@ -34,6 +34,7 @@ struct RunStatistics {
   std::vector<Statistics> by_type;  // Of the transactions that were scheduled after the warm-up.
   Statistics warm_up;
   Statistics dropped;  // Transactions that the generator did not start, or stopped waiting for.
+  Statistics subset;   // Of those transactions of `by_type` that the driver selects.
   TimePoint last_completion_time;
   // The first message for each kind of error or wrong answer.
   std::map<std::string, std::string, std::less<>> failure_examples;
@@ -75,7 +76,7 @@ class Recorder {
            IntervalCollector& collector, std::size_t thread_index);
 
   void record_transaction(std::size_t type_index, TimePoint scheduled_time, TimePoint now,
-                          Verdict verdict);
+                          Verdict verdict, bool is_in_subset = false);
   void record_dropped_transaction(Duration age, Verdict verdict);
   void record_failure_example(std::string_view kind, std::string_view message);
 

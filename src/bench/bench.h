@@ -1,0 +1,41 @@
+#pragma once
+
+// The `tessdb bench` commands. They use only the public client API.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "load_generator/report.h"
+
+namespace tessdb::bench {
+
+struct RunOptions {
+  std::string workload = "telco";
+  LoadOptions load;              // A thread_count of 0 selects one that suits the rate.
+  std::size_t client_count = 0;  // Client instances; at least one for each thread.
+  double zipf_exponent = 0.9;
+  double second_zipf_exponent = 0;  // For a transaction's second subscriber.
+  bool checks_ledger = true;
+  // If set, the transactions that do not touch this group are also reported separately.
+  std::optional<std::uint16_t> excluded_group;
+};
+
+struct Report {
+  Json fields;
+  Status check_status;  // An error if a check of the answers or of the data failed.
+};
+
+std::vector<std::string> list_workload_names();
+
+// Creates and fills the tables of `workload`. It replaces the tables of an earlier load, and fails
+// with kAlreadyExists if other tables have their names.
+Result<Report> load_workload(const std::string& config_path, const std::string& workload,
+                             std::uint32_t subscriber_count);
+
+Result<Report> run_workload(const std::string& config_path, RunOptions options);
+
+// Checks the invariants of every loaded workload, and that the replicas are identical.
+Result<Report> verify_database(const std::string& config_path);
+
+}  // namespace tessdb::bench

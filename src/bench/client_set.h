@@ -1,0 +1,45 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <memory>
+#include <vector>
+
+#include "common/file_descriptor.h"
+#include "common/time.h"
+#include "tessdb/client.h"
+
+namespace tessdb::bench {
+
+// The caller-driven clients of one thread.
+class ClientSet {
+ public:
+  Status add_client(const std::string& config_path, const ClientOptions& options);
+
+  // Returns the clients in rotation. The next poll sends the calls that were made on them.
+  Client& choose_client() {
+    next_index_ = next_index_ + 1 < clients_.size() ? next_index_ + 1 : 0;
+    poll_times_[next_index_] = TimePoint::min();
+    return *clients_[next_index_];
+  }
+  [[nodiscard]] const Client& get_first_client() const { return *clients_.front(); }
+
+  // Sends calls and runs callbacks. Returns at `deadline` or earlier.
+  void poll(TimePoint deadline);
+
+  // Destroys the clients, which completes their unfinished calls.
+  void close_clients() { clients_.clear(); }
+
+ private:
+  // Returns the next time at which a client is due.
+  TimePoint poll_due_clients();
+  void wait_for_input(TimePoint deadline);
+
+  FileDescriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
+  std::vector<std::unique_ptr<Client>> clients_;
+  std::vector<TimePoint> poll_times_;
+  std::vector<epoll_event> events_;
+  std::size_t next_index_ = 0;
+};
+
+}  // namespace tessdb::bench

@@ -1,0 +1,82 @@
+#include <sys/resource.h>
+
+#include "bench/dataset_registry.h"
+#include "bench/table_checks.h"
+
+namespace tessdb::bench {
+namespace {
+
+constexpr double kRatePerThread = 400'000;
+
+std::size_t choose_thread_count(const RunOptions& options) {
+  // Many clients cannot batch, so each transaction costs several system calls.
+  const double rate_per_thread = options.client_count > 16 ? kRatePerThread / 16 : kRatePerThread;
+  return std::min<std::size_t>(std::ceil(options.load.rate / rate_per_thread),
+                               std::max<std::size_t>(get_core_count() / 4, 1));
+}
+
+// Each client has a connection to each worker.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+Status connect_clients(const std::string& config_path, const RunOptions& options,
+                       std::vector<ClientSet>& client_sets) {
+  raise_descriptor_limit();
+  // LoadOptions::batch_interval replaces the library's batching.
+  const ClientOptions client_options{.threading = Threading::kCallerDriven, .max_batch_delay = 0s};
+  for (std::size_t index = 0; index < options.client_count; ++index) {
+    TESSDB_RETURN_IF_ERROR(
+        client_sets[index % client_sets.size()].add_client(config_path, client_options));
+  }
+  return {};
+}
+
+Status check_answers(const Json& fields) {
+  if (fields["count"] == 0 && fields["error_count"] != 0) {
+    return make_error(ErrorCode::kUnavailable, "no transaction completed: {}",
+                      fields["failure_examples"].dump());
+  }
+  return check_invariant(fields["wrong_answer_count"] == 0, "wrong_answer_count is {}; expected 0",
+                         fields["wrong_answer_count"].dump());
+}
+
+}  // namespace
+
+Result<Report> run_workload(const std::string& config_path, RunOptions options) {
+  if (options.load.thread_count == 0) {
+    options.load.thread_count = choose_thread_count(options);
+  }
+  options.client_count = std::max(options.client_count, options.load.thread_count);
+  TESSDB_ASSIGN_OR_RETURN(kind, find_dataset_kind(options.workload));
+  TESSDB_ASSIGN_OR_RETURN(client, connect_bulk_client(config_path));
+  TESSDB_ASSIGN_OR_RETURN(dataset, open_dataset(*client, *kind));
+  std::vector<ClientSet> client_sets(options.load.thread_count);
+  TESSDB_RETURN_IF_ERROR(connect_clients(config_path, options, client_sets));
+
+  const std::unique_ptr<WorkloadRun> run = dataset->create_run(options);
+  TESSDB_RETURN_IF_ERROR(run->begin_run(*client));
+  const auto create_driver = [&](std::size_t index, Random& random, Recorder& recorder) {
+    return run->create_driver({index, options.load.timeout, client_sets[index], random, recorder});
+  };
+  const Result<LoadResult> result =
+      run_open_loop(options.load, run->get_type_names().size(), create_driver);
+
+  Report report{{{"workload", options.workload}}, result.get_status()};
+  if (result.is_ok()) {
+    report.fields.update(make_report(options.load, *result, run->get_type_names()));
+    report.fields["client_count"] = options.client_count;
+    if (options.excluded_group) {
+      report.fields["other_groups"] = describe_statistics(result->statistics.subset);
+    }
+    report.check_status = check_answers(report.fields);
+  }
+  run->finish_run(*client, report);
+  TESSDB_RETURN_IF_ERROR(result.get_status());
+  return report;
+}
+
+}  // namespace tessdb::bench

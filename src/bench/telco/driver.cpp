@@ -1,0 +1,155 @@
+#include "bench/telco/driver.h"
+
+#include "bench/telco/answer_check.h"
+#include "bench/telco/transactions.h"
+
+namespace tessdb::bench::telco {
+namespace {
+
+using enum TransactionType;
+
+constexpr std::size_t kMaxUnknownCount = 1 << 17;
+
+bool is_debit(TransactionType type) {
+  return type == kReserveCredit || type == kTransferCredit || type >= kHotDebit;
+}
+
+}  // namespace
+
+TelcoDriver::TelcoDriver(const DriverContext& context, const RunOptions& options,
+                         Population population, ThreadTotals& totals)
+    : WorkloadDriver(context),
+      generator_(population, options.zipf_exponent, options.second_zipf_exponent),
+      totals_(totals),
+      hot_subscriber_(population.get_by_rank(0)),
+      excluded_group_(options.excluded_group),
+      wall_clock_offset_(get_wall_clock_offset()) {
+  for (const std::string_view name : kTransactionNames) {
+    const auto type = static_cast<TransactionType>(transactions_.size());
+    transactions_.emplace_back(make_program(type));
+    if (name == options.workload) {
+      hot_row_type_ = type;
+    }
+  }
+}
+
+void TelcoDriver::start_transaction(TimePoint scheduled_time) {
+  Request request = hot_row_type_ ? draw_hot_row_request(scheduled_time)
+                                  : generator_.draw_request(scheduled_time, context_.random);
+  request.is_in_subset = excluded_group_ && !touches_group(request, {*excluded_group_});
+  send_request(request);
+}
+
+Request TelcoDriver::draw_hot_row_request(TimePoint scheduled_time) {
+  Request request{.scheduled_time = scheduled_time,
+                  .subscriber = hot_subscriber_,
+                  .amount = static_cast<std::int32_t>(context_.random.generate_between(1, 10)),
+                  .type = *hot_row_type_};
+  if (request.type == kHotDebitInsert) {
+    // The limit ends the search for an ID in another group if the cluster has only one.
+    constexpr int kMaxAttemptCount = 24;
+    const GroupId hot_group = find_group(hot_subscriber_.get_imsi());
+    int attempt_count = 0;
+    do {
+      request.row_id = generator_.allocate_row_id();
+    } while (find_group(request.row_id) == hot_group && ++attempt_count < kMaxAttemptCount);
+  }
+  return request;
+}
+
+GroupId TelcoDriver::find_group(ValueView key) const {
+  return context_.clients.get_first_client().locate_key({key}).group;
+}
+
+bool TelcoDriver::touches_group(const Request& request, GroupId group) const {
+  const Subscriber subscriber = request.subscriber;
+  return find_group(subscriber.get_imsi()) == group ||
+         (request.type == kRouteCall && find_group(subscriber.get_msisdn().get_view()) == group) ||
+         (request.type == kHotDebitInsert && find_group(request.row_id) == group) ||
+         (request.has_second_subscriber() &&
+          find_group(request.second_subscriber.get_imsi()) == group);
+}
+
+void TelcoDriver::send_request(const Request& request) {
+  const auto send = [&](Parameters parameters) {
+    execute(request, transactions_[static_cast<int>(request.type)], parameters);
+  };
+  const Subscriber subscriber = request.subscriber;
+  const std::int64_t imsi = subscriber.get_imsi();
+  switch (request.type) {
+    case kRouteCall:
+      return send({subscriber.get_msisdn().get_view()});
+    case kGetProfile:
+      return send({imsi});
+    case kUpdateLocation: {
+      const std::int64_t location = context_.random.generate_below(UINT32_MAX);
+      return send({imsi, location, subscriber.get_serving_node(location).get_view()});
+    }
+    case kReserveCredit: {
+      const Timestamp started_at(std::chrono::floor<std::chrono::microseconds>(
+          request.scheduled_time.time_since_epoch() + wall_clock_offset_));
+      return send({imsi, request.amount, request.row_id, started_at});
+    }
+    case kSettleCall:
+    case kHotDebitInsert:
+      return send({imsi, request.amount, request.row_id});
+    case kTransferCredit:
+      return send({imsi, request.amount, request.second_subscriber.get_imsi()});
+    case kUpdateProfile:
+      return send({imsi, Bytes{subscriber.generate_profile(context_.random).get_view()}});
+    case kReadBalances:
+      return send({imsi, request.second_subscriber.get_imsi()});
+    case kHotDebit:
+      return send({imsi, request.amount});
+  }
+}
+
+std::optional<Verdict> TelcoDriver::check_result(const Request& request,
+                                                 const TransactionResult& result) {
+  totals_.debit_count += is_debit(request.type);
+  return result.is_ok() ? check_commit(request, result) : check_error(request, result);
+}
+
+Verdict TelcoDriver::check_commit(const Request& request, const TransactionResult& result) {
+  // Every program has one or two operations, each on one row.
+  const OperationResult& last_operation = result[result.size() - 1];
+  result[0].read_values(values_);
+  for (std::size_t index = 0; result.size() > 1 && index < last_operation.get_value_count();
+       ++index) {
+    values_.push_back(last_operation.get_value(index));
+  }
+  if (!result[0].has_row() || !last_operation.has_row() || !is_answer_right(request, values_)) {
+    return Verdict::kWrongAnswer;
+  }
+  std::int32_t amount = request.amount;
+  if (request.type == kReserveCredit) {
+    amount = values_[0].get_int64();
+    generator_.open_session(request, amount, result.get_epoch().generation);
+  }
+  totals_.ledger.add_transaction(request, amount);
+  return Verdict::kRightAnswer;
+}
+
+Verdict TelcoDriver::check_error(const Request& request, const TransactionResult& result) {
+  if (is_debit(request.type) && result.get_code() == ErrorCode::kConditionFailed) {
+    ++totals_.insufficient_balance_count;
+    return judge_answer(!request.subscriber.is_funded());
+  }
+  if (request.type == kSettleCall && result.get_code() == ErrorCode::kConditionFailed &&
+      result.get_epoch().generation > request.generation) {
+    return Verdict::kError;  // A cluster recovery discarded the session before it was durable.
+  }
+  const Verdict verdict = judge_error(result.get_code());
+  if (verdict == Verdict::kError && request.type == kSettleCall) {
+    generator_.open_session(request, request.granted, request.generation);
+  } else if (verdict == Verdict::kUnknownOutcome) {
+    if (result.get_id() && totals_.unknown_transactions.size() < kMaxUnknownCount) {
+      totals_.unknown_transactions.push_back({*result.get_id(), request});
+    } else {
+      totals_.is_complete = false;
+    }
+  }
+  return verdict;
+}
+
+}  // namespace tessdb::bench::telco

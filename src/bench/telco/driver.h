@@ -1,0 +1,52 @@
+#pragma once
+
+#include "bench/bench.h"
+#include "bench/telco/ledger.h"
+#include "bench/workload_driver.h"
+
+namespace tessdb::bench::telco {
+
+// What one thread's transactions did to the money.
+struct alignas(64) ThreadTotals {
+  struct UnknownTransaction {
+    TransactionId id;
+    Request request;
+  };
+
+  Ledger ledger;
+  std::vector<UnknownTransaction> unknown_transactions;  // Not in `ledger` yet.
+  bool is_complete = true;  // False if `unknown_transactions` reached its size limit.
+  std::uint64_t debit_count = 0;
+  std::uint64_t insufficient_balance_count = 0;
+};
+
+// Runs the workloads telco, hot_debit and hot_debit_insert on one thread.
+class TelcoDriver final : public WorkloadDriver<Request> {
+ public:
+  TelcoDriver(const DriverContext& context, const RunOptions& options, Population population,
+              ThreadTotals& totals);
+
+  void start_transaction(TimePoint scheduled_time) override;
+
+ private:
+  Request draw_hot_row_request(TimePoint scheduled_time);
+  [[nodiscard]] GroupId find_group(ValueView key) const;
+  [[nodiscard]] bool touches_group(const Request& request, GroupId group) const;
+  void send_request(const Request& request);
+
+  std::optional<Verdict> check_result(const Request& request,
+                                      const TransactionResult& result) override;
+  Verdict check_commit(const Request& request, const TransactionResult& result);
+  Verdict check_error(const Request& request, const TransactionResult& result);
+
+  RequestGenerator generator_;
+  ThreadTotals& totals_;
+  const Subscriber hot_subscriber_;
+  const std::optional<std::uint16_t> excluded_group_;
+  const Duration wall_clock_offset_;
+  std::optional<TransactionType> hot_row_type_;
+  std::vector<PreparedTransaction> transactions_;  // Indexed by TransactionType.
+  std::vector<ValueView> values_;
+};
+
+}  // namespace tessdb::bench::telco

@@ -1,0 +1,62 @@
+#include "bench/telco/population.h"
+
+#include <boost/integer/mod_inverse.hpp>
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "common/buffer.h"
+
+namespace tessdb::bench::telco {
+namespace {
+
+constexpr std::size_t kChecksumSize = sizeof(XXH64_hash_t);
+
+FixedText<14> make_phone_number(std::string_view prefix, std::uint32_t index) {
+  FixedText<14> number;
+  const std::size_t prefix_size = prefix.copy(number.characters.data(), prefix.size());
+  write_digits<10>(index, std::span(number.characters).subspan(prefix_size));
+  return number;
+}
+
+XXH64_hash_t compute_checksum(std::string_view profile, std::uint32_t index) {
+  profile.remove_prefix(kChecksumSize);
+  return XXH3_64bits(profile.data(), profile.size()) + index;
+}
+
+}  // namespace
+
+FixedText<14> Subscriber::get_msisdn() const { return make_phone_number("+1555", index); }
+
+FixedText<14> Subscriber::get_forwarding_number() const {
+  return make_phone_number("+1556", index);
+}
+
+FixedText<69> Subscriber::get_serving_node(std::int64_t location) const {
+  constexpr std::string_view kTemplate =
+      "mmec-################.mmegi8001.mme.epc.mnc150.mcc310.3gppnetwork.org";
+  FixedText<kTemplate.size()> name;
+  kTemplate.copy(name.characters.data(), kTemplate.size());
+  write_digits<16>(Random(Random(index).generate_bits() + location).generate_bits(),
+                   std::span(name.characters).subspan(kTemplate.find('#'), 16));
+  return name;
+}
+
+FixedText<1900> Subscriber::generate_profile(Random& random) const {
+  FixedText<1900> profile;
+  random.fill_bytes(profile.characters);
+  store_unaligned(profile.characters.data(), compute_checksum(profile.get_view(), index));
+  return profile;
+}
+
+bool Subscriber::is_profile_intact(std::string_view profile) const {
+  return profile.size() > kChecksumSize &&
+         load_unaligned<XXH64_hash_t>(profile.data()) == compute_checksum(profile, index);
+}
+
+Population::Population(std::uint32_t subscriber_count)
+    : subscriber_count_(subscriber_count),
+      inverse_multiplier_(
+          boost::integer::mod_inverse<std::int64_t>(kMultiplier, subscriber_count)) {}
+
+}  // namespace tessdb::bench::telco

@@ -1,0 +1,101 @@
+#include "bench/telco/run.h"
+
+#include "bench/table_checks.h"
+
+namespace tessdb::bench::telco {
+namespace {
+
+// Returns those of `transactions` that committed.
+Result<std::vector<Request>> find_committed_requests(
+    Client& client, const std::vector<ThreadTotals::UnknownTransaction>& transactions) {
+  std::vector<Request> committed_requests;
+  CallWindow window(client, 2048);
+  for (const ThreadTotals::UnknownTransaction& transaction : transactions) {
+    if (window.has_failed()) {
+      break;
+    }
+    window.begin_call();
+    client.get_outcome_async(transaction.id, [&](const Result<Outcome>& outcome) {
+      if (outcome.is_ok() && *outcome == Outcome::kCommitted) {
+        committed_requests.push_back(transaction.request);
+      }
+      window.end_call(outcome.is_ok() && *outcome == Outcome::kExpired
+                          ? Status(ErrorCode::kExpired, to_string(transaction.id))
+                          : outcome.get_status());
+    });
+  }
+  TESSDB_RETURN_IF_ERROR(window.wait_for_calls());
+  return committed_requests;
+}
+
+// Returns the amount that Ledger::add_transaction needs for the committed `request`.
+Result<std::int64_t> find_amount(Client& client, const Request& request) {
+  if (request.type != TransactionType::kReserveCredit || request.subscriber.is_funded()) {
+    return request.amount;
+  }
+  Program program;
+  program.read("call_session", {request.subscriber.get_imsi(), request.row_id})
+      .returning_columns({"granted"});
+  const TransactionResult result = client.execute(program);
+  TESSDB_RETURN_IF_ERROR(result.get_status());
+  // If the session is missing, any positive amount makes the ledger check fail.
+  return result[0].has_row() ? result[0].get_value(0).get_int64() : request.amount;
+}
+
+}  // namespace
+
+Status TelcoRun::begin_run(Client& client) {
+  const LoadOptions& load = options_.load;
+  return shared_ledger_.join_series(client, load.warm_up + load.duration + load.timeout + 1min,
+                                    options_.checks_ledger);
+}
+
+std::unique_ptr<Driver> TelcoRun::create_driver(const DriverContext& context) {
+  return std::make_unique<TelcoDriver>(context, options_, population_,
+                                       thread_totals_[context.thread_index]);
+}
+
+void TelcoRun::finish_run(Client& client, Report& report) {
+  std::uint64_t debit_count = 0;
+  std::uint64_t insufficient_balance_count = 0;
+  for (const ThreadTotals& totals : thread_totals_) {
+    debit_count += totals.debit_count;
+    insufficient_balance_count += totals.insufficient_balance_count;
+  }
+  report.fields["debit_count"] = debit_count;
+  report.fields["insufficient_balance_count"] = insufficient_balance_count;
+
+  const Result<std::uint64_t> checksum = complete_ledger(client);
+  if (!checksum.is_ok()) {
+    fmt::print(stderr, "the ledger is incomplete: {}\n", to_string(checksum.get_status()));
+  }
+  const Result<LedgerCheck> check = shared_ledger_.leave_series(
+      client, checksum.is_ok() ? std::optional(*checksum) : std::nullopt);
+  report.fields["ledger_check"] = to_string(check.is_ok() ? *check : LedgerCheck::kSkipped);
+  if (report.check_status.is_ok()) {
+    report.check_status =
+        check.is_ok() ? check_invariant(*check != LedgerCheck::kFailed,
+                                        "the change in the database differs from the ledger of "
+                                        "acknowledged transactions")
+                      : check.get_status();
+  }
+}
+
+Result<std::uint64_t> TelcoRun::complete_ledger(Client& client) {
+  std::uint64_t checksum = 0;
+  for (ThreadTotals& totals : thread_totals_) {
+    if (!totals.is_complete) {
+      return make_error(ErrorCode::kLimitExceeded, "a thread has more than {} unknown outcomes",
+                        totals.unknown_transactions.size());
+    }
+    TESSDB_ASSIGN_OR_RETURN(requests, find_committed_requests(client, totals.unknown_transactions));
+    for (const Request& request : requests) {
+      TESSDB_ASSIGN_OR_RETURN(amount, find_amount(client, request));
+      totals.ledger.add_transaction(request, amount);
+    }
+    checksum += totals.ledger.get_checksum();
+  }
+  return checksum;
+}
+
+}  // namespace tessdb::bench::telco

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <vector>
+
+#include "bench/client_set.h"
+#include "load_generator/open_loop.h"
+
+namespace tessdb::bench {
+
+struct DriverContext {
+  std::size_t thread_index;
+  Duration timeout;
+  ClientSet& clients;
+  Random& random;
+  Recorder& recorder;
+};
+
+// Tracks the pending transactions of a workload, and records their latencies and verdicts.
+// `Request` holds what the workload needs to check an answer. It has the members `type` (an
+// enumeration), `scheduled_time` and `is_in_subset`, and a to_string overload.
+template <typename Request>
+class WorkloadDriver : public Driver {
+ public:
+  explicit WorkloadDriver(const DriverContext& context) : context_(context) {}
+  ~WorkloadDriver() override {
+    requests_.clear();
+    context_.clients.close_clients();
+  }
+
+  void poll(TimePoint deadline) final { context_.clients.poll(deadline); }
+  [[nodiscard]] std::size_t get_pending_count() const final {
+    return requests_.size() - free_indexes_.size();
+  }
+
+ protected:
+  // Returns the verdict on `result`, or std::nullopt if it continued the transaction with
+  // `execute`.
+  virtual std::optional<Verdict> check_result(const Request& request,
+                                              const TransactionResult& result) = 0;
+
+  void execute(const Request& request, const PreparedTransaction& transaction,
+               Parameters parameters) {
+    if (free_indexes_.empty()) {
+      free_indexes_.push_back(requests_.size());
+      requests_.emplace_back();
+    }
+    const std::uint32_t index = free_indexes_.back();
+    free_indexes_.pop_back();
+    requests_[index] = request;
+    const Duration age = std::max<Duration>(last_result_time_ - request.scheduled_time, 0s);
+    options_.timeout = std::max<Duration>(context_.timeout - age, 1us);
+    context_.clients.choose_client().execute_async(
+        transaction, parameters, options_,
+        [this, index](const TransactionResult& result) { handle_result(index, result); });
+  }
+
+  static Verdict judge_answer(bool is_right) {
+    return is_right ? Verdict::kRightAnswer : Verdict::kWrongAnswer;
+  }
+
+  // For an error that the workload does not expect: one that depends on the rows is a wrong answer.
+  static Verdict judge_error(ErrorCode code) {
+    switch (code) {
+      case ErrorCode::kOutcomeUnknown:
+      case ErrorCode::kResultsDiscarded:
+        return Verdict::kUnknownOutcome;
+      case ErrorCode::kConditionFailed:
+      case ErrorCode::kDuplicateKey:
+      case ErrorCode::kNullViolation:
+      case ErrorCode::kOverflow:
+        return Verdict::kWrongAnswer;
+      default:
+        return Verdict::kError;
+    }
+  }
+
+  const DriverContext context_;
+
+ private:
+  void handle_result(std::uint32_t index, const TransactionResult& result) {
+    if (requests_.empty()) {
+      return;  // The destructor cancels the transactions that were recorded as dropped.
+    }
+    last_result_time_ = std::chrono::steady_clock::now();
+    const Request request = requests_[index];
+    free_indexes_.push_back(index);
+    const std::optional<Verdict> verdict = check_result(request, result);
+    if (!verdict) {
+      return;
+    }
+    context_.recorder.record_transaction(static_cast<std::size_t>(request.type),
+                                         request.scheduled_time, last_result_time_, *verdict,
+                                         request.is_in_subset);
+    if (*verdict == Verdict::kWrongAnswer) {
+      context_.recorder.record_failure_example(
+          "wrong_answer", to_string(request) + " returned " + to_string(result.get_status()));
+    } else if (*verdict != Verdict::kRightAnswer) {
+      context_.recorder.record_failure_example(to_string(result.get_code()),
+                                               result.get_status().get_message());
+    }
+  }
+
+  std::vector<Request> requests_;
+  std::vector<std::uint32_t> free_indexes_;
+  TransactionOptions options_;
+  TimePoint last_result_time_;  // Stands in for the current time, to save a clock read.
+};
+
+}  // namespace tessdb::bench
