@@ -3,6 +3,8 @@ find_package(nlohmann_json REQUIRED)
 tessdb_add_component(cli DEPENDS
   CLI11::CLI11
   nlohmann_json::nlohmann_json
+  tessdb_bench
+  tessdb_client
   tessdb_config
   tessdb_server
 )

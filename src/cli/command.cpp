@@ -27,4 +27,11 @@ CLI::Option* add_config_option(CLI::App& command, std::string& config_path) {
       ->required();
 }
 
+void add_timeout_option(CLI::App& command, Duration& timeout) {
+  const auto set_timeout = [&timeout](int seconds) { timeout = seconds * 1s; };
+  command.add_option_function<int>("--timeout", set_timeout, "Timeout in seconds")
+      ->check(CLI::Range(1, 1'000'000).description(""))
+      ->default_str(std::to_string(timeout / 1s));
+}
+
 }  // namespace tessdb

@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 
+#include "common/time.h"
 #include "tessdb/status.h"
 
 namespace tessdb {
@@ -22,5 +23,8 @@ CLI::App& add_command_group(CLI::App& parent, const std::string& name,
 
 // Adds --config, which defaults to the environment variable TESSDB_CONFIG and is required.
 CLI::Option* add_config_option(CLI::App& command, std::string& config_path);
+
+// Adds --timeout, in seconds. The current value of `timeout` is the default.
+void add_timeout_option(CLI::App& command, Duration& timeout);
 
 }  // namespace tessdb

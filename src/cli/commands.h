@@ -6,9 +6,15 @@
 
 namespace tessdb {
 
+void add_bench_command(CLI::App& app);
+void add_cluster_command(CLI::App& app);
 void add_config_command(CLI::App& app);
 void add_credentials_command(CLI::App& app);
+void add_drain_command(CLI::App& app);
+void add_epoch_command(CLI::App& app);
 void add_node_commands(CLI::App& app);
+void add_outcome_command(CLI::App& app);
+void add_status_command(CLI::App& app);
 void add_user_command(CLI::App& app);
 
 }  // namespace tessdb

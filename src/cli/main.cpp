@@ -12,9 +12,15 @@ int main(int argc, char** argv) {
   app.option_defaults()->always_capture_default();
   app.require_subcommand(1);
 
+  tessdb::add_bench_command(app);
+  tessdb::add_cluster_command(app);
   tessdb::add_config_command(app);
   tessdb::add_credentials_command(app);
+  tessdb::add_drain_command(app);
+  tessdb::add_epoch_command(app);
   tessdb::add_node_commands(app);
+  tessdb::add_outcome_command(app);
+  tessdb::add_status_command(app);
   tessdb::add_user_command(app);
 
   CLI11_PARSE(app, argc, argv);

@@ -1,0 +1,84 @@
+#include "bench/bench.h"
+#include "cli/commands.h"
+#include "common/errors.h"
+#include "load_generator/command_options.h"
+
+namespace tessdb {
+namespace {
+
+struct BenchOptions {
+  std::string config_path;
+  bool is_json = false;
+  std::uint32_t subscriber_count = 0;
+  bench::RunOptions run;
+};
+
+using BenchAction = Result<bench::Report> (*)(const BenchOptions&);
+
+CLI::App& add_report_command(CLI::App& group, const std::string& name,
+                             const std::string& description,
+                             const std::shared_ptr<BenchOptions>& options, BenchAction action) {
+  CLI::App& command = add_command(group, name, description, [options, action] {
+    TESSDB_ASSIGN_OR_RETURN(report, action(*options));
+    bench::print_report(report.fields, options->is_json);
+    return report.check_status;
+  });
+  add_config_option(command, options->config_path);
+  command.add_flag("--json", options->is_json, "Print a JSON object");
+  return command;
+}
+
+void add_workload_option(CLI::App& command, std::string& workload) {
+  command.add_option("--workload", workload, "The hot_ workloads use the tables of telco")
+      ->check(CLI::IsMember(bench::list_workload_names()));
+}
+
+void add_run_options(CLI::App& command, bench::RunOptions& options) {
+  add_workload_option(command, options.workload);
+  bench::add_load_options(command, options.load);
+  const CLI::Validator exponent_range = CLI::Range(0.0, 3.0).description("");
+  command.add_option("--zipf", options.zipf_exponent, "Zipf exponent of the telco subscriber")
+      ->check(exponent_range);
+  command
+      .add_option("--second-zipf", options.second_zipf_exponent,
+                  "Zipf exponent of a second subscriber; 0 is uniform")
+      ->check(exponent_range);
+  command.add_option("--clients", options.client_count, "Client library instances")
+      ->check(CLI::Range(1, 100'000).description(""))
+      ->default_str("threads");
+  command
+      .add_option("--exclude-group", options.excluded_group,
+                  "Also report the telco transactions that do not touch this group")
+      ->default_str("");
+  command.add_flag_callback(
+      "--no-ledger", [&options] { options.checks_ledger = false; },
+      "Skip the ledger check and its two table scans");
+}
+
+}  // namespace
+
+void add_bench_command(CLI::App& app) {
+  const auto options = std::make_shared<BenchOptions>();
+  CLI::App& group = add_command_group(app, "bench", "Load, run and verify benchmark workloads");
+
+  CLI::App& load = add_report_command(
+      group, "load", "Create and fill a workload's tables", options, [](const BenchOptions& given) {
+        return bench::load_workload(given.config_path, given.run.workload, given.subscriber_count);
+      });
+  add_workload_option(load, options->run.workload);
+  load.add_option("--subscribers", options->subscriber_count, "Number of subscribers")
+      ->check(CLI::Range(2, 1'000'000'000).description(""))
+      ->default_str("")
+      ->required();
+
+  CLI::App& run = add_report_command(
+      group, "run", "Run a workload at a fixed rate and check every answer", options,
+      [](const BenchOptions& given) { return bench::run_workload(given.config_path, given.run); });
+  add_run_options(run, options->run);
+
+  add_report_command(
+      group, "verify", "Check the loaded tables and compare the replicas", options,
+      [](const BenchOptions& given) { return bench::verify_database(given.config_path); });
+}
+
+}  // namespace tessdb

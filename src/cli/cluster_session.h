@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "cli/cluster_status.h"
+#include "client/admin_client.h"
+
+namespace tessdb {
+
+// A cluster's configuration and an administrative connection to its processes.
+class ClusterSession {
+ public:
+  static Result<ClusterSession> open(const std::string& config_path);
+
+  [[nodiscard]] const ClusterConfig& get_config() const { return config_; }
+
+  // Returns kInvalidArgument, naming `option`, unless `number` is the ID of a configured process.
+  // `lowest_number` is 0 if the arbitrator is acceptable, and 1 otherwise.
+  Result<NodeId> parse_node_id(std::string_view option, int number, int lowest_number) const;
+
+  ClusterStatus fetch_status(bool includes_metrics = false);
+
+  // Sends `command`, prints the text of the reply to standard output, and returns its status.
+  Status run_command(NodeId node, const AdminCommand& command, Duration timeout);
+
+  // Waits until the process that sent `status` has closed its port and, if it is local, has exited.
+  Status wait_for_exit(const NodeStatus& status, Duration timeout);
+
+ private:
+  ClusterSession(ClusterConfig config, std::unique_ptr<AdminClient> client)
+      : config_(std::move(config)), client_(std::move(client)) {}
+
+  ClusterConfig config_;
+  std::unique_ptr<AdminClient> client_;
+};
+
+// Calls `attempt` until it returns another code than kUnavailable or `timeout` passes, and returns
+// its last result. Prints the reason for a long wait to standard error.
+Status retry_while_unavailable(Duration timeout, const std::function<Status()>& attempt);
+
+}  // namespace tessdb

@@ -1,0 +1,64 @@
+#include "cli/cluster_status.h"
+
+#include <algorithm>
+
+namespace tessdb {
+
+std::vector<const NodeStatus*> ClusterStatus::list_answers() const {
+  std::vector<const NodeStatus*> answers;
+  for (const Result<NodeStatus>& reply : replies_) {
+    if (reply.is_ok()) {
+      answers.push_back(&*reply);
+    }
+  }
+  return answers;
+}
+
+const View* ClusterStatus::find_view() const {
+  const View* newest = nullptr;
+  for (const NodeStatus* answer : list_answers()) {
+    // A view of another size comes from a process that runs with another configuration file.
+    if (answer->view && answer->view->topology.get_node_count() + 1 == replies_.size() &&
+        (newest == nullptr || answer->view->number > newest->number)) {
+      newest = &*answer->view;
+    }
+  }
+  return newest;
+}
+
+std::optional<NodeId> ClusterStatus::find_serving_node() const {
+  for (NodeId node{1}; node.value < replies_.size(); ++node.value) {
+    if (get_state(node) == NodeState::kLive && get_reply(node)->is_serving) {
+      return node;
+    }
+  }
+  return std::nullopt;
+}
+
+NodeState ClusterStatus::get_state(NodeId node) const {
+  const Result<NodeStatus>& reply = get_reply(node);
+  const View* view = find_view();
+  if (reply.is_ok()) {
+    const bool is_outdated = view != nullptr && reply->view && reply->view->number < view->number;
+    return is_outdated ? get_node_state(*view, {node, reply->process.incarnation}) : reply->state;
+  }
+  const bool is_suspended = view != nullptr && node != kArbitratorId &&
+                            reply.get_code() == ErrorCode::kDeadlineExceeded &&
+                            find_member(view->get_group(node).suspended, node) != nullptr;
+  return is_suspended ? NodeState::kSuspended : NodeState::kDown;
+}
+
+Epoch ClusterStatus::get_durable_epoch() const {
+  Epoch durable_epoch;
+  for (const NodeStatus* answer : list_answers()) {
+    durable_epoch = std::max(durable_epoch, answer->durable_epoch);
+  }
+  return durable_epoch;
+}
+
+std::string ClusterStatus::get_reason(NodeId node) const {
+  const Result<NodeStatus>& reply = get_reply(node);
+  return reply.is_ok() ? reply->reason : reply.get_status().get_message();
+}
+
+}  // namespace tessdb

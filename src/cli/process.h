@@ -1,0 +1,19 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+#include <vector>
+
+#include "tessdb/status.h"
+
+namespace tessdb {
+
+// Runs this program with `arguments` in a new session, so that it outlives the caller's terminal.
+// Its output is appended to `log_path`.
+Result<pid_t> spawn_daemon(std::vector<std::string> arguments, const std::string& log_path);
+
+// Returns false for a process that has exited, even if its parent has not reaped it.
+bool is_process_running(pid_t pid);
+
+}  // namespace tessdb

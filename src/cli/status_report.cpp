@@ -1,0 +1,159 @@
+#include "cli/status_report.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <span>
+
+namespace tessdb {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+Json describe_process(const ProcessConfig& process, const ClusterStatus& status) {
+  const Result<NodeStatus>& reply = status.get_reply(process.id);
+  return {{"state", to_string(status.get_state(process.id))},
+          {"pid", reply.is_ok() ? Json(reply->pid) : Json()},
+          {"address", fmt::format("{}:{}", process.host, process.port)},
+          {"data_directory", process.data_directory},
+          {"serving", reply.is_ok() && reply->is_serving},
+          {"reason", status.get_reason(process.id)},
+          {"metrics", reply.is_ok() ? Json(reply->metrics) : Json::object()}};
+}
+
+Json describe_node(const ProcessConfig& process, GroupId group, const ClusterStatus& status) {
+  const Result<NodeStatus>& reply = status.get_reply(process.id);
+  Json node = {{"id", process.id.value}, {"group", group.value}};
+  node.update(describe_process(process, status));
+  node["primary_count"] = 0;
+  if (const View* view = status.find_view()) {
+    const std::vector<NodeId>& primaries = view->get_group(process.id).primaries;
+    node["primary_count"] = std::count(primaries.begin(), primaries.end(), process.id);
+  }
+  node["complete_memory"] = reply.is_ok() && reply->has_complete_memory;
+  node["complete_disk"] = reply.is_ok() && reply->has_complete_disk;
+  node["draining"] = reply.is_ok() && reply->is_draining;
+  if (status.get_state(process.id) == NodeState::kJoining && reply->copy_total_bytes > 0) {
+    node["rejoin"] = {
+        {"copied_bytes", reply->copied_bytes},
+        {"total_bytes", std::max(reply->copy_total_bytes, reply->copied_bytes)},
+        {"remaining_seconds", static_cast<double>(reply->copy_time_remaining / 1.0s)}};
+  }
+  return node;
+}
+
+// Returns the requests between two replies of a process, by upper bound in milliseconds.
+std::map<double, std::int64_t> count_requests_by_latency(const NodeStatus& previous,
+                                                         const NodeStatus& current) {
+  constexpr std::string_view kPrefix = "request_latency_microseconds_bucket{le=\"";
+  std::map<double, std::int64_t> count_by_bound;
+  for (const NodeStatus* sample : {&previous, &current}) {
+    for (const auto& [name, count] : sample->metrics) {
+      if (name.starts_with(kPrefix)) {
+        const double bound = std::strtod(&name[kPrefix.size()], nullptr) / 1000;
+        count_by_bound[bound] += sample == &current ? count : -count;
+      }
+    }
+  }
+  return count_by_bound;
+}
+
+// Returns the bound of the bucket that holds the request at `rank`; null for the unbounded bucket.
+Json find_latency_bound(const std::map<double, std::int64_t>& count_by_bound, double rank) {
+  for (const auto& [bound, count] : count_by_bound) {
+    rank -= count;
+    if (rank <= 0 && std::isfinite(bound)) {
+      return bound;
+    }
+  }
+  return {};
+}
+
+// Returns the number at `pointer` in `node`, divided by `unit`, or "-" if there is none.
+std::string format_cell(const Json& node, const char* pointer, int precision, double unit = 1) {
+  const Json::json_pointer path(pointer);
+  return node.contains(path) && node[path].is_number()
+             ? fmt::format("{:.{}f}", node[path].get<double>() / unit, precision)
+             : "-";
+}
+
+std::string format_note(const Json& node) {
+  if (node.contains("rejoin")) {
+    return fmt::format("copied {} of {} MiB, {} s remaining",
+                       format_cell(node, "/rejoin/copied_bytes", 0, kMiB),
+                       format_cell(node, "/rejoin/total_bytes", 0, kMiB),
+                       format_cell(node, "/rejoin/remaining_seconds", 0));
+  }
+  return node["draining"] ? "draining" : node["reason"].get<std::string>();
+}
+
+std::string_view format_complete_copies(const Json& node) {
+  if (node["complete_memory"]) {
+    return node["complete_disk"] ? "memory+disk" : "memory";
+  }
+  return node["complete_disk"] ? "disk" : "-";
+}
+
+}  // namespace
+
+Json make_status_report(const ClusterConfig& config, const ClusterStatus& status) {
+  const View* view = status.find_view();
+  Json nodes = Json::array();
+  for (const ProcessConfig& process : std::span(config.processes).subspan(1)) {
+    nodes.push_back(describe_node(process, config.topology.get_group(process.id), status));
+  }
+  return {{"serving", status.find_serving_node().has_value()},
+          {"view", view != nullptr ? Json(view->number.value) : Json()},
+          {"leader", view != nullptr ? Json(view->leader.value) : Json()},
+          {"generation", view != nullptr ? Json(view->get_generation()) : Json()},
+          {"durable_epoch", to_string(status.get_durable_epoch())},
+          {"arbitrator", describe_process(config.processes.front(), status)},
+          {"nodes", nodes}};
+}
+
+void add_request_statistics(const ClusterStatus& previous, const ClusterStatus& current,
+                            Duration elapsed, Json& report) {
+  for (Json& node : report["nodes"]) {
+    const NodeId id{node["id"]};
+    const Result<NodeStatus>& before = previous.get_reply(id);
+    const Result<NodeStatus>& after = current.get_reply(id);
+    if (!before.is_ok() || !after.is_ok() || before->process != after->process) {
+      continue;
+    }
+    const auto count_by_bound = count_requests_by_latency(*before, *after);
+    std::int64_t request_count = 0;
+    for (const auto& [bound, count] : count_by_bound) {
+      request_count += count;
+    }
+    node["request_rate"] = std::llround(request_count / (elapsed / 1.0s));
+    report["request_rate"] = report.value("request_rate", 0) + node["request_rate"].get<int>();
+    if (request_count > 0) {
+      node["latency_ms"] = {{"p50", find_latency_bound(count_by_bound, 0.5 * request_count)},
+                            {"p99", find_latency_bound(count_by_bound, 0.99 * request_count)}};
+    }
+  }
+}
+
+std::string format_status_report(const Json& report) {
+  constexpr std::string_view kRow =
+      "{:>5} {:>4}  {:<9} {:>8} {:>9}  {:<11} {:>7} {:>10} {:>7} {:>7}  {}\n";
+  std::string text = fmt::format(
+      "{}   view {}   leader {}   durable epoch {}   arbitrator {}   requests/s {}\n\n",
+      report["serving"] ? "serving" : "NOT SERVING", format_cell(report, "/view", 0),
+      format_cell(report, "/leader", 0), report["durable_epoch"].get<std::string>(),
+      report["arbitrator"]["state"].get<std::string>(), format_cell(report, "/request_rate", 0));
+  text += fmt::format(kRow, "GROUP", "NODE", "STATE", "PID", "PRIMARIES", "COMPLETE", "MiB",
+                      "REQUESTS/s", "P50 ms", "P99 ms", "NOTE");
+  for (const Json& node : report["nodes"]) {
+    text +=
+        fmt::format(kRow, format_cell(node, "/group", 0), format_cell(node, "/id", 0),
+                    node["state"].get<std::string>(), format_cell(node, "/pid", 0),
+                    format_cell(node, "/primary_count", 0), format_complete_copies(node),
+                    format_cell(node, "/metrics/memory_used_bytes", 0, kMiB),
+                    format_cell(node, "/request_rate", 0), format_cell(node, "/latency_ms/p50", 2),
+                    format_cell(node, "/latency_ms/p99", 2), format_note(node));
+  }
+  return text;
+}
+
+}  // namespace tessdb
