@@ -1,0 +1,194 @@
+"""A cluster of child processes, started as an operator deploys them."""
+
+import contextlib
+import dataclasses
+import json
+import shutil
+import signal
+import subprocess
+from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
+from typing import Any
+
+from harness.network import CLIENT_HOSTS, Host, NamespaceNetwork, Network
+from harness.ports import reserve_ports
+from harness.programs import (TESSDB, CommandError, Json, kill_program, read_log_tail, run_program,
+                              start_program)
+from harness.waiting import wait_until
+
+ARBITRATOR = 0  # The arbitrator's ID wherever a node ID is expected.
+
+
+@dataclasses.dataclass(frozen=True)
+class ClusterOptions:
+    node_count: int = 4
+    replica_count: int = 2
+    worker_count: int = 1
+    settings: Mapping[str, object] = dataclasses.field(default_factory=dict)  # By "table.key".
+    partitionable: bool = False  # Gives each process a network namespace; requires root.
+
+
+class Cluster:
+    """Use open_cluster to create one."""
+
+    def __init__(self, directory: Path, options: ClusterOptions, cleanup: contextlib.ExitStack):
+        self.directory = directory
+        self.options = options
+        self.cleanup = cleanup  # Unwound when the cluster closes.
+        self.config_path = directory / "cluster.toml"
+        self.node_ids = list(range(1, options.node_count + 1))
+        self.process_ids = [ARBITRATOR, *self.node_ids]
+        self.groups = [self.node_ids[index:index + options.replica_count]
+                       for index in range(0, options.node_count, options.replica_count)]
+        self.network = (NamespaceNetwork([*self.process_ids, *CLIENT_HOSTS])
+                        if options.partitionable else Network())
+        cleanup.callback(self.network.close)
+        self._ports_per_process = options.worker_count + 2
+        self._base_port = cleanup.enter_context(
+            reserve_ports(len(self.process_ids) * self._ports_per_process))
+        self._processes: dict[int, subprocess.Popen[str]] = {}
+        cleanup.callback(self.erase_disks, *self.process_ids)
+
+    def get_port(self, node_id: int) -> int:
+        return self._base_port + node_id * self._ports_per_process
+
+    def get_metrics_port(self, node_id: int) -> int:
+        return self.get_port(node_id + 1) - 1
+
+    def get_pid(self, node_id: int) -> int:
+        return self._processes[node_id].pid
+
+    def get_data_directory(self, node_id: int) -> Path:
+        return self.directory / ("arbitrator" if node_id == ARBITRATOR else f"node{node_id}")
+
+    def get_log_path(self, node_id: int) -> Path:
+        return self.get_data_directory(node_id).with_suffix(".log")
+
+    def get_group_id(self, node_id: int) -> int:
+        return (node_id - 1) // self.options.replica_count
+
+    def get_peers(self, node_id: int) -> list[int]:
+        return [peer for peer in self.groups[self.get_group_id(node_id)] if peer != node_id]
+
+    def write_config(self) -> None:
+        settings = {"cluster.replica_count": self.options.replica_count,
+                    "cluster.worker_count": self.options.worker_count, **self.options.settings}
+        lines = [f"{key} = {json.dumps(value)}" for key, value in settings.items()]
+        for node_id in self.process_ids:
+            lines += ["[arbitrator]" if node_id == ARBITRATOR else f"[[node]]\nid = {node_id}",
+                      f'host = "{self.network.get_address(node_id)}"',
+                      f"port = {self.get_port(node_id)}",
+                      f"metrics_port = {self.get_metrics_port(node_id)}",
+                      f'data_directory = "{self.get_data_directory(node_id).name}"']
+        self.config_path.write_text("\n".join(lines) + "\n")
+
+    def make_command(self, *arguments: object, host: Host | None = None,
+                     program: Path = TESSDB) -> list[object]:
+        """Return the command line that runs `program ARGUMENTS --config FILE` on `host`."""
+        return [*self.network.get_command_prefix(host), program, *arguments,
+                "--config", self.config_path]
+
+    def run_command(self, *arguments: object, check: bool = True,
+                    **options: Any) -> "subprocess.CompletedProcess[str]":
+        """Run `tessdb ARGUMENTS --config FILE`. `options` go to subprocess.run."""
+        return run_program(self.make_command(*arguments), check, **options)
+
+    def run_json_command(self, *arguments: object) -> Json:
+        report: Json = json.loads(self.run_command(*arguments, "--json").stdout)
+        return report
+
+    def start_nodes(self, *node_ids: int) -> None:
+        """Start the processes without waiting for them."""
+        for node_id in node_ids:
+            role = ["arbitrator"] if node_id == ARBITRATOR else ["node", "--node", str(node_id)]
+            process = start_program(self.make_command(*role, host=node_id),
+                                    self.get_log_path(node_id))
+            self.cleanup.callback(kill_program, process)
+            self._processes[node_id] = process
+
+    def send_signal(self, signal_number: int, *node_ids: int) -> None:
+        for node_id in node_ids:
+            self._processes[node_id].send_signal(signal_number)
+
+    def wait_for_exit(self, node_id: int) -> int:
+        """Return the exit code of a process that is expected to exit."""
+        return self._processes.pop(node_id).wait(timeout=120)
+
+    def kill_nodes(self, *node_ids: int) -> None:
+        self.check_processes()
+        self.send_signal(signal.SIGKILL, *node_ids)
+        for node_id in node_ids:
+            self.wait_for_exit(node_id)
+
+    def erase_disks(self, *node_ids: int) -> None:
+        for node_id in node_ids:
+            shutil.rmtree(self.get_data_directory(node_id), ignore_errors=True)
+
+    def check_processes(self) -> None:
+        """Raise CommandError if a process failed, other than by kill_nodes or wait_for_exit."""
+        for node_id, process in self._processes.items():
+            if process.poll():
+                log_path = self.get_log_path(node_id)
+                raise CommandError(f"{log_path.stem} exited with code {process.returncode}; "
+                                   f"{log_path} ends with:\n{read_log_tail(log_path, 60)}")
+
+    def get_status(self, *arguments: object) -> Json:
+        """Return the output of `tessdb status --json ARGUMENTS`, even if no process answers."""
+        self.check_processes()
+        result = self.run_command("status", "--json", *arguments, check=False)
+        if not result.stdout:
+            raise CommandError(result.stderr)
+        status: Json = json.loads(result.stdout)
+        return status
+
+    def sum_metric(self, name: str) -> int:
+        """Return the sum of a metric over the data nodes that answer."""
+        return sum(node["metrics"][name] for node in self.get_status("--metrics")["nodes"]
+                   if node["pid"])
+
+    def wait_for_status(self, predicate: Callable[[Json], object], description: str) -> None:
+        try:
+            wait_until(lambda: predicate(self.get_status()), description)
+        except TimeoutError as error:
+            error.add_note(self.run_command("status", check=False).stdout)
+            raise
+
+    def wait_until_live(self) -> None:
+        """Wait until every started process is live and serves."""
+        def are_all_live(status: Json) -> bool:
+            processes = [status["arbitrator"], *status["nodes"]]
+            return all(processes[node_id]["state"] == "live" and processes[node_id]["serving"]
+                       for node_id in self._processes)
+
+        self.wait_for_status(are_all_live, "all started processes to be live")
+
+    def wait_until_healthy(self) -> None:
+        """Wait until all nodes are live, have complete disks and are primary in equal shares."""
+        self.wait_until_live()
+        self.wait_for_status(
+            lambda status: all(node["complete_disk"]
+                               and node["primary_count"] == self.options.worker_count
+                               for node in status["nodes"]),
+            "complete disks and balanced primaries")
+
+
+@contextlib.contextmanager
+def open_cluster(directory: Path, options: ClusterOptions,
+                 initialize: bool = True) -> Iterator[Cluster]:
+    """Yield a live cluster, or without `initialize` one whose processes have not been started.
+
+    Afterwards, fail if a process has crashed. Kill all processes and delete the data, but not logs.
+    """
+    directory.mkdir(parents=True)
+    with contextlib.ExitStack() as cleanup:
+        cluster = Cluster(directory, options, cleanup)
+        cluster.write_config()
+        cluster.run_command("credentials")
+        if initialize:
+            cluster.start_nodes(*cluster.process_ids)
+            cluster.run_command("cluster", "init", "--timeout", 60)
+            cluster.wait_until_live()
+        try:
+            yield cluster
+        finally:
+            cluster.check_processes()

@@ -1,0 +1,104 @@
+"""The networks on which a cluster's processes and clients run."""
+
+import functools
+import itertools
+import os
+import subprocess
+from collections.abc import Iterable, Sequence
+
+from harness.programs import run_program
+
+Host = int | str  # A node ID, 0 for the arbitrator, or one of CLIENT_HOSTS.
+CLIENT_HOSTS = ("client_a", "client_b")
+
+
+class Network:
+    """The loopback network, which cannot be partitioned."""
+
+    def get_address(self, host: Host) -> str:
+        return "127.0.0.1"
+
+    def get_command_prefix(self, host: Host | None) -> list[str]:
+        """Return the prefix that runs a command on `host`. No partition affects the host None."""
+        return []
+
+    def block_links(self, links: Iterable[tuple[Host, Host]]) -> None:
+        """Atomically drop the packets of exactly these (sender, receiver) pairs."""
+        raise ValueError("blocking links requires a cluster with partitionable=True")
+
+    def split(self, *sides: Sequence[Host]) -> None:
+        """Separate `sides`. A host that is on no side reaches all hosts."""
+        self.block_links(link for senders, receivers in itertools.permutations(sides, 2)
+                         for link in itertools.product(senders, receivers))
+
+    def heal(self) -> None:
+        self.block_links([])
+
+    def close(self) -> None:
+        """Release the network's resources."""
+
+
+@functools.cache
+def can_create_namespaces() -> bool:
+    return os.geteuid() == 0 and run_program(["unshare", "--net", "true"], False).returncode == 0
+
+
+class NamespaceNetwork(Network):
+    """A network namespace for each host, and one for the router between them. Requires root.
+
+    The namespaces have no link to the machine's own network, and end with their processes.
+    """
+
+    def __init__(self, hosts: Sequence[Host]):
+        self._indexes = {host: index for index, host in enumerate(hosts)}
+        self._holders = {host: self._create_namespace() for host in (None, *hosts)}
+        self._run_on_host(None, ["tee", "/proc/sys/net/ipv4/ip_forward"], "1")
+        for host in hosts:
+            self._connect_to_router(host)
+
+    def get_address(self, host: Host) -> str:
+        return f"{self._get_subnet(host)}.2"
+
+    def get_command_prefix(self, host: Host | None) -> list[str]:
+        return ["nsenter", "--net", "--target", str(self._holders[host].pid)]
+
+    def block_links(self, links: Iterable[tuple[Host, Host]]) -> None:
+        pairs = ", ".join(f"{self.get_address(sender)} . {self.get_address(receiver)}"
+                          for sender, receiver in links)
+        rule = f"ip saddr . ip daddr {{ {pairs} }} drop" if pairs else "accept"
+        self._run_on_host(None, ["nft", "--file", "-"], f"""
+            add table ip faults
+            add chain ip faults links {{ type filter hook forward priority 0; }}
+            flush chain ip faults links
+            add rule ip faults links {rule}""")
+
+    def close(self) -> None:
+        for holder in self._holders.values():
+            holder.communicate()
+
+    @staticmethod
+    def _create_namespace() -> "subprocess.Popen[bytes]":
+        """Return a process that holds a new namespace until its standard input closes."""
+        holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo ready; exec cat"],
+                                  stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        if holder.stdout is None or holder.stdout.readline() != b"ready\n":
+            raise OSError("unshare --net failed")
+        return holder
+
+    def _get_subnet(self, host: Host) -> str:
+        return "10.{}.{}".format(*divmod(self._indexes[host], 256))
+
+    def _connect_to_router(self, host: Host) -> None:
+        link, subnet = f"host{self._indexes[host]}", self._get_subnet(host)
+        self._run_on_host(None, ["ip", "-batch", "-"], f"""
+            link add {link} type veth peer name uplink netns {self._holders[host].pid}
+            address add {subnet}.1/24 dev {link}
+            link set {link} up""")
+        self._run_on_host(host, ["ip", "-batch", "-"], f"""
+            address add {subnet}.2/24 dev uplink
+            link set uplink up
+            link set lo up
+            route add default via {subnet}.1""")
+
+    def _run_on_host(self, host: Host | None, command: list[str], script: str) -> None:
+        run_program(self.get_command_prefix(host) + command, input=script + "\n")

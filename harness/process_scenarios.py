@@ -1,0 +1,149 @@
+"""Scenarios that kill, pause or overload processes. Each starts and ends with all of them live."""
+
+import contextlib
+import ctypes
+import os
+import signal
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from harness.bench import BackgroundLoad
+from harness.cluster import ARBITRATOR
+from harness.programs import CommandError
+from harness.trial import Trial
+
+
+def inject_no_fault(trial: Trial) -> None:
+    trial.record_event("none")
+    trial.hold_fault()
+
+
+def _kill_and_restart(trial: Trial, node_ids: list[int], erase_disks: bool = False) -> None:
+    trial.kill_nodes(*node_ids)
+    trial.wait_for_failover(node_ids)
+    if erase_disks:
+        trial.cluster.erase_disks(*node_ids)
+    trial.hold_fault()
+    trial.restart_nodes(*node_ids)
+
+
+def kill_node(trial: Trial) -> None:
+    _kill_and_restart(trial, [trial.node_id])
+
+
+def replace_node(trial: Trial) -> None:
+    _kill_and_restart(trial, [trial.node_id], erase_disks=True)
+
+
+def kill_all_but_one_per_group(trial: Trial) -> None:
+    _kill_and_restart(trial, trial.divide_groups()[1])
+
+
+def kill_arbitrator_then_node(trial: Trial) -> None:
+    trial.record_event("kill_arbitrator")
+    trial.cluster.kill_nodes(ARBITRATOR)
+    trial.hold_fault()
+    kill_node(trial)
+    trial.record_event("restart_arbitrator")
+    trial.cluster.start_nodes(ARBITRATOR)
+    trial.wait_for_rejoin()
+
+
+def restart_nodes_in_turn(trial: Trial) -> None:
+    for node_id in trial.cluster.node_ids:
+        trial.record_event("terminate")
+        trial.cluster.send_signal(signal.SIGTERM, node_id)
+        if exit_code := trial.cluster.wait_for_exit(node_id):
+            raise CommandError(f"node {node_id} exited with code {exit_code} after SIGTERM")
+        trial.restart_nodes(node_id)
+        trial.cluster.wait_until_healthy()
+
+
+def _pause_nodes(trial: Trial, *node_ids: int) -> None:
+    with trial.pause_nodes(*node_ids):
+        time.sleep(trial.pause_seconds)
+
+
+def pause_node(trial: Trial) -> None:
+    _pause_nodes(trial, trial.node_id)
+
+
+def pause_group(trial: Trial) -> None:
+    _pause_nodes(trial, trial.node_id, *trial.cluster.get_peers(trial.node_id))
+
+
+def pause_all_processes(trial: Trial) -> None:
+    _pause_nodes(trial, *trial.cluster.process_ids)
+
+
+@contextlib.contextmanager
+def _pause_thread(thread_id: int) -> Iterator[None]:
+    """Stop one thread of a child process with ptrace, since SIGSTOP stops all threads."""
+    seize, interrupt, detach, wait_for_threads = 0x4206, 0x4207, 17, 0x40000000
+
+    def call_ptrace(request: int) -> None:
+        if ctypes.CDLL(None, use_errno=True).ptrace(request, thread_id, None, None) != 0:
+            raise OSError(ctypes.get_errno(), f"ptrace request {request:#x} failed")
+
+    call_ptrace(seize)
+    call_ptrace(interrupt)
+    os.waitpid(thread_id, wait_for_threads)
+    try:
+        yield
+    finally:
+        call_ptrace(detach)
+
+
+def pause_worker_thread(trial: Trial) -> None:
+    threads = Path(f"/proc/{trial.cluster.get_pid(trial.node_id)}/task").iterdir()
+    worker = next(thread for thread in threads if "worker" in (thread / "comm").read_text())
+    trial.record_event("pause")
+    with _pause_thread(int(worker.name)):
+        time.sleep(trial.pause_seconds)
+        trial.record_event("resume")
+    trial.wait_for_rejoin()
+
+
+def kill_peers_of_paused_node(trial: Trial) -> None:
+    peers = trial.cluster.get_peers(trial.node_id)
+    with trial.pause_nodes(trial.node_id):
+        trial.cluster.wait_for_status(
+            lambda status: status["nodes"][trial.node_id - 1]["state"] == "suspended",
+            f"the suspension of node {trial.node_id}")
+        trial.kill_nodes(*peers)
+    trial.hold_fault()
+    trial.restart_nodes(*peers)
+
+
+def throttle_node(trial: Trial) -> None:
+    """Let the node run for a tenth of the time. The event `throttled` is 5 s after the start."""
+    for event_name, duration_seconds in (("throttle", 5.0), ("throttled", trial.hold_seconds)):
+        trial.record_event(event_name)
+        deadline = time.monotonic() + duration_seconds
+        while time.monotonic() < deadline:
+            for signal_number, seconds in ((signal.SIGSTOP, 0.018), (signal.SIGCONT, 0.002)):
+                trial.cluster.send_signal(signal_number, trial.node_id)
+                time.sleep(seconds)
+    trial.record_event("resume")
+    trial.wait_for_rejoin()
+
+
+def overload_cluster(trial: Trial) -> None:
+    trial.record_event("overload")
+    excess_load = BackgroundLoad(trial.cluster, trial.excess_rate, "--timeout-ms", 500)
+    trial.hold_fault()
+    trial.record_event("end_overload")
+    excess_load.request_stop()
+    time.sleep(1)
+    trial.record_event("after_overload")
+    trial.measurements["excess_completed_rate"] = excess_load.stop()["completed_rate"]
+    trial.wait_for_rejoin()
+
+
+PROCESS_SCENARIOS: list[Callable[[Trial], None]] = [
+    inject_no_fault, kill_node, replace_node, kill_all_but_one_per_group,
+    kill_arbitrator_then_node, restart_nodes_in_turn, pause_node, pause_group,
+    pause_all_processes, pause_worker_thread, kill_peers_of_paused_node, throttle_node,
+    overload_cluster,
+]

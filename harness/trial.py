@@ -1,0 +1,104 @@
+"""The record of one execution of a fault scenario."""
+
+import contextlib
+import dataclasses
+import signal
+import time
+from collections.abc import Iterator, Sequence
+
+from harness.cluster import ARBITRATOR, Cluster
+from harness.history import Split
+from harness.network import CLIENT_HOSTS, Host
+from harness.programs import Json
+
+
+@dataclasses.dataclass
+class Trial:
+    """Injects faults, and records when they happened and how long the cluster took to react."""
+    cluster: Cluster
+    node_id: int  # The target of the scenarios that affect one node.
+    hold_seconds: float = 2  # How long a fault lasts after the cluster has reacted to it.
+    pause_seconds: float = 0.3
+    excess_rate: int = 5_000_000  # The additional load of the overload scenario.
+    events: list[Json] = dataclasses.field(default_factory=list)
+    measurements: dict[str, float] = dataclasses.field(default_factory=dict)
+    splits: list[Split] = dataclasses.field(default_factory=list)
+
+    def divide_groups(self) -> tuple[list[int], list[int]]:
+        """Return one node of each group, and all other nodes. The latter include the target."""
+        selected = [group[self.node_id % len(group)] for group in self.cluster.groups]
+        return selected, [node_id for node_id in self.cluster.node_ids if node_id not in selected]
+
+    def record_event(self, name: str) -> None:
+        self.events.append({"name": name, "unix_time": time.time()})
+
+    def record_timing(self, name: str) -> None:
+        """Record the time since the last event. Of several values for `name`, keep the highest."""
+        elapsed_ms = round((time.time() - self.events[-1]["unix_time"]) * 1000)
+        self.measurements[name] = max(elapsed_ms, self.measurements.get(name, 0))
+
+    def hold_fault(self) -> None:
+        time.sleep(self.hold_seconds)
+
+    def kill_nodes(self, *node_ids: int) -> None:
+        self.record_event("kill")
+        self.cluster.kill_nodes(*node_ids)
+
+    def restart_nodes(self, *node_ids: int) -> None:
+        self.record_event("restart")
+        self.cluster.start_nodes(*node_ids)
+        self.wait_for_rejoin()
+
+    def wait_for_rejoin(self) -> None:
+        self.cluster.wait_until_live()
+        self.record_timing("time_to_rejoin_ms")
+
+    def wait_for_refusal(self, node_ids: Sequence[int]) -> None:
+        self.cluster.wait_for_status(
+            lambda status: all(node["pid"] and not node["serving"] for node in status["nodes"]
+                               if node["id"] in node_ids),
+            f"nodes {node_ids} to refuse requests")
+        self.record_timing("time_to_refuse_ms")
+
+    def wait_for_failover(self, node_ids: Sequence[int]) -> None:
+        """Wait until the cluster serves in a view without a primary on `node_ids`."""
+        self.cluster.wait_for_status(
+            lambda status: status["serving"] and not any(
+                node["primary_count"] for node in status["nodes"] if node["id"] in node_ids),
+            f"the failover from nodes {node_ids}")
+        self.record_timing("time_to_serve_ms")
+
+    @contextlib.contextmanager
+    def pause_nodes(self, *node_ids: int) -> Iterator[None]:
+        self.record_event("pause")
+        self.cluster.send_signal(signal.SIGSTOP, *node_ids)
+        yield
+        self.record_event("resume")
+        self.cluster.send_signal(signal.SIGCONT, *node_ids)
+        self.wait_for_rejoin()
+
+    @contextlib.contextmanager
+    def block_links(self, links: Sequence[tuple[Host, Host]]) -> Iterator[None]:
+        self.record_event("partition")
+        self.cluster.network.block_links(links)
+        yield
+        self._heal_network()
+
+    @contextlib.contextmanager
+    def split_network(self, first_side: Sequence[int], second_side: Sequence[int],
+                      isolated: Sequence[int] = ()) -> Iterator[None]:
+        """Split the processes, with CLIENT_HOSTS[0] on the first side and [1] on the second."""
+        self.record_event("partition")
+        self.cluster.network.split([*first_side, CLIENT_HOSTS[0]], [*second_side, CLIENT_HOSTS[1]],
+                                   isolated)
+        start_time = time.time_ns()
+        yield
+        sides = [[node_id for node_id in side if node_id != ARBITRATOR]
+                 for side in (first_side, second_side)]
+        self.splits.append(Split(start_time, time.time_ns(), sides))
+        self._heal_network()
+
+    def _heal_network(self) -> None:
+        self.record_event("heal")
+        self.cluster.network.heal()
+        self.wait_for_rejoin()

@@ -1,0 +1,58 @@
+"""Fixtures for the tests that run real processes."""
+
+import contextlib
+import itertools
+import os
+
+import pytest
+
+from harness.cluster import ClusterOptions, open_cluster
+from harness.network import can_create_namespaces
+from harness.ports import reserve_ports
+from harness.programs import read_log_tail
+
+# By default, TSan changes only the exit code, which a killed process does not have.
+os.environ.setdefault("TSAN_OPTIONS", "halt_on_error=1")
+
+
+@pytest.fixture
+def start_cluster(tmp_path):
+    """Return a function that starts a cluster. It takes the fields of ClusterOptions."""
+    directories = (tmp_path / f"cluster{index}" for index in itertools.count(1))
+    with contextlib.ExitStack() as clusters:
+        def start(initialize=True, **options):
+            if options.get("partitionable") and not can_create_namespaces():
+                pytest.skip("network namespaces require root")
+            return clusters.enter_context(
+                open_cluster(next(directories), ClusterOptions(**options), initialize))
+
+        yield start
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """Return a live cluster of 4 data nodes in groups of 2."""
+    return start_cluster()
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    """Like `cluster`, but shared by the tests of a module."""
+    with open_cluster(tmp_path_factory.mktemp("shared") / "cluster", ClusterOptions()) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def free_port():
+    """Return the first of 50 consecutive free loopback ports."""
+    with reserve_ports(50) as port:
+        yield port
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    """Add the end of each process log to the report of a failed test."""
+    report = (yield).get_result()
+    if report.failed and "tmp_path" in (item.funcargs or {}):
+        for path in sorted(item.funcargs["tmp_path"].glob("*/*.log")):
+            report.sections.append((str(path), read_log_tail(path, 15)))

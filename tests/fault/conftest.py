@@ -1,0 +1,54 @@
+"""Runs the telco workload and history recorders during a fault test, and checks them afterwards."""
+
+import contextlib
+
+import pytest
+
+from harness.bench import BackgroundLoad, load_workload, verify_database
+from harness.history import History
+from harness.network import CLIENT_HOSTS
+from harness.trial import Trial
+from harness.waiting import wait_until
+
+
+@contextlib.contextmanager
+def check_guarantees_under_load(cluster, node_id=None, *, subscriber_count=2000,
+                                allow_errors=False, expect_recovery=False):
+    """Yield a Trial that is aimed at `node_id`, or else at the leader.
+
+    With `allow_errors`, the fault may make requests of CLIENT_HOSTS[0] fail. With
+    `expect_recovery`, a group loses its memory, so commits after the durable epoch may be lost.
+    """
+    load_workload(cluster, subscriber_count)
+    history = History(cluster)
+    for host in CLIENT_HOSTS:
+        history.start_recorder(host)
+    load = BackgroundLoad(cluster, 1000, "--warm-up", 0.2, "--timeout-ms", 60_000,
+                          host=CLIENT_HOSTS[0])
+    cluster.wait_until_healthy()
+    trial = Trial(cluster, node_id or cluster.get_status()["leader"], hold_seconds=0.5)
+
+    yield trial
+
+    report = load.stop()
+    history_report = history.check_guarantees(trial.splits, allow_lost_epochs=expect_recovery)
+    assert history_report["violations"] == []
+    assert history_report["committed_count"] > 0
+    assert verify_database(cluster)["passed"]
+    assert (cluster.get_status()["generation"] > 1) == expect_recovery
+    assert report["wrong_answer_count"] == 0
+    assert report["ledger_check"] == ("skipped" if expect_recovery else "passed")
+    assert allow_errors or report["error_count"] == 0, report["failure_examples"]
+    wait_until(lambda: cluster.sum_metric("prepared_transactions") == 0
+               and cluster.sum_metric("locked_keys") == 0, "the release of all locks")
+
+
+@pytest.fixture
+def under_load():
+    return check_guarantees_under_load
+
+
+@pytest.fixture(params=[2, 3], ids=lambda count: f"{count}_replicas")
+def two_groups(request):
+    """Return the options of a cluster with two groups of 2 nodes, and then of 3."""
+    return {"node_count": 2 * request.param, "replica_count": request.param}

@@ -1,0 +1,27 @@
+"""Network partitions, with clients on both sides. The under_load fixture checks the guarantees."""
+
+import pytest
+
+from harness import network_scenarios as scenarios
+
+# The history checker requires the losing side to refuse from 3 s after the start of a split.
+SPLIT_HOLD_SECONDS = 3.5
+
+
+@pytest.mark.parametrize("scenario", scenarios.NETWORK_SCENARIOS)
+def test_partition_breaks_no_guarantee(start_cluster, under_load, two_groups, scenario):
+    cluster = start_cluster(partitionable=True, **two_groups)
+    with under_load(cluster, allow_errors=True) as trial:
+        trial.hold_seconds = SPLIT_HOLD_SECONDS
+        scenario(trial)
+        cluster.wait_until_healthy()
+
+
+def test_twelve_nodes_rejoin_after_a_split_and_serve_alone(start_cluster, under_load):
+    cluster = start_cluster(partitionable=True, node_count=24)
+    with under_load(cluster, allow_errors=True) as trial:
+        scenarios.split_replicas(trial)
+        cluster.wait_until_healthy()
+        sources, _ = trial.divide_groups()
+        trial.kill_nodes(*sources)
+        trial.wait_for_failover(sources)

@@ -1,0 +1,60 @@
+"""Kills, pauses and overload under load. The under_load fixture checks the guarantees."""
+
+import pytest
+
+from harness import process_scenarios as scenarios
+
+
+@pytest.mark.parametrize("scenario", [
+    pytest.param(scenarios.kill_node, marks=pytest.mark.sanitizer),
+    scenarios.kill_all_but_one_per_group,
+    scenarios.kill_arbitrator_then_node,
+    scenarios.restart_nodes_in_turn,
+    scenarios.pause_worker_thread,
+    scenarios.throttle_node,
+])
+def test_fault_is_hidden_from_the_application(start_cluster, under_load, two_groups, scenario):
+    cluster = start_cluster(**two_groups)
+    with under_load(cluster) as trial:
+        scenario(trial)
+        cluster.wait_until_healthy()
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("scenario", [scenarios.replace_node, scenarios.pause_worker_thread])
+def test_fault_with_four_workers(start_cluster, under_load, scenario):
+    with under_load(start_cluster(worker_count=4), node_id=3) as trial:
+        scenario(trial)
+
+
+@pytest.mark.parametrize("pause_seconds", [0.01, 0.3, 6])
+def test_pause_of_one_node_is_hidden(start_cluster, under_load, two_groups, pause_seconds):
+    with under_load(start_cluster(**two_groups)) as trial:
+        trial.pause_seconds = pause_seconds
+        scenarios.pause_node(trial)
+
+
+@pytest.mark.parametrize("pause_seconds", [0.3, 6])
+@pytest.mark.parametrize("scenario", [scenarios.pause_group, scenarios.pause_all_processes])
+def test_cluster_resumes_after_a_wide_pause(cluster, under_load, scenario, pause_seconds):
+    with under_load(cluster, allow_errors=True) as trial:
+        trial.pause_seconds = pause_seconds
+        scenario(trial)
+
+
+def test_pause_in_a_single_group_without_witnesses(start_cluster, under_load):
+    with under_load(start_cluster(node_count=2), allow_errors=True) as trial:
+        trial.pause_seconds = 3
+        scenarios.pause_node(trial)
+
+
+def test_suspended_node_is_promoted_without_loss(start_cluster, under_load, two_groups):
+    with under_load(start_cluster(**two_groups), allow_errors=True) as trial:
+        scenarios.kill_peers_of_paused_node(trial)
+
+
+def test_overload_breaks_no_guarantee(cluster, under_load):
+    with under_load(cluster, allow_errors=True) as trial:
+        trial.excess_rate = 1_200_000
+        scenarios.overload_cluster(trial)
+    assert trial.measurements["excess_completed_rate"] > 0

@@ -1,0 +1,82 @@
+"""`tessdb bench load`, `run` and `verify`."""
+
+import pytest
+
+from harness.bench import (BackgroundLoad, load_workload, read_intervals, run_workload,
+                           verify_database)
+
+SHARES_BY_WORKLOAD = {
+    "telco": {"route_call": 30, "get_profile": 14, "update_location": 10, "reserve_credit": 20,
+              "settle_call": 20, "transfer_credit": 4, "update_profile": 1, "read_balances": 1},
+    "tatp": {"get_subscriber_data": 35, "get_new_destination": 10, "get_access_data": 35,
+             "update_subscriber_data": 2, "update_location": 14, "insert_call_forwarding": 2,
+             "delete_call_forwarding": 2},
+    "hot_debit": {"hot_debit": 100},
+    "hot_debit_insert": {"hot_debit_insert": 100},
+}
+
+
+def run_without_failure(cluster, *arguments, duration_seconds=1):
+    report = run_workload(cluster, 4000, duration_seconds, "--timeout-ms", 60_000,
+                          "--warm-up", 0.5, *arguments)
+    assert (report["error_count"], report["wrong_answer_count"]) == (0, 0), report
+    assert report["count"] == pytest.approx(4000 * duration_seconds, rel=0.1)
+    return report
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("workload", SHARES_BY_WORKLOAD)
+def test_workload_follows_its_mix(cluster, workload):
+    load_workload(cluster, 5000, workload)
+
+    report = run_without_failure(cluster, "--workload", workload, duration_seconds=3)
+
+    shares = {name: 100 * statistics["count"] / report["count"]
+              for name, statistics in report["transactions"].items()}
+    assert shares == pytest.approx(SHARES_BY_WORKLOAD[workload], abs=3)
+    latency = report["latency_ms"]
+    assert 0 < latency["p50"] <= latency["p99"] <= latency["p999"] <= latency["max"]
+    assert verify_database(cluster)["passed"]
+
+
+@pytest.mark.parametrize("options", [{"node_count": 2}, {"worker_count": 4},
+                                     {"node_count": 6, "replica_count": 3}], ids=str)
+def test_telco_on_other_topologies(start_cluster, options):
+    cluster = start_cluster(**options)
+    load_workload(cluster, 20_000)
+
+    report = run_without_failure(cluster, "--seed", 1, duration_seconds=4)
+
+    assert report["ledger_check"] == "passed"
+    assert 0.001 <= report["insufficient_balance_count"] / report["debit_count"] <= 0.02
+    assert verify_database(cluster)["passed"]
+
+
+def test_runs_can_repeat_with_one_seed(cluster):
+    load_workload(cluster, 1000)
+    for arguments in ([], [], ["--zipf", 0.99, "--second-zipf", 0.99],
+                      ["--threads", 2, "--clients", 40]):
+        assert run_without_failure(cluster, "--seed", 7, *arguments)["ledger_check"] == "passed"
+    assert verify_database(cluster)["passed"]
+
+
+def test_last_of_concurrent_generators_checks_the_ledger(cluster):
+    load_workload(cluster, 1000)
+    background_load = BackgroundLoad(cluster, 1000, "--warm-up", 0)
+
+    assert run_without_failure(cluster)["ledger_check"] == "deferred"
+    assert verify_database(cluster)["passed"]
+
+    report = background_load.stop()
+    assert report["ledger_check"] == "passed"
+    intervals = read_intervals(background_load.interval_path)
+    assert sum(interval["count"] for interval in intervals) == report["count"]
+
+
+def test_load_replaces_an_earlier_load(cluster):
+    for command in (["verify"], ["run", "--rate", 10]):
+        result = cluster.run_command("bench", *command, check=False)
+        assert result.returncode != 0 and "tessdb bench load" in result.stderr
+    load_workload(cluster, 3000)
+    load_workload(cluster, 500)
+    assert verify_database(cluster)["telco"]["subscriber_count"] == "passed"

@@ -1,0 +1,58 @@
+"""The benchmark programs, at a small scale."""
+
+import argparse
+import json
+import sys
+
+import pytest
+
+from benchmarks.faults import summarize_phases
+from benchmarks.rate_search import RateSearch
+from harness.programs import PROJECT_DIRECTORY, run_program
+
+
+def run_benchmark(module, directory, *arguments):
+    """Return the last line of the output, and the results file."""
+    output = run_program(
+        [sys.executable, "-m", f"benchmarks.{module}", "--dir", directory, "--nodes", 4,
+         "--subscribers", 1000, "--rate", 1000, "--output", directory / "results.json", *arguments],
+        cwd=PROJECT_DIRECTORY).stdout
+    assert [path.name for path in directory.iterdir()] == ["results.json"]
+    return output.splitlines()[-1], json.loads((directory / "results.json").read_text())
+
+
+def test_fixed_rate_benchmark(tmp_path):
+    last_line, results = run_benchmark("headline", tmp_path, "--runs", 2, "--duration", 0.5,
+                                       "--", "--threads", 2)
+    assert last_line.startswith("worst p99: ")
+    assert [run["thread_count"] for run in results["runs"]] == [2, 2]
+
+
+def test_fault_benchmark_sees_the_stall_of_a_paused_group(tmp_path):
+    last_line, results = run_benchmark("faults", tmp_path, "--trials", 1,
+                                       "--scenario", "pause_group")
+    assert json.loads(last_line) == results["worst"]
+    assert results["worst"]["pause_group"]["longest_stall_ms"] > 200
+
+
+@pytest.mark.parametrize("capacity", [0, 30_000, 2_000_000])
+def test_search_reports_a_rate_that_long_runs_sustain(capacity):
+    def run_load(rate, seconds):
+        p99 = 1 if rate <= capacity * (1.2 if seconds < 60 else 1) else 9
+        return {"offered_rate": rate, "duration_seconds": seconds, "error_count": 0,
+                "wrong_answer_count": 0, "latency_ms": dict(p50=1, p99=1, p999=1, max=9),
+                "transactions": {"rare_type": {"latency_ms": {"p99": p99}}}}
+
+    options = argparse.Namespace(rate=None, runs=3, duration=60, probe_duration=8,
+                                 start_rate=1_000_000)
+    headline_rate = int(RateSearch(run_load, options).run_benchmark().split()[1])
+    assert 0.9 * capacity <= headline_rate <= capacity
+
+
+def test_intervals_belong_to_the_preceding_event():
+    intervals = [{"unix_time": time, "latency_ms": {"max": 10 * time}, "late_count": 1,
+                  "error_count": 0} for time in (1, 2, 3, 4)]
+    figures = summarize_phases(intervals, [{"name": "kill", "unix_time": 1.5},
+                                           {"name": "restart", "unix_time": 3.5}])
+    assert [figures[f"{name}.stall_ms"] for name in ("before", "kill", "restart")] == [10, 30, 40]
+    assert figures["kill.late_count"] == 2

@@ -1,0 +1,117 @@
+"""`tessdb cluster start` and `tessdb cluster stop`."""
+
+import contextlib
+import json
+import socket
+
+import psutil
+import pytest
+
+from harness.programs import TESSDB, run_program
+
+
+class LocalCluster:
+    def __init__(self, directory, base_port):
+        self.directory = directory
+        self.config_path = directory / "cluster.toml"
+        self.base_port = base_port
+        self.processes = []
+
+    def start(self, *arguments, check=True):
+        result = run_program([TESSDB, "cluster", "start", "--dir", self.directory,
+                              "--base-port", self.base_port, *arguments], check)
+        if result.returncode == 0:
+            status = self.run_json_command("status")
+            self.processes = [psutil.Process(process["pid"])
+                              for process in (status["arbitrator"], *status["nodes"])]
+        return result
+
+    def stop(self, *arguments, check=True):
+        return run_program([TESSDB, "cluster", "stop", "--dir", self.directory, *arguments], check)
+
+    def run_json_command(self, *arguments, check=True):
+        return json.loads(
+            run_program([TESSDB, *arguments, "--json", "--config", self.config_path], check).stdout)
+
+    def list_states(self):
+        status = self.run_json_command("status", check=False)
+        return [process["state"] for process in (status["arbitrator"], *status["nodes"])]
+
+
+@pytest.fixture
+def local_cluster(tmp_path, free_port):
+    cluster = LocalCluster(tmp_path / "local", free_port)
+    yield cluster
+    for process in cluster.processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.kill()
+    cluster.stop("--force", check=False)
+
+
+@pytest.mark.sanitizer
+def test_data_survives_stop_and_start(local_cluster):
+    local_cluster.start("--nodes", 6, "--replicas", 3, "--workers", 2)
+    status = local_cluster.run_json_command("status")
+    assert status["serving"]
+    assert [(node["id"], node["group"]) for node in status["nodes"]] == [
+        (1, 0), (2, 0), (3, 0), (4, 1), (5, 1), (6, 1)]
+    assert status["nodes"][0]["data_directory"] == str(local_cluster.directory / "node1")
+    local_cluster.run_json_command("bench", "load", "--subscribers", 1000)
+
+    local_cluster.stop()
+    assert local_cluster.list_states() == ["down"] * 7
+
+    local_cluster.start()
+    assert local_cluster.run_json_command("bench", "verify")["passed"]
+
+
+def test_start_restarts_only_missing_processes(local_cluster):
+    local_cluster.start("--nodes", 4)
+    initial_processes = local_cluster.processes
+    initial_processes[2].kill()
+
+    local_cluster.start()
+
+    assert [old == new for old, new in zip(initial_processes, local_cluster.processes)] == [
+        True, True, False, True, True]
+
+
+def test_settings_are_saved_and_the_shape_is_fixed(local_cluster):
+    local_cluster.start("--nodes", 2, "--set", "replication.retransmit_interval=75ms")
+    assert '\nretransmit_interval = "75ms"' in local_cluster.config_path.read_text()
+    assert "--nodes is 4; expected 2" in local_cluster.start("--nodes", 4, check=False).stderr
+
+
+@pytest.mark.parametrize("arguments, expected_message", [
+    (["--nodes", 5], "the node count is 5; expected a positive multiple"),
+    (["--replicas", 4], "cluster.replica_count is 4; expected 2 or 3"),
+    (["--set", "network.speed=1"], "unknown key network.speed"),
+])
+def test_invalid_options_create_nothing(local_cluster, arguments, expected_message):
+    result = local_cluster.start(*arguments, check=False)
+    assert result.returncode != 0
+    assert expected_message in result.stderr
+    assert not local_cluster.directory.exists()
+
+
+def test_start_can_be_repeated_after_a_port_conflict(local_cluster):
+    port = local_cluster.base_port + 3
+    with socket.create_server(("127.0.0.1", port)):
+        result = local_cluster.start("--nodes", 2, check=False)
+    assert result.returncode != 0
+    assert "node 1 exited" in result.stderr and str(port) in result.stderr
+    assert local_cluster.list_states() == ["down"] * 3
+
+    local_cluster.start("--nodes", 2)
+    assert local_cluster.list_states() == ["live"] * 3
+
+
+def test_stop_without_a_quorum_requires_force(cluster):
+    cluster.kill_nodes(1, 2)
+    cluster.wait_for_status(lambda status: not status["serving"], "the loss of the quorum")
+
+    result = cluster.run_command("cluster", "stop", "--timeout", 1, check=False)
+    assert result.returncode != 0 and "--force" in result.stderr
+
+    cluster.run_command("cluster", "stop", "--force")
+    assert [node["state"] for node in cluster.get_status()["nodes"]] == ["down"] * 4
