@@ -38,3 +38,9 @@ build_preset() {
 print_heading() {
   printf '\n== %s\n' "$*" >&2
 }
+
+# Usage: run_benchmark_module MODULE [ARGUMENT...]. Replaces the calling script.
+run_benchmark_module() {
+  install_packages "${HARNESS_PACKAGES[@]}"
+  PYTHONPATH=$PROJECT_DIRECTORY exec "$PYTHON" -P -u -m "benchmarks.$1" "${@:2}"
+}

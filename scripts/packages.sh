@@ -46,6 +46,7 @@ TEST_PACKAGES=(
   spin
 )
 
+DEMO_PACKAGES=(jq)
 PLOT_PACKAGES=(python3-matplotlib)
 VALKEY_PACKAGES=(python3-redis)
 FUZZ_PACKAGES=(clang libclang-rt-14-dev llvm)

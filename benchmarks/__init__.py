@@ -1,0 +1,1 @@
+"""The programs behind scripts/benchmark*.sh and scripts/plot.sh."""

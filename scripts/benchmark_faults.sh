@@ -1,0 +1,7 @@
+#!/usr/bin/env bash
+# Builds, and measures stalls, late requests and recovery times of faults under load.
+# --help lists the options.
+source "$(dirname "$0")/common.sh"
+
+build_preset release tessdb
+run_benchmark_module faults "$@"

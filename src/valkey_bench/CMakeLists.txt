@@ -1,0 +1,4 @@
+tessdb_add_component(valkey_bench DEPENDS tessdb_bench)
+
+add_executable(valkey_bench main.cpp)
+target_link_libraries(valkey_bench PRIVATE tessdb_valkey_bench)
