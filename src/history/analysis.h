@@ -54,18 +54,6 @@ struct Analysis {
   std::vector<Violation> violations;
 };
 
-// Returns the distinct keys of `accesses`, which are reads or writes.
-template <typename Access>
-std::vector<Key> list_keys(const std::vector<Access>& accesses) {
-  std::vector<Key> keys;
-  for (const Access& access : accesses) {
-    if (std::find(keys.rbegin(), keys.rend(), access.key) == keys.rend()) {
-      keys.push_back(access.key);
-    }
-  }
-  return keys;
-}
-
 // The passes, in the order in which they run. Each requires that the earlier ones found nothing.
 
 // Compares the ledger with replies, outcomes and epoch statuses (P1, P2, P3, P6), and sets

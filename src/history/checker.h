@@ -37,7 +37,7 @@ struct Violation {
 // Checks strict serializability and P1 to P6, and returns the first violations.
 //
 // `history` must have a final outcome query for each write whose completion is unknown, and a
-// final epoch query for each epoch of a reply; FinalStateCollector adds them.
+// final epoch query for each epoch of a reply; collect_final_state adds them.
 std::vector<Violation> check_history(const History& history, const CheckOptions& options);
 
 }  // namespace tessdb::history

@@ -3,6 +3,7 @@
 // What clients sent and received. The database appears as numbered keys with integer fields;
 // workload_schema.h maps them to tables.
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <limits>
@@ -35,6 +36,8 @@ inline constexpr std::int64_t kInitialBalance = 100;
 
 using KeyState = std::array<std::int64_t, kFirstItem + kItemCount>;
 inline constexpr KeyState kInitialState{0, kInitialBalance};
+inline constexpr std::array<const char*, kInitialState.size()> kFieldNames = {
+    "sequence", "balance", "stamp", "alias", "item0", "item1", "item2", "item3"};
 
 // The field had a value from `minimum` to `maximum`, before the operation's own writes.
 struct Read {
@@ -54,6 +57,18 @@ struct Write {
 
   friend bool operator==(const Write&, const Write&) = default;
 };
+
+// Returns the distinct keys of `accesses`, which are reads or writes.
+template <typename Access>
+std::vector<Key> list_keys(const std::vector<Access>& accesses) {
+  std::vector<Key> keys;
+  for (const Access& access : accesses) {
+    if (std::find(keys.rbegin(), keys.rend(), access.key) == keys.rend()) {
+      keys.push_back(access.key);
+    }
+  }
+  return keys;
+}
 
 enum class OperationKind : std::uint8_t {
   kTransaction,

@@ -30,9 +30,6 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr std::array<std::string_view, KeyState{}.size()> kFieldNames = {
-    "sequence", "balance", "stamp", "alias", "item0", "item1", "item2", "item3"};
-
 template <typename T>
 Json format_value(const T& value) {
   if constexpr (std::is_same_v<T, Epoch> || std::is_same_v<T, TransactionId>) {

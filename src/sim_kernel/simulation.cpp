@@ -60,7 +60,9 @@ Simulation::Simulation(ClusterConfig config, std::uint64_t seed)
   }
 }
 
-Simulation::~Simulation() {
+Simulation::~Simulation() { destroy_processes(); }
+
+void Simulation::destroy_processes() {
   while (!running_processes_.empty()) {
     crash_process(running_processes_.begin()->first);
   }

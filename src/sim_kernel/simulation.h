@@ -45,6 +45,8 @@ class Simulation {
   void crash_process(NodeId host);
   // The host is silent until its next process starts, and its disk loses unsynced writes.
   void cut_power(NodeId host);
+  // Crashes every process and destroys its actors. Not from an event.
+  void destroy_processes();
   // Each replaces an earlier pause, so a `duration` of zero resumes. A stopped host is ignored.
   void pause_process(NodeId host, Duration duration);
   void pause_thread(Endpoint endpoint, Duration duration);

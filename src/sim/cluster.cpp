@@ -1,0 +1,277 @@
+#include "sim/cluster.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/errors.h"
+#include "history/final_state.h"
+#include "history/history_file.h"
+#include "history/workload_schema.h"
+#include "node/actor_factory.h"
+
+namespace tessdb::sim {
+namespace {
+
+// For the clients that create the tables and that read the final state.
+const ClientOptions kVerifierOptions{.hint_cache_bytes = 0};
+
+}  // namespace
+
+Cluster::Cluster(const ClusterOptions& options)
+    : options_(options),
+      simulation_(options.config, options.seed),
+      tracer_(simulation_, options.trace_level),
+      monitor_(simulation_),
+      operator_(simulation_) {}
+
+LoadClient& Cluster::get_client(NodeId host) {
+  return static_cast<LoadClient&>(simulation_.get_actor(get_control_endpoint(host)));
+}
+
+std::vector<NodeId> Cluster::list_processes() const {
+  std::vector<NodeId> nodes = list_data_nodes(get_topology());
+  nodes.push_back(kArbitratorId);
+  return nodes;
+}
+
+std::vector<NodeId> Cluster::list_group(GroupId group) const {
+  std::vector<NodeId> nodes = list_data_nodes(get_topology());
+  std::erase_if(nodes, [&](NodeId node) { return get_topology().get_group(node) != group; });
+  return nodes;
+}
+
+std::vector<NodeId> Cluster::list_peers(NodeId node) const {
+  std::vector<NodeId> peers = list_group(get_topology().get_group(node));
+  std::erase(peers, node);
+  return peers;
+}
+
+Status Cluster::start() {
+  end_faults();
+  run_for(10ms);
+  TESSDB_RETURN_IF_ERROR(operator_.run_command(kArbitratorId, InitCommand{}, 10s));
+  TESSDB_RETURN_IF_ERROR(wait_until_healthy());
+  const NodeId loader = add_client(kVerifierOptions);
+  std::optional<Status> result;
+  history::create_workload_tables(get_client(loader).get_library(), options_.workload.key_count,
+                                  [&](Status status) { result = std::move(status); });
+  wait_for_client([&] { return result.has_value(); });
+  simulation_.crash_process(loader);
+  while (client_hosts_.size() < options_.client_count) {
+    client_hosts_.push_back(add_client(options_.client));
+  }
+  return *result;
+}
+
+void Cluster::start_process(NodeId node) {
+  if (simulation_.is_running(node)) {
+    return;
+  }
+  const double clock_rate =
+      1 + options_.max_clock_error * simulation_.get_random().draw_between(-100, 100) / 100;
+  spdlog::info("start node {} with clock rate {}", node, clock_rate);
+  simulation_.start_process(node, list_lanes(simulation_.get_config(), node), create_actor,
+                            clock_rate);
+}
+
+void Cluster::set_load(double rate) {
+  const auto interval = rate == 0 ? 0.0s : 1.0s * client_hosts_.size() / rate;
+  for (const NodeId host : client_hosts_) {
+    get_client(host).set_mean_interval(std::chrono::duration_cast<Duration>(interval));
+  }
+}
+
+bool Cluster::run_until(const std::function<bool()>& condition, Duration timeout) {
+  const Status& violation = monitor_.get_violation();
+  return simulation_.get_scheduler().run_until([&] { return !violation.is_ok() || condition(); },
+                                               timeout) &&
+         violation.is_ok();
+}
+
+void Cluster::run_for(Duration duration) { simulation_.get_scheduler().run_for(duration); }
+
+bool Cluster::is_complete(NodeId node) {
+  const std::optional<NodeStatus> status =
+      monitor_.is_live(node) ? operator_.fetch_status(node) : std::nullopt;
+  return status && status->is_serving && status->state == NodeState::kLive &&
+         monitor_.is_live(node) &&
+         (node == kArbitratorId || (status->has_complete_memory && status->has_complete_disk));
+}
+
+Status Cluster::wait_until_healthy(Duration timeout) {
+  const std::vector<NodeId> nodes = list_processes();
+  for (const TimePoint deadline = simulation_.get_time() + timeout;
+       simulation_.get_time() < deadline; run_for(20ms)) {
+    TESSDB_RETURN_IF_ERROR(monitor_.get_violation());
+    if (is_view_balanced() &&
+        std::all_of(nodes.begin(), nodes.end(), [&](NodeId node) { return is_complete(node); })) {
+      return {};
+    }
+  }
+  return describe_unhealthy_processes();
+}
+
+void Cluster::require_durability(std::uint32_t generation) {
+  for (history::Operation& operation : history_.operations) {
+    operation.is_durable |= operation.epoch.generation == generation;
+  }
+}
+
+void Cluster::end_faults() {
+  Network& network = simulation_.get_network();
+  network.get_conditions() = {};
+  network.heal_partitions();
+  network.set_interceptor(nullptr);
+  network.release_held_frames();
+  for (const NodeId node : list_processes()) {
+    simulation_.get_disk(node).get_conditions() = {};
+    simulation_.pause_process(node, {});
+    start_process(node);
+  }
+  for (const NodeId host : client_hosts_) {
+    simulation_.pause_process(host, {});
+  }
+}
+
+Status Cluster::finish() {
+  spdlog::info("the faults end");
+  end_faults();
+  TESSDB_RETURN_IF_ERROR(wait_until_healthy());
+  set_load(0);
+  for (const NodeId host : client_hosts_) {
+    wait_for_client([&client = get_client(host)] { return client.is_idle(); });
+  }
+  TESSDB_RETURN_IF_ERROR(wait_until_healthy());
+  spdlog::info("the final checks start");
+  const NodeId verifier = add_client(kVerifierOptions);
+  TESSDB_RETURN_IF_ERROR(write_all_keys(verifier));
+  TESSDB_RETURN_IF_ERROR(check_history(verifier));
+  TESSDB_RETURN_IF_ERROR(check_replicas(verifier));
+  TESSDB_RETURN_IF_ERROR(wait_until_quiescent());
+  return monitor_.get_violation();
+}
+
+NodeId Cluster::add_client(const ClientOptions& client_options) {
+  const auto read_clock = [this] { return simulation_.get_time().time_since_epoch().count(); };
+  const auto record = [this](const history::Operation& operation) {
+    if (spdlog::should_log(spdlog::level::debug)) {
+      spdlog::debug("{}", to_string(operation));
+    }
+    if (operation.end_time != history::kNoCompletion) {
+      history_.operations.push_back(operation);
+    }
+  };
+  const auto create_client = [&](const ActorContext& context, FileSystem&) {
+    return std::make_unique<LoadClient>(context, client_options, options_.workload, read_clock,
+                                        record);
+  };
+  return simulation_.start_client(create_client).node;
+}
+
+bool Cluster::is_view_balanced() const {
+  for (PartitionId partition; partition.value < get_topology().get_partition_count();
+       ++partition.value) {
+    const NodeId preferred = get_topology().get_preferred_primary(partition);
+    if (!monitor_.is_live(preferred) || monitor_.get_view().get_primary(partition) != preferred ||
+        !monitor_.get_view().get_group(partition).witnesses.empty()) {
+      return false;
+    }
+  }
+  return true;
+}
+
+Status Cluster::describe_unhealthy_processes() {
+  std::string description = "liveness: the cluster did not become healthy";
+  for (const NodeId node : list_processes()) {
+    const std::optional<NodeStatus> status = operator_.fetch_status(node);
+    description += fmt::format("\n  node {}: ", node);
+    description +=
+        !status
+            ? "no answer"
+            : fmt::format("{} view={} serving={} complete_memory={} complete_disk={} durable={} {}",
+                          to_string(status->state), status->view.value_or(View{}).number,
+                          status->is_serving, status->has_complete_memory,
+                          status->has_complete_disk, status->durable_epoch, status->reason);
+  }
+  return {ErrorCode::kUnavailable, description};
+}
+
+void Cluster::wait_for_client(const std::function<bool()>& condition) {
+  const bool has_completed = simulation_.get_scheduler().run_until(condition, 1min);
+  TESSDB_CHECK(has_completed, "a client call outlived its timeout");
+}
+
+Status Cluster::write_all_keys(NodeId verifier) {
+  std::vector<history::Step> steps;
+  for (history::Key key = history::kReferenceKey; key < options_.workload.key_count; ++key) {
+    steps.push_back({history::StepKind::kSetStamp, key});
+  }
+  std::optional<history::Operation> write;
+  get_client(verifier).get_recording_client().execute_steps(
+      "final_write", steps, {}, [&](const history::Operation& operation) { write = operation; });
+  wait_for_client([&] { return write.has_value(); });
+  if (write->completion != history::Completion::kSucceeded) {
+    return make_error(ErrorCode::kUnavailable, "liveness: a write of all keys failed: {}",
+                      write->error);
+  }
+  return {};
+}
+
+Status Cluster::wait_until_quiescent() {
+  Status status;
+  // Gauges are refreshed periodically.
+  for (int attempt = 0; attempt < 50; ++attempt, run_for(40ms)) {
+    status = {};
+    for (const NodeId node : list_data_nodes(get_topology())) {
+      const MetricTotals metrics = simulation_.sum_metrics(node);
+      for (const char* gauge :
+           {"prepared_transactions", "locked_keys", "decisions", "running_transactions"}) {
+        if (metrics.at(gauge) != 0) {
+          status =
+              make_error(ErrorCode::kFailedPrecondition, "{} of the idle node {} is {}; expected 0",
+                         gauge, node, metrics.at(gauge));
+        }
+      }
+    }
+    if (status.is_ok()) {
+      break;
+    }
+  }
+  return status;
+}
+
+Status Cluster::check_replicas(NodeId verifier) {
+  std::optional<Result<std::vector<ReplicaComparison>>> result;
+  get_client(verifier).get_library().compare_replicas_async(
+      [&](Result<std::vector<ReplicaComparison>> received) { result = std::move(received); });
+  wait_for_client([&] { return result.has_value(); });
+  TESSDB_ASSIGN_OR_RETURN(comparisons, *result);
+  for (const ReplicaComparison& comparison : comparisons) {
+    if (!comparison.is_identical || comparison.nodes.size() != get_topology().replica_count) {
+      return make_error(ErrorCode::kCorruption, "the {} compared replicas of partition {} differ",
+                        comparison.nodes.size(), comparison.partition);
+    }
+  }
+  return {};
+}
+
+Status Cluster::check_history(NodeId verifier) {
+  const auto wait_until = [&](const std::function<bool()>& condition) {
+    get_client(verifier);
+    wait_for_client(condition);
+  };
+  TESSDB_RETURN_IF_ERROR(history::collect_final_state(get_client(verifier).get_recording_client(),
+                                                      wait_until, options_.workload.key_count,
+                                                      history_));
+  // The monitor has checked that each recovery had a cause.
+  const history::CheckOptions check_options{
+      .allows_lost_epochs = monitor_.get_view().get_generation() > 1,
+      .allows_expired_outcomes = options_.config.transaction.outcome_retention < 1h};
+  const std::vector<history::Violation> violations =
+      history::check_history(history_, check_options);
+  return violations.empty()
+             ? Status()
+             : make_error(ErrorCode::kFailedPrecondition, "{}: {}", violations.front().promise,
+                          violations.front().description);
+}
+
+}  // namespace tessdb::sim

@@ -1,0 +1,121 @@
+#include "sim/cluster_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "protocol/admin_messages.h"
+#include "protocol/local_messages.h"
+
+namespace tessdb::sim {
+
+ClusterMonitor::ClusterMonitor(Simulation& simulation) : simulation_(simulation) {
+  simulation.add_observer([this](const FrameEvent& event) {
+    if (get_family(event.frame.type) == MessageFamily::kLocal &&
+        event.receiver.lane == kFirstWorkerLane) {
+      observe_frame(event);
+    }
+  });
+}
+
+bool ClusterMonitor::is_live(NodeId node) const {
+  return !views_.empty() && simulation_.is_running(node) &&
+         get_node_state(get_view(), {node, simulation_.get_incarnation(node)}) == NodeState::kLive;
+}
+
+bool ClusterMonitor::is_suspended(NodeId node) const {
+  return find_member(get_view().get_group(node).suspended, node) != nullptr;
+}
+
+bool ClusterMonitor::is_serving(NodeId node) const {
+  return simulation_.is_running(node) &&
+         serving_members_.contains({node, simulation_.get_incarnation(node)});
+}
+
+Epoch ClusterMonitor::get_durable_epoch() const {
+  return durable_epoch_by_generation_.empty() ? Epoch{}
+                                              : durable_epoch_by_generation_.rbegin()->second;
+}
+
+void ClusterMonitor::report_violation(std::string description) {
+  if (violation_.is_ok()) {
+    spdlog::error("violation: {}", description);
+    violation_ = Status(ErrorCode::kFailedPrecondition, std::move(description));
+  }
+}
+
+bool ClusterMonitor::is_running(Member member) const {
+  return simulation_.is_running(member.node) &&
+         simulation_.get_incarnation(member.node) == member.incarnation;
+}
+
+void ClusterMonitor::observe_frame(const FrameEvent& event) {
+  if (const auto install = event.decode_as<InstallView>()) {
+    record_view(install->view);
+  } else if (const auto serving = event.decode_as<ServingUpdate>()) {
+    const Member member{event.receiver.node, simulation_.get_incarnation(event.receiver.node)};
+    serving_members_.erase(member);
+    if (serving->is_serving) {
+      serving_members_.insert(member);
+    }
+  } else if (const auto epochs = event.decode_as<EpochUpdate>()) {
+    Epoch& durable = durable_epoch_by_generation_[epochs->durable.generation];
+    durable = std::max(durable, epochs->durable);
+  }
+  check_durable_epochs();
+}
+
+void ClusterMonitor::record_view(const View& view) {
+  const auto [entry, is_new] = views_.try_emplace(view.number, view);
+  if (entry->second != view) {
+    report_violation(fmt::format("P5: two different views have number {}", view.number));
+  }
+  if (!is_new) {
+    return;
+  }
+  check_witness_rule(view);
+  const auto previous = views_.find(ViewNumber{view.number.value - 1});
+  if (previous != views_.end() && previous->second.get_generation() != view.get_generation()) {
+    check_recovery_cause(previous->second, view);
+  }
+}
+
+void ClusterMonitor::check_recovery_cause(const View& previous, const View& view) {
+  const auto has_memory = [this](const GroupView& group) {
+    const auto runs = [this](Member member) { return is_running(member); };
+    const bool has_witness = std::any_of(group.witnesses.begin(), group.witnesses.end(), runs);
+    return (std::any_of(group.live.begin(), group.live.end(), runs) &&
+            (has_witness || !group.is_promoting)) ||
+           (std::any_of(group.suspended.begin(), group.suspended.end(), runs) && has_witness);
+  };
+  if (std::all_of(previous.groups.begin(), previous.groups.end(), has_memory)) {
+    report_violation(fmt::format(
+        "P1: view {} starts a cluster recovery although every group has its memory", view.number));
+  }
+}
+
+void ClusterMonitor::check_witness_rule(const View& view) {
+  for (const GroupView& group : view.groups) {
+    const std::vector<Member> ack_set = group.get_ack_set();
+    const auto is_in_ack_set = [&](Member member) { return contains_member(ack_set, member); };
+    const auto is_contained = [&](const GroupView& other) {
+      return std::all_of(other.live.begin(), other.live.end(), is_in_ack_set) &&
+             std::all_of(other.suspended.begin(), other.suspended.end(), is_in_ack_set);
+    };
+    if (std::none_of(view.groups.begin(), view.groups.end(), is_contained)) {
+      report_violation(
+          fmt::format("P5: an ack set of view {} contains no whole group", view.number));
+    }
+  }
+}
+
+void ClusterMonitor::check_durable_epochs() {
+  for (const auto& [generation, epoch] : durable_epoch_by_generation_) {
+    if (epoch.number != 0 && !views_.empty() && is_epoch_lost(get_view().restart_epochs, epoch)) {
+      report_violation(
+          fmt::format("P2: view {} discards the durable epoch {}", get_view().number, epoch));
+    }
+  }
+}
+
+}  // namespace tessdb::sim

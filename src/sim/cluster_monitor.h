@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/view.h"
+#include "sim_kernel/simulation.h"
+
+namespace tessdb::sim {
+
+// Watches what the control threads tell their workers, and checks the invariants that a client's
+// history cannot show.
+class ClusterMonitor {
+ public:
+  explicit ClusterMonitor(Simulation& simulation);
+
+  [[nodiscard]] const std::map<ViewNumber, View>& get_views() const { return views_; }
+  // Returns the highest view that any node has installed. Precondition: there is one.
+  [[nodiscard]] const View& get_view() const { return views_.rbegin()->second; }
+  // Returns true if that view lists the running incarnation of the data node or arbitrator as live.
+  [[nodiscard]] bool is_live(NodeId node) const;
+  [[nodiscard]] bool is_suspended(NodeId node) const;
+  // Returns true if the node's workers accept requests.
+  [[nodiscard]] bool is_serving(NodeId node) const;
+  [[nodiscard]] Epoch get_durable_epoch() const;
+
+  // Only the first violation is kept.
+  void report_violation(std::string description);
+  [[nodiscard]] const Status& get_violation() const { return violation_; }
+
+ private:
+  [[nodiscard]] bool is_running(Member member) const;
+  void observe_frame(const FrameEvent& event);
+  void record_view(const View& view);
+  void check_recovery_cause(const View& previous, const View& view);
+  void check_witness_rule(const View& view);
+  void check_durable_epochs();
+
+  Simulation& simulation_;
+  std::map<ViewNumber, View> views_;
+  std::set<Member> serving_members_;
+  std::map<std::uint32_t, Epoch> durable_epoch_by_generation_;
+  Status violation_;
+};
+
+}  // namespace tessdb::sim

@@ -1,0 +1,117 @@
+#include <spdlog/spdlog.h>
+
+#include "sim/fault_injector.h"
+
+namespace tessdb::sim {
+
+bool FaultInjector::reserve_disk_damage(NodeId victim) {
+  if (damaged_node_ &&
+      simulation_.get_disk(*damaged_node_).get_conditions().failing_sync_count == 0 &&
+      cluster_.is_complete(*damaged_node_)) {
+    damaged_node_.reset();
+  }
+  if (damaged_node_) {
+    return false;
+  }
+  if (victim != kArbitratorId) {
+    const std::vector<NodeId> peers = cluster_.list_peers(victim);
+    if (std::none_of(peers.begin(), peers.end(),
+                     [&](NodeId peer) { return cluster_.is_complete(peer); })) {
+      return false;
+    }
+  }
+  damaged_node_ = victim;
+  return true;
+}
+
+void FaultInjector::replace_disk(NodeId victim, const DiskImage& image) {
+  simulation_.crash_process(victim);
+  simulation_.get_disk(victim).set_image(image);
+  schedule_restart(victim);
+}
+
+void FaultInjector::set_disk_flag(NodeId victim, bool DiskConditions::*flag) {
+  DiskConditions& conditions = simulation_.get_disk(victim).get_conditions();
+  conditions.*flag = true;
+  schedule_action(draw_fault_duration(), [&conditions, victim, flag] {
+    spdlog::info("repair the disk of node {}", victim);
+    conditions.*flag = false;
+  });
+}
+
+bool FaultInjector::stall_disk(NodeId victim) {
+  const Duration duration = draw_fault_duration();
+  spdlog::info("stall the disk of node {} for {} ms", victim, duration / 1ms);
+  const TimePoint end_time = simulation_.get_time() + duration;
+  simulation_.get_disk(victim).get_conditions().stalled_until = end_time;
+  last_stall_end_time_ = std::max(last_stall_end_time_, end_time);
+  return true;
+}
+
+bool FaultInjector::slow_down_disk(NodeId victim) {
+  DurationRange& latency = simulation_.get_disk(victim).get_conditions().sync_latency;
+  latency.maximum = random_.draw_element<Duration>({10ms, 50ms});
+  schedule_action(2 * draw_fault_duration(),
+                  [&latency] { latency = DiskConditions{}.sync_latency; });
+  return true;
+}
+
+bool FaultInjector::fill_disk(NodeId victim) {
+  set_disk_flag(victim, &DiskConditions::is_full);
+  return true;
+}
+
+bool FaultInjector::fail_disk(NodeId victim) {
+  set_disk_flag(victim, &DiskConditions::is_failing);
+  return true;
+}
+
+bool FaultInjector::fail_sync(NodeId victim) {
+  if (!reserve_disk_damage(victim)) {
+    return false;
+  }
+  simulation_.get_disk(victim).get_conditions().failing_sync_count = 1;
+  return true;
+}
+
+bool FaultInjector::erase_disk(NodeId victim) {
+  if (!reserve_disk_damage(victim)) {
+    return false;
+  }
+  replace_disk(victim, {});
+  return true;
+}
+
+bool FaultInjector::roll_back_disk(NodeId victim) {
+  if (!old_images_.contains(victim) || !reserve_disk_damage(victim)) {
+    return false;
+  }
+  replace_disk(victim, old_images_.at(victim));
+  return true;
+}
+
+bool FaultInjector::corrupt_file(NodeId victim) {
+  if (!reserve_disk_damage(victim)) {
+    return false;
+  }
+  DiskImage image = simulation_.get_disk(victim).get_image();
+  const std::string name = random_.draw_element(image).first;
+  std::string& content = image.at(name);
+  const std::size_t offset = random_.draw_below(content.size() + 1);
+  if (offset == content.size() || random_.draw_bool(0.2)) {
+    spdlog::info("remove {}", name);
+    image.erase(name);
+  } else if (random_.draw_bool(0.3)) {
+    spdlog::info("truncate {} from {} to {} bytes", name, content.size(), offset);
+    content.resize(offset);
+  } else {
+    // Padding is zero, and changing it is harmless.
+    const std::size_t position = std::min(offset, content.find_last_not_of('\0', offset));
+    spdlog::info("flip a bit of byte {} of {}, which has {} bytes", position, name, content.size());
+    content[position] ^= 1 << random_.draw_below(8);
+  }
+  replace_disk(victim, image);
+  return true;
+}
+
+}  // namespace tessdb::sim

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "sim/cluster.h"
+
+namespace tessdb::sim {
+
+// Injects random faults, within the limits under which the cluster must keep its promises and
+// recover: at most one disk has lost data at a time, and never a group's only complete disk.
+class FaultInjector {
+ public:
+  // Returns the names of the classes of faults, such as "partition".
+  static std::set<std::string> list_fault_classes();
+
+  // The injector must outlive every run of the cluster's scheduler.
+  FaultInjector(Cluster& cluster, const std::set<std::string>& fault_classes);
+
+  // Runs the cluster for about `duration`, with about one fault per `mean_interval`.
+  void inject_faults(Duration duration, Duration mean_interval);
+  // Ends the faults, and does what the operator must do if the cluster waits for a lost disk.
+  void end_faults();
+
+  // Returns how often each fault was injected.
+  [[nodiscard]] const MetricTotals& get_counters() const { return counters_; }
+
+ private:
+  struct FaultType {
+    const char* fault_class;
+    const char* name;
+    int weight;
+    // Returns false if the fault is not applicable to the victim now.
+    bool (FaultInjector::*inject)(NodeId victim);
+  };
+  static const std::vector<FaultType>& list_fault_types();
+
+  NodeId wait_for_victim(Duration mean_interval);
+  void observe_frame(const FrameEvent& event);
+  void start_burst(std::size_t operation_count);
+  Duration draw_fault_duration();
+  // Runs `action` after `delay`, unless the faults have ended.
+  void schedule_action(Duration delay, std::function<void()> action);
+  void schedule_restart(NodeId node);
+  void schedule_heal();
+  // Returns `victim`, its peers, its group, one node of each group or all processes.
+  std::vector<NodeId> draw_victims(NodeId victim);
+  void stop_processes(NodeId victim, bool cuts_power);
+  std::array<std::vector<NodeId>, 2> draw_sides();
+  bool reserve_disk_damage(NodeId victim);
+  void replace_disk(NodeId victim, const DiskImage& image);
+  void set_disk_flag(NodeId victim, bool DiskConditions::*flag);
+
+  bool delay_packets(NodeId victim);
+  bool break_connections(NodeId victim);
+  bool delay_rare_frames(NodeId victim);
+  bool isolate_host(NodeId victim);
+  bool split_network(NodeId victim);
+  bool split_network_until_refusal(NodeId victim);
+  bool cut_links(NodeId victim);
+  bool block_one_direction(NodeId victim);
+  bool crash_processes(NodeId victim);
+  bool crash_peers_of_suspended_node(NodeId victim);
+  bool pause_processes(NodeId victim);
+  bool pause_thread(NodeId victim);
+  bool pause_client(NodeId victim);
+  bool drain_node(NodeId victim);
+  bool stop_cluster(NodeId victim);
+  bool cut_power(NodeId victim);
+  bool overload_cluster(NodeId victim);
+  bool stall_disk(NodeId victim);
+  bool slow_down_disk(NodeId victim);
+  bool fill_disk(NodeId victim);
+  bool fail_disk(NodeId victim);
+  bool fail_sync(NodeId victim);
+  bool erase_disk(NodeId victim);
+  bool roll_back_disk(NodeId victim);
+  bool corrupt_file(NodeId victim);
+
+  Cluster& cluster_;
+  Simulation& simulation_;
+  Network& network_;
+  ClusterMonitor& monitor_;
+  Random random_;
+  std::vector<const FaultType*> weighted_types_;
+  bool has_ended_ = false;
+  MetricTotals counters_;
+
+  // A fault is aimed at a protocol state by waiting for a rare message or file operation.
+  bool awaits_trigger_ = false;
+  std::optional<NodeId> triggering_node_;
+  boost::unordered_flat_map<MessageType, std::uint64_t> frame_counts_;
+
+  std::uint64_t partition_number_ = 0;
+  TimePoint last_stall_end_time_;
+  std::optional<NodeId> damaged_node_;  // Its disk lost data and is not complete again.
+  std::map<NodeId, DiskImage> old_images_;
+};
+
+}  // namespace tessdb::sim

@@ -1,0 +1,132 @@
+#include <spdlog/spdlog.h>
+
+#include "sim/fault_injector.h"
+
+namespace tessdb::sim {
+
+void FaultInjector::schedule_heal() {
+  schedule_action(draw_fault_duration(), [this, number = ++partition_number_] {
+    if (number == partition_number_) {
+      spdlog::info("heal the network");
+      network_.heal_partitions();
+    }
+  });
+}
+
+std::array<std::vector<NodeId>, 2> FaultInjector::draw_sides() {
+  std::array<std::vector<NodeId>, 2> sides;
+  const bool are_both_viable = random_.draw_bool(0.7);
+  for (GroupId group; group.value < cluster_.get_topology().group_count; ++group.value) {
+    std::vector<NodeId> nodes = cluster_.list_group(group);
+    random_.shuffle_elements(nodes);
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
+      sides[are_both_viable && index < 2 ? index : random_.draw_below(2)].push_back(nodes[index]);
+    }
+  }
+  // The arbitrator and each client reach one side or both.
+  std::vector<NodeId> other_hosts = cluster_.get_client_hosts();
+  other_hosts.push_back(kArbitratorId);
+  for (const NodeId host : other_hosts) {
+    if (const std::size_t side = random_.draw_below(3); side < sides.size()) {
+      sides[side].push_back(host);
+    }
+  }
+  spdlog::info("split {} from {}", fmt::join(sides[0], ","), fmt::join(sides[1], ","));
+  return sides;
+}
+
+bool FaultInjector::delay_packets(NodeId /*victim*/) {
+  NetworkConditions& conditions = network_.get_conditions();
+  conditions.delay_probability = random_.draw_element({0.01, 0.1, 0.5});
+  conditions.delay = {100us, random_.draw_element<Duration>({2ms, 20ms, 200ms})};
+  schedule_action(draw_fault_duration(), [&conditions] { conditions.delay_probability = 0; });
+  return true;
+}
+
+bool FaultInjector::break_connections(NodeId victim) {
+  network_.break_connections(victim, random_.draw_element({0.2, 1.0}));
+  return true;
+}
+
+bool FaultInjector::delay_rare_frames(NodeId /*victim*/) {
+  network_.set_interceptor([this](const FrameEvent& event) {
+    if (event.sender.node == event.receiver.node ||
+        random_.draw_below(frame_counts_[event.frame.type] / 4 + 4) != 0) {
+      return FrameAction::kDeliver;
+    }
+    return random_.draw_element({FrameAction::kHold, FrameAction::kBreak,
+                                 FrameAction::kBreakAndHold, FrameAction::kBreakAndHold});
+  });
+  schedule_action(draw_fault_duration(), [this] {
+    network_.set_interceptor(nullptr);
+    schedule_action(draw_fault_duration(), [this] {
+      spdlog::info("release the held frames");
+      network_.release_held_frames();
+    });
+  });
+  return true;
+}
+
+bool FaultInjector::isolate_host(NodeId victim) {
+  network_.partition_hosts({victim}, cluster_.list_processes());
+  if (random_.draw_bool()) {
+    network_.partition_hosts({victim}, cluster_.get_client_hosts());
+  }
+  schedule_heal();
+  return true;
+}
+
+bool FaultInjector::split_network(NodeId /*victim*/) {
+  const auto sides = draw_sides();
+  network_.partition_hosts(sides[0], sides[1]);
+  schedule_heal();
+  return true;
+}
+
+bool FaultInjector::split_network_until_refusal(NodeId /*victim*/) {
+  const auto sides = draw_sides();
+  ++partition_number_;
+  network_.partition_hosts(sides[0], sides[1]);
+  cluster_.run_for(history::CheckOptions{}.refusal_timeout);
+  const auto has_serving_node = [this](const std::vector<NodeId>& side) {
+    return std::any_of(side.begin(), side.end(),
+                       [&](NodeId node) { return monitor_.is_serving(node); });
+  };
+  if (has_serving_node(sides[0]) && has_serving_node(sides[1])) {
+    monitor_.report_violation("P5: both sides still serve 3 s after a split");
+  }
+  schedule_heal();
+  return true;
+}
+
+bool FaultInjector::cut_links(NodeId victim) {
+  const std::vector<NodeId> nodes = cluster_.list_processes();
+  for (std::int64_t count = random_.draw_between(1, 3); count > 0; --count) {
+    const bool cuts_peer = victim != kArbitratorId && random_.draw_bool();
+    const NodeId other = random_.draw_element(cuts_peer ? cluster_.list_peers(victim) : nodes);
+    spdlog::info("cut the link between {} and {}", victim, other);
+    network_.partition_hosts({victim}, {other});
+    victim = random_.draw_element(nodes);
+  }
+  schedule_heal();
+  return true;
+}
+
+bool FaultInjector::block_one_direction(NodeId victim) {
+  const bool is_outbound = random_.draw_bool();
+  const double probability = random_.draw_element({0.4, 1.0});
+  for (const auto& hosts : {cluster_.list_processes(), cluster_.get_client_hosts()}) {
+    for (const NodeId other : hosts) {
+      if (random_.draw_bool(probability)) {
+        const auto [sender, receiver] =
+            is_outbound ? std::pair(victim, other) : std::pair(other, victim);
+        spdlog::info("block {} to {}", sender, receiver);
+        network_.block_direction(sender, receiver);
+      }
+    }
+  }
+  schedule_heal();
+  return true;
+}
+
+}  // namespace tessdb::sim

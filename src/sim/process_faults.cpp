@@ -1,0 +1,131 @@
+#include <spdlog/spdlog.h>
+
+#include "node/actor_factory.h"
+#include "sim/fault_injector.h"
+
+namespace tessdb::sim {
+
+void FaultInjector::schedule_restart(NodeId node) {
+  simulation_.get_scheduler().schedule_after(has_ended_ ? 20ms : draw_fault_duration(),
+                                             [this, node] { cluster_.start_process(node); });
+}
+
+std::vector<NodeId> FaultInjector::draw_victims(NodeId victim) {
+  const std::uint64_t percentile = random_.draw_below(100);
+  if (percentile < 12) {
+    return cluster_.list_processes();
+  }
+  if (victim == kArbitratorId || percentile >= 40) {
+    return {victim};
+  }
+  if (percentile < 22) {
+    return cluster_.list_peers(victim);
+  }
+  if (percentile < 30) {
+    return cluster_.list_group(cluster_.get_topology().get_group(victim));
+  }
+  std::vector<NodeId> victims;
+  for (GroupId group; group.value < cluster_.get_topology().group_count; ++group.value) {
+    victims.push_back(random_.draw_element(cluster_.list_group(group)));
+  }
+  return victims;
+}
+
+void FaultInjector::stop_processes(NodeId victim, bool cuts_power) {
+  std::vector<NodeId> victims = draw_victims(victim);
+  random_.shuffle_elements(victims);
+  const Duration max_gap = random_.draw_element<Duration>({0ms, 3ms});
+  for (const NodeId node : victims) {
+    spdlog::info("{} node {}", cuts_power ? "cut the power of" : "crash", node);
+    if (cuts_power) {
+      simulation_.cut_power(node);
+    } else {
+      simulation_.crash_process(node);
+    }
+    schedule_restart(node);
+    cluster_.run_for(random_.draw_duration({{}, max_gap}));
+  }
+}
+
+bool FaultInjector::crash_processes(NodeId victim) {
+  stop_processes(victim, /*cuts_power=*/false);
+  return true;
+}
+
+bool FaultInjector::cut_power(NodeId victim) {
+  stop_processes(victim, /*cuts_power=*/true);
+  return true;
+}
+
+bool FaultInjector::crash_peers_of_suspended_node(NodeId victim) {
+  if (victim == kArbitratorId || cluster_.get_topology().group_count == 1 ||
+      !monitor_.is_live(victim)) {
+    return false;
+  }
+  constexpr Duration kPause = 200ms;
+  simulation_.pause_process(victim, kPause);
+  if (!cluster_.run_until([&] { return monitor_.is_suspended(victim); }, kPause)) {
+    return false;
+  }
+  start_burst(10);
+  cluster_.run_for(random_.draw_duration({{}, random_.draw_element<Duration>({1ms, 30ms})}));
+  for (const NodeId peer : cluster_.list_peers(victim)) {
+    spdlog::info("crash node {}", peer);
+    simulation_.crash_process(peer);
+    schedule_restart(peer);
+  }
+  simulation_.pause_process(victim, draw_fault_duration() / 4);
+  return true;
+}
+
+bool FaultInjector::pause_processes(NodeId victim) {
+  const Duration duration = draw_fault_duration();
+  for (const NodeId node : draw_victims(victim)) {
+    spdlog::info("pause node {} for {} ms", node, duration / 1ms);
+    simulation_.pause_process(node, duration);
+  }
+  return true;
+}
+
+bool FaultInjector::pause_thread(NodeId victim) {
+  const Endpoint thread{victim, random_.draw_element(list_lanes(simulation_.get_config(), victim))};
+  const Duration duration = draw_fault_duration();
+  spdlog::info("pause {} for {} ms", format_endpoint(thread), duration / 1ms);
+  simulation_.pause_thread(thread, duration);
+  return simulation_.is_running(victim);
+}
+
+bool FaultInjector::pause_client(NodeId /*victim*/) {
+  const NodeId host = random_.draw_element(cluster_.get_client_hosts());
+  simulation_.pause_process(host, draw_fault_duration());
+  return true;
+}
+
+bool FaultInjector::drain_node(NodeId victim) {
+  const bool is_forced = victim == kArbitratorId || random_.draw_bool();
+  cluster_.get_operator().send_command(victim, DrainCommand{is_forced});
+  cluster_.run_for(1ms);
+  return true;
+}
+
+bool FaultInjector::stop_cluster(NodeId victim) {
+  if (!monitor_.is_serving(victim)) {
+    return false;
+  }
+  // With the short timeout, later faults interrupt the stop.
+  const Duration timeout = random_.draw_element<Duration>({10ms, 500ms});
+  const std::uint32_t generation = monitor_.get_view().get_generation();
+  const Status status = cluster_.get_operator().run_command(victim, StopClusterCommand{}, timeout);
+  spdlog::info("clean stop: {}", status);
+  if (status.is_ok() && generation == monitor_.get_view().get_generation()) {
+    cluster_.require_durability(generation);
+  }
+  return true;
+}
+
+bool FaultInjector::overload_cluster(NodeId /*victim*/) {
+  start_burst(150);
+  return true;
+}
+
+}  // namespace tessdb::sim
