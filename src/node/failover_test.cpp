@@ -130,9 +130,10 @@ TEST_P(FailoverTest, NodeThatRunsATenthOfTheTimeIsRemovedUntilItRecovers) {
   TestCluster cluster(2, 2, GetParam());
   cluster.form_cluster();
   const auto throttle_node = [&](Duration duration) {
-    for (; duration > Duration{}; duration -= 10ms) {
-      cluster.pause_node(3, 9ms);
-      cluster.run_for(10ms);
+    // The period does not divide epoch_interval, so the batches arrive at every phase.
+    for (; duration > Duration{}; duration -= 11ms) {
+      cluster.pause_node(3, 9900us);
+      cluster.run_for(11ms);
     }
   };
   throttle_node(5s);
@@ -175,7 +176,7 @@ TEST_P(FailoverTest, SmallerSideWinsWithTheArbitrator) {
   TestCluster cluster(2, 3, GetParam());
   cluster.form_cluster();
   cluster.partition_nodes({0, 3, 5}, {1, 2, 4, 6});
-  EXPECT_TRUE(cluster.wait_for_groups(5, "3 | 5", 600ms));
+  EXPECT_TRUE(cluster.wait_for_live_nodes({3, 5}, 600ms));
   EXPECT_TRUE(cluster.wait_until_refusing({1, 2, 4, 6}, 700ms));
   EXPECT_EQ(cluster.get_counter("service_interruptions_total"), 4);
 }

@@ -98,7 +98,7 @@ TEST_P(RestartTest, EmptyAndRolledBackVotersChooseNoSecondView) {
   cluster.form_cluster();
   const sim::DiskImage old_image = cluster.get_disk(3).get_image();
   cluster.partition_nodes({0, 1, 3}, {2, 4});
-  ASSERT_TRUE(cluster.wait_for_groups(1, "1 | 3", 1s));
+  ASSERT_TRUE(cluster.wait_for_live_nodes({1, 3}, 1s));
   cluster.cut_power({0, 1, 3});
   cluster.get_disk(1).set_image({});
   cluster.get_disk(3).set_image(old_image);

@@ -135,6 +135,18 @@ class TestCluster {
            << "the groups are " << get_groups();
   }
 
+  // Waits until the view of `nodes.front()` lists exactly `nodes` as live.
+  [[nodiscard]] bool wait_for_live_nodes(const Nodes& nodes, Duration timeout) {
+    return wait_until(
+        [&] {
+          const std::vector<Member> voters = list_voters(get_view(nodes.front()));
+          return std::equal(
+              voters.begin() + 1, voters.end(), nodes.begin(), nodes.end(),
+              [](Member voter, std::uint16_t node) { return voter.node.value == node; });
+        },
+        timeout);
+  }
+
   NodeStatus get_status(std::uint16_t node) {
     return dynamic_cast<Controller&>(simulation_.get_actor(get_control_endpoint({node})))
         .get_status();
