@@ -21,7 +21,9 @@
  */
 
 #define NODE_COUNT 4
-#define MAX_TERM 5
+#ifndef MAX_TERM
+#define MAX_TERM 4
+#endif
 #define MAX_RECORD_COUNT 2
 #define REPLICAS 3
 #define OTHER_GROUP 12
