@@ -22,6 +22,11 @@ struct ReplicaComparison {
   bool is_identical = false;
 };
 
+struct SchemaSnapshot {
+  SchemaVersion version;
+  std::vector<TableSchema> tables;
+};
+
 struct ClientComponents;
 
 // The asynchronous calls of Client. Each runs its callback exactly once, and never from within the
@@ -57,7 +62,8 @@ class AsyncClient {
   void create_table_async(TableSchema schema, TransactionCallback callback);
   void drop_table_async(std::string table, TransactionCallback callback);
   void add_column_async(std::string table, ColumnSchema column, TransactionCallback callback);
-  // Both reflect every acknowledged schema change. Tables are listed in name order.
+  // These reflect every acknowledged schema change. Tables are listed in name order.
+  void get_schema_async(ResultCallback<SchemaSnapshot> callback);
   void list_tables_async(ResultCallback<std::vector<TableSchema>> callback);
   void describe_table_async(std::string table, ResultCallback<TableSchema> callback);
 

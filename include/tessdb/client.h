@@ -52,6 +52,7 @@ class Client final : public AsyncClient {
   Status create_table(TableSchema schema);
   Status drop_table(std::string table);
   Status add_column(std::string table, ColumnSchema column);
+  Result<SchemaSnapshot> get_schema();
   Result<std::vector<TableSchema>> list_tables();
   Result<TableSchema> describe_table(std::string table);
   Result<ScanCursor> open_scan(std::vector<ScanQuery> queries);

@@ -34,7 +34,7 @@ class AsyncOptimisticTransaction {
   void commit_async(TransactionCallback callback);
 
  private:
-  struct State;
+  class State;
 
   AsyncClient* client_;
   TransactionOptions options_;

@@ -72,6 +72,11 @@ struct TransactionOptions {
   // same transaction again with the ID of a kOutcomeUnknown result is safe: it commits at most
   // once.
   std::optional<TransactionId> id{};
+  // Evaluates writes and returns their results, but changes nothing and ignores `id`.
+  bool is_dry_run = false;
+  // If set and the schema has another version, the transaction fails with kSchemaChanged, and `id`
+  // stays unused.
+  std::optional<SchemaVersion> schema_version{};
 };
 
 // The result that a callback receives refers to the client's receive buffer. A copy of it, such as

@@ -31,6 +31,14 @@ Task make_schema_change_task(CatalogChange change, TransactionCallback callback)
   };
 }
 
+std::vector<TableSchema> list_schemas(const Catalog& catalog) {
+  std::vector<TableSchema> schemas;
+  for (const auto& [name, table] : catalog.get_tables()) {
+    schemas.push_back(table->schema);
+  }
+  return schemas;
+}
+
 // Returns a task that fetches the catalog and passes read(catalog) to `callback`.
 template <typename T, typename Read>
 Task make_catalog_task(ResultCallback<T> callback, Read read) {
@@ -164,14 +172,14 @@ void AsyncClient::add_column_async(std::string table, ColumnSchema column,
       make_schema_change_task(AddColumn{std::move(table), std::move(column)}, std::move(callback)));
 }
 
-void AsyncClient::list_tables_async(ResultCallback<std::vector<TableSchema>> callback) {
+void AsyncClient::get_schema_async(ResultCallback<SchemaSnapshot> callback) {
   post(make_catalog_task(std::move(callback), [](const Catalog& catalog) {
-    std::vector<TableSchema> schemas;
-    for (const auto& [name, table] : catalog.get_tables()) {
-      schemas.push_back(table->schema);
-    }
-    return schemas;
+    return SchemaSnapshot{catalog.get_version(), list_schemas(catalog)};
   }));
+}
+
+void AsyncClient::list_tables_async(ResultCallback<std::vector<TableSchema>> callback) {
+  post(make_catalog_task(std::move(callback), list_schemas));
 }
 
 void AsyncClient::describe_table_async(std::string table, ResultCallback<TableSchema> callback) {

@@ -103,6 +103,10 @@ Status Client::add_column(std::string table, ColumnSchema column) {
       .get_status();
 }
 
+Result<SchemaSnapshot> Client::get_schema() {
+  return call_and_wait<Result<SchemaSnapshot>>(*driver_, this, &Client::get_schema_async);
+}
+
 Result<std::vector<TableSchema>> Client::list_tables() {
   return call_and_wait<Result<std::vector<TableSchema>>>(*driver_, this,
                                                          &Client::list_tables_async);

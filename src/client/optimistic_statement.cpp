@@ -131,6 +131,12 @@ bool OptimisticStatement::has_write() const {
   });
 }
 
+bool OptimisticStatement::has_only_known_tables(const Catalog& catalog) const {
+  return std::ranges::all_of(program.operations, [&](const Operation& operation) {
+    return catalog.get_tables().contains(operation.table);
+  });
+}
+
 void OptimisticStatement::append(const OptimisticStatement& other) {
   const std::uint32_t operation_offset = program.operations.size();
   const std::uint32_t parameter_offset = parameters.size();

@@ -17,6 +17,7 @@ struct OptimisticStatement {
                                             Parameters parameters);
 
   [[nodiscard]] bool has_write() const;
+  [[nodiscard]] bool has_only_known_tables(const Catalog& catalog) const;
   // Appends the operations and parameters of `other`, and renumbers its references to them.
   void append(const OptimisticStatement& other);
 

@@ -1,16 +1,111 @@
 #include "tessdb/optimistic_transaction.h"
 
 #include "client/client_components.h"
-#include "client/optimistic_statement.h"
+#include "client/unique_key_probe.h"
 
 namespace tessdb {
 
 // Between the start of a call and its callback, only the client's thread uses the state.
-struct AsyncOptimisticTransaction::State {
-  std::vector<OptimisticStatement> buffered_statements;
-  std::string read_set;
-  Epoch read_epoch;
-  Status error;  // Fails all later calls.
+class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<State> {
+ public:
+  // The last step of a call. It receives the status of the steps before it.
+  using FinalStep = void (State::*)(const Status&);
+
+  void start_call(AsyncClient& client, const TransactionOptions& options, FinalStep final_step,
+                  TransactionCallback callback) {
+    client_ = &client;
+    options_ = options;
+    final_step_ = final_step;
+    callback_ = std::move(callback);
+    client.post([self = shared_from_this()](ClientComponents& components) {
+      self->load_catalog(components.catalog);
+    });
+  }
+
+  void evaluate_last_statement(const Status& status) {
+    if (!status.is_ok()) {
+      return finish_evaluation(TransactionResult(status));
+    }
+    OptimisticStatement combined = combine_dependencies(
+        std::span(statements).first(statements.size() - 1), statements.back(), catalog_);
+    const std::uint32_t first_operation = combined.program.operations.size();
+    combined.append(statements.back());
+    evaluate(combined, [this, first_operation](const TransactionResult& result) {
+      finish_evaluation(result.copy_from_operation(first_operation));
+    });
+  }
+
+  void commit(const Status& status) {
+    if (!status.is_ok() || (statements.empty() && !options_.id)) {
+      // The last read validated all reads, so a read-only transaction is serialized there.
+      TransactionResult result(status);
+      result.summary_.epoch = read_epoch_;
+      return callback_(result);
+    }
+    OptimisticStatement combined;
+    for (const OptimisticStatement& statement : statements) {
+      combined.append(statement);
+    }
+    client_->submit({combined.program, combined.parameters, options_, read_set_},
+                    std::move(callback_));
+  }
+
+  std::vector<OptimisticStatement> statements;  // The buffered ones, then the one being evaluated.
+  Status error;                                 // Fails all later calls.
+
+ private:
+  void load_catalog(CatalogCache& cache) {
+    catalog_ = cache.get_catalog();
+    if (std::ranges::all_of(statements, [this](const OptimisticStatement& statement) {
+          return statement.has_only_known_tables(catalog_);
+        })) {
+      return resolve_unique_keys(error);
+    }
+    cache.fetch_catalog(kAnyPartition, [self = shared_from_this(), &cache](const Status& status) {
+      self->catalog_ = cache.get_catalog();
+      self->resolve_unique_keys(status.is_ok() ? self->error : status);
+    });
+  }
+
+  void resolve_unique_keys(const Status& status) {
+    std::optional<UniqueKeyProbe> probe = UniqueKeyProbe::find_next(statements, catalog_);
+    if (!status.is_ok() || !probe) {
+      return (this->*final_step_)(status);
+    }
+    evaluate(probe->build_statement(), [this, probe](const TransactionResult& result) {
+      resolve_unique_keys(result.is_ok() ? probe->apply_result(result) : result.get_status());
+    });
+  }
+
+  // Runs `statement` without writing, and adds its reads to the transaction.
+  void evaluate(const OptimisticStatement& statement, TransactionCallback handle_result) {
+    client_->submit({statement.program, statement.parameters, options_, read_set_, true},
+                    [self = shared_from_this(),
+                     handle_result = std::move(handle_result)](const TransactionResult& result) {
+                      self->read_set_ += result.read_set_;
+                      self->read_epoch_ = std::max(self->read_epoch_, result.get_epoch());
+                      if (result.get_code() == ErrorCode::kConflict) {
+                        self->error = result.get_status();
+                      }
+                      handle_result(result);
+                    });
+  }
+
+  void finish_evaluation(const TransactionResult& result) {
+    if (!result.is_ok() || !statements.back().has_write()) {
+      statements.pop_back();
+    }
+    std::exchange(callback_, nullptr)(result);
+  }
+
+  std::string read_set_;
+  Epoch read_epoch_;
+  // Of the current call.
+  AsyncClient* client_ = nullptr;
+  TransactionOptions options_;
+  Catalog catalog_;
+  FinalStep final_step_ = nullptr;
+  TransactionCallback callback_;
 };
 
 AsyncOptimisticTransaction::AsyncOptimisticTransaction(AsyncClient& client,
@@ -21,7 +116,7 @@ void AsyncOptimisticTransaction::write(const PreparedTransaction& statement,
                                        Parameters parameters) {
   if (Result<OptimisticStatement> created = OptimisticStatement::create(statement, parameters);
       created.is_ok()) {
-    state_->buffered_statements.push_back(std::move(*created));
+    state_->statements.push_back(std::move(*created));
   } else {
     state_->error = created.get_status();
   }
@@ -30,50 +125,21 @@ void AsyncOptimisticTransaction::write(const PreparedTransaction& statement,
 void AsyncOptimisticTransaction::execute_async(const PreparedTransaction& statement,
                                                Parameters parameters,
                                                TransactionCallback callback) {
-  auto next = std::make_shared<Result<OptimisticStatement>>(
-      OptimisticStatement::create(statement, parameters));
-  client_->post([client = client_, options = options_, state = state_, next,
-                 callback = std::move(callback)](ClientComponents& components) {
-    if (!state->error.is_ok() || !next->is_ok()) {
-      return callback(TransactionResult(next->is_ok() ? state->error : next->get_status()));
-    }
-    OptimisticStatement combined =
-        combine_dependencies(state->buffered_statements, **next, components.catalog.get_catalog());
-    const std::uint32_t first_operation = combined.program.operations.size();
-    combined.append(**next);
-    client->submit({combined.program, combined.parameters, options, state->read_set, true},
-                   [state, next, first_operation, callback](const TransactionResult& reply) {
-                     state->read_set += reply.read_set_;
-                     state->read_epoch = std::max(state->read_epoch, reply.get_epoch());
-                     if (reply.get_code() == ErrorCode::kConflict) {
-                       state->error = reply.get_status();
-                     } else if (reply.is_ok() && (*next)->has_write()) {
-                       state->buffered_statements.push_back(std::move(**next));
-                     }
-                     callback(reply.copy_from_operation(first_operation));
-                   });
-  });
+  Result<OptimisticStatement> created = OptimisticStatement::create(statement, parameters);
+  if (!created.is_ok() || !state_->error.is_ok()) {
+    return client_->post(
+        [result = TransactionResult(created.is_ok() ? state_->error : created.get_status()),
+         callback = std::move(callback)](ClientComponents& /*components*/) { callback(result); });
+  }
+  state_->statements.push_back(std::move(*created));
+  state_->start_call(*client_, options_, &State::evaluate_last_statement, std::move(callback));
 }
 
 void AsyncOptimisticTransaction::commit_async(TransactionCallback callback) {
   const TransactionOptions options = options_;
   options_.id.reset();
-  client_->post([client = client_, options,
-                 state = std::exchange(state_, std::make_shared<State>()),
-                 callback = std::move(callback)](ClientComponents& /*components*/) mutable {
-    if (!state->error.is_ok() || (state->buffered_statements.empty() && !options.id)) {
-      // The last read validated all reads, so a read-only transaction is serialized there.
-      TransactionResult result(state->error);
-      result.summary_.epoch = state->read_epoch;
-      return callback(result);
-    }
-    OptimisticStatement combined;
-    for (const OptimisticStatement& statement : state->buffered_statements) {
-      combined.append(statement);
-    }
-    client->submit({combined.program, combined.parameters, options, state->read_set},
-                   std::move(callback));
-  });
+  std::exchange(state_, std::make_shared<State>())
+      ->start_call(*client_, options, &State::commit, std::move(callback));
 }
 
 }  // namespace tessdb

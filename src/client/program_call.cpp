@@ -34,6 +34,7 @@ void ProgramCall::initialize(const AsyncClient::Submission& submission, ByteView
   read_set_size_ = submission.read_set.size();
   operation_count_ = submission.transaction.get_operation_count();
   is_optimistic_read_ = submission.is_optimistic_read;
+  options_.is_dry_run |= is_optimistic_read_;
   is_started_ = false;
   has_refreshed_catalog_ = false;
   has_requested_hints_ = false;
@@ -55,7 +56,7 @@ void ProgramCall::resume() {
       target.size += program_->source.get_encoding().size();
     }
     // With an ID, even a program without writes logs its outcome, so that get_outcome finds it.
-    if (options_.id && !is_optimistic_read_) {
+    if (options_.id && !options_.is_dry_run) {
       adopt_id(*options_.id);
     }
   }
@@ -92,6 +93,10 @@ Result<bool> ProgramCall::bind_parameters() {
   catalog_revision_ = catalog.get_revision();
   schema_version_ = catalog.get_catalog().get_version();
   hints_ = {};
+  if (options_.schema_version.value_or(schema_version_) != schema_version_) [[unlikely]] {
+    return make_error(ErrorCode::kSchemaChanged, "the schema version is {}; expected {}",
+                      schema_version_, *options_.schema_version);
+  }
   TESSDB_RETURN_IF_ERROR(program_->compile(catalog));
   const CompiledProgram* compiled = program_->compiled.get();
   if (compiled == nullptr) {
@@ -119,7 +124,7 @@ void ProgramCall::choose_home() {
   }
   const CompiledProgram* compiled = program_->compiled.get();
   target.partition = compiled != nullptr ? client_.bound_program.get_home() : kAnyPartition;
-  if (compiled != nullptr && !compiled->is_read_only && !is_optimistic_read_) {
+  if (compiled != nullptr && !compiled->is_read_only && !options_.is_dry_run) {
     create_id(*target.partition);
   }
 }
@@ -142,9 +147,9 @@ void ProgramCall::append_transaction(Buffer& output, const RequestHeader& header
     request.mode = ExecuteMode::kWrite;
     request.identity = get_identity();
     request.flags = options_.waits_for_durability ? kReplyWhenDurableFlag : 0;
-  } else if (is_optimistic_read_) {
+  } else if (options_.is_dry_run) {
     request.mode = ExecuteMode::kDryRun;
-    request.flags = kReturnReadSetFlag;
+    request.flags = is_optimistic_read_ ? kReturnReadSetFlag : 0;
   }
   request.flags |= options_.priority == Priority::kLow ? kLowPriorityFlag : 0;
   append_frame(output, request);

@@ -37,6 +37,11 @@ void WriteSession::finish_transaction(const TransactionId& id) {
   }
 }
 
+void WriteSession::mark_unused(const TransactionId& id) {
+  Home& home = homes_[id.home.value];
+  home.window[id.sequence - home.first_unfinished] = SequenceState::kCreated;
+}
+
 std::uint32_t WriteSession::take_acknowledgement(PartitionId home) {
   Home& state = homes_[home.value];
   state.acknowledged_below = state.first_unfinished;

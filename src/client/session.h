@@ -23,8 +23,9 @@ class WriteSession {
   TransactionId create_id(PartitionId home);
   // Returns true if `id` came from create_id and this is its first use.
   bool start_transaction(const TransactionId& id);
-  // Precondition: start_transaction returned true for `id`.
+  // Both require that start_transaction returned true for `id`.
   void finish_transaction(const TransactionId& id);
+  void mark_unused(const TransactionId& id);
 
   // Returns the sequence below which all are finished, and records that the home is told so.
   std::uint32_t take_acknowledgement(PartitionId home);

@@ -128,6 +128,10 @@ void TransactionCall::handle_outcome_reply(const OutcomeReply& reply) {
 }
 
 void TransactionCall::handle_failure(Status status) {
+  if (status.get_code() == ErrorCode::kSchemaChanged && is_id_adopted_ && session_ &&
+      !has_open_send) {
+    std::exchange(session_, nullptr)->mark_unused(*result_.get_id());
+  }
   result_.summary_.status = has_open_send ? make_error(ErrorCode::kOutcomeUnknown,
                                                        "transaction {} may have committed: {}",
                                                        *result_.get_id(), status.get_message())

@@ -1,0 +1,107 @@
+#include "client/unique_key_probe.h"
+
+#include <algorithm>
+
+namespace tessdb {
+namespace {
+
+Expression replace_parameters(const Expression& expression, const std::vector<Value>& parameters) {
+  std::vector<ExpressionNode> nodes = expression.get_nodes();
+  for (ExpressionNode& node : nodes) {
+    if (node.opcode == Opcode::kParameter) {
+      node = {Opcode::kLiteral, 0, parameters[node.index]};
+    }
+  }
+  return Expression(std::move(nodes));
+}
+
+}  // namespace
+
+std::optional<UniqueKeyProbe> UniqueKeyProbe::find_next(std::span<OptimisticStatement> statements,
+                                                        const Catalog& catalog) {
+  for (std::size_t index = 1; index < statements.size(); ++index) {
+    for (Operation& operation : statements[index].program.operations) {
+      if (operation.key.kind != KeyKind::kUnique ||
+          !catalog.get_tables().contains(operation.table)) {
+        continue;
+      }
+      const TableSchema& table = catalog.get_tables().at(operation.table)->schema;
+      const auto key =
+          std::ranges::find(table.unique_keys, operation.key.unique_key, &UniqueKeySchema::name);
+      if (key == table.unique_keys.end()) {
+        continue;
+      }
+      const UniqueKeyProbe probe(statements.first(index + 1), operation, catalog, table, *key);
+      for (const OptimisticStatement& earlier : probe.get_earlier_statements()) {
+        if (std::ranges::any_of(earlier.program.operations,
+                                std::bind_front(&UniqueKeyProbe::can_change_key, &probe))) {
+          return probe;
+        }
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+bool UniqueKeyProbe::is_table_write(const Operation& operation) const {
+  return operation.kind != OperationKind::kRead && operation.table == table_->name;
+}
+
+bool UniqueKeyProbe::can_change_key(const Operation& operation) const {
+  return is_table_write(operation) && operation.kind != OperationKind::kErase &&
+         (operation.kind != OperationKind::kUpdate ||
+          std::ranges::find_first_of(operation.assignments, key_->columns, {},
+                                     &Assignment::column) != operation.assignments.end());
+}
+
+OptimisticStatement UniqueKeyProbe::build_statement() const {
+  std::vector<Expression> key_values;
+  for (const Expression& value : operation_->key.values) {
+    key_values.push_back(replace_parameters(value, statements_.back().parameters));
+  }
+  Expression has_key = true;
+  for (std::size_t index = 0; index < std::min(key_values.size(), key_->columns.size()); ++index) {
+    has_key = has_key && new_column(key_->columns[index]) == key_values[index];
+  }
+  OptimisticStatement probe;
+  probe.program.read(table_->name, by_unique_key(key_->name, key_values))
+      .returning_columns(table_->primary_key)
+      .returning({true});
+  probe.append(combine_dependencies(get_earlier_statements(), probe, *catalog_));
+  for (std::uint32_t index = 1; index < probe.program.operations.size(); ++index) {
+    if (Operation& operation = probe.program.operations[index]; is_table_write(operation)) {
+      operation.expected_result = {};
+      OperationBuilder(probe.program, index)
+          .returning_columns(table_->primary_key)
+          .returning({operation.kind == OperationKind::kErase ? Expression(false) : has_key});
+    }
+  }
+  return probe;
+}
+
+Status UniqueKeyProbe::apply_result(const TransactionResult& result) const {
+  const std::vector<Operation> operations = build_statement().program.operations;
+  const std::size_t key_length = table_->primary_key.size();
+  const ResultRow no_row(key_length);  // A key of nulls selects no row.
+  ResultRow owner = no_row;
+  for (std::size_t index = 0; index < operations.size(); ++index) {
+    if (index > 0 && !is_table_write(operations[index])) {
+      continue;
+    }
+    if (index >= result.size() || result[index].get_value_count() <= key_length) {
+      return {ErrorCode::kCorruption, "the results of a unique key's probe are incomplete"};
+    }
+    for (const ResultRow& row : result[index].get_rows()) {
+      const ResultRow primary_key(row.end() - 1 - key_length, row.end() - 1);
+      if (row.back() == ValueView(true)) {
+        owner = primary_key;
+      } else if (primary_key == owner) {
+        owner = no_row;
+      }
+    }
+  }
+  operation_->key = std::vector<Expression>(owner.begin(), owner.end());
+  return {};
+}
+
+}  // namespace tessdb
