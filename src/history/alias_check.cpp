@@ -52,7 +52,7 @@ void order_outside(Analysis& analysis, const AnalyzedOperation& operation,
 void check_duplicate(Analysis& analysis, const AnalyzedOperation& rejected,
                      const std::vector<Assignment>& assignments) {
   const auto may_conflict = [&](const Assignment& assignment) {
-    return assignment.key != rejected.operation->writes.front().key &&
+    return assignment.key != rejected.operation->writes.back().key &&
            !rejected.ends_before(*assignment.acquirer) &&
            (assignment.releaser == nullptr || !assignment.releaser->ends_before(rejected));
   };

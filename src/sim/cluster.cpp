@@ -93,7 +93,7 @@ bool Cluster::is_complete(NodeId node) {
   const std::optional<NodeStatus> status =
       monitor_.is_live(node) ? operator_.fetch_status(node) : std::nullopt;
   return status && status->is_serving && status->state == NodeState::kLive &&
-         monitor_.is_live(node) &&
+         !status->is_draining && monitor_.is_live(node) && monitor_.accepts_writes(node) &&
          (node == kArbitratorId || (status->has_complete_memory && status->has_complete_disk));
 }
 

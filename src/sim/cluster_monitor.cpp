@@ -27,9 +27,12 @@ bool ClusterMonitor::is_suspended(NodeId node) const {
   return find_member(get_view().get_group(node).suspended, node) != nullptr;
 }
 
-bool ClusterMonitor::is_serving(NodeId node) const {
-  return simulation_.is_running(node) &&
-         serving_members_.contains({node, simulation_.get_incarnation(node)});
+ClusterMonitor::ServiceState ClusterMonitor::get_service_state(NodeId node) const {
+  if (!simulation_.is_running(node)) {
+    return {};
+  }
+  const auto entry = service_states_.find({node, simulation_.get_incarnation(node)});
+  return entry == service_states_.end() ? ServiceState{} : entry->second;
 }
 
 Epoch ClusterMonitor::get_durable_epoch() const {
@@ -50,15 +53,13 @@ bool ClusterMonitor::is_running(Member member) const {
 }
 
 void ClusterMonitor::observe_frame(const FrameEvent& event) {
+  const Member member{event.receiver.node, simulation_.get_incarnation(event.receiver.node)};
   if (const auto install = event.decode_as<InstallView>()) {
     record_view(install->view);
   } else if (const auto serving = event.decode_as<ServingUpdate>()) {
-    const Member member{event.receiver.node, simulation_.get_incarnation(event.receiver.node)};
-    serving_members_.erase(member);
-    if (serving->is_serving) {
-      serving_members_.insert(member);
-    }
+    service_states_[member].is_serving = serving->is_serving;
   } else if (const auto epochs = event.decode_as<EpochUpdate>()) {
+    service_states_[member].accepts_writes = epochs->write_refusal.is_ok();
     Epoch& durable = durable_epoch_by_generation_[epochs->durable.generation];
     durable = std::max(durable, epochs->durable);
   }

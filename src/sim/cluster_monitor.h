@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "protocol/view.h"
 #include "sim_kernel/simulation.h"
@@ -21,7 +20,10 @@ class ClusterMonitor {
   [[nodiscard]] bool is_live(NodeId node) const;
   [[nodiscard]] bool is_suspended(NodeId node) const;
   // Returns true if the node's workers accept requests.
-  [[nodiscard]] bool is_serving(NodeId node) const;
+  [[nodiscard]] bool is_serving(NodeId node) const { return get_service_state(node).is_serving; }
+  [[nodiscard]] bool accepts_writes(NodeId node) const {
+    return get_service_state(node).accepts_writes;
+  }
   [[nodiscard]] Epoch get_durable_epoch() const;
 
   // Only the first violation is kept.
@@ -29,6 +31,12 @@ class ClusterMonitor {
   [[nodiscard]] const Status& get_violation() const { return violation_; }
 
  private:
+  struct ServiceState {
+    bool is_serving = false;
+    bool accepts_writes = true;
+  };
+
+  [[nodiscard]] ServiceState get_service_state(NodeId node) const;
   [[nodiscard]] bool is_running(Member member) const;
   void observe_frame(const FrameEvent& event);
   void record_view(const View& view);
@@ -38,7 +46,7 @@ class ClusterMonitor {
 
   Simulation& simulation_;
   std::map<ViewNumber, View> views_;
-  std::set<Member> serving_members_;
+  std::map<Member, ServiceState> service_states_;
   std::map<std::uint32_t, Epoch> durable_epoch_by_generation_;
   Status violation_;
 };

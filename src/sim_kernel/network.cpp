@@ -5,7 +5,7 @@
 namespace tessdb::sim {
 namespace {
 
-constexpr Duration kMinimumRetransmissionDelay = 5ms;
+constexpr DurationRange kRetransmissionDelay{5ms, 400ms};
 
 }  // namespace
 
@@ -216,7 +216,8 @@ void Network::retransmit_packet(Socket& socket) {
     abort_connection(socket, LinkFailure::kClosed);
     return;
   }
-  const Duration delay = std::min(std::max(kMinimumRetransmissionDelay, socket.blocked_duration),
+  const Duration delay = std::min(std::clamp(socket.blocked_duration, kRetransmissionDelay.minimum,
+                                             kRetransmissionDelay.maximum),
                                   socket.timeout - socket.blocked_duration);
   socket.blocked_duration += delay;
   schedule_delivery(socket, delay);
