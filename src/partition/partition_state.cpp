@@ -1,9 +1,24 @@
 #include "partition/partition_state.h"
 
+#include <boost/container/static_vector.hpp>
+
 #include "common/errors.h"
 #include "protocol/view.h"
 
 namespace tessdb {
+namespace {
+
+// Returns the write set of a single-partition write, unless it is too large to gain from a
+// prefetch.
+ByteView peek_small_write_set(const LogRecord& record) {
+  constexpr std::size_t kMaxPrefetchedRecordSize = 8 * kKiB;
+  if (record.type != OutcomeRecord::kType || record.payload.size() > kMaxPrefetchedRecordSize) {
+    return {};
+  }
+  return Decoder(record.payload).read<OutcomeRecord>().effects.write_set;
+}
+
+}  // namespace
 
 PartitionState::PartitionState(std::uint64_t hash_seed, std::size_t retained_result_bytes)
     : retained_result_bytes_(retained_result_bytes),
@@ -27,6 +42,27 @@ void PartitionState::apply_record(const LogRecord& record, bool is_revocable) {
   const bool is_applied = dispatch_record(record, is_revocable);
   TESSDB_CHECK(is_applied, "invalid record of type {} at LSN {}", static_cast<int>(record.type),
                record.position.lsn);
+}
+
+void PartitionState::apply_records(ByteView records, bool is_revocable) {
+  constexpr std::size_t kWindowSize = 32;
+  while (!records.empty()) {
+    boost::container::static_vector<LogRecord, kWindowSize> window;
+    boost::container::static_vector<ByteView, kWindowSize> write_sets;
+    while (!records.empty() && window.size() < kWindowSize) {
+      const std::optional<LogRecord> record = consume_log_record(records);
+      TESSDB_CHECK(record.has_value(), "incomplete record of {} bytes", records.size());
+      window.push_back(*record);
+      write_sets.push_back(peek_small_write_set(*record));
+      store_.prefetch_writes(write_sets.back(), PrefetchStage::kIndex);
+    }
+    for (const ByteView write_set : write_sets) {
+      store_.prefetch_writes(write_set, PrefetchStage::kRow);
+    }
+    for (const LogRecord& record : window) {
+      apply_record(record, is_revocable);
+    }
+  }
 }
 
 void PartitionState::confirm_records(Lsn commit_lsn) {

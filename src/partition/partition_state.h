@@ -36,6 +36,7 @@ class PartitionState final : public ReplicatedState {
   PartitionState& operator=(const PartitionState&) = delete;
 
   void apply_record(const LogRecord& record, bool is_revocable) override;
+  void apply_records(ByteView records, bool is_revocable) override;
   void confirm_records(Lsn commit_lsn) override;
   void revoke_records() override;
   Status replay_record(const LogRecord& record, const std::vector<Epoch>& restart_epochs) override;

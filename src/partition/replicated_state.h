@@ -31,6 +31,13 @@ class ReplicatedState {
 
   // Applies the next record. It cannot fail. With `is_revocable`, keeps what is needed to undo it.
   virtual void apply_record(const LogRecord& record, bool is_revocable) = 0;
+  // Like apply_record for each of the whole records in `records`, but may overlap their cache
+  // misses.
+  virtual void apply_records(ByteView records, bool is_revocable) {
+    while (const std::optional<LogRecord> record = consume_log_record(records)) {
+      apply_record(*record, is_revocable);
+    }
+  }
   // Discards the undo information of the records up to `commit_lsn`.
   virtual void confirm_records(Lsn commit_lsn) = 0;
   // Undoes every revocable record that is not confirmed, newest first.

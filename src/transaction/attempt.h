@@ -11,7 +11,7 @@ namespace tessdb {
 class Attempt {
  public:
   struct Totals {
-    [[nodiscard]] TransactionResult get_result() const {
+    [[nodiscard]] ReplyContent get_result() const {
       return {failure, read_set.get_view(), results.get_view()};
     }
 

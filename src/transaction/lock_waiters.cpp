@@ -1,6 +1,12 @@
 #include "transaction/lock_waiters.h"
 
 namespace tessdb {
+namespace {
+
+// A waiter that takes a lock holds it for several round trips, so its queue is this much shorter.
+constexpr std::size_t kLockingWaiterWeight = 64;
+
+}  // namespace
 
 WaitResult LockWaiters::add_waiter(std::uint64_t key_hash, LockWaiter waiter) {
   if (!mark_blocking_attempts(key_hash, waiter) && waiter.holds_locks) {
@@ -10,8 +16,8 @@ WaitResult LockWaiters::add_waiter(std::uint64_t key_hash, LockWaiter waiter) {
   if (waiters_.contains(attempt)) {
     return WaitResult::kWaiting;
   }
-  std::vector<AttemptId>& queue = queues_[key_hash];
-  if (queue.size() >= max_queue_length_) {
+  std::vector<AttemptId>& queue = queues_[key_hash].get_queue(waiter);
+  if (queue.size() * (waiter.takes_locks ? kLockingWaiterWeight : 1) >= max_queue_length_) {
     return WaitResult::kQueueFull;
   }
   queue.push_back(attempt);
@@ -28,8 +34,8 @@ void LockWaiters::remove_waiter(const AttemptId& attempt) {
   if (queued.waiter.changes_catalog) {
     wake_queue(kCatalogKey);  // The others may have been waiting only for their turn.
   } else if (const auto queue = queues_.find(queued.key_hash); queue != queues_.end()) {
-    std::erase(queue->second, attempt);
-    if (queue->second.empty()) {
+    std::erase(queue->second.get_queue(queued.waiter), attempt);
+    if (queue->second.lock_free.empty() && queue->second.locking.empty()) {
       queues_.erase(queue);
     }
   }
@@ -50,13 +56,24 @@ void LockWaiters::release_locks(const Prepare& prepare) {
 
 std::optional<LockWaiter> LockWaiters::pop_woken_waiter() {
   while (!woken_attempts_.empty()) {
-    auto woken = waiters_.extract(woken_attempts_.front());
+    const auto woken = waiters_.find(woken_attempts_.front());
     woken_attempts_.pop_front();
-    if (!woken.empty()) {
-      return std::move(woken.mapped().waiter);
+    if (woken == waiters_.end()) {
+      continue;
     }
+    if (!can_keep_waiting(woken->second)) {
+      return std::move(waiters_.extract(woken).mapped().waiter);
+    }
+    queues_[woken->second.key_hash].locking.push_back(woken->first);
   }
   return std::nullopt;
+}
+
+bool LockWaiters::can_keep_waiting(const QueuedWaiter& queued) {
+  const std::span<const LockHolder> holders = prepares_.get_holders(queued.key_hash);
+  return queued.waiter.takes_locks && !holders.empty() && holders.front().is_exclusive &&
+         holders.front().prepare->record.id.attempt != queued.waiter.attempt &&
+         (mark_blocking_attempts(queued.key_hash, queued.waiter) || !queued.waiter.holds_locks);
 }
 
 bool LockWaiters::mark_blocking_attempts(std::uint64_t key_hash, const LockWaiter& waiter) {
@@ -83,7 +100,9 @@ bool LockWaiters::mark_blocking_attempts(std::uint64_t key_hash, const LockWaite
 
 void LockWaiters::wake_queue(std::uint64_t key_hash) {
   if (const auto queue = queues_.find(key_hash); queue != queues_.end()) {
-    woken_attempts_.insert(woken_attempts_.end(), queue->second.begin(), queue->second.end());
+    for (const auto* attempts : {&queue->second.lock_free, &queue->second.locking}) {
+      woken_attempts_.insert(woken_attempts_.end(), attempts->begin(), attempts->end());
+    }
     queues_.erase(queue);
   }
 }

@@ -18,13 +18,15 @@ struct LockWaiter {
   TransactionAge age;
   bool holds_locks = false;  // In any partition. Only then can waiting deadlock.
   bool changes_catalog = false;
+  bool takes_locks = false;  // It keeps the key locked after it has run.
   std::string step;  // A participant's encoded StepRequest; empty for the home's own operations.
 };
 
 enum class WaitResult : std::uint8_t { kWaiting, kMustDie, kQueueFull };
 
-// The attempts that wait for locks at one primary, in a bounded FIFO queue for each key. A released
-// key wakes its whole queue; each woken attempt evaluates again and may wait again.
+// The attempts that wait for locks at one primary. Each key has two bounded FIFO queues. When the
+// key is released, the waiters that take no lock run first, because they delay nobody, and then
+// those that do. A woken attempt evaluates again and may wait again.
 class LockWaiters {
  public:
   LockWaiters(const PrepareTable& prepares, std::size_t max_queue_length)
@@ -52,6 +54,17 @@ class LockWaiters {
     LockWaiter waiter;
   };
 
+  struct KeyQueues {
+    std::vector<AttemptId>& get_queue(const LockWaiter& waiter) {
+      return waiter.takes_locks ? locking : lock_free;
+    }
+
+    std::vector<AttemptId> lock_free;
+    std::vector<AttemptId> locking;
+  };
+
+  // Returns true if an earlier waiter has taken the key, and `queued` may go on waiting for it.
+  bool can_keep_waiting(const QueuedWaiter& queued);
   // Marks the attempts for which `waiter` would wait. Returns true if it is older than all of them.
   bool mark_blocking_attempts(std::uint64_t key_hash, const LockWaiter& waiter);
   void wake_queue(std::uint64_t key_hash);
@@ -59,7 +72,7 @@ class LockWaiters {
   const PrepareTable& prepares_;
   std::size_t max_queue_length_;
   std::map<AttemptId, QueuedWaiter> waiters_;
-  boost::unordered_flat_map<std::uint64_t, std::vector<AttemptId>> queues_;
+  boost::unordered_flat_map<std::uint64_t, KeyQueues> queues_;
   std::deque<AttemptId> woken_attempts_;
   std::set<AttemptId> blocking_attempts_;
 };

@@ -13,7 +13,7 @@ struct EncodedExecuteReply {
   TrailingBytes body;
 };
 
-ByteView get_results(const TransactionResult& result) {
+ByteView get_results(const ReplyContent& result) {
   return result.failure.is_set() ? ByteView() : result.results;
 }
 
@@ -64,7 +64,7 @@ bool OutcomeService::admit_schema_version(Requesters requesters, SchemaVersion s
 }
 
 void OutcomeService::finish_write(Requesters requesters, const WriteIdentity& identity,
-                                  const TransactionResult& result, const Effects& effects,
+                                  const ReplyContent& result, const Effects& effects,
                                   const AttemptId& attempt,
                                   std::span<const PrepareLocation> prepares) {
   TransactionMetrics& metrics = primary_.environment.metrics;
@@ -82,8 +82,8 @@ void OutcomeService::finish_write(Requesters requesters, const WriteIdentity& id
   queue_write_replies(requesters, primary_.state.get_epoch(), record.reply.bytes);
 }
 
-void OutcomeService::finish_read(Requesters requesters, const TransactionResult& result,
-                                 Epoch epoch, Barrier barrier) {
+void OutcomeService::finish_read(Requesters requesters, const ReplyContent& result, Epoch epoch,
+                                 Barrier barrier) {
   primary_.environment.metrics.reads.add();
   for (const Requester& requester : requesters) {
     primary_.replies.queue_reply(requester,
@@ -169,7 +169,7 @@ void OutcomeService::repeat_reply(Requesters requesters, const SessionOutcomes& 
   queue_write_replies(requesters, primary_.state.get_epoch(), encode_reply_body({discarded}));
 }
 
-ByteView OutcomeService::encode_reply_body(const TransactionResult& result) {
+ByteView OutcomeService::encode_reply_body(const ReplyContent& result) {
   reply_body_.clear();
   encode(reply_body_, result.failure, result.read_set, TrailingBytes{get_results(result)});
   return reply_body_.get_view();

@@ -5,7 +5,7 @@
 namespace tessdb {
 
 // How a transaction ends, as its client sees it.
-struct TransactionResult {
+struct ReplyContent {
   const Failure& failure;
   ByteView read_set;
   ByteView results;  // Ignored if `failure` is set.
@@ -27,11 +27,10 @@ class OutcomeService {
   // empty, the record is also the decision to commit them for `attempt`.
   // Precondition: admit_write returned true, and no outcome was logged since.
   void finish_write(Requesters requesters, const WriteIdentity& identity,
-                    const TransactionResult& result, const Effects& effects,
+                    const ReplyContent& result, const Effects& effects,
                     const AttemptId& attempt = {}, std::span<const PrepareLocation> prepares = {});
   // Answers a transaction that logs nothing. `barrier` was requested after its last local read.
-  void finish_read(Requesters requesters, const TransactionResult& result, Epoch epoch,
-                   Barrier barrier);
+  void finish_read(Requesters requesters, const ReplyContent& result, Epoch epoch, Barrier barrier);
 
   void handle_outcome_request(const Requester& requester, const OutcomeRequest& request);
 
@@ -44,7 +43,7 @@ class OutcomeService {
   bool admit_session(Requesters requesters, const SessionId& session);
   void repeat_reply(Requesters requesters, const SessionOutcomes& session, std::uint32_t sequence);
   // Returns the encoding of the fields of an ExecuteReply from `status` on.
-  ByteView encode_reply_body(const TransactionResult& result);
+  ByteView encode_reply_body(const ReplyContent& result);
   void queue_write_replies(Requesters requesters, Epoch epoch, ByteView body);
 
   PrimaryPartition& primary_;

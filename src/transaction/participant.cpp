@@ -23,8 +23,8 @@ std::vector<Lock> collect_locks(const LocalWork& work, bool allows_exclusive) {
 
 }  // namespace
 
-void send_retry_vote(WorkerEnvironment& environment, const StepRequest& step) {
-  environment.context.transport.send(step.coordinator, Vote{step.id, step.kind, VoteKind::kRetry});
+void decline_step(WorkerEnvironment& environment, const StepRequest& step, VoteKind kind) {
+  environment.context.transport.send(step.coordinator, Vote{step.id, step.kind, kind});
 }
 
 void Participant::handle_step(const StepRequest& step) {
@@ -38,7 +38,7 @@ void Participant::handle_step(const StepRequest& step) {
   } else if (must_wait_for_catalog(step)) {
     wait_for_key(step, kCatalogKey);
   } else if (!bind_step(step, work)) {
-    send_retry_vote(primary_.environment, step);
+    decline_step(primary_.environment, step);
   } else if (takes_locks(step.kind)) {
     run_prepare(step, work);
   } else {
@@ -199,13 +199,14 @@ Vote Participant::build_vote(const StepRequest& step) {
 }
 
 void Participant::wait_for_key(const StepRequest& step, std::uint64_t key_hash) {
-  const WaitResult result =
-      primary_.waiters.add_waiter(key_hash, {step.id.attempt, step.age, step.holds_locks,
-                                             !step.catalog_change.empty(), encode_to_string(step)});
+  const WaitResult result = primary_.waiters.add_waiter(
+      key_hash, {step.id.attempt, step.age, step.holds_locks, !step.catalog_change.empty(),
+                 takes_locks(step.kind), encode_to_string(step)});
   if (result == WaitResult::kWaiting) {
     primary_.environment.metrics.lock_waits.add();
   } else {
-    send_retry_vote(primary_.environment, step);
+    decline_step(primary_.environment, step,
+                 result == WaitResult::kMustDie ? VoteKind::kRetry : VoteKind::kOverloaded);
   }
 }
 

@@ -54,7 +54,8 @@ class Participant {
   bool is_view_changed_ = true;
 };
 
-// Tells the coordinator of `step` to try again later.
-void send_retry_vote(WorkerEnvironment& environment, const StepRequest& step);
+// Tells the coordinator that `step` was not evaluated.
+void decline_step(WorkerEnvironment& environment, const StepRequest& step,
+                  VoteKind kind = VoteKind::kRetry);
 
 }  // namespace tessdb

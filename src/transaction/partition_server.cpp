@@ -58,7 +58,7 @@ void PartitionServer::handle_notification(const Message& message) {
   const bool is_backlogged =
       primary_.replies.get_queued_bytes() >= 2 * primary_.environment.settings.pending_reply_bytes;
   dispatch_message<StepRequest>(message, [&](const auto& step) {
-    is_backlogged ? send_retry_vote(primary_.environment, step) : participant_.handle_step(step);
+    is_backlogged ? decline_step(primary_.environment, step) : participant_.handle_step(step);
   });
   dispatch_message<ResolutionRequest>(message, [&](const auto& request) {
     if (!is_backlogged) {

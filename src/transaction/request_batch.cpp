@@ -103,7 +103,7 @@ bool RequestBatch::execute_local_request(const QueuedRequest& queued, const Boun
     return false;
   }
   const ExecutionOutput& output = evaluator.get_output();
-  const TransactionResult result{evaluator.get_failure(), {}, output.results.get_view()};
+  const ReplyContent result{evaluator.get_failure(), {}, output.results.get_view()};
   if (identity) {
     outcomes_.finish_write(requesters, *identity, result, {output.write_set.get_view()});
   } else {

@@ -74,7 +74,9 @@ void RunningTransaction::handle_vote(const Vote& vote) {
   // Workers install a view at different times, so a vote may come from another generation.
   const bool is_other_generation = vote.step_kind != StepKind::kProbe &&
                                    vote.epoch.generation != primary_.state.get_epoch().generation;
-  if (vote.kind == VoteKind::kRetry || is_other_generation) {
+  if (vote.kind == VoteKind::kOverloaded) {
+    refuse_for_full_queue();
+  } else if (vote.kind == VoteKind::kRetry || is_other_generation) {
     retry_attempt();
   } else if (vote.kind == VoteKind::kStaleHint) {
     refuse(RefusalReason::kStaleHint, vote.failure.status, vote.failure.operation_index);
@@ -346,11 +348,16 @@ void RunningTransaction::wait_for_key(std::uint64_t key_hash) {
       retry_attempt();
       break;
     case WaitResult::kQueueFull:
-      refuse(RefusalReason::kOverloaded,
-             make_error(ErrorCode::kOverloaded, "a key of partition {} has max_lock_waiters ({})",
-                        primary_.id, environment_.settings.max_lock_waiters));
+      refuse_for_full_queue();
       break;
   }
+}
+
+void RunningTransaction::refuse_for_full_queue() {
+  refuse(RefusalReason::kOverloaded,
+         make_error(ErrorCode::kOverloaded,
+                    "the queue for a key of the transaction is full; max_lock_waiters is {}",
+                    environment_.settings.max_lock_waiters));
 }
 
 void RunningTransaction::retry_attempt() {

@@ -54,9 +54,10 @@ struct StepRequest {
 };
 
 enum class VoteKind : std::uint8_t {
-  kEvaluated,  // A locking step holds its locks even if it has a failure.
-  kRetry,      // The step lost a lock conflict, or this worker cannot run it now.
-  kStaleHint,  // For the operation of `failure`.
+  kEvaluated,   // A locking step holds its locks even if it has a failure.
+  kRetry,       // The step lost a lock conflict, or this worker cannot run it now.
+  kOverloaded,  // The queue of one of its keys is full.
+  kStaleHint,   // For the operation of `failure`.
 };
 
 struct Vote {

@@ -5,6 +5,23 @@
 #include "common/errors.h"
 
 namespace tessdb {
+namespace {
+
+// Returns true if an operation uses a result from another partition.
+bool imports_results(const BoundProgram& program) {
+  const std::span<const OperationRoute> routes = program.get_routes();
+  for (std::size_t index = 0; index < routes.size(); ++index) {
+    for (const std::uint32_t dependency : program.get_program().operations[index].dependencies) {
+      if (!routes[dependency].is_reference &&
+          routes[dependency].partition != routes[index].partition) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+}  // namespace
 
 TransactionPlan::TransactionPlan(ByteView payload, InternedProgram& program)
     : program_(program.shared_from_this()) {
@@ -84,7 +101,7 @@ Status TransactionPlan::bind_program(const PrimaryPartition& home) {
                                               home.environment.topology, bound_program_));
   const std::span<const PartitionId> partitions = bound_program_.get_partitions();
   participants_.assign(partitions.begin(), partitions.end());
-  if (bound_program_.get_home() != home_) {
+  if (bound_program_.get_home() != home_ && imports_results(bound_program_)) {
     last_participant_ = bound_program_.get_home();
   }
   return {};

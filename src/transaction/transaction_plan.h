@@ -33,9 +33,9 @@ class TransactionPlan {
   [[nodiscard]] std::span<const PartitionId> get_participants() const {
     return {participants_.data(), participants_.size()};
   }
-  // Returns the partition of the program's home operations if it is not the home in the
-  // transaction's ID, as after a corrected hint. It needs the results of all other partitions, so
-  // the ID's home is then an ordinary participant.
+  // Returns the partition of the program's home operations if they need results from other
+  // partitions and it is not the home in the transaction's ID, as after a corrected hint. The ID's
+  // home is then an ordinary participant.
   [[nodiscard]] std::optional<PartitionId> get_last_participant() const {
     return last_participant_;
   }

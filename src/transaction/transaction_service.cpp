@@ -252,7 +252,7 @@ void TransactionService::handle_notification(const Message& message) {
     replica->server->handle_notification(message);
   } else {
     dispatch_message<StepRequest>(
-        message, [&](const StepRequest& step) { send_retry_vote(*environment_, step); });
+        message, [&](const StepRequest& step) { decline_step(*environment_, step); });
   }
 }
 

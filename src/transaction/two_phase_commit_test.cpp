@@ -76,6 +76,29 @@ TEST_F(TwoPhaseCommitTest, WaitersRunInArrivalOrder) {
   EXPECT_THAT(get_values(debits[2]), ElementsAre(123));
 }
 
+TEST_F(TwoPhaseCommitTest, WaiterThatTakesNoLockOvertakesWaitingPrepares) {
+  hold_messages<Resolution>();
+  for (const std::int64_t source : {ids[0], ids[1], ids[3]}) {
+    send_program(make_transfer(source, ids[2], 10));
+  }
+  const RequestId debit = send_program(make_debit(ids[2], 1));
+  release_held_frames();
+  EXPECT_THAT(get_values(debit), ElementsAre(109));
+  EXPECT_THAT(read_balances(), ElementsAre(90, 90, 129, 90));
+}
+
+TEST_F(TwoPhaseCommitTest, AnyParticipantCanBeTheUnlockedHome) {
+  hold_messages<Vote>();
+  TestRequest request = build_request(make_transfer(ids[0], ids[2], 30));
+  request.fields.header.partition = {2};
+  request.fields.identity = allocate_identity({2});
+  const RequestId transfer = send_request(request);
+  EXPECT_THAT(get_values(send_program(make_debit(ids[2], 10))), ElementsAre(90));
+  release_held_frames();
+  EXPECT_THAT(get_values(transfer), ElementsAre(70));
+  EXPECT_EQ(read_balances()[2], 120);
+}
+
 TEST_F(TwoPhaseCommitTest, WaiterIsRefusedAtItsDeadline) {
   hold_messages<Resolution>();
   send_program(make_transfer(ids[0], ids[2], 30));

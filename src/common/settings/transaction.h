@@ -55,7 +55,8 @@ struct TransactionSettings {
           "Total request size of those transactions");
     visit("pending_reply_bytes", pending_reply_bytes,
           "Replies of a partition that wait for replication or durability");
-    visit("max_lock_waiters", max_lock_waiters, "Transactions that wait for one key");
+    visit("max_lock_waiters", max_lock_waiters,
+          "Transactions that wait for one key; 1/64 as many may wait to prepare it");
     visit("retry_backoff", retry_backoff,
           "First delay before a transaction that lost a lock conflict runs again");
     visit("resolve_interval", resolve_interval,
