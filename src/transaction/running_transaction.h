@@ -75,6 +75,7 @@ class RunningTransaction {
   void finish_read();
 
   void wait_for_key(std::uint64_t key_hash);
+  void refuse_for_full_queue();
   void retry_attempt();
   void abandon_stalled_attempt();
   void abort_attempt();
