@@ -15,6 +15,7 @@ BUILD_PACKAGES=(
   libfmt-dev
   libgmock-dev
   libgtest-dev
+  libroaring-dev
   libspdlog-dev
   libssl-dev
   libtomlplusplus-dev
