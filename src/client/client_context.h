@@ -42,6 +42,7 @@ struct ClientContext {
   TimePoint now{};
   Epoch latest_epoch{};     // The highest that any node has reported.
   Epoch last_seen_epoch{};  // The highest of any transaction's result.
+  Epoch durable_epoch{};    // The highest that any node has reported durable.
   bool is_closing = false;
 };
 

@@ -13,17 +13,21 @@ void EpochWatcher::watch_epoch(Epoch epoch, bool waits_while_pending,
 }
 
 void EpochWatcher::handle_notification(const EpochNotification& notification) {
+  if (!notification.is_serving) {
+    return;
+  }
+  // Nodes learn the durable epoch at different times, but a client's answers never go back.
+  context_.durable_epoch = std::max(context_.durable_epoch, notification.durable);
   const std::optional<View>& view = views_.get_view();
   // Without the restart epochs up to the durable epoch, a lost epoch would appear durable.
-  if (!notification.is_serving || !view ||
-      view->get_generation() < notification.durable.generation) {
+  if (!view || view->get_generation() < context_.durable_epoch.generation) {
     return;
   }
   for (Waiter& waiter : std::exchange(waiters_, {})) {
-    Answer answer{notification.durable, EpochStatus::kPending};
+    Answer answer{context_.durable_epoch, EpochStatus::kPending};
     if (is_epoch_lost(view->restart_epochs, waiter.epoch)) {
       answer.status = EpochStatus::kLost;
-    } else if (waiter.epoch <= notification.durable) {
+    } else if (waiter.epoch <= context_.durable_epoch) {
       answer.status = EpochStatus::kDurable;
     }
     if (answer.status == EpochStatus::kPending && waiter.waits_while_pending) {

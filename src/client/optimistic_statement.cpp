@@ -21,17 +21,13 @@ void visit_expressions(Operation& operation, const Visitor& visit) {
   visit(operation.row_limit);
 }
 
-void renumber_references(Expression& expression, std::uint32_t operation_offset,
-                         std::uint32_t parameter_offset) {
-  std::vector<ExpressionNode> nodes = expression.get_nodes();
-  for (ExpressionNode& node : nodes) {
-    if (node.opcode == Opcode::kParameter) {
-      node.index += parameter_offset;
-    } else if (node.opcode == Opcode::kResult || node.opcode == Opcode::kResultRowCount) {
-      node.index += operation_offset;
-    }
-  }
-  expression = Expression(std::move(nodes));
+template <typename Modifier>
+void modify_nodes(Operation& operation, const Modifier& modify) {
+  visit_expressions(operation, [&](Expression& expression) {
+    std::vector<ExpressionNode> nodes = expression.get_nodes();
+    std::ranges::for_each(nodes, modify);
+    expression = Expression(std::move(nodes));
+  });
 }
 
 // Returns null unless `expression` is a literal or a parameter.
@@ -141,14 +137,29 @@ void OptimisticStatement::append(const OptimisticStatement& other) {
   const std::uint32_t operation_offset = program.operations.size();
   const std::uint32_t parameter_offset = parameters.size();
   for (const Operation& operation : other.program.operations) {
-    visit_expressions(program.operations.emplace_back(operation), [&](Expression& expression) {
-      renumber_references(expression, operation_offset, parameter_offset);
+    modify_nodes(program.operations.emplace_back(operation), [&](ExpressionNode& node) {
+      if (node.opcode == Opcode::kParameter) {
+        node.index += parameter_offset;
+      } else if (node.opcode == Opcode::kResult || node.opcode == Opcode::kResultRowCount) {
+        node.index += operation_offset;
+      }
     });
   }
   if (!program.home_operation && other.program.home_operation) {
     program.home_operation = operation_offset + *other.program.home_operation;
   }
   parameters.insert(parameters.end(), other.parameters.begin(), other.parameters.end());
+}
+
+void OptimisticStatement::replace_parameters_with_literals() {
+  for (Operation& operation : program.operations) {
+    modify_nodes(operation, [this](ExpressionNode& node) {
+      if (node.opcode == Opcode::kParameter) {
+        node = {Opcode::kLiteral, 0, parameters[node.index]};
+      }
+    });
+  }
+  parameters.clear();
 }
 
 OptimisticStatement combine_dependencies(std::span<const OptimisticStatement> buffered,

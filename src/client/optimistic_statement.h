@@ -20,6 +20,7 @@ struct OptimisticStatement {
   [[nodiscard]] bool has_only_known_tables(const Catalog& catalog) const;
   // Appends the operations and parameters of `other`, and renumbers its references to them.
   void append(const OptimisticStatement& other);
+  void replace_parameters_with_literals();
 
   Program program;
   std::vector<Value> parameters;

@@ -140,7 +140,7 @@ void ProgramCall::append_transaction(Buffer& output, const RequestHeader& header
                          .hints = hints_,
                          .read_set = arguments.substr(0, read_set_size_),
                          .parameters = {arguments.substr(read_set_size_)}};
-  if (request.program_id == kInlineProgramId) {
+  if (request.program_id == kInlineProgramId && operation_count_ > 0) {
     request.inline_program = program_->source.get_encoding();
   }
   if (target.is_write) {
@@ -184,6 +184,12 @@ void ProgramCall::handle_catalog_refresh() {
 
 void ProgramCall::handle_hints(const Status& status) {
   status.is_ok() ? client_.scheduler.enqueue(*this) : abandon(status);
+}
+
+void ProgramCall::handle_success(Epoch epoch) {
+  if (options_.waits_for_durability && target.is_write) {
+    client_.context.durable_epoch = std::max(client_.context.durable_epoch, epoch);
+  }
 }
 
 void ProgramCall::release() {

@@ -31,6 +31,7 @@ class ProgramCall final : public TransactionCall,
   void handle_refusal(const Refusal& refusal) override;
   void handle_catalog_refresh() override;
   void handle_hints(const Status& status) override;
+  void handle_success(Epoch epoch) override;
   void release() override;
 
   void prepare_and_submit();

@@ -86,10 +86,11 @@ void Router::poll() {
   if (context_.now < next_poll_time_) {
     return;
   }
+  const Duration lateness = context_.now - next_poll_time_;
   bool needs_check = false;
   bool has_unreachable_link = false;
   for (WorkerLink& link : links_) {
-    extend_probe_during_upload(link);
+    extend_probe(link, lateness);
     needs_check |=
         link.state == State::kReachable ? check_reachable_link(link) : check_failed_link(link);
     has_unreachable_link |= link.state == State::kUnreachable;
@@ -100,9 +101,11 @@ void Router::poll() {
   next_poll_time_ = needs_check ? context_.now + context_.options.probe_delay : kNever;
 }
 
-// A probe that is queued behind a large request has not reached the worker yet.
-void Router::extend_probe_during_upload(WorkerLink& link) {
+// The worker is not blamed for the time in which this client was paused or busy, nor for the time
+// in which the probe is queued behind a large request.
+void Router::extend_probe(WorkerLink& link, Duration poll_lateness) {
   if (link.probe_time != kNever) {
+    link.probe_time = std::min(link.probe_time + poll_lateness, context_.now);
     const std::size_t queued_bytes = context_.transport.get_queued_bytes(link.endpoint);
     if (queued_bytes < std::exchange(link.queued_bytes, queued_bytes)) {
       link.probe_time = context_.now;
@@ -118,7 +121,6 @@ bool Router::check_reachable_link(WorkerLink& link) {
       context_.now - link.silence_start >= context_.options.probe_delay) {
     send_probe(link);
     views_.verify_subscriptions();
-    // Counting from the probe keeps a pause of this client from being blamed on the worker.
     if (context_.now - link.probe_time >= context_.options.link_timeout) {
       link.state = State::kUnreachable;
     }

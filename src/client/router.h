@@ -81,7 +81,7 @@ class Router {
   // Both return true if the link needs further checks.
   bool check_reachable_link(WorkerLink& link);
   bool check_failed_link(WorkerLink& link);
-  void extend_probe_during_upload(WorkerLink& link);
+  void extend_probe(WorkerLink& link, Duration poll_lateness);
   void update_routes();
   WorkerLink* choose_link(PartitionId partition, WorkerLink& primary_link);
 

@@ -79,6 +79,7 @@ void ScanManager::open_scan(const std::vector<ScanQuery>& queries,
   }
   scan->open_deadline = context_.compute_deadline();
   scan->open_callback = std::move(callback);
+  next_poll_time_ = context_.now;  // Abandoned scans count toward the servers' limit.
   fetch_catalog_and_open(scan);
 }
 

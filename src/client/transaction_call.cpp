@@ -77,6 +77,7 @@ void TransactionCall::handle_execute_reply(ExecuteReply& reply) {
       return handle_failure(std::move(status));
     }
     result_.encoded_results_ = reply.results.bytes;
+    handle_success(reply.epoch);
   } else if (reply.failed_operation_index != kNoOperationIndex) {
     result_.summary_.failed_operation = reply.failed_operation_index;
   }

@@ -20,6 +20,8 @@ class TransactionCall : public Request {
  protected:
   virtual void append_transaction(Buffer& output, const RequestHeader& header,
                                   WorkerLink& link) = 0;
+  // Called before the callback of a transaction that succeeded.
+  virtual void handle_success(Epoch /*epoch*/) {}
   // Called after the callback. It may destroy or reuse the call.
   virtual void release() = 0;
 

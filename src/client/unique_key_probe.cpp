@@ -3,19 +3,6 @@
 #include <algorithm>
 
 namespace tessdb {
-namespace {
-
-Expression replace_parameters(const Expression& expression, const std::vector<Value>& parameters) {
-  std::vector<ExpressionNode> nodes = expression.get_nodes();
-  for (ExpressionNode& node : nodes) {
-    if (node.opcode == Opcode::kParameter) {
-      node = {Opcode::kLiteral, 0, parameters[node.index]};
-    }
-  }
-  return Expression(std::move(nodes));
-}
-
-}  // namespace
 
 std::optional<UniqueKeyProbe> UniqueKeyProbe::find_next(std::span<OptimisticStatement> statements,
                                                         const Catalog& catalog) {
@@ -35,6 +22,8 @@ std::optional<UniqueKeyProbe> UniqueKeyProbe::find_next(std::span<OptimisticStat
       for (const OptimisticStatement& earlier : probe.get_earlier_statements()) {
         if (std::ranges::any_of(earlier.program.operations,
                                 std::bind_front(&UniqueKeyProbe::can_change_key, &probe))) {
+          // The probe copies the key, and replacing the key could leave a parameter unused.
+          statements[index].replace_parameters_with_literals();
           return probe;
         }
       }
@@ -55,10 +44,7 @@ bool UniqueKeyProbe::can_change_key(const Operation& operation) const {
 }
 
 OptimisticStatement UniqueKeyProbe::build_statement() const {
-  std::vector<Expression> key_values;
-  for (const Expression& value : operation_->key.values) {
-    key_values.push_back(replace_parameters(value, statements_.back().parameters));
-  }
+  const std::vector<Expression>& key_values = operation_->key.values;
   Expression has_key = true;
   for (std::size_t index = 0; index < std::min(key_values.size(), key_->columns.size()); ++index) {
     has_key = has_key && new_column(key_->columns[index]) == key_values[index];

@@ -1,0 +1,106 @@
+#include <poll.h>
+
+#include <atomic>
+#include <future>
+#include <latch>
+#include <thread>
+
+#include "cluster_fixture.h"
+#include "config/config_file.h"
+#include "security/credentials.h"
+
+namespace tessdb {
+namespace {
+
+using enum ErrorCode;
+using ConnectionTest = ClusterFixture;
+
+TEST_F(ConnectionTest, ConnectsThroughOneAddress) {
+  insert_accounts(20);
+  const ClusterConfig config = *load_config(std::getenv("TESSDB_TEST_CONFIG"));
+  const std::string address =
+      config.processes[1].host + ":" + std::to_string(config.processes[1].port);
+  const Credentials credentials{"admin", load_client_credentials(config.security)->password};
+  client_ = *Client::connect({address}, credentials);
+  EXPECT_EQ(sum_balances(), 2000);
+
+  EXPECT_EQ(Client::connect({address}, Credentials{"admin", "wrong"}).get_code(), kUnauthenticated);
+  EXPECT_THAT(Client::connect({"127.0.0.1"}, credentials), HasError(kInvalidArgument, "HOST:PORT"));
+  EXPECT_THAT(Client::connect({address}, credentials, {.probe_delay = 0s}),
+              HasError(kInvalidArgument, "probe_delay"));
+  EXPECT_THAT(Client::connect("absent.toml").get_status().get_message(),
+              testing::HasSubstr("absent.toml"));
+}
+
+TEST_F(ConnectionTest, ThreadsShareAClientWhileScansSeeExactSums) {
+  constexpr int kThreadCount = 4;
+  constexpr int kTransferCount = 1000;
+  insert_accounts(1000);
+  const PreparedTransaction transfer = make_transfer();
+  std::latch completions(kThreadCount * kTransferCount);
+  const auto check_result = [&completions](const TransactionResult& result) {
+    EXPECT_THAT(result, IsOk());
+    completions.count_down();
+  };
+  std::vector<std::jthread> threads(kThreadCount);
+  for (int index = 0; index < kThreadCount; ++index) {
+    threads[index] = std::jthread([&, index] {
+      for (int id = 0; id < kTransferCount; ++id) {
+        client_->execute_async(transfer, {id, (7 * id + index) % 1000, id % 20}, {}, check_result);
+      }
+    });
+  }
+  do {
+    EXPECT_EQ(sum_balances(), 100'000);
+  } while (!completions.try_wait());
+  const std::vector<ReplicaComparison> comparisons = *client_->compare_replicas();
+  EXPECT_EQ(comparisons.size(), client_->get_partition_count());
+  EXPECT_THAT(comparisons, testing::Each(testing::Field(&ReplicaComparison::is_identical, true)));
+}
+
+TEST_F(ConnectionTest, BlockingCallInACallbackFails) {
+  std::promise<ErrorCode> code;
+  client_->execute_async(make_read({1}), {}, {}, [&](const TransactionResult& /*result*/) {
+    code.set_value(client_->execute(make_read({1})).get_code());
+  });
+  EXPECT_EQ(code.get_future().get(), kFailedPrecondition);
+  client_.reset();
+}
+
+TEST_F(ConnectionTest, DestructorCompletesEveryCall) {
+  std::atomic<int> completed_count = 0;
+  for (int id = 0; id < 1000; ++id) {
+    client_->execute_async(make_insert(id, "balance", 1), {}, {.waits_for_durability = true},
+                           [&](const TransactionResult& result) {
+                             EXPECT_THAT(result.get_code(),
+                                         testing::AnyOf(kOk, kCancelled, kOutcomeUnknown));
+                             ++completed_count;
+                           });
+  }
+  client_.reset();
+  EXPECT_EQ(completed_count, 1000);
+}
+
+TEST_F(ConnectionTest, CallerDrivenClientRunsInAnotherEventLoop) {
+  client_ = connect({.threading = Threading::kCallerDriven});
+  int completed_count = 0;
+  for (int id = 0; id < 500; ++id) {
+    client_->execute_async(make_insert(id, "balance", 2), {}, {},
+                           [&, id](const TransactionResult& result) {
+                             EXPECT_EQ(result.get_id()->home, client_->locate_key({id}).partition);
+                             ++completed_count;
+                           });
+  }
+  EXPECT_EQ(completed_count, 0);
+  while (completed_count < 500) {
+    pollfd descriptor{.fd = client_->get_descriptor(), .events = POLLIN};
+    const auto now = std::chrono::steady_clock::now();
+    const auto wake_time = std::clamp(client_->get_next_poll_time(), now, now + 1h);
+    ::poll(&descriptor, 1, std::chrono::ceil<std::chrono::milliseconds>(wake_time - now).count());
+    client_->poll();
+  }
+  EXPECT_EQ(sum_balances(), 1000);
+}
+
+}  // namespace
+}  // namespace tessdb

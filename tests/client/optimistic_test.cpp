@@ -1,0 +1,141 @@
+#include <thread>
+
+#include "cluster_fixture.h"
+
+namespace tessdb {
+namespace {
+
+using enum ErrorCode;
+
+class OptimisticTest : public ClusterFixture {
+ protected:
+  static Program make_credit(KeySelector key) {
+    return make_update(std::move(key), "balance", column("balance") + 1);
+  }
+
+  // Checks that `write` by another transaction invalidates `read`, for a read and for the commit.
+  void expect_conflict(const Program& read, const Program& write) {
+    OptimisticTransaction reader(*client_);
+    OptimisticTransaction writer(*client_);
+    EXPECT_NE(reader.execute(read).get_code(), kConflict);
+    EXPECT_NE(writer.execute(read).get_code(), kConflict);
+    ASSERT_THAT(client_->execute(write), IsOk());
+    EXPECT_EQ(reader.execute(make_read({500})).get_code(), kConflict);
+    EXPECT_EQ(reader.commit().get_code(), kConflict);
+    writer.write(make_insert(500, "balance", 1));
+    EXPECT_EQ(writer.commit().get_code(), kConflict);
+    EXPECT_TRUE(read_value({500}).is_null());
+  }
+};
+
+TEST_F(OptimisticTest, ValidatesRowsAbsencesPrefixesUniqueKeysAndFailedStatements) {
+  insert_accounts(2);
+  expect_conflict(make_read({0}), make_credit({0}));
+  expect_conflict(make_read({7}), make_insert(7, "balance", 1));
+  expect_conflict(make_read(by_phone("+1")), make_update({1}, "phone", "+1"));
+  Program read_calls;
+  read_calls.read("call", by_prefix({1}));
+  Program insert_call;
+  insert_call.insert("call", {1, 1});
+  expect_conflict(read_calls, insert_call);
+  Program erase_call;
+  erase_call.erase("call", {1, 1});
+  expect_conflict(insert_call, erase_call);
+}
+
+TEST_F(OptimisticTest, SeesItsOwnWritesAndHidesThemUntilTheCommit) {
+  insert_accounts(2);
+  OptimisticTransaction transaction(*client_);
+  transaction.write(make_transfer(), {0, 1, 30});
+  Program charge;
+  const auto debit = charge.update("account", {parameter(0)})
+                         .set("balance", column("balance") - parameter(1))
+                         .returning_columns({"balance"});
+  charge.insert("call", {parameter(0), 1}).set("seconds", debit.get_result(0));
+  const TransactionResult result = transaction.execute(charge, {1, 5});
+  EXPECT_EQ(result.size(), 2);
+  EXPECT_EQ(result[debit].get_value(0), 125);
+
+  const TransactionResult repeated = transaction.execute(charge, {1, 5});
+  EXPECT_EQ(repeated.get_code(), kDuplicateKey);
+  EXPECT_EQ(repeated.get_failed_operation(), 1);
+  EXPECT_THAT(transaction.execute(charge, {1}), HasError(kInvalidArgument, "parameter count"));
+  Program read_calls;
+  read_calls.read("call", by_prefix({1})).returning_columns({"seconds"});
+  EXPECT_EQ(get_first_value(transaction.execute(read_calls)), 125);
+
+  EXPECT_EQ(read_value({1}), 100);
+  ASSERT_THAT(transaction.commit(), IsOk());
+  EXPECT_EQ(read_value({0}), 70);
+  EXPECT_EQ(read_value({1}), 125);
+}
+
+TEST_F(OptimisticTest, SeesItsOwnWritesThroughUniqueKeys) {
+  insert_accounts(2);
+  OptimisticTransaction transaction(*client_);
+  const auto find_id = [&](const std::string& phone) {
+    return get_first_value(
+        transaction.execute(make_read(by_unique_key("phone", {parameter(0)}), "id"), {phone}));
+  };
+  transaction.write(make_insert(7, "phone", "+1"));
+  EXPECT_EQ(find_id("+1"), 7);
+  EXPECT_EQ(find_id(make_phone(0)), 0);
+  transaction.write(make_update({0}, "phone", "+2"));
+  EXPECT_TRUE(find_id(make_phone(0)).is_null());
+  transaction.write(make_update(by_phone("+1"), "phone", make_phone(0)));
+  transaction.write(make_credit(by_phone(make_phone(0))));
+  EXPECT_EQ(transaction.execute(make_insert(8, "phone", "+2")).get_code(), kDuplicateKey);
+  transaction.write(make_credit(by_phone("+2")));
+  ASSERT_THAT(transaction.commit(), IsOk());
+  EXPECT_EQ(read_value({7}), 1);
+  EXPECT_EQ(read_value({0}), 101);
+}
+
+TEST_F(OptimisticTest, UnreadUpdateDoesNotConflict) {
+  insert_accounts(2);
+  OptimisticTransaction transaction(*client_);
+  transaction.write(make_credit({0}));
+  ASSERT_THAT(transaction.execute(make_read({1})), IsOk());
+  ASSERT_THAT(client_->execute(make_credit({0})), IsOk());
+  EXPECT_THAT(transaction.commit(), IsOk());
+  EXPECT_EQ(read_value({0}), 102);
+}
+
+TEST_F(OptimisticTest, ReadOnlyCommitWithAnIdHasAnOutcome) {
+  const TransactionId id = *client_->create_transaction_id();
+  OptimisticTransaction transaction(*client_, {.id = id});
+  ASSERT_THAT(transaction.execute(make_read({1})), IsOk());
+  ASSERT_THAT(transaction.commit(), IsOk());
+  EXPECT_EQ(*client_->get_outcome(id), Outcome::kCommitted);
+}
+
+TEST_F(OptimisticTest, RetriedIncrementsAreSerializable) {
+  insert_accounts(6, 0);
+  const auto increment_all = [](OptimisticTransaction& transaction) {
+    std::optional<std::int64_t> expected_balance;
+    for (int id = 0; id < 6; ++id) {
+      const TransactionResult result = transaction.execute(make_read({parameter(0)}), {id});
+      if (!result.is_ok()) {
+        return result.get_status();
+      }
+      const std::int64_t balance = result[0].get_value(0).get_int64();
+      EXPECT_EQ(balance, expected_balance.value_or(balance)) << "a read saw half of a commit";
+      expected_balance = balance;
+      transaction.write(make_update({parameter(0)}, "balance", parameter(1)), {id, balance + 1});
+    }
+    return Status();
+  };
+  std::vector<std::jthread> threads(4);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (int count = 0; count < 20; ++count) {
+        EXPECT_THAT(client_->run_optimistic(increment_all), IsOk());
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(sum_balances(), 6 * 4 * 20);
+}
+
+}  // namespace
+}  // namespace tessdb

@@ -1,0 +1,34 @@
+"""Runs the client library's C++ tests and its example against real clusters."""
+
+import os
+
+import pytest
+
+from harness.programs import BUILD_DIRECTORY, run_program
+
+
+def run_cluster_tests(cluster, test_filter):
+    result = run_program(
+        [BUILD_DIRECTORY / "client_cluster_test", f"--gtest_filter={test_filter}"],
+        env={**os.environ, "TESSDB_TEST_CONFIG": str(cluster.config_path)})
+    assert "[       OK ]" in result.stdout
+
+
+@pytest.mark.parametrize("node_count, replica_count, worker_count", [
+    pytest.param(4, 2, 1, marks=pytest.mark.sanitizer), (2, 2, 4), (6, 3, 1), (3, 3, 4)])
+def test_library(start_cluster, node_count, replica_count, worker_count):
+    cluster = start_cluster(node_count=node_count, replica_count=replica_count,
+                            worker_count=worker_count)
+    run_cluster_tests(cluster, "-MemoryLimitTest.*")
+
+
+@pytest.mark.parametrize("worker_count", [1, 4])
+def test_memory_limit(start_cluster, worker_count):
+    cluster = start_cluster(node_count=2, worker_count=worker_count,
+                            settings={"transaction.memory_limit_bytes": "64MiB"})
+    run_cluster_tests(cluster, "MemoryLimitTest.*")
+
+
+def test_reserve_credit_example(cluster):
+    result = run_program([BUILD_DIRECTORY / "reserve_credit", cluster.config_path])
+    assert result.stdout == "call 1: granted 60\ncall 2: granted 40\ncall 3: no credit\n"
