@@ -1,0 +1,54 @@
+"""A full, stalled or failing disk causes no false "durable", and no outage while a peer is left."""
+
+import time
+
+import pytest
+
+from harness.power import LoopDisk
+from harness.waiting import wait_until
+from power.steps import get_durable_epoch, kill_peers, start_until_live, wait_for_durable_epochs
+
+REVERSIBLE_FAULTS = [LoopDisk.exhaust_space, LoopDisk.stall_writes]
+NO_CHECKPOINTS = {"durability.checkpoint_interval": "3600s"}  # They would free disk space.
+
+
+def wait_for_eviction(cluster, node_id):
+    cluster.wait_for_status(lambda status: status["nodes"][node_id - 1]["state"] != "live",
+                            f"the eviction of node {node_id}")
+    wait_for_durable_epochs(cluster, 50)
+
+
+@pytest.mark.parametrize("inject_fault", REVERSIBLE_FAULTS)
+def test_a_node_with_a_bad_disk_is_evicted_and_later_rejoins(with_power_control, inject_fault):
+    with with_power_control(NO_CHECKPOINTS, expect_recovery=False,
+                            allow_errors=False) as (cluster, power):
+        with inject_fault(power.disks[1]):
+            wait_for_eviction(cluster, 1)
+        kill_peers(cluster, 1)
+
+
+def test_a_node_with_io_errors_is_evicted_and_rejoins_after_a_restart(with_power_control):
+    with with_power_control(expect_recovery=False, allow_errors=False) as (cluster, power):
+        power.disks[1].shut_down()
+        wait_for_eviction(cluster, 1)
+        cluster.kill_nodes(1)
+        power.disks[1].remount()
+        cluster.start_nodes(1)
+        kill_peers(cluster, 1)
+
+
+@pytest.mark.parametrize("inject_fault", REVERSIBLE_FAULTS)
+def test_a_bad_disk_of_the_last_replica_stops_writes_until_repaired(with_power_control,
+                                                                    inject_fault):
+    with with_power_control(NO_CHECKPOINTS, expect_recovery=False) as (cluster, power):
+        kill_peers(cluster, 1)
+        with inject_fault(power.disks[1]):
+            wait_until(lambda: cluster.sum_metric("disk_unhealthy"), "the disk to be unhealthy")
+            time.sleep(0.5)
+            durable_epoch = get_durable_epoch(cluster.get_status())
+            wait_until(lambda: "refusing writes" in cluster.get_log_path(3).read_text(),
+                       "the write refusal")
+            status = cluster.get_status()
+            assert status["serving"]
+            assert get_durable_epoch(status) == durable_epoch
+        wait_for_durable_epochs(cluster)
