@@ -99,13 +99,14 @@ TEST_P(RestartTest, EmptyAndRolledBackVotersChooseNoSecondView) {
   const sim::DiskImage old_image = cluster.get_disk(3).get_image();
   cluster.partition_nodes({0, 1, 3}, {2, 4});
   ASSERT_TRUE(cluster.wait_for_live_nodes({1, 3}, 1s));
+  const std::int64_t view_change_count = cluster.get_counter("view_changes_total");
   cluster.cut_power({0, 1, 3});
   cluster.get_disk(1).set_image({});
   cluster.get_disk(3).set_image(old_image);
   cluster.get_network().heal_partitions();
   cluster.start_nodes({1, 3});
   cluster.run_for(5s);
-  EXPECT_EQ(cluster.get_counter("view_changes_total"), 1);
+  EXPECT_EQ(cluster.get_counter("view_changes_total"), view_change_count);
   EXPECT_THAT(cluster.list_serving({1, 2, 3, 4}), IsEmpty());
 }
 
