@@ -208,7 +208,9 @@ Heartbeat HeartbeatExchange::make_heartbeat(TimePoint now) {
                       .time = now - *start_time_,
                       .has_undecided_vote = peers_.get_self().has_undecided_vote,
                       .report = peers_.get_self().report};
-  if (direct_quorum_time_ >= now - settings_.control_timeout) {
+  // The arbitrator may reach both sides of a split, so its evidence says nothing about either.
+  if (context_.self.node != kArbitratorId &&
+      direct_quorum_time_ >= now - settings_.control_timeout) {
     heartbeat.quorum_age = now - direct_quorum_time_;
   }
   return heartbeat;

@@ -195,6 +195,16 @@ TEST_P(FailoverTest, SplitWithoutAQuorumRefusesAndResumesInTheSameView) {
   EXPECT_EQ(cluster.get_counter("view_changes_total"), 0);
 }
 
+TEST_P(FailoverTest, SplitBetweenGroupsRefusesAlthoughTheArbitratorReachesBothSides) {
+  TestCluster cluster(2, 2, GetParam());
+  cluster.form_cluster();
+  cluster.partition_nodes({1, 2}, {3, 4});
+  EXPECT_TRUE(cluster.wait_until_refusing({1, 2, 3, 4}, 1100ms));
+  EXPECT_FALSE(cluster.wait_until([&] { return !cluster.list_serving({1, 2, 3, 4}).empty(); }, 4s));
+  cluster.get_network().heal_partitions();
+  EXPECT_TRUE(cluster.wait_until_serving({1, 2, 3, 4}, 1s));
+}
+
 TEST_P(FailoverTest, BrokenLinkBetweenAnyTwoNodesRemovesOneOfThem) {
   for (const auto& [sender, receiver] : std::vector<std::pair<std::uint16_t, std::uint16_t>>{
            {1, 2}, {3, 4}, {1, 5}, {6, 2}, {4, 6}}) {
