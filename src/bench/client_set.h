@@ -16,13 +16,19 @@ class ClientSet {
  public:
   Status add_client(const std::string& config_path, const ClientOptions& options);
 
-  // Returns the clients in rotation. The next poll sends the calls that were made on them.
+  // The next poll sends the calls that are made on the returned client.
+  Client& get_client(std::size_t index) {
+    poll_times_[index] = TimePoint::min();
+    return *clients_[index];
+  }
+  // Returns the clients in rotation.
   Client& choose_client() {
     next_index_ = next_index_ + 1 < clients_.size() ? next_index_ + 1 : 0;
-    poll_times_[next_index_] = TimePoint::min();
-    return *clients_[next_index_];
+    return get_client(next_index_);
   }
-  [[nodiscard]] const Client& get_first_client() const { return *clients_.front(); }
+  [[nodiscard]] GroupId find_group(ValueView partition_key) const {
+    return clients_.front()->locate_key({partition_key}).group;
+  }
 
   // Sends calls and runs callbacks. Returns at `deadline` or earlier.
   void poll(TimePoint deadline);

@@ -97,12 +97,27 @@ class WorkloadDriver : public Driver {
     } else if (*verdict != Verdict::kRightAnswer) {
       context_.recorder.record_failure_example(to_string(result.get_code()),
                                                result.get_status().get_message());
+    } else if (last_result_time_ >= next_sample_time_ && result.is_ok() && result.get_id()) {
+      sample_durable_latency(result.get_epoch());
     }
+  }
+
+  void sample_durable_latency(Epoch commit_epoch) {
+    constexpr Duration kSampleInterval = 13ms;  // Shares no factor with the epoch interval.
+    next_sample_time_ = last_result_time_ + kSampleInterval;
+    context_.clients.get_client(0).wait_until_durable_async(
+        commit_epoch, [this, commit_time = last_result_time_](const Status& status) {
+          if (status.is_ok()) {
+            context_.recorder.record_durable_latency(std::chrono::steady_clock::now() -
+                                                     commit_time);
+          }
+        });
   }
 
   std::vector<Request> requests_;
   std::vector<std::uint32_t> free_indexes_;
   TransactionOptions options_;
+  TimePoint next_sample_time_ = context_.thread_index == 0 ? TimePoint() : kNever;
   TimePoint last_result_time_;  // Stands in for the current time, to save a clock read.
 };
 

@@ -19,7 +19,7 @@ using Clock = std::chrono::steady_clock;
 // Bounds a thread's memory under overload.
 constexpr std::size_t kMaxPendingCount = 1 << 18;
 // Makes a thread that is behind its schedule still read replies.
-constexpr std::size_t kMaxBatchSize = 4096;
+constexpr std::size_t kMaxBatchSize = 1024;
 constexpr Duration kMaxPollDuration = 10ms;
 // Time beyond the timeout for which a thread waits for a driver's last transactions.
 constexpr Duration kDrainMargin = 5s;

@@ -31,6 +31,8 @@ void RunStatistics::merge_statistics(const RunStatistics& other) {
   }
   warm_up.merge_statistics(other.warm_up);
   dropped.merge_statistics(other.dropped);
+  subset.merge_statistics(other.subset);
+  durable_latency.merge_samples(other.durable_latency);
   last_completion_time = std::max(last_completion_time, other.last_completion_time);
   failure_examples.insert(other.failure_examples.begin(), other.failure_examples.end());
 }

@@ -35,6 +35,7 @@ struct RunStatistics {
   Statistics warm_up;
   Statistics dropped;  // Transactions that the generator did not start, or stopped waiting for.
   Statistics subset;   // Of those transactions of `by_type` that the driver selects.
+  LatencyHistogram durable_latency;  // From acknowledgement to durability, of sampled commits.
   TimePoint last_completion_time;
   // The first message for each kind of error or wrong answer.
   std::map<std::string, std::string, std::less<>> failure_examples;
@@ -78,6 +79,7 @@ class Recorder {
   void record_transaction(std::size_t type_index, TimePoint scheduled_time, TimePoint now,
                           Verdict verdict, bool is_in_subset = false);
   void record_dropped_transaction(Duration age, Verdict verdict);
+  void record_durable_latency(Duration latency) { run_.durable_latency.record_latency(latency); }
   void record_failure_example(std::string_view kind, std::string_view message);
 
   // Passes the current interval to the collector if it has ended.

@@ -5,6 +5,13 @@
 namespace tessdb::bench {
 namespace {
 
+Json describe_latency(const LatencyHistogram& latency) {
+  return {{"p50", to_milliseconds(latency.get_quantile(0.5))},
+          {"p99", to_milliseconds(latency.get_quantile(0.99))},
+          {"p999", to_milliseconds(latency.get_quantile(0.999))},
+          {"max", to_milliseconds(latency.get_maximum())}};
+}
+
 void print_table_row(std::string_view name, const Json& statistics) {
   fmt::print("{:<24}{:>12}", name, statistics["count"].dump());
   for (const Json& milliseconds : statistics["latency_ms"]) {
@@ -26,17 +33,12 @@ void print_latency_table(const Json& report) {
 }  // namespace
 
 Json describe_statistics(const Statistics& statistics) {
-  const LatencyHistogram& latency = statistics.latency;
   return {{"count", statistics.completed_count},
           {"error_count", statistics.error_count},
           {"unknown_count", statistics.unknown_count},
           {"wrong_answer_count", statistics.wrong_answer_count},
           {"late_count", statistics.late_count},
-          {"latency_ms",
-           {{"p50", to_milliseconds(latency.get_quantile(0.5))},
-            {"p99", to_milliseconds(latency.get_quantile(0.99))},
-            {"p999", to_milliseconds(latency.get_quantile(0.999))},
-            {"max", to_milliseconds(latency.get_maximum())}}}};
+          {"latency_ms", describe_latency(statistics.latency)}};
 }
 
 Json make_report(const LoadOptions& options, const LoadResult& result,
@@ -59,6 +61,9 @@ Json make_report(const LoadOptions& options, const LoadResult& result,
                  {"duration_seconds", seconds}};
   report.update(describe_statistics(total));
   report["longest_stall_ms"] = to_milliseconds(total.latency.get_maximum());
+  if (run.durable_latency.get_sample_count() > 0) {
+    report["durable_latency_ms"] = describe_latency(run.durable_latency);
+  }
   report["dropped_count"] = run.dropped.error_count;
   report["failure_examples"] = run.failure_examples;
   report["transactions"] = transactions;
@@ -82,7 +87,7 @@ void print_report(const Json& report, bool is_json) {
   for (const auto& field : fields.items()) {
     const Json& value = field.value();
     if (!value.is_null()) {
-      fmt::print("{:<27} {}\n", field.key().substr(1),
+      fmt::print("{:<29} {}\n", field.key().substr(1),
                  value.is_string() ? value.get<std::string>() : value.dump());
     }
   }

@@ -57,9 +57,7 @@ Request TelcoDriver::draw_hot_row_request(TimePoint scheduled_time) {
   return request;
 }
 
-GroupId TelcoDriver::find_group(ValueView key) const {
-  return context_.clients.get_first_client().locate_key({key}).group;
-}
+GroupId TelcoDriver::find_group(ValueView key) const { return context_.clients.find_group(key); }
 
 bool TelcoDriver::touches_group(const Request& request, GroupId group) const {
   const Subscriber subscriber = request.subscriber;
