@@ -16,6 +16,7 @@ BUILD_PACKAGES=(
   libgmock-dev
   libgtest-dev
   libroaring-dev
+  libpg-query-dev
   libspdlog-dev
   libssl-dev
   libtomlplusplus-dev
@@ -36,11 +37,17 @@ HARNESS_PACKAGES=(
   python3-psutil
 )
 
+POSTGRES_PACKAGES=(postgresql-15 postgresql-client-15)
+
 TEST_PACKAGES=(
   "${HARNESS_PACKAGES[@]}"
+  "${POSTGRES_PACKAGES[@]}"
   dpkg-dev
   file
+  libpostgresql-jdbc-java
+  openjdk-17-jdk-headless
   prometheus
+  python3-psycopg
   python3-pytest
   python3-pytest-timeout
   python3-pytest-xdist

@@ -6,6 +6,7 @@ tessdb_add_component(cli DEPENDS
   tessdb_bench
   tessdb_client
   tessdb_config
+  tessdb_gateway
   tessdb_server
 )
 

@@ -12,6 +12,7 @@ void add_config_command(CLI::App& app);
 void add_credentials_command(CLI::App& app);
 void add_drain_command(CLI::App& app);
 void add_epoch_command(CLI::App& app);
+void add_gateway_command(CLI::App& app);
 void add_node_commands(CLI::App& app);
 void add_outcome_command(CLI::App& app);
 void add_status_command(CLI::App& app);

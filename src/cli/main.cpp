@@ -18,6 +18,7 @@ int main(int argc, char** argv) {
   tessdb::add_credentials_command(app);
   tessdb::add_drain_command(app);
   tessdb::add_epoch_command(app);
+  tessdb::add_gateway_command(app);
   tessdb::add_node_commands(app);
   tessdb::add_outcome_command(app);
   tessdb::add_status_command(app);

@@ -1,0 +1,82 @@
+"""Runs pgbench alternately against the gateway and PostgreSQL 15 with a synchronous standby.
+
+Each run has new servers and tables, and only one of the two systems is running.
+"""
+
+import argparse
+import contextlib
+import statistics
+from collections.abc import Iterator
+
+from benchmarks.common import CORE_COUNT, open_directory, run_main
+from harness.cluster import ClusterOptions, open_cluster
+from harness.programs import BUILD_DIRECTORY
+from harness.sql_servers import SqlServer, open_gateway, open_postgres
+from harness.waiting import wait_until
+
+SCRIPTS = ("tpcb-like", "select-only")
+
+
+@contextlib.contextmanager
+def open_tessdb_system(options: argparse.Namespace) -> Iterator[SqlServer]:
+    with (open_directory(options) as directory,
+          open_cluster(directory / "cluster", ClusterOptions(node_count=options.nodes)) as cluster,
+          open_gateway(cluster, options.gateway_threads) as gateway):
+        gateway.create_pgbench_tables(options.scale)
+        yield gateway
+
+
+@contextlib.contextmanager
+def open_postgres_system(options: argparse.Namespace) -> Iterator[SqlServer]:
+    settings = {"max_connections": options.clients + 20, "shared_buffers": "2GB",
+                "max_wal_size": "8GB", "synchronous_commit": "remote_write"}
+    with (open_postgres({**settings, "synchronous_standby_names": "*"}) as primary,
+          open_postgres(settings, primary)):
+        wait_until(lambda: primary.run_psql("SELECT sync_state FROM pg_stat_replication") == "sync",
+                   "a synchronous standby")
+        primary.create_pgbench_tables(options.scale)
+        primary.run_psql("VACUUM ANALYZE")
+        yield primary
+
+
+def parse_options() -> argparse.Namespace:
+    quarter_of_cores = max(1, CORE_COUNT // 4)
+    parser = argparse.ArgumentParser("scripts/benchmark_postgres.sh", description=__doc__)
+    parser.set_defaults(dir=BUILD_DIRECTORY.parent, keep_logs=False)
+    defaults = {"scale": 10, "clients": 128, "duration": 30, "runs": 3, "nodes": 4,
+                "gateway-threads": quarter_of_cores, "pgbench-threads": quarter_of_cores}
+    for name, default in defaults.items():
+        parser.add_argument(f"--{name}", type=int, default=default, help=f"default {default}")
+    return parser.parse_args()
+
+
+def measure_rate(server: SqlServer, script: str, options: argparse.Namespace) -> float:
+    report = server.run_pgbench(f"--builtin={script}", "--protocol=prepared",
+                                f"--client={options.clients}", f"--time={options.duration}",
+                                f"--jobs={options.pgbench_threads}")
+    if script == "tpcb-like":
+        server.check_pgbench_tables(report["count"])
+    if report["failed_count"]:
+        raise AssertionError(f"{report['failed_count']} transactions failed; expected none")
+    return report["rate"]
+
+
+def main() -> None:
+    options = parse_options()
+    systems = {"tessdb": open_tessdb_system, "PostgreSQL": open_postgres_system}
+    rates: dict[tuple[str, str], list[float]] = {}
+    for run_number in range(1, options.runs + 1):
+        for name, open_system in systems.items():
+            with open_system(options) as server:
+                for script in SCRIPTS:
+                    rate = measure_rate(server, script, options)
+                    rates.setdefault((name, script), []).append(rate)
+                    print(f"run {run_number}, {name}, {script}: {rate:,.0f} tx/s", flush=True)
+    for script in SCRIPTS:
+        tessdb_rate, postgres_rate = (statistics.median(rates[name, script]) for name in systems)
+        print(f"{script} medians: tessdb {tessdb_rate:,.0f} tx/s, "
+              f"PostgreSQL {postgres_rate:,.0f} tx/s, ratio {tessdb_rate / postgres_rate:.2f}")
+
+
+if __name__ == "__main__":
+    run_main(main)

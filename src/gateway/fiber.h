@@ -1,0 +1,38 @@
+#pragma once
+
+#include <boost/context/fiber.hpp>
+#include <functional>
+
+namespace tessdb::gateway {
+
+// A function with its own stack, on one thread. It must not be suspended inside a catch block,
+// because the C++ runtime keeps the caught exceptions for each thread.
+class Fiber {
+ public:
+  // `body` must not throw. The stack has a guard page, and only its used pages are resident.
+  Fiber(std::size_t stack_size, std::function<void()> body);
+  Fiber(const Fiber&) = delete;
+  // Precondition: `body` has returned.
+  ~Fiber();
+
+  // Runs `body` until it calls suspend or returns.
+  void resume();
+  void suspend();
+  [[nodiscard]] bool is_finished() const { return is_finished_; }
+
+ private:
+  struct StackBounds {
+    const void* bottom = nullptr;
+    std::size_t size = 0;
+  };
+
+  // Switches to `context_`, and tells AddressSanitizer about it.
+  void switch_context();
+
+  std::function<void()> body_;
+  boost::context::fiber context_;  // The side that is not running.
+  StackBounds other_stack_;
+  bool is_finished_ = false;
+};
+
+}  // namespace tessdb::gateway

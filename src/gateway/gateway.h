@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+
+#include "common/time.h"
+#include "tessdb/status.h"
+
+namespace tessdb::gateway {
+
+struct GatewayOptions {
+  std::string config_path;
+  std::string host = "127.0.0.1";
+  std::uint16_t port = 5432;
+  unsigned thread_count = 1;
+  // The private key and certificate chain. Empty selects the file of `host` in the cluster's
+  // credentials directory.
+  std::string certificate_file;
+  Duration request_timeout = 10s;
+};
+
+// Serves PostgreSQL clients until SIGTERM or SIGINT. Precondition: the process has one thread.
+Status run_gateway(const GatewayOptions& options);
+
+}  // namespace tessdb::gateway

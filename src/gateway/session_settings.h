@@ -1,0 +1,68 @@
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "common/buffer.h"
+
+namespace tessdb::gateway {
+
+enum class Setting : std::uint8_t {
+  kApplicationName,
+  kClientEncoding,
+  kClientMinMessages,
+  kDateStyle,
+  kDefaultIsolation,
+  kDefaultReadOnly,
+  kExtraFloatDigits,
+  kIntegerDatetimes,
+  kSearchPath,
+  kServerEncoding,
+  kServerVersion,
+  kServerVersionNumber,
+  kStandardConformingStrings,
+  kStatementTimeout,  // Milliseconds.
+  kTimeZone,
+  kIsolation,
+  kReadOnly,
+  kWaitForDurability,
+};
+
+// The values of SET and SHOW. As in PostgreSQL, a rollback undoes changes. Errors throw SqlError.
+class SessionSettings {
+ public:
+  enum class Scope : std::uint8_t { kTransaction, kSession, kStartup };
+
+  SessionSettings();
+
+  static Setting resolve_name(std::string_view name);
+  static std::string_view get_name(Setting setting);
+
+  [[nodiscard]] const std::string& get_value(Setting setting) const {
+    return values_[static_cast<std::size_t>(setting)].current;
+  }
+  [[nodiscard]] bool is_enabled(Setting setting) const { return get_value(setting) == "on"; }
+
+  void set_value(Setting setting, const std::string& value, Scope scope);
+  void reset_value(Setting setting, Scope scope);
+  void reset_all();
+  void end_transaction(bool is_committed);
+
+  // Appends a ParameterStatus message for each reported setting that changed since the last call.
+  void append_changes(Buffer& output);
+
+ private:
+  struct SettingValues {
+    std::string current;
+    std::string after_commit;
+    std::string after_rollback;
+    std::string after_reset;
+    std::string reported;
+  };
+
+  std::array<SettingValues, static_cast<std::size_t>(Setting::kWaitForDurability) + 1> values_;
+  bool is_changed_in_transaction_ = false;
+  bool has_unreported_changes_ = true;
+};
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,165 @@
+import datetime
+import decimal
+import socket
+import struct
+import threading
+
+import psycopg
+import pytest
+from psycopg import errors
+
+from harness.waiting import wait_until
+
+pytestmark = pytest.mark.sanitizer
+
+
+@pytest.mark.parametrize("placeholder", ["%t", "%b"])
+@pytest.mark.parametrize("is_binary", [False, True])
+def test_values_survive_text_and_binary_formats(connect, placeholder, is_binary):
+    moment = datetime.datetime(1969, 7, 20, 20, 17, 40, 5)
+    zone = datetime.timezone(datetime.timedelta(hours=-3, minutes=-30))
+    values = {"bool": True, "int2": -2**15, "int4": 2**31 - 1, "int8": decimal.Decimal(-10**18),
+              "float8": 0.1, "text": "ä\n'", "bytea": b"\0\xff", "timestamp": moment,
+              "timestamptz": moment.replace(tzinfo=zone), "varchar": None}
+    connection = connect()
+    connection.execute(f"CREATE TABLE t ({', '.join(f'c_{name} {name}' for name in values)})")
+    insertion = f"INSERT INTO t VALUES ({', '.join([placeholder] * len(values))}) RETURNING *"
+    row = tuple(values.values())
+    assert connection.execute(insertion, row, binary=is_binary).fetchall() == [row]
+
+
+def test_parameter_types_are_inferred(connection):
+    connection.pgconn.prepare(b"q", b"SELECT $1 FROM account WHERE id = $2 AND $3 LIMIT $4")
+    description = connection.pgconn.describe_prepared(b"q")
+    names = [psycopg.postgres.types[description.param_type(index)].name for index in range(4)]
+    assert names == ["text", "int4", "bool", "int8"]
+
+
+def test_pipeline_is_one_transaction(connection):
+    insertion = "INSERT INTO account VALUES (%s, %s)"
+    rows = [(index, str(index)) for index in range(3, 1000)]
+    with pytest.raises(errors.UniqueViolation):
+        connection.cursor().executemany(insertion, [*rows, (1000, "3"), (1001, "x")])
+    assert connection.execute("SELECT count(*) FROM account").fetchall() == [(2,)]
+    connection.cursor().executemany(insertion, rows)
+    assert connection.execute("SELECT count(*) FROM account").fetchall() == [(999,)]
+
+
+def test_cancellation_and_statement_timeout(connection):
+    is_finished = threading.Event()
+
+    def cancel_until_finished():
+        while not is_finished.wait(0.1):
+            connection.cancel()
+
+    canceller = threading.Thread(target=cancel_until_finished, daemon=True)
+    canceller.start()
+    with pytest.raises(errors.QueryCanceled, match="user request"):
+        connection.execute("SELECT pg_sleep(60)")
+    is_finished.set()
+    canceller.join()
+    with pytest.raises(errors.QueryCanceled, match="timeout"):
+        connection.execute("SET statement_timeout = '50ms'; SELECT pg_sleep(60)")
+    assert connection.execute("SHOW statement_timeout").fetchall() == [("0",)]
+
+
+def test_tls_with_certificate_verification_and_channel_binding(connect, shared_cluster):
+    connection = connect(sslmode="verify-full", channel_binding="require",
+                         sslrootcert=str(shared_cluster.directory / "ca.crt"))
+    text = "x" * 3_000_000
+    assert connection.execute("SELECT %s", [text]).fetchall() == [(text,)]
+
+
+def test_passwords_and_roles(connection, connect, shared_cluster):
+    def try_login(user, password):
+        try:
+            return connect(user=user, password=password)
+        except psycopg.OperationalError as error:
+            assert "password authentication failed" in str(error)
+            return None
+
+    assert not try_login("admin", "wrong") and not try_login("nobody", "wrong")
+    statements = ["SELECT * FROM account", "DELETE FROM account WHERE id = 1", "DROP TABLE account"]
+    for rank, role in enumerate(["read", "write"]):
+        shared_cluster.run_command("user", "add", role, "--role", role, "--password-stdin",
+                                   input="long enough secret\n")
+        wait_until(lambda: try_login(role, "long enough secret"), "the new user")
+        session = try_login(role, "long enough secret")
+        assert session.execute(statements[rank]).rowcount > 0
+        with pytest.raises(errors.InsufficientPrivilege):
+            session.execute(statements[rank + 1])
+    with pytest.raises(errors.ReadOnlySqlTransaction):
+        connection.execute(f"BEGIN READ ONLY; {statements[1]}")
+
+
+def test_unsupported_constructs_are_named(connection):
+    constructs = {
+        "SELECT * FROM account JOIN account b USING (id)": "JOIN",
+        "SELECT DISTINCT id FROM account": "DISTINCT",
+        "SELECT id FROM account GROUP BY id": "GROUP BY",
+        "SELECT count(*) FROM account HAVING true": "HAVING",
+        "SELECT count(*) FILTER (WHERE true) FROM account": "FILTER",
+        "SELECT (SELECT 1)": "subquery",
+        "SELECT 1 UNION SELECT 2": "UNION",
+        "WITH a AS (SELECT 1) SELECT 1": "WITH",
+        "SELECT 1 FROM account WHERE id = 1 FOR UPDATE SKIP LOCKED": "SKIP LOCKED",
+        "SELECT 1 FROM account WHERE phone LIKE 'a%'": "LIKE",
+        "SELECT balance * 0.1 FROM account": "numeric",
+        "SELECT avg(id) FROM account": "avg",
+        "SELECT * FROM pg_class": "pg_class",
+        "SELECT * FROM account; SELECT 1": "without a key",
+        "DELETE FROM account": "without a key",
+        "UPDATE account SET id = 3 WHERE id = 1": "primary key",
+        "INSERT INTO account SELECT 5": "INSERT with SELECT",
+        "SAVEPOINT a": "SAVEPOINT",
+        "COMMIT AND CHAIN": "CHAIN",
+        "TRUNCATE account": "TRUNCATE",
+        "CREATE INDEX ON account (balance)": "CREATE INDEX",
+        "CREATE TABLE t (id serial)": "serial",
+        "CREATE TABLE t (id int REFERENCES account)": "FOREIGN KEY",
+        "CREATE TABLE t (id int UNIQUE DEFERRABLE)": "DEFERRABLE",
+        "CREATE TEMP TABLE t (id int)": "TEMPORARY",
+        "COPY account TO STDOUT (FORMAT binary)": "binary",
+        "COPY account TO 'account.csv'": "server file",
+        "SET TIME ZONE 'Asia/Tokyo'": "TimeZone",
+    }
+    for sql, construct in constructs.items():
+        with pytest.raises(errors.FeatureNotSupported, match=construct):
+            connection.execute(sql)
+
+
+def test_oversized_statements_change_nothing(connection):
+    with pytest.raises(errors.ProgramLimitExceeded, match="tessdb import"):
+        with connection.cursor().copy("COPY account (id) FROM STDIN") as copy:
+            copy.write("".join(f"{index}\n" for index in range(3, 40_000)))
+    for expression in ("1" + "+1" * 100_000, "abs(" * 60 + "1" + ")" * 60):
+        with pytest.raises(errors.StatementTooComplex):
+            connection.execute(f"SELECT {expression}")
+    assert connection.execute("SELECT count(*) FROM account").fetchall() == [(2,)]
+
+
+@pytest.mark.parametrize("packet, sqlstate", [
+    (struct.pack("!I", 2**31), b"08P01"),
+    (struct.pack("!II", 12, 3 << 16) + b"user", b"08P01"),
+    (struct.pack("!II", 8, 2 << 16), b"0A000"),
+])
+def test_malformed_startup_is_rejected(gateway, packet, sqlstate):
+    with socket.create_connection(("127.0.0.1", gateway.port)) as client:
+        client.sendall(packet)
+        assert sqlstate in client.makefile("rb").read()
+
+
+def test_execute_with_a_row_limit_suspends_the_portal(connection):
+    execute_one_row = (b"E", b"\0" + struct.pack("!I", 1))
+    messages = [(b"P", b"\0SELECT id FROM account WHERE id IN (1, 2)\0\0\0"), (b"B", bytes(8)),
+                execute_one_row, execute_one_row, (b"S", b"")]
+    with socket.fromfd(connection.fileno(), socket.AF_INET, socket.SOCK_STREAM) as client:
+        client.settimeout(30)
+        for kind, payload in messages:
+            client.sendall(kind + struct.pack("!I", 4 + len(payload)) + payload)
+        replies, kinds = client.makefile("rb"), b""
+        while not kinds.endswith(b"Z"):
+            kind, length = struct.unpack("!cI", replies.read(5))
+            replies.read(length - 4)
+            kinds += kind
+    assert kinds == b"12DsDCZ"

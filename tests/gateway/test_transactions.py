@@ -1,0 +1,113 @@
+import concurrent.futures
+import signal
+
+import psycopg
+import pytest
+from psycopg import errors
+
+from harness.sql_servers import open_gateway
+
+pytestmark = pytest.mark.sanitizer
+
+READ_BALANCE = "SELECT balance FROM account WHERE id = %s"
+ADD_CREDIT = "UPDATE account SET balance = balance + %s WHERE id = %s"
+
+
+def query_value(connection, sql, *parameters):
+    return connection.execute(sql, parameters).fetchone()[0]
+
+
+def test_unread_updates_do_not_conflict(connection, connect):
+    with connection.transaction():
+        assert query_value(connection, "SELECT phone FROM account WHERE id = 1") == "+1"
+        connection.execute(ADD_CREDIT, [1, 1])
+        assert query_value(connect(), f"{ADD_CREDIT} RETURNING balance", 10, 1) == 110
+    assert query_value(connection, READ_BALANCE, 1) == 111
+
+
+@pytest.mark.parametrize("observation, concurrent_write", [
+    ("SELECT balance FROM account WHERE id = 1", "UPDATE account SET balance = 5 WHERE id = 1"),
+    ("SELECT 1 FROM account WHERE id = 3", "INSERT INTO account VALUES (3)"),
+    ("SELECT 1 FROM account WHERE phone = '+3'", "INSERT INTO account VALUES (3, '+3')"),
+    ("UPDATE account SET balance = 1 WHERE id = 1", "DELETE FROM account WHERE id = 1"),
+    (ADD_CREDIT % (-60, 1), ADD_CREDIT % (-60, 1)),
+    ("INSERT INTO account VALUES (3, '+3')", "INSERT INTO account VALUES (4, '+3')"),
+])
+def test_commit_aborts_if_an_observation_changed(connection, connect, observation,
+                                                 concurrent_write):
+    with pytest.raises(errors.SerializationFailure), connection.transaction():
+        connection.execute(observation)
+        connection.execute(ADD_CREDIT, [1, 2])
+        connect().execute(concurrent_write)
+    assert query_value(connection, READ_BALANCE, 2) == 100
+
+
+def test_reads_never_show_half_of_a_commit(connection, connect):
+    connection.execute("BEGIN")
+    assert query_value(connection, READ_BALANCE, 1) == 100
+    connect().execute(f"{ADD_CREDIT % (-5, 1)}; {ADD_CREDIT % (5, 2)}")
+    with pytest.raises(errors.SerializationFailure):
+        connection.execute(READ_BALANCE, [2])
+
+
+def test_autocommit_statements_retry_conflicts(connection, connect):
+    def upsert_repeatedly(session):
+        for _ in range(50):
+            session.execute("INSERT INTO account VALUES (pg_backend_pid() + 2, '+9', 1) "
+                            "ON CONFLICT (phone) DO UPDATE SET balance = account.balance + 1")
+            yield from session.execute("DELETE FROM account WHERE phone = '+9' RETURNING balance")
+
+    with concurrent.futures.ThreadPoolExecutor(4) as pool:
+        deleted_rows = pool.map(list, [upsert_repeatedly(connect()) for _ in range(4)])
+        assert sum(balance for rows in deleted_rows for (balance,) in rows) == 200
+
+
+def test_outcome_and_epoch_functions(connection, connect):
+    connection.execute("SET tessdb.wait_for_durability = on")
+    with connection.transaction():
+        committed_id = query_value(connection, "SELECT tessdb_transaction_id()")
+        connection.execute(ADD_CREDIT, [1, 1])
+    assert query_value(
+        connection, "SELECT tessdb_epoch_status(tessdb_last_commit_epoch())") == "durable"
+    assert query_value(connection, "SELECT tessdb_durable_epoch()").startswith("1.")
+    assert query_value(connect(), "SELECT tessdb_outcome(%s)", committed_id) == "committed"
+
+    with pytest.raises(errors.SerializationFailure), connection.transaction():
+        fenced_id = query_value(connection, "SELECT tessdb_transaction_id()")
+        connection.execute(ADD_CREDIT, [1, 1])
+        assert query_value(connect(), "SELECT tessdb_outcome(%s)", fenced_id) == "aborted"
+    assert query_value(connection, READ_BALANCE, 1) == 101
+    empty_id = query_value(connection, "SELECT tessdb_transaction_id()")
+    assert query_value(connection, "SELECT tessdb_outcome(%s)", empty_id) == "committed"
+
+
+def test_unknown_outcome_is_08007_with_the_transaction_id(start_cluster):
+    cluster = start_cluster(node_count=2)
+    with (open_gateway(cluster) as gateway,
+          psycopg.connect(gateway.get_connection_string(), autocommit=True) as connection):
+        connection.execute("CREATE TABLE item (id int PRIMARY KEY)")
+        connection.execute("BEGIN; INSERT INTO item VALUES (1); SET LOCAL statement_timeout = 200")
+        cluster.send_signal(signal.SIGSTOP, 1, 2)
+        with pytest.raises(errors.TransactionResolutionUnknown) as failure:
+            connection.execute("COMMIT")
+        cluster.send_signal(signal.SIGCONT, 1, 2)
+        cluster.wait_until_live()
+        outcome = gateway.run_psql(f"SELECT tessdb_outcome('{failure.value.diag.message_detail}')")
+        row_count = query_value(connection, "SELECT count(*) FROM item WHERE id = 1")
+        assert (outcome, row_count) in {("committed", 1), ("aborted", 0)}
+
+
+def test_schema_changes_of_other_sessions_are_visible(connection, connect):
+    other = connect()
+    read_row = "SELECT * FROM account WHERE id = %s"
+    assert connection.execute(read_row, [1]).fetchall() == [(1, "+1", 100)]
+    other.execute("ALTER TABLE account ADD COLUMN plan text DEFAULT 'basic'")
+    assert connection.execute(read_row, [1]).fetchall() == [(1, "+1", 100, "basic")]
+    with connection.transaction():
+        connection.execute(ADD_CREDIT, [1, 1])
+        other.execute("CREATE TABLE unrelated (id int)")
+    with pytest.raises(errors.SerializationFailure), connection.transaction():
+        connection.execute(ADD_CREDIT, [1, 1])
+        other.execute("DROP TABLE account")
+        other.execute("CREATE TABLE account (id int PRIMARY KEY, balance text)")
+    assert connection.execute(read_row, [1]).fetchall() == []
