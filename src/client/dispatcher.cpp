@@ -157,6 +157,7 @@ void Dispatcher::send_request(Slot& slot) {
   slot.partition = {};
   const std::size_t partition_count = router_.get_partition_count();
   if (views_.is_unavailable() || context_.now >= slot.deadline) [[unlikely]] {
+    was_unavailable_ |= views_.is_unavailable();  // The outage may end before the next poll.
     earliest_deadline_ = context_.now;
     return;
   }

@@ -75,6 +75,22 @@ TEST_F(FailoverTest, ResendsAndRegistersAgainAfterAConnectionBreaks) {
   EXPECT_EQ(take_send<RegisterProgram>()->program_id, second->program_id);
 }
 
+TEST_F(FailoverTest, ReconnectingPrimaryThatGainsAPartitionServesAllOfThem) {
+  int key = 0;
+  for (start(read_, key); take_send()->header.partition.value != 0; start(read_, key)) {
+    ++key;
+  }
+  const Endpoint worker = get_worker_endpoint({1}, 0);
+  silent_endpoints.insert(worker);
+  fail_link(worker);
+  run_for();
+  exclude_node({2});
+  run_for();
+  EXPECT_TRUE(std::ranges::any_of(take_messages<ExecuteRequest>(), [](const Send& send) {
+    return send->header.partition.value == 0;
+  }));
+}
+
 TEST_F(FailoverTest, ForwardsThroughAnotherNodeWhileThePrimaryIsUnreachable) {
   start(debit_);
   const Send first = take_send();

@@ -32,6 +32,14 @@ void Router::handle_view_change() {
       }
     }
   }
+  for (PartitionId partition; partition.value < routes_.size(); ++partition.value) {
+    if (get_primary(partition) != get_route(partition).primary) {
+      // What is known about the link may date from before the node's restart or resumption.
+      WorkerLink& link = get_primary_link(partition);
+      link.state = State::kReachable;
+      link.probe_time = kNever;
+    }
+  }
   update_routes();
   next_poll_time_ = context_.now;
 }
@@ -146,26 +154,27 @@ bool Router::check_failed_link(WorkerLink& link) {
   return true;
 }
 
-void Router::update_routes() {
+Member Router::get_primary(PartitionId partition) const {
   const View& view = *views_.get_view();
-  for (std::size_t index = 0; index < routes_.size(); ++index) {
-    const PartitionId partition{static_cast<std::uint16_t>(index)};
-    const Member primary =
-        *find_member(view.get_group(partition).live, view.get_primary(partition));
-    WorkerLink& primary_link =
-        *find_link(get_worker_endpoint(primary.node, view.topology.get_worker_index(partition)));
-    if (primary != routes_[index].primary) {
-      // What is known about the link may date from before the node's restart or resumption.
-      primary_link.state = State::kReachable;
-      primary_link.probe_time = kNever;
-    }
-    WorkerLink* link = choose_link(partition, primary_link);
-    const Route route{link, link != nullptr ? link->connection_number : 0, primary};
-    has_route_change_ |= std::exchange(routes_[index], route) != route;
+  return *find_member(view.get_group(partition).live, view.get_primary(partition));
+}
+
+WorkerLink& Router::get_primary_link(PartitionId partition) {
+  const View& view = *views_.get_view();
+  return *find_link(
+      get_worker_endpoint(view.get_primary(partition), view.topology.get_worker_index(partition)));
+}
+
+void Router::update_routes() {
+  for (PartitionId partition; partition.value < routes_.size(); ++partition.value) {
+    WorkerLink* link = choose_link(partition);
+    const Route route{link, link != nullptr ? link->connection_number : 0, get_primary(partition)};
+    has_route_change_ |= std::exchange(routes_[partition.value], route) != route;
   }
 }
 
-WorkerLink* Router::choose_link(PartitionId partition, WorkerLink& primary_link) {
+WorkerLink* Router::choose_link(PartitionId partition) {
+  WorkerLink& primary_link = get_primary_link(partition);
   if (primary_link.state != State::kUnreachable) {
     return primary_link.state == State::kReachable ? &primary_link : nullptr;
   }

@@ -83,7 +83,9 @@ class Router {
   bool check_failed_link(WorkerLink& link);
   void extend_probe(WorkerLink& link, Duration poll_lateness);
   void update_routes();
-  WorkerLink* choose_link(PartitionId partition, WorkerLink& primary_link);
+  WorkerLink* choose_link(PartitionId partition);
+  [[nodiscard]] Member get_primary(PartitionId partition) const;
+  WorkerLink& get_primary_link(PartitionId partition);
 
   ClientContext& context_;
   ViewTracker& views_;
