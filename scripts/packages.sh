@@ -12,6 +12,7 @@ BUILD_PACKAGES=(
   libboost1.81-dev
   libcivetweb-dev
   libcli11-dev
+  libcsv-dev
   libfmt-dev
   libgmock-dev
   libgtest-dev
@@ -52,6 +53,7 @@ TEST_PACKAGES=(
   python3-pytest-timeout
   python3-pytest-xdist
   spin
+  tzdata
 )
 
 DEMO_PACKAGES=(jq)

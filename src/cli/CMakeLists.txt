@@ -8,6 +8,7 @@ tessdb_add_component(cli DEPENDS
   tessdb_config
   tessdb_gateway
   tessdb_server
+  tessdb_transfer
 )
 
 add_executable(tessdb main.cpp)

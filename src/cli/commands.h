@@ -6,16 +6,19 @@
 
 namespace tessdb {
 
+void add_backup_commands(CLI::App& app);
 void add_bench_command(CLI::App& app);
 void add_cluster_command(CLI::App& app);
 void add_config_command(CLI::App& app);
 void add_credentials_command(CLI::App& app);
+void add_csv_commands(CLI::App& app);
 void add_drain_command(CLI::App& app);
 void add_epoch_command(CLI::App& app);
 void add_gateway_command(CLI::App& app);
 void add_node_commands(CLI::App& app);
 void add_outcome_command(CLI::App& app);
 void add_status_command(CLI::App& app);
+void add_table_command(CLI::App& app);
 void add_user_command(CLI::App& app);
 
 }  // namespace tessdb

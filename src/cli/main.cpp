@@ -14,6 +14,9 @@ int main(int argc, char** argv) {
 
   tessdb::add_bench_command(app);
   tessdb::add_cluster_command(app);
+  tessdb::add_table_command(app);
+  tessdb::add_csv_commands(app);
+  tessdb::add_backup_commands(app);
   tessdb::add_config_command(app);
   tessdb::add_credentials_command(app);
   tessdb::add_drain_command(app);

@@ -1,0 +1,162 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/client_command.h"
+#include "cli/commands.h"
+#include "common/errors.h"
+#include "transfer/schema_text.h"
+#include "transfer/value_text.h"
+
+namespace tessdb {
+namespace {
+
+struct TableOptions {
+  TableSchema schema;
+  std::vector<std::string> columns;
+  std::vector<std::string> unique_keys;
+  std::string new_column;
+  bool prints_json = false;
+};
+
+Status create_table(Client& client, const TableOptions& options) {
+  TableSchema schema = options.schema;
+  for (const std::string& text : options.columns) {
+    TESSDB_ASSIGN_OR_RETURN(column, transfer::parse_column(text));
+    schema.columns.push_back(std::move(column));
+  }
+  for (const std::string& text : options.unique_keys) {
+    schema.unique_keys.push_back(transfer::parse_unique_key(text));
+  }
+  return client.create_table(std::move(schema));
+}
+
+Status add_column(Client& client, const TableOptions& options) {
+  TESSDB_ASSIGN_OR_RETURN(column, transfer::parse_column(options.new_column));
+  return client.add_column(options.schema.name, std::move(column));
+}
+
+Status drop_table(Client& client, const TableOptions& options) {
+  return client.drop_table(options.schema.name);
+}
+
+nlohmann::ordered_json convert_to_json(const ColumnSchema& column) {
+  nlohmann::ordered_json json{{"name", column.name},
+                              {"type", to_string(column.type)},
+                              {"nullable", column.is_nullable},
+                              {"default", nullptr}};
+  if (!column.default_value.is_null()) {
+    Buffer text;
+    transfer::append_value_text(text, column.default_value);
+    json["default"] = text.get_view();
+  }
+  return json;
+}
+
+nlohmann::ordered_json convert_to_json(const TableSchema& table) {
+  nlohmann::ordered_json json{{"name", table.name},
+                              {"columns", nlohmann::json::array()},
+                              {"primary_key", table.primary_key},
+                              {"partition_key", transfer::get_partition_key(table)},
+                              {"unique_keys", nlohmann::json::object()},
+                              {"checks", nlohmann::json::array()},
+                              {"reference", table.is_reference},
+                              {"expiry_column", nullptr}};
+  for (const ColumnSchema& column : table.columns) {
+    json["columns"].push_back(convert_to_json(column));
+  }
+  for (const UniqueKeySchema& key : table.unique_keys) {
+    json["unique_keys"][key.name] = key.columns;
+  }
+  for (const CheckSchema& check : table.checks) {
+    json["checks"].push_back(check.name);
+  }
+  if (!table.expiry_column.empty()) {
+    json["expiry_column"] = table.expiry_column;
+  }
+  return json;
+}
+
+Status describe_table(Client& client, const TableOptions& options) {
+  TESSDB_ASSIGN_OR_RETURN(table, client.describe_table(options.schema.name));
+  if (options.prints_json) {
+    print_json(convert_to_json(table));
+    return {};
+  }
+  const auto print_line = [](std::string_view label, const auto& value) {
+    fmt::print("{:<17}{}\n", label, value);
+  };
+  print_line(table.is_reference ? "reference table" : "table", table.name);
+  for (const ColumnSchema& column : table.columns) {
+    print_line("column", transfer::format_column(column));
+  }
+  print_line("primary key", fmt::to_string(fmt::join(table.primary_key, ",")));
+  if (!table.is_reference) {
+    print_line("partition key", fmt::to_string(fmt::join(transfer::get_partition_key(table), ",")));
+  }
+  for (const UniqueKeySchema& key : table.unique_keys) {
+    print_line("unique key", fmt::format("{}={}", key.name, fmt::join(key.columns, ",")));
+  }
+  for (const CheckSchema& check : table.checks) {
+    print_line("check", check.name);
+  }
+  if (!table.expiry_column.empty()) {
+    print_line("expiry column", table.expiry_column);
+  }
+  return {};
+}
+
+Status list_tables(Client& client, const TableOptions& options) {
+  TESSDB_ASSIGN_OR_RETURN(tables, client.list_tables());
+  std::vector<std::string> names(tables.size());
+  std::ranges::transform(tables, names.begin(), &TableSchema::name);
+  if (options.prints_json) {
+    print_json({{"tables", names}});
+  } else if (!names.empty()) {
+    fmt::print("{}\n", fmt::join(names, "\n"));
+  }
+  return {};
+}
+
+void add_create_options(CLI::App& command, TableOptions& options) {
+  command
+      .add_option(
+          "--column", options.columns,
+          "NAME:TYPE[:not-null][=DEFAULT]; TYPE is int64, double, bool, timestamp, text or bytes")
+      ->required()
+      ->allow_extra_args(false);
+  add_list_option(command, "--primary-key", options.schema.primary_key,
+                  "Columns of the primary key")
+      ->required();
+  add_list_option(command, "--partition-key", options.schema.partition_key,
+                  "Leading primary key columns that determine the partition; by default all");
+  command.add_option("--unique-key", options.unique_keys, "[NAME=]COLUMN[,COLUMN...]")
+      ->allow_extra_args(false);
+  command.add_flag("--reference", options.schema.is_reference, "Store all rows in every partition");
+  command.add_option("--expiry-column", options.schema.expiry_column,
+                     "Timestamp column after whose time a row is deleted");
+}
+
+}  // namespace
+
+void add_table_command(CLI::App& app) {
+  CLI::App& group = add_command_group(app, "table", "Create, inspect, alter or drop tables");
+  const auto options = std::make_shared<TableOptions>();
+  CLI::App& create = add_client_command(group, "create", "Create a table", options, create_table);
+  CLI::App& describe =
+      add_client_command(group, "describe", "Print a table's schema", options, describe_table);
+  CLI::App& list = add_client_command(group, "list", "Print the table names", options, list_tables);
+  CLI::App& drop =
+      add_client_command(group, "drop", "Delete a table and its rows", options, drop_table);
+  CLI::App& alter =
+      add_client_command(group, "add-column", "Add a column to a table", options, add_column);
+  for (CLI::App* command : {&create, &describe, &drop, &alter}) {
+    command->add_option("TABLE", options->schema.name, "Table name")->required();
+  }
+  add_create_options(create, *options);
+  add_json_flag(describe, options->prints_json);
+  add_json_flag(list, options->prints_json);
+  alter.add_option("COLUMN", options->new_column, "NAME:TYPE[:not-null][=DEFAULT]")->required();
+}
+
+}  // namespace tessdb

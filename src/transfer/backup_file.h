@@ -1,0 +1,59 @@
+#pragma once
+
+// The backup file format, which docs/data_tools.md describes. It is independent of the topology.
+
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "storage/codecs.h"
+#include "tessdb/ids.h"
+#include "transfer/stream_file.h"
+
+namespace tessdb::transfer {
+
+// Identifies a set of rows regardless of their order.
+struct TableDigest {
+  void add_row(ByteView encoded_values);
+  friend bool operator==(const TableDigest&, const TableDigest&) = default;
+
+  std::uint64_t row_count = 0;
+  std::uint64_t hash_sum = 0;
+};
+
+struct BackupManifest {
+  Epoch epoch;
+  std::vector<TableSchema> tables;
+  std::vector<TableDigest> digests;  // Parallel to `tables`.
+};
+
+class BackupWriter {
+ public:
+  explicit BackupWriter(std::function<Status(ByteView)> write) : write_(std::move(write)) {}
+
+  // The calls come in this order. `values` holds whole rows, with all columns in schema order.
+  Status write_header(Epoch epoch, const std::vector<TableSchema>& tables);
+  Status write_rows(std::uint32_t table_index, std::span<const ValueView> values);
+  Status write_trailer();
+
+  // Writes one block with its size and checksum. The methods above are built on it.
+  Status write_payload(ByteView payload);
+
+  [[nodiscard]] const BackupManifest& get_manifest() const { return manifest_; }
+
+ private:
+  std::function<Status(ByteView)> write_;
+  BackupManifest manifest_;
+  std::uint64_t last_checksum_ = 0;
+  bool has_signature_ = false;
+  Buffer payload_;
+};
+
+// Receives the encoded values of one row. An error ends the reading.
+using BackupRowVisitor = std::function<Status(std::uint32_t table_index, ByteView row)>;
+
+// Reads and validates a whole backup. A damaged or incomplete file is kCorruption, which may be
+// detected only after rows were visited.
+Result<BackupManifest> read_backup(InputFile& file, const BackupRowVisitor& visit_row);
+
+}  // namespace tessdb::transfer

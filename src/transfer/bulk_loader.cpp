@@ -1,0 +1,223 @@
+#include "transfer/bulk_loader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "common/errors.h"
+#include "common/topology.h"
+#include "transfer/schema_text.h"
+
+namespace tessdb::transfer {
+namespace {
+
+constexpr std::size_t kQueuesPerPartition = 2;
+constexpr std::size_t kMaxBatchRowCount = 256;
+constexpr std::size_t kMaxBatchSize = 256 * kKiB;
+constexpr std::size_t kSealedBatchesPerQueue = 2;  // On average.
+// A cluster refuses low-priority writes while it is busy or its disks lag.
+constexpr Duration kRefusalTimeout = 120s;
+constexpr Duration kRetryDelay = 20ms;
+
+bool is_caused_by_a_row(ErrorCode code) {
+  using enum ErrorCode;
+  constexpr std::array kCodes{kConditionFailed, kDuplicateKey,   kNullViolation, kCheckViolation,
+                              kOverflow,        kDivisionByZero, kTypeMismatch,  kLimitExceeded};
+  return std::ranges::count(kCodes, code) > 0;
+}
+
+// Builds a balanced tree, which stays within kMaxExpressionDepth for any number of columns.
+Expression combine_with_or(std::span<const Expression> terms) {
+  if (terms.size() <= 1) {
+    return terms.empty() ? Expression(false) : terms.front();
+  }
+  const std::size_t half = terms.size() / 2;
+  return combine_with_or(terms.first(half)) || combine_with_or(terms.subspan(half));
+}
+
+}  // namespace
+
+BulkLoader::BulkLoader(Client& client, TableSchema table, std::vector<std::string> columns,
+                       ConflictPolicy policy, RejectionHandler handle_rejection)
+    : client_(client),
+      table_(std::move(table)),
+      columns_(std::move(columns)),
+      policy_(policy),
+      handle_rejection_(std::move(handle_rejection)),
+      queues_(table_.is_reference ? 1 : client.get_partition_count() * kQueuesPerPartition) {
+  for (const std::string& name : table_.primary_key) {
+    key_indexes_.push_back(std::ranges::find(columns_, name) - columns_.begin());
+    TESSDB_CHECK(key_indexes_.back() < columns_.size());
+  }
+}
+
+BulkLoader::~BulkLoader() {
+  error_ = {ErrorCode::kCancelled, "the load was abandoned"};
+  std::ignore = finish();
+}
+
+Status BulkLoader::add_row(ByteView row, std::uint64_t number) {
+  Queue& queue = choose_queue(row);
+  queue.open_batch.add_row(row, number);
+  if (queue.open_batch.size() == kMaxBatchRowCount ||
+      queue.open_batch.get_bytes().size() >= kMaxBatchSize) {
+    seal_batch(queue);
+    poll_client(0s);
+    while (error_.is_ok() && sealed_batch_count_ > kSealedBatchesPerQueue * queues_.size()) {
+      poll_client(kRetryDelay);
+    }
+  }
+  return error_;
+}
+
+Status BulkLoader::finish() {
+  for (Queue& queue : queues_) {
+    if (!queue.open_batch.get_bytes().empty()) {
+      seal_batch(queue);
+    }
+  }
+  while (sent_batch_count_ > 0 || (error_.is_ok() && sealed_batch_count_ > 0)) {
+    poll_client(kRetryDelay);
+  }
+  TESSDB_RETURN_IF_ERROR(error_);
+  for (const auto& [generation, epoch] : last_epoch_by_generation_) {
+    TESSDB_RETURN_IF_ERROR(client_.wait_until_durable(epoch));
+  }
+  return {};
+}
+
+BulkLoader::Queue& BulkLoader::choose_queue(ByteView row) {
+  if (table_.is_reference) {
+    return queues_.front();
+  }
+  decode_values(row, values_);
+  key_values_.resize(get_partition_key(table_).size());
+  for (std::size_t index = 0; index < key_values_.size(); ++index) {
+    key_values_[index] = values_.at(key_indexes_[index]);
+  }
+  // This encoding differs from that of keys, so its hash is independent of the partition.
+  key_bytes_.clear();
+  encode_parameters(key_bytes_, key_values_);
+  return queues_[client_.locate_key(key_values_).partition.value * kQueuesPerPartition +
+                 hash_partition_key(key_bytes_.get_view()) % kQueuesPerPartition];
+}
+
+void BulkLoader::seal_batch(Queue& queue) {
+  queue.sealed_batches.push_back(std::exchange(queue.open_batch, {}));
+  ++sealed_batch_count_;
+  if (queue.sealed_batches.size() == 1) {
+    send_first_batch(queue);
+  }
+}
+
+void BulkLoader::send_first_batch(Queue& queue) {
+  if (!error_.is_ok() || queue.sealed_batches.empty()) {
+    return;
+  }
+  const RowList& batch = queue.sealed_batches.front();
+  decode_values(batch.get_bytes(), values_);
+  ++sent_batch_count_;
+  client_.execute_async(
+      get_transaction(batch.size()), values_, {.priority = Priority::kLow},
+      [this, &queue](const TransactionResult& result) { handle_result(queue, result); });
+}
+
+void BulkLoader::handle_result(Queue& queue, const TransactionResult& result) {
+  --sent_batch_count_;
+  const ErrorCode code = result.get_code();
+  if (code == ErrorCode::kOverloaded || code == ErrorCode::kUnavailable ||
+      code == ErrorCode::kDeadlineExceeded) {
+    return schedule_retry(queue, result.get_status());
+  }
+  queue.first_refusal_time = kNever;
+  const RowList batch = std::move(queue.sealed_batches.front());
+  queue.sealed_batches.pop_front();
+  --sealed_batch_count_;
+  if (result.is_ok() || code == ErrorCode::kResultsDiscarded) {
+    record_commit(batch.size(), result);
+  } else if (error_.is_ok() && is_caused_by_a_row(code)) {
+    isolate_rejected_row(queue, batch, result.get_status());
+  } else if (error_.is_ok()) {
+    error_ = result.get_status();
+  }
+  send_first_batch(queue);
+}
+
+void BulkLoader::record_commit(std::size_t row_count, const TransactionResult& result) {
+  for (std::size_t index = 0; index < row_count; ++index) {
+    ++(result.is_ok() && result[index].is_skipped() ? counts_.skipped_count
+                                                    : counts_.written_count);
+  }
+  Epoch& last_epoch = last_epoch_by_generation_[result.get_epoch().generation];
+  last_epoch = std::max(last_epoch, result.get_epoch());
+}
+
+void BulkLoader::schedule_retry(Queue& queue, const Status& refusal) {
+  const TimePoint now = std::chrono::steady_clock::now();
+  queue.first_refusal_time = std::min(queue.first_refusal_time, now);
+  if (now - queue.first_refusal_time < kRefusalTimeout) {
+    retries_.emplace_back(now + kRetryDelay, &queue);
+  } else {
+    error_ = refusal;
+  }
+}
+
+void BulkLoader::isolate_rejected_row(Queue& queue, const RowList& batch, const Status& reason) {
+  if (batch.size() == 1) {
+    error_ =
+        handle_rejection_(batch.get_number(0),
+                          reason.get_code() != ErrorCode::kConditionFailed
+                              ? reason
+                              : make_error(ErrorCode::kDuplicateKey,
+                                           "a row with the same primary key ({}) has other values",
+                                           fmt::join(table_.primary_key, ", ")));
+    return;
+  }
+  RowList& second_half = queue.sealed_batches.emplace_front();
+  RowList& first_half = queue.sealed_batches.emplace_front();
+  sealed_batch_count_ += 2;
+  for (std::size_t index = 0; index < batch.size(); ++index) {
+    (index < batch.size() / 2 ? first_half : second_half)
+        .add_row(batch.get_row(index), batch.get_number(index));
+  }
+}
+
+void BulkLoader::poll_client(Duration max_wait) {
+  for (const TimePoint now = std::chrono::steady_clock::now();
+       !retries_.empty() && retries_.front().first <= now; retries_.pop_front()) {
+    send_first_batch(*retries_.front().second);
+  }
+  client_.poll(max_wait);
+}
+
+const PreparedTransaction& BulkLoader::get_transaction(std::size_t row_count) {
+  if (!transaction_by_row_count_.contains(row_count)) {
+    Program program;
+    while (program.operations.size() < row_count) {
+      add_operation(program);
+    }
+    transaction_by_row_count_.emplace(row_count, program);
+  }
+  return transaction_by_row_count_.at(row_count);
+}
+
+void BulkLoader::add_operation(Program& program) const {
+  std::uint32_t parameter_index = program.operations.size() * columns_.size();
+  OperationBuilder upsert = program.upsert(table_.name);
+  std::vector<Expression> differences;
+  for (const std::string& name : columns_) {
+    const Expression value = parameter(parameter_index++);
+    upsert.set(name, value);
+    if (std::ranges::count(table_.primary_key, name) == 0) {
+      differences.push_back(is_distinct(column(name), value));
+    }
+  }
+  if (policy_ == ConflictPolicy::kError) {
+    upsert.abort_unless(!(row_exists() && combine_with_or(differences)));
+  }
+  if (policy_ != ConflictPolicy::kReplace) {
+    upsert.skip_unless(!row_exists());
+  }
+}
+
+}  // namespace tessdb::transfer

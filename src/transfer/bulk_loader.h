@@ -1,0 +1,87 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "common/time.h"
+#include "tessdb/client.h"
+#include "transfer/row_list.h"
+
+namespace tessdb::transfer {
+
+// What happens to a row whose primary key exists. Every policy makes a repeated load harmless.
+enum class ConflictPolicy : std::uint8_t {
+  kError,  // It is rejected, unless the stored row has the same values.
+  kSkip,
+  kReplace,
+};
+
+struct LoadCounts {
+  std::uint64_t written_count = 0;
+  std::uint64_t skipped_count = 0;  // Rows that were present already.
+};
+
+// Writes rows to one table in concurrent, low-priority batches. Rows with the same primary key are
+// written in order, and a rejected row does not affect the others. Not thread-safe.
+class BulkLoader {
+ public:
+  // Receives the number of a rejected row and the reason. Returning an error ends the load.
+  using RejectionHandler = std::function<Status(std::uint64_t number, const Status& reason)>;
+
+  // Each row has values for `columns`, which include the primary key.
+  // Precondition: `client` is caller-driven.
+  BulkLoader(Client& client, TableSchema table, std::vector<std::string> columns,
+             ConflictPolicy policy, RejectionHandler handle_rejection);
+  BulkLoader(const BulkLoader&) = delete;
+  BulkLoader& operator=(const BulkLoader&) = delete;
+  // Waits for the batches that were sent.
+  ~BulkLoader();
+
+  // Waits while too many rows are unwritten. Returns the error that ended the load, if any.
+  Status add_row(ByteView row, std::uint64_t number);
+  // Waits until all rows are written and durable.
+  Status finish();
+
+  [[nodiscard]] const LoadCounts& get_counts() const { return counts_; }
+
+ private:
+  // A sequence of batches for one partition, of which only the first is in flight.
+  struct Queue {
+    std::deque<RowList> sealed_batches;
+    RowList open_batch;
+    TimePoint first_refusal_time = kNever;
+  };
+
+  Queue& choose_queue(ByteView row);
+  void seal_batch(Queue& queue);
+  void send_first_batch(Queue& queue);
+  void handle_result(Queue& queue, const TransactionResult& result);
+  void record_commit(std::size_t row_count, const TransactionResult& result);
+  void schedule_retry(Queue& queue, const Status& refusal);
+  void isolate_rejected_row(Queue& queue, const RowList& batch, const Status& reason);
+  void poll_client(Duration max_wait);
+  const PreparedTransaction& get_transaction(std::size_t row_count);
+  void add_operation(Program& program) const;
+
+  Client& client_;
+  const TableSchema table_;
+  const std::vector<std::string> columns_;
+  const ConflictPolicy policy_;
+  const RejectionHandler handle_rejection_;
+  std::vector<std::size_t> key_indexes_;  // In `columns_`, of the primary key.
+  std::vector<Queue> queues_;
+  std::deque<std::pair<TimePoint, Queue*>> retries_;
+  std::map<std::size_t, PreparedTransaction> transaction_by_row_count_;
+  std::size_t sealed_batch_count_ = 0;
+  std::size_t sent_batch_count_ = 0;
+  LoadCounts counts_;
+  // A cluster recovery during the load can lose the last epochs of a generation.
+  std::map<std::uint32_t, Epoch> last_epoch_by_generation_;
+  Status error_;
+  std::vector<ValueView> values_;  // Scratch space, like the next two.
+  std::vector<ValueView> key_values_;
+  Buffer key_bytes_;
+};
+
+}  // namespace tessdb::transfer

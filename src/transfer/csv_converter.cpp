@@ -1,0 +1,119 @@
+#include "transfer/csv_converter.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "common/errors.h"
+#include "transfer/schema_text.h"
+
+namespace tessdb::transfer {
+namespace {
+
+std::string normalize_name(const std::string& name) {
+  return absl::StrReplaceAll(absl::AsciiStrToLower(absl::StripAsciiWhitespace(name)),
+                             {{" ", "_"}, {"-", "_"}});
+}
+
+Result<ColumnSchema> match_column(const TableSchema& table, const std::string& name) {
+  std::vector<ColumnSchema> matches;
+  for (const ColumnSchema& column : table.columns) {
+    if (column.name == name) {
+      return column;
+    }
+    if (normalize_name(column.name) == normalize_name(name)) {
+      matches.push_back(column);
+    }
+  }
+  if (matches.size() != 1) {
+    return make_error(ErrorCode::kUnknownColumn, "the header has {}; expected one of {}",
+                      quote_excerpt(name), fmt::join(list_column_names(table), ", "));
+  }
+  return matches.front();
+}
+
+}  // namespace
+
+Result<CsvConverter> CsvConverter::create(const TableSchema& table,
+                                          const std::vector<std::string>& header,
+                                          CsvDialect dialect, const TextConventions& conventions) {
+  CsvConverter converter(dialect, conventions);
+  for (const std::string& name : header) {
+    converter.columns_.emplace_back();
+    if (!name.empty()) {
+      TESSDB_ASSIGN_OR_RETURN(column, match_column(table, name));
+      converter.columns_.back() = std::move(column);
+    }
+  }
+  const std::vector<std::string> names = converter.list_column_names();
+  for (const ColumnSchema& column : table.columns) {
+    const bool is_required = (!column.is_nullable && column.default_value.is_null()) ||
+                             std::ranges::count(table.primary_key, column.name) > 0;
+    const auto count = std::ranges::count(names, column.name);
+    if (count > 1 || (count == 0 && is_required)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the header has the column {} {} times; expected once", column.name, count);
+    }
+  }
+  return converter;
+}
+
+std::vector<std::string> CsvConverter::list_column_names() const {
+  std::vector<std::string> names;
+  for (const std::optional<ColumnSchema>& column : columns_) {
+    if (column) {
+      names.push_back(column->name);
+    }
+  }
+  return names;
+}
+
+ConvertedChunk CsvConverter::convert_chunk(const CsvChunk& chunk) const {
+  ConvertedChunk converted;
+  Buffer row;
+  Buffer scratch;
+  converted.syntax_error = parse_csv_records(
+      chunk.text.get_view(), chunk.first_line, dialect_,
+      [&](std::uint64_t line, std::span<const CsvField> fields) {
+        row.clear();
+        if (const Status status = convert_record(fields, row, scratch); status.is_ok()) {
+          converted.rows.add_row(row.get_view(), line);
+        } else {
+          converted.row_errors.push_back(fmt::format("line {}, {}", line, status.get_message()));
+        }
+      });
+  return converted;
+}
+
+Status CsvConverter::convert_record(std::span<const CsvField> fields, Buffer& row,
+                                    Buffer& scratch) const {
+  // Even an empty extra field can mean that an unquoted delimiter has shifted the values.
+  if (fields.size() != columns_.size()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "column {}: the record has {} fields; expected {}, as in the header",
+                      std::min(fields.size(), columns_.size()) + 1, fields.size(), columns_.size());
+  }
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    const std::optional<ColumnSchema>& column = columns_[index];
+    Result<ValueView> value = ValueView();
+    if (fields[index]) {
+      value = column ? parse_value(column->type, *fields[index], conventions_, scratch)
+                     : Status(ErrorCode::kInvalidArgument, "the field is not empty");
+    } else if (column && !column->is_nullable) {
+      value =
+          Status(ErrorCode::kNullViolation, "the field is empty, but the column is not nullable");
+    }
+    if (!value.is_ok()) {
+      return make_error(value.get_code(), "column {} ({}): {}", index + 1,
+                        column ? column->name : "without a name", value.get_status().get_message());
+    }
+    if (column) {
+      encode(row, *value);
+    }
+  }
+  return {};
+}
+
+}  // namespace tessdb::transfer

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "tessdb/schema.h"
+#include "transfer/csv_reader.h"
+#include "transfer/row_list.h"
+#include "transfer/value_text.h"
+
+namespace tessdb::transfer {
+
+struct ConvertedChunk {
+  RowList rows;                         // Each row's number is its line.
+  std::vector<std::string> row_errors;  // Each starts with "line N".
+  Status syntax_error;
+};
+
+// Converts CSV records to rows of a table. Immutable and thread-safe.
+class CsvConverter {
+ public:
+  // Matches `header` to the table's columns. An exact name takes precedence; otherwise case is
+  // ignored, and a space or hyphen matches an underscore.
+  static Result<CsvConverter> create(const TableSchema& table,
+                                     const std::vector<std::string>& header, CsvDialect dialect,
+                                     const TextConventions& conventions);
+
+  // Returns the table's columns in the order of each converted row's values.
+  [[nodiscard]] std::vector<std::string> list_column_names() const;
+  [[nodiscard]] ConvertedChunk convert_chunk(const CsvChunk& chunk) const;
+
+ private:
+  CsvConverter(CsvDialect dialect, const TextConventions& conventions)
+      : dialect_(dialect), conventions_(conventions) {}
+
+  Status convert_record(std::span<const CsvField> fields, Buffer& row, Buffer& scratch) const;
+
+  CsvDialect dialect_;
+  TextConventions conventions_;
+  std::vector<std::optional<ColumnSchema>> columns_;  // Absent for a header field without a name.
+};
+
+}  // namespace tessdb::transfer

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <absl/numeric/int128.h>
+
+#include <variant>
+
+#include "tessdb/client.h"
+#include "transfer/stream_file.h"
+
+namespace tessdb::transfer {
+
+struct RowSelection {
+  std::string table;
+  std::vector<std::string> columns;
+  std::vector<std::string> filters;  // For parse_filter. A row must pass all of them.
+};
+
+struct ScanSummary {
+  Epoch epoch;
+  std::uint64_t row_count = 0;
+  std::vector<std::variant<absl::int128, double>> sums;
+};
+
+// Appends one line. Null is an empty field, and empty text is a pair of quotes.
+void append_csv_record(Buffer& output, std::span<const ValueView> values, char delimiter);
+
+// Writes a header and the selected rows of one snapshot. Without columns, it writes all of them.
+Result<ScanSummary> export_csv(Client& client, RowSelection selection, const std::string& path,
+                               char delimiter, std::uint64_t row_limit = UINT64_MAX);
+
+// Counts the selected rows of one snapshot and sums the selected columns, ignoring nulls.
+Result<ScanSummary> summarize_rows(Client& client, const RowSelection& selection);
+
+}  // namespace tessdb::transfer

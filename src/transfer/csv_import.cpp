@@ -1,0 +1,107 @@
+#include "transfer/csv_import.h"
+
+#include <future>
+
+#include "common/errors.h"
+#include "transfer/csv_converter.h"
+#include "transfer/progress.h"
+
+namespace tessdb::transfer {
+namespace {
+
+class CsvImport {
+ public:
+  CsvImport(InputFile& file, const ImportOptions& options, ImportReport& report)
+      : path_(file.get_path()), options_(options), report_(report), reader_(file) {}
+
+  Status run(Client& client) {
+    TESSDB_ASSIGN_OR_RETURN(table, client.describe_table(options_.table));
+    TESSDB_ASSIGN_OR_RETURN(converter, create_converter(table));
+    BulkLoader loader(client, table, converter.list_column_names(), options_.conflict_policy,
+                      [this](std::uint64_t line, const Status& reason) {
+                        return reject_row(fmt::format("line {}: {}", line, reason.get_message()));
+                      });
+    // The rows before an error in the file are still written.
+    const Status input_status = load_chunks(converter, loader);
+    const Status load_status = loader.finish();
+    report_.counts = loader.get_counts();
+    TESSDB_RETURN_IF_ERROR(input_status);
+    TESSDB_RETURN_IF_ERROR(load_status);
+    return report_.rejected_count == 0
+               ? Status()
+               : make_error(ErrorCode::kInvalidArgument,
+                            "{} rows were rejected; correct them and import the file again",
+                            report_.rejected_count);
+  }
+
+ private:
+  Result<CsvConverter> create_converter(const TableSchema& table) {
+    TESSDB_ASSIGN_OR_RETURN(header, reader_.read_header(options_.delimiter));
+    TextConventions conventions = options_.conventions;
+    // Spreadsheets write semicolons in the locales that group digits with periods.
+    if (!conventions.decimal_separator && reader_.get_dialect().delimiter != ';') {
+      conventions.decimal_separator = '.';
+    }
+    Result<CsvConverter> converter =
+        CsvConverter::create(table, header, reader_.get_dialect(), conventions);
+    if (!converter.is_ok()) {
+      return make_error(converter.get_code(), "line {}: {}", reader_.get_header_line(),
+                        converter.get_status().get_message());
+    }
+    return converter;
+  }
+
+  // Converts chunks in parallel, and loads them in the order of the file.
+  Status load_chunks(const CsvConverter& converter, BulkLoader& loader) {
+    std::deque<std::future<ConvertedChunk>> conversions;
+    Result<CsvChunk> chunk = reader_.read_chunk();
+    while (true) {
+      for (; chunk.is_ok() && !chunk->text.empty() && conversions.size() < options_.thread_count;
+           chunk = reader_.read_chunk()) {
+        conversions.push_back(std::async(std::launch::async, &CsvConverter::convert_chunk,
+                                         &converter, std::move(*chunk)));
+      }
+      if (conversions.empty()) {
+        return chunk.get_status();
+      }
+      TESSDB_RETURN_IF_ERROR(load_chunk(conversions.front().get(), loader));
+      conversions.pop_front();
+    }
+  }
+
+  Status load_chunk(const ConvertedChunk& chunk, BulkLoader& loader) {
+    for (const std::string& message : chunk.row_errors) {
+      TESSDB_RETURN_IF_ERROR(reject_row(message));
+    }
+    for (std::size_t index = 0; index < chunk.rows.size(); ++index) {
+      TESSDB_RETURN_IF_ERROR(
+          loader.add_row(chunk.rows.get_row(index), chunk.rows.get_number(index)));
+    }
+    progress_.add_rows(chunk.rows.size());
+    return chunk.syntax_error;
+  }
+
+  Status reject_row(const std::string& message) {
+    fmt::print(stderr, "{}: {}\n", path_, message);
+    return ++report_.rejected_count <= options_.max_error_count
+               ? Status()
+               : make_error(ErrorCode::kInvalidArgument,
+                            "the import stopped after more than --max-errors ({}) rejected rows",
+                            options_.max_error_count);
+  }
+
+  const std::string& path_;
+  const ImportOptions& options_;
+  ImportReport& report_;
+  CsvReader reader_;
+  ProgressPrinter progress_{"importing"};
+};
+
+}  // namespace
+
+Status import_csv(Client& client, InputFile& file, const ImportOptions& options,
+                  ImportReport& report) {
+  return CsvImport(file, options, report).run(client);
+}
+
+}  // namespace tessdb::transfer

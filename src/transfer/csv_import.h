@@ -1,0 +1,29 @@
+#pragma once
+
+#include "transfer/bulk_loader.h"
+#include "transfer/stream_file.h"
+#include "transfer/value_text.h"
+
+namespace tessdb::transfer {
+
+struct ImportOptions {
+  std::string table;
+  std::optional<char> delimiter;
+  // Without a decimal separator, a period is unambiguous unless the delimiter is a semicolon.
+  TextConventions conventions{.decimal_separator = std::nullopt};
+  ConflictPolicy conflict_policy = ConflictPolicy::kError;
+  std::uint64_t max_error_count = 100;  // The import stops at the next rejected row.
+  unsigned thread_count = 1;            // For parsing.
+};
+
+struct ImportReport {
+  LoadCounts counts;
+  std::uint64_t rejected_count = 0;
+};
+
+// Prints each rejected row to standard error and continues. Succeeds only if every row is stored
+// and durable. `report` is filled in either case. Precondition: `client` is caller-driven.
+Status import_csv(Client& client, InputFile& file, const ImportOptions& options,
+                  ImportReport& report);
+
+}  // namespace tessdb::transfer

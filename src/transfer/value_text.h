@@ -1,0 +1,32 @@
+#pragma once
+
+// The text form of values in CSV files and command-line arguments.
+
+#include <absl/time/time.h>
+
+#include <optional>
+
+#include "common/buffer.h"
+#include "tessdb/status.h"
+#include "tessdb/value.h"
+
+namespace tessdb::transfer {
+
+struct TextConventions {
+  // If unknown, a period is assumed, and a number such as 1.234 is rejected as ambiguous.
+  std::optional<char> decimal_separator = '.';
+  // For timestamps without an offset, which are rejected if it is unknown.
+  std::optional<absl::TimeZone> time_zone{};
+};
+
+// The result refers to `text` or to `scratch`. An error names the value and the expected form.
+Result<ValueView> parse_value(ValueType type, std::string_view text,
+                              const TextConventions& conventions, Buffer& scratch);
+
+// Appends a form that parse_value reads back exactly; nothing for null.
+void append_value_text(Buffer& output, ValueView value);
+
+// Returns `text` in quotes, shortened and with control characters escaped, for an error message.
+std::string quote_excerpt(std::string_view text);
+
+}  // namespace tessdb::transfer
