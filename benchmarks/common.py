@@ -82,8 +82,8 @@ def open_loaded_cluster(options: argparse.Namespace,
         report = load_workload(cluster, options.subscribers, options.workload)
         added_bytes = sum_resident_bytes(pids) - initial_bytes
         print(f"loaded {options.subscribers} subscribers on {options.nodes} nodes in "
-              f"{report['duration_seconds']:.1f} s; resident memory per subscriber and replica: "
-              f"{added_bytes / options.subscribers / options.replicas:.0f} B")
+              f"{report['duration_seconds']:.1f} s; resident memory grew by {added_bytes} B "
+              f"({added_bytes / options.subscribers / options.replicas:.0f} B per row replica)")
         yield cluster
         verify_database(cluster)
         print("bench verify passed")

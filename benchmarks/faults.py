@@ -10,6 +10,7 @@ import bisect
 import json
 import time
 from collections.abc import Callable, Iterable
+from pathlib import Path
 
 from benchmarks import common
 from harness.bench import BackgroundLoad, read_intervals
@@ -23,6 +24,7 @@ from harness.trial import Trial
 SCENARIOS = {scenario.__name__: scenario for scenario in PROCESS_SCENARIOS + NETWORK_SCENARIOS}
 MARGIN_SECONDS = 1.5  # Load before the first event and after the cluster is healthy again.
 INTERVAL_MS = 20
+REPORT_FIGURES = ("longest_stall_ms", "late_count", "error_count", "unknown_count")
 
 Figures = dict[str, float]
 
@@ -40,16 +42,19 @@ def summarize_phases(intervals: list[Json], events: list[Json]) -> Figures:
         figures[f"{name}.stall_ms"] = max(interval["latency_ms"]["max"] for interval in phase)
         for count in ("late_count", "error_count"):
             figures[f"{name}.{count}"] = sum(interval[count] for interval in phase)
+        if subset_count := sum(interval.get("subset_count", 0) for interval in phase):
+            late_count = sum(interval.get("subset_late_count", 0) for interval in phase)
+            figures[f"{name}.other_groups_late_percent"] = round(100 * late_count / subset_count, 2)
     return figures
 
 
-def summarize_report(report: Json) -> Figures:
-    figures = {name: report[name]
-               for name in ("longest_stall_ms", "late_count", "error_count", "unknown_count")}
-    figures["p99_ms"] = report["latency_ms"]["p99"]
-    figures["other_groups_p99_ms"] = report["other_groups"]["latency_ms"]["p99"]
-    figures["other_groups_late_count"] = report["other_groups"]["late_count"]
-    return figures
+def take_peak_memory(cluster: Cluster) -> dict[int, int]:
+    """Return each node's peak resident KiB since the previous call, by process ID."""
+    peaks = {}
+    for pid in map(cluster.get_pid, cluster.node_ids):
+        peaks[pid] = int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0])
+        Path(f"/proc/{pid}/clear_refs").write_text("5")  # Resets VmHWM.
+    return peaks
 
 
 def run_trial(trial: Trial, scenario: Callable[[Trial], None], options: argparse.Namespace) -> Json:
@@ -60,14 +65,20 @@ def run_trial(trial: Trial, scenario: Callable[[Trial], None], options: argparse
         host=CLIENT_HOSTS[0])
     view_number = cluster.get_status()["view"]
     time.sleep(MARGIN_SECONDS)
+    take_peak_memory(cluster)
+    initial_memory = take_peak_memory(cluster)
     scenario(trial)
     cluster.wait_until_healthy()
+    trial.measurements["memory_growth_percent"] = max(
+        (round(100 * (peak / initial_memory[pid] - 1), 1)
+         for pid, peak in take_peak_memory(cluster).items() if pid in initial_memory), default=0)
     time.sleep(MARGIN_SECONDS)
     trial.measurements["view_change_count"] = cluster.get_status()["view"] - view_number
     report = load.stop()
     intervals = [line for line in read_intervals(load.interval_path) if line["time"] > 0]
-    figures = (summarize_report(report) | trial.measurements
-               | summarize_phases(intervals, trial.events))
+    figures = {name: report[name] for name in REPORT_FIGURES}
+    figures["p99_ms"] = report["latency_ms"]["p99"]
+    figures |= trial.measurements | summarize_phases(intervals, trial.events)
     print(f"{scenario.__name__} node {trial.node_id}: ledger {report['ledger_check']}",
           *(f"{name} {value}" for name, value in figures.items() if value),
           *report["failure_examples"].values(), sep=", ")

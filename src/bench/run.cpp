@@ -69,9 +69,6 @@ Result<Report> run_workload(const std::string& config_path, RunOptions options) 
   if (result.is_ok()) {
     report.fields.update(make_report(options.load, *result, run->get_type_names()));
     report.fields["client_count"] = options.client_count;
-    if (options.excluded_group) {
-      report.fields["other_groups"] = describe_statistics(result->statistics.subset);
-    }
     report.check_status = check_answers(report.fields);
   }
   run->finish_run(*client, report);

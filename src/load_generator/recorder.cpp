@@ -2,7 +2,8 @@
 
 namespace tessdb::bench {
 
-void Statistics::record_transaction(Duration transaction_latency, Verdict verdict) {
+void Statistics::record_transaction(Duration transaction_latency, Verdict verdict,
+                                    bool is_in_subset) {
   if (verdict == Verdict::kError || verdict == Verdict::kUnknownOutcome) {
     transaction_latency = std::max(transaction_latency, kLateThreshold + 1us);
     ++error_count;
@@ -11,7 +12,10 @@ void Statistics::record_transaction(Duration transaction_latency, Verdict verdic
     ++completed_count;
     wrong_answer_count += verdict == Verdict::kWrongAnswer;
   }
-  late_count += transaction_latency > kLateThreshold;
+  const bool is_late = transaction_latency > kLateThreshold;
+  late_count += is_late;
+  subset_count += is_in_subset;
+  subset_late_count += is_in_subset && is_late;
   latency.record_latency(transaction_latency);
 }
 
@@ -22,6 +26,8 @@ void Statistics::merge_statistics(const Statistics& other) {
   unknown_count += other.unknown_count;
   wrong_answer_count += other.wrong_answer_count;
   late_count += other.late_count;
+  subset_count += other.subset_count;
+  subset_late_count += other.subset_late_count;
 }
 
 void RunStatistics::merge_statistics(const RunStatistics& other) {
@@ -31,7 +37,6 @@ void RunStatistics::merge_statistics(const RunStatistics& other) {
   }
   warm_up.merge_statistics(other.warm_up);
   dropped.merge_statistics(other.dropped);
-  subset.merge_statistics(other.subset);
   durable_latency.merge_samples(other.durable_latency);
   last_completion_time = std::max(last_completion_time, other.last_completion_time);
   failure_examples.insert(other.failure_examples.begin(), other.failure_examples.end());
@@ -66,13 +71,10 @@ Recorder::Recorder(std::size_t type_count, TimePoint start_time, TimePoint measu
 
 void Recorder::record_transaction(std::size_t type_index, TimePoint scheduled_time, TimePoint now,
                                   Verdict verdict, bool is_in_subset) {
-  const bool is_measured = scheduled_time >= measurement_start_time_;
-  Statistics& statistics = is_measured ? run_.by_type[type_index] : run_.warm_up;
-  statistics.record_transaction(now - scheduled_time, verdict);
-  interval_.record_transaction(now - scheduled_time, verdict);
-  if (is_measured && is_in_subset) {
-    run_.subset.record_transaction(now - scheduled_time, verdict);
-  }
+  Statistics& statistics =
+      scheduled_time >= measurement_start_time_ ? run_.by_type[type_index] : run_.warm_up;
+  statistics.record_transaction(now - scheduled_time, verdict, is_in_subset);
+  interval_.record_transaction(now - scheduled_time, verdict, is_in_subset);
   if (verdict == Verdict::kRightAnswer) {
     run_.last_completion_time = now;
   }

@@ -25,8 +25,11 @@ struct Statistics {
   std::uint64_t unknown_count = 0;
   std::uint64_t wrong_answer_count = 0;
   std::uint64_t late_count = 0;
+  // Of the transactions that the driver marks as a subset.
+  std::uint64_t subset_count = 0;
+  std::uint64_t subset_late_count = 0;
 
-  void record_transaction(Duration transaction_latency, Verdict verdict);
+  void record_transaction(Duration transaction_latency, Verdict verdict, bool is_in_subset = false);
   void merge_statistics(const Statistics& other);
 };
 
@@ -34,7 +37,6 @@ struct RunStatistics {
   std::vector<Statistics> by_type;  // Of the transactions that were scheduled after the warm-up.
   Statistics warm_up;
   Statistics dropped;  // Transactions that the generator did not start, or stopped waiting for.
-  Statistics subset;   // Of those transactions of `by_type` that the driver selects.
   LatencyHistogram durable_latency;  // From acknowledgement to durability, of sampled commits.
   TimePoint last_completion_time;
   // The first message for each kind of error or wrong answer.

@@ -33,12 +33,17 @@ void print_latency_table(const Json& report) {
 }  // namespace
 
 Json describe_statistics(const Statistics& statistics) {
-  return {{"count", statistics.completed_count},
-          {"error_count", statistics.error_count},
-          {"unknown_count", statistics.unknown_count},
-          {"wrong_answer_count", statistics.wrong_answer_count},
-          {"late_count", statistics.late_count},
-          {"latency_ms", describe_latency(statistics.latency)}};
+  Json fields = {{"count", statistics.completed_count},
+                 {"error_count", statistics.error_count},
+                 {"unknown_count", statistics.unknown_count},
+                 {"wrong_answer_count", statistics.wrong_answer_count},
+                 {"late_count", statistics.late_count},
+                 {"latency_ms", describe_latency(statistics.latency)}};
+  if (statistics.subset_count > 0) {
+    fields["subset_count"] = statistics.subset_count;
+    fields["subset_late_count"] = statistics.subset_late_count;
+  }
+  return fields;
 }
 
 Json make_report(const LoadOptions& options, const LoadResult& result,

@@ -1,0 +1,30 @@
+"""`tessdb config`, and the agreement of docs/configuration.md with the program."""
+
+import re
+import tomllib
+
+from harness.programs import PROJECT_DIRECTORY, TESSDB, run_program
+
+DOCUMENT = (PROJECT_DIRECTORY / "docs/configuration.md").read_text()
+EXAMPLE = re.search("```toml\n(.*?)```", DOCUMENT, re.DOTALL)[1]
+
+
+def run_with_config(tmp_path, text, *arguments):
+    (tmp_path / "cluster.toml").write_text(text)
+    return run_program([TESSDB, *arguments, "--config", "cluster.toml"], check=False, cwd=tmp_path)
+
+
+def test_documented_example_is_valid_and_documented_settings_exist(tmp_path):
+    output = run_with_config(tmp_path, EXAMPLE, "config").stdout
+    config = tomllib.loads(re.sub(r"^#(?=\w)", "", output, flags=re.MULTILINE))
+
+    assert config["transaction"]["memory_limit_bytes"] == "12GiB"
+    for table, key in re.findall(r"^\| `(\w+)\.(\w+)`", DOCUMENT, re.MULTILINE):
+        assert key in config[table]
+
+
+def test_invalid_file_gives_the_documented_error(tmp_path):
+    text = EXAMPLE.replace("replica_count = 2", "replica_count = 4")
+    result = run_with_config(tmp_path, text, "config")
+    assert result.returncode == 1
+    assert result.stderr.strip() in DOCUMENT.splitlines()
