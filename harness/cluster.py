@@ -162,6 +162,17 @@ class Cluster:
 
         self.wait_for_status(are_all_live, "all started processes to be live")
 
+    def get_durable_epoch(self) -> tuple[int, int]:
+        """Return the generation and the number."""
+        generation, number = self.get_status()["durable_epoch"].split(".")
+        return int(generation), int(number)
+
+    def wait_for_durable_epochs(self, count: int = 10) -> None:
+        """Wait until `count` more epochs are durable, all of them in the current generation."""
+        generation, number = max(self.get_durable_epoch(), (self.get_status()["generation"], 0))
+        wait_until(lambda: self.get_durable_epoch() >= (generation, number + count),
+                   f"{count} more durable epochs")
+
     def wait_until_healthy(self) -> None:
         """Wait until all nodes are live, have complete disks and are primary in equal shares."""
         self.wait_until_live()

@@ -44,9 +44,11 @@ TEST_PACKAGES=(
   "${HARNESS_PACKAGES[@]}"
   "${POSTGRES_PACKAGES[@]}"
   dpkg-dev
+  e2fsprogs
   file
   libpostgresql-jdbc-java
   openjdk-17-jdk-headless
+  mount
   prometheus
   python3-psycopg
   python3-pytest

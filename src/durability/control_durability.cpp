@@ -18,8 +18,7 @@ bool contains_node(const std::vector<NodeId>& nodes, NodeId node) {
 ControlDurability::ControlDurability(const ActorContext& context)
     : context_(context),
       settings_(context.config.durability),
-      durable_lag_(context.metrics.get_gauge("durable_epoch_lag_milliseconds",
-                                             "Age of the last epoch that is reported durable")),
+      lag_meter_(context.metrics),
       disk_unhealthy_(context.metrics.get_gauge("disk_unhealthy",
                                                 "1 while the node's disk fails, stalls or lags")) {}
 
@@ -65,7 +64,8 @@ TimePoint ControlDurability::poll(TimePoint now) {
   }
   sync_watermark(now);
   send_report(now);
-  update_workers(now);
+  update_workers();
+  lag_meter_.record_epochs(known_.announced, known_.durable, now);
   is_exiting_ = now >= exit_time_;
   return std::min(leader_ ? next_announcement_time_ : kNever, is_exiting_ ? kNever : exit_time_);
 }
@@ -74,7 +74,7 @@ void ControlDurability::install_view(const View& view, TimePoint now) {
   const bool is_new_generation = !has_view() || view.get_generation() != view_.get_generation();
   view_ = view;
   if (is_new_generation) {
-    start_generation(now);
+    start_generation();
   }
   if (view_.leader != context_.self.node) {
     leader_.reset();
@@ -86,12 +86,11 @@ void ControlDurability::install_view(const View& view, TimePoint now) {
   }
 }
 
-void ControlDurability::start_generation(TimePoint now) {
+void ControlDurability::start_generation() {
   const Epoch restart_epoch = get_last_restart_epoch(view_);
   known_ = {.announced = {view_.get_generation(), 1},
             .watermark = restart_epoch,
             .durable = restart_epoch};
-  durable_advance_time_ = now;
   leader_.reset();
   is_frozen_ = false;
   fenced_worker_count_ = 0;
@@ -121,10 +120,7 @@ void ControlDurability::handle_announcement(EpochAnnouncement announcement, Time
   }
   known_.announced = std::max(known_.announced, announcement.announced);
   known_.watermark = std::max(known_.watermark, announcement.watermark);
-  if (announcement.durable > known_.durable) {
-    known_.durable = announcement.durable;
-    durable_advance_time_ = now;
-  }
+  known_.durable = std::max(known_.durable, announcement.durable);
   enter_stop_phase(announcement.stop_phase, now);
   needs_watermark_sync_ = true;
   closed_at_announcement_ = disk_.closed_epoch;
@@ -214,11 +210,10 @@ void ControlDurability::send_report(TimePoint now) {
   }
 }
 
-void ControlDurability::update_workers(TimePoint now) {
+void ControlDurability::update_workers() {
   const Epoch durable = std::max(known_.durable, Epoch{view_.get_generation(), 0});
   const Duration lag = settings_.epoch_interval *
                        static_cast<std::int64_t>(known_.announced.number - durable.number);
-  durable_lag_.set(std::max(lag, now - durable_advance_time_) / 1ms);
 
   EpochUpdate update{known_.announced, known_.watermark, known_.durable};
   if (known_.stop_phase != StopPhase::kRunning) {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "durability/disk_messages.h"
+#include "durability/durable_lag_meter.h"
 #include "durability/epoch_leader.h"
 #include "protocol/actor.h"
 #include "protocol/local_messages.h"
@@ -44,7 +45,7 @@ class ControlDurability final : public Actor {
 
  private:
   [[nodiscard]] bool has_view() const { return view_.number != ViewNumber{}; }
-  void start_generation(TimePoint now);
+  void start_generation();
   void handle_announcement(EpochAnnouncement announcement, TimePoint now);
   void handle_report(Member sender, EpochReport report, TimePoint now);
   void handle_fence_echo(const StopFence& echo);
@@ -54,7 +55,7 @@ class ControlDurability final : public Actor {
   [[nodiscard]] bool is_syncing_watermark() const;
   void sync_watermark(TimePoint now);
   void send_report(TimePoint now);
-  void update_workers(TimePoint now);
+  void update_workers();
   template <typename M>
   void send_to_workers(const M& message);
   template <typename M>
@@ -67,7 +68,6 @@ class ControlDurability final : public Actor {
   TimePoint next_announcement_time_;
 
   EpochAnnouncement known_;  // The newest of everything that this node has heard.
-  TimePoint durable_advance_time_;
   EpochUpdate worker_update_;
 
   DiskReport disk_;
@@ -83,7 +83,7 @@ class ControlDurability final : public Actor {
   TimePoint exit_time_ = kNever;
   bool is_exiting_ = false;
 
-  Metric& durable_lag_;
+  DurableLagMeter lag_meter_;
   Metric& disk_unhealthy_;
 };
 

@@ -36,6 +36,8 @@ TEST(EpochTrafficTest, GrowsLinearlyWithTheNodeCount) {
 TEST_F(ControlDurabilityTest, AnEpochIsDurableAfterThreeIntervalsAndOneLogSyncEach) {
   const EpochUpdate epochs = get_control().get_epochs();
   EXPECT_EQ(epochs.announced.number - epochs.durable.number, 3);
+  EXPECT_NEAR(get_metric(R"(durable_delay_milliseconds_bucket{le="130"})"), epochs.durable.number,
+              2);
   EXPECT_LE(get_metric("log_syncs_total"), epochs.announced.number);
   EXPECT_TRUE(get_control({3}).is_durable_replica({2}));
 }

@@ -56,3 +56,10 @@ def test_intervals_belong_to_the_preceding_event():
                                            {"name": "restart", "unix_time": 3.5}])
     assert [figures[f"{name}.stall_ms"] for name in ("before", "kill", "restart")] == [10, 30, 40]
     assert figures["kill.late_count"] == 2
+
+
+def test_durability_benchmark_runs_each_trial(tmp_path):
+    last_line, results = run_benchmark("durability", tmp_path, "--duration", 1,
+                                       "--set", "durability.checkpoint_interval=200ms")
+    assert list(json.loads(last_line)) == ["load", "rejoin", "recovery"]
+    assert results["trials"]["load"][0]["checkpoint_count"] > 0

@@ -6,7 +6,6 @@ import pytest
 
 from fault.conftest import check_guarantees_under_load
 from harness.power import PowerControl, can_mount_images
-from power.steps import wait_for_durable_epochs
 
 # Checkpoints run most of the time, and log segments are created and removed every second.
 FREQUENT_CHECKPOINTS = {"durability.checkpoint_interval": "300ms",
@@ -45,7 +44,7 @@ def with_power_control(start_power_cluster):
         with check_guarantees_under_load(cluster, subscriber_count=subscriber_count,
                                          expect_recovery=expect_recovery,
                                          allow_errors=allow_errors):
-            wait_for_durable_epochs(cluster)  # The tables must survive the first power cut.
+            cluster.wait_for_durable_epochs()  # The tables must survive the first power cut.
             yield cluster, power
 
     return run_test

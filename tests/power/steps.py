@@ -11,20 +11,8 @@ def list_other_processes(cluster, *excluded_ids):
     return [node_id for node_id in cluster.process_ids if node_id not in excluded_ids]
 
 
-def get_durable_epoch(status):
-    return tuple(map(int, status["durable_epoch"].split(".")))
-
-
-def wait_for_durable_epochs(cluster, count=10):
-    """Wait until `count` more epochs are durable, all of them in the current generation."""
-    status = cluster.get_status()
-    generation, number = max(get_durable_epoch(status), (status["generation"], 0))
-    cluster.wait_for_status(lambda later: get_durable_epoch(later) >= (generation, number + count),
-                            f"{count} more durable epochs")
-
-
 def kill_peers(cluster, node_id):
     """Leave `node_id` alone in its group, so that the final checks read its data."""
     cluster.wait_until_healthy()
     cluster.kill_nodes(*cluster.get_peers(node_id))
-    wait_for_durable_epochs(cluster)
+    cluster.wait_for_durable_epochs()

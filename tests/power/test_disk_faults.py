@@ -6,7 +6,7 @@ import pytest
 
 from harness.power import LoopDisk
 from harness.waiting import wait_until
-from power.steps import get_durable_epoch, kill_peers, start_until_live, wait_for_durable_epochs
+from power.steps import kill_peers
 
 REVERSIBLE_FAULTS = [LoopDisk.exhaust_space, LoopDisk.stall_writes]
 NO_CHECKPOINTS = {"durability.checkpoint_interval": "3600s"}  # They would free disk space.
@@ -15,7 +15,7 @@ NO_CHECKPOINTS = {"durability.checkpoint_interval": "3600s"}  # They would free 
 def wait_for_eviction(cluster, node_id):
     cluster.wait_for_status(lambda status: status["nodes"][node_id - 1]["state"] != "live",
                             f"the eviction of node {node_id}")
-    wait_for_durable_epochs(cluster, 50)
+    cluster.wait_for_durable_epochs(50)
 
 
 @pytest.mark.parametrize("inject_fault", REVERSIBLE_FAULTS)
@@ -45,10 +45,9 @@ def test_a_bad_disk_of_the_last_replica_stops_writes_until_repaired(with_power_c
         with inject_fault(power.disks[1]):
             wait_until(lambda: cluster.sum_metric("disk_unhealthy"), "the disk to be unhealthy")
             time.sleep(0.5)
-            durable_epoch = get_durable_epoch(cluster.get_status())
+            durable_epoch = cluster.get_durable_epoch()
             wait_until(lambda: "refusing writes" in cluster.get_log_path(3).read_text(),
                        "the write refusal")
-            status = cluster.get_status()
-            assert status["serving"]
-            assert get_durable_epoch(status) == durable_epoch
-        wait_for_durable_epochs(cluster)
+            assert cluster.get_status()["serving"]
+            assert cluster.get_durable_epoch() == durable_epoch
+        cluster.wait_for_durable_epochs()

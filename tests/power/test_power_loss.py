@@ -11,8 +11,7 @@ import pytest
 
 from harness.history import History
 from harness.waiting import wait_until
-from power.steps import (get_durable_epoch, kill_peers, list_other_processes, start_until_live,
-                         wait_for_durable_epochs)
+from power.steps import kill_peers, list_other_processes, start_until_live
 
 POWER_CUT_COUNT = int(os.getenv("TESSDB_POWER_CUT_COUNT", "5"))
 SLOW_COPY = {"replication.copy_piece_bytes": "1KiB", "replication.learner_window_bytes": "1KiB"}
@@ -46,8 +45,8 @@ def expect_recovery_to_wait(cluster, awaited_id):
 def test_repeated_power_cuts(with_power_control, options):
     with with_power_control(**options) as (cluster, power):
         for _ in range(POWER_CUT_COUNT):
-            wait_for_durable_epochs(cluster, random.randint(1, 25))
-            durable_epoch = get_durable_epoch(cluster.get_status())
+            cluster.wait_for_durable_epochs(random.randint(1, 25))
+            durable_epoch = cluster.get_durable_epoch()
             time.sleep(random.uniform(0, 0.04))
             power.cut_power()
             start_until_live(cluster)
@@ -104,7 +103,7 @@ def test_one_group_loses_power(with_power_control):
         for group in cluster.groups:
             power.cut_power(*group)
             start_until_live(cluster, *group)
-            wait_for_durable_epochs(cluster)
+            cluster.wait_for_durable_epochs()
 
 
 def test_a_node_is_absent_from_two_recoveries(with_power_control):
@@ -113,7 +112,7 @@ def test_a_node_is_absent_from_two_recoveries(with_power_control):
         for stopped_ids in (cluster.process_ids, other_ids):
             power.cut_power(*stopped_ids)
             start_until_live(cluster, *other_ids)
-            wait_for_durable_epochs(cluster)
+            cluster.wait_for_durable_epochs()
         cluster.start_nodes(1)
         kill_peers(cluster, 1)
 
@@ -131,7 +130,7 @@ def test_a_node_restarts_with_an_old_disk(with_power_control, tmp_path):
         power.cut_power(1)
         shutil.copytree(cluster.get_data_directory(1), tmp_path / "old_disk")
         start_until_live(cluster, 1)
-        wait_for_durable_epochs(cluster)
+        cluster.wait_for_durable_epochs()
         power.cut_power()
         cluster.erase_disks(1)
         shutil.copytree(tmp_path / "old_disk", cluster.get_data_directory(1), dirs_exist_ok=True)
@@ -180,7 +179,7 @@ def test_a_clean_stop_under_load_loses_nothing(start_power_cluster):
     history = History(cluster)
     history.start_recorder(rate=2000)
     for _ in range(3):
-        wait_for_durable_epochs(cluster)
+        cluster.wait_for_durable_epochs()
         cluster.run_command("cluster", "stop")
         for node_id, disk in power.disks.items():
             assert cluster.wait_for_exit(node_id) == 0

@@ -1,0 +1,7 @@
+#!/usr/bin/env bash
+# Builds, and measures checkpoints, disk use, cluster recovery and the rejoin of an empty node.
+# --help lists the options.
+source "$(dirname "$0")/common.sh"
+
+build_preset release tessdb
+run_benchmark_module durability "$@"
