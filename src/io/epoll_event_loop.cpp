@@ -18,6 +18,7 @@ EpollEventLoop::EpollEventLoop(const EventLoopOptions& options, const SessionIde
                std::move(poller)},
       mailbox_(options.mailboxes.at(options.lane)),
       links_(context_, options.mailboxes),
+      idle_strategy_(options.settings.busy_poll_duration),
       actor_deadline_(read_clock()),
       iteration_count_(
           context_.metrics.get_counter("loop_iterations_total", "Iterations of the event loop")),
@@ -77,7 +78,8 @@ std::span<const epoll_event> EpollEventLoop::wait_for_events(Duration max_wait) 
   if (max_wait <= 0ns || deadline <= context_.now) {
     return context_.poller.wait_for_events(0ns);
   }
-  return context_.poller.wait_for_events(std::min(max_wait, deadline - read_clock()));
+  const TimePoint now = read_clock();
+  return idle_strategy_.wait_for_events(context_.poller, now, std::min(max_wait, deadline - now));
 }
 
 void EpollEventLoop::handle_events(std::span<const epoll_event> events, Actor& actor) {

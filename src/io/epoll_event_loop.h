@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "io/event_loop.h"
+#include "io/idle_strategy.h"
 #include "io/link_table.h"
 
 namespace tessdb {
@@ -59,6 +60,7 @@ class EpollEventLoop final : public EventLoop {
   LoopContext context_;
   std::shared_ptr<Mailbox> mailbox_;
   LinkTable links_;
+  IdleStrategy idle_strategy_;
   std::vector<Mailbox::Batch> local_batches_;
   TimePoint actor_deadline_;
   Metric& iteration_count_;

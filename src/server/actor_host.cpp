@@ -63,6 +63,9 @@ Status ActorHost::listen(const std::vector<Lane>& lanes) {
   const std::uint16_t port = config_.processes[node_.value].port;
   for (const Lane lane : lanes) {
     EventLoopOptions options{lane, settings, authenticator_, mailboxes_};
+    if (lane == kControlLane || lane >= kFirstDiskLane) {
+      options.settings.busy_poll_duration = 0s;
+    }
     if (lane < kFirstDiskLane) {
       address.set_port(port + lane);
       TESSDB_ASSIGN_OR_RETURN(listener, open_listener(address));
