@@ -21,6 +21,7 @@ BUILD_PACKAGES=(
   libspdlog-dev
   libssl-dev
   libtomlplusplus-dev
+  liburing-dev
   libxxhash-dev
   mold
   ninja-build

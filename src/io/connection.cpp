@@ -82,6 +82,14 @@ Result<ByteView> Connection::read_frames(InputArena& arena, std::size_t quota,
 }
 
 Status Connection::receive_bytes(Buffer& destination, std::size_t count, InputArena& arena) {
+  if (const int size = std::exchange(prefetch_result_, std::nullopt).value_or(0); size > 0) {
+    const ByteView bytes(prefetched_data_, size);
+    if (tls_) {
+      return tls_->decrypt(bytes, destination, send_queue_.get_tail());
+    }
+    destination.append(bytes);
+    return {};
+  }
   if (!tls_) {
     return receive_from_socket(socket_, destination, count);
   }

@@ -31,6 +31,13 @@ class Connection {
   // are valid until `arena` is cleared. A payload above `max_payload_size` is kLimitExceeded.
   Result<ByteView> read_frames(InputArena& arena, std::size_t quota, std::size_t max_payload_size);
 
+  // Both make `batch` perform the system call of the next read_frames or flush.
+  void prepare_read(SocketBatch& batch, char* data, std::size_t size) {
+    prefetched_data_ = data;
+    batch.add_receive(socket_, data, size, prefetch_result_);
+  }
+  void prepare_write(SocketBatch& batch) { send_queue_.prepare_write(batch, socket_); }
+
   Buffer& get_send_buffer() { return tls_ ? plaintext_ : send_queue_.get_tail(); }
   // Makes at most one system call, and none if the socket was full and `is_writable` is false.
   // Input is not polled while more than `backpressure_bytes` remain queued.
@@ -70,6 +77,8 @@ class Connection {
   Link* link_ = nullptr;
   std::uint32_t polled_events_ = 0;
   std::unique_ptr<TlsSession> tls_;
+  const char* prefetched_data_ = nullptr;
+  std::optional<int> prefetch_result_;
   Buffer partial_frame_;
   Buffer plaintext_;  // Frames that await encryption.
   SendQueue send_queue_;

@@ -1,5 +1,7 @@
 #include "io/epoll_event_loop.h"
 
+#include <thread>
+
 namespace tessdb {
 namespace {
 
@@ -26,6 +28,10 @@ EpollEventLoop::EpollEventLoop(const EventLoopOptions& options, const SessionIde
           context_.metrics.get_counter("loop_busy_nanoseconds_total",
                                        "Time that the thread spent neither sleeping nor polling")) {
   context_.now = actor_deadline_;
+  idle_strategy_.yields = options.settings.yield_while_polling;
+  if (options.settings.use_io_uring) {
+    context_.batch = std::make_unique<SocketBatch>();
+  }
 }
 
 Result<std::unique_ptr<EpollEventLoop>> EpollEventLoop::create(EventLoopOptions options) {
@@ -49,6 +55,7 @@ void EpollEventLoop::run_once(Actor& actor, Duration max_wait) {
   const TimePoint start_time = context_.now = read_clock();
   links_.revalidate_peers();
   if (!events.empty()) {
+    last_input_time_ = start_time;
     handle_events(events, actor);
     context_.now = read_clock();
   }
@@ -74,6 +81,9 @@ void EpollEventLoop::send_remaining_frames(Duration timeout) {
 }
 
 std::span<const epoll_event> EpollEventLoop::wait_for_events(Duration max_wait) {
+  if (context_.settings.batch_interval > 0ns) {
+    std::this_thread::sleep_until(last_input_time_ + context_.settings.batch_interval);
+  }
   const TimePoint deadline = get_next_deadline();
   if (max_wait <= 0ns || deadline <= context_.now) {
     return context_.poller.wait_for_events(0ns);
@@ -86,6 +96,20 @@ void EpollEventLoop::handle_events(std::span<const epoll_event> events, Actor& a
   Connector& connector = links_.get_connector();
   const std::size_t client_read_size =
       std::clamp(kClientReadBudget / events.size(), kMinClientReadSize, kMaxClientReadSize);
+  if (context_.batch) {
+    prefetch_buffer_.clear();
+    prefetch_buffer_.reserve(events.size() * (kNodeReadSize + kKiB));
+    for (const epoll_event& event : events) {
+      auto* connection = static_cast<Connection*>(event.data.ptr);
+      if (event.data.ptr != mailbox_.get() && event.data.ptr != &connector &&
+          connection->get_link() != nullptr && (event.events & EPOLLIN) != 0) {
+        const std::size_t size =
+            connection->get_link()->endpoint.is_client() ? client_read_size : kNodeReadSize;
+        connection->prepare_read(*context_.batch, prefetch_buffer_.extend(size + kKiB), size);
+      }
+    }
+    context_.batch->submit();
+  }
   Duration handshake_time{};
   for (const epoll_event& event : events) {
     if (event.data.ptr == mailbox_.get()) {

@@ -62,6 +62,8 @@ class EpollEventLoop final : public EventLoop {
   LinkTable links_;
   IdleStrategy idle_strategy_;
   std::vector<Mailbox::Batch> local_batches_;
+  Buffer prefetch_buffer_;
+  TimePoint last_input_time_;
   TimePoint actor_deadline_;
   Metric& iteration_count_;
   Metric& busy_nanoseconds_;

@@ -13,7 +13,9 @@ std::span<const epoll_event> IdleStrategy::wait_for_events(Poller& poller, TimeP
   std::span<const epoll_event> events;
   Duration wait{};
   while (wait < poll_duration && (events = poller.wait_for_events(0ns)).empty()) {
-    sched_yield();  // Any other runnable thread takes precedence over polling.
+    if (yields) {
+      sched_yield();  // Any other runnable thread takes precedence over polling.
+    }
     wait = read_clock() - now;
   }
   if (events.empty()) {

@@ -213,6 +213,19 @@ void LinkTable::defer_flush(Link& link) {
 }
 
 void LinkTable::flush() {
+  if (context_.settings.flush_nodes_first) {
+    std::partition(immediate_links_.begin(), immediate_links_.end(), [](const Link* link) {
+      return !link->endpoint.is_client() && link->mailbox == nullptr;
+    });
+  }
+  if (context_.batch) {
+    for (Link* link : immediate_links_) {
+      if (link->connection && !link->is_closed) {
+        link->connection->prepare_write(*context_.batch);
+      }
+    }
+    context_.batch->submit();
+  }
   for (Link* link : immediate_links_) {
     link->has_immediate_frames = false;
     link->has_deferred_frames = false;

@@ -2,6 +2,7 @@
 
 #include "io/input_arena.h"
 #include "io/poller.h"
+#include "io/socket_batch.h"
 #include "security/authenticator.h"
 
 namespace tessdb {
@@ -17,6 +18,7 @@ struct LoopContext {
   MetricRegistry metrics;
   TimePoint now;
   TimePoint next_warning_time;
+  std::unique_ptr<SocketBatch> batch;
 
   // Logs at most one warning a second, so that a peer cannot flood the log. A client logs nothing.
   void log_warning(std::string_view subject, const Status& status);

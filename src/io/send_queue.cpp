@@ -24,8 +24,11 @@ Status SendQueue::write_to(const FileDescriptor& socket) {
     return {};
   }
   if (!has_backlog()) {
-    TESSDB_ASSIGN_OR_RETURN(
-        count, check_sent_count(send(socket.get(), tail_.data(), tail_.size(), MSG_NOSIGNAL)));
+    const std::optional<int> result = std::exchange(batch_result_, std::nullopt);
+    errno = -result.value_or(0);
+    TESSDB_ASSIGN_OR_RETURN(count, check_sent_count(result ? *result
+                                                           : send(socket.get(), tail_.data(),
+                                                                  tail_.size(), MSG_NOSIGNAL)));
     if (count < tail_.size()) {
       move_tail_to_backlog();
       consume_backlog(count);

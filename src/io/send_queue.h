@@ -4,6 +4,7 @@
 
 #include "common/buffer.h"
 #include "common/file_descriptor.h"
+#include "io/socket_batch.h"
 
 namespace tessdb {
 
@@ -16,6 +17,12 @@ class SendQueue {
   [[nodiscard]] std::size_t get_size() const { return backlog_size_ + tail_.size(); }
   [[nodiscard]] bool has_backlog() const { return backlog_size_ != 0; }
 
+  // Makes `batch` perform the system call of the next write_to.
+  void prepare_write(SocketBatch& batch, const FileDescriptor& socket) {
+    if (!has_backlog() && !tail_.empty()) {
+      batch.add_send(socket, tail_.get_view(), batch_result_);
+    }
+  }
   // Sends what the socket accepts in one system call.
   Status write_to(const FileDescriptor& socket);
   // Moves a large tail to the backlog. Called instead of write_to while the socket is full.
@@ -29,6 +36,7 @@ class SendQueue {
   std::size_t front_offset_ = 0;
   std::size_t backlog_size_ = 0;
   Buffer tail_;
+  std::optional<int> batch_result_;
 };
 
 }  // namespace tessdb

@@ -17,6 +17,11 @@ struct NetworkSettings {
   Duration send_timeout = 30s;
   Duration deferred_flush_delay = 10ms;
   Duration busy_poll_duration = 0us;
+  Duration batch_interval = 0us;
+  bool pin_workers = false;
+  bool use_io_uring = false;
+  bool yield_while_polling = true;
+  bool flush_nodes_first = false;
   std::uint32_t max_client_connections = 8192;
   std::uint32_t max_unauthenticated_connections = 2048;
   std::size_t client_send_buffer_bytes = 4 * kMiB;
@@ -39,6 +44,11 @@ struct NetworkSettings {
           "Longest time for which a background message waits to share a packet");
     visit("busy_poll_duration", busy_poll_duration,
           "Longest time for which a busy worker polls before it sleeps; 0 disables polling");
+    visit("batch_interval", batch_interval, "Experimental: shortest iteration of a worker");
+    visit("pin_workers", pin_workers, "Experimental: binds each worker to one CPU");
+    visit("use_io_uring", use_io_uring, "Experimental: batches socket calls with io_uring");
+    visit("yield_while_polling", yield_while_polling, "Experimental: yields the CPU between polls");
+    visit("flush_nodes_first", flush_nodes_first, "Experimental: writes to nodes before clients");
     visit("max_client_connections", max_client_connections,
           "Authenticated client connections above which new ones are rejected");
     visit("max_unauthenticated_connections", max_unauthenticated_connections,
