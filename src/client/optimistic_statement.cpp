@@ -3,32 +3,10 @@
 #include <algorithm>
 
 #include "common/errors.h"
+#include "storage/expression_rewriting.h"
 
 namespace tessdb {
 namespace {
-
-template <typename Visitor>
-void visit_expressions(Operation& operation, const Visitor& visit) {
-  for (auto* expressions :
-       {&operation.key.values, &operation.start_key, &operation.returned_values}) {
-    std::ranges::for_each(*expressions, visit);
-  }
-  std::ranges::for_each(operation.conditions, visit, &Condition::predicate);
-  std::ranges::for_each(operation.assignments, visit, &Assignment::value);
-  std::ranges::for_each(operation.conflict_assignments, visit, &Assignment::value);
-  visit(operation.expected_version);
-  visit(operation.expected_result);
-  visit(operation.row_limit);
-}
-
-template <typename Modifier>
-void modify_nodes(Operation& operation, const Modifier& modify) {
-  visit_expressions(operation, [&](Expression& expression) {
-    std::vector<ExpressionNode> nodes = expression.get_nodes();
-    std::ranges::for_each(nodes, modify);
-    expression = Expression(std::move(nodes));
-  });
-}
 
 // Returns null unless `expression` is a literal or a parameter.
 ValueView get_constant(const Expression& expression, const OptimisticStatement& statement) {
@@ -102,11 +80,9 @@ Result<OptimisticStatement> OptimisticStatement::create(const PreparedTransactio
   }
   std::size_t expected_count = 0;
   for (Operation& operation : program->operations) {
-    visit_expressions(operation, [&](const Expression& expression) {
-      for (const ExpressionNode& node : expression.get_nodes()) {
-        if (node.opcode == Opcode::kParameter) {
-          expected_count = std::max(expected_count, std::size_t{node.index} + 1);
-        }
+    rewrite_nodes(operation, [&](const ExpressionNode& node) {
+      if (node.opcode == Opcode::kParameter) {
+        expected_count = std::max(expected_count, std::size_t{node.index} + 1);
       }
     });
   }
@@ -137,7 +113,7 @@ void OptimisticStatement::append(const OptimisticStatement& other) {
   const std::uint32_t operation_offset = program.operations.size();
   const std::uint32_t parameter_offset = parameters.size();
   for (const Operation& operation : other.program.operations) {
-    modify_nodes(program.operations.emplace_back(operation), [&](ExpressionNode& node) {
+    rewrite_nodes(program.operations.emplace_back(operation), [&](ExpressionNode& node) {
       if (node.opcode == Opcode::kParameter) {
         node.index += parameter_offset;
       } else if (node.opcode == Opcode::kResult || node.opcode == Opcode::kResultRowCount) {
@@ -153,7 +129,7 @@ void OptimisticStatement::append(const OptimisticStatement& other) {
 
 void OptimisticStatement::replace_parameters_with_literals() {
   for (Operation& operation : program.operations) {
-    modify_nodes(operation, [this](ExpressionNode& node) {
+    rewrite_nodes(operation, [this](ExpressionNode& node) {
       if (node.opcode == Opcode::kParameter) {
         node = {Opcode::kLiteral, 0, parameters[node.index]};
       }

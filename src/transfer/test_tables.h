@@ -1,0 +1,73 @@
+#pragma once
+
+// Shared by the unit tests and the fuzz targets.
+
+#include "common/errors.h"
+#include "transfer/backup_file.h"
+#include "transfer/csv_converter.h"
+#include "transfer/csv_export.h"
+
+namespace tessdb::transfer {
+
+inline TableSchema make_test_table() {
+  return {.name = "t",
+          .columns = {{"id", ValueType::kInt64, false},
+                      {"full_name", ValueType::kText},
+                      {"b", ValueType::kBool},
+                      {"d", ValueType::kDouble},
+                      {"t", ValueType::kTimestamp},
+                      {"x", ValueType::kBytes}},
+          .primary_key = {"id"}};
+}
+
+struct ConvertedFile {
+  std::string csv;  // The accepted rows as the export writes them, with a header.
+  std::vector<std::uint64_t> lines;
+  std::vector<std::string> row_errors;
+};
+
+inline Result<ConvertedFile> convert_csv_text(ByteView text, std::size_t chunk_size = kKiB) {
+  InputFile file = InputFile::open_memory(text);
+  CsvReader reader(file, chunk_size);
+  TESSDB_ASSIGN_OR_RETURN(header, reader.read_header({}));
+  TESSDB_ASSIGN_OR_RETURN(
+      converter, CsvConverter::create(make_test_table(), header, reader.get_dialect(), {}));
+  const std::vector<std::string> names = converter.list_column_names();
+  ResultRow values(names.begin(), names.end());
+  Buffer csv;
+  append_csv_record(csv, values, ',');
+  ConvertedFile result;
+  while (true) {
+    TESSDB_ASSIGN_OR_RETURN(chunk, reader.read_chunk());
+    if (chunk.text.empty()) {
+      result.csv = csv.get_view();
+      return result;
+    }
+    const ConvertedChunk converted = converter.convert_chunk(chunk);
+    TESSDB_RETURN_IF_ERROR(converted.syntax_error);
+    std::ranges::copy(converted.row_errors, std::back_inserter(result.row_errors));
+    for (std::size_t index = 0; index < converted.rows.size(); ++index) {
+      decode_values(converted.rows.get_row(index), values);
+      append_csv_record(csv, values, ',');
+      result.lines.push_back(converted.rows.get_number(index));
+    }
+  }
+}
+
+inline BackupWriter make_string_writer(std::string& output) {
+  return BackupWriter([&output](ByteView bytes) {
+    output += bytes;
+    return Status();
+  });
+}
+
+// Appends the encoded values of all rows to `rows`.
+inline Result<BackupManifest> read_backup_bytes(ByteView bytes, std::string& rows) {
+  InputFile file = InputFile::open_memory(bytes);
+  return read_backup(file, [&rows](std::uint32_t /*table_index*/, ByteView row) {
+    rows += row;
+    return Status();
+  });
+}
+
+}  // namespace tessdb::transfer

@@ -1,0 +1,84 @@
+"""The backup, verify-backup and restore commands."""
+
+import pytest
+
+from harness.bench import BackgroundLoad, load_workload, run_workload, verify_database
+from harness.programs import TESSDB, kill_program, run_program, start_program
+from harness.waiting import wait_until
+
+
+@pytest.mark.sanitizer
+def test_backup_under_load_restores_into_a_cluster_of_another_shape(start_cluster, tmp_path):
+    source = start_cluster()
+    load_workload(source, 10_000)
+    source.run_command("table", "create", "tariff", "--reference", "--column", "zone:text",
+                       "--primary-key", "zone")
+    source.run_command("import", "tariff", "-", input="zone\nhome\nroaming\n")
+    source.run_command("table", "add-column", "tariff", "price:int64=3")
+    source.run_command("table", "create", "request", "--column", "until:timestamp",
+                       "--column", "id:int64", "--primary-key", "id", "--expiry-column", "until")
+    source.run_command("import", "request", "-", input="id,until\n1,2999-01-01T00:00:00Z\n")
+    path = tmp_path / "backup"
+    load = BackgroundLoad(source, 2000)
+    manifest = source.run_json_command("backup", path, "--max-rate", 20)
+    load.stop()
+    assert manifest["row_counts"].items() >= {"subscriber": 10_000, "tariff": 2}.items()
+    assert "request: 1 rows" in run_program([TESSDB, "verify-backup", path]).stdout
+
+    target = start_cluster(node_count=3, replica_count=3, worker_count=2)
+    assert target.run_json_command("restore", path) == manifest
+    target.kill_nodes(*target.process_ids)
+    target.start_nodes(*target.process_ids)
+    target.wait_until_live()
+    for table, row_count in manifest["row_counts"].items():
+        assert target.run_json_command("scan", table, "--count")["row_count"] == row_count
+        assert (target.run_json_command("table", "describe", table)
+                == source.run_json_command("table", "describe", table))
+    verify_database(target)
+    assert run_workload(target, 1000, 1)["error_count"] == 0
+
+
+@pytest.mark.sanitizer
+def test_restore_refuses_damaged_files_and_existing_tables(cluster, tmp_path):
+    def get_restore_error(*arguments):
+        result = cluster.run_command("restore", *arguments, check=False)
+        assert result.returncode == 1
+        return result.stderr
+
+    def create_table(rows):
+        cluster.run_command("table", "create", "t", "--column", "id:int64", "--column", "v:text",
+                            "--primary-key", "id")
+        cluster.run_command("import", "t", "-", input="id,v\n" + rows)
+
+    create_table("1,first\n2,second\n")
+    path, damaged_path = tmp_path / "backup", tmp_path / "damaged"
+    cluster.run_command("backup", path)
+    cluster.run_command("table", "drop", "t")
+    damaged_path.write_bytes(path.read_bytes().replace(b"second", b"secund"))
+    assert "checksum" in get_restore_error(damaged_path)
+    assert run_program([TESSDB, "verify-backup", damaged_path], check=False).returncode == 1
+    assert cluster.run_command("table", "list").stdout == ""
+
+    create_table("1,first\n")
+    assert "--resume" in get_restore_error(path)
+    assert cluster.run_json_command("restore", path, "--resume")["row_counts"] == {"t": 2}
+    cluster.run_command("import", "t", "-", "--on-conflict", "replace", input="id,v\n2,other\n")
+    assert "differ" in get_restore_error(path, "--resume")
+
+    contents = path.read_bytes()
+    assert cluster.run_command("backup", path, "--tables", "absent", check=False).returncode == 1
+    assert path.read_bytes() == contents
+    assert list(tmp_path.glob("backup.*")) == []
+
+
+def test_backup_restarts_after_a_failover(cluster, tmp_path):
+    load_workload(cluster, 10_000)
+    path, log_path = tmp_path / "backup", tmp_path / "log"
+    process = start_program(cluster.make_command("backup", path, "--max-rate", 10), log_path)
+    cluster.cleanup.callback(kill_program, process)
+    wait_until(lambda: any(file.stat().st_size for file in tmp_path.glob("backup.partial-*")),
+               "the first block")
+    cluster.kill_nodes(3)
+    assert process.wait() == 0
+    assert "restarting" in log_path.read_text()
+    assert "subscriber: 10000 rows" in run_program([TESSDB, "verify-backup", path]).stdout
