@@ -31,3 +31,11 @@ for a second fault in the witness group within that time followed by a third in 
 The primary first decided to require a learner only when an acknowledgement made progress. A unit test
 showed that the partition whose copy ends first then waits for the next record, up to one epoch on an
 idle cluster. The decision moved into `poll`, and a learner acknowledges when it becomes admissible.
+
+## Bugs that the simulator found
+
+- Records could be sent before a copy's first piece, whose installation clears the state. The unit
+  test's fake state had no such piece, so it passed. The first piece now leaves with `StreamStart`.
+- Two runs of one stream ID could be spliced: once when a dropped stream was requested again, and once
+  when frames for a dead incarnation reached its successor, whose IDs also started at 1. An ID is now
+  started at most once, and IDs start at a value derived from the incarnation.

@@ -22,12 +22,12 @@ void Follower::open_stream() {
   header_.stream = ++context_.last_stream;
   header_.sequence = 0;
   needs_ack_ = false;
-  repeat_request();
+  retransmit_time_ = TimePoint::min();
 }
 
-void Follower::repeat_request() {
+void Follower::start_term() {
   if (header_.sequence == 0) {
-    retransmit_time_ = TimePoint::min();
+    open_stream();
   }
 }
 
@@ -97,8 +97,8 @@ void Follower::handle_start(const StreamStart& start) {
 }
 
 void Follower::handle_probe(const StreamProbe& probe, TimePoint now) {
-  if (probe.header.stream == 0) {
-    repeat_request();
+  if (probe.header.stream == 0 && header_.sequence == 0) {
+    retransmit_time_ = TimePoint::min();
   } else if (accept_header(probe.header, 0, now)) {
     needs_ack_ |= probe.needs_ack;
     log_.advance_commit(probe.commit_lsn);

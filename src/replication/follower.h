@@ -15,8 +15,8 @@ class Follower {
 
   // Ignores messages that are not from the primary.
   void handle_message(Member sender, const Message& message, TimePoint now);
-  // Repeats an unanswered StreamRequest at the next poll.
-  void repeat_request();
+  // Continues in the term of the context's view. Precondition: can_continue().
+  void start_term();
   TimePoint poll(TimePoint now);
 
   // Returns false if the context's view deposes the primary of this stream.

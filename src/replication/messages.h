@@ -9,7 +9,8 @@
 
 namespace tessdb {
 
-// Chosen by the follower. It increases within one worker of one incarnation.
+// Chosen by the follower. It increases within one worker of one incarnation, is requested in one
+// term only, and is started at most once.
 using StreamId = std::uint64_t;
 
 // The first field of every replication message starts with the PartitionId.

@@ -16,6 +16,10 @@ OutboundStream::OutboundStream(ReplicationContext& context, const ReplicaLog& lo
     start.copy_bytes = log.get_state().estimate_snapshot_bytes();
   }
   context_.send(follower_.node, start);
+  if (is_copy) {
+    send_piece(
+        now);  // The first piece shows the state at `start_lsn`, so it precedes every record.
+  }
 }
 
 StreamHeader OutboundStream::add_message(std::size_t byte_count, TimePoint now) {

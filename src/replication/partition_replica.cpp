@@ -44,7 +44,7 @@ void PartitionReplica::assign_role(TimePoint now) {
   const Member primary = context_.get_primary(partition_);
   if (primary != context_.get_self()) {
     if (follower_ && follower_->can_continue()) {
-      follower_->repeat_request();
+      follower_->start_term();
     } else {
       clear_role(now);
       // A restarted node can see a view whose primary is its own earlier incarnation.

@@ -34,6 +34,7 @@ void Primary::start_term() {
   required_followers_ = group_.get_ack_set();
   std::erase(required_followers_, context_.get_self());
   required_learners_.clear();
+  last_started_streams_.clear();
   needs_new_term_ = needs_suspension_end_ = false;
   term_start_lsn_ = append_record(RecordType::kTermStart, {}).lsn;
   for (const Member follower : required_followers_) {
@@ -86,10 +87,14 @@ std::optional<Lsn> Primary::find_start_lsn(Member follower, const StreamRequest&
 }
 
 void Primary::handle_stream_request(Member sender, const StreamRequest& request, TimePoint now) {
-  const OutboundStream* previous = find_stream(sender);
-  if (request.term != group_.term ||
-      (previous != nullptr && request.stream <= previous->get_id()) ||
-      !(is_group_peer(sender.node) || is_required(sender))) {
+  if (request.term != group_.term || !(is_group_peer(sender.node) || is_required(sender))) {
+    return;
+  }
+  StreamId& last_started_stream = last_started_streams_[sender];
+  if (request.stream <= last_started_stream) {
+    if (find_stream(sender) == nullptr) {
+      reject_stream(sender, request.stream);
+    }
     return;
   }
   const std::optional<Lsn> start_lsn = find_start_lsn(sender, request);
@@ -107,16 +112,21 @@ void Primary::handle_stream_request(Member sender, const StreamRequest& request,
     const Member follower = stream->get_follower();
     return follower == sender || (follower.node == sender.node && !is_required(follower));
   });
+  last_started_stream = request.stream;
   streams_.push_back(std::make_unique<OutboundStream>(
       context_, log_, sender, request, start_lsn.value_or(log_.get_tail().lsn), !start_lsn, now));
+}
+
+// Shows the follower a gap, which makes it open a new stream if it has not done so.
+void Primary::reject_stream(Member follower, StreamId stream) const {
+  context_.send(follower.node,
+                StreamProbe{{partition_, stream, std::numeric_limits<std::uint64_t>::max()}});
 }
 
 void Primary::handle_stream_ack(Member sender, const StreamAck& ack, TimePoint now) {
   OutboundStream* stream = find_stream(sender);
   if (stream == nullptr || stream->get_id() != ack.header.stream) {
-    // The gap makes the follower open a new stream, if it has not done so.
-    context_.send(sender.node, StreamProbe{{partition_, ack.header.stream,
-                                            std::numeric_limits<std::uint64_t>::max()}});
+    reject_stream(sender, ack.header.stream);
     return;
   }
   const std::optional<Duration> delay = stream->handle_ack(ack, now);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -51,6 +52,7 @@ class Primary final : public PrimaryLog {
   [[nodiscard]] std::uint64_t get_witness_log_bytes() const;
   [[nodiscard]] std::optional<Lsn> find_start_lsn(Member follower,
                                                   const StreamRequest& request) const;
+  void reject_stream(Member follower, StreamId stream) const;
   void require_if_current(const OutboundStream& stream, TimePoint now);
   TimePoint check_required_learners(TimePoint now);
   void remove_stale_streams(TimePoint now);
@@ -66,6 +68,7 @@ class Primary final : public PrimaryLog {
   std::uint64_t witness_start_offset_ = 0;
 
   std::vector<std::unique_ptr<OutboundStream>> streams_;
+  std::map<Member, StreamId> last_started_streams_;  // In this term.
   std::vector<Member> required_followers_;  // The rest of the ack set, and the required learners.
   std::vector<RequiredLearner> required_learners_;
   bool needs_new_term_ = false;

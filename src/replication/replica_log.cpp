@@ -104,10 +104,8 @@ void ReplicaLog::advance_commit(Lsn commit_lsn) {
 
 void ReplicaLog::apply_records(Lsn last_lsn, bool is_revocable) {
   while (applied_lsn_ < last_lsn) {
-    RecordRange range = buffer_.read(applied_lsn_, last_lsn, kUnlimitedBytes);
-    while (const std::optional<LogRecord> record = consume_log_record(range.bytes)) {
-      state_->apply_record(*record, is_revocable);
-    }
+    const RecordRange range = buffer_.read(applied_lsn_, last_lsn, kUnlimitedBytes);
+    state_->apply_records(range.bytes, is_revocable);
     applied_lsn_ = range.last_lsn;
     store_->set_applied_position(buffer_.get_position(applied_lsn_));
   }

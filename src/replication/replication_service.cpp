@@ -7,7 +7,10 @@ namespace tessdb {
 ReplicationService::ReplicationService(const ActorContext& context, PrimaryObserver& observer,
                                        AckDelayObserver record_ack_delay)
     : context_{context, context.config.replication, std::move(record_ack_delay)},
-      observer_(observer) {}
+      observer_(observer) {
+  // Frames for an earlier incarnation can reach this one, so they must not share stream IDs.
+  context_.last_stream = context.incarnation.value >> 1;
+}
 
 void ReplicationService::add_partition(PartitionId partition, ReplicatedState& state,
                                        ReplicaStore& store) {

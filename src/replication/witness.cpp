@@ -17,7 +17,7 @@ bool Witness::install_view() {
     return false;
   }
   if (follower_->can_continue()) {
-    follower_->repeat_request();
+    follower_->start_term();
   } else {
     follower_.emplace(context_, partition_, log_);
   }
