@@ -41,12 +41,13 @@ HARNESS_PACKAGES=(
 
 POSTGRES_PACKAGES=(postgresql-15 postgresql-client-15)
 
+PACKAGING_PACKAGES=(dpkg-dev file)
+
 TEST_PACKAGES=(
   "${HARNESS_PACKAGES[@]}"
   "${POSTGRES_PACKAGES[@]}"
-  dpkg-dev
   e2fsprogs
-  file
+  "${PACKAGING_PACKAGES[@]}"
   libpostgresql-jdbc-java
   openjdk-17-jdk-headless
   mount
