@@ -12,7 +12,9 @@ void SlownessDetector::finish_window(const MembershipSettings& settings,
   const Duration peer_delay = peer_scheduling_delay_.take_mean();
   const bool is_peer_late = peer_delay >= settings.slow_node_delay &&
                             peer_delay >= kSchedulingDelayRatio * own_scheduling_delay;
-  const bool delays_commits = ack_delay_.take_mean() >= settings.slow_node_delay;
+  // A peer with long stalls spends most of the time suspended, and acknowledges few batches.
+  const bool delays_commits = ack_delay_.take_mean() >= settings.slow_node_delay ||
+                              peer_delay >= kSchedulingDelayRatio * settings.slow_node_delay;
   slow_window_count_ = is_peer_late && delays_commits ? slow_window_count_ + 1 : 0;
   // A removed peer delays no commit, so only its scheduling delay shows whether it has recovered.
   if (slow_window_count_ >= kWindowCount || (is_slow(now) && is_peer_late)) {

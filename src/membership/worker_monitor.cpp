@@ -131,6 +131,9 @@ void WorkerMonitor::install_view(const View& view, TimePoint now) {
                               .next_link_reset = now,
                               .last_heartbeat = now}
                        : *known;
+    if (known != nullptr && known->member == peer.member) {
+      peer.slowness = known->slowness;
+    }
     peer.is_listed = listed != nullptr;
     peer.shares_ack_set = shares_ack_set;
     peers.push_back(peer);

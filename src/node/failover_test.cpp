@@ -126,32 +126,35 @@ TEST_P(FailoverTest, PauseOfEveryProcessChangesNoView) {
   EXPECT_EQ(cluster.get_counter("view_changes_total"), 0);
 }
 
+// Neither period divides epoch_interval, so the batches arrive at every phase of it.
 TEST_P(FailoverTest, NodeThatRunsATenthOfTheTimeIsRemovedUntilItRecovers) {
-  TestCluster cluster(2, 2, GetParam());
-  cluster.form_cluster();
-  const auto throttle_node = [&](Duration duration) {
-    // The period does not divide epoch_interval, so the batches arrive at every phase.
-    for (; duration > Duration{}; duration -= 11ms) {
-      cluster.pause_node(3, 9900us);
-      cluster.run_for(11ms);
-    }
-  };
-  throttle_node(5s);
-  EXPECT_EQ(format_groups(cluster.get_view(1)), "1 2 | 4 s3 w1 w2");
-  throttle_node(20s);
-  EXPECT_EQ(format_groups(cluster.get_view(1)), "1 2 | 4");
-  EXPECT_EQ(cluster.get_counter("view_changes_total"), 2);
-  EXPECT_TRUE(cluster.wait_for_groups(1, "1 2 | 3 4", 12s));
+  for (const Duration period : {11ms, 110ms}) {
+    TestCluster cluster(2, 2, GetParam());
+    cluster.form_cluster();
+    const auto throttle_node = [&](Duration duration) {
+      for (; duration > Duration{}; duration -= period) {
+        cluster.pause_node(3, period * 9 / 10);
+        cluster.run_for(period);
+      }
+    };
+    throttle_node(5s);
+    EXPECT_TRUE(cluster.wait_for_live_nodes({1, 2, 4}, 0ms));
+    const Term last_admission = cluster.get_view(1).live_since[3];
+    throttle_node(20s);
+    EXPECT_EQ(cluster.get_view(1).live_since[3], last_admission);
+    EXPECT_TRUE(cluster.wait_for_groups(1, "1 2 | 3 4", 12s));
+  }
 }
 
 TEST_P(FailoverTest, FlappingNodeIsReadmittedWithBackoff) {
   TestCluster cluster(2, 2, GetParam());
   cluster.form_cluster();
   for (int pause_count = 0; pause_count < 40; ++pause_count) {
-    cluster.pause_node(3, 250ms);
-    cluster.run_for(400ms);
+    cluster.pause_node(3, 100ms);
+    cluster.run_for(700ms);
   }
   EXPECT_LE(cluster.get_counter("node_suspensions_total"), 10);
+  EXPECT_GE(cluster.get_counter("delayed_readmissions_total"), 5);
   EXPECT_TRUE(cluster.wait_for_groups(1, "1 2 | 3 4", 11s));
 }
 

@@ -9,7 +9,7 @@ namespace tessdb {
 struct MembershipSettings {
   Duration worker_heartbeat_interval = 10ms;
   Duration min_suspicion_timeout = 30ms;
-  Duration max_suspicion_timeout = 200ms;
+  Duration max_suspicion_timeout = 75ms;
   double suspicion_jitter_factor = 3;
   bool use_witnesses = true;
   Duration exclusion_timeout = 400ms;
