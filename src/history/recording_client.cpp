@@ -59,14 +59,15 @@ RecordingClient::RecordingClient(AsyncClient& client, std::int64_t client_number
       read_clock_(std::move(read_clock)),
       record_(std::move(record)) {}
 
-void RecordingClient::execute_steps(std::string name, std::vector<Step> steps,
-                                    const RequestOptions& options,
-                                    const OperationCallback& callback) {
+OperationId RecordingClient::execute_steps(std::string name, std::vector<Step> steps,
+                                           const RequestOptions& options,
+                                           const OperationCallback& callback) {
   const std::shared_ptr<Call> call = begin_call(std::move(name), std::move(steps), callback);
   prepare_call(call, options, [this, call](const TransactionOptions& transaction_options) {
     client_.execute_async(call->statement.get_transaction(), call->statement.get_parameters(),
                           transaction_options, make_result_handler(call));
   });
+  return call->operation.id;
 }
 
 void RecordingClient::run_optimistic(std::vector<std::vector<Step>> statements, bool previews_write,

@@ -29,8 +29,8 @@ class RecordingClient {
 
   [[nodiscard]] Timestamp read_clock() const { return read_clock_(); }
 
-  void execute_steps(std::string name, std::vector<Step> steps, const RequestOptions& options,
-                     const OperationCallback& callback);
+  OperationId execute_steps(std::string name, std::vector<Step> steps,
+                            const RequestOptions& options, const OperationCallback& callback);
   // Runs each statement in a round trip of its own. Only the last one writes; `previews_write`
   // evaluates it before the commit. `callback` receives the last recorded operation.
   void run_optimistic(std::vector<std::vector<Step>> statements, bool previews_write,

@@ -52,7 +52,7 @@ Status Cluster::start() {
   TESSDB_RETURN_IF_ERROR(wait_until_healthy());
   const NodeId loader = add_client(kVerifierOptions);
   std::optional<Status> result;
-  history::create_workload_tables(get_client(loader).get_library(), options_.workload.key_count,
+  history::create_workload_tables(get_client(loader).get_library(), get_key_count(),
                                   [&](Status status) { result = std::move(status); });
   wait_for_client([&] { return result.has_value(); });
   simulation_.crash_process(loader);
@@ -150,9 +150,13 @@ Status Cluster::finish() {
   return monitor_.get_violation();
 }
 
-NodeId Cluster::add_client(const ClientOptions& client_options) {
+NodeId Cluster::add_client(const ClientOptions& client_options,
+                           const history::OperationCallback& observe) {
   const auto read_clock = [this] { return simulation_.get_time().time_since_epoch().count(); };
-  const auto record = [this](const history::Operation& operation) {
+  const auto record = [this, observe](const history::Operation& operation) {
+    if (observe) {
+      observe(operation);
+    }
     if (spdlog::should_log(spdlog::level::debug)) {
       spdlog::debug("{}", to_string(operation));
     }
@@ -202,7 +206,7 @@ void Cluster::wait_for_client(const std::function<bool()>& condition) {
 
 Status Cluster::write_all_keys(NodeId verifier) {
   std::vector<history::Step> steps;
-  for (history::Key key = history::kReferenceKey; key < options_.workload.key_count; ++key) {
+  for (history::Key key = history::kReferenceKey; key < get_key_count(); ++key) {
     steps.push_back({history::StepKind::kSetStamp, key});
   }
   std::optional<history::Operation> write;
@@ -260,8 +264,7 @@ Status Cluster::check_history(NodeId verifier) {
     wait_for_client(condition);
   };
   TESSDB_RETURN_IF_ERROR(history::collect_final_state(get_client(verifier).get_recording_client(),
-                                                      wait_until, options_.workload.key_count,
-                                                      history_));
+                                                      wait_until, get_key_count(), history_));
   // The monitor has checked that each recovery had a cause.
   const history::CheckOptions check_options{
       .allows_lost_epochs = monitor_.get_view().get_generation() > 1,

@@ -16,7 +16,8 @@ struct ClusterOptions {
   std::size_t client_count = 2;
   ClientOptions client{.hint_cache_bytes = 16 * kKiB};
   history::WorkloadOptions workload{.key_count = 16};
-  double max_clock_error = 0;  // The largest relative error of a process's clock rate.
+  history::Key reserved_key_count = 0;  // Keys after the workload's, for scripted operations.
+  double max_clock_error = 0;           // The largest relative error of a process's clock rate.
   TraceLevel trace_level = TraceLevel::kNone;
 };
 
@@ -41,6 +42,9 @@ class Cluster {
 
   // Starts all processes and clients, initializes the cluster and creates the workload's tables.
   Status start();
+  // Starts a client without random operations. `observe` receives whatever it records.
+  NodeId add_client(const ClientOptions& client_options,
+                    const history::OperationCallback& observe = nullptr);
   // Does nothing if the process runs.
   void start_process(NodeId node);
   // Sets the total rate of random operations, in operations per second.
@@ -63,7 +67,9 @@ class Cluster {
   Status finish();
 
  private:
-  NodeId add_client(const ClientOptions& client_options);
+  [[nodiscard]] history::Key get_key_count() const {
+    return options_.workload.key_count + options_.reserved_key_count;
+  }
   [[nodiscard]] bool is_view_balanced() const;
   Status describe_unhealthy_processes();
   // Aborts the program if a call on a client does not complete long after its timeout.

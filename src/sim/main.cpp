@@ -36,11 +36,9 @@ void add_options(CLI::App& app, Arguments& arguments) {
       ->check(CLI::Range(2, 900));
   app.add_option("--replicas", run.replica_count, "Nodes of each group")->check(CLI::Range(2, 3));
   app.add_option("--workers", run.worker_count, "Workers of each node")->check(CLI::Range(1, 8));
-  const std::map<std::string, TraceLevel> trace_levels = {{"logs", TraceLevel::kLogs},
-                                                          {"operations", TraceLevel::kOperations},
-                                                          {"messages", TraceLevel::kMessages}};
+
   app.add_option("--trace", run.trace_level, "Print events with their simulated times")
-      ->transform(CLI::CheckedTransformer(trace_levels))
+      ->transform(CLI::CheckedTransformer(list_trace_levels()))
       ->option_text("logs|operations|messages");
 }
 

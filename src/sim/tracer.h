@@ -12,6 +12,12 @@ enum class TraceLevel : std::uint8_t {
   kMessages,    // Each frame, decoded, when an actor receives it.
 };
 
+inline std::map<std::string, TraceLevel> list_trace_levels() {
+  return {{"logs", TraceLevel::kLogs},
+          {"operations", TraceLevel::kOperations},
+          {"messages", TraceLevel::kMessages}};
+}
+
 // For its lifetime, prints the events of `simulation` with their simulated times.
 class Tracer {
  public:
