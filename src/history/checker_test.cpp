@@ -211,6 +211,12 @@ TEST_F(CheckerTest, FindsDurableReadOfALostWrite) {
   EXPECT_THAT(get_verdict(), StartsWith("P2: a read of key 0 disagrees with its epoch"));
 }
 
+TEST_F(CheckerTest, ReadDoesNotDependOnAWriteOfAnotherField) {
+  add_commit({1, 2}, {{0, kStamp, 7}}, kSecondEpoch);
+  add_read({3, 4}, {make_read(0, kBalance, 100)});
+  EXPECT_EQ(get_verdict(), "valid");
+}
+
 TEST_F(CheckerTest, FindsLostDurableCommit) {
   add_lost_write().is_durable = true;
   EXPECT_THAT(get_verdict(), StartsWith("P2: an acknowledged commit is missing"));

@@ -60,6 +60,31 @@ VersionRange find_matches(const VersionChain& chain, VersionRange range, const O
   return range;
 }
 
+// Returns the versions of `range` that can be the last one of `epoch`.
+VersionRange restrict_to_epoch(const VersionChain& chain, VersionRange range, Epoch epoch) {
+  std::size_t count =
+      chain.count_leading([&](const Version& version) { return version.minimum_epoch <= epoch; });
+  range.end = std::min(range.end, count);
+  while (count > 1 && !chain.find_writer(count - 1)->has_epoch()) {
+    --count;
+  }
+  range.begin = std::max(range.begin, count - 1);
+  return range;
+}
+
+// Returns true if a write of an epoch after that of `operation` produced what it read in version
+// `sequence`. Writes of fields that it did not read do not count.
+bool depends_on_later_epoch(const VersionChain& chain, std::size_t sequence,
+                            const Operation& operation, Key key) {
+  for (; operation.epoch != Epoch{} && chain.versions[sequence].minimum_epoch > operation.epoch;
+       --sequence) {
+    if (!matches_state(operation, key, chain.versions[sequence - 1].state)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 class VersionChecker {
  public:
   explicit VersionChecker(Analysis& analysis) : analysis_(analysis) {}
@@ -178,31 +203,17 @@ class VersionChecker {
     if (chain.is_open && reader.may_be_lost && concurrent.end == chain.versions.size()) {
       return;
     }
-    const VersionRange matches =
-        find_matches(chain, restrict_to_epoch(reader, chain, concurrent), *reader.operation, key);
-    if (matches.is_empty()) {
+    const Operation& operation = *reader.operation;
+    const bool is_snapshot = operation.kind == OperationKind::kSnapshot;
+    const VersionRange matches = find_matches(
+        chain, is_snapshot ? restrict_to_epoch(chain, concurrent, operation.epoch) : concurrent,
+        operation, key);
+    if (matches.is_empty() || depends_on_later_epoch(chain, matches.begin, operation, key)) {
       report_mismatch(reader, key, chain, concurrent);
-    } else if (reader.operation->kind == OperationKind::kTransaction) {
+    } else if (!is_snapshot) {
       analysis_.add_precedence(chain.find_writer(matches.begin), &reader, "was read by");
       analysis_.add_precedence(&reader, chain.find_writer(matches.end), "did not see");
     }
-  }
-
-  static VersionRange restrict_to_epoch(const AnalyzedOperation& reader, const VersionChain& chain,
-                                        VersionRange range) {
-    if (!reader.has_epoch()) {
-      return range;
-    }
-    std::size_t count = chain.count_leading(
-        [&](const Version& version) { return version.minimum_epoch <= reader.operation->epoch; });
-    range.end = std::min(range.end, count);
-    if (reader.operation->kind == OperationKind::kSnapshot) {
-      while (count > 1 && !chain.find_writer(count - 1)->has_epoch()) {
-        --count;
-      }
-      range.begin = std::max(range.begin, count - 1);
-    }
-    return range;
   }
 
   void report_mismatch(const AnalyzedOperation& reader, Key key, const VersionChain& chain,

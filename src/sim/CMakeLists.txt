@@ -5,3 +5,13 @@ tessdb_add_component(sim DEPENDS tessdb_client tessdb_history tessdb_node tessdb
 add_executable(tessdb_sim_program main.cpp)
 set_target_properties(tessdb_sim_program PROPERTIES OUTPUT_NAME tessdb_sim)
 target_link_libraries(tessdb_sim_program PRIVATE tessdb_sim CLI11::CLI11)
+
+if(TESSDB_BUILD_TESTS)
+  if(CMAKE_BUILD_TYPE STREQUAL "Release")
+    add_test(NAME sim_seeds COMMAND tessdb_sim_program --seed 1 --count 1000 --jobs 2)
+    add_test(NAME sim_144_nodes COMMAND tessdb_sim_program --seed 1 --nodes 144 --workers 1)
+  else()
+    add_test(NAME sim_seeds COMMAND tessdb_sim_program --seed 1 --count 50 --jobs 2)
+  endif()
+  set_tests_properties(sim_seeds PROPERTIES PROCESSORS 2)
+endif()

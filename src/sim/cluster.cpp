@@ -122,6 +122,7 @@ void Cluster::end_faults() {
   network.heal_partitions();
   network.set_interceptor(nullptr);
   network.release_held_frames();
+  simulation_.set_wake_latency(kDefaultWakeLatency);
   for (const NodeId node : list_processes()) {
     simulation_.get_disk(node).get_conditions() = {};
     simulation_.pause_process(node, {});
@@ -142,8 +143,8 @@ Status Cluster::finish() {
   }
   TESSDB_RETURN_IF_ERROR(wait_until_healthy());
   spdlog::info("the final checks start");
+  TESSDB_RETURN_IF_ERROR(write_all_keys());
   const NodeId verifier = add_client(kVerifierOptions);
-  TESSDB_RETURN_IF_ERROR(write_all_keys(verifier));
   TESSDB_RETURN_IF_ERROR(check_history(verifier));
   TESSDB_RETURN_IF_ERROR(check_replicas(verifier));
   TESSDB_RETURN_IF_ERROR(wait_until_quiescent());
@@ -204,15 +205,18 @@ void Cluster::wait_for_client(const std::function<bool()>& condition) {
   TESSDB_CHECK(has_completed, "a client call outlived its timeout");
 }
 
-Status Cluster::write_all_keys(NodeId verifier) {
+Status Cluster::write_all_keys() {
+  const NodeId verifier = add_client(kVerifierOptions);
   std::vector<history::Step> steps;
   for (history::Key key = history::kReferenceKey; key < get_key_count(); ++key) {
     steps.push_back({history::StepKind::kSetStamp, key});
   }
   std::optional<history::Operation> write;
   get_client(verifier).get_recording_client().execute_steps(
-      "final_write", steps, {}, [&](const history::Operation& operation) { write = operation; });
+      "write_all_keys", steps, {.is_durable = true, .creates_id_first = false},
+      [&](const history::Operation& operation) { write = operation; });
   wait_for_client([&] { return write.has_value(); });
+  simulation_.crash_process(verifier);
   if (write->completion != history::Completion::kSucceeded) {
     return make_error(ErrorCode::kUnavailable, "liveness: a write of all keys failed: {}",
                       write->error);
@@ -268,7 +272,7 @@ Status Cluster::check_history(NodeId verifier) {
   // The monitor has checked that each recovery had a cause.
   const history::CheckOptions check_options{
       .allows_lost_epochs = monitor_.get_view().get_generation() > 1,
-      .allows_expired_outcomes = options_.config.transaction.outcome_retention < 1h};
+      .allows_expired_outcomes = has_short_outcome_retention()};
   const std::vector<history::Violation> violations =
       history::check_history(history_, check_options);
   return violations.empty()

@@ -33,6 +33,9 @@ class Cluster {
   [[nodiscard]] const history::History& get_history() const { return history_; }
   [[nodiscard]] const Topology& get_topology() const { return options_.config.topology; }
   [[nodiscard]] const std::vector<NodeId>& get_client_hosts() const { return client_hosts_; }
+  [[nodiscard]] bool has_short_outcome_retention() const {
+    return options_.config.transaction.outcome_retention < 1h;
+  }
   // The client is polled after the current event, so calls on it take effect.
   LoadClient& get_client(NodeId host);
 
@@ -58,6 +61,9 @@ class Cluster {
   // Waits until that holds for every process and the primaries are balanced.
   Status wait_until_healthy(Duration timeout = 30s);
 
+  // Requires a new client to commit one durable transaction that locks every key and partition.
+  Status write_all_keys();
+
   // Makes the final check require that the commits acknowledged so far in `generation` survive.
   void require_durability(std::uint32_t generation);
   // Heals the network, repairs disks, resumes threads and starts the stopped processes.
@@ -74,7 +80,7 @@ class Cluster {
   Status describe_unhealthy_processes();
   // Aborts the program if a call on a client does not complete long after its timeout.
   void wait_for_client(const std::function<bool()>& condition);
-  Status write_all_keys(NodeId verifier);
+
   Status wait_until_quiescent();
   Status check_replicas(NodeId verifier);
   Status check_history(NodeId verifier);

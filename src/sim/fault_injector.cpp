@@ -2,16 +2,20 @@
 
 #include <spdlog/spdlog.h>
 
+#include "membership/messages.h"
+
 namespace tessdb::sim {
 
 const std::vector<FaultInjector::FaultType>& FaultInjector::list_fault_types() {
   static const std::vector<FaultType> types = {
       {"delay", "delay_packets", 2, &FaultInjector::delay_packets},
+      {"delay", "delay_threads", 3, &FaultInjector::delay_threads},
       {"link", "break_connections", 4, &FaultInjector::break_connections},
       {"link", "delay_rare_frames", 3, &FaultInjector::delay_rare_frames},
       {"partition", "isolate_host", 3, &FaultInjector::isolate_host},
       {"partition", "split_network", 4, &FaultInjector::split_network},
       {"partition", "split_network_until_refusal", 1, &FaultInjector::split_network_until_refusal},
+      {"partition", "split_network_until_grant", 2, &FaultInjector::split_network_until_grant},
       {"partition", "cut_links", 3, &FaultInjector::cut_links},
       {"partition", "block_one_direction", 3, &FaultInjector::block_one_direction},
       {"crash", "crash_processes", 12, &FaultInjector::crash_processes},
@@ -59,6 +63,9 @@ FaultInjector::FaultInjector(Cluster& cluster, const std::set<std::string>& faul
   simulation_.add_observer([this](const FrameEvent& event) { observe_frame(event); });
   simulation_.set_exit_handler([this](NodeId node, const Status& status) {
     spdlog::info("node {} exited: {}", node, status);
+    if (!status.is_ok()) {
+      monitor_.report_violation(fmt::format("node {} exited with {}", node, status));
+    }
     schedule_restart(node);
   });
   for (const NodeId node : cluster.list_processes()) {
@@ -128,6 +135,10 @@ NodeId FaultInjector::wait_for_victim(Duration mean_interval) {
 }
 
 void FaultInjector::observe_frame(const FrameEvent& event) {
+  if (const auto vote = event.decode_as<ViewVote>();
+      vote && vote->kind == ViewVoteKind::kAccepted && event.sender.node == kArbitratorId) {
+    granted_node_ = event.receiver.node;
+  }
   const std::uint64_t count = ++frame_counts_[event.frame.type];
   if (awaits_trigger_ && random_.draw_below(count + 4) == 0) {
     const NodeId node = random_.draw_bool() ? event.sender.node : event.receiver.node;

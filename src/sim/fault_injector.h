@@ -20,6 +20,9 @@ class FaultInjector {
   // The injector must outlive every run of the cluster's scheduler.
   FaultInjector(Cluster& cluster, const std::set<std::string>& fault_classes);
 
+  // Disables nodes indefinitely, except one of each group, and requires the remaining ones to
+  // serve. Precondition: the cluster is healthy.
+  Status check_availability();
   // Runs the cluster for about `duration`, with about one fault per `mean_interval`.
   void inject_faults(Duration duration, Duration mean_interval);
   // Ends the faults, and does what the operator must do if the cluster waits for a lost disk.
@@ -50,16 +53,19 @@ class FaultInjector {
   std::vector<NodeId> draw_victims(NodeId victim);
   void stop_processes(NodeId victim, bool cuts_power);
   std::array<std::vector<NodeId>, 2> draw_sides();
+  void disable_node(NodeId node);
   bool reserve_disk_damage(NodeId victim);
   void replace_disk(NodeId victim, const DiskImage& image);
   void set_disk_flag(NodeId victim, bool DiskConditions::*flag);
 
   bool delay_packets(NodeId victim);
+  bool delay_threads(NodeId victim);
   bool break_connections(NodeId victim);
   bool delay_rare_frames(NodeId victim);
   bool isolate_host(NodeId victim);
   bool split_network(NodeId victim);
   bool split_network_until_refusal(NodeId victim);
+  bool split_network_until_grant(NodeId victim);
   bool cut_links(NodeId victim);
   bool block_one_direction(NodeId victim);
   bool crash_processes(NodeId victim);
@@ -94,6 +100,8 @@ class FaultInjector {
   std::optional<NodeId> triggering_node_;
   boost::unordered_flat_map<MessageType, std::uint64_t> frame_counts_;
 
+  std::optional<NodeId>
+      granted_node_;  // The last proposer that the arbitrator's acceptance reached.
   std::uint64_t partition_number_ = 0;
   TimePoint last_stall_end_time_;
   std::optional<NodeId> damaged_node_;  // Its disk lost data and is not complete again.

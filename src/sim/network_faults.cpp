@@ -99,6 +99,24 @@ bool FaultInjector::split_network_until_refusal(NodeId /*victim*/) {
   return true;
 }
 
+// The side that loses the arbitration then has the arbitrator to itself.
+bool FaultInjector::split_network_until_grant(NodeId /*victim*/) {
+  auto sides = draw_sides();
+  for (std::vector<NodeId>& side : sides) {
+    std::erase(side, kArbitratorId);
+  }
+  ++partition_number_;
+  network_.partition_hosts(sides[0], sides[1]);
+  granted_node_.reset();
+  if (cluster_.run_until([this] { return granted_node_.has_value(); }, 700ms)) {
+    spdlog::info("cut the arbitrator off from the side of node {}", *granted_node_);
+    network_.partition_hosts({kArbitratorId},
+                             sides[std::count(sides[1].begin(), sides[1].end(), *granted_node_)]);
+  }
+  schedule_heal();
+  return true;
+}
+
 bool FaultInjector::cut_links(NodeId victim) {
   const std::vector<NodeId> nodes = cluster_.list_processes();
   for (std::int64_t count = random_.draw_between(1, 3); count > 0; --count) {

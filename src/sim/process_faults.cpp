@@ -47,6 +47,51 @@ void FaultInjector::stop_processes(NodeId victim, bool cuts_power) {
   }
 }
 
+void FaultInjector::disable_node(NodeId node) {
+  constexpr Duration kIndefinitely = 1h;
+  const Endpoint thread{node, random_.draw_element(list_lanes(simulation_.get_config(), node))};
+  const std::map<std::string, std::function<void()>> actions = {
+      {"crash", [&] { simulation_.crash_process(node); }},
+      {"cut the power of", [&] { simulation_.cut_power(node); }},
+      {"pause", [&] { simulation_.pause_process(node, kIndefinitely); }},
+      {fmt::format("pause {} of", format_endpoint(thread)),
+       [&] { simulation_.pause_thread(thread, kIndefinitely); }},
+      {"isolate", [&] { network_.partition_hosts({node}, cluster_.list_processes()); }},
+      {"restart",
+       [&] {
+         simulation_.crash_process(node);
+         cluster_.start_process(node);
+       }},
+  };
+  const auto action = random_.draw_element(actions);
+  spdlog::info("{} node {}", action.first, node);
+  action.second();
+}
+
+Status FaultInjector::check_availability() {
+  std::vector<NodeId> victims;
+  for (GroupId group; group.value < cluster_.get_topology().group_count; ++group.value) {
+    const std::vector<NodeId> peers =
+        cluster_.list_peers(random_.draw_element(cluster_.list_group(group)));
+    victims.insert(victims.end(), peers.begin(), peers.end());
+  }
+  for (std::int64_t count = random_.draw_between(1, 2 * std::ssize(victims)); count > 0; --count) {
+    wait_for_victim(random_.draw_element<Duration>({1ms, 30ms, 200ms}) / std::ssize(victims));
+    disable_node(random_.draw_element(victims));
+  }
+  ++counters_["sim_availability_checks_total"];
+  Status status = cluster_.write_all_keys();
+  cluster_.end_faults();
+  return status;
+}
+
+bool FaultInjector::delay_threads(NodeId /*victim*/) {
+  simulation_.set_wake_latency({1us, random_.draw_element<Duration>({500us, 3ms, 15ms})});
+  schedule_action(3 * draw_fault_duration(),
+                  [this] { simulation_.set_wake_latency(kDefaultWakeLatency); });
+  return true;
+}
+
 bool FaultInjector::crash_processes(NodeId victim) {
   stop_processes(victim, /*cuts_power=*/false);
   return true;

@@ -173,8 +173,17 @@ RunResult run_seed(std::uint64_t seed, const RunOptions& options) {
   }
   cluster.set_load(random.draw_element({50, 100, 200, 400}));
   FaultInjector injector(cluster, options.fault_classes);
+  // A short retention can expire the ID of a write that waits for a failover.
+  if (random.draw_bool(0.15) && options.fault_classes == list_fault_classes() &&
+      !cluster.has_short_outcome_retention()) {
+    if (const Status status = injector.check_availability(); !status.is_ok()) {
+      return {make_error(status.get_code(), "with a node of each group: {}", status.get_message()),
+              {}};
+    }
+  }
   const auto mean_interval = random.draw_element<Duration>({20ms, 100ms, 200ms, 400ms});
-  injector.inject_faults(mean_interval * random.draw_between(4, 14), mean_interval);
+  const int max_fault_count = random.draw_bool(0.03) ? 80 : 12;
+  injector.inject_faults(mean_interval * random.draw_between(4, max_fault_count), mean_interval);
   injector.end_faults();
   RunResult result{cluster.finish(), collect_counters(cluster)};
   result.counters.insert(injector.get_counters().begin(), injector.get_counters().end());

@@ -11,6 +11,8 @@ namespace tessdb::sim {
 
 class Thread;
 
+inline constexpr DurationRange kDefaultWakeLatency{1us, 30us};
+
 // Called just before an actor handles a frame. It may inject any fault.
 using FrameObserver = std::function<void(const FrameEvent&)>;
 
@@ -19,7 +21,7 @@ struct ThreadEnvironment {
   Scheduler& scheduler;
   Network& network;
   Random& random;
-  DurationRange wake_latency{1us, 30us};
+  DurationRange wake_latency = kDefaultWakeLatency;
   std::list<FrameObserver> observers;
   Thread* running_thread = nullptr;
 };

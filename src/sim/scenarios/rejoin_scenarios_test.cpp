@@ -32,12 +32,14 @@ TEST_P(ScenarioTest, Case15ResynchronizationLoop) {
   constexpr std::size_t kLogBytes = 16 * kKiB;
   options_.config.replication.retained_log_bytes = kLogBytes;
   options_.config.replication.catch_up_log_bytes = kLogBytes;
-  options_.config.replication.learner_window_bytes = kLogBytes / 8;
+  options_.config.replication.learner_window_bytes = kLogBytes / 4;
   options_.config.durability.disk_backlog_bytes = 64 * kKiB;
-  options_.reserved_key_count = 3000;
+  options_.workload.key_count = 256;
   start_cluster();
-  cluster_->set_load(10'000);
-  run_for(300ms);
+  cluster_->set_load(4000);
+  run_for(1s);
+  // The log now takes most of the copy's window.
+  get_network().get_conditions().latency = {1500us, 2ms};
   std::size_t concurrent_log_bytes = 0;
   std::set<PartitionId> copying_partitions;
   count_deliveries<CopyPiece>([&](const auto&, const CopyPiece& piece) {

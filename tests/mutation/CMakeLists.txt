@@ -1,0 +1,58 @@
+# Shows that the simulator catches seeded bugs. Each test links the simulator with a mutated copy of
+# one source file, which takes precedence over the original in its static library.
+if(NOT TESSDB_BUILD_TESTS OR NOT CMAKE_BUILD_TYPE STREQUAL "Release")
+  return()
+endif()
+
+add_custom_target(mutants)
+add_test(NAME build_mutants COMMAND ${CMAKE_COMMAND} --build ${PROJECT_BINARY_DIR} --target mutants)
+set_tests_properties(build_mutants PROPERTIES FIXTURES_SETUP mutants)
+
+# Replaces ORIGINAL with REPLACEMENT in SOURCE. The test passes if a seed with the fault classes
+# FAULTS fails with a description that starts with the regular expression EXPECTED.
+function(tessdb_add_mutant name)
+  cmake_parse_arguments(ARG "" "SOURCE;ORIGINAL;REPLACEMENT;FAULTS;EXPECTED" "" ${ARGN})
+  set(source ${PROJECT_SOURCE_DIR}/src/${ARG_SOURCE})
+  set(script ${CMAKE_CURRENT_SOURCE_DIR}/mutate_source.cmake)
+  add_custom_command(
+    OUTPUT ${name}.cpp
+    COMMAND ${CMAKE_COMMAND} -DSOURCE=${source} -DOUTPUT=${name}.cpp "-DORIGINAL=${ARG_ORIGINAL}"
+            "-DREPLACEMENT=${ARG_REPLACEMENT}" -P ${script}
+    DEPENDS ${source} ${script}
+    VERBATIM)
+  add_executable(mutant_${name} EXCLUDE_FROM_ALL ${name}.cpp $<TARGET_OBJECTS:tessdb_sim_program>)
+  target_link_libraries(mutant_${name} PRIVATE tessdb_sim)
+  add_dependencies(mutants mutant_${name})
+  add_test(NAME mutant_${name} COMMAND mutant_${name}
+           --seed 1 --count 1000 --jobs 1 --max-failures 10 --faults ${ARG_FAULTS})
+  set_tests_properties(mutant_${name} PROPERTIES
+    FIXTURES_REQUIRED mutants PASS_REGULAR_EXPRESSION "failed: ${ARG_EXPECTED}")
+endfunction()
+
+tessdb_add_mutant(early_reply
+  SOURCE transaction/reply_queue.cpp
+  ORIGINAL "log_.get_confirmed_barrier()"
+  REPLACEMENT "log_.get_confirmed_barrier() + 1"
+  FAULTS crash,partition
+  EXPECTED "P[12]: an acknowledged commit is missing")
+
+tessdb_add_mutant(unconfirmed_read
+  SOURCE transaction/request_batch.cpp
+  ORIGINAL "request_barrier()"
+  REPLACEMENT "get_confirmed_barrier()"
+  FAULTS partition,pause
+  EXPECTED "P[34]: a read")
+
+tessdb_add_mutant(double_grant
+  SOURCE membership/acceptor.cpp
+  ORIGINAL "vote.accepted = state_.accepted"
+  REPLACEMENT "vote.accepted = context_.self.node == kArbitratorId ? std::nullopt : state_.accepted"
+  FAULTS partition
+  EXPECTED "P5")
+
+tessdb_add_mutant(missing_sync
+  SOURCE durability/log_segment.cpp
+  ORIGINAL "file_->sync()"
+  REPLACEMENT "Status()"
+  FAULTS power
+  EXPECTED "(P2|liveness)")
