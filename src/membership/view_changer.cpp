@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "membership/connected_set.h"
 #include "membership/diagnostics.h"
 #include "membership/recovery_planner.h"
 #include "membership/view_planner.h"
@@ -10,6 +11,18 @@ namespace tessdb {
 namespace {
 
 constexpr unsigned kMaxBackoffExponent = 5;
+
+// In a split, the timeouts of the other side's nodes expire a few milliseconds apart. Waiting for
+// the remaining ones settles the split in one view.
+bool has_staggered_timeouts(const ClusterFacts& facts) {
+  const std::vector<NodeHealth> health = select_connected_set(facts);
+  const std::vector<Member> voters = list_voters(facts.get_view());
+  const auto has_voter_with = [&](Fault fault) {
+    return std::ranges::any_of(
+        voters, [&](Member voter) { return health[voter.node.value].fault == fault; });
+  };
+  return has_voter_with(Fault::kSilent) && has_voter_with(Fault::kUnreachable);
+}
 
 }  // namespace
 
@@ -124,7 +137,9 @@ bool ViewChanger::has_quorum_of_votes(const ClusterFacts& facts) const {
 TimePoint ViewChanger::get_start_time(const ClusterFacts& facts) const {
   const TimePoint turn = attempts_.needed_since + get_rank(facts) * settings_.proposal_timeout;
   if (!needs_cluster_recovery_) {
-    return std::max(turn, settled_at_);
+    const Duration delay =
+        has_staggered_timeouts(facts) ? settings_.control_heartbeat_interval : Duration{};
+    return std::max(turn + delay, settled_at_);
   }
   return facts.get_recovery_evidence().is_every_process_present ? turn
                                                                 : turn + settings_.recovery_delay;

@@ -179,7 +179,8 @@ TEST_P(FailoverTest, SmallerSideWinsWithTheArbitrator) {
   TestCluster cluster(2, 3, GetParam());
   cluster.form_cluster();
   cluster.partition_nodes({0, 3, 5}, {1, 2, 4, 6});
-  EXPECT_TRUE(cluster.wait_for_live_nodes({3, 5}, 600ms));
+  EXPECT_TRUE(cluster.wait_for_groups(5, "3 | 5", 600ms));
+  EXPECT_EQ(cluster.get_counter("view_changes_total"), 1);
   EXPECT_TRUE(cluster.wait_until_refusing({1, 2, 4, 6}, 700ms));
   EXPECT_EQ(cluster.get_counter("service_interruptions_total"), 4);
 }
