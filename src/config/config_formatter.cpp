@@ -1,11 +1,11 @@
 #include <fmt/format.h>
-#include <toml++/toml.h>
 
 #include <map>
 #include <sstream>
 
 #include "config/config_file.h"
 #include "config/quantity.h"
+#include "config/toml.h"
 
 namespace tessdb {
 namespace {

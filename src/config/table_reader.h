@@ -1,7 +1,5 @@
 #pragma once
 
-#include <toml++/toml.h>
-
 #include <concepts>
 #include <limits>
 #include <string>
@@ -10,6 +8,7 @@
 
 #include "common/settings/zero_allowed.h"
 #include "common/time.h"
+#include "config/toml.h"
 #include "tessdb/status.h"
 
 namespace tessdb {
