@@ -20,7 +20,7 @@ def configure_latency_axis(axes: Axes, label: str) -> None:
     axes.yaxis.set_minor_formatter(
         lambda value, _: f"{value:g}" if f"{value:e}"[0] in "25" else "")
     axes.grid(alpha=0.3)
-    axes.legend(loc="upper left")
+    axes.legend(loc="upper left", bbox_to_anchor=(1, 1))
 
 
 def plot_trial(axes: Axes, title: str, trial: Json) -> None:

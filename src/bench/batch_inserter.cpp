@@ -48,12 +48,11 @@ BatchInserter::BatchInserter(TableSchema schema, CallWindow& window)
       window_(window),
       full_batch_transaction_(make_insert_program(schema_, kBatchRowCount)) {}
 
-void BatchInserter::add_row(Parameters row) {
-  std::vector<Value>& values = batches_[window_.get_client().locate_key({row[0]}).partition];
+void BatchInserter::add_row(std::vector<Value> row) {
+  std::vector<Value>& values =
+      batches_[window_.get_client().locate_key({row[0].get_view()}).partition];
   values.reserve(kBatchRowCount * row.size());
-  for (std::size_t index = 0; index < row.size(); ++index) {
-    values.emplace_back(row[index]);
-  }
+  std::move(row.begin(), row.end(), std::back_inserter(values));
   if (values.size() == kBatchRowCount * row.size()) {
     send_batch(values);
   }

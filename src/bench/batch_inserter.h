@@ -13,7 +13,7 @@ class BatchInserter {
   BatchInserter(TableSchema schema, CallWindow& window);
 
   // `row` has a value for each column, in schema order.
-  void add_row(Parameters row);
+  void add_row(std::vector<Value> row);
   // Sends the incomplete batches.
   void flush_batches();
 

@@ -24,11 +24,11 @@ class TatpRun final : public WorkloadRun {
 void insert_subscriber_row(Subscriber subscriber, Random& random, BatchInserter& inserter) {
   const auto number = subscriber.get_number();
   const auto attributes = subscriber.get_attributes();
-  std::vector<ValueView> row = {subscriber.id, number.get_view()};
+  std::vector<Value> row = {subscriber.id, number.get_view()};
   row.insert(row.end(), attributes.begin(), attributes.end());
   row.insert(row.end(),
              {random.generate_between(1, UINT32_MAX), random.generate_between(1, UINT32_MAX)});
-  inserter.add_row(row);
+  inserter.add_row(std::move(row));
 }
 
 void insert_facility_rows(Subscriber subscriber, int sf_type, Random& random,

@@ -20,13 +20,7 @@ class TelcoDataset final : public Dataset {
 
   void insert_subscriber(std::uint32_t subscriber_index, Random& random,
                          std::span<BatchInserter> inserters) const override {
-    const Subscriber subscriber = population_.get_by_index(subscriber_index);
-    const std::int64_t location = random.generate_below(UINT32_MAX);
-    inserters.front().add_row(
-        {subscriber.get_imsi(), subscriber.get_msisdn().get_view(), subscriber.get_status(),
-         location, subscriber.get_serving_node(location).get_view(),
-         subscriber.get_forwarding_number().get_view(), subscriber.get_initial_balance(),
-         /*reserved*/ 0, /*spent*/ 0, Bytes{subscriber.generate_profile(random).get_view()}});
+    inserters.front().add_row(make_initial_row(population_.get_by_index(subscriber_index), random));
   }
 
   [[nodiscard]] std::unique_ptr<WorkloadRun> create_run(const RunOptions& options) const override {

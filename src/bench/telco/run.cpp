@@ -1,31 +1,58 @@
 #include "bench/telco/run.h"
 
+#include <thread>
+
 #include "bench/table_checks.h"
 
 namespace tessdb::bench::telco {
 namespace {
 
-// Returns those of `transactions` that committed.
-Result<std::vector<Request>> find_committed_requests(
-    Client& client, const std::vector<ThreadTotals::UnknownTransaction>& transactions) {
-  std::vector<Request> committed_requests;
-  CallWindow window(client, 2048);
+using UnknownTransactions = std::vector<ThreadTotals::UnknownTransaction>;
+
+// Appends those of `transactions` that committed to `committed_requests`. Returns those whose query
+// was refused for overload.
+Result<UnknownTransactions> query_outcomes(Client& client, const UnknownTransactions& transactions,
+                                           std::vector<Request>& committed_requests) {
+  UnknownTransactions refused_transactions;
+  CallWindow window(client, 4096);
   for (const ThreadTotals::UnknownTransaction& transaction : transactions) {
     if (window.has_failed()) {
       break;
     }
     window.begin_call();
     client.get_outcome_async(transaction.id, [&](const Result<Outcome>& outcome) {
-      if (outcome.is_ok() && *outcome == Outcome::kCommitted) {
+      Status status;
+      if (outcome.get_code() == ErrorCode::kOverloaded) {
+        refused_transactions.push_back(transaction);
+      } else if (!outcome.is_ok()) {
+        status = outcome.get_status();
+      } else if (*outcome == Outcome::kExpired) {
+        status = Status(ErrorCode::kExpired, to_string(transaction.id));
+      } else if (*outcome == Outcome::kCommitted) {
         committed_requests.push_back(transaction.request);
       }
-      window.end_call(outcome.is_ok() && *outcome == Outcome::kExpired
-                          ? Status(ErrorCode::kExpired, to_string(transaction.id))
-                          : outcome.get_status());
+      window.end_call(status);
     });
   }
   TESSDB_RETURN_IF_ERROR(window.wait_for_calls());
-  return committed_requests;
+  return refused_transactions;
+}
+
+// Returns those of `transactions` that committed.
+Result<std::vector<Request>> find_committed_requests(Client& client,
+                                                     UnknownTransactions transactions) {
+  constexpr int kMaxRoundCount = 100;
+  std::vector<Request> committed_requests;
+  for (int round_count = 0; round_count < kMaxRoundCount; ++round_count) {
+    TESSDB_ASSIGN_OR_RETURN(refused, query_outcomes(client, transactions, committed_requests));
+    if (refused.empty()) {
+      return committed_requests;
+    }
+    transactions = std::move(refused);
+    std::this_thread::sleep_for(100ms);
+  }
+  return make_error(ErrorCode::kOverloaded, "the cluster refuses {} outcome queries",
+                    transactions.size());
 }
 
 // Returns the amount that Ledger::add_transaction needs for the committed `request`.

@@ -59,16 +59,7 @@ TEST(AnswerCheckTest, RejectsAChangeOfAnyColumn) {
   const Subscriber subscriber{.index = 7, .rank = 3};
   const Request request{.subscriber = subscriber, .type = kGetProfile};
   Random random(1);
-  const std::vector<Value> row = {subscriber.get_imsi(),
-                                  subscriber.get_msisdn().get_view(),
-                                  subscriber.get_status(),
-                                  42,
-                                  subscriber.get_serving_node(42).get_view(),
-                                  subscriber.get_forwarding_number().get_view(),
-                                  100,
-                                  0,
-                                  0,
-                                  Bytes{subscriber.generate_profile(random).get_view()}};
+  const std::vector<Value> row = make_initial_row(subscriber, random);
   ASSERT_TRUE(is_right(request, row));
 
   for (std::size_t index = 0; index < row.size(); ++index) {

@@ -133,6 +133,20 @@ std::vector<TableSchema> make_schemas() {
            .primary_key = {"record_id"}}};
 }
 
+std::vector<Value> make_initial_row(Subscriber subscriber, Random& random) {
+  const std::int64_t location = random.generate_below(UINT32_MAX);
+  return {subscriber.get_imsi(),
+          subscriber.get_msisdn().get_view(),
+          subscriber.get_status(),
+          location,
+          subscriber.get_serving_node(location).get_view(),
+          subscriber.get_forwarding_number().get_view(),
+          subscriber.get_initial_balance(),
+          /*reserved*/ 0,
+          /*spent*/ 0,
+          Bytes{subscriber.generate_profile(random).get_view()}};
+}
+
 Program make_program(TransactionType type) {
   // In the order of TransactionType.
   constexpr std::array kFactories = {make_route_call,      make_get_profile,   make_update_location,

@@ -25,6 +25,9 @@ enum SubscriberColumn : std::uint8_t {
 // Returns subscriber, call_session and charge_record, which only hot_debit_insert uses.
 std::vector<TableSchema> make_schemas();
 
+// Indexed by SubscriberColumn.
+std::vector<Value> make_initial_row(Subscriber subscriber, Random& random);
+
 // transactions.cpp lists the parameters of each program. In a debit, operation 0 fails its
 // condition if the balance is insufficient, and otherwise returns the debited amount and the new
 // balance.
