@@ -40,8 +40,9 @@ class SqlServer:
                      self.get_connection_string()])
 
     def run_pgbench(self, *arguments: object) -> dict[str, float]:
-        output = run_program([POSTGRES_PROGRAMS / "pgbench", "--no-vacuum", *arguments,
-                              self.get_connection_string()]).stdout
+        # A transaction reads its account, so two on the same account conflict and one is retried.
+        output = run_program([POSTGRES_PROGRAMS / "pgbench", "--no-vacuum", "--max-tries=10",
+                              *arguments, self.get_connection_string()]).stdout
         labels = {"count": "actually processed:", "failed_count": "failed transactions:",
                   "rate": "tps ="}
         return {name: float(re.findall(rf"{label} ([\d.]+)", output)[0])

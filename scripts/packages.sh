@@ -16,8 +16,8 @@ BUILD_PACKAGES=(
   libfmt-dev
   libgmock-dev
   libgtest-dev
-  libroaring-dev
   libpg-query-dev
+  libroaring-dev
   libspdlog-dev
   libssl-dev
   libtomlplusplus-dev

@@ -63,7 +63,7 @@ ValueView compute_doubles(Opcode opcode, double left, double right, Status& erro
     result = left - right;
   } else if (opcode == Opcode::kMultiply) {
     result = left * right;
-  } else if (right == 0) {
+  } else if (right == 0 && !std::isnan(left)) {
     return fail_division(error);
   } else {
     result = opcode == Opcode::kDivide ? left / right : std::fmod(left, right);
