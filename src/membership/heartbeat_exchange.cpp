@@ -52,7 +52,8 @@ TimePoint HeartbeatExchange::poll(TimePoint now) {
     quorum_time_ = std::max(quorum_time_, direct_quorum_time_);
   }
   if (is_due) {
-    next_probe_time_ = now + settings_.control_heartbeat_interval;
+    last_probe_time_ = now;
+    next_probe_time_ = now + get_probe_interval(now);
     ++interval_count_;
     const NodeSet targets = choose_periodic_targets(now);
     peers_.record_periodic_probes(targets);
@@ -105,6 +106,10 @@ void HeartbeatExchange::handle_probe(Member sender, Heartbeat& probe, TimePoint 
   reply.answered_probe = {sender.incarnation, probe.time};
   context_.transport.send(endpoint, reply);
 
+  if (peers_.get_view() && sender.node == peers_.get_view()->leader &&
+      last_probe_time_ <= now - settings_.control_heartbeat_interval * 15 / 16) {
+    next_probe_time_ = now;
+  }
   const bool needs_confirmation = sender.incarnation != peers_.get_peer(sender.node).incarnation &&
                                   std::exchange(links_[sender.node.value].probed_incarnation,
                                                 sender.incarnation) != sender.incarnation;
@@ -113,6 +118,14 @@ void HeartbeatExchange::handle_probe(Member sender, Heartbeat& probe, TimePoint 
     context_.transport.send(endpoint, make_heartbeat(now));
   }
   peers_.record_report(sender, probe, now);
+}
+
+// A follower normally probes when the leader's probe arrives, before its own timer fires. Its reply
+// and its probe then share a packet, which halves the leader's wake-ups.
+Duration HeartbeatExchange::get_probe_interval(TimePoint now) const {
+  const bool is_follower = peers_.get_view() && peers_.get_view()->leader != context_.self.node &&
+                           is_leader_working(now);
+  return settings_.control_heartbeat_interval * (is_follower ? 17 : 16) / 16;
 }
 
 // Relayed evidence is up to three intervals old without any fault.

@@ -189,7 +189,7 @@ void WorkerMonitor::send_heartbeats(TimePoint now) {
   const Duration interval = settings_.worker_heartbeat_interval;
   next_heartbeat_ = std::max(next_heartbeat_, now - interval);
   while (next_heartbeat_ <= now) {
-    next_heartbeat_ += interval * static_cast<std::int64_t>(65 + random_() % 64) / 128 + 1ns;
+    next_heartbeat_ += interval * static_cast<std::int64_t>(112 + random_() % 16) / 128 + 1ns;
   }
 }
 
