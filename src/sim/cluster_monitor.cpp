@@ -12,7 +12,7 @@ namespace tessdb::sim {
 ClusterMonitor::ClusterMonitor(Simulation& simulation) : simulation_(simulation) {
   simulation.add_observer([this](const FrameEvent& event) {
     if (get_family(event.frame.type) == MessageFamily::kLocal &&
-        event.receiver.lane == kFirstWorkerLane) {
+        event.receiver.lane <= kFirstWorkerLane) {
       observe_frame(event);
     }
   });
@@ -58,6 +58,8 @@ void ClusterMonitor::observe_frame(const FrameEvent& event) {
     record_view(install->view);
   } else if (const auto serving = event.decode_as<ServingUpdate>()) {
     service_states_[member].is_serving = serving->is_serving;
+  } else if (const auto report = event.decode_as<WorkerReport>(); report && report->has_lost_data) {
+    failed_restores_.emplace(member, get_view().get_generation());
   } else if (const auto epochs = event.decode_as<EpochUpdate>()) {
     service_states_[member].accepts_writes = epochs->write_refusal.is_ok();
     Epoch& durable = durable_epoch_by_generation_[epochs->durable.generation];
@@ -82,12 +84,15 @@ void ClusterMonitor::record_view(const View& view) {
 }
 
 void ClusterMonitor::check_recovery_cause(const View& previous, const View& view) {
-  const auto has_memory = [this](const GroupView& group) {
+  const auto has_memory = [&](const GroupView& group) {
     const auto runs = [this](Member member) { return is_running(member); };
+    const auto has_rows = [&](Member member) {
+      return is_running(member) && !failed_restores_.contains({member, previous.get_generation()});
+    };
     const bool has_witness = std::any_of(group.witnesses.begin(), group.witnesses.end(), runs);
-    return (std::any_of(group.live.begin(), group.live.end(), runs) &&
+    return (std::any_of(group.live.begin(), group.live.end(), has_rows) &&
             (has_witness || !group.is_promoting)) ||
-           (std::any_of(group.suspended.begin(), group.suspended.end(), runs) && has_witness);
+           (std::any_of(group.suspended.begin(), group.suspended.end(), has_rows) && has_witness);
   };
   if (std::all_of(previous.groups.begin(), previous.groups.end(), has_memory)) {
     report_violation(fmt::format(

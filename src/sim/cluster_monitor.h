@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/view.h"
 #include "sim_kernel/simulation.h"
@@ -48,6 +49,7 @@ class ClusterMonitor {
   std::map<ViewNumber, View> views_;
   std::map<Member, ServiceState> service_states_;
   std::map<std::uint32_t, Epoch> durable_epoch_by_generation_;
+  std::set<std::pair<Member, std::uint32_t>> failed_restores_;  // With the generation.
   Status violation_;
 };
 
