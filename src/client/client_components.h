@@ -5,6 +5,7 @@
 #include "client/call_scheduler.h"
 #include "client/client_core.h"
 #include "client/epoch_watcher.h"
+#include "client/home_selector.h"
 #include "client/scan_manager.h"
 #include "client/schema_change_call.h"
 
@@ -34,6 +35,7 @@ struct ClientComponents {
   ScanManager scans{context, router, dispatcher, catalog};
   ProgramCache programs;
   std::shared_ptr<HintCache> hint_cache;
+  HomeSelector home_selector;
   BoundProgram bound_program;  // Scratch space for routing one call.
   CallScheduler scheduler{*this};
   std::list<SchemaChangeCall> schema_changes;

@@ -123,7 +123,8 @@ void ProgramCall::choose_home() {
     return;  // The ID fixes the home.
   }
   const CompiledProgram* compiled = program_->compiled.get();
-  target.partition = compiled != nullptr ? client_.bound_program.get_home() : kAnyPartition;
+  target.partition = compiled != nullptr ? client_.home_selector.choose_home(client_.bound_program)
+                                         : kAnyPartition;
   if (compiled != nullptr && !compiled->is_read_only && !options_.is_dry_run) {
     create_id(*target.partition);
   }

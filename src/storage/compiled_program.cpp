@@ -377,6 +377,11 @@ Result<std::shared_ptr<const CompiledProgram>> compile_program(const Program& pr
   }
   compiled->home_operation =
       program.home_operation.value_or(choose_home_operation(compiled->operations));
+  compiled->has_fixed_home = program.home_operation ||
+                             std::any_of(compiled->operations.begin(), compiled->operations.end(),
+                                         [](const CompiledOperation& operation) {
+                                           return !operation.dependencies.empty();
+                                         });
   return std::shared_ptr<const CompiledProgram>(std::move(compiled));
 }
 

@@ -65,6 +65,7 @@ struct CompiledProgram {
   std::vector<std::uint32_t> unique_key_operations;  // Each needs a hint, in this order.
   std::uint32_t home_operation = 0;
   std::uint32_t parameter_count = 0;
+  bool has_fixed_home = false;  // The program names its home, or uses results of its operations.
   bool is_read_only = true;
   bool is_scan = false;
   bool writes_reference_table = false;
