@@ -202,11 +202,16 @@ bool PartitionState::apply_change(const DecisionRecord& record) {
 }
 
 bool PartitionState::apply_change(const ForgetDecisionsRecord& record) {
-  DecisionMap removed;
+  std::vector<std::pair<AttemptId, Decision>> removed;
+  removed.reserve(record.attempts.size());
   for (const AttemptId& attempt : record.attempts) {
-    removed.insert(decisions_.extract(attempt));
+    if (const auto decision = decisions_.find(attempt); decision != decisions_.end()) {
+      removed.emplace_back(attempt, std::move(decision->second));
+      decisions_.erase(decision);
+    }
   }
-  add_undo_action([this, removed = std::move(removed)]() mutable { decisions_.merge(removed); });
+  add_undo_action(
+      [this, removed = std::move(removed)] { decisions_.insert(removed.begin(), removed.end()); });
   return true;
 }
 

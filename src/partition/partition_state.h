@@ -1,6 +1,7 @@
 #pragma once
 
-#include <map>
+#include <absl/container/btree_map.h>
+
 #include <optional>
 
 #include "partition/outcome_table.h"
@@ -15,10 +16,10 @@ namespace tessdb {
 // A commit that some participant may not have logged yet.
 struct Decision {
   Epoch commit_epoch;
-  std::vector<PrepareLocation> prepares;
+  PrepareLocations prepares;
 };
 
-using DecisionMap = std::map<AttemptId, Decision>;
+using DecisionMap = absl::btree_map<AttemptId, Decision>;
 
 // Sees each write set before it is applied.
 class WriteObserver {

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <map>
 #include <memory>
 #include <span>
 
@@ -30,7 +31,7 @@ struct LockHolder {
 // The unresolved prepares of a partition, and the locks that they hold. No other lock exists.
 class PrepareTable {
  public:
-  using PrepareMap = std::map<PrepareId, std::shared_ptr<const Prepare>>;
+  using PrepareMap = absl::btree_map<PrepareId, std::shared_ptr<const Prepare>>;
 
   // Returns false, without a change, if the table has a prepare with the same ID.
   bool add_prepare(const std::shared_ptr<const Prepare>& prepare);

@@ -48,6 +48,7 @@ class ReplicatedState {
                                const std::vector<Epoch>& restart_epochs) = 0;
 
   // Captures the catalog, the epoch, prepared transactions and decisions for the first piece.
+  // That piece shows the state at this call, so it is installed before any later record.
   virtual std::unique_ptr<SnapshotCursor> start_snapshot() = 0;
   // Precondition: the state was empty before the first piece, and pieces arrive in order.
   virtual Status install_piece(ByteView piece) = 0;

@@ -3,6 +3,7 @@
 // The payloads of the log records that change a partition's state. Except for ResolveRecord, a
 // record belongs to the epoch of the last kEpochAdvance before it.
 
+#include <boost/container/small_vector.hpp>
 #include <optional>
 #include <vector>
 
@@ -23,6 +24,7 @@ struct AttemptId {
   std::uint32_t attempt_index = 0;
 
   friend constexpr auto operator<=>(const AttemptId&, const AttemptId&) = default;
+  friend constexpr std::size_t hash_value(const AttemptId& id) { return id.transaction_number; }
 };
 
 // An attempt may prepare twice in one partition: its operations, then its unique-key entries.
@@ -48,6 +50,8 @@ struct Lock {
   friend constexpr auto operator<=>(const Lock&, const Lock&) = default;
 };
 
+using LockList = boost::container::small_vector<Lock, 2>;
+
 // What a committed transaction changes in one partition.
 struct Effects {
   ByteView write_set;
@@ -68,7 +72,7 @@ struct PrepareRecord {
   static constexpr RecordType kType = make_state_record_type(1);
   PrepareId id;
   TransactionAge age;
-  std::vector<Lock> locks;  // At most one for each key.
+  LockList locks;  // At most one for each key.
   std::uint64_t reserved_bytes = 0;
   Effects effects;
 };
@@ -87,11 +91,13 @@ struct PrepareLocation {
   friend constexpr auto operator<=>(const PrepareLocation&, const PrepareLocation&) = default;
 };
 
+using PrepareLocations = boost::container::small_vector<PrepareLocation, 1>;
+
 // Commits an attempt that has prepared in other partitions, together with the home's effects.
 struct DecisionRecord {
   static constexpr RecordType kType = make_state_record_type(3);
   AttemptId attempt;
-  std::vector<PrepareLocation> prepares;
+  PrepareLocations prepares;
   OutcomeRecord outcome;
 };
 

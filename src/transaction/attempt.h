@@ -20,7 +20,7 @@ class Attempt {
     Buffer results;
     Buffer read_set;
     Buffer index_changes;
-    boost::container::small_vector<PrepareLocation, 2> prepares;
+    PrepareLocations prepares;
   };
 
   Attempt(PrimaryPartition& primary, const AttemptId& id) : primary_(primary), id_(id) {}

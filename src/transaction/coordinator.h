@@ -1,8 +1,9 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
-#include <set>
 
 #include "transaction/running_transaction.h"
 
@@ -54,7 +55,7 @@ class Coordinator {
   std::uint64_t next_number_;
   boost::unordered_flat_map<std::uint64_t, Entry> entries_;
   boost::unordered_flat_map<TransactionId, std::uint64_t> numbers_by_id_;  // Of writes.
-  std::set<std::pair<TimePoint, std::uint64_t>> timers_;
+  absl::btree_set<std::pair<TimePoint, std::uint64_t>> timers_;
   std::size_t request_bytes_ = 0;
 };
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "transaction/primary_partition.h"
 
@@ -35,7 +35,7 @@ class DecisionService {
   void send_decision(const AttemptId& attempt, Delivery& delivery);
 
   PrimaryPartition& primary_;
-  std::map<AttemptId, Delivery> deliveries_;
+  boost::unordered_flat_map<AttemptId, Delivery> deliveries_;
   ForgetDecisionsRecord acknowledged_;
   TimePoint next_check_time_;
 };

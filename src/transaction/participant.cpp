@@ -9,8 +9,8 @@ namespace {
 constexpr int kMaxResolveIntervalFactor = 16;
 
 // Returns the strongest lock of each key.
-std::vector<Lock> collect_locks(const LocalWork& work, bool allows_exclusive) {
-  std::vector<Lock> locks;
+LockList collect_locks(const LocalWork& work, bool allows_exclusive) {
+  LockList locks;
   work.visit_locks([&](Lock lock) {
     locks.push_back({lock.key_hash, lock.is_exclusive && allows_exclusive});
   });
@@ -50,9 +50,10 @@ void Participant::handle_resolution(const Resolution& resolution) {
   primary_.waiters.remove_waiter(resolution.attempt);
   const PrepareTable::PrepareMap& prepares = primary_.state.get_prepare_table().get_prepares();
   for (auto entry = prepares.lower_bound({resolution.attempt});
-       entry != prepares.end() && entry->first.attempt == resolution.attempt;) {
-    const std::shared_ptr<const Prepare> prepare = (entry++)->second;
-    resolve_prepare(prepare, resolution.decision);
+       entry != prepares.end() && entry->first.attempt == resolution.attempt;
+       entry = prepares.lower_bound({resolution.attempt})) {
+    const std::shared_ptr<const Prepare> prepare = entry->second;
+    resolve_prepare(*prepare, resolution.decision);
   }
   if (resolution.decision) {
     primary_.replies.queue_message(
@@ -210,17 +211,16 @@ void Participant::wait_for_key(const StepRequest& step, std::uint64_t key_hash) 
   }
 }
 
-void Participant::resolve_prepare(const std::shared_ptr<const Prepare>& prepare,
-                                  const std::optional<Decision>& decision) {
-  ResolveRecord record{prepare->record.id};
+void Participant::resolve_prepare(const Prepare& prepare, const std::optional<Decision>& decision) {
+  ResolveRecord record{prepare.record.id};
   if (decision &&
       std::find(decision->prepares.begin(), decision->prepares.end(),
-                PrepareLocation{primary_.id, prepare->position}) != decision->prepares.end()) {
+                PrepareLocation{primary_.id, prepare.position}) != decision->prepares.end()) {
     primary_.advance_epoch(decision->commit_epoch);
     record.commit_epoch = decision->commit_epoch;
   }
   primary_.append_record(record);
-  primary_.waiters.release_locks(*prepare);
+  primary_.waiters.release_locks(prepare);
 }
 
 }  // namespace tessdb

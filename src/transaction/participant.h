@@ -40,8 +40,7 @@ class Participant {
   Vote build_vote(const StepRequest& step);
   void wait_for_key(const StepRequest& step, std::uint64_t key_hash);
 
-  void resolve_prepare(const std::shared_ptr<const Prepare>& prepare,
-                       const std::optional<Decision>& decision);
+  void resolve_prepare(const Prepare& prepare, const std::optional<Decision>& decision);
 
   PrimaryPartition& primary_;
   BoundProgram program_;

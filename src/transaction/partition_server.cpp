@@ -25,8 +25,9 @@ PartitionServer::PartitionServer(WorkerEnvironment& environment, PartitionId par
 
 bool PartitionServer::handle_request(const Requester& requester, const Message& message) {
   if (message.type == HintRequest::kType) {
-    return dispatch_message<HintRequest>(
-        message, [&](const auto& request) { answer_hint_request(requester, request); });
+    return dispatch_message<HintRequest>(message, [&](const auto& request) {
+      hint_requests_.emplace_back(requester.endpoint, request);
+    });
   }
   const TransactionSettings& settings = primary_.environment.settings;
   if (primary_.replies.get_queued_bytes() >= settings.pending_reply_bytes ||
@@ -85,6 +86,7 @@ void PartitionServer::handle_view_change() {
 }
 
 void PartitionServer::refuse_all(RefusalReason reason, const Status& status) {
+  answer_hint_requests();  // A hint promises nothing.
   batch_.refuse_all(reason, status);
   coordinator_.refuse_all(reason, status);
   scans_.refuse_all(reason, status);
@@ -95,6 +97,7 @@ void PartitionServer::refuse_all(RefusalReason reason, const Status& status) {
 
 TimePoint PartitionServer::poll() {
   primary_.replies.release_confirmed_messages();
+  answer_hint_requests();
   batch_.execute_requests();
   TimePoint wake_time = row_expirer_.poll();
   // A timer can wake waiters, and a resumed waiter can set a timer.
@@ -106,11 +109,19 @@ TimePoint PartitionServer::poll() {
   return std::min({wake_time, scans_.poll(), digests_.poll()});
 }
 
-void PartitionServer::answer_hint_request(const Requester& requester, const HintRequest& request) {
-  const UniqueKeyHint hint =
-      primary_.state.get_store().find_hint({request.index_table, request.key.bytes});
-  primary_.environment.context.transport.send(
-      requester.endpoint, HintReply{requester.request_id, {hint.value_or(ByteView())}});
+void PartitionServer::answer_hint_requests() {
+  const RowStore& store = primary_.state.get_store();
+  for (const PrefetchStage stage : {PrefetchStage::kIndex, PrefetchStage::kRow}) {
+    for (const auto& [sender, request] : hint_requests_) {
+      store.prefetch_hint({request.index_table, request.key.bytes}, stage);
+    }
+  }
+  for (const auto& [sender, request] : hint_requests_) {
+    const UniqueKeyHint hint = store.find_hint({request.index_table, request.key.bytes});
+    primary_.environment.context.transport.send(
+        sender, HintReply{request.header.request_id, {hint.value_or(ByteView())}});
+  }
+  hint_requests_.clear();
 }
 
 void PartitionServer::start_schema_change(const Requester& requester,

@@ -40,7 +40,7 @@ class PartitionServer {
   }
 
  private:
-  void answer_hint_request(const Requester& requester, const HintRequest& request);
+  void answer_hint_requests();
   void start_schema_change(const Requester& requester, const SchemaChangeRequest& request,
                            std::string_view user);
   void answer_catalog_requests();
@@ -56,6 +56,7 @@ class PartitionServer {
   ScanService scans_{primary_, outcomes_};
   DigestService digests_{primary_};
   RowExpirer row_expirer_{primary_, coordinator_};
+  std::vector<std::pair<Endpoint, HintRequest>> hint_requests_;  // Since the last poll.
   std::vector<Requester> catalog_requesters_;  // They wait while a catalog change is prepared.
 };
 
