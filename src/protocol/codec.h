@@ -124,7 +124,7 @@ struct TrailingBytes {
 };
 
 template <typename T>
-struct Codec {
+struct AggregateCodec {
   static void write(Buffer& output, const T& value) {
     boost::pfr::for_each_field(value, [&](const auto& field) { encode(output, field); });
   }
@@ -132,6 +132,22 @@ struct Codec {
     boost::pfr::for_each_field(value, [&](auto& field) { input.read_into(field); });
   }
 };
+
+// Inlines the code of all fields, which the compiler otherwise leaves as a call for each nested
+// aggregate. Types that own memory are left out, because their code would be large.
+template <typename T>
+struct FlatAggregateCodec {
+  [[gnu::flatten]] static void write(Buffer& output, const T& value) {
+    AggregateCodec<T>::write(output, value);
+  }
+  [[gnu::flatten]] static void read(Decoder& input, T& value) {
+    AggregateCodec<T>::read(input, value);
+  }
+};
+
+template <typename T>
+struct Codec : std::conditional_t<std::is_trivially_copyable_v<T>, FlatAggregateCodec<T>,
+                                  AggregateCodec<T>> {};
 
 template <typename T>
 concept FixedWidthValue = std::is_arithmetic_v<T> || std::is_enum_v<T>;
