@@ -1,8 +1,8 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
 
-#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <span>
@@ -56,8 +56,7 @@ class PrepareTable {
 
  private:
   PrepareMap prepares_;
-  boost::unordered_flat_map<std::uint64_t, boost::container::small_vector<LockHolder, 1>>
-      holders_by_key_;
+  boost::unordered_flat_map<std::uint64_t, absl::InlinedVector<LockHolder, 1>> holders_by_key_;
   std::uint32_t catalog_change_count_ = 0;
   std::uint64_t reserved_bytes_ = 0;
 };

@@ -3,7 +3,8 @@
 // The payloads of the log records that change a partition's state. Except for ResolveRecord, a
 // record belongs to the epoch of the last kEpochAdvance before it.
 
-#include <boost/container/small_vector.hpp>
+#include <absl/container/inlined_vector.h>
+
 #include <optional>
 #include <vector>
 
@@ -50,7 +51,7 @@ struct Lock {
   friend constexpr auto operator<=>(const Lock&, const Lock&) = default;
 };
 
-using LockList = boost::container::small_vector<Lock, 2>;
+using LockList = absl::InlinedVector<Lock, 2>;
 
 // What a committed transaction changes in one partition.
 struct Effects {
@@ -91,7 +92,7 @@ struct PrepareLocation {
   friend constexpr auto operator<=>(const PrepareLocation&, const PrepareLocation&) = default;
 };
 
-using PrepareLocations = boost::container::small_vector<PrepareLocation, 1>;
+using PrepareLocations = absl::InlinedVector<PrepareLocation, 1>;
 
 // Commits an attempt that has prepared in other partitions, together with the home's effects.
 struct DecisionRecord {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/container/small_vector.hpp>
+#include <absl/container/inlined_vector.h>
 
 #include "transaction/outcome_service.h"
 
@@ -59,7 +59,7 @@ class Attempt {
 
   PrimaryPartition& primary_;
   AttemptId id_;
-  boost::container::small_vector<Step, 2> steps_;
+  absl::InlinedVector<Step, 2> steps_;
   std::uint32_t pending_vote_count_ = 0;
   bool has_locking_steps_ = false;
   bool has_changed_reads_ = false;

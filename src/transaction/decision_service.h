@@ -1,6 +1,7 @@
 #pragma once
 
-#include <boost/container/small_vector.hpp>
+#include <absl/container/inlined_vector.h>
+
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "transaction/primary_partition.h"
@@ -27,7 +28,7 @@ class DecisionService {
 
  private:
   struct Delivery {
-    boost::container::small_vector<PartitionId, 4> participants;  // Those yet to acknowledge.
+    absl::InlinedVector<PartitionId, 4> participants;  // Those yet to acknowledge.
     TimePoint send_time;
     Barrier barrier = 0;  // Of the last send.
   };

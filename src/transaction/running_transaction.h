@@ -93,7 +93,7 @@ class RunningTransaction {
   const std::uint64_t number_;
   const TransactionAge age_;
   TransactionPlan plan_;
-  boost::container::small_vector<Requester, 1> requesters_;
+  absl::InlinedVector<Requester, 1> requesters_;
   TimePoint deadline_ = TimePoint::min();
   TimePoint wake_time_;  // The next attempt's start, or the timeout of the pending votes.
   bool is_finished_ = false;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/container/small_vector.hpp>
+#include <absl/container/inlined_vector.h>
 
 #include "transaction/primary_partition.h"
 
@@ -58,7 +58,7 @@ class TransactionPlan {
   std::shared_ptr<const CompiledProgram> compiled_program_;  // Null if there is no operation.
   BoundProgram bound_program_;
   Status catalog_status_;
-  boost::container::small_vector<PartitionId, 4> participants_;
+  absl::InlinedVector<PartitionId, 4> participants_;
   std::optional<PartitionId> last_participant_;
   bool is_home_parallel_ = false;
 };
