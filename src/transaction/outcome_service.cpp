@@ -75,7 +75,9 @@ void OutcomeService::finish_write(Requesters requesters, const WriteIdentity& id
     primary_.append_record(record);
   } else {
     TESSDB_CHECK(is_committed);
-    primary_.append_record(DecisionRecord{attempt, {prepares.begin(), prepares.end()}, record});
+    DecisionRecord decision{.attempt = attempt, .outcome = record};
+    decision.prepares.assign(prepares.begin(), prepares.end());
+    primary_.append_record(decision);
     metrics.multi_partition_commits.add();
   }
   (is_committed ? metrics.commits : metrics.aborts).add();
