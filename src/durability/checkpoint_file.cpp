@@ -29,12 +29,9 @@ Status CheckpointWriter::finish(CheckpointHeader& header) {
   return files_.sync_directory();
 }
 
-Result<CheckpointReader> CheckpointReader::open(FileSystem& files, const std::string& name,
-                                                std::size_t read_bytes) {
+Result<CheckpointReader> CheckpointReader::open(FileSystem& files, const std::string& name) {
   const CheckpointId id = parse_checkpoint_name(name).value_or(CheckpointId{});
-  const ChunkReader::Options options{
-      .file_id = id.value, .read_ahead_bytes = read_bytes, .is_direct = true};
-  TESSDB_ASSIGN_OR_RETURN(chunks, ChunkReader::open(files, name, options));
+  TESSDB_ASSIGN_OR_RETURN(chunks, ChunkReader::open(files, name, id.value));
   TESSDB_ASSIGN_OR_RETURN(header, read_file_header<CheckpointHeader>(chunks));
   const std::string expected_name = format_checkpoint_name(header.partition, header.id);
   if (name != expected_name || chunks.get_file_size() != header.file_bytes) {
@@ -44,8 +41,8 @@ Result<CheckpointReader> CheckpointReader::open(FileSystem& files, const std::st
   return CheckpointReader(std::move(chunks), header);
 }
 
-Result<std::optional<ByteView>> CheckpointReader::read_piece() {
-  TESSDB_ASSIGN_OR_RETURN(chunk, chunks_.read_chunk(offset_));
+Result<std::optional<ByteView>> CheckpointReader::read_piece(std::size_t read_ahead_bytes) {
+  TESSDB_ASSIGN_OR_RETURN(chunk, chunks_.read_chunk(offset_, read_ahead_bytes));
   if (chunk.is_padded) {
     return std::optional<ByteView>();
   }

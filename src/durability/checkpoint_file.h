@@ -37,12 +37,11 @@ class CheckpointWriter {
 class CheckpointReader {
  public:
   // Precondition: parse_checkpoint_name accepts `name`.
-  static Result<CheckpointReader> open(FileSystem& files, const std::string& name,
-                                       std::size_t read_bytes);
+  static Result<CheckpointReader> open(FileSystem& files, const std::string& name);
 
   [[nodiscard]] const CheckpointHeader& get_header() const { return header_; }
   // Returns std::nullopt after the last piece. A piece is valid until the next call.
-  Result<std::optional<ByteView>> read_piece();
+  Result<std::optional<ByteView>> read_piece(std::size_t read_ahead_bytes);
 
  private:
   CheckpointReader(ChunkReader chunks, const CheckpointHeader& header)

@@ -21,9 +21,9 @@ Status write_checkpoint(FileSystem& files) {
 }
 
 Result<std::vector<std::string>> read_checkpoint(FileSystem& files) {
-  TESSDB_ASSIGN_OR_RETURN(reader, CheckpointReader::open(files, kName, kDiskBlockSize));
+  TESSDB_ASSIGN_OR_RETURN(reader, CheckpointReader::open(files, kName));
   for (std::vector<std::string> pieces;;) {
-    TESSDB_ASSIGN_OR_RETURN(piece, reader.read_piece());
+    TESSDB_ASSIGN_OR_RETURN(piece, reader.read_piece(kDiskBlockSize));
     if (!piece) {
       return pieces;
     }

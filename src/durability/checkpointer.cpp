@@ -83,12 +83,23 @@ void Checkpointer::scan_piece(Lsn applied_lsn, TimePoint now) {
   }
   channel_.send_piece(piece_.get_view(), Urgency::kDeferred);
   scanned_bytes_ += piece_.size();
-  const std::size_t bytes_per_second = scanned_bytes_ < required_bytes_
-                                           ? settings.checkpoint_max_bytes_per_second
-                                           : settings.checkpoint_bytes_per_second;
-  const Duration delay(std::nano::den * piece_.size() / std::max<std::size_t>(bytes_per_second, 1));
+  const Duration delay(std::nano::den * piece_.size() / get_bytes_per_second());
   // A late poll shortens the next delay, but no credit accumulates for a burst.
   next_piece_time_ = std::max(next_piece_time_ + delay, now);
+}
+
+std::uint64_t Checkpointer::get_bytes_per_second() const {
+  const DurabilitySettings& settings = channel_.get_settings();
+  if (scanned_bytes_ < required_bytes_) {
+    return settings.checkpoint_max_bytes_per_second;
+  }
+  const std::uint64_t node_bytes =
+      state_.estimate_snapshot_bytes() *
+      channel_.get_context().config.topology.get_partitions_per_group();
+  const auto required_rate = static_cast<std::uint64_t>(static_cast<double>(node_bytes) /
+                                                        (settings.checkpoint_max_duration / 1.0s));
+  return std::min(std::max(settings.checkpoint_bytes_per_second, required_rate),
+                  settings.checkpoint_max_bytes_per_second);
 }
 
 void Checkpointer::handle_written(const CheckpointWritten& written) {

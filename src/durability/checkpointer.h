@@ -33,6 +33,7 @@ class Checkpointer {
 
   void create_file(const CheckpointHeader& header, Phase phase);
   void scan_piece(Lsn applied_lsn, TimePoint now);
+  [[nodiscard]] std::uint64_t get_bytes_per_second() const;
   void handle_written(const CheckpointWritten& written);
   void report_end(const std::optional<CheckpointHeader>& checkpoint);
 

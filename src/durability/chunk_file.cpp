@@ -52,22 +52,23 @@ Status ChunkWriter::write_blocks() {
   return {};
 }
 
-Result<ChunkReader> ChunkReader::open(FileSystem& files, const std::string& name, Options options) {
-  auto file = files.open_file(name, {.direct = options.is_direct});
+Result<ChunkReader> ChunkReader::open(FileSystem& files, const std::string& name,
+                                      std::uint64_t file_id) {
+  auto file = files.open_file(name, {.direct = true});
   if (file.get_code() == ErrorCode::kNotFound) {
     return make_error(ErrorCode::kCorruption, "{}: the file is missing", name);
   }
   TESSDB_RETURN_IF_ERROR(file.get_status());
   TESSDB_ASSIGN_OR_RETURN(file_size, (*file)->get_size());
-  return ChunkReader(std::move(*file), name, file_size, options);
+  return ChunkReader(std::move(*file), name, file_size, file_id);
 }
 
-Result<Chunk> ChunkReader::read_chunk(std::uint64_t offset) {
-  TESSDB_ASSIGN_OR_RETURN(header, read_range(offset, kChunkHeaderSize));
+Result<Chunk> ChunkReader::read_chunk(std::uint64_t offset, std::size_t read_ahead_bytes) {
+  TESSDB_ASSIGN_OR_RETURN(header, read_range(offset, kChunkHeaderSize, read_ahead_bytes));
   const std::size_t payload_size = load_unaligned<std::uint32_t>(header.data() + kSizeOffset);
-  TESSDB_ASSIGN_OR_RETURN(chunk, read_range(offset, kChunkHeaderSize + payload_size));
-  if (load_unaligned<std::uint64_t>(chunk.data()) !=
-      compute_checksum(chunk, options_.file_id, offset)) {
+  TESSDB_ASSIGN_OR_RETURN(chunk,
+                          read_range(offset, kChunkHeaderSize + payload_size, read_ahead_bytes));
+  if (load_unaligned<std::uint64_t>(chunk.data()) != compute_checksum(chunk, file_id_, offset)) {
     return make_error(ErrorCode::kCorruption, "{}: checksum mismatch at offset {}", name_, offset);
   }
   const bool is_padded = chunk[kPaddingFlagOffset] != 0;
@@ -76,7 +77,8 @@ Result<Chunk> ChunkReader::read_chunk(std::uint64_t offset) {
                is_padded ? round_up_to_block(end_offset) : end_offset};
 }
 
-Result<ByteView> ChunkReader::read_range(std::uint64_t offset, std::size_t size) {
+Result<ByteView> ChunkReader::read_range(std::uint64_t offset, std::size_t size,
+                                         std::size_t read_ahead_bytes) {
   const auto is_buffered = [&] {
     return offset >= buffer_offset_ && offset + size <= buffer_offset_ + buffered_bytes_;
   };
@@ -85,7 +87,7 @@ Result<ByteView> ChunkReader::read_range(std::uint64_t offset, std::size_t size)
     buffer_offset_ = round_down_to_block(offset);
     buffered_bytes_ = 0;
     const std::uint64_t end_offset =
-        std::clamp(buffer_offset_ + options_.read_ahead_bytes, offset + size, file_size_);
+        std::clamp(offset + read_ahead_bytes, offset + size, file_size_);
     const std::size_t read_size = round_up_to_block(end_offset) - buffer_offset_;
     buffer_.resize(std::max(buffer_.size(), read_size));
     TESSDB_ASSIGN_OR_RETURN(count, file_->read_at(buffer_offset_, {buffer_.data(), read_size}));

@@ -51,36 +51,31 @@ struct Chunk {
   std::uint64_t next_offset = 0;
 };
 
-// Reads chunks through an aligned read-ahead buffer.
+// Reads chunks with direct I/O, so a restore does not fill the page cache.
 class ChunkReader {
  public:
-  struct Options {
-    std::uint64_t file_id = 0;
-    std::size_t read_ahead_bytes = kDiskBlockSize;
-    bool is_direct = false;
-  };
-
   // A missing file is kCorruption, because callers open only files that should exist.
-  static Result<ChunkReader> open(FileSystem& files, const std::string& name, Options options);
+  static Result<ChunkReader> open(FileSystem& files, const std::string& name,
+                                  std::uint64_t file_id);
 
   // Returns kCorruption unless a valid chunk starts at `offset`. The payload is valid until the
-  // next call.
-  Result<Chunk> read_chunk(std::uint64_t offset);
+  // next call. A disk read covers at least `read_ahead_bytes`.
+  Result<Chunk> read_chunk(std::uint64_t offset, std::size_t read_ahead_bytes = 0);
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] std::uint64_t get_file_size() const { return file_size_; }
 
  private:
   ChunkReader(std::unique_ptr<File> file, std::string name, std::uint64_t file_size,
-              Options options)
-      : file_(std::move(file)), name_(std::move(name)), file_size_(file_size), options_(options) {}
+              std::uint64_t file_id)
+      : file_(std::move(file)), name_(std::move(name)), file_size_(file_size), file_id_(file_id) {}
 
-  Result<ByteView> read_range(std::uint64_t offset, std::size_t size);
+  Result<ByteView> read_range(std::uint64_t offset, std::size_t size, std::size_t read_ahead_bytes);
 
   std::unique_ptr<File> file_;
   std::string name_;
   std::uint64_t file_size_;
-  Options options_;
+  std::uint64_t file_id_;
   AlignedBytes buffer_;
   std::uint64_t buffer_offset_ = 0;
   std::size_t buffered_bytes_ = 0;

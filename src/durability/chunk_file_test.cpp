@@ -24,7 +24,7 @@ class ChunkFileTest : public testing::Test {
 
   ChunkReader open_reader(const std::string& content, std::uint64_t file_id = kFileId) {
     disk_.set_image({{"file", content}});
-    return *ChunkReader::open(*disk_.mount(), "file", {.file_id = file_id, .is_direct = true});
+    return *ChunkReader::open(*disk_.mount(), "file", file_id);
   }
 
   sim::Disk disk_{1};

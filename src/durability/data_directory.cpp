@@ -88,7 +88,7 @@ Status DataDirectory::load_watermark(bool has_other_files) {
 }
 
 Status DataDirectory::load_checkpoint(const std::string& name) {
-  const auto reader = CheckpointReader::open(files_, name, kDiskBlockSize);
+  const auto reader = CheckpointReader::open(files_, name);
   if (reader.get_code() == ErrorCode::kCorruption) {
     damage_.push_back(reader.get_status());
     unusable_files_.push_back(name);
@@ -144,7 +144,7 @@ Result<std::vector<LogOffset>> DataDirectory::find_segment_chain(
     if (!chain.empty() && *segment != end.segment) {
       continue;
     }
-    TESSDB_ASSIGN_OR_RETURN(reader, SegmentReader::open(files_, *segment, kDiskBlockSize));
+    TESSDB_ASSIGN_OR_RETURN(reader, SegmentReader::open(files_, *segment));
     const Result<SegmentHeader> header = reader.read_header();
     if (header.get_code() != ErrorCode::kCorruption) {
       TESSDB_RETURN_IF_ERROR(header.get_status());
@@ -159,10 +159,9 @@ Result<std::vector<LogOffset>> DataDirectory::find_segment_chain(
 
 Status DataDirectory::scan_segment(LogOffset end) {
   advance_log_end({end.segment, kDiskBlockSize});
-  TESSDB_ASSIGN_OR_RETURN(reader,
-                          SegmentReader::open(files_, end.segment, settings_.disk_io_bytes));
+  TESSDB_ASSIGN_OR_RETURN(reader, SegmentReader::open(files_, end.segment));
   while (log_end_ < end) {
-    TESSDB_ASSIGN_OR_RETURN(located, reader.read_entry(log_end_.offset));
+    TESSDB_ASSIGN_OR_RETURN(located, reader.read_entry(log_end_.offset, settings_.disk_io_bytes));
     if (!partitions_.contains(located.entry.partition)) {
       return make_error(ErrorCode::kFailedPrecondition, "{}: node {} has no partition {}",
                         format_segment_name(end.segment), watermark_.node, located.entry.partition);

@@ -1,12 +1,6 @@
 #include "durability/image_reader.h"
 
 namespace tessdb {
-namespace {
-
-// Extents can be short and far apart, so the log is read in smaller units than a checkpoint.
-constexpr std::size_t kLogReadBytes = 128 * kKiB;
-
-}  // namespace
 
 ImageReader::ImageReader(FileSystem& files, PartitionId partition, RestorePlan plan,
                          std::size_t read_bytes)
@@ -47,19 +41,21 @@ Result<ImageData> ImageReader::read_next() {
 Result<std::optional<ByteView>> ImageReader::read_piece(const CheckpointHeader& checkpoint) {
   if (!checkpoint_reader_) {
     const std::string name = format_checkpoint_name(partition_, checkpoint.id);
-    TESSDB_ASSIGN_OR_RETURN(reader, CheckpointReader::open(files_, name, read_bytes_));
+    TESSDB_ASSIGN_OR_RETURN(reader, CheckpointReader::open(files_, name));
     checkpoint_reader_ = std::move(reader);
   }
-  return checkpoint_reader_->read_piece();
+  return checkpoint_reader_->read_piece(read_bytes_);
 }
 
 Result<ByteView> ImageReader::read_entry(LogExtent& extent) {
   EntryLocation& location = extent.location;
   if (!segment_reader_ || segment_reader_->get_segment() != location.segment) {
-    TESSDB_ASSIGN_OR_RETURN(reader, SegmentReader::open(files_, location.segment, kLogReadBytes));
+    TESSDB_ASSIGN_OR_RETURN(reader, SegmentReader::open(files_, location.segment));
     segment_reader_ = std::move(reader);
   }
-  TESSDB_ASSIGN_OR_RETURN(located, segment_reader_->read_entry(location.offset));
+  const std::size_t read_ahead_bytes =
+      std::min(read_bytes_, location.next_offset - location.offset);
+  TESSDB_ASSIGN_OR_RETURN(located, segment_reader_->read_entry(location.offset, read_ahead_bytes));
   location.offset = located.location.next_offset;
   if (located.entry.partition != partition_ || located.entry.image != plan_.image) {
     return ByteView();

@@ -27,16 +27,13 @@ Result<std::vector<EntryLocation>> SegmentWriter::write_batch(std::span<const By
   return locations;
 }
 
-Result<SegmentReader> SegmentReader::open(FileSystem& files, std::uint64_t segment,
-                                          std::size_t read_bytes) {
-  TESSDB_ASSIGN_OR_RETURN(chunks,
-                          ChunkReader::open(files, format_segment_name(segment),
-                                            {.file_id = segment, .read_ahead_bytes = read_bytes}));
+Result<SegmentReader> SegmentReader::open(FileSystem& files, std::uint64_t segment) {
+  TESSDB_ASSIGN_OR_RETURN(chunks, ChunkReader::open(files, format_segment_name(segment), segment));
   return SegmentReader(std::move(chunks), segment);
 }
 
-Result<LocatedEntry> SegmentReader::read_entry(std::uint64_t offset) {
-  TESSDB_ASSIGN_OR_RETURN(chunk, chunks_.read_chunk(offset));
+Result<LocatedEntry> SegmentReader::read_entry(std::uint64_t offset, std::size_t read_ahead_bytes) {
+  TESSDB_ASSIGN_OR_RETURN(chunk, chunks_.read_chunk(offset, read_ahead_bytes));
   const std::optional<LogEntry> entry = decode<LogEntry>(chunk.payload);
   if (!entry || entry->first_lsn == 0 || entry->last_lsn < entry->first_lsn) {
     return make_error(ErrorCode::kCorruption, "{}: malformed log entry at offset {}",

@@ -43,16 +43,14 @@ struct LocatedEntry {
   EntryLocation location;
 };
 
-// Reads one segment through the page cache, because the start-up scan and then each partition's
-// restore read the same blocks. Damaged, torn or missing data is kCorruption.
+// Reads one segment. Damaged, torn or missing data is kCorruption.
 class SegmentReader {
  public:
-  static Result<SegmentReader> open(FileSystem& files, std::uint64_t segment,
-                                    std::size_t read_bytes);
+  static Result<SegmentReader> open(FileSystem& files, std::uint64_t segment);
 
   Result<SegmentHeader> read_header() { return read_file_header<SegmentHeader>(chunks_); }
   // The first entry is at kDiskBlockSize. The records are valid until the next call.
-  Result<LocatedEntry> read_entry(std::uint64_t offset);
+  Result<LocatedEntry> read_entry(std::uint64_t offset, std::size_t read_ahead_bytes);
 
   [[nodiscard]] std::uint64_t get_segment() const { return segment_; }
 

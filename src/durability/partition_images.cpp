@@ -7,7 +7,7 @@ namespace {
 
 // Entries at most this far apart share an extent: reading the gap costs less than a seek, and the
 // index of an idle partition does not grow with every epoch.
-constexpr std::uint64_t kMaxExtentGapBytes = 64 * kKiB;
+constexpr std::uint64_t kMaxExtentGapBytes = 16 * kKiB;
 
 // Returns the epoch at which the records of `generation` end, if a recovery ended it.
 std::optional<Epoch> find_generation_end(const std::vector<Epoch>& restart_epochs,

@@ -3,6 +3,7 @@
 namespace tessdb {
 namespace {
 
+constexpr std::uint64_t kFileId = 0;
 constexpr std::uint64_t kSlotsPerFile = 2;
 constexpr std::uint64_t kCopiesPerSlot = 2;
 
@@ -10,7 +11,7 @@ constexpr std::uint64_t kCopiesPerSlot = 2;
 
 Result<std::optional<WatermarkRecord>> WatermarkFile::read_record() {
   std::optional<WatermarkRecord> newest;
-  auto reader = ChunkReader::open(files_, kWatermarkFileName, {.is_direct = true});
+  auto reader = ChunkReader::open(files_, kWatermarkFileName, kFileId);
   if (reader.get_code() == ErrorCode::kCorruption) {
     return newest;
   }
@@ -35,7 +36,8 @@ Status WatermarkFile::write_record(WatermarkRecord record) {
   }
   record.sequence = synced_sequence_ + 1;
   const std::string payload = encode_file_header(record);
-  ChunkWriter writer(*file_, 0, record.sequence % kSlotsPerFile * kCopiesPerSlot * kDiskBlockSize);
+  ChunkWriter writer(*file_, kFileId,
+                     record.sequence % kSlotsPerFile * kCopiesPerSlot * kDiskBlockSize);
   for (std::uint64_t copy = 0; copy < kCopiesPerSlot; ++copy) {
     writer.append_chunk(payload, /*is_padded=*/true);
   }

@@ -16,6 +16,7 @@ struct DurabilitySettings {
   std::size_t log_entry_bytes = 128 * kKiB;
   std::size_t log_batch_bytes = 4 * kMiB;
   Duration checkpoint_interval = 40s;
+  Duration checkpoint_max_duration = 300s;
   std::size_t checkpoint_log_bytes = 512 * kMiB;
   std::size_t checkpoint_piece_bytes = 64 * kKiB;
   std::size_t checkpoint_bytes_per_second = 12 * kMiB;
@@ -42,6 +43,8 @@ struct DurabilitySettings {
     visit("log_batch_bytes", log_batch_bytes, "Redo log data written with one sync, at most");
     visit("checkpoint_interval", checkpoint_interval,
           "Time between the checkpoints of a partition that takes writes");
+    visit("checkpoint_max_duration", checkpoint_max_duration,
+          "Time for the checkpoints of all partitions above which a large node raises its rate");
     visit("checkpoint_log_bytes", checkpoint_log_bytes,
           "Redo log growth, beyond an eighth of the node's data, that starts a checkpoint early");
     visit("checkpoint_piece_bytes", checkpoint_piece_bytes,
