@@ -5,6 +5,8 @@
 namespace tessdb {
 namespace {
 
+static_assert(sizeof(ProgramCall) <= Request::kPrefetchedSize);
+
 constexpr std::size_t kMaxFreeCallCount = 8192;
 // A shorter sleep costs more than the system calls that it saves.
 constexpr Duration kMinBatchDelay = 50us;
@@ -19,6 +21,9 @@ ProgramCall& CallScheduler::acquire_call() {
   if (free_calls_.empty()) {
     all_calls_.push_back(*std::make_unique<ProgramCall>(client_).release());
     return all_calls_.back();
+  }
+  if (free_calls_.size() > Request::kPrefetchDistance) {
+    free_calls_.rbegin()[Request::kPrefetchDistance]->prefetch();
   }
   ProgramCall& call = *free_calls_.back();
   free_calls_.pop_back();
@@ -47,8 +52,11 @@ TimePoint CallScheduler::get_next_batch_time() const {
 void CallScheduler::run_batch() {
   last_batch_time_ = client_.context.now;
   running_batch_.swap(queued_calls_);
-  for (ProgramCall* call : running_batch_) {
-    call->resume();
+  for (std::size_t index = 0; index < running_batch_.size(); ++index) {
+    if (index + Request::kPrefetchDistance < running_batch_.size()) {
+      running_batch_[index + Request::kPrefetchDistance]->prefetch();
+    }
+    running_batch_[index]->resume();
   }
   running_batch_.clear();
 }

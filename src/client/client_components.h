@@ -36,7 +36,11 @@ struct ClientComponents {
   ProgramCache programs;
   std::shared_ptr<HintCache> hint_cache;
   HomeSelector home_selector;
-  BoundProgram bound_program;  // Scratch space for routing one call.
+  // Scratch space that all calls share, so that it stays in the processor's cache.
+  BoundProgram bound_program;
+  Buffer argument_buffer;
+  TransactionResult reply_result;
+  HintResolverPool hint_resolvers{dispatcher, *hint_cache};
   CallScheduler scheduler{*this};
   std::list<SchemaChangeCall> schema_changes;
 };

@@ -25,6 +25,10 @@ std::uint32_t compute_server_timeout_milliseconds(Duration remaining_time) {
   return std::clamp<std::int64_t>((remaining_time - remaining_time / 8) / 1ms, 1, UINT32_MAX);
 }
 
+RequestId peek_request_id(const Message& answer) {
+  return Decoder(answer.payload).read<RequestId>();
+}
+
 }  // namespace
 
 Status make_malformed_reply_error(const Message& message) {
@@ -98,6 +102,9 @@ Dispatcher::Slot* Dispatcher::allocate_slot(Request& request) {
   }
   Slot& slot = slots_[free_slot_indexes_.back()];
   free_slot_indexes_.pop_back();
+  if (free_slot_indexes_.size() > Request::kPrefetchDistance) {
+    prefetch_slot(free_slot_indexes_.rbegin()[Request::kPrefetchDistance]);
+  }
   slot.request = &request;
   slot.first_send_number = ++slot.send_number;
   slot.deadline = request.target.deadline;
@@ -188,8 +195,34 @@ void Dispatcher::send_request(Slot& slot) {
       context_.transport.get_send_buffer(link->endpoint, Urgency::kImmediate), header, *link);
 }
 
-void Dispatcher::handle_message(const Message& message) {
-  Slot* slot = find_slot(Decoder(message.payload).read<RequestId>());
+void Dispatcher::handle_answers() {
+  for (std::span<const Message> answers = answers_; !answers.empty();
+       answers = answers.subspan(1)) {
+    prefetch_for_answers(answers);
+    handle_answer(answers.front());
+  }
+  answers_.clear();
+}
+
+void Dispatcher::prefetch_slot(std::size_t index) const {
+  if (index < slots_.size()) {
+    __builtin_prefetch(&slots_[index].request, 1);
+    __builtin_prefetch(&slots_[index].owned_request, 1);
+  }
+}
+
+// The request's address is in the slot, so the slot is fetched one stage earlier.
+void Dispatcher::prefetch_for_answers(std::span<const Message> answers) {
+  if (answers.size() > 2 * Request::kPrefetchDistance) {
+    prefetch_slot(peek_request_id(answers[2 * Request::kPrefetchDistance]) % kMaxSlotCount);
+    if (const Slot* slot = find_slot(peek_request_id(answers[Request::kPrefetchDistance]))) {
+      slot->request->prefetch();
+    }
+  }
+}
+
+void Dispatcher::handle_answer(const Message& message) {
+  Slot* slot = find_slot(peek_request_id(message));
   if (slot == nullptr || slot->open_send_count == 0) {
     return;
   }
@@ -246,6 +279,7 @@ void Dispatcher::schedule_retry(Slot& slot, Status refusal_status) {
 }
 
 void Dispatcher::poll() {
+  handle_answers();
   const bool is_unavailable = views_.is_unavailable();
   const bool has_availability_changed =
       std::exchange(was_unavailable_, is_unavailable) != is_unavailable;

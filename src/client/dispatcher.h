@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <queue>
+#include <span>
 #include <vector>
 
 #include "client/request.h"
@@ -28,7 +29,8 @@ class Dispatcher {
   Request* end_hold(RequestId id);
   [[nodiscard]] bool is_pending(RequestId id) { return find_slot(id) != nullptr; }
 
-  void handle_message(const Message& message);
+  // The next poll handles the answer, as part of a batch whose state it prefetches.
+  void handle_message(const Message& message) { answers_.push_back(message); }
   void poll();
   [[nodiscard]] TimePoint get_next_poll_time() const;
   void cancel_requests();
@@ -71,6 +73,10 @@ class Dispatcher {
 
   void send_request(Slot& slot);
   void mark_waiting(Slot& slot);
+  void handle_answers();
+  void prefetch_slot(std::size_t index) const;
+  void prefetch_for_answers(std::span<const Message> answers);
+  void handle_answer(const Message& message);
   void handle_refusal(Slot& slot, Refusal& refusal);
   void schedule_retry(Slot& slot, Status refusal_status);
   [[nodiscard]] static bool may_have_executed(const Slot& slot);
@@ -85,6 +91,7 @@ class Dispatcher {
   std::vector<Slot> slots_;  // May grow during any call of a Request's handle_ methods.
   std::vector<std::uint32_t> free_slot_indexes_;
   std::vector<Load> loads_;
+  std::vector<Message> answers_;
   std::priority_queue<Retry, std::vector<Retry>, std::greater<>> retries_;
   std::uint32_t retry_budget_;
   bool was_unavailable_ = false;

@@ -3,6 +3,23 @@
 #include "common/errors.h"
 
 namespace tessdb {
+namespace {
+
+// Equal values in different unique keys use different cache entries.
+std::uint64_t compute_cache_hash(TableId index, std::uint64_t key_hash) {
+  constexpr std::uint64_t kGoldenRatioMultiplier = 0x9E3779B97F4A7C15;
+  return key_hash ^ (index.value * kGoldenRatioMultiplier);
+}
+
+}  // namespace
+
+void prefetch_first_hint(const HintCache& cache, BoundProgram& program) {
+  const Result<IndexKey> key =
+      program.get_index_key(program.get_program().unique_key_operations.front());
+  if (key.is_ok()) {
+    cache.prefetch_hint(compute_cache_hash(key->index, key->get_hash()));
+  }
+}
 
 class HintResolver::Lookup final : public Request {
  public:
@@ -34,10 +51,8 @@ class HintResolver::Lookup final : public Request {
   void handle_failure(Status status) override { resolver_.finish_lookup(std::move(status)); }
 
  private:
-  // Equal values in different unique keys use different cache entries.
   [[nodiscard]] std::uint64_t get_cache_hash() const {
-    constexpr std::uint64_t kGoldenRatioMultiplier = 0x9E3779B97F4A7C15;
-    return key_hash_ ^ (index_.value * kGoldenRatioMultiplier);
+    return compute_cache_hash(index_, key_hash_);
   }
 
   HintResolver& resolver_;
@@ -104,6 +119,24 @@ ByteView HintResolver::encode_hints() {
     encode(encoded_hints_, lookup->get_hint());
   }
   return encoded_hints_.get_view();
+}
+
+std::unique_ptr<HintResolver> HintResolverPool::acquire_resolver() {
+  if (free_resolvers_.empty()) {
+    return std::make_unique<HintResolver>(dispatcher_, cache_);
+  }
+  std::unique_ptr<HintResolver> resolver = std::move(free_resolvers_.back());
+  free_resolvers_.pop_back();
+  return resolver;
+}
+
+void HintResolverPool::recycle(std::unique_ptr<HintResolver> resolver) {
+  constexpr std::size_t kMaxFreeResolverCount = 8192;
+  constexpr std::size_t kMaxReusableLookupCount = 4;
+  if (free_resolvers_.size() < kMaxFreeResolverCount &&
+      resolver->lookups_.size() <= kMaxReusableLookupCount) {
+    free_resolvers_.push_back(std::move(resolver));
+  }
 }
 
 }  // namespace tessdb

@@ -9,6 +9,9 @@
 
 namespace tessdb {
 
+// Precondition: `program` has its parameters and an operation by unique key.
+void prefetch_first_hint(const HintCache& cache, BoundProgram& program);
+
 // Obtains the hints of one transaction's operations by unique key, from the cache or from the index
 // partitions. It allocates nothing when it is reused.
 class HintResolver {
@@ -37,6 +40,7 @@ class HintResolver {
   ByteView encode_hints();
 
  private:
+  friend class HintResolverPool;
   class Lookup;
 
   [[nodiscard]] std::span<const std::unique_ptr<Lookup>> get_lookups() const {
@@ -52,6 +56,21 @@ class HintResolver {
   std::size_t unfinished_count_ = 0;
   Status status_;
   Buffer encoded_hints_;
+};
+
+// A call holds a resolver only while it waits for lookups.
+class HintResolverPool {
+ public:
+  HintResolverPool(Dispatcher& dispatcher, HintCache& cache)
+      : dispatcher_(dispatcher), cache_(cache) {}
+
+  std::unique_ptr<HintResolver> acquire_resolver();
+  void recycle(std::unique_ptr<HintResolver> resolver);
+
+ private:
+  Dispatcher& dispatcher_;
+  HintCache& cache_;
+  std::vector<std::unique_ptr<HintResolver>> free_resolvers_;
 };
 
 }  // namespace tessdb

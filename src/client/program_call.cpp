@@ -9,7 +9,6 @@ namespace {
 // An upper bound of the fixed-size fields of an ExecuteRequest.
 constexpr std::size_t kRequestOverhead = 128;
 constexpr std::size_t kMaxReusableBufferSize = 8 * kKiB;
-constexpr std::size_t kMaxReusableOperationCount = 64;
 
 }  // namespace
 
@@ -19,46 +18,68 @@ void append_parameters(Buffer& output, Parameters parameters) {
   }
 }
 
-ProgramCall::ProgramCall(ClientComponents& client)
-    : TransactionCall(client), hint_resolver_(client.dispatcher, *client.hint_cache) {}
-
 void ProgramCall::initialize(const AsyncClient::Submission& submission, ByteView encoded_parameters,
                              TransactionCallback&& callback) {
-  reset(std::move(callback));
+  const TransactionOptions& options = submission.options;
+  is_dry_run_ = options.is_dry_run || submission.is_optimistic_read;
+  reset(std::move(callback), is_dry_run_ ? std::nullopt : options.id);
   program_ = client_.programs.find_or_add(submission.transaction);
-  options_ = submission.options;
-  arguments_.clear();
-  arguments_.append(submission.read_set);
-  arguments_.append(encoded_parameters);
-  append_parameters(arguments_, submission.parameters);
-  read_set_size_ = submission.read_set.size();
-  operation_count_ = submission.transaction.get_operation_count();
-  is_optimistic_read_ = submission.is_optimistic_read;
-  options_.is_dry_run |= is_optimistic_read_;
+  timeout_ = options.timeout;
+  is_schema_version_fixed_ = options.schema_version.has_value();
+  schema_version_ = options.schema_version.value_or(SchemaVersion());
+  flags_ = (options.priority == Priority::kLow ? kLowPriorityFlag : 0) |
+           (options.waits_for_durability ? kReplyWhenDurableFlag : 0) |
+           (submission.is_optimistic_read ? kReturnReadSetFlag : 0);
   is_started_ = false;
   has_refreshed_catalog_ = false;
   has_requested_hints_ = false;
   has_stale_hint_ = false;
+
+  Buffer& encoded = client_.argument_buffer;
+  encoded.clear();
+  encoded.append(submission.read_set);
+  read_set_size_ = encoded.size();
+  encoded.append(encoded_parameters);
+  append_parameters(encoded, submission.parameters);
+  store_arguments(encoded);
+  prefetch_hint();
+}
+
+// Encoding the key twice costs less than waiting for the cache entry when the batch runs.
+void ProgramCall::prefetch_hint() {
+  const CompiledProgram* compiled = program_->compiled.get();
+  if (compiled != nullptr && compiled->unique_key_operations.size() == 1 &&
+      client_.bound_program.set_parameters(*compiled, arguments_.substr(read_set_size_)).is_ok()) {
+    prefetch_first_hint(*client_.hint_cache, client_.bound_program);
+  }
+}
+
+void ProgramCall::store_arguments(Buffer& encoded) {
+  if (encoded.size() <= small_arguments_.size()) {
+    arguments_ = {small_arguments_.data(),
+                  encoded.get_view().copy(small_arguments_.data(), encoded.size())};
+  } else {
+    std::swap(large_arguments_, encoded);
+    arguments_ = large_arguments_.get_view();
+  }
 }
 
 bool ProgramCall::is_reusable() const {
-  return arguments_.capacity() <= kMaxReusableBufferSize &&
-         operation_count_ <= kMaxReusableOperationCount;
+  return large_arguments_.capacity() + hints_.capacity() <= kMaxReusableBufferSize &&
+         !hint_resolver_;
 }
 
 void ProgramCall::resume() {
   if (!std::exchange(is_started_, true)) {
-    target.deadline = client_.context.compute_deadline(options_.timeout);
+    target.deadline = client_.context.compute_deadline(timeout_);
     target.admission =
-        options_.priority == Priority::kLow ? Admission::kHalfLimit : Admission::kFullLimit;
+        (flags_ & kLowPriorityFlag) != 0 ? Admission::kHalfLimit : Admission::kFullLimit;
     target.size = arguments_.size();
     if (program_->registration_number == 0) {
       target.size += program_->source.get_encoding().size();
     }
     // With an ID, even a program without writes logs its outcome, so that get_outcome finds it.
-    if (options_.id && !options_.is_dry_run) {
-      adopt_id(*options_.id);
-    }
+    adopt_id();
   }
   prepare_and_submit();
 }
@@ -75,7 +96,7 @@ void ProgramCall::prepare_and_submit() {
   }
   if (!*is_bound) {
     has_requested_hints_ = true;
-    return hint_resolver_.request_missing_hints(target, client_.get_topology(), *this);
+    return hint_resolver_->request_missing_hints(target, client_.get_topology(), *this);
   }
   if (target.size + hints_.size() > kMaxClientPayloadSize - kRequestOverhead) [[unlikely]] {
     return abandon(make_error(
@@ -91,30 +112,42 @@ Result<bool> ProgramCall::bind_parameters() {
   const bool has_hints =
       std::exchange(has_requested_hints_, false) && catalog_revision_ == catalog.get_revision();
   catalog_revision_ = catalog.get_revision();
-  schema_version_ = catalog.get_catalog().get_version();
-  hints_ = {};
-  if (options_.schema_version.value_or(schema_version_) != schema_version_) [[unlikely]] {
-    return make_error(ErrorCode::kSchemaChanged, "the schema version is {}; expected {}",
-                      schema_version_, *options_.schema_version);
+  const SchemaVersion version = catalog.get_catalog().get_version();
+  if (is_schema_version_fixed_ && version != schema_version_) [[unlikely]] {
+    return make_error(ErrorCode::kSchemaChanged, "the schema version is {}; expected {}", version,
+                      schema_version_);
   }
+  schema_version_ = version;
+  hints_.clear();
   TESSDB_RETURN_IF_ERROR(program_->compile(catalog));
   const CompiledProgram* compiled = program_->compiled.get();
   if (compiled == nullptr) {
     return true;
   }
   BoundProgram& bound = client_.bound_program;
-  TESSDB_RETURN_IF_ERROR(
-      bound.set_parameters(*compiled, arguments_.get_view().substr(read_set_size_)));
+  TESSDB_RETURN_IF_ERROR(bound.set_parameters(*compiled, arguments_.substr(read_set_size_)));
   if (!compiled->unique_key_operations.empty()) {
-    if (!has_hints) {
-      TESSDB_RETURN_IF_ERROR(hint_resolver_.set_keys(bound));
-      if (has_stale_hint_ || !hint_resolver_.read_cache()) {
-        return false;
-      }
+    if (Result<bool> is_complete = collect_hints(has_hints);
+        !is_complete.is_ok() || !*is_complete) {
+      return is_complete;
     }
-    hints_ = hint_resolver_.encode_hints();
   }
   TESSDB_RETURN_IF_ERROR(bound.route_operations(hints_, client_.get_topology()));
+  return true;
+}
+
+Result<bool> ProgramCall::collect_hints(bool has_requested_hints) {
+  if (!hint_resolver_) {
+    hint_resolver_ = client_.hint_resolvers.acquire_resolver();
+  }
+  if (!has_requested_hints) {
+    TESSDB_RETURN_IF_ERROR(hint_resolver_->set_keys(client_.bound_program));
+    if (has_stale_hint_ || !hint_resolver_->read_cache()) {
+      return false;
+    }
+  }
+  hints_ = hint_resolver_->encode_hints();
+  client_.hint_resolvers.recycle(std::move(hint_resolver_));
   return true;
 }
 
@@ -125,34 +158,31 @@ void ProgramCall::choose_home() {
   const CompiledProgram* compiled = program_->compiled.get();
   target.partition = compiled != nullptr ? client_.home_selector.choose_home(client_.bound_program)
                                          : kAnyPartition;
-  if (compiled != nullptr && !compiled->is_read_only && !options_.is_dry_run) {
+  if (compiled != nullptr && !compiled->is_read_only && !is_dry_run_) {
     create_id(*target.partition);
   }
 }
 
 void ProgramCall::append_transaction(Buffer& output, const RequestHeader& header,
                                      WorkerLink& link) {
-  const ByteView arguments = arguments_.get_view();
   ExecuteRequest request{.header = header,
-                         .mode = ExecuteMode::kRead,
+                         .mode = is_dry_run_ ? ExecuteMode::kDryRun : ExecuteMode::kRead,
+                         .flags = flags_,
                          .last_seen_epoch = client_.context.last_seen_epoch,
                          .schema_version = schema_version_,
                          .program_id = ProgramCache::register_program(*program_, link, output),
                          .hints = hints_,
-                         .read_set = arguments.substr(0, read_set_size_),
-                         .parameters = {arguments.substr(read_set_size_)}};
-  if (request.program_id == kInlineProgramId && operation_count_ > 0) {
+                         .read_set = arguments_.substr(0, read_set_size_),
+                         .parameters = {arguments_.substr(read_set_size_)}};
+  if (request.program_id == kInlineProgramId && program_->source.get_operation_count() > 0) {
     request.inline_program = program_->source.get_encoding();
   }
   if (target.is_write) {
     request.mode = ExecuteMode::kWrite;
     request.identity = get_identity();
-    request.flags = options_.waits_for_durability ? kReplyWhenDurableFlag : 0;
-  } else if (options_.is_dry_run) {
-    request.mode = ExecuteMode::kDryRun;
-    request.flags = is_optimistic_read_ ? kReturnReadSetFlag : 0;
+  } else {
+    request.flags &= ~kReplyWhenDurableFlag;
   }
-  request.flags |= options_.priority == Priority::kLow ? kLowPriorityFlag : 0;
   append_frame(output, request);
 }
 
@@ -188,7 +218,7 @@ void ProgramCall::handle_hints(const Status& status) {
 }
 
 void ProgramCall::handle_success(Epoch epoch) {
-  if (options_.waits_for_durability && target.is_write) {
+  if ((flags_ & kReplyWhenDurableFlag) != 0 && target.is_write) {
     client_.context.durable_epoch = std::max(client_.context.durable_epoch, epoch);
   }
 }

@@ -16,7 +16,7 @@ class ProgramCall final : public TransactionCall,
                           public boost::intrusive::list_base_hook<>,
                           private HintResolver::Listener {
  public:
-  explicit ProgramCall(ClientComponents& client);
+  using TransactionCall::TransactionCall;
 
   // Copies the arguments of ClientCore::submit_encoded.
   void initialize(const AsyncClient::Submission& submission, ByteView encoded_parameters,
@@ -35,24 +35,30 @@ class ProgramCall final : public TransactionCall,
   void release() override;
 
   void prepare_and_submit();
-  // Returns false if the call must wait for hints.
+  // Both return false if the call must wait for hints.
   Result<bool> bind_parameters();
+  Result<bool> collect_hints(bool has_requested_hints);
   void choose_home();
+  void prefetch_hint();
+  void store_arguments(Buffer& encoded);
 
   std::shared_ptr<CachedProgram> program_;
-  TransactionOptions options_;
-  Buffer arguments_;  // The read set, followed by the parameters.
-  std::size_t read_set_size_ = 0;
-  std::size_t operation_count_ = 0;
-  ByteView hints_;
+  Duration timeout_{};
   SchemaVersion schema_version_;
   std::uint32_t catalog_revision_ = 0;  // With which the call was last bound.
-  bool is_optimistic_read_ = false;
+  std::uint8_t flags_ = 0;              // ExecuteRequest::flags.
+  bool is_dry_run_ = false;
+  bool is_schema_version_fixed_ = false;
   bool is_started_ = false;
   bool has_refreshed_catalog_ = false;
   bool has_requested_hints_ = false;
   bool has_stale_hint_ = false;
-  HintResolver hint_resolver_;
+  std::unique_ptr<HintResolver> hint_resolver_;
+  std::string hints_;
+  std::size_t read_set_size_ = 0;
+  ByteView arguments_;  // The read set and the parameters, in one of the next two members.
+  Buffer large_arguments_;
+  std::array<char, 64> small_arguments_{};
 };
 
 }  // namespace tessdb

@@ -39,6 +39,16 @@ class Request {
   // Ends Dispatcher::hold, on behalf of the CatalogCache.
   virtual void handle_catalog_refresh() {}
 
+  // With many pending requests, each step of each request would otherwise wait for main memory.
+  void prefetch() const {
+    for (std::size_t offset = 0; offset <= kPrefetchedSize; offset += kCacheLineSize) {
+      __builtin_prefetch(reinterpret_cast<const char*>(this) + offset, 1);
+    }
+  }
+  static constexpr std::size_t kCacheLineSize = 64;
+  static constexpr std::size_t kPrefetchedSize = 6 * kCacheLineSize;
+  static constexpr std::size_t kPrefetchDistance = 4;  // In requests.
+
   RequestTarget target;
   // A send of this write may have executed, or may still execute. The dispatcher sets it.
   bool has_open_send = false;

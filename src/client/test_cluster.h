@@ -28,8 +28,7 @@ struct SentMessage {
 // and catalog requests are answered automatically; other frames are kept for take_messages.
 class ScriptedCluster : public Transport {
  public:
-  explicit ScriptedCluster(ClientOptions options = {}) {
-    options.hint_cache_bytes = 4 * kKiB;
+  explicit ScriptedCluster(const ClientOptions& options = {.hint_cache_bytes = 4 * kKiB}) {
     view.number = {1};
     view.topology.group_count = 2;
     view.leader = {1};
@@ -88,6 +87,7 @@ class ScriptedCluster : public Transport {
   void deliver(Endpoint sender, const M& message) {
     const std::string payload = encode_to_string(message);
     client->handle_message({.sender = sender, .type = M::kType, .payload = payload}, now);
+    client->poll(now);
   }
 
   // Sends the current view and epochs to the subscriber at each responsive node.
@@ -137,6 +137,9 @@ class ScriptedCluster : public Transport {
   int catalog_request_count = 0;
   std::unique_ptr<ClientCore> client;
 
+ protected:
+  std::map<Endpoint, Buffer> send_buffers_;
+
  private:
   [[nodiscard]] bool is_silent(Endpoint endpoint) const {
     return silent_endpoints.contains(endpoint);
@@ -179,7 +182,6 @@ class ScriptedCluster : public Transport {
   }
 
   MetricRegistry metrics_;
-  std::map<Endpoint, Buffer> send_buffers_;
   std::map<MessageType, std::vector<std::pair<Endpoint, std::string>>> kept_frames_;
 };
 

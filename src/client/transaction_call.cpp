@@ -5,30 +5,28 @@
 
 namespace tessdb {
 
-void TransactionCall::reset(TransactionCallback&& callback) {
+void TransactionCall::reset(TransactionCallback&& callback,
+                            const std::optional<TransactionId>& id) {
   callback_ = std::move(callback);
-  TransactionResult::Summary& summary = result_.summary_;
-  summary.failed_operation.reset();
-  summary.id.reset();
-  summary.epoch = {};
-  result_.encoded_results_ = {};
-  result_.read_set_ = {};
+  id_ = id;
+  is_id_adopted_ = id.has_value();
   target = {};
   has_open_send = false;
-  is_id_adopted_ = false;
-  is_abandoned_ = false;
+  abandon_cause_.reset();
 }
 
 void TransactionCall::create_id(PartitionId home) {
   session_ = client_.sessions.get_open_session(SessionKind::kAutomatic);
-  session_->start_transaction(result_.summary_.id.emplace(session_->create_id(home)));
+  session_->start_transaction(id_.emplace(session_->create_id(home)));
   target.partition = home;
   target.is_write = true;
 }
 
-void TransactionCall::adopt_id(const TransactionId& id) {
-  result_.summary_.id = id;
-  is_id_adopted_ = true;
+void TransactionCall::adopt_id() {
+  if (!id_) {
+    return;
+  }
+  const TransactionId& id = *id_;
   target.partition = id.home;
   target.is_write = true;
   session_ = client_.sessions.find_session(id.session);
@@ -40,19 +38,19 @@ void TransactionCall::adopt_id(const TransactionId& id) {
 
 void TransactionCall::release_id() {
   if (session_) {
-    client_.sessions.finish_transaction(*session_, *result_.get_id());
+    client_.sessions.finish_transaction(*session_, *id_);
     session_.reset();
   }
 }
 
 WriteIdentity TransactionCall::get_identity() {
-  const TransactionId& id = *result_.get_id();
+  const TransactionId& id = *id_;
   return {id.session, id.sequence, session_ ? session_->take_acknowledgement(id.home) : 0};
 }
 
 void TransactionCall::append_frames(Buffer& output, const RequestHeader& header, WorkerLink& link) {
-  if (is_abandoned_) [[unlikely]] {
-    const TransactionId& id = *result_.get_id();
+  if (abandon_cause_) [[unlikely]] {
+    const TransactionId& id = *id_;
     append_frame(output, OutcomeRequest{header, id.session, id.sequence});
   } else {
     append_transaction(output, header, link);
@@ -61,7 +59,7 @@ void TransactionCall::append_frames(Buffer& output, const RequestHeader& header,
 
 void TransactionCall::handle_reply(const Message& message) {
   const bool is_valid =
-      is_abandoned_
+      abandon_cause_
           ? dispatch_message<OutcomeReply>(
                 message, [this](const OutcomeReply& reply) { handle_outcome_reply(reply); })
           : dispatch_message<ExecuteReply>(
@@ -72,24 +70,27 @@ void TransactionCall::handle_reply(const Message& message) {
 }
 
 void TransactionCall::handle_execute_reply(ExecuteReply& reply) {
+  TransactionResult& result = client_.reply_result;
+  result.encoded_results_ = {};
+  result.summary_.failed_operation.reset();
   if (reply.status.is_ok()) {
-    if (Status status = result_.results_.parse(reply.results.bytes); !status.is_ok()) {
+    if (Status status = result.results_.parse(reply.results.bytes); !status.is_ok()) {
       return handle_failure(std::move(status));
     }
-    result_.encoded_results_ = reply.results.bytes;
+    result.encoded_results_ = reply.results.bytes;
     handle_success(reply.epoch);
   } else if (reply.failed_operation_index != kNoOperationIndex) {
-    result_.summary_.failed_operation = reply.failed_operation_index;
+    result.summary_.failed_operation = reply.failed_operation_index;
   }
   ClientContext& context = client_.context;
   if (reply.epoch > context.last_seen_epoch) {
     context.last_seen_epoch = reply.epoch;
     context.observe_epoch(reply.epoch);
   }
-  result_.summary_.epoch = reply.epoch;
-  result_.summary_.status = std::move(reply.status);
-  result_.read_set_ = reply.read_set;
-  complete();
+  result.summary_.epoch = reply.epoch;
+  result.summary_.status = std::move(reply.status);
+  result.read_set_ = reply.read_set;
+  complete(result);
 }
 
 void TransactionCall::handle_refusal(const Refusal& refusal) {
@@ -107,42 +108,46 @@ void TransactionCall::handle_refusal(const Refusal& refusal) {
 }
 
 void TransactionCall::abandon(Status cause) {
-  if (!has_open_send || is_abandoned_) {
+  if (!has_open_send || abandon_cause_) {
     return handle_failure(std::move(cause));
   }
   client_.context.count_event("client_fenced_writes_total",
                               "Writes with an open send that were resolved by an outcome request");
-  is_abandoned_ = true;
-  result_.summary_.status = std::move(cause);
+  abandon_cause_ = std::make_unique<Status>(std::move(cause));
   client_.dispatcher.submit(*this);
 }
 
 void TransactionCall::handle_outcome_reply(const OutcomeReply& reply) {
   if (reply.outcome == ErrorCode::kOk) {
-    result_.summary_.status =
-        make_error(ErrorCode::kResultsDiscarded,
-                   "transaction {} committed, but its results are unavailable", *result_.get_id());
-  } else if (reply.outcome != ErrorCode::kAborted) {
-    return handle_failure({ErrorCode::kExpired, "the ID is older than the outcome retention"});
+    complete(make_error(ErrorCode::kResultsDiscarded,
+                        "transaction {} committed, but its results are unavailable", *id_));
+  } else if (reply.outcome == ErrorCode::kAborted) {
+    complete(std::move(*abandon_cause_));
+  } else {
+    handle_failure({ErrorCode::kExpired, "the ID is older than the outcome retention"});
   }
-  complete();
 }
 
 void TransactionCall::handle_failure(Status status) {
   if (status.get_code() == ErrorCode::kSchemaChanged && is_id_adopted_ && session_ &&
       !has_open_send) {
-    std::exchange(session_, nullptr)->mark_unused(*result_.get_id());
+    std::exchange(session_, nullptr)->mark_unused(*id_);
   }
-  result_.summary_.status = has_open_send ? make_error(ErrorCode::kOutcomeUnknown,
-                                                       "transaction {} may have committed: {}",
-                                                       *result_.get_id(), status.get_message())
-                                          : std::move(status);
-  complete();
+  complete(has_open_send
+               ? make_error(ErrorCode::kOutcomeUnknown, "transaction {} may have committed: {}",
+                            *id_, status.get_message())
+               : std::move(status));
 }
 
-void TransactionCall::complete() {
+void TransactionCall::complete(Status status) {
+  TransactionResult result(std::move(status));
+  complete(result);
+}
+
+void TransactionCall::complete(TransactionResult& result) {
   release_id();
-  callback_(result_);
+  result.summary_.id = id_;
+  callback_(result);
   callback_ = nullptr;
   release();
 }

@@ -25,10 +25,11 @@ class TransactionCall : public Request {
   // Called after the callback. It may destroy or reuse the call.
   virtual void release() = 0;
 
-  void reset(TransactionCallback&& callback);
-  // Both make the call a write, and set its target to the ID's home.
+  void reset(TransactionCallback&& callback, const std::optional<TransactionId>& id = {});
+  // An ID makes the call a write, and sets its target to the ID's home.
   void create_id(PartitionId home);
-  void adopt_id(const TransactionId& id);
+  // Starts to use the ID that was passed to reset, if any.
+  void adopt_id();
   // Precondition: the call is a write.
   WriteIdentity get_identity();
   // Gives up sending. If an earlier send is open, the home first fences the ID or reports a commit.
@@ -40,13 +41,15 @@ class TransactionCall : public Request {
   void handle_execute_reply(ExecuteReply& reply);
   void handle_outcome_reply(const OutcomeReply& reply);
   void release_id();
-  void complete();
+  void complete(Status status);
+  // `result` holds everything but the ID.
+  void complete(TransactionResult& result);
 
   TransactionCallback callback_;
-  TransactionResult result_;
+  std::optional<TransactionId> id_;
   std::shared_ptr<WriteSession> session_;  // Null unless this call is the first use of its ID.
   bool is_id_adopted_ = false;
-  bool is_abandoned_ = false;
+  std::unique_ptr<Status> abandon_cause_;  // Set while the outcome is requested.
 };
 
 }  // namespace tessdb
