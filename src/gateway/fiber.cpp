@@ -1,12 +1,17 @@
 #include "gateway/fiber.h"
 
 #include <sanitizer/common_interface_defs.h>
+#include <sanitizer/tsan_interface.h>
 
 #include <boost/context/protected_fixedsize_stack.hpp>
 
 #include "common/errors.h"
 
-// Both are null unless the program is linked with AddressSanitizer.
+// These are null unless the program is linked with their sanitizer.
+#pragma weak __tsan_create_fiber
+#pragma weak __tsan_destroy_fiber
+#pragma weak __tsan_get_current_fiber
+#pragma weak __tsan_switch_to_fiber
 #pragma weak __sanitizer_start_switch_fiber
 #pragma weak __sanitizer_finish_switch_fiber
 
@@ -51,11 +56,21 @@ void Fiber::resume() {
 
 void Fiber::suspend() { switch_context(); }
 
-void Fiber::switch_context() {
+// ThreadSanitizer tracks calls, so none may lie between its switch and the real one.
+[[gnu::flatten]] void Fiber::switch_context() {
   void* saved_state = nullptr;
   start_switch(&saved_state, other_stack_.bottom, other_stack_.size);
+  if (&__tsan_switch_to_fiber != nullptr) {
+    void* target = std::exchange(other_tsan_fiber_, __tsan_get_current_fiber());
+    __tsan_switch_to_fiber(target != nullptr ? target : __tsan_create_fiber(0), 0);
+  }
   context_ = std::move(context_).resume();
   finish_switch(saved_state, other_stack_.bottom, other_stack_.size);
+  if (is_finished_ && other_tsan_fiber_ != nullptr) {
+    void* finished_fiber = __tsan_get_current_fiber();
+    __tsan_switch_to_fiber(other_tsan_fiber_, 0);
+    __tsan_destroy_fiber(finished_fiber);
+  }
 }
 
 }  // namespace tessdb::gateway

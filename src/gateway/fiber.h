@@ -26,12 +26,13 @@ class Fiber {
     std::size_t size = 0;
   };
 
-  // Switches to `context_`, and tells AddressSanitizer about it.
+  // Switches to `context_`, and tells the sanitizers about it.
   void switch_context();
 
   std::function<void()> body_;
   boost::context::fiber context_;  // The side that is not running.
   StackBounds other_stack_;
+  void* other_tsan_fiber_ = nullptr;
   bool is_finished_ = false;
 };
 

@@ -41,7 +41,10 @@ class PlanRunner : PlanExecution {
   using Mode = SqlTransaction::Mode;
 
   std::uint64_t finish_statement() {
-    flush_steps(ends_transaction ? Mode::kCommit : Mode::kDryRun);
+    // Sorting and aggregation can fail, which must not happen after earlier writes have committed.
+    const bool commits =
+        ends_transaction && (plan.kind != StatementKind::kSelect || transaction.is_empty());
+    flush_steps(commits ? Mode::kCommit : Mode::kDryRun);
     return pipeline_.finish_rows();
   }
 

@@ -1,5 +1,6 @@
 import datetime
 import decimal
+import random
 import socket
 import struct
 import threading
@@ -149,17 +150,39 @@ def test_malformed_startup_is_rejected(gateway, packet, sqlstate):
         assert sqlstate in client.makefile("rb").read()
 
 
+def exchange_messages(connection, messages):
+    """Send `messages` and Sync on the connection's socket, and return the replies."""
+    with socket.fromfd(connection.fileno(), socket.AF_INET, socket.SOCK_STREAM) as client:
+        client.settimeout(30)
+        client.sendall(b"".join(kind + struct.pack("!I", 4 + len(payload)) + payload
+                                for kind, payload in [*messages, (b"S", b"")]))
+        stream, replies = client.makefile("rb"), []
+        while not replies or replies[-1][0] != b"Z":
+            kind, length = struct.unpack("!cI", stream.read(5))
+            replies.append((kind, stream.read(length - 4)))
+        return replies
+
+
 def test_execute_with_a_row_limit_suspends_the_portal(connection):
     execute_one_row = (b"E", b"\0" + struct.pack("!I", 1))
     messages = [(b"P", b"\0SELECT id FROM account WHERE id IN (1, 2)\0\0\0"), (b"B", bytes(8)),
-                execute_one_row, execute_one_row, (b"S", b"")]
-    with socket.fromfd(connection.fileno(), socket.AF_INET, socket.SOCK_STREAM) as client:
-        client.settimeout(30)
-        for kind, payload in messages:
-            client.sendall(kind + struct.pack("!I", 4 + len(payload)) + payload)
-        replies, kinds = client.makefile("rb"), b""
-        while not kinds.endswith(b"Z"):
-            kind, length = struct.unpack("!cI", replies.read(5))
-            replies.read(length - 4)
-            kinds += kind
-    assert kinds == b"12DsDCZ"
+                execute_one_row, execute_one_row]
+    assert b"".join(kind for kind, _ in exchange_messages(connection, messages)) == b"12DsDCZ"
+
+
+def test_mutated_messages_never_break_the_session(connection):
+    valid_messages = [
+        (b"P", b"\0SELECT * FROM account WHERE id = $1\0" + struct.pack("!HI", 1, 23)),
+        (b"B", b"\0\0" + struct.pack("!HHHIIHH", 1, 1, 1, 4, 1, 1, 1)),
+        (b"D", b"S\0"), (b"D", b"P\0"), (b"E", bytes(5)), (b"E", bytes(5)), (b"C", b"S\0")]
+    generator = random.Random(1)
+    reply_kinds = set()
+    for _ in range(2000):
+        messages = [(kind, bytearray(payload)) for kind, payload in valid_messages]
+        _, payload = generator.choice(messages)
+        index = generator.randrange(len(payload))
+        payload[index:index + 1] = generator.choices(b"\0\1\2S\xff", k=generator.randrange(3))
+        for kind, reply in exchange_messages(connection, messages):
+            assert b"XX000" not in reply
+            reply_kinds.add(kind)
+    assert {b"D", b"E"} <= reply_kinds

@@ -50,6 +50,12 @@ def test_reads_never_show_half_of_a_commit(connection, connect):
         connection.execute(READ_BALANCE, [2])
 
 
+def test_failure_in_the_gateway_aborts_earlier_writes(connection):
+    with pytest.raises(errors.DivisionByZero):
+        connection.execute(f"{ADD_CREDIT % (1, 1)}; SELECT 1 / count(*) FROM account WHERE id = 3")
+    assert query_value(connection, READ_BALANCE, 1) == 100
+
+
 def test_autocommit_statements_retry_conflicts(connection, connect):
     def upsert_repeatedly(session):
         for _ in range(50):
