@@ -84,7 +84,7 @@ void Follower::handle_start(const StreamStart& start) {
     copied_bytes_ = 0;
     copy_total_bytes_ = *start.copy_bytes;
     log_.start_copy(context_.view, start.start);
-  } else if (!log_.is_complete()) {
+  } else if (!log_.is_complete() || start.start.lsn > log_.get_tail().lsn) {
     TESSDB_CHECK(log_.is_witness());
     context_.count_event("replication_witness_logs_total",
                          "Partition logs that this node started to witness");

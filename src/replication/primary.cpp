@@ -76,14 +76,13 @@ std::uint64_t Primary::get_witness_log_bytes() const {
 }
 
 std::optional<Lsn> Primary::find_start_lsn(Member follower, const StreamRequest& request) const {
-  if (request.log) {
-    return log_.get_buffer().find_common_prefix(*request.log);
-  }
-  if (contains_member(group_.witnesses, follower)) {
+  // A witness's log can end before a commit LSN that the primary which started it did not know.
+  if (contains_member(group_.witnesses, follower) &&
+      (!request.log || request.log->get_tail().lsn < log_.get_commit_lsn())) {
     // Nothing commits without this witness, so every suspended node holds the log up to here.
     return log_.get_commit_lsn();
   }
-  return std::nullopt;
+  return request.log ? log_.get_buffer().find_common_prefix(*request.log) : std::nullopt;
 }
 
 void Primary::handle_stream_request(Member sender, const StreamRequest& request, TimePoint now) {

@@ -172,6 +172,7 @@ TEST_P(DiskScenarioTest, Case29PowerLossBeforeTheJoinersFirstCheckpoint) {
   });
   restart_with_empty_disk(kB);
   wait_until("the admission", [&] { return is_live(kB); });
+  run_for(10ms);
   crash_nodes(cluster_->list_peers(kB));
   Call lost_write = commit_write();
   run_for(300ms);

@@ -87,8 +87,10 @@ TEST_P(ScenarioTest, Case32PromotionWhileThePrimaryStillCommits) {
 
 TEST_P(ScenarioTest, Case33GroupsWitnessEachOther) {
   start_cluster();
-  pause_nodes(first_side_);
-  wait_for_increment("node_suspensions_total");
+  pause_nodes({kA});
+  wait_until("the suspension", [&] { return get_monitor().is_suspended(kA); });
+  ASSERT_NE(find_member(get_view().get_group(kA).witnesses, first_side_[1]), nullptr);
+  pause_nodes({first_side_[1]});
   wait_until("both exclusions",
              [&] { return !is_live(first_side_[0]) && !is_live(first_side_[1]); });
   ASSERT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
@@ -122,6 +124,37 @@ TEST_P(ScenarioTest, Case34PrimaryDiesBeforeItUsesTheWitnesses) {
   EXPECT_EQ(read_field(key_, history::kStamp), write.id);
   EXPECT_GT(get_counter("replication_promotions_total"), 0);
   EXPECT_EQ(get_view().get_generation(), 1);
+}
+
+class ThreeReplicaScenarioTest : public ScenarioTest {};
+INSTANTIATE_TEST_SUITE_P(Replicas, ThreeReplicaScenarioTest, testing::Values(3),
+                         testing::PrintToStringParamName());
+
+TEST_P(ThreeReplicaScenarioTest, PromotedNodeHasTrimmedItsLogBeyondTheWitnesses) {
+  constexpr NodeId kThirdReplica{3};
+  options_.config.replication.retained_log_bytes = 1;
+  options_.config.durability.epoch_interval = 500ms;
+  start_cluster();
+  cluster_->set_load(0);
+  commit_write({.is_durable = true});
+  // Only B learns the last commit LSN, and the witnesses receive no record.
+  commit_write();
+  const auto involves_third_replica = [&](const FrameEvent& event, const auto&) {
+    return event.sender.node == kThirdReplica || event.receiver.node == kThirdReplica;
+  };
+  intercept_frames<LogBatch>(FrameAction::kHold, involves_third_replica);
+  get_network().block_direction(kA, kThirdReplica);
+  const int& start_count =
+      count_deliveries<StreamStart>([&](const FrameEvent& event, const StreamStart& start) {
+        return event.sender.node == kThirdReplica && start.header.partition == PartitionId{0};
+      });
+  run_for(12ms);
+  pause_nodes({kB});
+  crash_nodes({kA});
+  wait_until("a witness log", [&] { return start_count > 0; });
+  crash_nodes({kThirdReplica});
+  resume_nodes({kB});
+  EXPECT_EQ(commit_write().epoch.generation, 1);
 }
 
 }  // namespace

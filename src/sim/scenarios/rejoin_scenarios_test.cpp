@@ -37,7 +37,7 @@ TEST_P(ScenarioTest, Case15ResynchronizationLoop) {
   options_.workload.key_count = 256;
   start_cluster();
   cluster_->set_load(4000);
-  run_for(3s);
+  run_for(4s);
   // The log now takes most of the copy's window.
   get_network().get_conditions().latency = {1500us, 2ms};
   std::size_t concurrent_log_bytes = 0;
