@@ -39,7 +39,8 @@ void ClientCore::handle_message(const Message& message, TimePoint now) {
   components_->context.now = now;
   if (get_family(message.type) == MessageFamily::kClient) [[likely]] {
     components_->router.record_contact(message.sender);
-    components_->dispatcher.handle_message(message);
+    message.type == Pong::kType ? components_->router.handle_pong(message.sender)
+                                : components_->dispatcher.handle_message(message);
   } else {
     handle_admin_message(message);
   }

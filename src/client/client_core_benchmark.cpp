@@ -44,22 +44,28 @@ class EchoCluster final : public ScriptedCluster {
   }
 
   void answer_requests() {
-    replies_.clear();
-    for (auto& [receiver, buffer] : send_buffers_) {
-      for (ByteView bytes = buffer.get_view(); const auto frame = consume_frame(bytes);) {
-        const auto request_id = Decoder(frame->payload).read<RequestId>();
-        if (frame->type == ExecuteRequest::kType) {
-          append_frame(replies_, ExecuteReply{.request_id = request_id, .results = {results_}});
-        } else if (frame->type == HintRequest::kType) {
-          append_frame(replies_, HintReply{request_id, {frame->payload.substr(0, 8)}});
-        }
+    for (auto& [worker, requests] : send_buffers_) {
+      Buffer& replies = replies_[worker];
+      replies.clear();
+      for (ByteView bytes = requests.get_view(); const auto frame = consume_frame(bytes);) {
+        append_reply(replies, *frame);
       }
-      buffer.clear();
+      requests.clear();
+      for (ByteView bytes = replies.get_view(); const auto frame = consume_frame(bytes);) {
+        client->handle_message({.sender = worker, .type = frame->type, .payload = frame->payload},
+                               now);
+      }
     }
-    for (ByteView bytes = replies_.get_view(); const auto frame = consume_frame(bytes);) {
-      client->handle_message(
-          {.sender = get_worker_endpoint({1}, 0), .type = frame->type, .payload = frame->payload},
-          now);
+  }
+
+  void append_reply(Buffer& output, const Frame& request) const {
+    const auto request_id = Decoder(request.payload).read<RequestId>();
+    if (request.type == ExecuteRequest::kType) {
+      append_frame(output, ExecuteReply{.request_id = request_id, .results = {results_}});
+    } else if (request.type == HintRequest::kType) {
+      append_frame(output, HintReply{request_id, {request.payload.substr(0, 8)}});
+    } else if (request.type == Ping::kType) {
+      append_frame(output, Pong{});
     }
   }
 
@@ -69,7 +75,7 @@ class EchoCluster final : public ScriptedCluster {
   const std::string results_ = encode_result(1);
   std::minstd_rand random_;
   std::int64_t pending_count_ = 0;
-  Buffer replies_;
+  std::map<Endpoint, Buffer> replies_;
 };
 
 void execute_transactions(benchmark::State& state) {

@@ -185,6 +185,11 @@ void Dispatcher::send_request(Slot& slot) {
   if (link == nullptr) [[unlikely]] {
     return;
   }
+  if (!link->is_window_open()) [[unlikely]] {
+    blocked_sends_[link].push_back(
+        {get_request_id(slot), context_.now + (slot.deadline - context_.now) / 2});
+    return;
+  }
   slot.state = State::kSent;
   ++slot.send_number;
   ++slot.open_send_count;
@@ -289,6 +294,7 @@ void Dispatcher::poll() {
   if (router_.consume_route_change() || has_availability_changed) {
     resend_requests(has_availability_changed);
   }
+  resume_blocked_sends();
   run_retries();
   if (context_.now >= std::max(earliest_deadline_, earliest_expiry_scan_time_)) {
     expire_requests();
@@ -318,11 +324,35 @@ void Dispatcher::resend_requests(bool includes_all_waiting) {
   }
 }
 
+Dispatcher::Slot* Dispatcher::find_unsent_slot(RequestId id) {
+  Slot* slot = find_slot(id);
+  return slot != nullptr && get_request_id(*slot) == id ? slot : nullptr;
+}
+
+void Dispatcher::resume_blocked_sends() {
+  for (auto& [link, queue] : blocked_sends_) {
+    for (; !queue.empty() && link->is_window_open(); queue.pop_front()) {
+      Slot* slot = find_unsent_slot(queue.front().id);
+      if (slot == nullptr || slot->route.link != link) {
+        continue;
+      }
+      if (context_.now < queue.front().shed_time || may_have_executed(*slot)) {
+        send_request(*slot);
+      } else {
+        fail_request(*slot, make_error(ErrorCode::kOverloaded,
+                                       "the request waited for node {} for half of its timeout",
+                                       link->endpoint.node));
+      }
+    }
+  }
+  std::erase_if(blocked_sends_, [](const auto& entry) { return entry.second.empty(); });
+}
+
 void Dispatcher::run_retries() {
   while (!retries_.empty() && retries_.top().first <= context_.now) {
     const RequestId id = retries_.top().second;
     retries_.pop();
-    if (Slot* slot = find_slot(id); slot != nullptr && get_request_id(*slot) == id) {
+    if (Slot* slot = find_unsent_slot(id)) {
       send_request(*slot);
     }
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+#include <map>
 #include <memory>
 #include <queue>
 #include <span>
@@ -58,6 +60,12 @@ class Dispatcher {
     std::size_t byte_count = 0;
   };
 
+  // A request that waits for the send window of its link.
+  struct BlockedSend {
+    RequestId id = 0;
+    TimePoint shed_time;  // Sending it later would probably be wasted work.
+  };
+
   template <typename Reply, typename Query>
   class QueryRequest;
   using Retry = std::pair<TimePoint, RequestId>;
@@ -82,6 +90,9 @@ class Dispatcher {
   [[nodiscard]] static bool may_have_executed(const Slot& slot);
   void resend_requests(bool includes_all_waiting);
   void run_retries();
+  void resume_blocked_sends();
+  // Returns nullptr if the request has ended, or was sent again since `id` was taken.
+  Slot* find_unsent_slot(RequestId id);
   void expire_requests();
   [[nodiscard]] static Status describe_timeout(const Slot& slot);
 
@@ -93,6 +104,8 @@ class Dispatcher {
   std::vector<Load> loads_;
   std::vector<Message> answers_;
   std::priority_queue<Retry, std::vector<Retry>, std::greater<>> retries_;
+  std::map<const WorkerLink*, std::deque<BlockedSend>>
+      blocked_sends_;  // The keys are in one array.
   std::uint32_t retry_budget_;
   bool was_unavailable_ = false;
   TimePoint earliest_deadline_ = kNever;  // A lower bound.

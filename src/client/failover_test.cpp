@@ -1,3 +1,4 @@
+#include "client/router.h"
 #include "client/test_fixture.h"
 
 namespace tessdb {
@@ -89,6 +90,39 @@ TEST_F(FailoverTest, ReconnectingPrimaryThatGainsAPartitionServesAllOfThem) {
   EXPECT_TRUE(std::ranges::any_of(take_messages<ExecuteRequest>(), [](const Send& send) {
     return send->header.partition.value == 0;
   }));
+}
+
+TEST_F(FailoverTest, SendWindowKeepsTheBacklogInTheClientAndShedsOldRequests) {
+  constexpr std::size_t kWindowSize =
+      WorkerLink::kRequestsPerPing * WorkerLink::kMaxUnansweredPingCount;
+  start(debit_);
+  const Endpoint worker = take_send().receiver;
+  silent_endpoints.insert(worker);
+  for (std::size_t count = 1; count < kWindowSize; ++count) {
+    start(debit_);
+  }
+  start(debit_, 7, {.timeout = 50ms});
+  start(debit_, 7, {.timeout = 150ms});
+  start(debit_, 7, {.timeout = 900ms});
+  run_for(100ms);
+  EXPECT_EQ(take_messages<ExecuteRequest>().size(), kWindowSize - 1);
+
+  for (const auto& ping : take_messages<Ping>()) {
+    deliver(ping.receiver, Pong{});
+  }
+  EXPECT_LE(take_send()->header.timeout_milliseconds, 800);
+  EXPECT_THAT(get_codes(), ElementsAre(kDeadlineExceeded, kOverloaded));
+}
+
+TEST_F(FailoverTest, ClosesTheConnectionToAnExcludedNodeThatStaysSilent) {
+  start(read_);
+  const Endpoint worker = take_send().receiver;
+  pause_node(worker.node);
+  exclude_node(worker.node);
+  commit(take_send(300ms));
+  EXPECT_FALSE(closed_endpoints.contains(worker));
+  run_for(200ms);
+  EXPECT_TRUE(closed_endpoints.contains(worker));
 }
 
 TEST_F(FailoverTest, ForwardsThroughAnotherNodeWhileThePrimaryIsUnreachable) {

@@ -179,6 +179,10 @@ class OperationBenchmark {
     const std::int64_t block_count =
         operation_.is_repeatable ? 2 * window_size_ : state.max_iterations;
     load_rows(block_count);
+    for (std::int64_t block = 0; operation_.is_repeatable && block < block_count; ++block) {
+      execute_async(block);  // Fills the hint and program caches.
+    }
+    calls_.wait_until_below(1);
     for (std::int64_t index = 0; state.KeepRunning(); ++index) {
       if (is_blocking) {
         execute_blocking(index % block_count);

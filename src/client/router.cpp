@@ -40,6 +40,11 @@ void Router::handle_view_change() {
       link.probe_time = kNever;
     }
   }
+  for (WorkerLink& link : links_) {
+    if (link.has_answered && !is_live(link)) {
+      send_probe(link);  // If the node is cut off, this closes the connection before it returns.
+    }
+  }
   update_routes();
   next_poll_time_ = context_.now;
 }
@@ -78,15 +83,32 @@ void Router::handle_link_failure(Endpoint peer) {
 void Router::reset_connection(WorkerLink& link) {
   ++link.connection_number;
   link.has_answered = false;
+  link.unanswered_ping_count = 0;
   link.probe_time = kNever;
   link.registered_programs.clear();
   last_sender_ = {};
 }
 
+void Router::send_ping(WorkerLink& link) {
+  ++link.unanswered_ping_count;
+  context_.transport.send(link.endpoint, Ping{});
+}
+
+void Router::handle_pong(Endpoint sender) {
+  if (WorkerLink* link = find_link(sender); link != nullptr && link->unanswered_ping_count > 0) {
+    --link->unanswered_ping_count;
+  }
+}
+
+bool Router::is_live(const WorkerLink& link) const {
+  const NodeId node = link.endpoint.node;
+  return find_member(views_.get_view()->get_group(node).live, node) != nullptr;
+}
+
 void Router::send_probe(WorkerLink& link) {
   if (link.probe_time == kNever) {
     link.probe_time = context_.now;
-    context_.transport.send(link.endpoint, Ping{});
+    send_ping(link);
   }
 }
 
@@ -122,7 +144,7 @@ void Router::extend_probe(WorkerLink& link, Duration poll_lateness) {
 }
 
 bool Router::check_reachable_link(WorkerLink& link) {
-  if (link.unanswered_count == 0 && link.probe_time == kNever) {
+  if (link.unanswered_count == 0 && link.unanswered_ping_count == 0) {
     return false;
   }
   if (link.probe_time != kNever ||
@@ -137,21 +159,20 @@ bool Router::check_reachable_link(WorkerLink& link) {
 }
 
 bool Router::check_failed_link(WorkerLink& link) {
-  const NodeId node = link.endpoint.node;
-  if (find_member(views_.get_view()->get_group(node).live, node) == nullptr) {
-    return false;
-  }
   const Duration timeout = context_.options.link_timeout;
   if (context_.now - link.silence_start >= timeout) {
     link.state = State::kUnreachable;
   }
+  const Duration reconnect_timeout = is_live(link) ? kReconnectTimeoutFactor * timeout : timeout;
   if (link.has_answered && link.probe_time != kNever &&
-      context_.now - link.probe_time >= kReconnectTimeoutFactor * timeout) {
+      context_.now - link.probe_time >= reconnect_timeout) {
     context_.transport.close_link(link.endpoint);
     reset_connection(link);
   }
-  send_probe(link);
-  return true;
+  if (is_live(link)) {
+    send_probe(link);
+  }
+  return is_live(link);
 }
 
 Member Router::get_primary(PartitionId partition) const {

@@ -14,13 +14,24 @@ struct WorkerLink {
     kUnreachable,   // Requests are forwarded by another node.
   };
 
+  // A request's timeout counts from its arrival, so the worker cannot tell how long it has waited
+  // in a socket. The send window bounds that backlog: a Ping follows every kRequestsPerPing
+  // requests, and its Pong shows that the worker has read them.
+  static constexpr std::uint32_t kRequestsPerPing = 256;
+  static constexpr std::uint32_t kMaxUnansweredPingCount = 8;
+  [[nodiscard]] bool is_window_open() const {
+    return unanswered_ping_count < kMaxUnansweredPingCount;
+  }
+
   Endpoint endpoint;
   State state = State::kReachable;
   bool has_answered = false;  // On the current connection.
   std::uint32_t connection_number = 0;
   std::uint32_t unanswered_count = 0;
+  std::uint32_t sent_count = 0;
+  std::uint32_t unanswered_ping_count = 0;
   TimePoint silence_start{};
-  TimePoint probe_time = kNever;  // Of the unanswered Ping.
+  TimePoint probe_time = kNever;  // Of the Ping that tests a silent link.
   std::size_t queued_bytes = 0;   // At the last check.
   // Indexed by ProgramId: the registration number of the program that the connection has.
   std::vector<std::uint32_t> registered_programs{};
@@ -47,6 +58,7 @@ class Router {
       mark_reachable(sender);
     }
   }
+  void handle_pong(Endpoint sender);
   void handle_link_failure(Endpoint peer);
   void poll();
   [[nodiscard]] TimePoint get_next_poll_time() const { return next_poll_time_; }
@@ -62,6 +74,9 @@ class Router {
   // Each request that awaits an answer from `link` is bracketed by these two calls.
   void add_unanswered_request(WorkerLink& link) {
     ++unanswered_count_;
+    if (++link.sent_count % WorkerLink::kRequestsPerPing == 0) {
+      send_ping(link);
+    }
     if (link.unanswered_count++ == 0) {
       link.silence_start = context_.now;
       next_poll_time_ = std::min(next_poll_time_, context_.now + context_.options.probe_delay);
@@ -77,6 +92,8 @@ class Router {
   WorkerLink* find_link(Endpoint endpoint);
   void mark_reachable(Endpoint sender);
   void reset_connection(WorkerLink& link);
+  void send_ping(WorkerLink& link);
+  [[nodiscard]] bool is_live(const WorkerLink& link) const;
   void send_probe(WorkerLink& link);
   // Both return true if the link needs further checks.
   bool check_reachable_link(WorkerLink& link);

@@ -54,6 +54,7 @@ class ScriptedCluster : public Transport {
   void close_link(Endpoint peer) override {
     send_buffers_.erase(peer);
     subscriptions.erase(peer);
+    closed_endpoints.insert(peer);
   }
 
   // Polls the client, and answers what is automatic, until `duration` has passed.
@@ -132,6 +133,7 @@ class ScriptedCluster : public Transport {
   Catalog catalog;
   EpochNotification epochs{true, {1, 10}, {1, 8}};
   std::set<Endpoint> silent_endpoints;
+  std::set<Endpoint> closed_endpoints;
   std::optional<LinkFailure> connection_failure;  // If set, every connection fails.
   std::map<Endpoint, SubscribeRequest> subscriptions;
   int catalog_request_count = 0;
