@@ -98,14 +98,19 @@ TEST_F(FailoverTest, SendWindowKeepsTheBacklogInTheClientAndShedsOldRequests) {
   start(debit_);
   const Endpoint worker = take_send().receiver;
   silent_endpoints.insert(worker);
-  for (std::size_t count = 1; count < kWindowSize; ++count) {
-    start(debit_);
+  for (std::size_t count = 0; count < 2 * kWindowSize; ++count) {
+    start(debit_, 7, {.timeout = 10ms});
   }
+  run_for(20ms);
+  // The first debit and the catalog request also count toward the window.
+  EXPECT_NEAR(take_messages<ExecuteRequest>().size(), kWindowSize, 2);
+  ASSERT_EQ(std::exchange(results_, {}).size(), 2 * kWindowSize);
+
   start(debit_, 7, {.timeout = 50ms});
   start(debit_, 7, {.timeout = 150ms});
   start(debit_, 7, {.timeout = 900ms});
   run_for(100ms);
-  EXPECT_EQ(take_messages<ExecuteRequest>().size(), kWindowSize - 1);
+  EXPECT_THAT(take_messages<ExecuteRequest>(), IsEmpty()) << "expired requests fill the window";
 
   for (const auto& ping : take_messages<Ping>()) {
     deliver(ping.receiver, Pong{});

@@ -6,11 +6,14 @@ namespace tessdb {
 namespace {
 
 constexpr std::size_t kMaxCachedProgramCount = 1024;
+// Sizes of encodings. A compiled program is several times larger.
+constexpr std::size_t kMaxCachedTotalSize = 8 * kMiB;
+constexpr std::size_t kMaxCachedProgramSize = kMaxCachedTotalSize / 2;
 
 }  // namespace
 
 InternedProgram& ProgramRegistry::intern_program(ByteView encoded) {
-  const bool is_cacheable = encoded.size() <= kMaxRegisteredProgramSize;
+  const bool is_cacheable = encoded.size() <= kMaxCachedProgramSize;
   if (is_cacheable) {
     if (const auto found = programs_.find(encoded); found != programs_.end()) {
       return *found->second;
@@ -21,12 +24,15 @@ InternedProgram& ProgramRegistry::intern_program(ByteView encoded) {
   if (!is_cacheable) {
     return *retired_programs_.emplace_back(std::move(program));
   }
-  if (programs_.size() == kMaxCachedProgramCount) {
+  if (programs_.size() == kMaxCachedProgramCount ||
+      cached_size_ + encoded.size() > kMaxCachedTotalSize) {
     for (auto& entry : programs_) {
       retired_programs_.push_back(std::move(entry.second));
     }
     programs_.clear();
+    cached_size_ = 0;
   }
+  cached_size_ += encoded.size();
   programs_.emplace(program->encoded, program);
   return *program;
 }

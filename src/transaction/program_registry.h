@@ -49,6 +49,7 @@ class ProgramRegistry {
       programs_;
   boost::unordered_flat_map<Endpoint, ProgramList> registrations_;  // Indexed by ProgramId.
   ProgramList retired_programs_;
+  std::size_t cached_size_ = 0;
   std::uint64_t invalidation_count_ = 0;
 };
 
