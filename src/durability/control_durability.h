@@ -37,7 +37,7 @@ class ControlDurability final : public Actor {
   }
 
   // Both answer for any data node, from the leader's last announcement.
-  // Returns true if `node` is live and its disk alone restores its group (it counts for P2).
+  // Returns true if `node` is live and its healthy disk restores its group: it counts for P2.
   [[nodiscard]] bool is_durable_replica(NodeId node) const;
   // Returns true if the disk of `node` fails, stalls or lags. Such a node is not admitted, and is
   // failed if its group has a durable replica with a healthy disk. The condition clears by itself.

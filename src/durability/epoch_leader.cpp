@@ -17,12 +17,12 @@ void EpochLeader::record_report(Member sender, EpochReport report) {
 }
 
 EpochAnnouncement EpochLeader::make_announcement(const EpochAnnouncement& previous, TimePoint now) {
-  for (std::size_t node = 1; node < nodes_.size(); ++node) {
-    update_disk_health({static_cast<std::uint16_t>(node)}, now);
-  }
   const std::uint32_t generation = view_.get_generation();
   EpochAnnouncement next{view_.number, Epoch{generation, previous.announced.number + 1},
                          previous.watermark, previous.durable, previous.stop_phase};
+  for (std::size_t node = 1; node < nodes_.size(); ++node) {
+    update_disk_health({static_cast<std::uint16_t>(node)}, next.announced, now);
+  }
   // Until a disk has synced an epoch of this generation, it reports epochs that may be lost.
   if (const auto watermark = find_watermark(next.announced);
       watermark && watermark->generation == generation) {
@@ -49,7 +49,7 @@ bool EpochLeader::are_live_replicas_fenced() const {
 }
 
 // Lag is measured against the node's peers, so an overload of all disks fails no node.
-void EpochLeader::update_disk_health(NodeId node, TimePoint now) {
+void EpochLeader::update_disk_health(NodeId node, Epoch announced, TimePoint now) {
   NodeProgress& progress = nodes_[node.value];
   const std::vector<Member>& live = view_.get_group(node).live;
   const bool is_live = contains_member(live, {node, progress.incarnation});
@@ -66,19 +66,34 @@ void EpochLeader::update_disk_health(NodeId node, TimePoint now) {
       progress.lag_target.reset();
     }
   }
-  progress.is_unhealthy = progress.report.has_disk_failure ||
-                          (progress.lag_target && now - progress.lag_start_time > disk_timeout_);
+  if (progress.report.has_disk_failure ||
+      (progress.lag_target && now - progress.lag_start_time > disk_timeout_)) {
+    progress.unhealthy_since = progress.unhealthy_since.value_or(announced);
+  } else {
+    progress.unhealthy_since.reset();
+  }
 }
 
 // The watermark does not wait for an unhealthy disk. Otherwise a replica that joined after the disk
-// stalled could never restore the watermark, and so never replace that disk.
+// stalled could never restore the watermark, and so never replace that disk. The peer must have
+// reported since the disk was listed: its earlier reports may describe a disk that no longer
+// exists.
+bool EpochLeader::can_skip_disk(NodeId node) const {
+  const std::optional<Epoch>& unhealthy_since = nodes_[node.value].unhealthy_since;
+  const std::vector<Member>& live = view_.get_group(node).live;
+  return unhealthy_since && std::any_of(live.begin(), live.end(), [&](Member peer) {
+           return !nodes_[peer.node.value].unhealthy_since &&
+                  get_report(peer).announced >= unhealthy_since;
+         });
+}
+
 std::optional<Epoch> EpochLeader::find_watermark(Epoch announced) const {
   Epoch candidate = announced;
   for (const GroupView& group : view_.groups) {
     Epoch last_restorable;
     for (const Member& member : group.live) {
       const EpochReport& report = get_report(member);
-      if (!nodes_[member.node.value].is_unhealthy) {
+      if (!can_skip_disk(member.node)) {
         candidate = std::min(candidate, report.closed);
       }
       for (const EpochRange& range : report.disk.restorable) {
@@ -113,12 +128,13 @@ Epoch EpochLeader::find_durable_epoch(Epoch watermark) const {
 void EpochLeader::list_exceptional_nodes(EpochAnnouncement& announcement) const {
   for (std::size_t index = 1; index < nodes_.size(); ++index) {
     const NodeId node{static_cast<std::uint16_t>(index)};
-    if (nodes_[index].is_unhealthy) {
+    const bool is_unhealthy = nodes_[index].unhealthy_since.has_value();
+    if (is_unhealthy) {
       announcement.unhealthy_disks.push_back(node);
     }
     if (const Member* member = find_member(view_.get_group(node).live, node)) {
       const DiskSummary& disk = get_report(*member).disk;
-      if (!disk.can_restore(announcement.watermark) ||
+      if (is_unhealthy || !disk.can_restore(announcement.watermark) ||
           !has_authoritative_watermark(view_, node, disk)) {
         announcement.non_durable_replicas.push_back(node);
       }

@@ -28,14 +28,15 @@ class EpochLeader {
     // A peer had synced `lag_target` at `lag_start_time`, and this node has not synced it yet.
     std::optional<Epoch> lag_target;
     TimePoint lag_start_time;
-    bool is_unhealthy = false;
+    std::optional<Epoch> unhealthy_since;  // The first announcement that lists the disk.
   };
 
   // Returns an empty report if `member` has sent none.
   [[nodiscard]] const EpochReport& get_report(Member member) const;
   [[nodiscard]] bool are_live_replicas_fenced() const;
 
-  void update_disk_health(NodeId node, TimePoint now);
+  void update_disk_health(NodeId node, Epoch announced, TimePoint now);
+  [[nodiscard]] bool can_skip_disk(NodeId node) const;
   [[nodiscard]] std::optional<Epoch> find_watermark(Epoch announced) const;
   [[nodiscard]] Epoch find_durable_epoch(Epoch watermark) const;
   void list_exceptional_nodes(EpochAnnouncement& announcement) const;

@@ -87,7 +87,12 @@ TEST_F(EpochLeaderTest, ALaggingDiskIsUnhealthyAndStillBlocksTheDurableEpoch) {
   send_reports({1, 2, 3}, make_report(9, 9));
   EXPECT_THAT(announce_epoch().unhealthy_disks, IsEmpty());
   EXPECT_THAT(announce_epoch(2s).unhealthy_disks, ElementsAre(NodeId{4}));
-  EXPECT_EQ(known_.watermark, (Epoch{1, 9}));
+  EXPECT_THAT(known_.non_durable_replicas, ElementsAre(NodeId{4}));
+  EXPECT_EQ(announce_epoch().watermark, (Epoch{1, 5}));  // Node 3 may have died meanwhile.
+  EpochReport later_report = make_report(9, 9);
+  later_report.announced = known_.announced;
+  send_reports({3}, later_report);
+  EXPECT_EQ(announce_epoch().watermark, (Epoch{1, 9}));
   EXPECT_EQ(known_.durable, (Epoch{1, 5}));
   send_reports({4}, make_report(9, 9));
   EXPECT_THAT(announce_epoch().unhealthy_disks, IsEmpty());
