@@ -123,6 +123,8 @@ void add_import_options(CLI::App& command, CsvOptions& options) {
           "Action if a row with the same primary key has other values")
       ->check(CLI::IsMember(kPolicyByName))
       ->default_str("error");
+  add_list_option(command, "--ignore-columns", options.import_options.ignored_columns,
+                  "Columns of the file that are not imported");
   command.add_option("--max-errors", options.import_options.max_error_count,
                      "Rejected rows above which the import stops");
   add_character_option(command, "--decimal-separator",

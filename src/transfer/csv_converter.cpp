@@ -28,7 +28,8 @@ Result<ColumnSchema> match_column(const TableSchema& table, const std::string& n
     }
   }
   if (matches.size() != 1) {
-    return make_error(ErrorCode::kUnknownColumn, "the header has {}; expected one of {}",
+    return make_error(ErrorCode::kUnknownColumn,
+                      "the header has {}; expected one of {}, or --ignore-columns",
                       quote_excerpt(name), fmt::join(list_column_names(table), ", "));
   }
   return matches.front();
@@ -38,11 +39,14 @@ Result<ColumnSchema> match_column(const TableSchema& table, const std::string& n
 
 Result<CsvConverter> CsvConverter::create(const TableSchema& table,
                                           const std::vector<std::string>& header,
-                                          CsvDialect dialect, const TextConventions& conventions) {
+                                          CsvDialect dialect, const TextConventions& conventions,
+                                          const std::vector<std::string>& ignored_names) {
   CsvConverter converter(dialect, conventions);
   for (const std::string& name : header) {
     converter.columns_.emplace_back();
-    if (!name.empty()) {
+    converter.is_ignored_.push_back(
+        std::ranges::count(ignored_names, normalize_name(name), normalize_name) > 0);
+    if (!name.empty() && !converter.is_ignored_.back()) {
       TESSDB_ASSIGN_OR_RETURN(column, match_column(table, name));
       converter.columns_.back() = std::move(column);
     }
@@ -98,7 +102,9 @@ Status CsvConverter::convert_record(std::span<const CsvField> fields, Buffer& ro
   for (std::size_t index = 0; index < fields.size(); ++index) {
     const std::optional<ColumnSchema>& column = columns_[index];
     Result<ValueView> value = ValueView();
-    if (fields[index]) {
+    // Programs that quote every field write null as a pair of quotes.
+    const bool is_text = column && column->type == ValueType::kText;
+    if (fields[index] && (is_text || !fields[index]->empty()) && !is_ignored_[index]) {
       value = column ? parse_value(column->type, *fields[index], conventions_, scratch)
                      : Status(ErrorCode::kInvalidArgument, "the field is not empty");
     } else if (column && !column->is_nullable) {

@@ -20,7 +20,8 @@ class CsvConverter {
   // ignored, and a space or hyphen matches an underscore.
   static Result<CsvConverter> create(const TableSchema& table,
                                      const std::vector<std::string>& header, CsvDialect dialect,
-                                     const TextConventions& conventions);
+                                     const TextConventions& conventions,
+                                     const std::vector<std::string>& ignored_names = {});
 
   // Returns the table's columns in the order of each converted row's values.
   [[nodiscard]] std::vector<std::string> list_column_names() const;
@@ -34,7 +35,9 @@ class CsvConverter {
 
   CsvDialect dialect_;
   TextConventions conventions_;
-  std::vector<std::optional<ColumnSchema>> columns_;  // Absent for a header field without a name.
+  // Both are parallel to the header. A field that is ignored or has no name has no column.
+  std::vector<std::optional<ColumnSchema>> columns_;
+  std::vector<bool> is_ignored_;
 };
 
 }  // namespace tessdb::transfer

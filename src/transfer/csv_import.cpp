@@ -42,8 +42,8 @@ class CsvImport {
     if (!conventions.decimal_separator && reader_.get_dialect().delimiter != ';') {
       conventions.decimal_separator = '.';
     }
-    Result<CsvConverter> converter =
-        CsvConverter::create(table, header, reader_.get_dialect(), conventions);
+    Result<CsvConverter> converter = CsvConverter::create(table, header, reader_.get_dialect(),
+                                                          conventions, options_.ignored_columns);
     if (!converter.is_ok()) {
       return make_error(converter.get_code(), "line {}: {}", reader_.get_header_line(),
                         converter.get_status().get_message());

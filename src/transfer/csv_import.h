@@ -8,6 +8,7 @@ namespace tessdb::transfer {
 
 struct ImportOptions {
   std::string table;
+  std::vector<std::string> ignored_columns;  // Names in the file's header.
   std::optional<char> delimiter;
   // Without a decimal separator, a period is unambiguous unless the delimiter is a semicolon.
   TextConventions conventions{.decimal_separator = std::nullopt};

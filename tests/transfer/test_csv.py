@@ -89,6 +89,13 @@ def test_bad_rows_are_reported_and_the_others_are_stored(table_cluster):
     assert "--max-errors" in errors
 
 
+def test_quoted_empty_fields_and_ignored_columns(table_cluster):
+    text = '"imsi","Remarks","rate","msisdn"\n"1","new","",""\n'
+    assert "--ignore-columns" in import_text(table_cluster, text)[1]
+    assert import_text(table_cluster, text, "--ignore-columns", "remarks")[0] == [1, 0, 0]
+    assert export_sorted(table_cluster, "--columns", "rate,msisdn") == 'rate,msisdn\n,""\n'
+
+
 def test_ambiguous_values_need_an_option(table_cluster):
     text = "imsi;rate;since\n1;1,234;\n2;;2024-07-01 12:00:00\n"
     counts, errors = import_text(table_cluster, text + "3;1.234;\n")
