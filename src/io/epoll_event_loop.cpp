@@ -20,7 +20,7 @@ EpollEventLoop::EpollEventLoop(const EventLoopOptions& options, const SessionIde
                std::move(poller)},
       mailbox_(options.mailboxes.at(options.lane)),
       links_(context_, options.mailboxes),
-      idle_strategy_(options.settings.busy_poll_duration),
+      idle_strategy_(options.may_poll ? options.settings.busy_poll_duration : 0ns),
       actor_deadline_(read_clock()),
       iteration_count_(
           context_.metrics.get_counter("loop_iterations_total", "Iterations of the event loop")),

@@ -15,6 +15,7 @@ struct EventLoopOptions {
   std::shared_ptr<Authenticator> authenticator;
   MailboxMap mailboxes;     // One for each lane of the process, including `lane`.
   FileDescriptor listener;  // Not open for a client or a disk lane.
+  bool may_poll = false;    // Only workers apply `settings.busy_poll_duration`.
 };
 
 // The event loop of every server thread and of the client library. One iteration makes at most one

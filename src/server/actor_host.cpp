@@ -77,7 +77,6 @@ Status ActorHost::listen(const std::vector<Lane>& lanes) {
   for (const Lane lane : lanes) {
     EventLoopOptions options{lane, settings, authenticator_, mailboxes_};
     if (lane == kControlLane || lane >= kFirstDiskLane) {
-      options.settings.busy_poll_duration = 0s;
       options.settings.batch_interval = 0s;
       options.settings.use_io_uring = false;
     }
@@ -85,6 +84,7 @@ Status ActorHost::listen(const std::vector<Lane>& lanes) {
       address.set_port(port + lane);
       TESSDB_ASSIGN_OR_RETURN(listener, open_listener(address));
       options.listener = std::move(listener);
+      options.may_poll = lane != kControlLane;
     }
     TESSDB_ASSIGN_OR_RETURN(loop, EpollEventLoop::create(std::move(options)));
     for (const ProcessConfig& process : config_.processes) {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/buffer.h"
+#include "common/settings/zero_allowed.h"
 #include "common/time.h"
 
 namespace tessdb {
@@ -16,7 +17,7 @@ struct NetworkSettings {
   Duration reconnect_interval = 20ms;
   Duration send_timeout = 30s;
   Duration deferred_flush_delay = 10ms;
-  Duration busy_poll_duration = 0us;
+  Duration busy_poll_duration = 500us;
   Duration batch_interval = 0us;
   bool pin_workers = false;
   bool use_io_uring = false;
@@ -43,7 +44,8 @@ struct NetworkSettings {
     visit("deferred_flush_delay", deferred_flush_delay,
           "Longest time for which a background message waits to share a packet");
     visit("busy_poll_duration", busy_poll_duration,
-          "Longest time for which a busy worker polls before it sleeps; 0 disables polling");
+          "Longest time for which a busy worker polls before it sleeps; 0 disables polling",
+          ZeroAllowed::kYes);
     visit("batch_interval", batch_interval, "Experimental: shortest iteration of a worker");
     visit("pin_workers", pin_workers, "Experimental: binds each worker to one CPU");
     visit("use_io_uring", use_io_uring, "Experimental: batches socket calls with io_uring");
