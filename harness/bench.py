@@ -11,6 +11,7 @@ from harness.programs import CommandError, Json, kill_program, read_log_tail, st
 from harness.waiting import wait_until
 
 MAX_BACKGROUND_SECONDS = 3600
+LEDGER_SCAN_TIMEOUT_SECONDS = 500
 
 
 def load_workload(cluster: Cluster, subscriber_count: int, workload: str = "telco") -> Json:
@@ -47,7 +48,7 @@ class BackgroundLoad:
             "--interval-file", self.interval_path, *arguments, host=host)
         self._process = start_program(command, self._log_path, stdout=subprocess.PIPE)
         cluster.cleanup.callback(kill_program, self._process)
-        wait_until(self._is_measuring, "the end of the warm-up")
+        wait_until(self._is_measuring, "the end of the warm-up", LEDGER_SCAN_TIMEOUT_SECONDS)
 
     def request_stop(self) -> None:
         """End the arrivals without waiting for the report."""
@@ -58,7 +59,7 @@ class BackgroundLoad:
     def stop(self) -> Json:
         """Return the report. Raise CommandError after a wrong answer or a failed ledger check."""
         self.request_stop()
-        output, _ = self._process.communicate(timeout=300)
+        output, _ = self._process.communicate(timeout=LEDGER_SCAN_TIMEOUT_SECONDS)
         if self._process.returncode != 0:
             raise CommandError(f"bench run exited with code {self._process.returncode}\n"
                                f"{output}{read_log_tail(self._log_path)}")

@@ -4,7 +4,6 @@
 #include "cli/commands.h"
 #include "cli/local_cluster.h"
 #include "common/errors.h"
-#include "config/validation.h"
 
 namespace tessdb {
 namespace {

@@ -5,7 +5,6 @@
 #include "cli/process.h"
 #include "common/errors.h"
 #include "config/config_file.h"
-#include "config/validation.h"
 
 namespace tessdb {
 namespace {

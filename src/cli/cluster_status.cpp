@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "membership/diagnostics.h"
+
 namespace tessdb {
 
 std::vector<const NodeStatus*> ClusterStatus::list_answers() const {
@@ -58,7 +60,12 @@ Epoch ClusterStatus::get_durable_epoch() const {
 
 std::string ClusterStatus::get_reason(NodeId node) const {
   const Result<NodeStatus>& reply = get_reply(node);
-  return reply.is_ok() ? reply->reason : reply.get_status().get_message();
+  if (!reply.is_ok()) {
+    return reply.get_status().get_message();
+  }
+  return reply->awaited_nodes.empty()
+             ? reply->reason
+             : reply->reason + "; waiting for " + describe_processes(reply->awaited_nodes);
 }
 
 }  // namespace tessdb

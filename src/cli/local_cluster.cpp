@@ -11,7 +11,6 @@
 #include "common/errors.h"
 #include "config/config_file.h"
 #include "config/text_file.h"
-#include "config/validation.h"
 #include "security/credentials.h"
 
 namespace tessdb {

@@ -59,4 +59,8 @@ Result<TransactionId> parse_transaction_id(std::string_view text) {
                     text);
 }
 
+std::string get_process_name(NodeId id) {
+  return id == kArbitratorId ? "the arbitrator" : fmt::format("node {}", id);
+}
+
 }  // namespace tessdb

@@ -16,6 +16,9 @@ using Lsn = std::uint64_t;  // The first record of a partition is 1.
 
 inline constexpr NodeId kArbitratorId{0};
 
+// Returns "node N" or "the arbitrator".
+std::string get_process_name(NodeId id);
+
 // Formats any type that has a to_string overload.
 struct ToStringFormatter : fmt::formatter<std::string_view> {
   template <typename T>

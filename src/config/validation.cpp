@@ -133,8 +133,4 @@ Status validate_config(const ClusterConfig& config) {
   return validate_failure_domains(config);
 }
 
-std::string get_process_name(NodeId id) {
-  return id == kArbitratorId ? "arbitrator" : fmt::format("node {}", id);
-}
-
 }  // namespace tessdb

@@ -9,7 +9,4 @@ namespace tessdb {
 // failure domains. Precondition: config.processes starts with the arbitrator and is sorted by ID.
 Status validate_config(const ClusterConfig& config);
 
-// Returns "arbitrator" or "node N".
-std::string get_process_name(NodeId id);
-
 }  // namespace tessdb
