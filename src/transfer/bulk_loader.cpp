@@ -61,7 +61,9 @@ Status BulkLoader::add_row(ByteView row, std::uint64_t number) {
   queue.open_batch.add_row(row, number);
   if (queue.open_batch.size() == kMaxBatchRowCount ||
       queue.open_batch.get_bytes().size() >= kMaxBatchSize) {
+    const std::size_t batch_size = queue.open_batch.get_bytes().size();
     seal_batch(queue);
+    queue.open_batch.reserve_bytes(batch_size + row.size());
     poll_client(0s);
     while (error_.is_ok() && sealed_batch_count_ > kSealedBatchesPerQueue * queues_.size()) {
       poll_client(kRetryDelay);

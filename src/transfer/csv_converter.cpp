@@ -76,9 +76,10 @@ std::vector<std::string> CsvConverter::list_column_names() const {
 
 ConvertedChunk CsvConverter::convert_chunk(const CsvChunk& chunk) const {
   ConvertedChunk converted;
+  converted.rows.reserve_bytes(chunk.text.size());
   Buffer row;
   Buffer scratch;
-  converted.syntax_error = parse_csv_records(
+  converted.file_error = parse_csv_records(
       chunk.text.get_view(), chunk.first_line, dialect_,
       [&](std::uint64_t line, std::span<const CsvField> fields) {
         row.clear();

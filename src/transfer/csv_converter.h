@@ -10,7 +10,7 @@ namespace tessdb::transfer {
 struct ConvertedChunk {
   RowList rows;                         // Each row's number is its line.
   std::vector<std::string> row_errors;  // Each starts with "line N".
-  Status syntax_error;
+  Status file_error;                    // Ends the import after `rows`.
 };
 
 // Converts CSV records to rows of a table. Immutable and thread-safe.

@@ -51,22 +51,41 @@ class CsvImport {
     return converter;
   }
 
-  // Converts chunks in parallel, and loads them in the order of the file.
+  // Reads and converts chunks on other threads, and loads them in the order of the file.
   Status load_chunks(const CsvConverter& converter, BulkLoader& loader) {
-    std::deque<std::future<ConvertedChunk>> conversions;
-    Result<CsvChunk> chunk = reader_.read_chunk();
+    std::deque<std::future<std::optional<ConvertedChunk>>> conversions;
     while (true) {
-      for (; chunk.is_ok() && !chunk->text.empty() && conversions.size() < options_.thread_count;
-           chunk = reader_.read_chunk()) {
-        conversions.push_back(std::async(std::launch::async, &CsvConverter::convert_chunk,
-                                         &converter, std::move(*chunk)));
+      while (conversions.size() < options_.thread_count) {
+        conversions.push_back(start_conversion(converter));
       }
-      if (conversions.empty()) {
-        return chunk.get_status();
-      }
-      TESSDB_RETURN_IF_ERROR(load_chunk(conversions.front().get(), loader));
+      const std::optional<ConvertedChunk> chunk = conversions.front().get();
       conversions.pop_front();
+      if (!chunk) {
+        return {};
+      }
+      TESSDB_RETURN_IF_ERROR(load_chunk(*chunk, loader));
     }
+  }
+
+  // The result is std::nullopt at the end of the file. Each task reads after the previous one.
+  std::future<std::optional<ConvertedChunk>> start_conversion(const CsvConverter& converter) {
+    std::promise<void> read_end;
+    std::future<void> previous_read_end = std::exchange(last_read_end_, read_end.get_future());
+    const auto convert = [this, &converter](
+                             std::future<void> previous_end,
+                             std::promise<void> end) -> std::optional<ConvertedChunk> {
+      if (previous_end.valid()) {
+        previous_end.get();
+      }
+      const Result<CsvChunk> chunk = reader_.read_chunk();
+      end.set_value();
+      if (!chunk.is_ok()) {
+        return ConvertedChunk{.file_error = chunk.get_status()};
+      }
+      return chunk->text.empty() ? std::nullopt : std::optional(converter.convert_chunk(*chunk));
+    };
+    return std::async(std::launch::async, convert, std::move(previous_read_end),
+                      std::move(read_end));
   }
 
   Status load_chunk(const ConvertedChunk& chunk, BulkLoader& loader) {
@@ -78,7 +97,7 @@ class CsvImport {
           loader.add_row(chunk.rows.get_row(index), chunk.rows.get_number(index)));
     }
     progress_.add_rows(chunk.rows.size());
-    return chunk.syntax_error;
+    return chunk.file_error;
   }
 
   Status reject_row(const std::string& message) {
@@ -94,6 +113,7 @@ class CsvImport {
   const ImportOptions& options_;
   ImportReport& report_;
   CsvReader reader_;
+  std::future<void> last_read_end_;
   ProgressPrinter progress_{"importing"};
 };
 

@@ -10,6 +10,7 @@ namespace tessdb::transfer {
 // errors refer to it.
 class RowList {
  public:
+  void reserve_bytes(std::size_t size) { bytes_.reserve(size); }
   void add_row(ByteView row, std::uint64_t number) {
     entries_.push_back({bytes_.size(), row.size(), number});
     bytes_.append(row);

@@ -44,7 +44,7 @@ inline Result<ConvertedFile> convert_csv_text(ByteView text, std::size_t chunk_s
       return result;
     }
     const ConvertedChunk converted = converter.convert_chunk(chunk);
-    TESSDB_RETURN_IF_ERROR(converted.syntax_error);
+    TESSDB_RETURN_IF_ERROR(converted.file_error);
     std::ranges::copy(converted.row_errors, std::back_inserter(result.row_errors));
     for (std::size_t index = 0; index < converted.rows.size(); ++index) {
       decode_values(converted.rows.get_row(index), values);
