@@ -119,7 +119,7 @@ class ProcessControl {
   [[nodiscard]] virtual std::int32_t get_pid() const { return 0; }
   // Returns each metric's sum over all actors of the process.
   [[nodiscard]] virtual std::map<std::string, std::int64_t> collect_metrics() const { return {}; }
-  // Returns the time since 1970 at `now`. Only row expiry uses it.
+  // Returns the time since 1970 at `now`. No safety argument depends on it.
   [[nodiscard]] virtual Duration get_unix_time(TimePoint now) const {
     return now.time_since_epoch();
   }

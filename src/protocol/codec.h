@@ -103,7 +103,7 @@ class Decoder {
 template <typename T>
 std::optional<T> decode(ByteView input) {
   Decoder decoder(input);
-  std::optional<T> value = T{};
+  std::optional<T> value(std::in_place);
   decoder.read_into(*value);
   if (!decoder.is_complete()) {
     value.reset();

@@ -40,6 +40,7 @@ class LockWaiters {
   // Removes and returns the next woken waiter.
   std::optional<LockWaiter> pop_woken_waiter();
 
+  [[nodiscard]] bool has_woken_waiters() const { return !woken_attempts_.empty(); }
   [[nodiscard]] bool has_waiters(std::uint64_t key_hash) const {
     return queues_.contains(key_hash);
   }

@@ -99,11 +99,8 @@ TimePoint PartitionServer::poll() {
   primary_.replies.release_confirmed_messages();
   answer_hint_requests();
   batch_.execute_requests();
-  TimePoint wake_time = row_expirer_.poll();
-  // A timer can wake waiters, and a resumed waiter can set a timer.
-  coordinator_.poll();
-  resume_woken_waiters();
-  wake_time = std::min({wake_time, coordinator_.poll(), participant_.poll(), decisions_.poll()});
+  const TimePoint wake_time =
+      std::min({row_expirer_.poll(), poll_coordinator(), participant_.poll(), decisions_.poll()});
   epoch_logger_.close_epochs();
   answer_catalog_requests();
   return std::min({wake_time, scans_.poll(), digests_.poll()});
@@ -146,6 +143,16 @@ void PartitionServer::answer_catalog_requests() {
     primary_.replies.queue_reply(
         requester, CatalogReply{requester.request_id, primary_.state.get_epoch(), {catalog}});
   }
+}
+
+TimePoint PartitionServer::poll_coordinator() {
+  // A timer can wake waiters, and a resumed waiter can set a timer.
+  TimePoint wake_time = coordinator_.poll();
+  while (primary_.waiters.has_woken_waiters()) {
+    resume_woken_waiters();
+    wake_time = coordinator_.poll();
+  }
+  return wake_time;
 }
 
 void PartitionServer::resume_woken_waiters() {

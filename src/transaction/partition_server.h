@@ -44,6 +44,7 @@ class PartitionServer {
   void start_schema_change(const Requester& requester, const SchemaChangeRequest& request,
                            std::string_view user);
   void answer_catalog_requests();
+  TimePoint poll_coordinator();
   void resume_woken_waiters();
 
   PrimaryPartition primary_;

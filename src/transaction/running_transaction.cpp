@@ -237,13 +237,13 @@ void RunningTransaction::run_home() {
   }
   Failure& failure = attempt_->get_totals().failure;
   const bool has_remote_operation_failed = failure.is_set() && stage_ != Stage::kIndexChangesSent;
-  if (has_remote_operation_failed) {
-    if (home_failure.precedes(failure) && !may_lack_imported_result(work, home_failure)) {
-      failure = home_failure;
-    }
-  } else if (!home_failure.is_set() && !maintain_indexes()) {
+  // maintain_indexes may set `home_failure`.
+  if (!has_remote_operation_failed && !home_failure.is_set() && !maintain_indexes()) {
     return;
-  } else if (home_failure.is_set()) {
+  }
+  if (has_remote_operation_failed
+          ? home_failure.precedes(failure) && !may_lack_imported_result(work, home_failure)
+          : home_failure.is_set()) {
     failure = home_failure;
   }
   decide_outcome();
