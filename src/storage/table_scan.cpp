@@ -11,6 +11,8 @@ namespace {
 
 // Keeps a page within kMaxExaminedRowCount and kMaxResultsSize.
 constexpr std::size_t kMaxPageBytes = 4 * kMiB;
+// A row's long strings cost only if they are returned or are operands.
+constexpr std::size_t kBytesPerExaminedRow = 128;
 constexpr std::size_t kBeforeImageOverhead = 160;
 
 class TableScanImpl final : public TableScan {
@@ -95,7 +97,7 @@ class TableScanImpl final : public TableScan {
 
   void examine_stored_rows(const TableStore& table) {
     table.get_index().visit_rows(cursor_, [&](const Row& row) {
-      examined_bytes_ += get_logical_row_size(row.key_size, row.body_size);
+      examined_bytes_ += kBytesPerExaminedRow;
       if (before_images_.empty() ||
           !before_images_.contains(make_image_key(table, row.get_key()))) {
         examine_row(table, row.get_body(), row.version);
