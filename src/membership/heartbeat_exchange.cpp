@@ -52,8 +52,7 @@ TimePoint HeartbeatExchange::poll(TimePoint now) {
     quorum_time_ = std::max(quorum_time_, direct_quorum_time_);
   }
   if (is_due) {
-    last_probe_time_ = now;
-    next_probe_time_ = now + get_probe_interval(now);
+    next_probe_time_ = now + settings_.control_heartbeat_interval;
     ++interval_count_;
     const NodeSet targets = choose_periodic_targets(now);
     peers_.record_periodic_probes(targets);
@@ -106,10 +105,6 @@ void HeartbeatExchange::handle_probe(Member sender, Heartbeat& probe, TimePoint 
   reply.answered_probe = {sender.incarnation, probe.time};
   context_.transport.send(endpoint, reply);
 
-  if (peers_.get_view() && sender.node == peers_.get_view()->leader &&
-      last_probe_time_ <= now - settings_.control_heartbeat_interval * 15 / 16) {
-    next_probe_time_ = now;
-  }
   const bool needs_confirmation = sender.incarnation != peers_.get_peer(sender.node).incarnation &&
                                   std::exchange(links_[sender.node.value].probed_incarnation,
                                                 sender.incarnation) != sender.incarnation;
@@ -118,14 +113,6 @@ void HeartbeatExchange::handle_probe(Member sender, Heartbeat& probe, TimePoint 
     context_.transport.send(endpoint, make_heartbeat(now));
   }
   peers_.record_report(sender, probe, now);
-}
-
-// A follower normally probes when the leader's probe arrives, before its own timer fires. Its reply
-// and its probe then share a packet, which halves the leader's wake-ups.
-Duration HeartbeatExchange::get_probe_interval(TimePoint now) const {
-  const bool is_follower = peers_.get_view() && peers_.get_view()->leader != context_.self.node &&
-                           is_leader_working(now);
-  return settings_.control_heartbeat_interval * (is_follower ? 17 : 16) / 16;
 }
 
 // Relayed evidence is up to three intervals old without any fault.

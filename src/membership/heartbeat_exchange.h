@@ -41,7 +41,6 @@ class HeartbeatExchange {
 
   void handle_reply(Member sender, Heartbeat& reply, TimePoint now);
   void handle_probe(Member sender, Heartbeat& probe, TimePoint now);
-  [[nodiscard]] Duration get_probe_interval(TimePoint now) const;
   [[nodiscard]] bool is_quorum_evidence_stale(TimePoint now) const;
   [[nodiscard]] bool is_leader_working(TimePoint now) const;
   [[nodiscard]] bool has_fallback_turn() const;
@@ -56,7 +55,6 @@ class HeartbeatExchange {
   const MembershipSettings& settings_;
   PeerTable& peers_;
   std::optional<TimePoint> start_time_;
-  TimePoint last_probe_time_ = TimePoint::min();
   TimePoint next_probe_time_ = TimePoint::min();
   std::uint64_t sequence_ = 0;
   std::uint64_t interval_count_ = 0;
