@@ -24,10 +24,12 @@ struct Topology {
 
   friend bool operator==(const Topology&, const Topology&) = default;
 
-  [[nodiscard]] std::uint32_t get_node_count() const { return group_count * replica_count; }
+  [[nodiscard]] std::uint32_t get_node_count() const {
+    return std::uint32_t{group_count} * replica_count;
+  }
   // In a complete group, each worker is the primary of one partition.
   [[nodiscard]] std::uint32_t get_partitions_per_group() const {
-    return replica_count * worker_count;
+    return std::uint32_t{replica_count} * worker_count;
   }
   [[nodiscard]] std::uint32_t get_partition_count() const {
     return group_count * get_partitions_per_group();
