@@ -6,11 +6,11 @@
 namespace tessdb::bench {
 namespace {
 
-constexpr double kRatePerThread = 400'000;
+constexpr double kRatePerThread = 125'000;
 
 std::size_t choose_thread_count(const RunOptions& options) {
   // Many clients cannot batch, so each transaction costs several system calls.
-  const double rate_per_thread = options.client_count > 16 ? kRatePerThread / 16 : kRatePerThread;
+  const double rate_per_thread = options.client_count > 16 ? kRatePerThread / 8 : kRatePerThread;
   return std::min<std::size_t>(std::ceil(options.load.rate / rate_per_thread),
                                std::max<std::size_t>(get_core_count() / 4, 1));
 }

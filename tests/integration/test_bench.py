@@ -4,6 +4,7 @@ import pytest
 
 from harness.bench import (BackgroundLoad, load_workload, read_intervals, run_workload,
                            verify_database)
+from harness.programs import CommandError
 
 SHARES_BY_WORKLOAD = {
     "telco": {"route_call": 30, "get_profile": 14, "update_location": 10, "reserve_credit": 20,
@@ -80,3 +81,23 @@ def test_load_replaces_an_earlier_load(cluster):
     load_workload(cluster, 3000)
     load_workload(cluster, 500)
     assert verify_database(cluster)["telco"]["subscriber_count"] == "passed"
+
+
+def test_load_keeps_tables_that_it_did_not_create(cluster):
+    load_workload(cluster, 100)
+    cluster.run_command("table", "drop", "bench_dataset")
+    with pytest.raises(CommandError, match="table subscriber exists"):
+        load_workload(cluster, 100)
+
+
+def test_ledger_check_and_verify_detect_a_foreign_grant(cluster):
+    load_workload(cluster, 1000)
+    load = BackgroundLoad(cluster, 1000, "--warm-up", 0)
+
+    cluster.run_command("import", "call_session", "-", input=(
+        "imsi,session_id,granted,started_at\n310150000000007,1,5,2030-01-01T00:00:00Z\n"))
+
+    with pytest.raises(CommandError, match='"ledger_check":"failed"'):
+        load.stop()
+    with pytest.raises(CommandError, match="reserved of imsi 310150000000007 differs"):
+        verify_database(cluster)
