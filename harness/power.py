@@ -5,7 +5,9 @@ can be discarded.
 """
 
 import contextlib
+import ctypes
 import fcntl
+import functools
 import os
 import signal
 import struct
@@ -15,6 +17,7 @@ from pathlib import Path
 from harness.cluster import Cluster
 from harness.programs import run_program
 
+CLONE_NEWNS = 0x20000
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 IMAGE_BYTES = 512 * 2**20
@@ -24,10 +27,22 @@ def can_mount_images() -> bool:
     return os.geteuid() == 0 and run_program(["losetup", "--find"], check=False).returncode == 0
 
 
+@functools.cache
+def enter_mount_namespace() -> None:
+    """Hide later mounts from other processes, and have the kernel remove them at exit.
+
+    Otherwise a concurrent `ip netns exec` copies a mount and keeps its shut-down state alive.
+    """
+    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNS) != 0:
+        raise OSError(ctypes.get_errno(), "unshare(CLONE_NEWNS) failed")
+    run_program(["mount", "--make-rslave", "/"])
+
+
 class LoopDisk:
     """A new ext4 file system in a sparse image file, mounted at `mount_point`."""
 
     def __init__(self, mount_point: Path):
+        enter_mount_namespace()
         self.mount_point = mount_point
         self._image_path = mount_point.with_suffix(".img")
         mount_point.mkdir(exist_ok=True)
