@@ -142,6 +142,20 @@ Status Cluster::finish() {
     wait_for_client([&client = get_client(host)] { return client.is_idle(); });
   }
   TESSDB_RETURN_IF_ERROR(wait_until_healthy());
+  const ViewNumber view = monitor_.get_view().number;
+  Status status = run_final_checks();
+  // A view that was proposed during the faults can still be chosen, which interrupts a scan. A
+  // wrong answer stays in the history, so the second run cannot hide it.
+  const bool is_unanswered =
+      status.get_code() == ErrorCode::kAborted || status.get_code() == ErrorCode::kUnavailable;
+  if (!is_unanswered || monitor_.get_view().number == view) {
+    return status;
+  }
+  TESSDB_RETURN_IF_ERROR(wait_until_healthy());
+  return run_final_checks();
+}
+
+Status Cluster::run_final_checks() {
   spdlog::info("the final checks start");
   TESSDB_RETURN_IF_ERROR(write_all_keys());
   const NodeId verifier = add_client(kVerifierOptions);
@@ -254,9 +268,13 @@ Status Cluster::check_replicas(NodeId verifier) {
   wait_for_client([&] { return result.has_value(); });
   TESSDB_ASSIGN_OR_RETURN(comparisons, *result);
   for (const ReplicaComparison& comparison : comparisons) {
-    if (!comparison.is_identical || comparison.nodes.size() != get_topology().replica_count) {
-      return make_error(ErrorCode::kCorruption, "the {} compared replicas of partition {} differ",
-                        comparison.nodes.size(), comparison.partition);
+    if (!comparison.is_identical) {
+      return make_error(ErrorCode::kCorruption, "the replicas of partition {} differ",
+                        comparison.partition);
+    }
+    if (comparison.nodes.size() != get_topology().replica_count) {
+      return make_error(ErrorCode::kUnavailable, "liveness: partition {} has {} live replicas",
+                        comparison.partition, comparison.nodes.size());
     }
   }
   return {};

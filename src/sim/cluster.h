@@ -81,6 +81,7 @@ class Cluster {
   // Aborts the program if a call on a client does not complete long after its timeout.
   void wait_for_client(const std::function<bool()>& condition);
 
+  Status run_final_checks();
   Status wait_until_quiescent();
   Status check_replicas(NodeId verifier);
   Status check_history(NodeId verifier);

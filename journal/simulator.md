@@ -1,0 +1,64 @@
+# The simulator and the history checker
+
+All times were measured on a 32-core machine that other builds and benchmarks were using, so they are noisy.
+
+## Problem
+
+The parts of the design were checked in separate models. Their composition, and the code, were not. The goal was
+one million runs of the real code with combined faults, at about 100 ms of CPU each.
+
+## Decisions
+
+**Disk threads run on fibers.** A disk actor makes blocking calls, and power must be able to fail between any
+two of them. Two alternatives were considered and not built. Failing the Nth call cannot model a stall. Stamping
+each call with a future completion time lets one thread see another's future files. With Boost.Context a call
+suspends its thread, and a crash resumes it with errors until it returns.
+
+**The database records its own version order.** A search over serial orders is exponential, and unknown outcomes
+and lost epochs widen it. Each write instead inserts a ledger row with the key's sequence number, so the check is
+a replay and one cycle search. Reads deliberately need not return that number: reading it would make them
+conflict with every pending write, and hide bugs in the column-level conflict rule. The price is that a read
+is matched with a range of versions.
+
+**A low mean load, with a burst before each fault.** A run has about 700 operations and 53,000 events. In 12,000
+seeds, 9,683 still had a coordinator takeover with a pending decision, 6,455 a cluster recovery, 6,418 a copy and
+2,165 a promotion from a witness.
+
+**One child process for each seed.** An abort then fails one seed, and no state passes between seeds. A seed
+costs 105 to 118 ms. The profile is flat: 20% in libc (mostly the allocator), 11% in the kernel and 4% in the
+event queue. It was not optimized further.
+
+## Bugs found
+
+| Component | Frequency | Bug |
+|---|---|---|
+| Replication | 62 of 6,000 seeds | A copy sent log records before its first piece. That piece showed the state at the start LSN, and installing it erased those records. |
+| Replication | 25 of 6,000 seeds, with the next | A repeated request started a dropped stream again under the same ID, and the follower joined the beginning of one stream to the rest of the other. |
+| Replication | | Stream IDs restarted at 1 in each incarnation, so a restarted node accepted frames for its predecessor. |
+| Membership | 11 of 2,000 seeds | The arbitrator reached both sides of a split along group boundaries and relayed its evidence of a quorum, so neither side refused requests within 3 s. |
+| Replication | 1 of 15,000 seeds | A promoted node had discarded log records that its witness lacked, because it knew a higher commit LSN than the primary that started the witness's log. The node aborted. |
+| Durability | 1 of 15,000 seeds | The watermark passed a lagging disk on the stale report of a dead peer. That peer's disk was damaged, so no disk could restore the restart epoch. |
+| Durability | 1 of 15,000 seeds | A node whose log had failed still reported a complete disk while the watermark was about to pass it. |
+
+Before the first three were fixed, 5 further seeds of those 6,000 ended with different replicas and no abort. Most of the
+others were caught by release-build assertions, before any client saw a wrong answer.
+
+Scripted case 3 showed a weakness that breaks no promise: after a split, the winning side excluded the
+unreachable nodes in two views, and so needed the arbitrator twice.
+
+## Wrong guesses
+
+- **Random partitions test the arbitrator.** The `double_grant` mutant failed only 1 of 400 seeds, because the
+  arbitrator learns the chosen view a round trip after its grant. With a fault that cuts it off at the grant,
+  36 of 300 seeds fail. The other mutants fail in 81 of 400 (`early_reply`), 63 of 400 (`unconfirmed_read`) and
+  110 of 119 seeds (`missing_sync`).
+- **A read's epoch covers every earlier write of its key.** One of 12,000 seeds disproved it: a read of a key's items
+  passed a prepared change of its balance, which is correct. The rule now counts only the writes of what was read.
+- **A duplicate alias concerns a transaction's first written key.** It concerns the key whose alias is set. The
+  checker reported false violations.
+- **A healthy cluster has no view change ahead.** In 1 of 30,000 seeds, a proposal from the time of a split was
+  chosen 350 ms after the heal and interrupted the final scan. The final checks now run a second time if they
+  got no answer and the view changed meanwhile.
+- **A 2 KiB log limit is a harder test of copying** (case 15). A limit below the size of one log chunk or one window
+  restarts the copy, and a window below the write rate times the round trip never admits the learner. The test
+  uses a 16 KiB limit and a 4 KiB window.
