@@ -1,7 +1,7 @@
 # Failure detection and the reaction to a pause
 
 All figures are from a 32-core machine that ran other heavy work (load average 20 to 80), so p99 was
-7 to 10 ms even without a fault. They rank the options; they are not results for the reference setup.
+rarely below 7 ms. They rank the options; they are not results for the reference setup.
 
 ## Waiting, excluding and suspending
 
@@ -36,7 +36,7 @@ the last 30 s. The longest gap would let one pause slow the detection of the nex
 The upper bound was 200 ms at first. On the saturated machine the suspensions of a 300 ms pause then
 lasted only 220 to 270 ms, so detection alone approached the 100 ms target. The bound is now 75 ms,
 because a false suspension costs little. With it, 24 nodes confined to 2 cores at 5,000 tx/s for 45 s
-had no error, a p99 of 44 ms, a maximum of 103 ms and five view changes, all within half a second.
+had no error, a p99 of 44 ms, a maximum of 103 ms and five view changes, all within 0.6 s.
 
 ## A killed process closes its sockets late
 

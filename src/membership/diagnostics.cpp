@@ -6,9 +6,7 @@ namespace tessdb {
 
 std::string describe_processes(const std::vector<NodeId>& nodes) {
   std::vector<std::string> names(nodes.size());
-  std::ranges::transform(nodes, names.begin(), [](NodeId node) {
-    return node == kArbitratorId ? "the arbitrator" : fmt::format("node {}", node);
-  });
+  std::ranges::transform(nodes, names.begin(), get_process_name);
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
