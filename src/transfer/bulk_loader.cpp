@@ -12,8 +12,8 @@ namespace tessdb::transfer {
 namespace {
 
 constexpr std::size_t kQueuesPerPartition = 2;
-constexpr std::size_t kMaxBatchRowCount = 256;
-constexpr std::size_t kMaxBatchSize = 256 * kKiB;
+constexpr std::size_t kMaxBatchRowCount = 512;
+constexpr std::size_t kMaxBatchSize = kMiB;
 constexpr std::size_t kSealedBatchesPerQueue = 2;  // On average.
 // A cluster refuses low-priority writes while it is busy or its disks lag.
 constexpr Duration kRefusalTimeout = 120s;
