@@ -40,7 +40,6 @@ PreparedTransaction make_transaction(bool names_home) {
 void run_transfers(benchmark::State& state, Traffic traffic) {
   ClusterOptions options;
   options.config.topology.group_count = 12;
-  options.config.transaction.prepare_home_in_parallel = state.range(2) != 0;
   Cluster cluster(options);
   TESSDB_CHECK(cluster.start().is_ok());
   Simulation& simulation = cluster.get_simulation();
@@ -84,8 +83,8 @@ void run_transfers(benchmark::State& state, Traffic traffic) {
 }
 
 void add_variants(benchmark::internal::Benchmark* benchmark) {
-  benchmark->ArgNames({"round_trip_us", "names_home", "parallel"})
-      ->ArgsProduct({{200, 1200}, {0, 1}, {0, 1}})
+  benchmark->ArgNames({"round_trip_us", "names_home"})
+      ->ArgsProduct({{200, 1200}, {0, 1}})
       ->Iterations(1);
 }
 

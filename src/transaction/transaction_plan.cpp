@@ -50,13 +50,9 @@ Status TransactionPlan::bind_request(const PrimaryPartition& home) {
                       request_.read_set.size());
   }
   const auto unique_end = std::unique(participants_.begin(), participants_.end());
-  is_home_parallel_ = home.environment.settings.prepare_home_in_parallel && request_.identity &&
-                      compiled_program_ && unique_end - participants_.begin() > 1 &&
-                      !imports_results(bound_program_);
-  participants_.erase(is_home_parallel_ ? unique_end
-                                        : std::remove(participants_.begin(), unique_end,
-                                                      last_participant_.value_or(home_)),
-                      participants_.end());
+  participants_.erase(
+      std::remove(participants_.begin(), unique_end, last_participant_.value_or(home_)),
+      participants_.end());
   return {};
 }
 

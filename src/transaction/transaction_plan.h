@@ -27,7 +27,7 @@ class TransactionPlan {
   [[nodiscard]] const Status& get_catalog_status() const { return catalog_status_; }
   // Returns true if the coordinator evaluates the work of `partition` itself, without locks.
   [[nodiscard]] bool is_local(PartitionId partition) const {
-    return partition == home_ && !last_participant_ && !is_home_parallel_;
+    return partition == home_ && !last_participant_;
   }
   // Returns the partitions that are sent their operations first, in parallel.
   [[nodiscard]] std::span<const PartitionId> get_participants() const {
@@ -60,7 +60,6 @@ class TransactionPlan {
   Status catalog_status_;
   absl::InlinedVector<PartitionId, 4> participants_;
   std::optional<PartitionId> last_participant_;
-  bool is_home_parallel_ = false;
 };
 
 // Checks that the request's mode allows `program`, and binds the request's parameters and hints.

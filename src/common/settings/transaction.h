@@ -22,9 +22,6 @@ struct TransactionSettings {
   std::size_t pending_reply_bytes = 32 * kMiB;
   std::uint32_t max_lock_waiters = 4096;
 
-  // An experiment that locks the home's rows like those of any participant. It is off because a hot
-  // home row then commits once for each three round trips. See journal/home_last.md.
-  bool prepare_home_in_parallel = false;
   Duration retry_backoff = 200us;
   Duration resolve_interval = 5ms;
   Duration stall_timeout = 10ms;
@@ -60,8 +57,6 @@ struct TransactionSettings {
           "Replies of a partition that wait for replication or durability");
     visit("max_lock_waiters", max_lock_waiters,
           "Transactions that wait for one key; 1/64 as many may wait to prepare it");
-    visit("prepare_home_in_parallel", prepare_home_in_parallel,
-          "Prepare the home together with the other participants");
     visit("retry_backoff", retry_backoff,
           "First delay before a transaction that lost a lock conflict runs again");
     visit("resolve_interval", resolve_interval,
