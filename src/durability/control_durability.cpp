@@ -9,6 +9,10 @@ constexpr const char* kStopReason = "the cluster is stopping";
 // Each epoch message supersedes the earlier ones, so a peer that does not read is sent no more.
 constexpr std::size_t kMaxQueuedBytes = 16 * kKiB;
 
+// An epoch is durable this many announcements after its own, if no report is late.
+constexpr std::uint64_t kPipelineDepth = 3;
+constexpr int kIdleIntervalFactor = 2;
+
 bool contains_node(const std::vector<NodeId>& nodes, NodeId node) {
   return std::find(nodes.begin(), nodes.end(), node) != nodes.end();
 }
@@ -59,7 +63,7 @@ TimePoint ControlDurability::poll(TimePoint now) {
   if (!has_view()) {
     return kNever;
   }
-  if (leader_ && now >= next_announcement_time_) {
+  if (leader_ && now >= get_next_announcement_time()) {
     announce_epoch(*leader_, now);
   }
   sync_watermark(now);
@@ -67,7 +71,8 @@ TimePoint ControlDurability::poll(TimePoint now) {
   update_workers();
   lag_meter_.record_epochs(known_.announced, known_.durable, now);
   is_exiting_ = now >= exit_time_;
-  return std::min(leader_ ? next_announcement_time_ : kNever, is_exiting_ ? kNever : exit_time_);
+  return std::min(leader_ ? get_next_announcement_time() : kNever,
+                  is_exiting_ ? kNever : exit_time_);
 }
 
 void ControlDurability::install_view(const View& view, TimePoint now) {
@@ -82,7 +87,7 @@ void ControlDurability::install_view(const View& view, TimePoint now) {
     leader_->handle_view_change();
   } else {
     leader_.emplace(view_, settings_.disk_timeout);
-    next_announcement_time_ = now;
+    announcement_time_ = now - kIdleIntervalFactor * settings_.epoch_interval;
   }
 }
 
@@ -129,6 +134,7 @@ void ControlDurability::handle_announcement(EpochAnnouncement announcement, Time
 
 void ControlDurability::handle_report(Member sender, EpochReport report, TimePoint now) {
   known_.announced = std::max(known_.announced, report.announced);
+  last_write_epoch_ = std::max(last_write_epoch_, report.last_write_epoch);
   enter_stop_phase(report.stop_phase, now);
   if (leader_) {
     leader_->record_report(sender, std::move(report));
@@ -158,8 +164,16 @@ void ControlDurability::enter_stop_phase(StopPhase phase, TimePoint now) {
   known_.stop_phase = std::clamp(phase, known_.stop_phase, StopPhase::kStopped);
 }
 
+// Epochs are most of the CPU cost of an idle cluster, so they are longer while nothing awaits them.
+TimePoint ControlDurability::get_next_announcement_time() const {
+  const bool is_idle =
+      known_.stop_phase == StopPhase::kRunning && last_write_epoch_ <= known_.durable &&
+      known_.announced <= Epoch{known_.durable.generation, known_.durable.number + kPipelineDepth};
+  return announcement_time_ + (is_idle ? kIdleIntervalFactor : 1) * settings_.epoch_interval;
+}
+
 void ControlDurability::announce_epoch(EpochLeader& leader, TimePoint now) {
-  next_announcement_time_ = now + settings_.epoch_interval;
+  announcement_time_ = now;
   EpochAnnouncement announcement = leader.make_announcement(known_, now);
   for (std::uint32_t index = 1; index <= view_.topology.get_node_count(); ++index) {
     if (const NodeId node{static_cast<std::uint16_t>(index)}; node != context_.self.node) {
@@ -199,12 +213,13 @@ void ControlDurability::send_report(TimePoint now) {
   EpochReport report{.term = view_.get_group(context_.self.node).term,
                      .announced = known_.announced,
                      .closed = disk_.closed_epoch,
+                     .last_write_epoch = disk_.last_write_epoch,
                      .disk = disk_.summary.value_or(DiskSummary{}),
                      .has_disk_failure = disk_.has_error || is_stalled,
                      .stop_phase = known_.stop_phase,
                      .is_fenced = fenced_worker_count_ == view_.topology.worker_count};
   if (leader_) {
-    leader_->record_report({context_.self.node, context_.incarnation}, std::move(report));
+    handle_report({context_.self.node, context_.incarnation}, std::move(report), now);
   } else {
     send_to_peer(view_.leader, report);
   }

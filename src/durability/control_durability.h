@@ -51,6 +51,7 @@ class ControlDurability final : public Actor {
   void handle_fence_echo(const StopFence& echo);
   void enter_stop_phase(StopPhase phase, TimePoint now);
 
+  [[nodiscard]] TimePoint get_next_announcement_time() const;
   void announce_epoch(EpochLeader& leader, TimePoint now);
   [[nodiscard]] bool is_syncing_watermark() const;
   void sync_watermark(TimePoint now);
@@ -65,7 +66,8 @@ class ControlDurability final : public Actor {
   const DurabilitySettings& settings_;
   View view_;
   std::optional<EpochLeader> leader_;  // Set while this node is the leader.
-  TimePoint next_announcement_time_;
+  TimePoint announcement_time_;
+  Epoch last_write_epoch_;  // The highest one reported to this node.
 
   EpochAnnouncement known_;  // The newest of everything that this node has heard.
   EpochUpdate worker_update_;

@@ -34,12 +34,26 @@ TEST(EpochTrafficTest, GrowsLinearlyWithTheNodeCount) {
 }
 
 TEST_F(ControlDurabilityTest, AnEpochIsDurableAfterThreeIntervalsAndOneLogSyncEach) {
-  const EpochUpdate epochs = get_control().get_epochs();
-  EXPECT_EQ(epochs.announced.number - epochs.durable.number, 3);
-  EXPECT_NEAR(get_metric(R"(durable_delay_milliseconds_bucket{le="130"})"), epochs.durable.number,
-              2);
-  EXPECT_LE(get_metric("log_syncs_total"), epochs.announced.number);
+  for (int key = 0; key < 100; ++key) {
+    get_partition(0, {3}).write_row(key, "value");
+    run_for(10ms);
+  }
+  EXPECT_GE(get_metric(R"(durable_delay_milliseconds_bucket{le="130"})"), 20);
+  EXPECT_LE(get_metric("log_syncs_total"), get_control().get_epochs().announced.number);
   EXPECT_TRUE(get_control({3}).is_durable_replica({2}));
+}
+
+TEST_F(ControlDurabilityTest, AnIdleClusterHasLongEpochsUntilTheNextWrite) {
+  const Epoch idle_epoch = get_control().get_epochs().announced;
+  run_for(800ms);
+  EXPECT_NEAR(get_control().get_epochs().announced.number - idle_epoch.number, 10, 1);
+  for (int key = 0; key < 10; ++key) {
+    get_partition(0, {3}).write_row(key, "value");
+    const Epoch commit_epoch = get_partition(0, {3}).state.get_epoch();
+    run_for(165ms);
+    EXPECT_GE(get_durable_epoch(), commit_epoch);
+    run_for(400ms + key * 8ms);
+  }
 }
 
 TEST_F(ControlDurabilityTest, ANewLeaderContinuesTheEpochs) {

@@ -53,6 +53,7 @@ struct DiskReport {
   std::uint64_t synced_request_number = 0;
   std::optional<DiskSummary> summary;  // Absent until the directory has been read.
   Epoch closed_epoch;
+  Epoch last_write_epoch;  // See EpochReport.
   bool has_error = false;
 
   friend bool operator==(const DiskReport&, const DiskReport&) = default;

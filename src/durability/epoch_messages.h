@@ -38,7 +38,8 @@ struct EpochReport {
   static constexpr MessageType kType = make_message_type(MessageFamily::kDurability, 1);
   Term term;  // Of the sender's group, in the sender's view.
   Epoch announced;
-  Epoch closed;  // Closed and synced in every partition of the sender.
+  Epoch closed;            // Closed and synced in every partition of the sender.
+  Epoch last_write_epoch;  // The first epoch that a partition closed after the last write.
   DiskSummary disk;
   bool has_disk_failure = false;
   StopPhase stop_phase = StopPhase::kRunning;

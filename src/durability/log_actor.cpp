@@ -50,12 +50,17 @@ void LogActor::queue_entry(const AppendEntry& request, ByteView payload, TimePoi
   pending_entries_.push_back(
       {entry.partition, entry.records.bytes.size(), now, std::string(decoder.get_remainder())});
   pending_bytes_ += entry.records.bytes.size();
-  if (entry.closed_epoch != Epoch{}) {
-    inputs_[entry.partition].closed_epoch = entry.closed_epoch;
-    first_closed_epochs_.try_emplace(request.attributes.closed_term, entry.closed_epoch);
-  }
+  PartitionInput& input = inputs_[entry.partition];
   if (request.attributes.has_state_records) {
+    input.has_unclosed_writes = true;
     scheduler_.record_write(entry.partition);
+  }
+  if (entry.closed_epoch != Epoch{}) {
+    input.closed_epoch = entry.closed_epoch;
+    first_closed_epochs_.try_emplace(request.attributes.closed_term, entry.closed_epoch);
+    if (std::exchange(input.has_unclosed_writes, false)) {
+      last_write_epoch_ = std::max(last_write_epoch_, entry.closed_epoch);
+    }
   }
 }
 
@@ -195,6 +200,7 @@ void LogActor::record_disk_status(const Status& status, TimePoint now) {
 
 void LogActor::send_report() {
   DiskReport report{.synced_request_number = synced_request_number_,
+                    .last_write_epoch = last_write_epoch_,
                     .has_error = retry_time_.has_value()};
   if (directory_) {
     report.summary = directory_->summarize();

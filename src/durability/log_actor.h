@@ -25,6 +25,7 @@ class LogActor final : public Actor {
   };
   struct PartitionInput {
     Epoch closed_epoch;  // Includes pending entries.
+    bool has_unclosed_writes = false;
     BacklogReleaser backlog;
   };
 
@@ -57,6 +58,7 @@ class LogActor final : public Actor {
   // The first epoch closed in each term that the watermark does not cover yet.
   std::map<Term, Epoch> first_closed_epochs_;
 
+  Epoch last_write_epoch_;
   std::uint64_t synced_request_number_ = 0;
   std::optional<TimePoint> retry_time_;  // Set while the last disk operation has failed.
   DiskReport last_report_;

@@ -29,7 +29,7 @@ struct DurabilitySettings {
   template <typename Visitor>
   void visit_fields(Visitor&& visit) {
     visit("epoch_interval", epoch_interval,
-          "Length of an epoch; a commit is reported durable within about three");
+          "Length of an epoch, doubled while idle; a commit is durable within about three");
     visit("disk_timeout", disk_timeout,
           "Time for which a disk may stall, or lag behind a peer's, before it is unhealthy");
     visit("disk_retry_interval", disk_retry_interval, "Time between attempts after a disk error");
