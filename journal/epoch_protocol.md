@@ -1,0 +1,45 @@
+# The epoch protocol
+
+Goal: at most 200 ms from acknowledgement to "durable", linear traffic, and under 5% of a core for an
+idle node. All figures come from a 32-core machine that other builds and tests kept at a load
+average of 35 to 130, and from one run each.
+
+## One message each way per epoch
+
+Sending the new epoch, the watermark and the durable epoch as soon as each is known takes three
+broadcasts and two reports per epoch. Pipelining them on one 40 ms tick takes one of each and 120 ms.
+Only the pipelined form was built. The unit test measures 120 ms in simulated time. The one run at
+250,000 tx/s on 24 nodes had a load average near 100 and overloaded the cluster (request p99 2.6 s):
+46% of its epochs were durable within 200 ms, and all within 1 s. It says nothing about the target.
+
+## Idle cost
+
+Percent of a core, 24 idle nodes:
+
+| | Leader: control, worker, log | Other node: control, worker, log |
+|---|---|---|
+| 40 ms epochs (load average 130) | 4.3, 1.7, 1.4 | 0.7, 1.5, 1.1 |
+| 80 ms epochs while idle (load average 36) | 4.0, 1.8, 0.6 | 0.7, 1.7, 0.7 |
+
+The guess was that epochs dominate the leader's control thread, so that doubling the interval would
+halve it. Only the log thread halved, although the different loads blur the comparison. The change
+stays because it also halves the idle log. The leader still misses 5%; heartbeats are the next
+thing to profile.
+
+## A quorum does not know the durable epoch
+
+The design restarts from the highest watermark on any responding disk. Counterexample, found by
+reasoning: A alone reports D durable, B is admitted before it has synced D, A fails, and power fails.
+B and the arbitrator form a quorum and would restart below D. The watermark file now stores the term
+of a close record that the watermark covers, the view stores when each node became live, and
+recovery waits for a disk whose watermark postdates its admission, or for a whole group.
+
+## Passing an unhealthy disk
+
+If the watermark waits for a stalled disk, a peer that joined by copy never restores the watermark,
+never counts for P2, and so the stalled node is never failed. The first fix left unhealthy disks out
+of the watermark unconditionally. The simulator broke it in 2 of 15,000 seeds: the leader advanced on
+the last report of a peer whose disk had just been destroyed, and no disk restored the restart epoch.
+Now the peer must have reported after the disk was listed as unhealthy, and an unhealthy disk stops
+counting for P2 at once. Falling back to a lower restart epoch was rejected: with one rolled-back
+disk it could fall below the durable epoch.
