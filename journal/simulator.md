@@ -37,6 +37,7 @@ event queue. It was not optimized further.
 | Replication | | Stream IDs restarted at 1 in each incarnation, so a restarted node accepted frames for its predecessor. |
 | Membership | 11 of 2,000 seeds | The arbitrator reached both sides of a split along group boundaries and relayed its evidence of a quorum, so neither side refused requests within 3 s. |
 | Replication | 1 of 15,000 seeds | A promoted node had discarded log records that its witness lacked, because it knew a higher commit LSN than the primary that started the witness's log. The node aborted. |
+| Replication | 1 of 30,000 seeds | A learner became required while it still lacked a committed record. The uncommitted log then outgrew its limit, the primary discarded that record, and it aborted when the learner asked for it. |
 | Durability | 1 of 15,000 seeds | The watermark passed a lagging disk on the stale report of a dead peer. That peer's disk was damaged, so no disk could restore the restart epoch. |
 | Durability | 1 of 15,000 seeds | A node whose log had failed still reported a complete disk while the watermark was about to pass it. |
 
@@ -59,6 +60,6 @@ unreachable nodes in two views, and so needed the arbitrator twice.
 - **A healthy cluster has no view change ahead.** In 1 of 30,000 seeds, a proposal from the time of a split was
   chosen 350 ms after the heal and interrupted the final scan. The final checks now run a second time if they
   got no answer and the view changed meanwhile.
-- **A 2 KiB log limit is a harder test of copying** (case 15). A limit below the size of one log chunk or one window
-  restarts the copy, and a window below the write rate times the round trip never admits the learner. The test
+- **A 2 KiB log limit is a harder test of copying** (case 15). With that limit and a 16 KiB window the copy
+  restarted. With a 2 KiB window and a 5 ms round trip the learner was not admitted within 15 s. The test
   uses a 16 KiB limit and a 4 KiB window.

@@ -121,11 +121,12 @@ TimePoint PartitionReplica::poll(TimePoint now) {
 }
 
 void PartitionReplica::trim_log() {
-  const Lsn commit_lsn = log_.get_commit_lsn();
-  log_.trim(context_.settings.catch_up_log_bytes, commit_lsn);
+  const auto get_limit = [this](bool is_required_only) {
+    return primary_ ? primary_->get_trim_limit(is_required_only) : log_.get_commit_lsn();
+  };
+  log_.trim(context_.settings.catch_up_log_bytes, get_limit(/*is_required_only=*/true));
   if (catch_up_lsn_ != log_.get_buffer().get_base().lsn) {
-    log_.trim(context_.settings.retained_log_bytes,
-              primary_ ? primary_->get_trim_limit() : commit_lsn);
+    log_.trim(context_.settings.retained_log_bytes, get_limit(/*is_required_only=*/false));
   }
 }
 

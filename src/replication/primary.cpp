@@ -249,10 +249,12 @@ bool Primary::advance_commit(TimePoint now) {
   return true;
 }
 
-Lsn Primary::get_trim_limit() const {
+Lsn Primary::get_trim_limit(bool is_required_only) const {
   Lsn limit = log_.get_commit_lsn();
   for (const auto& stream : streams_) {
-    limit = std::min(limit, stream->get_acked_lsn());
+    if (!is_required_only || is_required(stream->get_follower())) {
+      limit = std::min(limit, stream->get_acked_lsn());
+    }
   }
   return limit;
 }

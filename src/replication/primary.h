@@ -25,8 +25,8 @@ class Primary final : public PrimaryLog {
   void handle_link_failure(NodeId node, TimePoint now);
   TimePoint poll(TimePoint now);
 
-  // Returns the last LSN that no stream needs any more.
-  [[nodiscard]] Lsn get_trim_limit() const;
+  // Returns the last LSN that no stream, or no stream of a required follower, needs any more.
+  [[nodiscard]] Lsn get_trim_limit(bool is_required_only) const;
   void add_to_report(WorkerReport& report) const;
 
   LogPosition append_record(RecordType type, ByteView payload) override;

@@ -292,5 +292,28 @@ TEST_F(ReplicationServiceTest, ReadyLearnerIsRequiredUntilTheTermChanges) {
   EXPECT_TRUE(wait_for_barrier(kNodeA, barrier));
 }
 
+TEST_F(ReplicationServiceTest, PrimaryKeepsTheCommittedRecordsThatARequiredLearnerLacks) {
+  bool has_written = false;
+  simulation_.add_observer([&](const sim::FrameEvent& event) {
+    // This record commits just before the acknowledgement of the term start makes B required.
+    const auto batch = event.decode_as<LogBatch>();
+    if (batch && batch->header.partition == kPartition && !std::exchange(has_written, true)) {
+      write_row(kNodeA, 1, 0);
+      simulation_.get_network().block_direction(kNodeA, kNodeB);
+    }
+  });
+  keep_only(kNodeA);
+  install_next_view({kNodeA, kNodeB});
+  for (int value = 1; value < 1000; ++value) {
+    write_row(kNodeA, 1, value);
+  }
+  const Barrier barrier = get_log(kNodeA).request_barrier();
+  run_for(6s);
+  ASSERT_FALSE(wait_for_barrier(kNodeA, barrier));
+  simulation_.get_network().heal_partitions();
+  run_for(1s);
+  EXPECT_TRUE(wait_for_barrier(kNodeA, barrier));
+}
+
 }  // namespace
 }  // namespace tessdb
