@@ -304,9 +304,8 @@ TEST_F(ReplicationServiceTest, PrimaryKeepsTheCommittedRecordsThatARequiredLearn
   });
   keep_only(kNodeA);
   install_next_view({kNodeA, kNodeB});
-  for (int value = 1; value < 1000; ++value) {
-    write_row(kNodeA, 1, value);
-  }
+  // It exceeds catch_up_log_bytes, and shares no chunk with the committed records.
+  get_log(kNodeA).append_record(RecordType::kEpochClose, std::string(100 * kKiB, 'x'));
   const Barrier barrier = get_log(kNodeA).request_barrier();
   run_for(6s);
   ASSERT_FALSE(wait_for_barrier(kNodeA, barrier));
