@@ -34,6 +34,11 @@ B and the arbitrator form a quorum and would restart below D. The watermark file
 of a close record that the watermark covers, the view stores when each node became live, and
 recovery waits for a disk whose watermark postdates its admission, or for a whole group.
 
+The simulator found the rule's cost (`--seed 40057 --faults crash,damage,disk,power,stop` at 75d4432):
+in one group of three, the last live node was admitted 20 ms before it crashed and another node had
+lost its watermark file, so recovery waits although the third disk knows the durable epoch. Proving
+that needs the live sets of earlier views, which a view does not keep. This is not fixed.
+
 ## Passing an unhealthy disk
 
 If the watermark waits for a stalled disk, a peer that joined by copy never restores the watermark,
