@@ -21,7 +21,7 @@ The cost is one copy of each committed record and checkpoint piece into a mailbo
 
 ## Codec
 
-DESIGN.md suggests Protocol Buffers or FlatBuffers for control messages, which implies a second, manual
+The design suggested Protocol Buffers or FlatBuffers for control messages, which implies a second, manual
 format for the hot path. Boost.PFR enumerates the fields of a plain struct, so one template encodes
 every message, record and file header, decodes byte strings without copying, and needs no generator.
 What is lost is optional-field evolution: a change of a message needs a new `kProtocolVersion`, and a

@@ -2,7 +2,7 @@
 
 ## Problem
 
-DESIGN.md fences a deposed primary by requiring acknowledgements "in the current term". The literal
+The design fences a deposed primary by requiring acknowledgements "in the current term". The literal
 implementation puts the term into each batch and resynchronizes every follower at each view change. That
 restarts a 10 GB copy whenever another learner is admitted, and adds a round trip to every failover.
 

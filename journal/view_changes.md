@@ -2,7 +2,7 @@
 
 ## Problem
 
-A view change must take a few milliseconds, also when the leader is the victim, while steady-state
+A view change must take a few milliseconds, also when the leader itself fails, while steady-state
 control traffic stays linear up to 144 nodes. A proposer that starts cold has to open and
 authenticate a connection to every voter first.
 

@@ -20,7 +20,7 @@
  * variant STALE_READINESS: a learner that was ready in an earlier term is admitted.
  */
 
-#define NODE_COUNT 4
+#define CLUSTER_SIZE 4
 #ifndef MAX_TERM
 #define MAX_TERM 4
 #endif
@@ -45,8 +45,8 @@ bool is_promoting;
 
 /* The nodes. `required` is the ack set and the ready learner, or 0 unless the node is a primary. */
 byte intact = 15;
-byte installed_term[NODE_COUNT] = 1;
-byte records[NODE_COUNT];
+byte installed_term[CLUSTER_SIZE] = 1;
+byte records[CLUSTER_SIZE];
 byte required[2];
 byte confirmed_by[2];
 byte trimmed_records[2];
@@ -187,7 +187,7 @@ inline check_quorum_survives() {
          ((survivors & ack_set) && (survivors & other_ack_set)))
 }
 
-active [NODE_COUNT] proctype run_node() {
+active [CLUSTER_SIZE] proctype run_node() {
   byte node = _pid;
   do
   :: atomic { term < MAX_TERM -> change_view(); check_quorum_survives() }

@@ -5,9 +5,9 @@
 namespace tessdb {
 namespace {
 
-class ControlDurabilityTest : public testing::Test, protected TestCluster {
+class ControlDurabilityTest : public testing::Test, protected DurabilityTestCluster {
  protected:
-  ControlDurabilityTest() : TestCluster(2, {}) {
+  ControlDurabilityTest() : DurabilityTestCluster(2, {}) {
     start_nodes();
     run_for(1s);
   }
@@ -16,7 +16,7 @@ class ControlDurabilityTest : public testing::Test, protected TestCluster {
 };
 
 std::size_t measure_network_bytes(std::uint16_t group_count) {
-  TestCluster cluster(group_count, {});
+  DurabilityTestCluster cluster(group_count, {});
   cluster.start_nodes();
   cluster.run_for(500ms);
   std::size_t byte_count = 0;

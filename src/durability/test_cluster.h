@@ -133,9 +133,10 @@ class TestWorker final : public Actor {
   Epoch announced_;
 };
 
-class TestCluster {
+class DurabilityTestCluster {
  public:
-  TestCluster(std::uint16_t group_count, const DurabilitySettings& settings, std::uint64_t seed = 1)
+  DurabilityTestCluster(std::uint16_t group_count, const DurabilitySettings& settings,
+                        std::uint64_t seed = 1)
       : view(make_test_view(group_count)),
         simulation({.topology = view.topology, .durability = settings}, seed) {
     spdlog::set_level(spdlog::level::off);

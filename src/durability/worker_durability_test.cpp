@@ -16,9 +16,9 @@ constexpr DurabilitySettings kSettings{.log_segment_bytes = 32 * kKiB,
                                        .disk_backlog_bytes = 64 * kKiB,
                                        .restore_window_bytes = 4 * kKiB};
 
-class WorkerDurabilityTest : public testing::Test, protected TestCluster {
+class WorkerDurabilityTest : public testing::Test, protected DurabilityTestCluster {
  protected:
-  WorkerDurabilityTest() : TestCluster(1, kSettings) {
+  WorkerDurabilityTest() : DurabilityTestCluster(1, kSettings) {
     view.groups[0].live.pop_back();
     start_nodes();
     wait_for_restore();

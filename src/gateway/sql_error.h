@@ -44,7 +44,6 @@ inline constexpr std::string_view kSyntaxError = "42601";
 inline constexpr std::string_view kDuplicateColumn = "42701";
 inline constexpr std::string_view kAmbiguousColumn = "42702";
 inline constexpr std::string_view kUndefinedColumn = "42703";
-inline constexpr std::string_view kUndefinedObject = "42704";
 inline constexpr std::string_view kAmbiguousFunction = "42725";
 inline constexpr std::string_view kGroupingError = "42803";
 inline constexpr std::string_view kDatatypeMismatch = "42804";

@@ -183,7 +183,9 @@ PreparedTransaction SqlTransaction::prepare_program(const Selection& selection,
 }
 
 TransactionResult SqlTransaction::submit_steps(const Selection& selection, Mode mode) {
-  const PreparedTransaction program = selection.empty() ? PreparedTransaction() : prepare_program(selection, choose_home(selection, mode));
+  const PreparedTransaction program =
+      selection.empty() ? PreparedTransaction()
+                        : prepare_program(selection, choose_home(selection, mode));
   std::vector<ValueView> parameters;
   bool has_write = id_.has_value();
   for (const SelectedStep& selected : selection) {

@@ -26,7 +26,7 @@ class DurationMean {
 };
 
 // Decides whether one peer is persistently slow. Both ends of a slow pair see late
-// acknowledgements, and under overload everybody does, so the peer must also report a much larger
+// acknowledgements, and under overload every node does, so the peer must also report a much larger
 // scheduling delay than the observer has.
 class SlownessDetector {
  public:

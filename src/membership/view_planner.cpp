@@ -62,7 +62,7 @@ class ViewPlanner {
     return iterator == members.end() ? nullptr : &*iterator;
   }
 
-  // Returns true if nobody suspects `member`, and it does not intend to leave.
+  // Returns true if no node suspects `member`, and it does not intend to leave.
   [[nodiscard]] bool is_healthy(Member member) const {
     const NodeHealth& health = get_health(member);
     return health.is_connected && health.fault == Fault::kNone &&

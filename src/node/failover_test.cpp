@@ -165,11 +165,11 @@ TEST_P(FailoverTest, ArbitratorDecidesAnEvenSplit) {
   const TestCluster::Nodes right{2, 4, 5, 7};
   cluster.partition_nodes(left, right);
   cluster.run_for(1s);
-  const TestCluster::Nodes winners =
+  const TestCluster::Nodes expected_nodes =
       get_node_state(cluster.get_view(0), cluster.get_status(1).process) == NodeState::kLive
           ? left
           : right;
-  EXPECT_EQ(cluster.list_serving({1, 2, 3, 4, 5, 6, 7, 8}), winners);
+  EXPECT_EQ(cluster.list_serving({1, 2, 3, 4, 5, 6, 7, 8}), expected_nodes);
   cluster.run_for(1s);
   cluster.get_network().heal_partitions();
   EXPECT_TRUE(cluster.wait_for_groups(0, "1 2 | 3 4 | 5 6 | 7 8", 1s));

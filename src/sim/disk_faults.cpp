@@ -4,7 +4,7 @@
 
 namespace tessdb::sim {
 
-bool FaultInjector::reserve_disk_damage(NodeId victim) {
+bool FaultInjector::reserve_disk_damage(NodeId target) {
   if (damaged_node_ &&
       simulation_.get_disk(*damaged_node_).get_conditions().failing_sync_count == 0 &&
       cluster_.is_complete(*damaged_node_)) {
@@ -13,88 +13,88 @@ bool FaultInjector::reserve_disk_damage(NodeId victim) {
   if (damaged_node_) {
     return false;
   }
-  if (victim != kArbitratorId) {
-    const std::vector<NodeId> peers = cluster_.list_peers(victim);
+  if (target != kArbitratorId) {
+    const std::vector<NodeId> peers = cluster_.list_peers(target);
     if (std::none_of(peers.begin(), peers.end(),
                      [&](NodeId peer) { return cluster_.is_complete(peer); })) {
       return false;
     }
   }
-  damaged_node_ = victim;
+  damaged_node_ = target;
   return true;
 }
 
-void FaultInjector::replace_disk(NodeId victim, const DiskImage& image) {
-  simulation_.crash_process(victim);
-  simulation_.get_disk(victim).set_image(image);
-  schedule_restart(victim);
+void FaultInjector::replace_disk(NodeId target, const DiskImage& image) {
+  simulation_.crash_process(target);
+  simulation_.get_disk(target).set_image(image);
+  schedule_restart(target);
 }
 
-void FaultInjector::set_disk_flag(NodeId victim, bool DiskConditions::*flag) {
-  DiskConditions& conditions = simulation_.get_disk(victim).get_conditions();
+void FaultInjector::set_disk_flag(NodeId target, bool DiskConditions::*flag) {
+  DiskConditions& conditions = simulation_.get_disk(target).get_conditions();
   conditions.*flag = true;
-  schedule_action(draw_fault_duration(), [&conditions, victim, flag] {
-    spdlog::info("repair the disk of node {}", victim);
+  schedule_action(draw_fault_duration(), [&conditions, target, flag] {
+    spdlog::info("repair the disk of node {}", target);
     conditions.*flag = false;
   });
 }
 
-bool FaultInjector::stall_disk(NodeId victim) {
+bool FaultInjector::stall_disk(NodeId target) {
   const Duration duration = draw_fault_duration();
-  spdlog::info("stall the disk of node {} for {} ms", victim, duration / 1ms);
+  spdlog::info("stall the disk of node {} for {} ms", target, duration / 1ms);
   const TimePoint end_time = simulation_.get_time() + duration;
-  simulation_.get_disk(victim).get_conditions().stalled_until = end_time;
+  simulation_.get_disk(target).get_conditions().stalled_until = end_time;
   last_stall_end_time_ = std::max(last_stall_end_time_, end_time);
   return true;
 }
 
-bool FaultInjector::slow_down_disk(NodeId victim) {
-  DurationRange& latency = simulation_.get_disk(victim).get_conditions().sync_latency;
+bool FaultInjector::slow_down_disk(NodeId target) {
+  DurationRange& latency = simulation_.get_disk(target).get_conditions().sync_latency;
   latency.maximum = random_.draw_element<Duration>({10ms, 50ms});
   schedule_action(2 * draw_fault_duration(),
                   [&latency] { latency = DiskConditions{}.sync_latency; });
   return true;
 }
 
-bool FaultInjector::fill_disk(NodeId victim) {
-  set_disk_flag(victim, &DiskConditions::is_full);
+bool FaultInjector::fill_disk(NodeId target) {
+  set_disk_flag(target, &DiskConditions::is_full);
   return true;
 }
 
-bool FaultInjector::fail_disk(NodeId victim) {
-  set_disk_flag(victim, &DiskConditions::is_failing);
+bool FaultInjector::fail_disk(NodeId target) {
+  set_disk_flag(target, &DiskConditions::is_failing);
   return true;
 }
 
-bool FaultInjector::fail_sync(NodeId victim) {
-  if (!reserve_disk_damage(victim)) {
+bool FaultInjector::fail_sync(NodeId target) {
+  if (!reserve_disk_damage(target)) {
     return false;
   }
-  simulation_.get_disk(victim).get_conditions().failing_sync_count = 1;
+  simulation_.get_disk(target).get_conditions().failing_sync_count = 1;
   return true;
 }
 
-bool FaultInjector::erase_disk(NodeId victim) {
-  if (!reserve_disk_damage(victim)) {
+bool FaultInjector::erase_disk(NodeId target) {
+  if (!reserve_disk_damage(target)) {
     return false;
   }
-  replace_disk(victim, {});
+  replace_disk(target, {});
   return true;
 }
 
-bool FaultInjector::roll_back_disk(NodeId victim) {
-  if (!old_images_.contains(victim) || !reserve_disk_damage(victim)) {
+bool FaultInjector::roll_back_disk(NodeId target) {
+  if (!old_images_.contains(target) || !reserve_disk_damage(target)) {
     return false;
   }
-  replace_disk(victim, old_images_.at(victim));
+  replace_disk(target, old_images_.at(target));
   return true;
 }
 
-bool FaultInjector::corrupt_file(NodeId victim) {
-  if (!reserve_disk_damage(victim)) {
+bool FaultInjector::corrupt_file(NodeId target) {
+  if (!reserve_disk_damage(target)) {
     return false;
   }
-  DiskImage image = simulation_.get_disk(victim).get_image();
+  DiskImage image = simulation_.get_disk(target).get_image();
   const std::string name = random_.draw_element(image).first;
   std::string& content = image.at(name);
   const std::size_t offset = random_.draw_below(content.size() + 1);
@@ -110,7 +110,7 @@ bool FaultInjector::corrupt_file(NodeId victim) {
     spdlog::info("flip a bit of byte {} of {}, which has {} bytes", position, name, content.size());
     content[position] ^= 1 << random_.draw_below(8);
   }
-  replace_disk(victim, image);
+  replace_disk(target, image);
   return true;
 }
 

@@ -82,13 +82,13 @@ FaultInjector::FaultInjector(Cluster& cluster, const std::set<std::string>& faul
 void FaultInjector::inject_faults(Duration duration, Duration mean_interval) {
   const TimePoint end_time = simulation_.get_time() + duration;
   while (simulation_.get_time() < end_time && monitor_.get_violation().is_ok()) {
-    const NodeId victim = wait_for_victim(mean_interval);
+    const NodeId target = wait_for_target(mean_interval);
     if (weighted_types_.empty()) {
       continue;
     }
     const FaultType& type = *random_.draw_element(weighted_types_);
-    spdlog::info("fault {} at node {}", type.name, victim);
-    if ((this->*type.inject)(victim)) {
+    spdlog::info("fault {} at node {}", type.name, target);
+    if ((this->*type.inject)(target)) {
       ++counters_[fmt::format("sim_faults_total{{fault=\"{}\"}}", type.name)];
     } else {
       spdlog::info("fault {} is not applicable", type.name);
@@ -116,7 +116,7 @@ void FaultInjector::end_faults() {
   }
 }
 
-NodeId FaultInjector::wait_for_victim(Duration mean_interval) {
+NodeId FaultInjector::wait_for_target(Duration mean_interval) {
   const Duration interval = random_.draw_duration({{}, 2 * mean_interval});
   triggering_node_.reset();
   if (random_.draw_bool()) {

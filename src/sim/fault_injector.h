@@ -36,12 +36,12 @@ class FaultInjector {
     const char* fault_class;
     const char* name;
     int weight;
-    // Returns false if the fault is not applicable to the victim now.
-    bool (FaultInjector::*inject)(NodeId victim);
+    // Returns false if the fault is not applicable to the target now.
+    bool (FaultInjector::*inject)(NodeId target);
   };
   static const std::vector<FaultType>& list_fault_types();
 
-  NodeId wait_for_victim(Duration mean_interval);
+  NodeId wait_for_target(Duration mean_interval);
   void observe_frame(const FrameEvent& event);
   void start_burst(std::size_t operation_count);
   Duration draw_fault_duration();
@@ -49,42 +49,42 @@ class FaultInjector {
   void schedule_action(Duration delay, std::function<void()> action);
   void schedule_restart(NodeId node);
   void schedule_heal();
-  // Returns `victim`, its peers, its group, one node of each group or all processes.
-  std::vector<NodeId> draw_victims(NodeId victim);
-  void stop_processes(NodeId victim, bool cuts_power);
+  // Returns `target`, its peers, its group, one node of each group or all processes.
+  std::vector<NodeId> draw_targets(NodeId target);
+  void stop_processes(NodeId target, bool cuts_power);
   std::array<std::vector<NodeId>, 2> draw_sides();
   void disable_node(NodeId node);
-  bool reserve_disk_damage(NodeId victim);
-  void replace_disk(NodeId victim, const DiskImage& image);
-  void set_disk_flag(NodeId victim, bool DiskConditions::*flag);
+  bool reserve_disk_damage(NodeId target);
+  void replace_disk(NodeId target, const DiskImage& image);
+  void set_disk_flag(NodeId target, bool DiskConditions::*flag);
 
-  bool delay_packets(NodeId victim);
-  bool delay_threads(NodeId victim);
-  bool break_connections(NodeId victim);
-  bool delay_rare_frames(NodeId victim);
-  bool isolate_host(NodeId victim);
-  bool split_network(NodeId victim);
-  bool split_network_until_refusal(NodeId victim);
-  bool split_network_until_grant(NodeId victim);
-  bool cut_links(NodeId victim);
-  bool block_one_direction(NodeId victim);
-  bool crash_processes(NodeId victim);
-  bool crash_peers_of_suspended_node(NodeId victim);
-  bool pause_processes(NodeId victim);
-  bool pause_thread(NodeId victim);
-  bool pause_client(NodeId victim);
-  bool drain_node(NodeId victim);
-  bool stop_cluster(NodeId victim);
-  bool cut_power(NodeId victim);
-  bool overload_cluster(NodeId victim);
-  bool stall_disk(NodeId victim);
-  bool slow_down_disk(NodeId victim);
-  bool fill_disk(NodeId victim);
-  bool fail_disk(NodeId victim);
-  bool fail_sync(NodeId victim);
-  bool erase_disk(NodeId victim);
-  bool roll_back_disk(NodeId victim);
-  bool corrupt_file(NodeId victim);
+  bool delay_packets(NodeId target);
+  bool delay_threads(NodeId target);
+  bool break_connections(NodeId target);
+  bool delay_rare_frames(NodeId target);
+  bool isolate_host(NodeId target);
+  bool split_network(NodeId target);
+  bool split_network_until_refusal(NodeId target);
+  bool split_network_until_grant(NodeId target);
+  bool cut_links(NodeId target);
+  bool block_one_direction(NodeId target);
+  bool crash_processes(NodeId target);
+  bool crash_peers_of_suspended_node(NodeId target);
+  bool pause_processes(NodeId target);
+  bool pause_thread(NodeId target);
+  bool pause_client(NodeId target);
+  bool drain_node(NodeId target);
+  bool stop_cluster(NodeId target);
+  bool cut_power(NodeId target);
+  bool overload_cluster(NodeId target);
+  bool stall_disk(NodeId target);
+  bool slow_down_disk(NodeId target);
+  bool fill_disk(NodeId target);
+  bool fail_disk(NodeId target);
+  bool fail_sync(NodeId target);
+  bool erase_disk(NodeId target);
+  bool roll_back_disk(NodeId target);
+  bool corrupt_file(NodeId target);
 
   Cluster& cluster_;
   Simulation& simulation_;

@@ -35,7 +35,7 @@ std::array<std::vector<NodeId>, 2> FaultInjector::draw_sides() {
   return sides;
 }
 
-bool FaultInjector::delay_packets(NodeId /*victim*/) {
+bool FaultInjector::delay_packets(NodeId /*target*/) {
   NetworkConditions& conditions = network_.get_conditions();
   conditions.delay_probability = random_.draw_element({0.01, 0.1, 0.5});
   conditions.delay = {100us, random_.draw_element<Duration>({2ms, 20ms, 200ms})};
@@ -43,12 +43,12 @@ bool FaultInjector::delay_packets(NodeId /*victim*/) {
   return true;
 }
 
-bool FaultInjector::break_connections(NodeId victim) {
-  network_.break_connections(victim, random_.draw_element({0.2, 1.0}));
+bool FaultInjector::break_connections(NodeId target) {
+  network_.break_connections(target, random_.draw_element({0.2, 1.0}));
   return true;
 }
 
-bool FaultInjector::delay_rare_frames(NodeId /*victim*/) {
+bool FaultInjector::delay_rare_frames(NodeId /*target*/) {
   network_.set_interceptor([this](const FrameEvent& event) {
     if (event.sender.node == event.receiver.node ||
         random_.draw_below(frame_counts_[event.frame.type] / 4 + 4) != 0) {
@@ -67,23 +67,23 @@ bool FaultInjector::delay_rare_frames(NodeId /*victim*/) {
   return true;
 }
 
-bool FaultInjector::isolate_host(NodeId victim) {
-  network_.partition_hosts({victim}, cluster_.list_processes());
+bool FaultInjector::isolate_host(NodeId target) {
+  network_.partition_hosts({target}, cluster_.list_processes());
   if (random_.draw_bool()) {
-    network_.partition_hosts({victim}, cluster_.get_client_hosts());
+    network_.partition_hosts({target}, cluster_.get_client_hosts());
   }
   schedule_heal();
   return true;
 }
 
-bool FaultInjector::split_network(NodeId /*victim*/) {
+bool FaultInjector::split_network(NodeId /*target*/) {
   const auto sides = draw_sides();
   network_.partition_hosts(sides[0], sides[1]);
   schedule_heal();
   return true;
 }
 
-bool FaultInjector::split_network_until_refusal(NodeId /*victim*/) {
+bool FaultInjector::split_network_until_refusal(NodeId /*target*/) {
   const auto sides = draw_sides();
   ++partition_number_;
   network_.partition_hosts(sides[0], sides[1]);
@@ -100,7 +100,7 @@ bool FaultInjector::split_network_until_refusal(NodeId /*victim*/) {
 }
 
 // The side that loses the arbitration then has the arbitrator to itself.
-bool FaultInjector::split_network_until_grant(NodeId /*victim*/) {
+bool FaultInjector::split_network_until_grant(NodeId /*target*/) {
   auto sides = draw_sides();
   for (std::vector<NodeId>& side : sides) {
     std::erase(side, kArbitratorId);
@@ -117,27 +117,27 @@ bool FaultInjector::split_network_until_grant(NodeId /*victim*/) {
   return true;
 }
 
-bool FaultInjector::cut_links(NodeId victim) {
+bool FaultInjector::cut_links(NodeId target) {
   const std::vector<NodeId> nodes = cluster_.list_processes();
   for (std::int64_t count = random_.draw_between(1, 3); count > 0; --count) {
-    const bool cuts_peer = victim != kArbitratorId && random_.draw_bool();
-    const NodeId other = random_.draw_element(cuts_peer ? cluster_.list_peers(victim) : nodes);
-    spdlog::info("cut the link between {} and {}", victim, other);
-    network_.partition_hosts({victim}, {other});
-    victim = random_.draw_element(nodes);
+    const bool cuts_peer = target != kArbitratorId && random_.draw_bool();
+    const NodeId other = random_.draw_element(cuts_peer ? cluster_.list_peers(target) : nodes);
+    spdlog::info("cut the link between {} and {}", target, other);
+    network_.partition_hosts({target}, {other});
+    target = random_.draw_element(nodes);
   }
   schedule_heal();
   return true;
 }
 
-bool FaultInjector::block_one_direction(NodeId victim) {
+bool FaultInjector::block_one_direction(NodeId target) {
   const bool is_outbound = random_.draw_bool();
   const double probability = random_.draw_element({0.4, 1.0});
   for (const auto& hosts : {cluster_.list_processes(), cluster_.get_client_hosts()}) {
     for (const NodeId other : hosts) {
       if (random_.draw_bool(probability)) {
         const auto [sender, receiver] =
-            is_outbound ? std::pair(victim, other) : std::pair(other, victim);
+            is_outbound ? std::pair(target, other) : std::pair(other, target);
         spdlog::info("block {} to {}", sender, receiver);
         network_.block_direction(sender, receiver);
       }

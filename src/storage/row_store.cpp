@@ -133,9 +133,9 @@ std::optional<RowVersion> RowStore::get_current_version(const RowRead& read) con
 }
 
 void RowStore::prefetch_hint(const IndexKey& index_key, PrefetchStage stage) const {
-if (const TableStore* index = find_table(index_key.index)) {
-index->get_index().prefetch_row(index_key.key, stage);
-}
+  if (const TableStore* index = find_table(index_key.index)) {
+    index->get_index().prefetch_row(index_key.key, stage);
+  }
 }
 
 void RowStore::prefetch_writes(ByteView write_set, PrefetchStage stage) const {

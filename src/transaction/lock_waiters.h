@@ -25,7 +25,7 @@ struct LockWaiter {
 enum class WaitResult : std::uint8_t { kWaiting, kMustDie, kQueueFull };
 
 // The attempts that wait for locks at one primary. Each key has two bounded FIFO queues. When the
-// key is released, the waiters that take no lock run first, because they delay nobody, and then
+// key is released, the waiters that take no lock run first, because they delay no other, and then
 // those that do. A woken attempt evaluates again and may wait again.
 class LockWaiters {
  public:

@@ -16,7 +16,7 @@ def run_as_user(cluster, user, password, *arguments):
 
 
 def change_users(cluster, *arguments, **options):
-    """Run `tessdb user ARGUMENTS`, wait until every process has applied it and return its output."""
+    """Run `tessdb user ARGUMENTS`, wait until all processes apply it and return its output."""
     def count_reloads():
         return min(cluster.get_log_path(node_id).read_text().count("changed users file")
                    for node_id in cluster.process_ids)

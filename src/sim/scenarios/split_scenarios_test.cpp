@@ -16,13 +16,13 @@ TEST_P(ScenarioTest, Case01LosingSideServes) {
   };
   wait_until(
       "a commit", [&] { return has_committed(0) || has_committed(1); }, 1s);
-  const int loser = has_committed(0) ? 1 : 0;
-  Call read = start_read(loser);
+  const int fenced_side = has_committed(0) ? 1 : 0;
+  Call read = start_read(fenced_side);
 
   run_for(split_time + 3s - get_simulation().get_time());
-  EXPECT_FALSE(has_committed(loser));
+  EXPECT_FALSE(has_committed(fenced_side));
   EXPECT_EQ(read.completion, Completion::kFailed);
-  for (const NodeId node : loser == 0 ? first_side_ : second_side_) {
+  for (const NodeId node : fenced_side == 0 ? first_side_ : second_side_) {
     EXPECT_FALSE(get_monitor().is_serving(node));
   }
 }
