@@ -1,27 +1,15 @@
 #include "io/connection.h"
 
-#include <sys/socket.h>
-
 #include "security/session_messages.h"
 
 namespace tessdb {
 namespace {
 
 // A larger partial frame is extended in its own buffer instead of being copied to the arena.
-constexpr std::size_t kMaxCopiedFrameSize = 64 * kKiB;
+constexpr std::size_t kMaxCopiedFrameSize = 256 * kKiB;
 // The remainder of a large frame is cheap to handle, so this much of it is read beyond the quota.
 constexpr std::size_t kLargeFrameReadSize = 256 * kKiB;
 constexpr std::size_t kRetainedBufferSize = 4 * kKiB;
-
-Status receive_from_socket(const FileDescriptor& socket, Buffer& destination, std::size_t limit) {
-  const std::size_t size = destination.size();
-  const ssize_t count = recv(socket.get(), destination.extend(limit), limit, 0);
-  destination.truncate(size + std::max<ssize_t>(count, 0));
-  if (count == 0) {
-    return {ErrorCode::kIoError, "the peer closed the connection"};
-  }
-  return count > 0 || errno == EAGAIN ? Status() : make_system_error("read from", "the connection");
-}
 
 // Returns the incomplete frame at the end of `input`.
 Result<ByteView> find_partial_frame(ByteView input, std::size_t max_payload_size) {
@@ -50,27 +38,43 @@ Status Connection::start_tls(std::unique_ptr<TlsSession> session) {
   return tls_->decrypt({}, no_plaintext, send_queue_.get_tail());
 }
 
-Result<ByteView> Connection::read_frames(InputArena& arena, std::size_t quota,
-                                         std::size_t max_payload_size) {
+bool Connection::assembles_frames_in_arena() const {
+  return !tls_ && partial_frame_.size() <= kMaxCopiedFrameSize;
+}
+
+void Connection::start_read(SocketBatch& batch, InputArena& arena, std::size_t quota) {
   const std::size_t payload_size = get_partial_payload_size();
   if (payload_size > partial_frame_.size() + quota) {
     quota = std::max(quota, std::min(payload_size - partial_frame_.size(), kLargeFrameReadSize));
   }
-  const bool is_large = partial_frame_.size() > kMaxCopiedFrameSize;
-  Buffer& buffer =
-      is_large
-          ? partial_frame_
-          : arena.reserve_block(partial_frame_.size() + quota + (tls_ ? 2 * kTlsRecordSize : 0));
-  const std::size_t offset = is_large ? 0 : buffer.size();
-  if (!is_large) {
-    buffer.append(partial_frame_.get_view());
-  }
-  TESSDB_RETURN_IF_ERROR(receive_bytes(buffer, quota, arena));
+  const std::size_t prefix_size = assembles_frames_in_arena() ? partial_frame_.size() : 0;
+  char* input = arena.allocate_bytes(prefix_size + quota);
+  read_prefix_ = {input, prefix_size};
+  batch.add_receive(socket_, {std::copy_n(partial_frame_.data(), prefix_size, input), quota},
+                    read_result_);
+}
 
-  ByteView frames = buffer.get_view().substr(offset);
+Result<ByteView> Connection::finish_read(InputArena& arena, std::size_t max_payload_size) {
+  if (read_result_ == -EAGAIN) {
+    return ByteView();
+  }
+  if (read_result_ <= 0) {
+    errno = -read_result_;
+    return errno == 0 ? Status(ErrorCode::kIoError, "the peer closed the connection")
+                      : make_system_error("read from", "the connection");
+  }
+  const ByteView input(read_prefix_.data(), read_prefix_.size() + read_result_);
+  const bool is_in_arena = assembles_frames_in_arena();
+  if (tls_) {
+    TESSDB_RETURN_IF_ERROR(tls_->decrypt(input, partial_frame_, send_queue_.get_tail()));
+  } else if (!is_in_arena) {
+    partial_frame_.append(input);
+  }
+
+  ByteView frames = is_in_arena ? input : partial_frame_.get_view();
   TESSDB_ASSIGN_OR_RETURN(remainder, find_partial_frame(frames, max_payload_size));
   frames.remove_suffix(remainder.size());
-  if (is_large) {
+  if (!is_in_arena) {
     if (frames.empty()) {
       return frames;
     }
@@ -81,34 +85,18 @@ Result<ByteView> Connection::read_frames(InputArena& arena, std::size_t quota,
   return frames;
 }
 
-Status Connection::receive_bytes(Buffer& destination, std::size_t count, InputArena& arena) {
-  if (const int size = std::exchange(prefetch_result_, std::nullopt).value_or(0); size > 0) {
-    const ByteView bytes(prefetched_data_, size);
-    if (tls_) {
-      return tls_->decrypt(bytes, destination, send_queue_.get_tail());
-    }
-    destination.append(bytes);
-    return {};
-  }
-  if (!tls_) {
-    return receive_from_socket(socket_, destination, count);
-  }
-  Buffer& ciphertext = arena.get_scratch_buffer();
-  TESSDB_RETURN_IF_ERROR(receive_from_socket(socket_, ciphertext, count));
-  return tls_->decrypt(ciphertext.get_view(), destination, send_queue_.get_tail());
-}
-
-Status Connection::flush(bool is_writable, std::size_t backpressure_bytes) {
+Status Connection::start_write(SocketBatch& batch) {
   peak_queued_bytes_ = std::max(peak_queued_bytes_, get_queued_bytes());
   if (!plaintext_.empty() && tls_->is_established()) {
     TESSDB_RETURN_IF_ERROR(tls_->encrypt(plaintext_.get_view(), send_queue_.get_tail()));
     plaintext_.clear();
   }
-  if (is_writable || !send_queue_.has_backlog()) {
-    TESSDB_RETURN_IF_ERROR(send_queue_.write_to(socket_));
-  } else {
-    send_queue_.limit_tail();
-  }
+  send_queue_.start_write(socket_, batch);
+  return {};
+}
+
+Status Connection::finish_write(std::size_t backpressure_bytes) {
+  TESSDB_RETURN_IF_ERROR(send_queue_.finish_write());
   const std::uint32_t events = (get_queued_bytes() > backpressure_bytes ? 0U : +EPOLLIN) |
                                (send_queue_.has_backlog() ? +EPOLLOUT : 0U);
   if (std::exchange(polled_events_, events) != events) {
@@ -117,9 +105,17 @@ Status Connection::flush(bool is_writable, std::size_t backpressure_bytes) {
   return {};
 }
 
+Status Connection::flush() {
+  SocketBatch batch(/*may_use_io_uring=*/false);
+  TESSDB_RETURN_IF_ERROR(write_backlog());
+  TESSDB_RETURN_IF_ERROR(start_write(batch));
+  batch.submit();
+  return finish_write(SIZE_MAX);
+}
+
 void Connection::send_rejection(const Status& status) {
   append_frame(get_send_buffer(), SessionRejection{status});
-  static_cast<void>(flush(/*is_writable=*/true));
+  static_cast<void>(flush());
 }
 
 void Connection::close() {

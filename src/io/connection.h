@@ -27,21 +27,23 @@ class Connection {
   // Encrypts all later traffic. Frames are held back until the TLS handshake completes.
   Status start_tls(std::unique_ptr<TlsSession> session);
 
-  // Reads about `quota` bytes in one system call and returns the frames that are now complete. They
-  // are valid until `arena` is cleared. A payload above `max_payload_size` is kLimitExceeded.
-  Result<ByteView> read_frames(InputArena& arena, std::size_t quota, std::size_t max_payload_size);
+  // Each start method is followed by the submission of `batch` and then by its finish method.
 
-  // Both make `batch` perform the system call of the next read_frames or flush.
-  void prepare_read(SocketBatch& batch, char* data, std::size_t size) {
-    prefetched_data_ = data;
-    batch.add_receive(socket_, data, size, prefetch_result_);
-  }
-  void prepare_write(SocketBatch& batch) { send_queue_.prepare_write(batch, socket_); }
+  // Adds a read of about `quota` bytes to `batch`.
+  void start_read(SocketBatch& batch, InputArena& arena, std::size_t quota);
+  // Returns the frames that are now complete. They are valid until `arena` is cleared. A payload
+  // above `max_payload_size` is kLimitExceeded.
+  Result<ByteView> finish_read(InputArena& arena, std::size_t max_payload_size);
 
   Buffer& get_send_buffer() { return tls_ ? plaintext_ : send_queue_.get_tail(); }
-  // Makes at most one system call, and none if the socket was full and `is_writable` is false.
+  // Adds a write of the send buffer to `batch`, unless the socket was full.
+  Status start_write(SocketBatch& batch);
   // Input is not polled while more than `backpressure_bytes` remain queued.
-  Status flush(bool is_writable, std::size_t backpressure_bytes = SIZE_MAX);
+  Status finish_write(std::size_t backpressure_bytes);
+  // Call when the socket becomes writable, before the next start_write.
+  Status write_backlog() { return send_queue_.write_backlog(socket_); }
+  // Performs all steps of a write, outside any batch.
+  Status flush();
 
   // Tells the peer why the connection ends, if the socket accepts that at once.
   void send_rejection(const Status& status);
@@ -69,7 +71,7 @@ class Connection {
   void set_link(Link* link) { link_ = link; }
 
  private:
-  Status receive_bytes(Buffer& destination, std::size_t count, InputArena& arena);
+  [[nodiscard]] bool assembles_frames_in_arena() const;
 
   FileDescriptor socket_;
   Poller& poller_;
@@ -77,9 +79,9 @@ class Connection {
   Link* link_ = nullptr;
   std::uint32_t polled_events_ = 0;
   std::unique_ptr<TlsSession> tls_;
-  const char* prefetched_data_ = nullptr;
-  std::optional<int> prefetch_result_;
   Buffer partial_frame_;
+  ByteView read_prefix_;  // The copy of `partial_frame_` that the current read extends.
+  int read_result_ = 0;
   Buffer plaintext_;  // Frames that await encryption.
   SendQueue send_queue_;
   std::size_t peak_queued_bytes_ = 0;

@@ -17,9 +17,10 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
   ByteView expected(data + 1, write(FileDescriptor(sockets[1]).get(), data + 1, size - 1));
 
   InputArena arena;
+  SocketBatch batch(/*may_use_io_uring=*/false);
   const std::size_t quota = static_cast<std::uint8_t>(data[0]) + 1;
   Result<ByteView> frames = ByteView();
-  for (; frames.is_ok(); frames = connection.read_frames(arena, quota, kMaxPayloadSize)) {
+  for (; frames.is_ok(); frames = connection.finish_read(arena, kMaxPayloadSize)) {
     TESSDB_CHECK(expected.starts_with(*frames));
     expected.remove_prefix(frames->size());
     while (const std::optional<Frame> frame = consume_frame(*frames)) {
@@ -27,6 +28,8 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
     }
     TESSDB_CHECK(frames->empty());
     arena.clear();
+    connection.start_read(batch, arena, quota);
+    batch.submit();
   }
   TESSDB_CHECK(frames.get_code() == ErrorCode::kLimitExceeded || !consume_frame(expected));
   return 0;

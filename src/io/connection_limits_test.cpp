@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "io/test_network.h"
 
 namespace tessdb {
@@ -55,6 +57,24 @@ TEST_F(ConnectionLimitsTest, DialToPausedNodeTimesOut) {
   client.send_text(kFirst, "request");
   expect_failure(client, LinkFailure::kClosed, "handshake_timeout");
   EXPECT_EQ(client.loop->get_queued_bytes(kFirst), 0);
+}
+
+TEST_F(ConnectionLimitsTest, PostponedHandshakeIsNotAConnectTimeout) {
+  config.network.connect_timeout = 50ms;
+  config.security.tls.includes_loopback = true;
+  constexpr std::size_t kDialCount = 50;
+  TestProcess& server = start_node(kFirst);
+  TestProcess& client = start_client();
+  for (NodeId seed = kFirstSeedNodeId; seed.value < kFirstSeedNodeId.value + kDialCount;
+       ++seed.value) {
+    client.loop->set_address(seed, "127.0.0.1", get_address(kFirst).get_port());
+    client.send_text({seed}, "request");
+  }
+  client.loop->flush();
+  std::this_thread::sleep_for(config.network.connect_timeout);
+  ASSERT_TRUE(
+      run_until([&] { return server.texts.size() + client.failures.size() == kDialCount; }));
+  EXPECT_EQ(client.failures.size(), 0);
 }
 
 TEST_F(ConnectionLimitsTest, IdleConnectionsDoNotExcludeAClient) {

@@ -171,8 +171,9 @@ Status Connector::advance_attempt(Attempt& attempt) {
                                                : start_incoming_handshake(attempt));
     attempt.stage = Stage::kAwaitingFirst;
   }
-  TESSDB_ASSIGN_OR_RETURN(
-      frames, connection.read_frames(context_.arena, kHandshakeReadSize, kMaxNodePayloadSize));
+  connection.start_read(context_.batch, context_.arena, kHandshakeReadSize);
+  context_.batch.submit();
+  TESSDB_ASSIGN_OR_RETURN(frames, connection.finish_read(context_.arena, kMaxNodePayloadSize));
   while (const std::optional<Frame> frame = consume_frame(frames)) {
     Buffer answer;
     TESSDB_RETURN_IF_ERROR(check_payload_size(frame->payload.size(), kMaxHandshakePayloadSize));
@@ -186,10 +187,10 @@ Status Connector::advance_attempt(Attempt& attempt) {
     }
     attempt.stage = Stage::kAwaitingFinal;
   }
-  // Frames that follow the Welcome may be large, so read_frames cannot apply this limit.
+  // Frames that follow the Welcome may be large, so finish_read cannot apply this limit.
   TESSDB_RETURN_IF_ERROR(
       check_payload_size(connection.get_partial_payload_size(), kMaxHandshakePayloadSize));
-  return connection.flush(/*is_writable=*/true);
+  return connection.flush();
 }
 
 Status Connector::start_outgoing_handshake(Attempt& attempt) {
@@ -236,7 +237,7 @@ Status Connector::check_admission(const AuthenticatedPeer& peer) {
 }
 
 Status Connector::complete_attempt(Attempt& attempt, AuthenticatedPeer peer, ByteView frames) {
-  TESSDB_RETURN_IF_ERROR(attempt.connection->flush(/*is_writable=*/true));
+  TESSDB_RETURN_IF_ERROR(attempt.connection->flush());
   const Endpoint endpoint = attempt.dialed_peer.value_or(peer.identity.endpoint);
   std::unique_ptr<Connection> connection = remove_attempt(attempt);
   cancel_dial(endpoint);
@@ -293,6 +294,10 @@ void Connector::run_timers() {
       continue;
     }
     const bool is_connecting = attempt.dialed_peer && attempt.stage == Stage::kOpening;
+    if (is_connecting && is_connected(attempt.connection->get_socket())) {
+      handle_event(*attempt.connection);  // Its event was postponed behind other handshakes.
+      continue;
+    }
     fail_attempt(attempt, make_error(ErrorCode::kDeadlineExceeded, "{} expired for {}",
                                      is_connecting ? "connect_timeout" : "handshake_timeout",
                                      to_string(attempt.address)));

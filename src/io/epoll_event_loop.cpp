@@ -6,8 +6,11 @@ namespace tessdb {
 namespace {
 
 // These bound the duration of an iteration, and so the delay of heartbeats and acknowledgements.
-constexpr std::size_t kNodeReadSize = 256 * kKiB;
-constexpr std::size_t kClientReadBudget = 256 * kKiB;  // Divided among the ready connections.
+// Each read budget is divided among the ready connections.
+constexpr std::size_t kNodeReadBudget = 3 * kMiB;
+constexpr std::size_t kMinNodeReadSize = 32 * kKiB;
+constexpr std::size_t kMaxNodeReadSize = 256 * kKiB;
+constexpr std::size_t kClientReadBudget = 256 * kKiB;
 constexpr std::size_t kMinClientReadSize = kKiB;
 constexpr std::size_t kMaxClientReadSize = 128 * kKiB;
 constexpr Duration kHandshakeBudget = 250us;
@@ -20,7 +23,8 @@ EpollEventLoop::EpollEventLoop(const EventLoopOptions& options, const SessionIde
                std::move(poller)},
       mailbox_(options.mailboxes.at(options.lane)),
       links_(context_, options.mailboxes),
-      idle_strategy_(options.may_poll ? options.settings.busy_poll_duration : 0ns),
+      idle_strategy_(options.is_worker ? options.settings.busy_poll_duration : 0ns),
+      batch_interval_(options.is_worker ? options.settings.batch_interval : 0ns),
       actor_deadline_(read_clock()),
       iteration_count_(
           context_.metrics.get_counter("loop_iterations_total", "Iterations of the event loop")),
@@ -28,10 +32,6 @@ EpollEventLoop::EpollEventLoop(const EventLoopOptions& options, const SessionIde
           context_.metrics.get_counter("loop_busy_nanoseconds_total",
                                        "Time that the thread spent neither sleeping nor polling")) {
   context_.now = actor_deadline_;
-  idle_strategy_.yields = options.settings.yield_while_polling;
-  if (options.settings.use_io_uring) {
-    context_.batch = std::make_unique<SocketBatch>();
-  }
 }
 
 Result<std::unique_ptr<EpollEventLoop>> EpollEventLoop::create(EventLoopOptions options) {
@@ -55,7 +55,8 @@ void EpollEventLoop::run_once(Actor& actor, Duration max_wait) {
   const TimePoint start_time = context_.now = read_clock();
   links_.revalidate_peers();
   if (!events.empty()) {
-    last_input_time_ = start_time;
+    next_batch_time_ = start_time + batch_interval_;
+    read_ready_links(events);
     handle_events(events, actor);
     context_.now = read_clock();
   }
@@ -81,8 +82,8 @@ void EpollEventLoop::send_remaining_frames(Duration timeout) {
 }
 
 std::span<const epoll_event> EpollEventLoop::wait_for_events(Duration max_wait) {
-  if (context_.settings.batch_interval > 0ns) {
-    std::this_thread::sleep_until(last_input_time_ + context_.settings.batch_interval);
+  if (next_batch_time_ > context_.now) {
+    std::this_thread::sleep_until(next_batch_time_);
   }
   const TimePoint deadline = get_next_deadline();
   if (max_wait <= 0ns || deadline <= context_.now) {
@@ -92,42 +93,44 @@ std::span<const epoll_event> EpollEventLoop::wait_for_events(Duration max_wait) 
   return idle_strategy_.wait_for_events(context_.poller, now, std::min(max_wait, deadline - now));
 }
 
+Connection* EpollEventLoop::find_connection(const epoll_event& event) {
+  void* token = event.data.ptr;
+  return token == mailbox_.get() || token == &links_.get_connector()
+             ? nullptr
+             : static_cast<Connection*>(token);
+}
+
+void EpollEventLoop::read_ready_links(std::span<const epoll_event> events) {
+  const std::size_t node_quota =
+      std::clamp(kNodeReadBudget / events.size(), kMinNodeReadSize, kMaxNodeReadSize);
+  const std::size_t client_quota =
+      std::clamp(kClientReadBudget / events.size(), kMinClientReadSize, kMaxClientReadSize);
+  for (const epoll_event& event : events) {
+    Connection* connection = find_connection(event);
+    if (connection != nullptr && connection->get_link() != nullptr && event.events != EPOLLOUT) {
+      connection->start_read(
+          context_.batch, context_.arena,
+          connection->get_link()->endpoint.is_client() ? client_quota : node_quota);
+    }
+  }
+  context_.batch.submit();
+}
+
 void EpollEventLoop::handle_events(std::span<const epoll_event> events, Actor& actor) {
   Connector& connector = links_.get_connector();
-  const std::size_t client_read_size =
-      std::clamp(kClientReadBudget / events.size(), kMinClientReadSize, kMaxClientReadSize);
-  if (context_.batch) {
-    prefetch_buffer_.clear();
-    prefetch_buffer_.reserve(events.size() * (kNodeReadSize + kKiB));
-    for (const epoll_event& event : events) {
-      auto* connection = static_cast<Connection*>(event.data.ptr);
-      if (event.data.ptr != mailbox_.get() && event.data.ptr != &connector &&
-          connection->get_link() != nullptr && (event.events & EPOLLIN) != 0) {
-        const std::size_t size =
-            connection->get_link()->endpoint.is_client() ? client_read_size : kNodeReadSize;
-        connection->prepare_read(*context_.batch, prefetch_buffer_.extend(size + kKiB), size);
-      }
-    }
-    context_.batch->submit();
-  }
   Duration handshake_time{};
   for (const epoll_event& event : events) {
+    Connection* connection = find_connection(event);
     if (event.data.ptr == mailbox_.get()) {
       deliver_local_frames(actor);
-      continue;
-    }
-    if (event.data.ptr == &connector) {
+    } else if (connection == nullptr) {
       connector.accept_connections();
-      continue;
-    }
-    Connection& connection = *static_cast<Connection*>(event.data.ptr);
-    if (Link* link = connection.get_link()) {
-      links_.handle_event(*link, event.events,
-                          link->endpoint.is_client() ? client_read_size : kNodeReadSize);
-    } else if (connection.is_open() && handshake_time < kHandshakeBudget) {
+    } else if (Link* link = connection->get_link()) {
+      links_.handle_event(*link, event.events);
+    } else if (connection->is_open() && handshake_time < kHandshakeBudget) {
       // Events are level-triggered, so a skipped handshake continues in the next iteration.
       const TimePoint start_time = read_clock();
-      connector.handle_event(connection);
+      connector.handle_event(*connection);
       handshake_time += read_clock() - start_time;
     }
   }

@@ -15,11 +15,11 @@ struct EventLoopOptions {
   std::shared_ptr<Authenticator> authenticator;
   MailboxMap mailboxes;     // One for each lane of the process, including `lane`.
   FileDescriptor listener;  // Not open for a client or a disk lane.
-  bool may_poll = false;    // Only workers apply `settings.busy_poll_duration`.
+  bool is_worker = false;   // Only workers apply busy_poll_duration and batch_interval.
 };
 
-// The event loop of every server thread and of the client library. One iteration makes at most one
-// read and one write for each connection.
+// The event loop of every server thread and of the client library. One iteration reads all ready
+// connections in one batch, and writes all output in another.
 class EpollEventLoop final : public EventLoop {
  public:
   static Result<std::unique_ptr<EpollEventLoop>> create(EventLoopOptions options);
@@ -55,6 +55,9 @@ class EpollEventLoop final : public EventLoop {
   EpollEventLoop(const EventLoopOptions& options, const SessionIdentity& identity, Poller poller);
 
   std::span<const epoll_event> wait_for_events(Duration max_wait);
+  // Returns null for an event of the mailbox or the listener.
+  Connection* find_connection(const epoll_event& event);
+  void read_ready_links(std::span<const epoll_event> events);
   void handle_events(std::span<const epoll_event> events, Actor& actor);
   void deliver_local_frames(Actor& actor);
 
@@ -62,9 +65,9 @@ class EpollEventLoop final : public EventLoop {
   std::shared_ptr<Mailbox> mailbox_;
   LinkTable links_;
   IdleStrategy idle_strategy_;
+  Duration batch_interval_;
+  TimePoint next_batch_time_;
   std::vector<Mailbox::Batch> local_batches_;
-  Buffer prefetch_buffer_;
-  TimePoint last_input_time_;
   TimePoint actor_deadline_;
   Metric& iteration_count_;
   Metric& busy_nanoseconds_;

@@ -13,9 +13,7 @@ std::span<const epoll_event> IdleStrategy::wait_for_events(Poller& poller, TimeP
   std::span<const epoll_event> events;
   Duration wait{};
   while (wait < poll_duration && (events = poller.wait_for_events(0ns)).empty()) {
-    if (yields) {
-      sched_yield();  // Any other runnable thread takes precedence over polling.
-    }
+    sched_yield();  // Any other runnable thread takes precedence over polling.
     wait = read_clock() - now;
   }
   if (events.empty()) {

@@ -18,8 +18,6 @@ class IdleStrategy {
   [[nodiscard]] bool is_polling() const { return mean_wait_ < max_poll_duration_ / 2; }
   void record_wait(Duration wait);
 
-  bool yields = true;
-
  private:
   Duration max_poll_duration_;
   Duration mean_wait_;  // Exponentially weighted.

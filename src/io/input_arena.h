@@ -7,28 +7,22 @@
 namespace tessdb {
 
 // Holds the input of one loop iteration. All connections read into the same block, so an idle
-// connection owns no input buffer and the block stays in the cache. Not thread-safe.
+// connection owns no input buffer. Not thread-safe.
 class InputArena {
  public:
-  // Returns a buffer to which `size` bytes can be appended without a reallocation.
-  Buffer& reserve_block(std::size_t size) {
+  // Returns `size` uninitialized bytes that are valid until clear.
+  char* allocate_bytes(std::size_t size) {
+    size += kPadding;
     if (block_.capacity() - block_.size() < size) {
       const std::size_t capacity = std::max(size, std::min(2 * block_.capacity(), kMaxBlockSize));
-      retain_buffer(std::move(block_));
-      block_ = Buffer();
+      retain_buffer(std::exchange(block_, Buffer()));
       block_.reserve(capacity);
     }
-    return block_;
+    return block_.extend(size);
   }
 
   // Keeps the bytes of `buffer` valid until clear.
   void retain_buffer(Buffer buffer) { retained_.push_back(std::move(buffer)); }
-
-  // Returns an empty buffer whose content is valid until the next call.
-  Buffer& get_scratch_buffer() {
-    scratch_.clear();
-    return scratch_;
-  }
 
   void clear() {
     block_.clear();
@@ -36,10 +30,11 @@ class InputArena {
   }
 
  private:
-  static constexpr std::size_t kMaxBlockSize = 2 * kMiB;
+  static constexpr std::size_t kMaxBlockSize = 4 * kMiB;
+  // Read sizes are often powers of two, which would map all reads to the same cache sets.
+  static constexpr std::size_t kPadding = kKiB;
 
   Buffer block_;
-  Buffer scratch_;
   std::vector<Buffer> retained_;
 };
 

@@ -159,19 +159,21 @@ void LinkTable::handle_dial_failure(Endpoint peer, LinkFailure failure, const St
   links_.at(peer)->pending_frames = Buffer();
 }
 
-void LinkTable::handle_event(Link& link, std::uint32_t events, std::size_t quota) {
+void LinkTable::handle_event(Link& link, std::uint32_t events) {
   if ((events & ~EPOLLOUT) != 0) {
-    const Result<ByteView> frames = link.connection->read_frames(
-        context_.arena, quota,
-        link.endpoint.is_client() ? kMaxClientPayloadSize : kMaxNodePayloadSize);
+    const Result<ByteView> frames = link.connection->finish_read(
+        context_.arena, link.endpoint.is_client() ? kMaxClientPayloadSize : kMaxNodePayloadSize);
     if (!frames.is_ok()) {
       fail_link(link, frames.get_status());
       return;
     }
     deliver_frames(link, *frames);
   }
-  if ((events & EPOLLOUT) != 0) {
-    flush_link(link, /*is_writable=*/true);
+  if ((events & EPOLLOUT) != 0 && !link.is_closed) {
+    schedule_flush(link);
+    if (const Status status = link.connection->write_backlog(); !status.is_ok()) {
+      fail_link(link, status);
+    }
   }
   account_client_buffers(link);
 }
@@ -213,52 +215,52 @@ void LinkTable::defer_flush(Link& link) {
 }
 
 void LinkTable::flush() {
-  if (context_.settings.flush_nodes_first) {
-    std::partition(immediate_links_.begin(), immediate_links_.end(), [](const Link* link) {
-      return !link->endpoint.is_client() && link->mailbox == nullptr;
-    });
-  }
-  if (context_.batch) {
+  for (const auto step : {&LinkTable::start_flush, &LinkTable::finish_flush}) {
     for (Link* link : immediate_links_) {
-      if (link->connection && !link->is_closed) {
-        link->connection->prepare_write(*context_.batch);
+      if (const Status status = link->is_closed ? Status() : (this->*step)(*link);
+          !status.is_ok()) {
+        fail_link(*link, status);
       }
     }
-    context_.batch->submit();
+    context_.batch.submit();
   }
+  // Accounting can close any link, so it must not run while a write is unfinished.
   for (Link* link : immediate_links_) {
-    link->has_immediate_frames = false;
-    link->has_deferred_frames = false;
-    if (count_queued_bytes(*link) != 0) {
-      flush_link(*link, /*is_writable=*/false);
-      account_client_buffers(*link);
-    }
+    account_client_buffers(*link);
   }
   immediate_links_.clear();
 }
 
-void LinkTable::flush_link(Link& link, bool is_writable) {
-  const NetworkSettings& settings = context_.settings;
-  if (link.is_closed) {
-    return;
+Status LinkTable::start_flush(Link& link) {
+  link.has_immediate_frames = false;
+  link.has_deferred_frames = false;
+  const std::size_t limit = context_.settings.peer_send_buffer_bytes;
+  if (link.mailbox == nullptr && count_queued_bytes(link) > limit) {
+    return make_error(ErrorCode::kOverloaded, "peer_send_buffer_bytes ({}) is exceeded", limit);
+  }
+  if (link.connection) {
+    return link.connection->start_write(context_.batch);
+  }
+  if (link.pending_frames.empty()) {
+    return {};
   }
   if (link.mailbox != nullptr) {
     link.mailbox->post_batch({context_.self.lane, std::exchange(link.pending_frames, Buffer())});
-  } else if (count_queued_bytes(link) > settings.peer_send_buffer_bytes) {
-    fail_link(link, make_error(ErrorCode::kOverloaded, "peer_send_buffer_bytes ({}) is exceeded",
-                               settings.peer_send_buffer_bytes));
-  } else if (!link.connection) {
+  } else {
     context_.now = read_clock();  // A client may flush long after its last iteration.
     connector_.start_dial(link.endpoint);
-  } else {
-    write_count_.add();
-    shrink_time_ = std::min(shrink_time_, context_.now + kShrinkInterval);
-    const Status status = link.connection->flush(
-        is_writable, link.endpoint.is_client() ? settings.client_send_buffer_bytes : SIZE_MAX);
-    if (!status.is_ok()) {
-      fail_link(link, status);
-    }
   }
+  return {};
+}
+
+Status LinkTable::finish_flush(Link& link) {
+  if (!link.connection) {
+    return {};
+  }
+  write_count_.add();
+  shrink_time_ = std::min(shrink_time_, context_.now + kShrinkInterval);
+  return link.connection->finish_write(
+      link.endpoint.is_client() ? context_.settings.client_send_buffer_bytes : SIZE_MAX);
 }
 
 void LinkTable::account_client_buffers(Link& link) {

@@ -41,8 +41,8 @@ class LinkTable final : private Connector::Observer {
   void close_link(Endpoint peer);
   [[nodiscard]] bool has_queued_frames() const;
 
-  // Reads about `quota` bytes if `events` allows it.
-  void handle_event(Link& link, std::uint32_t events, std::size_t quota);
+  // Unless `events` is only EPOLLOUT, the caller has started and submitted a read.
+  void handle_event(Link& link, std::uint32_t events);
   // Closes the links of peers that the authenticator no longer accepts.
   void revalidate_peers();
   // Runs the timers and reports link failures. Call before Actor::poll.
@@ -70,7 +70,8 @@ class LinkTable final : private Connector::Observer {
   void deliver_frames(Link& link, ByteView frames);
   void schedule_flush(Link& link);
   void defer_flush(Link& link);
-  void flush_link(Link& link, bool is_writable);
+  Status start_flush(Link& link);
+  Status finish_flush(Link& link);
   void account_client_buffers(Link& link);
   void schedule_due_deferred_links();
   void shrink_buffers();

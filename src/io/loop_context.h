@@ -14,11 +14,11 @@ struct LoopContext {
   NetworkSettings settings;
   std::shared_ptr<Authenticator> authenticator;
   Poller poller;
+  SocketBatch batch{settings.use_io_uring};
   InputArena arena;
   MetricRegistry metrics;
   TimePoint now;
   TimePoint next_warning_time;
-  std::unique_ptr<SocketBatch> batch;
 
   // Logs at most one warning a second, so that a peer cannot flood the log. A client logs nothing.
   void log_warning(std::string_view subject, const Status& status);

@@ -10,33 +10,42 @@ namespace {
 constexpr std::size_t kChunkSize = 256 * kKiB;
 constexpr std::size_t kChunksPerWrite = 4;
 
-Result<std::size_t> check_sent_count(ssize_t count) {
-  if (count < 0 && errno != EAGAIN) {
+// `result` is a byte count or a negated error number.
+Result<std::size_t> check_sent_count(ssize_t result) {
+  if (result < 0 && result != -EAGAIN) {
+    errno = static_cast<int>(-result);
     return make_system_error("write to", "the connection");
   }
-  return static_cast<std::size_t>(std::max<ssize_t>(count, 0));
+  return static_cast<std::size_t>(std::max<ssize_t>(result, 0));
 }
 
 }  // namespace
 
-Status SendQueue::write_to(const FileDescriptor& socket) {
-  if (get_size() == 0) {
+void SendQueue::start_write(const FileDescriptor& socket, SocketBatch& batch) {
+  if (!has_backlog() && !tail_.empty()) {
+    batch.add_send(socket, tail_.get_view(), write_result_);
+  } else if (tail_.size() >= kChunkSize) {
+    move_tail_to_backlog();
+  }
+}
+
+Status SendQueue::finish_write() {
+  if (has_backlog() || tail_.empty()) {
     return {};
   }
+  TESSDB_ASSIGN_OR_RETURN(count, check_sent_count(write_result_));
+  if (count < tail_.size()) {
+    move_tail_to_backlog();
+    consume_backlog(count);
+  }
+  tail_.clear();
+  return {};
+}
+
+Status SendQueue::write_backlog(const FileDescriptor& socket) {
   if (!has_backlog()) {
-    const std::optional<int> result = std::exchange(batch_result_, std::nullopt);
-    errno = -result.value_or(0);
-    TESSDB_ASSIGN_OR_RETURN(count, check_sent_count(result ? *result
-                                                           : send(socket.get(), tail_.data(),
-                                                                  tail_.size(), MSG_NOSIGNAL)));
-    if (count < tail_.size()) {
-      move_tail_to_backlog();
-      consume_backlog(count);
-    }
-    tail_.clear();
     return {};
   }
-  move_tail_to_backlog();
   std::array<iovec, kChunksPerWrite> chunks{};
   msghdr message{.msg_iov = chunks.data()};
   std::size_t offset = front_offset_;
@@ -44,15 +53,10 @@ Status SendQueue::write_to(const FileDescriptor& socket) {
        ++chunk, offset = 0) {
     chunks[message.msg_iovlen++] = {chunk->data() + offset, chunk->size() - offset};
   }
-  TESSDB_ASSIGN_OR_RETURN(count, check_sent_count(sendmsg(socket.get(), &message, MSG_NOSIGNAL)));
+  const ssize_t result = sendmsg(socket.get(), &message, MSG_NOSIGNAL);
+  TESSDB_ASSIGN_OR_RETURN(count, check_sent_count(result < 0 ? -errno : result));
   consume_backlog(count);
   return {};
-}
-
-void SendQueue::limit_tail() {
-  if (tail_.size() >= kChunkSize) {
-    move_tail_to_backlog();
-  }
 }
 
 void SendQueue::move_tail_to_backlog() {

@@ -3,7 +3,6 @@
 #include <list>
 
 #include "common/buffer.h"
-#include "common/file_descriptor.h"
 #include "io/socket_batch.h"
 
 namespace tessdb {
@@ -17,16 +16,12 @@ class SendQueue {
   [[nodiscard]] std::size_t get_size() const { return backlog_size_ + tail_.size(); }
   [[nodiscard]] bool has_backlog() const { return backlog_size_ != 0; }
 
-  // Makes `batch` perform the system call of the next write_to.
-  void prepare_write(SocketBatch& batch, const FileDescriptor& socket) {
-    if (!has_backlog() && !tail_.empty()) {
-      batch.add_send(socket, tail_.get_view(), batch_result_);
-    }
-  }
-  // Sends what the socket accepts in one system call.
-  Status write_to(const FileDescriptor& socket);
-  // Moves a large tail to the backlog. Called instead of write_to while the socket is full.
-  void limit_tail();
+  // Adds a send of the tail to `batch`, unless there is a backlog. The queue must not change until
+  // the batch has been submitted and finish_write has been called.
+  void start_write(const FileDescriptor& socket, SocketBatch& batch);
+  Status finish_write();
+  // Sends as much of the backlog as the socket accepts in one system call.
+  Status write_backlog(const FileDescriptor& socket);
 
  private:
   void move_tail_to_backlog();
@@ -36,7 +31,7 @@ class SendQueue {
   std::size_t front_offset_ = 0;
   std::size_t backlog_size_ = 0;
   Buffer tail_;
-  std::optional<int> batch_result_;
+  int write_result_ = 0;
 };
 
 }  // namespace tessdb

@@ -126,6 +126,12 @@ Status finish_connect(const FileDescriptor& socket, const SocketAddress& address
   return error == 0 ? Status() : make_socket_error("connect to", address, error);
 }
 
+bool is_connected(const FileDescriptor& socket) {
+  SocketAddress address;
+  socklen_t size = sizeof(address);
+  return getpeername(socket.get(), &address.generic, &size) == 0;
+}
+
 void configure_connection(const FileDescriptor& socket, const NetworkSettings& settings) {
   constexpr int kKeepAliveSeconds = 10;
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);

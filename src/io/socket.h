@@ -41,6 +41,7 @@ Result<FileDescriptor> accept_connection(const FileDescriptor& listener,
 // The socket becomes writable when the attempt ends; finish_connect then returns its result.
 Result<FileDescriptor> start_connect(const SocketAddress& address);
 Status finish_connect(const FileDescriptor& socket, const SocketAddress& address);
+bool is_connected(const FileDescriptor& socket);
 
 // Disables Nagle's algorithm and makes the kernel detect a peer that vanished or stopped reading.
 void configure_connection(const FileDescriptor& socket, const NetworkSettings& settings);

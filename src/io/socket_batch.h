@@ -1,61 +1,51 @@
 #pragma once
 
-#include <liburing.h>
-
-#include <optional>
+#include <memory>
+#include <span>
+#include <vector>
 
 #include "common/buffer.h"
 #include "common/file_descriptor.h"
 
+struct io_uring;
+
 namespace tessdb {
 
-// Performs the non-blocking reads or writes of many sockets in one io_uring system call.
+// Performs the non-blocking reads and writes of many sockets in one io_uring system call, or in one
+// system call each where io_uring is unavailable. See journal/io_uring.md. Not thread-safe.
 class SocketBatch {
  public:
-  SocketBatch() {
-    TESSDB_CHECK(io_uring_queue_init(kCapacity, &ring_, IORING_SETUP_COOP_TASKRUN) == 0);
-  }
-  SocketBatch(const SocketBatch&) = delete;
-  ~SocketBatch() { io_uring_queue_exit(&ring_); }
+  explicit SocketBatch(bool may_use_io_uring) : may_create_ring_(may_use_io_uring) {}
 
-  // submit sets `result` to the byte count or to the negated error number.
-  void add_receive(const FileDescriptor& socket, char* data, std::size_t size,
-                   std::optional<int>& result) {
-    io_uring_sqe* entry = get_entry();
-    io_uring_prep_recv(entry, socket.get(), data, size, MSG_DONTWAIT);
-    io_uring_sqe_set_data(entry, &result);
+  // submit sets `result` to the byte count or the negated error number. All arguments must stay
+  // valid until then.
+  void add_receive(const FileDescriptor& socket, std::span<char> destination, int& result) {
+    operations_.push_back({socket.get(), nullptr, destination.data(), destination.size(), &result});
   }
-  void add_send(const FileDescriptor& socket, ByteView bytes, std::optional<int>& result) {
-    io_uring_sqe* entry = get_entry();
-    io_uring_prep_send(entry, socket.get(), bytes.data(), bytes.size(),
-                       MSG_DONTWAIT | MSG_NOSIGNAL);
-    io_uring_sqe_set_data(entry, &result);
+  void add_send(const FileDescriptor& socket, ByteView bytes, int& result) {
+    operations_.push_back({socket.get(), bytes.data(), nullptr, bytes.size(), &result});
   }
-
-  void submit() {
-    for (; pending_count_ > 0; --pending_count_) {
-      io_uring_cqe* completion = nullptr;
-      while (io_uring_peek_cqe(&ring_, &completion) != 0) {
-        io_uring_submit_and_wait(&ring_, pending_count_);
-      }
-      *static_cast<std::optional<int>*>(io_uring_cqe_get_data(completion)) = completion->res;
-      io_uring_cqe_seen(&ring_, completion);
-    }
-  }
+  void submit();
 
  private:
-  static constexpr unsigned kCapacity = 256;
+  struct Operation {
+    int socket;
+    const char* source;
+    char* destination;  // Null for a send.
+    std::size_t size;
+    int* result;
+  };
+  struct RingDeleter {
+    void operator()(io_uring* ring) const;
+  };
 
-  io_uring_sqe* get_entry() {
-    if (pending_count_ == kCapacity) {
-      submit();
-    }
-    ++pending_count_;
-    return io_uring_get_sqe(&ring_);
-  }
+  void create_ring();
+  // Returns the number of leading `operations` that were performed.
+  std::size_t submit_to_ring(std::span<const Operation> operations);
 
-  io_uring ring_{};
-  unsigned pending_count_ = 0;
+  std::vector<Operation> operations_;
+  std::unique_ptr<io_uring, RingDeleter> ring_;
+  bool may_create_ring_;
 };
 
 }  // namespace tessdb

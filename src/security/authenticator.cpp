@@ -37,10 +37,7 @@ Result<std::string> read_cluster_key(const SecuritySettings& settings) {
 }  // namespace
 
 std::string describe_process(NodeId node) {
-  if (node == kClientNodeId) {
-    return "the client";
-  }
-  return node == kArbitratorId ? "the arbitrator" : fmt::format("node {}", node);
+  return node == kClientNodeId ? "the client" : get_process_name(node);
 }
 
 Authenticator::Authenticator(const ClientCredentials& credentials)

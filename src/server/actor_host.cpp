@@ -13,19 +13,6 @@ std::uint64_t generate_nonzero_random() {
   return load_unaligned<std::uint64_t>(generate_random_bytes(sizeof(std::uint64_t)).data()) | 1;
 }
 
-void pin_worker(const ClusterConfig& config, NodeId node, Lane lane) {
-  cpu_set_t allowed;
-  sched_getaffinity(0, sizeof(allowed), &allowed);
-  int index = ((node.value - 1) * config.topology.worker_count + lane) % CPU_COUNT(&allowed);
-  int cpu = 0;
-  while (!CPU_ISSET(cpu, &allowed) || index-- > 0) {
-    ++cpu;
-  }
-  CPU_ZERO(&allowed);
-  CPU_SET(cpu, &allowed);
-  sched_setaffinity(0, sizeof(allowed), &allowed);
-}
-
 }  // namespace
 
 std::string get_lane_name(Lane lane) {
@@ -76,15 +63,11 @@ Status ActorHost::listen(const std::vector<Lane>& lanes) {
   const std::uint16_t port = config_.processes[node_.value].port;
   for (const Lane lane : lanes) {
     EventLoopOptions options{lane, settings, authenticator_, mailboxes_};
-    if (lane == kControlLane || lane >= kFirstDiskLane) {
-      options.settings.batch_interval = 0s;
-      options.settings.use_io_uring = false;
-    }
     if (lane < kFirstDiskLane) {
       address.set_port(port + lane);
       TESSDB_ASSIGN_OR_RETURN(listener, open_listener(address));
       options.listener = std::move(listener);
-      options.may_poll = lane != kControlLane;
+      options.is_worker = lane != kControlLane;
     }
     TESSDB_ASSIGN_OR_RETURN(loop, EpollEventLoop::create(std::move(options)));
     for (const ProcessConfig& process : config_.processes) {
@@ -110,9 +93,6 @@ Status ActorHost::listen(const std::vector<Lane>& lanes) {
 // must end the process instead of being stored in the future.
 std::unique_ptr<Actor> ActorHost::run_lane(Lane lane, const ActorFactory& factory) noexcept {
   pthread_setname_np(pthread_self(), get_lane_name(lane).c_str());
-  if (config_.network.pin_workers && lane != kControlLane && lane < kFirstDiskLane) {
-    pin_worker(config_, node_, lane);
-  }
   EpollEventLoop& loop = *loops_.at(lane);
   std::unique_ptr<Actor> actor = factory(contexts_.at(lane));
   while (!is_stopping_.load(std::memory_order_relaxed)) {

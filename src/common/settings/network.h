@@ -18,11 +18,11 @@ struct NetworkSettings {
   Duration send_timeout = 30s;
   Duration deferred_flush_delay = 10ms;
   Duration busy_poll_duration = 500us;
+  // With busy_poll_duration = 0, a value of 200us takes a third of the CPU time and 55% of the
+  // packets at 250,000 tx/s, but doubles the latency. Use it where cores are shared or packets are
+  // expensive. See journal/server_flush_policy.md.
   Duration batch_interval = 0us;
-  bool pin_workers = false;
-  bool use_io_uring = false;
-  bool yield_while_polling = true;
-  bool flush_nodes_first = false;
+  bool use_io_uring = true;
   std::uint32_t max_client_connections = 8192;
   std::uint32_t max_unauthenticated_connections = 2048;
   std::size_t client_send_buffer_bytes = 4 * kMiB;
@@ -46,11 +46,8 @@ struct NetworkSettings {
     visit("busy_poll_duration", busy_poll_duration,
           "Longest time for which a busy worker polls before it sleeps; 0 disables polling",
           ZeroAllowed::kYes);
-    visit("batch_interval", batch_interval, "Experimental: shortest iteration of a worker");
-    visit("pin_workers", pin_workers, "Experimental: binds each worker to one CPU");
-    visit("use_io_uring", use_io_uring, "Experimental: batches socket calls with io_uring");
-    visit("yield_while_polling", yield_while_polling, "Experimental: yields the CPU between polls");
-    visit("flush_nodes_first", flush_nodes_first, "Experimental: writes to nodes before clients");
+    visit("batch_interval", batch_interval, "Shortest time between two batches of a worker");
+    visit("use_io_uring", use_io_uring, "Batches socket calls if io_uring is available");
     visit("max_client_connections", max_client_connections,
           "Authenticated client connections above which new ones are rejected");
     visit("max_unauthenticated_connections", max_unauthenticated_connections,
