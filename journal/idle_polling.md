@@ -1,0 +1,39 @@
+# Sleeping, polling and pinning
+
+## Problem
+
+At 250,000 tx/s a request wakes three sleeping threads: the primary, its backup and the primary
+again. Sleeping workers gave a p99 of 3.5 ms or more; the target is 2 ms.
+
+## Method
+
+This also applies to `io_uring.md` and `server_flush_policy.md`. One otherwise idle virtual machine
+with 32 AMD EPYC vCPUs; 24 nodes; 500,000 subscribers; `tessdb bench run --duration 3 --no-ledger`
+with 2 generator threads at 250,000 tx/s and 7 at 1,200,000. The variants are settings of commit
+fb06075 and ran in turn, three times, each on a new cluster. The runs are too short to span a
+checkpoint, and the host was busiest during the second round.
+
+| Variant | 250k: p50 ms | 250k: p99 ms | 250k: server cores | 1.2M: p99 ms |
+|---|---|---|---|---|
+| Sleep in epoll | 1.47, 1.51, 1.53 | 3.49, 4.13, 4.38 | 11.3 | 6.5, 9.9, 7.2 |
+| **Poll for 500 us, yielding** | 0.54, 0.61, 0.57 | 1.21, 1.51, 1.46 | 23.4 | 4.0, 9.7, 4.3 |
+| Poll without `sched_yield` | 0.54, 0.60, 0.55 | 1.19, 2.46, 1.42 | 23.5 | 4.4, 7.7, 8.2 |
+| Poll, each worker pinned to a CPU | 0.53, 0.66, 0.57 | 2.45, 3.74, 1.28 | 23.3 | 4.1, 4.8, 5.1 |
+
+## Decision
+
+Workers poll while their mean wait is below half of `busy_poll_duration`. It costs a whole core for
+each loaded worker. An idle process used 2.9-3.1% of a core. No other duration than 500 us was tried.
+
+With 24 nodes on 2 cores at 5,000 tx/s, p99 was 6.3, 6.9, 7.5 ms sleeping; 5.9, 6.1, 6.9 ms polling;
+and 6.9, 6.9, 7.8 ms without the yield. No request failed, but every variant had runs with view
+changes.
+
+Pinning and omitting the yield gained nothing beyond the noise; cb6520a removed both.
+
+## Wrong guesses
+
+- The first comparison used the generator's default thread count. Each of its threads saturated at
+  270,000-370,000 tx/s, so all variants looked equally overloaded at 1.5 million tx/s.
+- Pinning was expected to shorten the tail. It lengthened it in two of three runs at 250,000 tx/s,
+  possibly because a pinned worker cannot move away from a generator thread.
