@@ -7,7 +7,7 @@ namespace {
 
 static_assert(sizeof(ProgramCall) <= Request::kPrefetchedSize);
 
-constexpr std::size_t kMaxFreeCallCount = 8192;
+constexpr std::size_t kMaxFreeCallCount = 32768;
 // A shorter sleep costs more than the system calls that it saves.
 constexpr Duration kMinBatchDelay = 50us;
 

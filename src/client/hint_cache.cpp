@@ -1,6 +1,7 @@
 #include "client/hint_cache.h"
 
 #define XXH_INLINE_ALL
+#include <sys/mman.h>
 #include <xxhash.h>
 
 #include <array>
@@ -43,6 +44,10 @@ HintCache::HintCache(std::size_t size_bytes)
   if (!words_) {
     throw std::bad_alloc();
   }
+  // With small pages, filling the cache takes two page faults for each page.
+  constexpr std::uintptr_t kPageSize = 4096;
+  char* bytes = reinterpret_cast<char*>(words_.get());
+  madvise(bytes - reinterpret_cast<std::uintptr_t>(bytes) % kPageSize, size_bytes, MADV_HUGEPAGE);
 }
 
 std::shared_ptr<HintCache> HintCache::get_shared_instance(std::size_t size_bytes) {

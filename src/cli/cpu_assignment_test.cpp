@@ -1,0 +1,26 @@
+#include "cli/cpu_assignment.h"
+
+#include <gmock/gmock.h>
+
+namespace tessdb {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+const std::vector<int> kCpus = {0, 1, 2, 3, 8, 9, 10, 11};
+
+TEST(CpuAssignmentTest, GivesEachWorkerOneOfTheLastCpus) {
+  const Topology topology{.group_count = 1, .replica_count = 3, .worker_count = 2};
+  EXPECT_THAT(assign_cpus(topology, NodeId{1}, kCpus), ElementsAre(2, 3));
+  EXPECT_THAT(assign_cpus(topology, NodeId{3}, kCpus), ElementsAre(10, 11));
+  EXPECT_THAT(assign_cpus(topology, kArbitratorId, kCpus), IsEmpty());
+}
+
+TEST(CpuAssignmentTest, LeavesSmallAndOversizedClustersUnpinned) {
+  EXPECT_THAT(assign_cpus({.group_count = 2}, NodeId{1}, kCpus), IsEmpty());
+  EXPECT_THAT(assign_cpus({.group_count = 4}, NodeId{1}, kCpus), IsEmpty());
+}
+
+}  // namespace
+}  // namespace tessdb
