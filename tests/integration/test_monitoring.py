@@ -56,9 +56,10 @@ class Prometheus:
 
     def wait_for_alerts(self, *names):
         """Wait until exactly these alerts are pending or firing."""
-        wait_until(
-            lambda: {alert["metric"]["alertname"] for alert in self.run_query("ALERTS")} == {*names},
-            f"the alerts {names}", 60)
+        def get_alert_names():
+            return {alert["metric"]["alertname"] for alert in self.run_query("ALERTS")}
+
+        wait_until(lambda: get_alert_names() == {*names}, f"the alerts {names}", 60)
 
 
 def test_alerts_follow_the_state_of_the_cluster(start_cluster, free_port):
@@ -67,8 +68,8 @@ def test_alerts_follow_the_state_of_the_cluster(start_cluster, free_port):
     load_workload(cluster, 1000)
     run_workload(cluster, 1000, 1)
     assert prometheus.run_query(
-        "histogram_quantile(0.99, sum by (le) (rate(tessdb_request_latency_microseconds_bucket[1m])))"
-        " > 0")
+        "histogram_quantile(0.99, sum by (le) "
+        "(rate(tessdb_request_latency_microseconds_bucket[1m]))) > 0")
     prometheus.wait_for_alerts()
 
     cluster.kill_nodes(1)
