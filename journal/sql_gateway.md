@@ -51,3 +51,5 @@ Not tried: omitting the dry run of an `INSERT` that cannot fail, which is one of
   type, and NaN divided by zero is NaN.
 - The last statement of a batch committed together with its read. An aggregate that then failed in the gateway
   would have reported an error after the commit. Such a `SELECT` is now a dry run.
+- Logins first had the cluster's 5 s handshake timeout. A starting JVM on two busy cores exceeded it, so the
+  gateway now allows PostgreSQL's 60 s.

@@ -11,6 +11,8 @@ namespace {
 
 // The resolution of timeouts, cancellation and shutdown.
 constexpr Duration kTimerInterval = 20ms;
+// PostgreSQL's default. A JVM that starts on a busy host needs more than network.handshake_timeout.
+constexpr Duration kAuthenticationTimeout = 60s;
 
 // Counts itself in `count` for its lifetime.
 class ConnectionSlot {
@@ -93,7 +95,7 @@ class GatewayWorker::Session {
     const NetworkSettings& settings = gateway_.config.network;
     const ConnectionSlot slot(gateway_.unauthenticated_count);
     slot.check_limit(settings.max_unauthenticated_connections);
-    stream.set_deadline(read_clock() + settings.handshake_timeout);
+    stream.set_deadline(read_clock() + kAuthenticationTimeout);
     StartupRequest request = run_startup(stream, gateway_, peer_.is_loopback());
     stream.set_deadline(kNever);
     return request;
