@@ -1,5 +1,3 @@
-#include <sys/resource.h>
-
 #include "bench/dataset_registry.h"
 #include "bench/table_checks.h"
 
@@ -15,17 +13,8 @@ std::size_t choose_thread_count(const RunOptions& options) {
                                std::max<std::size_t>(get_core_count() / 4, 1));
 }
 
-// Each client has a connection to each worker.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 Status connect_clients(const std::string& config_path, const RunOptions& options,
                        std::vector<ClientSet>& client_sets) {
-  raise_descriptor_limit();
   // LoadOptions::batch_interval replaces the library's batching.
   const ClientOptions client_options{.threading = Threading::kCallerDriven, .max_batch_delay = 0s};
   for (std::size_t index = 0; index < options.client_count; ++index) {

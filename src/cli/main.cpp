@@ -2,8 +2,10 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/commands.h"
+#include "server/descriptor_limit.h"
 
 int main(int argc, char** argv) {
+  tessdb::reserve_descriptors();
   // Standard output is reserved for results.
   spdlog::set_default_logger(spdlog::stderr_color_mt("tessdb"));
 

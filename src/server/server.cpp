@@ -137,7 +137,6 @@ Status wait_for_exit_request(ActorHost& host, const sigset_t& signals) {
 
 Status run_server(const ClusterConfig& config, NodeId node) {
   const sigset_t signals = block_signals();
-  reserve_descriptors();
   TESSDB_ASSIGN_OR_RETURN(file_system,
                           open_posix_file_system(config.processes.at(node.value).data_directory));
   start_logging(node);
