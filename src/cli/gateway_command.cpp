@@ -2,17 +2,14 @@
 
 #include "cli/commands.h"
 #include "gateway/gateway.h"
-#include "server/descriptor_limit.h"
 
 namespace tessdb {
 
 void add_gateway_command(CLI::App& app) {
   const auto options = std::make_shared<gateway::GatewayOptions>();
   options->thread_count = std::max(1U, std::thread::hardware_concurrency() / 4);
-  CLI::App& command = add_command(app, "gateway", "Serve PostgreSQL clients", [options] {
-    reserve_descriptors();
-    return gateway::run_gateway(*options);
-  });
+  CLI::App& command = add_command(app, "gateway", "Serve PostgreSQL clients",
+                                  [options] { return gateway::run_gateway(*options); });
   add_config_option(command, options->config_path);
   command.add_option("--host", options->host, "Address to listen on");
   command.add_option("--port", options->port, "Port to listen on");
