@@ -2,9 +2,10 @@
 #   tessdb_NAME   static library of every source that is not listed below
 #   NAME_test     one GoogleTest program of all *_test.cpp files
 #   one program for each *_benchmark.cpp and each *_fuzz.cpp file
-# main.cpp is left to the caller.
+# main.cpp is left to the caller. LONG_TESTS marks tests that run long and start no thread: CTest
+# runs them in parallel shards, and not under TSan.
 function(tessdb_add_component name)
-  cmake_parse_arguments(ARG "" "" "DEPENDS;TEST_DEPENDS" ${ARGN})
+  cmake_parse_arguments(ARG "LONG_TESTS" "" "DEPENDS;TEST_DEPENDS" ${ARGN})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   foreach(kind test benchmark fuzz)
     set(${kind}_sources ${sources})
@@ -22,7 +23,11 @@ function(tessdb_add_component name)
     # Optimizing test bodies costs more compile time than it saves in run time.
     target_compile_options(${name}_test PRIVATE -O0)
     target_link_libraries(${name}_test PRIVATE tessdb_${name} ${ARG_TEST_DEPENDS} GTest::gmock_main)
-    add_test(NAME ${name}_test COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+    if(NOT ARG_LONG_TESTS)
+      add_test(NAME ${name}_test COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+    elseif(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize=thread")
+      tessdb_add_sharded_test(${name}_test 8)
+    endif()
   endif()
   if(TESSDB_BUILD_TESTS)
     tessdb_add_programs("${benchmark_sources}" tessdb_${name} ${ARG_TEST_DEPENDS}
@@ -31,6 +36,16 @@ function(tessdb_add_component name)
   if(TESSDB_BUILD_FUZZERS)
     tessdb_add_programs("${fuzz_sources}" tessdb_${name} ${ARG_TEST_DEPENDS} -fsanitize=fuzzer)
   endif()
+endfunction()
+
+# Defines `shard_count` tests, each of which runs a share of the GoogleTest program `program`.
+function(tessdb_add_sharded_test program shard_count)
+  math(EXPR last_index "${shard_count} - 1")
+  foreach(index RANGE ${last_index})
+    add_test(NAME ${program}_${index} COMMAND ${program} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+    set_tests_properties(${program}_${index} PROPERTIES
+      ENVIRONMENT "GTEST_TOTAL_SHARDS=${shard_count};GTEST_SHARD_INDEX=${index}")
+  endforeach()
 endfunction()
 
 # Defines one program for each of `sources`, linked with the remaining arguments.

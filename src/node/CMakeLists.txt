@@ -1,3 +1,3 @@
-tessdb_add_component(node
+tessdb_add_component(node LONG_TESTS
   DEPENDS tessdb_transaction tessdb_membership tessdb_durability tessdb_replication
   TEST_DEPENDS tessdb_sim_kernel)

@@ -1,5 +1,5 @@
 find_package(CLI11 REQUIRED)
-tessdb_add_component(sim DEPENDS tessdb_client tessdb_history tessdb_node tessdb_sim_kernel)
+tessdb_add_component(sim LONG_TESTS DEPENDS tessdb_client tessdb_history tessdb_node tessdb_sim_kernel)
 
 # The library already has the target name tessdb_sim.
 add_executable(tessdb_sim_program main.cpp)
