@@ -10,6 +10,7 @@ from typing import IO, Any
 PROJECT_DIRECTORY = Path(__file__).resolve().parent.parent
 BUILD_DIRECTORY = Path(os.getenv("TESSDB_BUILD_DIRECTORY", PROJECT_DIRECTORY / "build/release"))
 TESSDB = BUILD_DIRECTORY / "tessdb"
+IS_SANITIZED = BUILD_DIRECTORY.name in ("asan", "tsan")
 
 Json = dict[str, Any]
 

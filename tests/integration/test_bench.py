@@ -4,7 +4,7 @@ import pytest
 
 from harness.bench import (BackgroundLoad, load_workload, read_intervals, run_workload,
                            verify_database)
-from harness.programs import CommandError
+from harness.programs import IS_SANITIZED, CommandError
 
 SHARES_BY_WORKLOAD = {
     "telco": {"route_call": 30, "get_profile": 14, "update_location": 10, "reserve_credit": 20,
@@ -17,11 +17,11 @@ SHARES_BY_WORKLOAD = {
 }
 
 
-def run_without_failure(cluster, *arguments, duration_seconds=1):
-    report = run_workload(cluster, 4000, duration_seconds, "--timeout-ms", 60_000,
+def run_without_failure(cluster, *arguments, rate=4000, duration_seconds=1):
+    report = run_workload(cluster, rate, duration_seconds, "--timeout-ms", 60_000,
                           "--warm-up", 0.5, *arguments)
     assert (report["error_count"], report["wrong_answer_count"]) == (0, 0), report
-    assert report["count"] == pytest.approx(4000 * duration_seconds, rel=0.1)
+    assert report["count"] == pytest.approx(rate * duration_seconds, rel=0.1)
     return report
 
 
@@ -29,8 +29,11 @@ def run_without_failure(cluster, *arguments, duration_seconds=1):
 @pytest.mark.parametrize("workload", SHARES_BY_WORKLOAD)
 def test_workload_follows_its_mix(cluster, workload):
     load_workload(cluster, 5000, workload)
+    # These transactions share one lock, and 4,000 per second overload a sanitized cluster.
+    rate, seconds = (200, 10) if IS_SANITIZED and workload == "hot_debit_insert" else (4000, 3)
 
-    report = run_without_failure(cluster, "--workload", workload, duration_seconds=3)
+    report = run_without_failure(cluster, "--workload", workload, rate=rate,
+                                 duration_seconds=seconds)
 
     shares = {name: 100 * statistics["count"] / report["count"]
               for name, statistics in report["transactions"].items()}

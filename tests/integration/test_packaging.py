@@ -5,9 +5,9 @@ import shutil
 
 import pytest
 
-from harness.programs import BUILD_DIRECTORY, run_program
+from harness.programs import BUILD_DIRECTORY, IS_SANITIZED, run_program
 
-pytestmark = pytest.mark.skipif(BUILD_DIRECTORY.name in ("asan", "tsan"),
+pytestmark = pytest.mark.skipif(IS_SANITIZED,
                                 reason="a sanitized library needs a sanitized application")
 
 
