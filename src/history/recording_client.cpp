@@ -19,7 +19,6 @@ Completion classify_status(const Status& status) {
     case ErrorCode::kOutOfMemory:
     case ErrorCode::kAborted:
     case ErrorCode::kSchemaChanged:
-    case ErrorCode::kExpired:
     case ErrorCode::kCancelled:
       return Completion::kFailed;
     default:

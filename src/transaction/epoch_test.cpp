@@ -87,7 +87,9 @@ TEST_F(EpochTest, ResultsExpireBeforeOutcomes) {
 TEST_F(EpochTest, SessionOfAnEarlierGenerationNeverExecutes) {
   session.opening_epoch = {0, 5};
   const TestRequest debit = build_request(make_debit(ids[0], 1));
-  EXPECT_EQ(find_refusal(send_request(debit)), RefusalReason::kSessionClosed);
+  const auto refusal = get_answer<Refusal>(send_request(debit));
+  EXPECT_EQ(refusal.reason, RefusalReason::kSessionClosed);
+  EXPECT_EQ(refusal.status.get_code(), ErrorCode::kAborted);
   announce_epoch(1, 1);
   EXPECT_EQ(get_answer<OutcomeReply>(query_outcome(debit)).outcome, ErrorCode::kAborted);
 }

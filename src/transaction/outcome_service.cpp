@@ -32,7 +32,7 @@ bool OutcomeService::admit_write(Requesters requesters, const WriteIdentity& ide
   if (is_session_closed(identity.session, identity.sequence)) [[unlikely]] {
     environment.refuse_requests(
         requesters, RefusalReason::kSessionClosed,
-        make_error(ErrorCode::kExpired, "transaction {} can no longer execute in epoch {}",
+        make_error(ErrorCode::kAborted, "transaction {} can no longer execute in epoch {}",
                    TransactionId{identity.session, primary_.id, identity.sequence},
                    primary_.state.get_epoch()));
     return false;
