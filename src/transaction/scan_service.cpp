@@ -11,7 +11,9 @@ void ScanService::open_scan(const Requester& requester, const OpenScanRequest& r
   if (!outcomes_.admit_schema_version({&requester, 1}, request.schema_version)) {
     return;
   }
-  Scan scan{.epoch = request.epoch, .last_request_time = environment.now};
+  Scan scan{.epoch = request.epoch,
+            .last_request_time = environment.now,
+            .idle_start_time = environment.now};
   if (const Status status = create_table_scans(request, scan); !status.is_ok()) {
     environment.refuse_request(requester, RefusalReason::kInvalid, status);
     return;
@@ -48,6 +50,7 @@ void ScanService::request_page(const Requester& requester, const ScanPageRequest
   }
   Scan& scan = entry->second;
   scan.last_request_time = environment.now;
+  scan.idle_start_time = environment.now + request.header.timeout_milliseconds * 1ms;
   if (std::uint64_t{request.page_index} + 1 == scan.page_count) {
     send_last_page(requester, scan);
   } else if (request.page_index != scan.page_count || scan.is_finished()) {
@@ -87,11 +90,11 @@ TimePoint ScanService::poll() {
   Scan* next_scan = nullptr;  // The readable scan that has waited longest.
   for (auto entry = scans_.begin(); entry != scans_.end();) {
     auto& [scan_id, scan] = *entry++;
-    if (now >= scan.last_request_time + idle_timeout) {
+    if (now >= scan.idle_start_time + idle_timeout) {
       close_scan(scan_id);
       continue;
     }
-    wake_time = std::min(wake_time, scan.last_request_time + idle_timeout);
+    wake_time = std::min(wake_time, scan.idle_start_time + idle_timeout);
     if (scan.requester && scan.epoch <= primary_.state.get_closed_epoch() &&
         (next_scan == nullptr || scan.last_request_time < next_scan->last_request_time)) {
       next_scan = &scan;
@@ -168,6 +171,7 @@ void ScanService::read_page(Scan& scan) {
 }
 
 void ScanService::send_last_page(const Requester& requester, Scan& scan) {
+  scan.idle_start_time = primary_.environment.now;
   scan.last_page.request_id = requester.request_id;
   primary_.replies.queue_reply(requester, scan.last_page);
 }

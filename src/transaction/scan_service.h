@@ -41,6 +41,7 @@ class ScanService final : public WriteObserver {
     Buffer last_rows;
     std::optional<Requester> requester;  // Waits for the page at index `page_count`.
     TimePoint last_request_time;
+    TimePoint idle_start_time;  // While a request waits, its deadline.
   };
 
   Status create_table_scans(const OpenScanRequest& request, Scan& scan);

@@ -9,6 +9,9 @@ using ::testing::ElementsAre;
 
 struct ScanTest : ::testing::Test, AccountCluster {
   static constexpr ScanId kScanId = 5;
+  static constexpr Duration kIdleTimeout = 100ms;
+
+  ScanTest() : AccountCluster({.scan_idle_timeout = kIdleTimeout}) {}
 
   bool open_scan(PartitionId partition, std::uint64_t epoch_number) {
     Program program;
@@ -61,6 +64,17 @@ TEST_F(ScanTest, ShowsExactlyTheTransactionsUpToItsEpoch) {
 TEST_F(ScanTest, DoesNotOpenInAPassedEpoch) {
   announce_epoch(3);
   EXPECT_FALSE(open_scan({0}, 2));
+}
+
+TEST_F(ScanTest, IsIdleOnlyWhileNoRequestWaits) {
+  ASSERT_TRUE(open_scan({0}, 1));
+  const RequestId waiting = request_page({0}, 0);
+  run_for(2 * kIdleTimeout);
+  announce_epoch(2);
+  run_for(3ms);
+  EXPECT_TRUE(get_answer<ScanPageReply>(waiting).status.is_ok());
+  run_for(2 * kIdleTimeout);
+  EXPECT_EQ(get_answer<ScanPageReply>(request_page({0}, 0)).status.get_code(), ErrorCode::kAborted);
 }
 
 TEST_F(ScanTest, EndsWithAFailover) {
