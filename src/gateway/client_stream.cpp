@@ -21,8 +21,8 @@ void ClientStream::handle_events(std::uint32_t events) {
   task_.wake();
 }
 
-void ClientStream::request_shutdown() {
-  is_shutting_down_ = true;
+void ClientStream::request_shutdown(std::string reason) {
+  shutdown_reason_ = std::move(reason);
   task_.request_cancel();
   task_.wake();
 }
@@ -49,6 +49,7 @@ FrontendMessage ClientStream::peek_message() {
 }
 
 FrontendMessage ClientStream::read_message() {
+  check_shutdown();
   const FrontendMessage message = peek_message();
   input_offset_ += 1 + kLengthSize + message.payload.size();
   return message;
@@ -129,7 +130,7 @@ void ClientStream::send_bytes(Buffer& bytes) {
     const ssize_t size = send(socket_.get(), remainder.data(), remainder.size(), MSG_NOSIGNAL);
     if (size >= 0) {
       remainder.remove_prefix(size);
-    } else if (errno == EAGAIN && !is_shutting_down_ && read_clock() < deadline_) {
+    } else if (errno == EAGAIN && !shutdown_reason_ && read_clock() < deadline_) {
       task_.wait_for_wake(deadline_);
     } else {
       throw ConnectionEnd();
@@ -137,11 +138,15 @@ void ClientStream::send_bytes(Buffer& bytes) {
   }
 }
 
+void ClientStream::check_shutdown() const {
+  if (shutdown_reason_) {
+    throw ConnectionEnd(sqlstate::kAdminShutdown, *shutdown_reason_);
+  }
+}
+
 void ClientStream::wait_for_event() {
   task_.wait_for_wake(deadline_);
-  if (is_shutting_down_) {
-    throw ConnectionEnd(sqlstate::kAdminShutdown, "the gateway is shutting down");
-  }
+  check_shutdown();
   if (deadline_ != kNever && read_clock() >= deadline_) {
     throw ConnectionEnd(sqlstate::kProtocolViolation, "authentication timed out");
   }

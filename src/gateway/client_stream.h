@@ -30,7 +30,7 @@ class ClientStream {
   // For the event loop, which watches the socket in edge-triggered mode.
   [[nodiscard]] const FileDescriptor& get_socket() const { return socket_; }
   void handle_events(std::uint32_t events);
-  void request_shutdown();
+  void request_shutdown(std::string reason);
 
   void set_deadline(TimePoint deadline) { deadline_ = deadline; }
   void set_max_message_size(std::size_t size) { max_message_size_ = size; }
@@ -54,6 +54,7 @@ class ClientStream {
   void receive_input();
   void send_bytes(Buffer& bytes);
   void wait_for_event();
+  void check_shutdown() const;
 
   FileDescriptor socket_;
   SessionTask& task_;
@@ -66,7 +67,7 @@ class ClientStream {
   TimePoint deadline_ = kNever;
   bool is_readable_ = true;
   bool has_hung_up_ = false;
-  bool is_shutting_down_ = false;
+  std::optional<std::string> shutdown_reason_;
 };
 
 }  // namespace tessdb::gateway

@@ -55,8 +55,10 @@ void accept_until_stopped(const FileDescriptor& listener, const FileDescriptor& 
   for (std::size_t accepted_count = 0; descriptors[0].revents == 0;) {
     if (read_clock() >= reload_time) {
       reload_time = read_clock() + kUserReloadInterval;
-      if (const Status status = gateway.users.reload().get_status(); !status.is_ok()) {
-        spdlog::warn("keeping the previous users: {}", status.get_message());
+      if (const Result<bool> has_changed = gateway.users.reload(); !has_changed.is_ok()) {
+        spdlog::warn("keeping the previous users: {}", has_changed.get_status().get_message());
+      } else if (*has_changed) {
+        ++gateway.users_revision;
       }
     }
     SocketAddress peer;

@@ -48,6 +48,7 @@ struct GatewayState {
 
   const ClusterConfig& config;
   UserStore users;
+  std::atomic<std::uint64_t> users_revision = 0;  // Counts the changes of `users`.
   std::optional<TlsContext> tls;
   ChannelBinding channel_binding;  // Of `tls`.
   CancelRegistry cancel_registry;

@@ -44,6 +44,15 @@ class GatewayWorker::Session {
         cluster_(worker.cluster_),
         peer_(peer) {}
 
+  // Ends the session if its user was changed or removed since the login.
+  void revalidate_user() {
+    const std::uint64_t revision = gateway_.users_revision;
+    if (startup_ && std::exchange(users_revision_, revision) != revision &&
+        gateway_.users.get_user(startup_->identity.user) != startup_->user) {
+      stream.request_shutdown("the session's user was changed or removed");
+    }
+  }
+
   SessionTask task;
   ClientStream stream;
 
@@ -74,7 +83,7 @@ class GatewayWorker::Session {
 
   void serve_connection() {
     const ConnectionSlot slot(gateway_.connection_count);
-    StartupRequest request = authenticate_client();
+    StartupRequest& request = startup_.emplace(authenticate_client());
     slot.check_limit(gateway_.config.network.max_client_connections);
     const CancelRegistry::Registration registration(gateway_.cancel_registry, task);
     const CancelKey key = registration.get_key();
@@ -104,6 +113,8 @@ class GatewayWorker::Session {
   GatewayState& gateway_;
   ClusterContext& cluster_;
   SocketAddress peer_;
+  std::optional<StartupRequest> startup_;  // Set after the authentication.
+  std::uint64_t users_revision_ = 0;
 };
 
 GatewayWorker::GatewayWorker(GatewayState& gateway, std::unique_ptr<Client> client, Poller poller)
@@ -132,7 +143,9 @@ void GatewayWorker::run_loop(const std::stop_token& stop) {
     if (now >= timer_time) {
       timer_time = now + kTimerInterval;
       for (const auto& [task, session] : sessions_) {
-        stop.stop_requested() ? session->stream.request_shutdown() : task->wake_if_due(now);
+        session->revalidate_user();
+        stop.stop_requested() ? session->stream.request_shutdown("the gateway is shutting down")
+                              : task->wake_if_due(now);
       }
     }
     const TimePoint wake_time =
@@ -164,7 +177,7 @@ void GatewayWorker::start_new_sessions() {
              .add_descriptor(stream.get_socket(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
                              &stream)
              .is_ok()) {
-      stream.request_shutdown();
+      stream.request_shutdown("the gateway cannot poll the connection");
     }
     SessionTask* task = &session->task;
     sessions_.emplace(task, std::move(session));

@@ -30,7 +30,7 @@ ByteView exchange_sasl(ClientStream& stream, AuthenticationStep step, ByteView d
   return response.payload;
 }
 
-Role authenticate_user(ClientStream& stream, GatewayState& gateway, const std::string& name) {
+User authenticate_user(ClientStream& stream, GatewayState& gateway, const std::string& name) {
   using namespace std::string_view_literals;
   const auto get_reply = [&](const Result<std::string>& reply) {
     if (!reply.is_ok()) {
@@ -39,7 +39,7 @@ Role authenticate_user(ClientStream& stream, GatewayState& gateway, const std::s
     }
     return *reply;
   };
-  const User user = gateway.users.get_user(name);
+  User user = gateway.users.get_user(name);
   ScramServer scram(user.verifier,
                     stream.is_encrypted() ? gateway.channel_binding : ChannelBinding());
   WireReader initial(exchange_sasl(
@@ -55,7 +55,7 @@ Role authenticate_user(ClientStream& stream, GatewayState& gateway, const std::s
   append_authentication(stream, AuthenticationStep::kSaslFinal,
                         get_reply(scram.handle_client_final(client_final)));
   append_authentication(stream, AuthenticationStep::kOk);
-  return user.role;
+  return user;
 }
 
 // Returns the startup message, after any requests for encryption.
@@ -129,7 +129,8 @@ StartupRequest run_startup(ClientStream& stream, GatewayState& gateway, bool is_
     throw SqlError(sqlstate::kInvalidAuthorization, "the connection must use TLS")
         .with_hint("Set sslmode=verify-full.");
   }
-  request.identity.role = authenticate_user(stream, gateway, request.identity.user);
+  request.user = authenticate_user(stream, gateway, request.identity.user);
+  request.identity.role = request.user.role;
   return request;
 }
 

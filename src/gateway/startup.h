@@ -8,6 +8,7 @@ namespace tessdb::gateway {
 
 struct StartupRequest {
   SessionIdentity identity;
+  User user;
   std::vector<std::pair<std::string, std::string>> settings;
 };
 

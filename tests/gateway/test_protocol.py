@@ -89,6 +89,9 @@ def test_passwords_and_roles(connection, connect, shared_cluster):
         assert session.execute(statements[rank]).rowcount > 0
         with pytest.raises(errors.InsufficientPrivilege):
             session.execute(statements[rank + 1])
+        shared_cluster.run_command("user", "remove", role)
+        with pytest.raises(psycopg.OperationalError, match="user was changed or removed"):
+            wait_until(lambda: not session.execute("SELECT 1"), "the end of the session", 10)
     with pytest.raises(errors.ReadOnlySqlTransaction):
         connection.execute(f"BEGIN READ ONLY; {statements[1]}")
 
