@@ -7,22 +7,23 @@
 
 namespace tessdb {
 
-// The mean of the durations added since the last take_mean.
+// The weighted mean of the durations added since the last take_mean.
 class DurationMean {
  public:
-  void add_sample(Duration sample) {
-    sum_ += sample;
-    ++count_;
+  void add_sample(Duration sample, double weight = 1) {
+    sum_ += sample * weight;
+    total_weight_ += weight;
   }
   // Returns zero without samples.
   Duration take_mean() {
-    const std::int64_t count = std::exchange(count_, 0);
-    return count == 0 ? Duration{} : std::exchange(sum_, {}) / count;
+    const double weight = std::exchange(total_weight_, 0);
+    return weight == 0 ? Duration{}
+                       : std::chrono::round<Duration>(std::exchange(sum_, {}) / weight);
   }
 
  private:
-  Duration sum_{};
-  std::int64_t count_ = 0;
+  std::chrono::duration<double, Duration::period> sum_{};
+  double total_weight_ = 0;
 };
 
 // Decides whether one peer is persistently slow. Both ends of a slow pair see late
@@ -33,7 +34,11 @@ class SlownessDetector {
   // slow_node_timeout spans this many windows, in each of which the peer must be slow.
   static constexpr int kWindowCount = 3;
 
-  void record_ack_delay(Duration delay) { ack_delay_.add_sample(delay); }
+  // Each delay is weighted by its length. Otherwise the many batches that a throttled peer
+  // acknowledges while it runs would hide the few that wait for its stalls.
+  void record_ack_delay(Duration delay) {
+    ack_delay_.add_sample(delay, static_cast<double>(delay.count()));
+  }
   void record_peer_scheduling_delay(Duration delay) { peer_scheduling_delay_.add_sample(delay); }
   void finish_window(const MembershipSettings& settings, Duration own_scheduling_delay,
                      TimePoint now);

@@ -126,9 +126,11 @@ TEST_P(FailoverTest, PauseOfEveryProcessChangesNoView) {
   EXPECT_EQ(cluster.get_counter("view_changes_total"), 0);
 }
 
-// Neither period divides epoch_interval, so the batches arrive at every phase of it.
+// In this idle cluster, a period of 10 ms can be in phase with all batches and so delay none.
+// ScenarioTest.NodeThrottledInPhaseWithTheEpochsIsRemovedUnderLoad covers that period.
 TEST_P(FailoverTest, NodeThatRunsATenthOfTheTimeIsRemovedUntilItRecovers) {
-  for (const Duration period : {11ms, 110ms}) {
+  for (const Duration period : {11ms, 20ms, 40ms, 110ms}) {
+    SCOPED_TRACE(period / 1ms);
     TestCluster cluster(2, 2, GetParam());
     cluster.form_cluster();
     const auto throttle_node = [&](Duration duration) {
@@ -142,20 +144,25 @@ TEST_P(FailoverTest, NodeThatRunsATenthOfTheTimeIsRemovedUntilItRecovers) {
     const Term last_admission = cluster.get_view(1).live_since[3];
     throttle_node(20s);
     EXPECT_EQ(cluster.get_view(1).live_since[3], last_admission);
+    EXPECT_EQ(format_groups(cluster.get_view(1)), "1 2 | 4");
     EXPECT_TRUE(cluster.wait_for_groups(1, "1 2 | 3 4", 12s));
   }
 }
 
 TEST_P(FailoverTest, FlappingNodeIsReadmittedWithBackoff) {
-  TestCluster cluster(2, 2, GetParam());
-  cluster.form_cluster();
-  for (int pause_count = 0; pause_count < 40; ++pause_count) {
-    cluster.pause_node(3, 100ms);
-    cluster.run_for(700ms);
-  }
-  EXPECT_LE(cluster.get_counter("node_suspensions_total"), 10);
-  EXPECT_GE(cluster.get_counter("delayed_readmissions_total"), 5);
-  EXPECT_TRUE(cluster.wait_for_groups(1, "1 2 | 3 4", 11s));
+  const auto count_delayed_readmissions = [](Duration pause, Duration period) {
+    TestCluster cluster(2, 2, GetParam());
+    cluster.form_cluster();
+    for (int pause_count = 0; pause_count < 40; ++pause_count) {
+      cluster.pause_node(3, pause);
+      cluster.run_for(period);
+    }
+    EXPECT_LE(cluster.get_counter("node_suspensions_total"), 10);
+    EXPECT_TRUE(cluster.wait_for_groups(1, "1 2 | 3 4", 11s));
+    return cluster.get_counter("delayed_readmissions_total");
+  };
+  EXPECT_GE(count_delayed_readmissions(100ms, 700ms), 5);
+  count_delayed_readmissions(250ms, 400ms);  // This node is also held back as a slow one.
 }
 
 TEST_P(FailoverTest, ArbitratorDecidesAnEvenSplit) {
@@ -165,11 +172,9 @@ TEST_P(FailoverTest, ArbitratorDecidesAnEvenSplit) {
   const TestCluster::Nodes right{2, 4, 5, 7};
   cluster.partition_nodes(left, right);
   cluster.run_for(1s);
-  const TestCluster::Nodes expected_nodes =
-      get_node_state(cluster.get_view(0), cluster.get_status(1).process) == NodeState::kLive
-          ? left
-          : right;
-  EXPECT_EQ(cluster.list_serving({1, 2, 3, 4, 5, 6, 7, 8}), expected_nodes);
+  const std::string groups = format_groups(cluster.get_view(0));
+  ASSERT_THAT(groups, testing::AnyOf("1 | 3 | 6 | 8", "2 | 4 | 5 | 7"));
+  EXPECT_EQ(cluster.list_serving({1, 2, 3, 4, 5, 6, 7, 8}), groups[0] == '1' ? left : right);
   cluster.run_for(1s);
   cluster.get_network().heal_partitions();
   EXPECT_TRUE(cluster.wait_for_groups(0, "1 2 | 3 4 | 5 6 | 7 8", 1s));
@@ -249,17 +254,19 @@ TEST_P(FailoverTest, NodeWithAStalledDiskIsFailedAndReturns) {
 }
 
 TEST(ControlTrafficTest, GrowsLinearlyWithTheNodeCount) {
-  const auto count_heartbeats_per_node = [](std::uint16_t group_count) {
+  const auto count_heartbeats_per_node = [](std::uint16_t group_count, Duration warm_up) {
     TestCluster cluster(group_count, 2, 1);
     cluster.form_cluster();
+    cluster.run_for(warm_up);
     const std::int64_t initial_count = cluster.get_counter("control_heartbeats_total");
     cluster.run_for(1s);
     return (cluster.get_counter("control_heartbeats_total") - initial_count) / (2 * group_count);
   };
   // Ten times per second: a probe and a reply for two supervisors, the leader and one more peer,
   // which probes back on first contact.
-  EXPECT_LE(count_heartbeats_per_node(3), 105);
-  EXPECT_LE(count_heartbeats_per_node(72), 105);
+  EXPECT_LE(count_heartbeats_per_node(3, 0s), 85);
+  EXPECT_LE(count_heartbeats_per_node(72, 0s), 105);
+  EXPECT_LE(count_heartbeats_per_node(24, 5s), 85);
 }
 
 }  // namespace

@@ -126,6 +126,16 @@ TEST_P(ScenarioTest, Case34PrimaryDiesBeforeItUsesTheWitnesses) {
   EXPECT_EQ(get_view().get_generation(), 1);
 }
 
+TEST_P(ScenarioTest, NodeThrottledInPhaseWithTheEpochsIsRemovedUnderLoad) {
+  start_cluster();
+  for (int period_count = 0; period_count < 500; ++period_count) {
+    pause_nodes({kB}, 9ms);
+    run_for(10ms);
+  }
+  EXPECT_FALSE(is_live(kB));
+  EXPECT_TRUE(is_live(kA));
+}
+
 class ThreeReplicaScenarioTest : public ScenarioTest {};
 INSTANTIATE_TEST_SUITE_P(Replicas, ThreeReplicaScenarioTest, testing::Values(3),
                          testing::PrintToStringParamName());
