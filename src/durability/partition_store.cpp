@@ -29,6 +29,9 @@ void PartitionStore::start_restore(const View& view, RestoreTarget target) {
 
 void PartitionStore::finish_restore(const Result<RestoredImage>& outcome) {
   if (!outcome.is_ok()) {
+    channel_.get_context()
+        .metrics.get_counter("failed_restores_total", "Partitions that the disk could not restore")
+        .add();
     restore_result_ = outcome.get_status();
     return;
   }

@@ -59,7 +59,7 @@ void ClusterMonitor::observe_frame(const FrameEvent& event) {
   } else if (const auto serving = event.decode_as<ServingUpdate>()) {
     service_states_[member].is_serving = serving->is_serving;
   } else if (const auto report = event.decode_as<WorkerReport>(); report && report->has_lost_data) {
-    failed_restores_.emplace(member, get_view().get_generation());
+    failed_restores_.insert(member);
   } else if (const auto epochs = event.decode_as<EpochUpdate>()) {
     service_states_[member].accepts_writes = epochs->write_refusal.is_ok();
     Epoch& durable = durable_epoch_by_generation_[epochs->durable.generation];
@@ -78,16 +78,26 @@ void ClusterMonitor::record_view(const View& view) {
   }
   check_witness_rule(view);
   const auto previous = views_.find(ViewNumber{view.number.value - 1});
-  if (previous != views_.end() && previous->second.get_generation() != view.get_generation()) {
+  if (previous == views_.end()) {
+    return;
+  }
+  const bool is_recovery = previous->second.get_generation() != view.get_generation();
+  if (is_recovery) {
     check_recovery_cause(previous->second, view);
   }
+  // A process that is admitted again has its rows again.
+  std::erase_if(failed_restores_, [&](Member member) {
+    return is_recovery || find_member(previous->second, member.node) == nullptr;
+  });
 }
 
 void ClusterMonitor::check_recovery_cause(const View& previous, const View& view) {
   const auto has_memory = [&](const GroupView& group) {
     const auto runs = [this](Member member) { return is_running(member); };
     const auto has_rows = [&](Member member) {
-      return is_running(member) && !failed_restores_.contains({member, previous.get_generation()});
+      return is_running(member) &&
+             !(failed_restores_.contains(member) &&
+               simulation_.sum_metrics(member.node)["failed_restores_total"] > 0);
     };
     const bool has_witness = std::any_of(group.witnesses.begin(), group.witnesses.end(), runs);
     return (std::any_of(group.live.begin(), group.live.end(), has_rows) &&

@@ -49,7 +49,7 @@ class ClusterMonitor {
   std::map<ViewNumber, View> views_;
   std::map<Member, ServiceState> service_states_;
   std::map<std::uint32_t, Epoch> durable_epoch_by_generation_;
-  std::set<std::pair<Member, std::uint32_t>> failed_restores_;  // With the generation.
+  std::set<Member> failed_restores_;  // Listed processes that report the loss of their rows.
   Status violation_;
 };
 

@@ -178,6 +178,7 @@ TEST_P(CommitScenarioTest, Case25CommitDuringACheckpoint) {
   start_cluster();
   const NodeId participant = witnesses_.front();
   const std::string file_name = fmt::format("checkpoint-{}.partial", participant.value - 1);
+  Call stamp = commit_steps({{history::StepKind::kSetStamp, remote_key_}});
   commit_transfer_without_resolution();
   std::map<DiskOperation, int> operation_counts;
   get_disk(participant).set_observer([&](DiskOperation operation, const std::string& name) {
@@ -185,7 +186,8 @@ TEST_P(CommitScenarioTest, Case25CommitDuringACheckpoint) {
   });
   wait_until("a checkpoint", [&] { return operation_counts[DiskOperation::kOpen] > 0; });
   operation_counts.clear();
-  run_for(50ms);
+  const int& piece_count = count_checkpoint_pieces(participant, stamp);
+  wait_until("a piece with the prepared row", [&] { return piece_count > 0; });
   release_frames();
   expect_transfer_count(1);
   ASSERT_EQ(operation_counts[DiskOperation::kRename], 0);

@@ -15,16 +15,6 @@ bool contains_write(const DiskImage& image, std::string_view prefix,
 
 class DiskScenarioTest : public ScenarioTest {
  protected:
-  // Returns the number of messages with the stamp of `write` that reach A's checkpoint thread.
-  const int& count_checkpoint_pieces(Call write) {
-    get_simulation().add_observer(
-        [this, stamp = encode_to_string(write.id)](const FrameEvent& event) {
-          piece_count_ += event.receiver == Endpoint{kA, kFirstCheckpointLane} &&
-                          event.frame.payload.find(stamp) != ByteView::npos;
-        });
-    return piece_count_;
-  }
-
   // Returns when A starts a checkpoint of the partition of `key_`.
   void wait_for_checkpoint_start() {
     bool has_started = false;
@@ -40,9 +30,6 @@ class DiskScenarioTest : public ScenarioTest {
     options_.config.durability.checkpoint_max_bytes_per_second = 20 * kKiB;
     start_cluster();
   }
-
- private:
-  int piece_count_ = 0;
 };
 
 INSTANTIATE_TEST_SUITE_P(Replicas, DiskScenarioTest, testing::Values(2, 3),
@@ -100,7 +87,7 @@ TEST_P(DiskScenarioTest, Case21CheckpointAheadOfEpoch) {
   wait_for_checkpoint_start();
   stall_disks(witnesses_, kIndefinitely);
   Call lost_write = start_write();
-  const int& piece_count = count_checkpoint_pieces(lost_write);
+  const int& piece_count = count_checkpoint_pieces(kA, lost_write);
   wait_until("a piece with the write", [&] { return piece_count > 0; });
   run_for(500ms);
   ASSERT_LT(get_monitor().get_durable_epoch(), lost_write.epoch);
@@ -151,7 +138,7 @@ TEST_P(DiskScenarioTest, Case24CheckpointOfARevokedWrite) {
   wait_for_checkpoint_start();
   isolate_nodes({kA});
   Call write = start_call({{history::StepKind::kSetStamp, key_}}, {.timeout = 5ms});
-  const int& piece_count = count_checkpoint_pieces(write);
+  const int& piece_count = count_checkpoint_pieces(kA, write);
   wait_until("a piece with the write", [&] { return piece_count > 0 && !is_live(kA); });
   run_for(300ms);
   get_network().heal_partitions();

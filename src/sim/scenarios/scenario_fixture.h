@@ -97,6 +97,8 @@ class ScenarioTest : public testing::TestWithParam<std::uint16_t> {
   void release_frames();
   // Loses every reply to a transaction of the first client.
   const int& lose_replies();
+  // Counts the messages with the stamp of `write` that reach the checkpoint thread of `node`.
+  const int& count_checkpoint_pieces(NodeId node, Call write);
 
   // There are two scripted clients. A call's timeout is 10 s.
   Call start_call(std::vector<history::Step> steps, const history::RequestOptions& options = {},
@@ -149,6 +151,7 @@ class ScenarioTest : public testing::TestWithParam<std::uint16_t> {
   std::list<FrameRule> rules_;
   std::list<int> delivery_counts_;
   std::map<history::OperationId, history::Operation> calls_;
+  int piece_count_ = 0;
   bool is_script_running_ = true;
 };
 

@@ -3,6 +3,8 @@
 #include <cstdlib>
 #include <stdexcept>
 
+#include "durability/disk_messages.h"
+
 namespace tessdb::sim {
 namespace {
 
@@ -165,6 +167,15 @@ void ScenarioTest::release_frames() {
     rule.max_match_count = rule.action == FrameAction::kDeliver ? rule.max_match_count : 0;
   }
   get_network().release_held_frames();
+}
+
+const int& ScenarioTest::count_checkpoint_pieces(NodeId node, Call write) {
+  get_simulation().add_observer(
+      [this, node, stamp = encode_to_string(write.id)](const FrameEvent& event) {
+        piece_count_ += event.receiver == Endpoint{node, kFirstCheckpointLane} &&
+                        event.frame.payload.find(stamp) != ByteView::npos;
+      });
+  return piece_count_;
 }
 
 const int& ScenarioTest::lose_replies() {
