@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from harness.cluster import Cluster
-from harness.network import Host
+from harness.network import CLIENT_HOSTS, Host
 from harness.programs import (BUILD_DIRECTORY, CommandError, Json, kill_program, read_log_tail,
                               run_program, start_program)
 from harness.waiting import wait_until
@@ -18,14 +18,9 @@ MAX_RECORDING_SECONDS = 3600
 
 @dataclasses.dataclass(frozen=True)
 class Split:
-    """A period, in Unix nanoseconds, throughout which the data nodes of `sides` were separated."""
+    """A period, in Unix nanoseconds, throughout which CLIENT_HOSTS were on different sides."""
     start_time: int
     end_time: int
-    sides: Sequence[Sequence[int]]
-
-    def format_argument(self) -> str:
-        sides = ":".join(",".join(map(str, side)) for side in self.sides)
-        return f"--split={self.start_time}:{self.end_time}:{sides}"
 
 
 class History:
@@ -34,10 +29,12 @@ class History:
     def __init__(self, cluster: Cluster):
         self._cluster = cluster
         self._recorders: dict[Path, subprocess.Popen[str]] = {}
+        self._hosts: dict[int, Host | None] = {}  # By client number.
         run_program(cluster.make_command("setup", program=TESSDB_HISTORY))
 
     def start_recorder(self, host: Host | None = None, rate: int = 300) -> None:
         client_number = len(self._recorders) + 1
+        self._hosts[client_number] = host
         path = self._cluster.directory / f"history{client_number}.jsonl"
         command = self._cluster.make_command(
             "record", "--client", client_number, "--output", path, "--rate", rate,
@@ -55,7 +52,9 @@ class History:
             if recorder.wait(timeout=120) != 0:
                 raise CommandError(f"the recorder of {path} exited with code {recorder.returncode}"
                                    f"\n{read_log_tail(path.with_suffix('.log'))}")
-        options = [split.format_argument() for split in splits]
+        sides = ":".join(",".join(str(number) for number, host in self._hosts.items()
+                                  if host == side_host) for side_host in CLIENT_HOSTS)
+        options = [f"--split={split.start_time}:{split.end_time}:{sides}" for split in splits]
         if allow_lost_epochs:
             options.append("--allow-lost-epochs")
         command = self._cluster.make_command("check", *self._recorders, "--json", *options,

@@ -6,7 +6,7 @@ import signal
 import time
 from collections.abc import Iterator, Sequence
 
-from harness.cluster import ARBITRATOR, Cluster
+from harness.cluster import Cluster
 from harness.history import Split
 from harness.network import CLIENT_HOSTS, Host
 from harness.programs import Json
@@ -93,9 +93,7 @@ class Trial:
                                    isolated)
         start_time = time.time_ns()
         yield
-        sides = [[node_id for node_id in side if node_id != ARBITRATOR]
-                 for side in (first_side, second_side)]
-        self.splits.append(Split(start_time, time.time_ns(), sides))
+        self.splits.append(Split(start_time, time.time_ns()))
         self._heal_network()
 
     def _heal_network(self) -> None:

@@ -1,8 +1,13 @@
 """Network partitions, with clients on both sides. The under_load fixture checks the guarantees."""
 
+import time
+
 import pytest
 
 from harness import network_scenarios as scenarios
+from harness.history import History, Split
+from harness.network import CLIENT_HOSTS
+from harness.programs import CommandError
 
 # The history checker requires the losing side to refuse from 3 s after the start of a split.
 SPLIT_HOLD_SECONDS = 3.5
@@ -15,6 +20,15 @@ def test_partition_breaks_no_guarantee(start_cluster, under_load, two_groups, sc
         trial.hold_seconds = SPLIT_HOLD_SECONDS
         scenario(trial)
         cluster.wait_until_healthy()
+
+
+def test_checker_reports_a_split_in_which_both_clients_are_served(cluster):
+    history = History(cluster)
+    for host in CLIENT_HOSTS:
+        history.start_recorder(host)
+    cluster.wait_for_durable_epochs()
+    with pytest.raises(CommandError, match="both sides of a split serve"):
+        history.check_guarantees([Split(0, time.time_ns())])
 
 
 def test_twelve_nodes_rejoin_after_a_split_and_serve_alone(start_cluster, under_load):
