@@ -106,6 +106,12 @@ class Cluster:
             self.cleanup.callback(kill_program, process)
             self._processes[node_id] = process
 
+    def initialize(self) -> None:
+        """Start all processes, create the cluster and wait until it is live."""
+        self.start_nodes(*self.process_ids)
+        self.run_command("cluster", "init", "--timeout", 60)
+        self.wait_until_live()
+
     def send_signal(self, signal_number: int, *node_ids: int) -> None:
         for node_id in node_ids:
             self._processes[node_id].send_signal(signal_number)
@@ -196,9 +202,7 @@ def open_cluster(directory: Path, options: ClusterOptions,
         cluster.write_config()
         cluster.run_command("credentials")
         if initialize:
-            cluster.start_nodes(*cluster.process_ids)
-            cluster.run_command("cluster", "init", "--timeout", 60)
-            cluster.wait_until_live()
+            cluster.initialize()
         try:
             yield cluster
         finally:

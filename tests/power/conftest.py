@@ -26,9 +26,7 @@ def start_power_cluster(start_cluster):
         cluster = start_cluster(initialize=False, settings=FREQUENT_CHECKPOINTS | (settings or {}),
                                 **options)
         power = PowerControl(cluster)
-        cluster.start_nodes(*cluster.process_ids)
-        cluster.run_command("cluster", "init", "--timeout", 60)
-        cluster.wait_until_live()
+        cluster.initialize()
         return cluster, power
 
     return start
