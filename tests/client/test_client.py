@@ -10,7 +10,7 @@ from harness.programs import BUILD_DIRECTORY, IS_SANITIZED, run_program
 # peers would exclude it, and then the next primary when the client resends the request.
 SANITIZER_SETTINGS = {f"membership.{name}_timeout": "60s"
                       for name in ("min_suspicion", "max_suspicion", "exclusion", "slow_node")}
-SANITIZER_SETTINGS["transaction.attempt_timeout"] = "10s"
+SANITIZER_SETTINGS |= {"transaction.attempt_timeout": "10s", "durability.max_durable_lag": "60s"}
 
 
 def run_cluster_tests(cluster, test_filter):
