@@ -71,8 +71,9 @@ class Cluster:
         return [peer for peer in self.groups[self.get_group_id(node_id)] if peer != node_id]
 
     def write_config(self) -> None:
-        settings = {"cluster.replica_count": self.options.replica_count,
-                    "cluster.worker_count": self.options.worker_count, **self.options.settings}
+        settings: dict[str, object] = {
+            "cluster.replica_count": self.options.replica_count,
+            "cluster.worker_count": self.options.worker_count, **self.options.settings}
         lines = [f"{key} = {json.dumps(value)}" for key, value in settings.items()]
         for node_id in self.process_ids:
             lines += ["[arbitrator]" if node_id == ARBITRATOR else f"[[node]]\nid = {node_id}",
