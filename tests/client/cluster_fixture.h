@@ -56,6 +56,10 @@ class ClusterFixture : public testing::Test {
 
   static std::unique_ptr<Client> connect(ClientOptions options = {}) {
     options.default_timeout = 60s;  // For sanitizer builds on a busy machine.
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+    // Otherwise the client resends a large request faster than a sanitized worker can read it.
+    options.link_timeout = 60s;
+#endif
     Result<std::unique_ptr<Client>> client =
         Client::connect(std::getenv("TESSDB_TEST_CONFIG"), options);
     EXPECT_THAT(client, IsOk());

@@ -4,13 +4,13 @@ import os
 
 import pytest
 
-from harness.programs import BUILD_DIRECTORY, IS_SANITIZED, run_program
+from harness.programs import BUILD_DIRECTORY, run_program
 
-# A sanitized worker executes the largest transactions for seconds. With the default timeouts its
-# peers would exclude it, and then the next primary when the client resends the request.
-SANITIZER_SETTINGS = {f"membership.{name}_timeout": "60s"
-                      for name in ("min_suspicion", "max_suspicion", "exclusion", "slow_node")}
-SANITIZER_SETTINGS |= {"transaction.attempt_timeout": "10s", "durability.max_durable_lag": "60s"}
+# A change of primary aborts a scan, so a busy machine must not cause one. A sanitized worker also
+# executes the largest transactions for longer than the default timeouts.
+LONG_TIMEOUTS = {f"membership.{name}_timeout": "60s"
+                 for name in ("min_suspicion", "max_suspicion", "exclusion", "slow_node")}
+LONG_TIMEOUTS |= {"transaction.attempt_timeout": "10s", "durability.max_durable_lag": "60s"}
 
 
 def run_cluster_tests(cluster, test_filter):
@@ -24,9 +24,12 @@ def run_cluster_tests(cluster, test_filter):
     pytest.param(4, 2, 1, marks=pytest.mark.sanitizer), (2, 2, 4), (6, 3, 1), (3, 3, 4)])
 def test_library(start_cluster, node_count, replica_count, worker_count):
     cluster = start_cluster(node_count=node_count, replica_count=replica_count,
-                            worker_count=worker_count,
-                            settings=SANITIZER_SETTINGS if IS_SANITIZED else {})
+                            worker_count=worker_count, settings=LONG_TIMEOUTS)
     run_cluster_tests(cluster, "-MemoryLimitTest.*")
+
+
+def test_largest_transactions_with_default_timeouts(cluster):
+    run_cluster_tests(cluster, "LimitsTest.WritesAndReads16MiB*")
 
 
 @pytest.mark.parametrize("worker_count", [1, 4])
