@@ -22,7 +22,7 @@ def sum_cpu_seconds(cluster: Cluster) -> float:
 
 def run_load(cluster: Cluster, options: argparse.Namespace, rate: int, seconds: float) -> Json:
     """Return the generator's report, with the servers' work, the ledger scans included."""
-    warm_up_seconds = 1
+    warm_up_seconds = 2
     cluster.wait_until_healthy()
     view_number = cluster.get_status()["view"]
     checkpoint_count = cluster.sum_metric("checkpoints_total")

@@ -9,8 +9,10 @@ constexpr double kRatePerThread = 125'000;
 std::size_t choose_thread_count(const RunOptions& options) {
   // Many clients cannot batch, so each transaction costs several system calls.
   const double rate_per_thread = options.client_count > 16 ? kRatePerThread / 8 : kRatePerThread;
-  return std::min<std::size_t>(std::ceil(options.load.rate / rate_per_thread),
-                               std::max<std::size_t>(get_core_count() / 4, 1));
+  // A local cluster leaves a quarter of the cores. On a large machine, interrupts need one of them.
+  const std::size_t max_thread_count =
+      std::max<std::size_t>(get_core_count() / 4 - get_core_count() / 32, 1);
+  return std::min<std::size_t>(std::ceil(options.load.rate / rate_per_thread), max_thread_count);
 }
 
 Status connect_clients(const std::string& config_path, const RunOptions& options,
