@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <cstdlib>
+
 namespace tessdb {
 
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
@@ -21,10 +23,13 @@ CLI::App& add_command_group(CLI::App& parent, const std::string& name,
 }
 
 CLI::Option* add_config_option(CLI::App& command, std::string& config_path) {
-  return command.add_option("--config", config_path, "Cluster configuration file")
+  // Option::envname would let an unused command that shares `config_path` overwrite the argument.
+  const char* default_path = std::getenv("TESSDB_CONFIG");
+  config_path = default_path == nullptr ? "" : default_path;
+  return command
+      .add_option("--config", config_path, "Cluster configuration file; default $TESSDB_CONFIG")
       ->type_name("FILE")
-      ->envname("TESSDB_CONFIG")
-      ->required();
+      ->required(config_path.empty());
 }
 
 void add_timeout_option(CLI::App& command, Duration& timeout) {

@@ -1,7 +1,10 @@
 """`tessdb config`, and the agreement of docs/configuration.md with the program."""
 
+import os
 import re
 import tomllib
+
+import pytest
 
 from harness.programs import PROJECT_DIRECTORY, TESSDB, run_program
 
@@ -28,3 +31,13 @@ def test_invalid_file_gives_the_documented_error(tmp_path):
     result = run_with_config(tmp_path, text, "config")
     assert result.returncode == 1
     assert result.stderr.strip() in DOCUMENT.splitlines()
+
+
+@pytest.mark.parametrize("command", ["node --node 1", "bench load --subscribers 5", "status"])
+def test_config_argument_overrides_the_environment(command):
+    def read_error(*arguments):
+        return run_program([TESSDB, *command.split(), *arguments], check=False,
+                           env=os.environ | {"TESSDB_CONFIG": "default.toml"}).stderr
+
+    assert "cannot read default.toml" in read_error()
+    assert "cannot read explicit.toml" in read_error("--config", "explicit.toml")
