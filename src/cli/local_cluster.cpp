@@ -7,7 +7,6 @@
 #include <map>
 
 #include "cli/cluster_session.h"
-#include "cli/cpu_assignment.h"
 #include "cli/process.h"
 #include "common/errors.h"
 #include "config/config_file.h"
@@ -150,9 +149,7 @@ class Launcher {
       arguments = {"node", "--node", std::to_string(id.value)};
     }
     arguments.insert(arguments.begin() + 1, {"--config", config_path_.string()});
-    const std::vector<int> cpus =
-        assign_cpus(session_.get_config().topology, id, list_allowed_cpus());
-    TESSDB_ASSIGN_OR_RETURN(pid, spawn_daemon(std::move(arguments), get_log_path(id), cpus));
+    TESSDB_ASSIGN_OR_RETURN(pid, spawn_daemon(std::move(arguments), get_log_path(id)));
     child_pids_[id] = pid;
     return {};
   }

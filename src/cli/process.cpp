@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <sched.h>
 #include <spawn.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -13,33 +12,7 @@
 
 namespace tessdb {
 
-std::vector<int> list_allowed_cpus() {
-  cpu_set_t allowed_set{};
-  sched_getaffinity(0, sizeof allowed_set, &allowed_set);
-  std::vector<int> cpus;
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &allowed_set)) {
-      cpus.push_back(cpu);
-    }
-  }
-  return cpus;
-}
-
-namespace {
-
-// The kernel rejects an empty set, which leaves the calling thread's affinity unchanged.
-void set_allowed_cpus(const std::vector<int>& cpus) {
-  cpu_set_t allowed_set{};
-  for (const int cpu : cpus) {
-    CPU_SET(cpu, &allowed_set);
-  }
-  sched_setaffinity(0, sizeof allowed_set, &allowed_set);
-}
-
-}  // namespace
-
-Result<pid_t> spawn_daemon(std::vector<std::string> arguments, const std::string& log_path,
-                           const std::vector<int>& cpus) {
+Result<pid_t> spawn_daemon(std::vector<std::string> arguments, const std::string& log_path) {
   std::string program = std::filesystem::read_symlink("/proc/self/exe");
   std::vector<char*> argument_pointers = {program.data()};
   for (std::string& argument : arguments) {
@@ -58,12 +31,9 @@ Result<pid_t> spawn_daemon(std::vector<std::string> arguments, const std::string
   posix_spawnattr_init(&attributes);
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
 
-  const std::vector<int> own_cpus = list_allowed_cpus();
-  set_allowed_cpus(cpus);  // The child inherits them.
   pid_t pid = 0;
   const int error_number =
       posix_spawn(&pid, program.c_str(), &actions, &attributes, argument_pointers.data(), environ);
-  set_allowed_cpus(own_cpus);
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   if (error_number != 0) {

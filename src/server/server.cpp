@@ -1,5 +1,6 @@
 #include "server/server.h"
 
+#include <malloc.h>
 #include <spdlog/async.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
@@ -11,6 +12,7 @@
 #include "node/actor_factory.h"
 #include "protocol/admin_messages.h"
 #include "server/actor_host.h"
+#include "server/cpu_assignment.h"
 #include "server/descriptor_limit.h"
 #include "server/http_server.h"
 #include "server/prometheus_format.h"
@@ -136,6 +138,9 @@ Status wait_for_exit_request(ActorHost& host, const sigset_t& signals) {
 }  // namespace
 
 Status run_server(const ClusterConfig& config, NodeId node) {
+  pin_local_process(config, node);
+  // glibc's adaptive threshold would keep the freed buffers of a bulk load resident.
+  mallopt(M_MMAP_THRESHOLD, 256 * kKiB);
   const sigset_t signals = block_signals();
   TESSDB_ASSIGN_OR_RETURN(file_system,
                           open_posix_file_system(config.processes.at(node.value).data_directory));

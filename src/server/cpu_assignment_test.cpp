@@ -1,4 +1,4 @@
-#include "cli/cpu_assignment.h"
+#include "server/cpu_assignment.h"
 
 #include <gmock/gmock.h>
 
