@@ -4,6 +4,8 @@ namespace tessdb {
 namespace {
 
 constexpr Duration kShrinkInterval = 2s;
+constexpr Duration kDeliveryCheckInterval = 200ms;
+constexpr int kMaxRetransmissionTimeoutCount = 2;
 
 bool is_permitted(MessageFamily family, Endpoint sender) {
   if (sender.is_client()) {
@@ -167,6 +169,7 @@ void LinkTable::handle_event(Link& link, std::uint32_t events) {
       fail_link(link, frames.get_status());
       return;
     }
+    link.has_recent_input = true;
     deliver_frames(link, *frames);
   }
   if ((events & EPOLLOUT) != 0 && !link.is_closed) {
@@ -259,6 +262,8 @@ Status LinkTable::finish_flush(Link& link) {
   }
   write_count_.add();
   shrink_time_ = std::min(shrink_time_, context_.now + kShrinkInterval);
+  link.needs_delivery_check = true;
+  delivery_check_time_ = std::min(delivery_check_time_, context_.now + kDeliveryCheckInterval);
   return link.connection->finish_write(
       link.endpoint.is_client() ? context_.settings.client_send_buffer_bytes : SIZE_MAX);
 }
@@ -308,6 +313,9 @@ void LinkTable::run_timers() {
   if (context_.now >= shrink_time_) {
     shrink_buffers();
   }
+  if (context_.now >= delivery_check_time_) {
+    check_deliveries();
+  }
   for (const Failure& failure : std::exchange(failures_, {})) {
     actor_->handle_link_failure(failure.peer, failure.kind, failure.reason, context_.now);
   }
@@ -337,6 +345,28 @@ void LinkTable::shrink_buffers() {
   }
 }
 
+// TCP doubles its retransmission timeout, so a connection can stay silent after a partition for as
+// long as the partition lasted. A new connection works as soon as the network does.
+void LinkTable::check_deliveries() {
+  delivery_check_time_ = kNever;
+  std::vector<Link*> stalled_links;
+  for (const auto& [endpoint, link] : links_) {
+    if (link->needs_delivery_check && !std::exchange(link->has_recent_input, false)) {
+      const DeliveryState state = get_delivery_state(link->connection->get_socket());
+      link->needs_delivery_check = state.has_unacknowledged_data;
+      if (state.timeout_count >= kMaxRetransmissionTimeoutCount) {
+        stalled_links.push_back(link.get());
+      }
+    }
+    if (link->needs_delivery_check) {
+      delivery_check_time_ = context_.now + kDeliveryCheckInterval;
+    }
+  }
+  for (Link* link : stalled_links) {
+    fail_link(*link, {ErrorCode::kIoError, "the peer's host acknowledges no TCP retransmission"});
+  }
+}
+
 void LinkTable::release_closed_links() {
   if (!closed_links_.empty()) {
     const auto is_closed = [](const Link* link) { return link->is_closed; };
@@ -350,7 +380,8 @@ TimePoint LinkTable::get_next_deadline() const {
   if (!failures_.empty() || !immediate_links_.empty()) {
     return context_.now;
   }
-  return std::min({deferred_deadline_, shrink_time_, connector_.get_next_deadline()});
+  return std::min(
+      {deferred_deadline_, shrink_time_, delivery_check_time_, connector_.get_next_deadline()});
 }
 
 }  // namespace tessdb

@@ -17,6 +17,8 @@ struct Link {
   bool has_immediate_frames = false;
   bool has_deferred_frames = false;
   bool is_in_deferred_list = false;
+  bool has_recent_input = false;  // Since the last delivery check.
+  bool needs_delivery_check = false;
   std::unique_ptr<Connection> connection;
   Mailbox* mailbox = nullptr;
   Buffer pending_frames;  // Used while there is no connection.
@@ -75,6 +77,7 @@ class LinkTable final : private Connector::Observer {
   void account_client_buffers(Link& link);
   void schedule_due_deferred_links();
   void shrink_buffers();
+  void check_deliveries();
 
   LoopContext& context_;
   MailboxMap mailboxes_;
@@ -90,6 +93,7 @@ class LinkTable final : private Connector::Observer {
   std::uint64_t validated_revision_ = 0;
   TimePoint deferred_deadline_ = kNever;
   TimePoint shrink_time_ = kNever;
+  TimePoint delivery_check_time_ = kNever;
 
   Metric& client_count_;
   Metric& client_buffer_bytes_;

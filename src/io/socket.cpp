@@ -141,4 +141,11 @@ void configure_connection(const FileDescriptor& socket, const NetworkSettings& s
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveSeconds);
 }
 
+DeliveryState get_delivery_state(const FileDescriptor& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return {info.tcpi_unacked > 0, info.tcpi_retransmits};
+}
+
 }  // namespace tessdb

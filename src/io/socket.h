@@ -46,4 +46,11 @@ bool is_connected(const FileDescriptor& socket);
 // Disables Nagle's algorithm and makes the kernel detect a peer that vanished or stopped reading.
 void configure_connection(const FileDescriptor& socket, const NetworkSettings& settings);
 
+struct DeliveryState {
+  bool has_unacknowledged_data = false;
+  int timeout_count = 0;  // Consecutive retransmission timeouts. A full receive window causes none.
+};
+
+DeliveryState get_delivery_state(const FileDescriptor& socket);
+
 }  // namespace tessdb

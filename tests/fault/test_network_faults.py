@@ -5,9 +5,11 @@ import time
 import pytest
 
 from harness import network_scenarios as scenarios
+from harness.bench import BackgroundLoad, load_workload
 from harness.history import History, Split
 from harness.network import CLIENT_HOSTS
 from harness.programs import CommandError
+from harness.trial import Trial
 
 # The history checker requires the losing side to refuse from 3 s after the start of a split.
 SPLIT_HOLD_SECONDS = 3.5
@@ -39,3 +41,14 @@ def test_twelve_nodes_rejoin_after_a_split_and_serve_alone(start_cluster, under_
         sources, _ = trial.divide_groups()
         trial.kill_nodes(*sources)
         trial.wait_for_failover(sources)
+
+
+def test_readmission_does_not_wait_for_tcp_retransmissions(start_cluster):
+    cluster = start_cluster(partitionable=True, node_count=4)
+    load_workload(cluster, 2000)
+    load = BackgroundLoad(cluster, 1000, "--timeout-ms", 60_000, host=CLIENT_HOSTS[0])
+    # The partition lasts about 7.5 s. TCP retransmits after about 6.5 s, and then after 13 s.
+    scenarios.isolate_node(Trial(cluster, 3, hold_seconds=6.5))
+    cluster.wait_until_healthy()
+    time.sleep(0.5)  # The node receives requests as a primary again.
+    assert load.stop()["longest_stall_ms"] < 2500
