@@ -110,8 +110,16 @@ void visit_members(Visitor visit) {
   visit("answer", &Operation::answer);
 }
 
+// The parser reads an oversized integer as a double, whose conversion to an integer is undefined.
+bool reject_floating_point(int /*depth*/, Json::parse_event_t /*event*/, const Json& value) {
+  if (value.is_number_float()) {
+    throw std::invalid_argument("a number is " + value.dump() + "; expected a 64-bit integer");
+  }
+  return true;
+}
+
 Operation parse_operation(const std::string& line) {
-  const Json json = Json::parse(line);
+  const Json json = Json::parse(line, reject_floating_point);
   Operation operation{.id = json.at("id")};
   visit_members([&](const char* name, auto member) {
     if (const auto value = json.find(name); value != json.end()) {

@@ -31,5 +31,11 @@ TEST(HistoryFileTest, NamesTheMalformedLine) {
   EXPECT_EQ(read_operations(input).get_status().get_message(), "line 2: unknown field color");
 }
 
+TEST(HistoryFileTest, RejectsAnOversizedInteger) {
+  std::istringstream input("{\"id\":100000000000000000000}\n");
+  EXPECT_EQ(read_operations(input).get_status().get_message(),
+            "line 1: a number is 1e+20; expected a 64-bit integer");
+}
+
 }  // namespace
 }  // namespace tessdb::history
