@@ -34,8 +34,9 @@ TEST(AdaptiveTimeoutTest, FollowsRecurringJitterButNotPauses) {
 
 TEST(SlownessDetectorTest, NeedsLateAcknowledgementsAndALatePeer) {
   const auto is_slow = [](Duration ack_delay, Duration peer_delay, Duration own_delay,
-                          int window_count) {
+                          int window_count, Duration round_trip = 100us) {
     SlownessDetector detector;
+    detector.record_ack_delay(round_trip);
     for (int index = 0; index < window_count; ++index) {
       detector.record_ack_delay(ack_delay);
       detector.record_peer_scheduling_delay(peer_delay);
@@ -48,6 +49,8 @@ TEST(SlownessDetectorTest, NeedsLateAcknowledgementsAndALatePeer) {
   EXPECT_FALSE(is_slow(5ms, 100us, 5ms, 3));  // The observer is the slow node.
   EXPECT_FALSE(is_slow(20ms, 8ms, 5ms, 3));   // Both nodes are overloaded.
   EXPECT_FALSE(is_slow(300us, 5ms, 100us, 3));
+  EXPECT_FALSE(is_slow(6ms, 3ms, 100us, 3, 1ms));  // The network is about as slow as the peer.
+  EXPECT_TRUE(is_slow(12ms, 9ms, 100us, 3, 1ms));
 }
 
 TEST(FlapDamperTest, DoublesTheDelayUntilTheNodeIsStable) {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <utility>
 
 #include "common/settings/membership.h"
@@ -38,6 +40,7 @@ class SlownessDetector {
   // acknowledges while it runs would hide the few that wait for its stalls.
   void record_ack_delay(Duration delay) {
     ack_delay_.add_sample(delay, static_cast<double>(delay.count()));
+    round_trip_ = std::min(round_trip_.value_or(delay), delay);
   }
   void record_peer_scheduling_delay(Duration delay) { peer_scheduling_delay_.add_sample(delay); }
   void finish_window(const MembershipSettings& settings, Duration own_scheduling_delay,
@@ -49,6 +52,7 @@ class SlownessDetector {
  private:
   DurationMean ack_delay_;
   DurationMean peer_scheduling_delay_;
+  std::optional<Duration> round_trip_;  // The shortest acknowledgement delay so far.
   int slow_window_count_ = 0;
   TimePoint slow_until_ = TimePoint::min();
 };
