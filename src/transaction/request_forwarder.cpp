@@ -30,8 +30,9 @@ void RequestForwarder::forward_request(const Requester& requester, const Request
   if (requests_.size() >= settings.max_running_transactions ||
       environment_.context.transport.get_queued_bytes(primary) >=
           settings.running_transaction_bytes) {
+    // The primary may be unreachable and about to be replaced, so the client must keep trying.
     environment_.refuse_request(
-        requester, RefusalReason::kOverloaded,
+        requester, RefusalReason::kNotPrimary,
         make_error(ErrorCode::kOverloaded, "node {} is forwarding {} requests",
                    environment_.context.self.node, requests_.size()));
     return;

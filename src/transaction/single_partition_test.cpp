@@ -75,6 +75,19 @@ TEST_F(SinglePartitionTest, ViewChangeInterruptsAForwardedRequest) {
   EXPECT_EQ(find_refusal(forwarded), RefusalReason::kInterrupted);
 }
 
+struct ForwardingLimitTest : ::testing::Test, AccountCluster {
+  ForwardingLimitTest() : AccountCluster({.max_running_transactions = 1}) {}
+};
+
+TEST_F(ForwardingLimitTest, FullForwarderRedirectsTheClient) {
+  hold_messages<ExecuteRequest>();
+  const auto forward_debit = [&] {
+    return send_request(build_request(make_debit(ids[0], 10)).get_message(), &get_primary({3}));
+  };
+  EXPECT_EQ(find_refusal(forward_debit()), std::nullopt);
+  EXPECT_EQ(find_refusal(forward_debit()), RefusalReason::kNotPrimary);
+}
+
 TEST_F(SinglePartitionTest, RefusesInvalidRequests) {
   const auto get_refusal_code = [&](const auto& modify) {
     TestRequest request = build_request(make_debit(parameter(0), 10), {ids[0]});
