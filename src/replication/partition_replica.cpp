@@ -124,10 +124,13 @@ void PartitionReplica::trim_log() {
   const auto get_limit = [this](bool is_required_only) {
     return primary_ ? primary_->get_trim_limit(is_required_only) : log_.get_commit_lsn();
   };
-  log_.trim(context_.settings.catch_up_log_bytes, get_limit(/*is_required_only=*/true));
-  if (catch_up_lsn_ != log_.get_buffer().get_base().lsn) {
-    log_.trim(context_.settings.retained_log_bytes, get_limit(/*is_required_only=*/false));
-  }
+  const ReplicationSettings& settings = context_.settings;
+  // A primary without backups commits a whole burst at once. That alone must not end a stream.
+  log_.trim(std::max(settings.catch_up_log_bytes, settings.uncommitted_log_bytes),
+            get_limit(/*is_required_only=*/true));
+  const bool awaits_catch_up = catch_up_lsn_ == log_.get_buffer().get_base().lsn;
+  log_.trim(awaits_catch_up ? settings.catch_up_log_bytes : settings.retained_log_bytes,
+            get_limit(/*is_required_only=*/false));
 }
 
 void PartitionReplica::add_to_report(WorkerReport& report) const {

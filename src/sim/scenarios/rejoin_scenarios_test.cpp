@@ -165,5 +165,19 @@ TEST_P(ScenarioTest, Case31TermChangesAfterTheReadyReport) {
   EXPECT_EQ(read_field(key_, history::kStamp), write.id);
 }
 
+TEST_P(ScenarioTest, BurstAboveTheCatchUpLimitDoesNotRestartACopy) {
+  options_.config.replication.retained_log_bytes = 256;
+  options_.config.replication.catch_up_log_bytes = 256;
+  options_.config.replication.copy_piece_bytes = 64;
+  options_.config.replication.learner_window_bytes = 128;
+  start_cluster();
+  cluster_->set_load(1000);
+  run_for(1s);
+  restart_with_empty_disk(kA);
+  wait_until("the admission", [&] { return is_live(kA); });
+  EXPECT_EQ(get_counter("replication_copies_total"),
+            cluster_->get_topology().get_partitions_per_group());
+}
+
 }  // namespace
 }  // namespace tessdb::sim
