@@ -82,7 +82,7 @@ bool HeartbeatExchange::is_supervising(TimePoint now) const {
   const GroupView& group = view->get_group(view->leader);
   return find_member(group.live, context_.self.node) != nullptr ||
          find_member(group.witnesses, context_.self.node) != nullptr ||
-         (is_quorum_evidence_stale(now) && has_fallback_turn()) ||
+         (needs_fallback_supervisor(now) && has_fallback_turn()) ||
          (peers_.get_self().report.is_proposer && !is_leader_working(now));
 }
 
@@ -90,6 +90,9 @@ void HeartbeatExchange::handle_reply(Member sender, Heartbeat& reply, TimePoint 
   const TimePoint probe_time = std::min(now, *start_time_ + reply.answered_probe->time);
   if (reply.quorum_age && reply.report.view == peers_.get_self().report.view) {
     quorum_time_ = std::max(quorum_time_, probe_time - std::max(*reply.quorum_age, Duration{}));
+  }
+  if (reply.report.is_proposer) {
+    proposer_time_ = std::max(proposer_time_, probe_time);
   }
   links_[sender.node.value].may_reconnect = true;
   peers_.record_reply(sender, probe_time);
@@ -123,6 +126,11 @@ bool HeartbeatExchange::is_quorum_evidence_stale(TimePoint now) const {
 bool HeartbeatExchange::is_leader_working(TimePoint now) const {
   const PeerTable::Peer& leader = peers_.get_peer(peers_.get_view()->leader);
   return leader.answered_at >= now - settings_.control_timeout && leader.report.is_proposer;
+}
+
+// A node can have evidence of a quorum that no member of the leader's ack set reaches.
+bool HeartbeatExchange::needs_fallback_supervisor(TimePoint now) const {
+  return is_quorum_evidence_stale(now) || proposer_time_ < now - settings_.quorum_timeout;
 }
 
 bool HeartbeatExchange::has_fallback_turn() const {

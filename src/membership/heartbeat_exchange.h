@@ -43,6 +43,7 @@ class HeartbeatExchange {
   void handle_probe(Member sender, Heartbeat& probe, TimePoint now);
   [[nodiscard]] bool is_quorum_evidence_stale(TimePoint now) const;
   [[nodiscard]] bool is_leader_working(TimePoint now) const;
+  [[nodiscard]] bool needs_fallback_supervisor(TimePoint now) const;
   [[nodiscard]] bool has_fallback_turn() const;
   [[nodiscard]] NodeSet list_report_receivers(TimePoint now) const;
   NodeSet choose_periodic_targets(TimePoint now);
@@ -60,6 +61,7 @@ class HeartbeatExchange {
   std::uint64_t interval_count_ = 0;
   TimePoint direct_quorum_time_ = TimePoint::min();  // From this thread's own probes.
   TimePoint quorum_time_ = TimePoint::min();         // Also from the probes of a peer.
+  TimePoint proposer_time_ = TimePoint::min();       // Of the last probe that a proposer answered.
   std::vector<Link> links_;                          // Indexed by NodeId.
   Metric& heartbeat_counter_;
 };

@@ -179,5 +179,14 @@ TEST_P(ScenarioTest, Case37RestartWhileThePeerIsUnreachable) {
   EXPECT_EQ(read_field(key_, history::kStamp), write.id);
 }
 
+TEST_P(ScenarioTest, SplitWhileTheLeadersGroupCannotReachTheArbitrator) {
+  start_cluster();
+  get_network().partition_hosts({kArbitratorId}, Nodes{kA} + peers_);
+  run_for(200ms);
+  get_network().partition_hosts(first_side_, second_side_);
+  run_for(3s);
+  EXPECT_NE(get_monitor().is_serving(kA), get_monitor().is_serving(kB));
+}
+
 }  // namespace
 }  // namespace tessdb::sim
