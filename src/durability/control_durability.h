@@ -30,6 +30,9 @@ class ControlDurability final : public Actor {
 
   // Returns std::nullopt until the data directory has been read.
   [[nodiscard]] std::optional<DiskSummary> get_disk_summary() const { return disk_.summary; }
+  [[nodiscard]] bool lacks_watermark() const {
+    return disk_.summary && disk_.summary->watermark_state != WatermarkState::kValid;
+  }
   // Returns the last update sent to the workers. `durable` is at least the last restart epoch.
   [[nodiscard]] const EpochUpdate& get_epochs() const { return worker_update_; }
   [[nodiscard]] StopPhase get_stop_phase() const {

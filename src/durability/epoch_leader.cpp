@@ -102,9 +102,12 @@ std::optional<Epoch> EpochLeader::find_watermark(Epoch announced) const {
     }
     candidate = std::min(candidate, last_restorable);
   }
+  // A report from before the removal of a peer may describe a disk that was lost before the
+  // removal.
   const auto is_restorable = [&](const GroupView& group) {
     return std::any_of(group.live.begin(), group.live.end(), [&](const Member& member) {
-      return get_report(member).disk.can_restore(candidate);
+      const EpochReport& report = get_report(member);
+      return report.term == group.term && report.disk.can_restore(candidate);
     });
   };
   return std::all_of(view_.groups.begin(), view_.groups.end(), is_restorable)

@@ -113,5 +113,18 @@ TEST_F(EpochLeaderTest, StopsOnlyWhenAnEpochAfterTheLastFenceIsDurable) {
   EXPECT_EQ(complete_epoch({1, 2, 3, 4}), StopPhase::kStopped);
 }
 
+TEST_F(EpochLeaderTest, PassesARemovedReplicaOnlyAfterItsPeerReportsAgain) {
+  send_reports({1, 2, 3}, make_report(9, 0));
+  send_reports({4}, make_report(7, 0));
+  EXPECT_EQ(announce_epoch().watermark, (Epoch{1, 7}));
+  view_.groups[1].live.pop_back();
+  view_.groups[1].term = {2};
+  EXPECT_EQ(announce_epoch().watermark, (Epoch{1, 7}));
+  EpochReport report = make_report(9, 7);
+  report.term = {2};
+  send_reports({3}, report);
+  EXPECT_EQ(announce_epoch().watermark, (Epoch{1, 9}));
+}
+
 }  // namespace
 }  // namespace tessdb

@@ -16,8 +16,9 @@ ClusterFacts::ClusterFacts(const View& view, NodeId proposer, std::vector<NodeFa
     processes_.push_back({NodeId{static_cast<std::uint16_t>(index)}, nodes_[index].incarnation});
     for (const Member declared : report->declared_stopped) {
       const Member* listed = find_member(view, declared.node);
-      // A process that answers disproves the declaration.
-      if (listed != nullptr && *listed == declared && find_report(declared) == nullptr) {
+      // A listed process that answers disproves the declaration.
+      if (listed == nullptr ? declared.incarnation == Incarnation{}
+                            : *listed == declared && find_report(declared) == nullptr) {
         evidence_.declared_stopped[declared.node.value] = true;
       }
     }

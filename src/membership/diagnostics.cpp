@@ -61,6 +61,13 @@ std::string describe_declaration(const View& view, const std::vector<Member>& de
   }
   std::vector<NodeId> nodes(declared.size());
   std::ranges::transform(declared, nodes.begin(), &Member::node);
+  if (std::ranges::none_of(nodes,
+                           [&](NodeId node) { return find_member(view, node) != nullptr; })) {
+    return fmt::format(
+        "The cluster recovers without the watermark of {}, and loses the commits above the last "
+        "durable epoch that a remaining disk knows.",
+        describe_processes(nodes));
+  }
   std::string text = fmt::format(
       "The votes of {} no longer count in view {}.\n"
       "A later view that only these processes know is lost, with every commit made in it. If any "

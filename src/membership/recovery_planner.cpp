@@ -56,6 +56,13 @@ std::vector<NodeId> list_missing_disks(const Topology& topology, const DiskSumma
   return nodes;
 }
 
+std::vector<NodeId> list_missing_watermarks(const Topology& topology, DiskSummaries summaries) {
+  std::erase_if(summaries, [](const auto& entry) {
+    return entry.second.watermark_state != WatermarkState::kValid;
+  });
+  return list_missing_disks(topology, summaries);
+}
+
 std::vector<GroupId> list_uncovered_groups(const Topology& topology,
                                            const std::vector<Member>& replicas) {
   std::vector<GroupId> groups;
@@ -68,14 +75,41 @@ std::vector<GroupId> list_uncovered_groups(const Topology& topology,
   return groups;
 }
 
-// The operator accepts the loss of epochs that only the declared nodes knew to be durable.
-bool are_missing_disks_declared(const ClusterFacts& facts, const DiskSummaries& summaries) {
+// Returns true if every live node has reported its disk or is declared stopped.
+bool are_live_disks_accounted_for(const ClusterFacts& facts, const DiskSummaries& summaries) {
   const NodeSet& declared = facts.get_recovery_evidence().declared_stopped;
   const std::vector<Member> voters = list_voters(facts.get_view());
-  return std::any_of(declared.begin() + 1, declared.end(), std::identity()) &&
-         std::all_of(voters.begin() + 1, voters.end(), [&](Member voter) {
-           return summaries.contains(voter.node) || declared[voter.node.value];
-         });
+  return std::all_of(voters.begin() + 1, voters.end(), [&](Member voter) {
+    return summaries.contains(voter.node) || declared[voter.node.value];
+  });
+}
+
+// The disk of a restarted node may be an old copy, whose watermark looks valid.
+bool depends_on_one_restarted_disk(const ClusterFacts& facts, const DiskSummaries& summaries) {
+  return std::ranges::any_of(summaries, [&](const auto& entry) {
+    const Member* listed = find_member(facts.get_view(), entry.first);
+    if (listed != nullptr && facts.find_report(*listed) != nullptr) {
+      return false;
+    }
+    DiskSummaries others = summaries;
+    others.erase(entry.first);
+    return !covers_durable_epoch(facts.get_view(), others);
+  });
+}
+
+bool is_durable_epoch_known(const ClusterFacts& facts, const DiskSummaries& summaries) {
+  const bool is_covered = covers_durable_epoch(facts.get_view(), summaries);
+  if (!are_live_disks_accounted_for(facts, summaries)) {
+    return is_covered && !depends_on_one_restarted_disk(facts, summaries);
+  }
+  // The operator accepts the loss of epochs that only the declared nodes knew to be durable.
+  const NodeSet& declared = facts.get_recovery_evidence().declared_stopped;
+  const std::vector<Member> voters = list_voters(facts.get_view());
+  const std::vector<NodeId> missing = list_missing_watermarks(facts.get_view().topology, summaries);
+  return is_covered ||
+         std::any_of(voters.begin() + 1, voters.end(),
+                     [&](Member voter) { return declared[voter.node.value]; }) ||
+         std::ranges::all_of(missing, [&](NodeId node) { return declared[node.value]; });
 }
 
 }  // namespace
@@ -101,6 +135,10 @@ std::optional<GroupId> find_lost_group(const ClusterFacts& facts) {
   return std::nullopt;
 }
 
+bool are_all_disks_reported(const ClusterFacts& facts) {
+  return collect_fenced_disks(facts).size() == facts.get_view().topology.get_node_count();
+}
+
 std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts, GroupId lost_group) {
   const View& view = facts.get_view();
   const DiskSummaries summaries = collect_fenced_disks(facts);
@@ -108,9 +146,9 @@ std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts, GroupId
     return Blocker{"cluster recovery waits for a node of each group to stop serving",
                    list_missing_disks(view.topology, summaries)};
   }
-  if (!covers_durable_epoch(view, summaries) && !are_missing_disks_declared(facts, summaries)) {
+  if (!is_durable_epoch_known(facts, summaries)) {
     return Blocker{"cluster recovery waits for a disk that knows the last durable epoch",
-                   list_missing_disks(view.topology, summaries)};
+                   list_missing_watermarks(view.topology, summaries)};
   }
   const Epoch restart_epoch = choose_restart_epoch(view, summaries);
   std::vector<Member> replicas;

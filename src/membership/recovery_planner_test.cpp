@@ -7,15 +7,18 @@ namespace {
 
 using testing::ElementsAre;
 
+// The disk has the watermark 1.`watermark` and restores 1.1 to 1.`last_restorable`.
+DiskSummary make_summary(std::uint64_t watermark, std::uint64_t last_restorable) {
+  return {.watermark_state = WatermarkState::kValid,
+          .watermark = {1, watermark},
+          .covered_term = {1},
+          .restorable = {{{1, 1}, {1, last_restorable}}}};
+}
+
 class RecoveryPlannerTest : public testing::Test {
  protected:
-  // The disk of `node` has the watermark 1.`watermark` and restores 1.1 to 1.`last_restorable`.
   void fence_node(std::uint16_t node, std::uint64_t watermark, std::uint64_t last_restorable) {
-    facts_.get_report(node).fenced_disk =
-        DiskSummary{.watermark_state = WatermarkState::kValid,
-                    .watermark = {1, watermark},
-                    .covered_term = {1},
-                    .restorable = {{{1, 1}, {1, last_restorable}}}};
+    facts_.get_report(node).fenced_disk = make_summary(watermark, last_restorable);
   }
 
   void lose_second_group() {
@@ -68,6 +71,32 @@ TEST_F(RecoveryPlannerTest, ListsOnlyDisksThatRestoreTheHighestWatermark) {
   EXPECT_EQ(view.groups[1].live.front(), facts_.get_member(4));
   EXPECT_THAT(view.restart_epochs, ElementsAre(Epoch{1, 9}));
   EXPECT_TRUE(is_well_formed(view));
+}
+
+TEST_F(RecoveryPlannerTest, DoesNotTrustTheWatermarkOfASingleRestartedNode) {
+  TestFacts facts(1, 3);
+  for (const std::uint16_t node : {1, 2, 3}) {
+    facts.restart_node(node);
+  }
+  facts.get_report(1).fenced_disk = make_summary(4, 5);  // An old copy of the disk.
+  EXPECT_THAT(std::get<Blocker>(plan_recovery(facts.collect_facts(), GroupId{0})).awaited_nodes,
+              ElementsAre(NodeId{2}, NodeId{3}));
+  facts.get_report(2).fenced_disk = make_summary(11, 12);
+  const View view = std::get<Proposal>(plan_recovery(facts.collect_facts(), GroupId{0})).view;
+  EXPECT_THAT(view.restart_epochs, ElementsAre(Epoch{1, 11}));
+}
+
+TEST_F(RecoveryPlannerTest, NamesTheNodeWhoseWatermarkIsDamaged) {
+  TestFacts facts(1, 2);
+  View view = facts.get_view();
+  view.live_since[1] = view.number;  // Node 1 has synced no watermark since its admission.
+  facts.install_view(view);
+  facts.restart_node(1);
+  facts.restart_node(2);
+  facts.get_report(1).fenced_disk = DiskSummary{WatermarkState::kValid, {1, 4}};
+  facts.get_report(2).fenced_disk = DiskSummary{WatermarkState::kDamaged};
+  EXPECT_THAT(std::get<Blocker>(plan_recovery(facts.collect_facts(), GroupId{0})).awaited_nodes,
+              ElementsAre(NodeId{2}));
 }
 
 }  // namespace

@@ -141,8 +141,9 @@ TimePoint ViewChanger::get_start_time(const ClusterFacts& facts) const {
         has_staggered_timeouts(facts) ? settings_.control_heartbeat_interval : Duration{};
     return std::max(turn + delay, settled_at_);
   }
-  return facts.get_recovery_evidence().is_every_process_present ? turn
-                                                                : turn + settings_.recovery_delay;
+  const bool is_complete =
+      facts.get_recovery_evidence().is_every_process_present && are_all_disks_reported(facts);
+  return is_complete ? turn : turn + settings_.recovery_delay;
 }
 
 // Returns the number of unsuspected proposers that precede this node: the leader, then by node ID.

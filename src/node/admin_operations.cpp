@@ -233,12 +233,15 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
   }
 
  private:
-  // Nodes that the view does not list are skipped, because they hold no vote.
+  // Nodes that the view does not list hold no vote. They are skipped, unless a recovery waits for
+  // their disks; they are then declared with incarnation 0.
   Status resolve_incarnations(TimePoint now) {
     const std::optional<View>& view = membership_.get_view();
     if (!view) {
       return make_error(ErrorCode::kUnavailable, "node {} has no view", context_.self.node);
     }
+    generation_ = view->get_generation();
+    const std::vector<NodeId> awaited_nodes = membership_.get_status(now).awaited_nodes;
     for (const NodeId node : command_.nodes) {
       if (node.value > view->topology.get_node_count()) {
         return make_error(ErrorCode::kInvalidArgument,
@@ -250,8 +253,10 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
         return make_error(ErrorCode::kFailedPrecondition, "{} still answers; stop it first",
                           describe_processes({node}));
       }
-      if (listed != nullptr && !contains_member(declared_, *listed)) {
-        declared_.push_back(*listed);
+      const Member member = listed != nullptr ? *listed : Member{node};
+      if ((listed != nullptr || std::ranges::count(awaited_nodes, node) > 0) &&
+          !contains_member(declared_, member)) {
+        declared_.push_back(member);
       }
     }
     return {};
@@ -266,6 +271,9 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
   // A view keeps listing a stopped arbitrator until another one runs.
   [[nodiscard]] bool has_taken_effect(TimePoint now) const {
     return std::ranges::all_of(declared_, [&](Member member) {
+      if (member.incarnation == Incarnation{}) {
+        return membership_.get_view()->get_generation() > generation_;
+      }
       return get_node_state(*membership_.get_view(), member) == NodeState::kJoining ||
              (member.node == kArbitratorId && membership_.has_quorum(now));
     });
@@ -282,6 +290,7 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
   }
 
   std::vector<Member> declared_;
+  std::uint32_t generation_ = 0;  // At the start of the command.
   std::string consequences_;
 };
 

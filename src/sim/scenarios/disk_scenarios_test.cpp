@@ -195,5 +195,51 @@ TEST_P(DiskScenarioTest, Case30ResendAfterTheEpochWasLost) {
   EXPECT_EQ(read_field(key_, history::kStamp), 0);
 }
 
+TEST_P(DiskScenarioTest, LearnerIsAdmittedOnlyWithAWatermark) {
+  start_cluster();
+  crash_nodes({kB});
+  wait_until_failed({kB});
+  const auto is_for_b = [](const FrameEvent& event, const auto&) {
+    return event.receiver.node == kB;
+  };
+  intercept_frames<SyncWatermark>(FrameAction::kHold, is_for_b);
+  intercept_frames<AppendEntry>(FrameAction::kHold, is_for_b);  // The first one creates the file.
+  restart_with_empty_disk(kB);
+  run_for(500ms);
+  EXPECT_FALSE(is_live(kB));
+  release_frames();
+  wait_until("the admission", [&] { return is_live(kB); });
+}
+
+TEST_P(DiskScenarioTest, RecoveryWaitsForANodeThatStillReadsItsDisk) {
+  start_cluster();
+  cut_power(cluster_->list_processes());
+  start_nodes(cluster_->list_processes());
+  get_simulation().pause_thread({kB, kLogLane}, 500ms);
+  wait_until("the recovery", [&] { return get_view().get_generation() == 2; });
+  EXPECT_TRUE(is_live(kB));
+}
+
+TEST_P(DiskScenarioTest, DeclarationEndsTheWaitForTheWatermarkOfAFailedNode) {
+  options_.config.topology.group_count = 1;
+  start_cluster();
+  crash_nodes({kB});
+  wait_until_failed({kB});
+  start_nodes({kB});
+  wait_until("the admission", [&] { return is_live(kB); });
+  // B becomes the last replica before its watermark covers the admission.
+  get_simulation().pause_thread({kB, kLogLane}, kIndefinitely);
+  crash_nodes(cluster_->list_peers(kB));
+  wait_until_failed(cluster_->list_peers(kB));
+  run_for(20ms);  // B syncs that view to its voter state.
+  crash_nodes({kB});
+  restart_with_empty_disk(kA);
+  start_nodes(cluster_->list_processes());
+  run_for(3s);
+  EXPECT_EQ(get_view().get_generation(), 1);
+  EXPECT_TRUE(cluster_->get_operator().run_command(kB, DeclareStoppedCommand{{kA}}, 5s).is_ok());
+  EXPECT_EQ(get_view().get_generation(), 2);
+}
+
 }  // namespace
 }  // namespace tessdb::sim
