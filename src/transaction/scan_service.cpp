@@ -54,9 +54,10 @@ void ScanService::request_page(const Requester& requester, const ScanPageRequest
   if (std::uint64_t{request.page_index} + 1 == scan.page_count) {
     send_last_page(requester, scan);
   } else if (request.page_index != scan.page_count || scan.is_finished()) {
+    // An open request that was resent after a failover leaves a scan on both primaries.
     environment.refuse_request(
         requester, RefusalReason::kInvalid,
-        make_error(ErrorCode::kInvalidArgument, "page_index is {}; the scan has read {} pages",
+        make_error(ErrorCode::kAborted, "page_index is {}; this primary has read {} pages",
                    request.page_index, scan.page_count));
   } else if (const auto replaced = std::exchange(scan.requester, requester)) {
     environment.refuse_request(*replaced, RefusalReason::kInterrupted,

@@ -77,6 +77,11 @@ TEST_F(ScanTest, IsIdleOnlyWhileNoRequestWaits) {
   EXPECT_EQ(get_answer<ScanPageReply>(request_page({0}, 0)).status.get_code(), ErrorCode::kAborted);
 }
 
+TEST_F(ScanTest, AbortsIfAnotherPrimaryServedTheEarlierPages) {
+  ASSERT_TRUE(open_scan({0}, 1));
+  EXPECT_EQ(get_answer<Refusal>(request_page({0}, 1)).status.get_code(), ErrorCode::kAborted);
+}
+
 TEST_F(ScanTest, EndsWithAFailover) {
   ASSERT_TRUE(open_scan({0}, 1));
   fail_over({0});
