@@ -1,0 +1,43 @@
+# Real machines and a million seeds
+
+The figures are in docs/performance_cluster.md and docs/testing.md. The 10-minute run preceded the fixes
+below; the fault runs had all except the forwarder's, the declaration's and the last scan fix.
+
+## Found on real machines
+
+| Symptom | Cause | Change | Effect |
+|---|---|---|---|
+| A 5 s stall and 1,100 to 2,700 errors after the heal of an 8 s partition | Membership reset its own links, so the node became primary while the connections of clients and other groups were in TCP backoff | Close a connection after two retransmission timeouts | 400 ms, no error |
+| About 10,000 errors in each split | Requests went to the primary's peer, whose forwarder filled and answered "overloaded", which the retry budget makes final | The forwarder answers "not primary" | No error, in one run with fewer rows |
+| One machine of 24 was repeatedly failed as slow | A scheduling delay of 2 ms is below the round trip | Add four shortest round trips to the threshold | None in an 8-minute run with groups of 2; still some with groups of 3 and during a restore |
+| A node with a good disk was left out of a recovery | The delay was skipped once all processes answered, not once all had read their disks | Wait for the disks, up to `recovery_delay` | Two nodes still missed that delay at 15 million subscribers |
+
+A short `TCP_USER_TIMEOUT` was considered for the first row and not tried: it also closes connections whose
+receiver merely does not read.
+
+## Found by the simulator
+
+The first 200,000 seeds had four failures, and later sweeps showed the rest.
+
+| Failure | Change |
+|---|---|
+| P2: a rolled-back disk reported first, and its watermark became the restart epoch | The durable epoch must be known without any one restarted disk, or all live disks must report |
+| P5: only nodes outside the leader's group reached the arbitrator. They relayed evidence of a quorum on both sides of a split, and nobody proposed | Nodes also supervise when no proposer answers |
+| A copy restarted forever with a 1 KiB log limit | A stream retains at least `uncommitted_log_bytes` |
+| The last replica had a checkpoint but no watermark file yet | No admission without that file |
+| The watermark passed a failed node on an old report of its erased peer | Only reports of the current term count |
+| Recovery waited for the watermark of a node that the view did not list, and no command could end the wait | `status` names the node and `declare-stopped` accepts it. Deciding it automatically needs a history of live sets in the view |
+| A deposed primary that had also opened a scan refused a later page as an invalid argument | It answers "aborted" |
+
+## Wrong guesses
+
+- That scan failure looked like a delayed open request. A fix for that left the seed failing and was dropped.
+- A history check reported writes that no client had sent. It had read the file 0.8 s before the recorder
+  sent the first of them. The complete file passed.
+- A check with a guessed clock tolerance of 50 ms reported a stale read. A UDP exchange then bounded the
+  offset of the two recorders' clocks to 81.5-83.0 ms, with the reader's ahead. With 83 ms the history passed.
+- The first saturation sweep allowed 7.9 s for a 5 s run and lost most reports, so it was discarded. So was a
+  split directly after it, with 28,000 errors for each generator; the sweep had probably not ended. With 48
+  nodes each run took about 30 s, for a reason that was not found.
+- Larger batches were expected to cut the latency. With three generators, `--batch-us 2000` instead of 300
+  gave a p50 of 10.5-14.6 instead of 13.1-16.2 ms, but the bare round trip fell as much. The default stayed.
