@@ -12,7 +12,7 @@ versions exactly. `test_history_checker.py` has an invalid history for each kind
 
 ## Defects
 
-None lost data or returned a wrong row. All are fixed.
+None of these lost data or returned a wrong row. All are fixed.
 
 | Defect | Found by | Regression test |
 |---|---|---|
@@ -32,6 +32,8 @@ None lost data or returned a wrong row. All are fixed.
 | Flapping pauses from 250 in 400 ms to 100 in 700 ms | The original passes and is restored beside it. |
 | `view_witnesses.pml` checks a batch when it is sent, not when it is confirmed | As strict as P4 needs: a result executes before its batch is sent, so later commits are concurrent with it. |
 | The simulator's monitor accepted any report of lost rows as the cause of a recovery (e35f0bc) | Weaker: it required no failed restore, and still excused the node after it had rejoined. Both are corrected. |
+| Long failure-detection timeouts in `test_library`, and a lower rate under sanitizers (ed8c803, ec0c6a9, d052492) | No assertion changed, and none is a fault test. Only the 16 MiB case still runs with the default timeouts, on one topology. |
+| `pgbench --max-tries=10` (a97b199) | Valid: two transactions that read one account must conflict, and the sums are still exact. It does not bound the retries; `test_unread_updates_do_not_conflict` covers needless conflicts. |
 
 All 37 scenarios have a test that creates its situation, with three remarks. Case 25 did not verify that the
 checkpoint had read the row; it does now. Case 31 cannot change the primary in a group of 2. Case 33
@@ -50,6 +52,14 @@ group's only node that witnesses all other groups, which the documents had omitt
 | Commit | Tests | Result |
 |---|---|---|
 | 34caea2 | `tests/gateway/test_faults.py`, and `tests/fault/test_network_faults.py` without the 24-node test | 31 passed |
+| 2418555 | `tests/gateway/test_faults.py`, `tests/fault` without the 24-node test, and `tests/power`, once | 90 passed |
+
+The second run had 28,972 SQL transactions and no violation. Of these, 96 had an unknown outcome and 59
+belonged to epochs that a power cut discarded.
+
+This check missed the violation of P2 that 22e77c3 fixes: a rolled-back disk that reported first could choose
+a restart epoch below the durable one. The review had covered the quorum rule for such a disk, but not its
+watermark.
 
 Not checked: histories on several machines, clock steps with real processes, and the `systemd` and `ssh` steps
 of the deployment page. The SQL histories have a few hundred transactions per second, beside 1,600 through the library.
