@@ -63,3 +63,11 @@ watermark.
 
 Not checked: histories on several machines, clock steps with real processes, and the `systemd` and `ssh` steps
 of the deployment page. The SQL histories have a few hundred transactions per second, beside 1,600 through the library.
+
+## A false report of the SQL checker
+
+One later run of `test_power_cuts` reported a read of an aborted write. An autocommit statement had
+committed and been read, the power failed before its reply, the recovery discarded its epoch, and the
+gateway ran it again. It took effect once, and the reader was lost with the same epoch, so the history is
+valid. The checker had assumed one execution for each token. It now allows a second one only for a
+statement that spans a power cut, and only for a reader that started before that cut and left no write.

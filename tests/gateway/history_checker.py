@@ -74,8 +74,9 @@ class HistoryChecker:
                for _, tokens, follows_own_write in record["reads"]):
             yield "own write not read"
         for key, tokens in self._list_foreign_reads(record):
-            surviving = list(itertools.takewhile(self._applied_keys.__contains__, tokens))
-            if surviving != self._lists[key][:len(surviving)]:
+            surviving = self._find_surviving_prefix(key, tokens)
+            if any(token in self._applied_keys and not self._may_be_retried(record, token)
+                   for token in tokens[len(surviving):]):
                 yield "read of a state that never existed"
             elif not all(self._may_read_lost_write(record, self._records[token])
                          for token in tokens[len(surviving):]):
@@ -84,9 +85,24 @@ class HistoryChecker:
                      for token in self._lists[key][len(surviving):]):
                 yield "stale read"
 
+    def _find_surviving_prefix(self, key, tokens):
+        pairs = zip(tokens, self._lists[key])
+        return [token for token, _ in itertools.takewhile(lambda pair: pair[0] == pair[1], pairs)]
+
+    def _may_be_retried(self, reader, token):
+        """Return whether `reader` may have seen a lost execution of a statement that ran again.
+
+        The gateway retries an autocommit statement that a power loss aborts before its reply.
+        """
+        writer = self._records[token]
+        start_time = max(reader["start_time"], writer["start_time"])
+        return not self._is_applied(reader) and any(
+            start_time < time < writer["end_time"] for time in self._power_cut_times)
+
     def _may_read_lost_write(self, reader, writer):
         earlier_cuts = [time for time in self._power_cut_times if time < reader["start_time"]]
-        return ((self._is_lost(writer) or writer["result"] == "unknown")
+        return ((self._is_lost(writer) or writer["result"] == "unknown"
+                 or self._may_be_retried(reader, writer["token"]))
                 and not self._is_applied(reader)
                 and len(earlier_cuts) < len(self._power_cut_times)
                 and all(time < writer["end_time"] for time in earlier_cuts))
@@ -107,8 +123,10 @@ class HistoryChecker:
             yield from itertools.pairwise(tokens)
         for token, record in self._records.items():
             for key, tokens in self._list_foreign_reads(record):
-                surviving = list(filter(self._applied_keys.__contains__, tokens))
-                yield from ((writer, token) for writer in surviving[-1:])
+                surviving = self._find_surviving_prefix(key, tokens)
+                certain_writers = (writer for writer in reversed(surviving)
+                                   if not self._may_be_retried(record, writer))
+                yield from ((writer, token) for writer in itertools.islice(certain_writers, 1))
                 yield from ((token, writer) for writer in self._lists[key][len(surviving):][:1]
                             if writer != token)
 

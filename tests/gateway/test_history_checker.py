@@ -56,3 +56,12 @@ def test_first_violation(expected, records, lists, options):
     lists = {key: list(tokens) for key, tokens in lists.items()}
     violations = HistoryChecker(records, lists, **options).find_violations()
     assert (violations[0][0] if violations else None) == expected
+
+
+@pytest.mark.parametrize("writer_end_time, is_valid", [(20, True), (9, False)])
+def test_only_a_statement_that_spans_a_power_cut_may_run_again(writer_end_time, is_valid):
+    records = [make_record("a", [1], times=(1, writer_end_time)),
+               make_record("b", [1], times=(1, 15)),
+               make_record("c", [], times=(2, 3)) | {"reads": [[1, ["a"], False]]}]
+    checker = HistoryChecker(records, {1: ["b", "a"]}, **POWER_LOSS)
+    assert (checker.find_violations() == []) == is_valid
