@@ -31,7 +31,7 @@ class HistoryChecker:
             return violations
         for record in self._records.values():
             names = itertools.chain(self._check_result(record), self._check_durability(record),
-                                    self._check_reads(record))
+                                    self._check_reads(record), self._check_retried_writes(record))
             violations += [(name, record) for name in names]
         return [*violations, *self._check_splits(), *self._check_order()]
 
@@ -84,6 +84,15 @@ class HistoryChecker:
             elif any(self._get_commit_deadline(self._records[token]) < record["start_time"]
                      for token in self._lists[key][len(surviving):]):
                 yield "stale read"
+
+    def _check_retried_writes(self, reader):
+        """A write that may be retried has no edge to `reader`, so check its atomicity directly."""
+        reads = list(self._list_foreign_reads(reader)) if self._power_cut_times else []
+        for token in {token for _, tokens in reads for token in tokens}:
+            if self._may_be_retried(reader, token) and any(
+                    tokens.count(token) != self._records[token]["writes"].count(key)
+                    for key, tokens in reads):
+                yield "read of a partial or repeated write"
 
     def _find_surviving_prefix(self, key, tokens):
         pairs = zip(tokens, self._lists[key])

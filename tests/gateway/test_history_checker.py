@@ -65,3 +65,11 @@ def test_only_a_statement_that_spans_a_power_cut_may_run_again(writer_end_time, 
                make_record("c", [], times=(2, 3)) | {"reads": [[1, ["a"], False]]}]
     checker = HistoryChecker(records, {1: ["b", "a"]}, **POWER_LOSS)
     assert (checker.find_violations() == []) == is_valid
+
+
+@pytest.mark.parametrize("reads, is_valid", [
+    ({1: "a", 2: "a"}, True), ({1: "a", 2: ""}, False), ({1: "aa"}, False), ({3: "a"}, False)])
+def test_write_that_spans_a_power_cut_is_read_atomically(reads, is_valid):
+    records = [make_record("a", [1, 2], times=(1, 20)), make_record("b", [], reads)]
+    checker = HistoryChecker(records, {1: ["a"], 2: ["a"]}, **POWER_LOSS)
+    assert (checker.find_violations() == []) == is_valid
