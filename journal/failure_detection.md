@@ -53,3 +53,10 @@ also find a slow network, but would remove a healthy remote site, so it was not 
 
 A node that runs for 11 ms in each 110 ms is suspended before it counts as slow, and flap damping
 alone would readmit it every 10 s. A mean lateness of 10 ms now counts without late acknowledgements.
+
+## Link resets and long transactions
+
+Under TSan, a 16 MiB transaction failed after 30 attempts although the failure timeouts were 60 s. The
+first guess, the cap on the stall timeout, was wrong: the counters showed retries but no stalled attempt.
+The monitor reset the link to a busy peer after `control_timeout`, and each reset aborted the attempt. It
+now also waits for `exclusion_timeout`. The defaults of both are equal.
