@@ -12,7 +12,7 @@ void add_duration_option(CLI::App& command, const std::string& name, Duration& f
     field = std::chrono::round<Duration>(count * unit);
   };
   command.add_option_function<double>(name, set_field, description)
-      ->check(CLI::Range(minimum, 1e7).description(""))
+      ->check(CLI::Range(minimum, 4e9).description(""))
       ->default_str(fmt::to_string(1.0 * field / unit));
 }
 
@@ -26,6 +26,8 @@ void add_load_options(CLI::App& command, LoadOptions& options) {
   add_duration_option(command, "--duration", options.duration, 1s, 0.001, "Measured seconds");
   add_duration_option(command, "--warm-up", options.warm_up, 1s, 0,
                       "Seconds of load before the measurement");
+  add_duration_option(command, "--start-at", options.start_unix_time, 1s, 0,
+                      "Unix time at which the warm-up starts; 0 starts at once");
   add_duration_option(command, "--timeout-ms", options.timeout, 1ms, 1,
                       "Deadline of each transaction, from its scheduled send time");
   add_duration_option(command, "--batch-us", options.batch_interval, 1us, 0,

@@ -115,6 +115,21 @@ TEST(OpenLoopTest, StallDelaysArrivalsWithoutOmittingThem) {
   EXPECT_EQ(report["error_count"], 0);
 }
 
+TEST(OpenLoopTest, WaitsForStartTimeAndFailsIfItHasPassed) {
+  const auto start_time = std::chrono::system_clock::now() + 1s;
+  const LoadOptions options{.rate = 100,
+                            .start_unix_time = start_time.time_since_epoch(),
+                            .duration = 10ms,
+                            .warm_up = 0s,
+                            .thread_count = 1};
+  const auto create_driver = [&](std::size_t, Random&, Recorder& recorder) {
+    EXPECT_GE(std::chrono::system_clock::now(), start_time);
+    return std::make_unique<StallingDriver>(recorder, 0s);
+  };
+  EXPECT_TRUE(run_open_loop(options, 1, create_driver).is_ok());
+  EXPECT_EQ(run_open_loop(options, 1, create_driver).get_code(), ErrorCode::kDeadlineExceeded);
+}
+
 TEST(OpenLoopTest, ExpiredArrivalsCountAsErrors) {
   const Json report = run_with_stall(300ms, 200ms);
   EXPECT_GT(report["error_count"], 1700);

@@ -117,6 +117,16 @@ class ArrivalLoop {
   TimePoint arrival_time_;
 };
 
+Status wait_for_start_time(Duration start_unix_time) {
+  const Duration delay = start_unix_time - std::chrono::system_clock::now().time_since_epoch();
+  if (start_unix_time != 0s && delay < 0s) {
+    return make_error(ErrorCode::kDeadlineExceeded,
+                      "the generator was ready {:.3f} s after --start-at", -delay / 1.0s);
+  }
+  std::this_thread::sleep_for(delay);
+  return {};
+}
+
 }  // namespace
 
 std::size_t get_core_count() {
@@ -130,6 +140,7 @@ Duration get_wall_clock_offset() {
 
 Result<LoadResult> run_open_loop(const LoadOptions& options, std::size_t type_count,
                                  const DriverFactory& create_driver) {
+  TESSDB_RETURN_IF_ERROR(wait_for_start_time(options.start_unix_time));
   const StopSignalHandler signal_handler;
   const std::clock_t start_cpu_time = std::clock();
   const TimePoint start_time = Clock::now();

@@ -13,7 +13,8 @@
 namespace tessdb::bench {
 
 struct LoadOptions {
-  double rate = 0;  // Transactions per second, over all threads.
+  double rate = 0;                // Transactions per second, over all threads.
+  Duration start_unix_time = 0s;  // Of the warm-up. Zero starts at once.
   Duration duration = 10s;
   Duration warm_up = 1s;
   Duration timeout = 5s;  // Counts from the scheduled send time.
