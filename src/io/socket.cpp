@@ -21,6 +21,11 @@ FileDescriptor open_socket(const SocketAddress& address) {
   if (result.is_open()) {
     // On an outgoing socket, this keeps its ephemeral port available to a listener.
     set_option(result, SOL_SOCKET, SO_REUSEADDR, 1);
+    // Where BBR is the system's default, its pacing would delay batches. Every kernel permits Reno.
+    // An accepted socket inherits the choice. See journal/headline_rate.md.
+    constexpr std::string_view kCongestionControl = "reno";
+    setsockopt(result.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
+               kCongestionControl.size());
   }
   return result;
 }
