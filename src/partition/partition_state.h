@@ -48,6 +48,8 @@ class PartitionState final : public ReplicatedState {
   [[nodiscard]] Epoch get_epoch() const override { return epoch_; }
   [[nodiscard]] std::uint64_t estimate_snapshot_bytes() const override;
 
+  // Returns the position of the last record that was applied, even if it was revoked since.
+  [[nodiscard]] LogPosition get_last_position() const { return position_; }
   [[nodiscard]] Epoch get_closed_epoch() const { return closed_epoch_; }
   [[nodiscard]] const RowStore& get_store() const { return store_; }
   [[nodiscard]] const Catalog& get_catalog() const { return store_.get_catalog(); }

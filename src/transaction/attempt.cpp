@@ -54,6 +54,9 @@ bool Attempt::record_vote(const Vote& vote) {
   --pending_vote_count_;
   has_changed_reads_ |= step->kind == StepKind::kValidate && step->fingerprint != vote.fingerprint;
   step->fingerprint = vote.fingerprint;
+  unchanged_vote_count_ += vote.kind == VoteKind::kUnchanged ? 1 : 0;
+  RowVersion& committed_version = primary_.committed_versions[step->partition.value];
+  committed_version = std::max(committed_version, make_row_version(vote.position));
 
   if (takes_locks(step->kind)) {
     totals_.prepares.push_back({step->partition, vote.position});

@@ -42,6 +42,10 @@ class Attempt {
   [[nodiscard]] bool has_locking_steps() const { return has_locking_steps_; }
   // Returns true if a kValidate step found that its rows were written after the kRead.
   [[nodiscard]] bool has_changed_reads() const { return has_changed_reads_; }
+  // Returns true if each step has voted kUnchanged.
+  [[nodiscard]] bool are_all_reads_unchanged() const {
+    return unchanged_vote_count_ == steps_.size();
+  }
   [[nodiscard]] std::vector<PartitionId> list_pending_partitions() const;
   // Returns true if a pending step went to `failed_peer`, or to a worker that is no longer the
   // primary of its partition.
@@ -61,6 +65,7 @@ class Attempt {
   AttemptId id_;
   absl::InlinedVector<Step, 2> steps_;
   std::uint32_t pending_vote_count_ = 0;
+  std::uint32_t unchanged_vote_count_ = 0;
   bool has_locking_steps_ = false;
   bool has_changed_reads_ = false;
   Totals totals_;

@@ -143,10 +143,15 @@ void Participant::run_read(const StepRequest& step, const LocalWork& work) {
   Vote vote = build_vote(step);
   vote.fingerprint = evaluator.compute_fingerprint(primary_.log.get_term());
   if (step.kind == StepKind::kRead) {
-    primary_.environment.context.transport.send(step.coordinator, vote);
-  } else {
-    primary_.replies.queue_message(step.coordinator, vote);
+    if (vote.kind != VoteKind::kEvaluated || !step.committed_version ||
+        evaluator.get_output().read_version > *step.committed_version) {
+      primary_.environment.context.transport.send(step.coordinator, vote);
+      return;
+    }
+    vote.kind = VoteKind::kUnchanged;
   }
+  vote.position = primary_.state.get_last_position();
+  primary_.replies.queue_message(step.coordinator, vote);
 }
 
 void Participant::run_prepare(const StepRequest& step, const LocalWork& work) {

@@ -139,9 +139,14 @@ bool RunningTransaction::run_stage() {
     case Stage::kProbesSent:
       stage_ = Stage::kOperationsSent;
       stalled_partitions_.clear();
+      read_home_first();
       send_operations(plan_.get_participants());
       return true;
     case Stage::kOperationsSent:
+      if (early_home_read_ && attempt_->are_all_reads_unchanged()) {
+        finish_read_in_one_round();
+        return false;
+      }
       stage_ = Stage::kLastOperationsSent;
       if (const std::optional<PartitionId> last = plan_.get_last_participant();
           last && !attempt_->get_totals().failure.is_set()) {
@@ -192,10 +197,38 @@ bool RunningTransaction::admit_at_home() {
   return true;
 }
 
+void RunningTransaction::read_home_first() {
+  early_home_read_.reset();
+  WorkEvaluator& evaluator = environment_.evaluator;
+  if (failed_validation_count_ > 0 || !plan_.can_read_home_first() || !has_current_schema() ||
+      evaluator.evaluate_unless_blocked(primary_.state, plan_.get_local_work(), false) ||
+      evaluator.get_failure().is_set()) {
+    return;
+  }
+  early_home_read_ = HomeRead();
+  append_home_output(early_home_read_->results, early_home_read_->read_set);
+  read_barrier_ = primary_.log.request_barrier();
+}
+
+bool RunningTransaction::has_current_schema() const {
+  return plan_.get_request().schema_version == primary_.state.get_catalog().get_version() &&
+         !primary_.state.get_prepare_table().is_catalog_locked();
+}
+
+void RunningTransaction::append_home_output(Buffer& results, Buffer& read_set) const {
+  results.append(environment_.evaluator.get_output().results.get_view());
+  if ((plan_.get_request().flags & kReturnReadSetFlag) != 0) {
+    environment_.evaluator.write_read_set(primary_.id, read_set);
+  }
+}
+
 void RunningTransaction::send_operations(std::span<const PartitionId> partitions) {
   for (const PartitionId partition : partitions) {
     StepRequest step = build_step(partition, partitions.size());
     plan_.describe_step(step);
+    if (early_home_read_) {
+      step.committed_version = primary_.committed_versions[partition.value];
+    }
     step.imported_results = attempt_->get_totals().results.get_view();
     attempt_->send_step(step);
   }
@@ -221,7 +254,7 @@ void RunningTransaction::run_home() {
   if (!admit_at_home()) {
     return;
   }
-  if (plan_.get_request().schema_version != primary_.state.get_catalog().get_version()) {
+  if (!has_current_schema()) {
     retry_attempt();
     return;
   }
@@ -298,10 +331,7 @@ void RunningTransaction::decide_outcome() {
   const ExecuteRequest& request = plan_.get_request();
   Attempt::Totals& totals = attempt_->get_totals();
   totals.epoch = std::max(totals.epoch, primary_.state.get_epoch());
-  totals.results.append(environment_.evaluator.get_output().results.get_view());
-  if ((request.flags & kReturnReadSetFlag) != 0) {
-    environment_.evaluator.write_read_set(primary_.id, totals.read_set);
-  }
+  append_home_output(totals.results, totals.read_set);
   if (request.identity) {
     finish_write(*request.identity);
     return;
@@ -335,6 +365,17 @@ void RunningTransaction::finish_read() {
   const Attempt::Totals& totals = attempt_->get_totals();
   outcomes_.finish_read(get_requesters(), totals.get_result(), totals.epoch, read_barrier_);
   finish_transaction();
+}
+
+// The transaction is serialized at the home's read. Each remote row had its version committed
+// before that read, and still had it, without a pending write, when it was read afterwards.
+void RunningTransaction::finish_read_in_one_round() {
+  Attempt::Totals& totals = attempt_->get_totals();
+  totals.epoch = std::max(totals.epoch, primary_.state.get_epoch());
+  totals.results.append(early_home_read_->results.get_view());
+  totals.read_set.append(early_home_read_->read_set.get_view());
+  environment_.metrics.one_round_reads.add();
+  finish_read();
 }
 
 void RunningTransaction::wait_for_key(std::uint64_t key_hash) {

@@ -54,6 +54,12 @@ class RunningTransaction {
     kValidationsSent,
   };
 
+  // The output of the home's part of a read-only transaction.
+  struct HomeRead {
+    Buffer results;
+    Buffer read_set;
+  };
+
   // Runs stages until the attempt waits or ends.
   void advance_attempt();
   // These return false if the attempt has ended or must not continue yet.
@@ -65,6 +71,12 @@ class RunningTransaction {
   // home's. Precondition: the evaluator holds the home's operations, without a failure.
   bool maintain_indexes();
 
+  // Sets `early_home_read_` if the home's reads succeed without waiting.
+  void read_home_first();
+  // Returns false if the home's catalog has changed since bind_request, or is about to.
+  [[nodiscard]] bool has_current_schema() const;
+  // Appends what the evaluator holds.
+  void append_home_output(Buffer& results, Buffer& read_set) const;
   void send_operations(std::span<const PartitionId> partitions);
   [[nodiscard]] StepRequest build_step(PartitionId partition,
                                        std::size_t parallel_step_count) const;
@@ -73,6 +85,7 @@ class RunningTransaction {
   void decide_outcome();
   void finish_write(const WriteIdentity& identity);
   void finish_read();
+  void finish_read_in_one_round();
 
   void wait_for_key(std::uint64_t key_hash);
   void refuse_for_full_queue();
@@ -106,8 +119,9 @@ class RunningTransaction {
   std::unique_ptr<Attempt> attempt_;  // Null between attempts.
   Stage stage_ = Stage::kCreated;
   TimePoint stage_start_time_;
-  std::string predicted_index_changes_;  // The home's, when the index changes were sent.
-  Barrier read_barrier_ = 0;             // Confirms the home's reads.
+  std::string predicted_index_changes_;      // The home's, when the index changes were sent.
+  std::optional<HomeRead> early_home_read_;  // Evaluated before the kRead steps were sent.
+  Barrier read_barrier_ = 0;                 // Confirms the home's reads.
 };
 
 }  // namespace tessdb

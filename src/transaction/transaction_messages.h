@@ -24,7 +24,7 @@ struct Failure {
 
 enum class StepKind : std::uint8_t {
   kProbe,        // Votes under the reply rule, which shows that the partition is not stalled.
-  kRead,         // Evaluates without locks and votes at once.
+  kRead,         // Evaluates without locks. It votes at once, unless the vote is kUnchanged.
   kValidate,     // Repeats a kRead and votes, without results, under the reply rule.
   kLockForRead,  // Prepares with shared locks and no effects.
   kPrepare,
@@ -44,6 +44,8 @@ struct StepRequest {
   bool holds_locks = false;  // The attempt has other locking steps, so waiting could deadlock.
   bool returns_read_set = false;
   SchemaVersion schema_version;
+  // For kRead, if the home has read first: a version that `partition` had committed before that.
+  std::optional<RowVersion> committed_version;
   ByteView catalog_change;
   ByteView index_changes;  // Encoded IndexChanges, without a count.
   ByteView read_set;
@@ -58,6 +60,7 @@ enum class VoteKind : std::uint8_t {
   kRetry,       // The step lost a lock conflict, or this worker cannot run it now.
   kOverloaded,  // The queue of one of its keys is full.
   kStaleHint,   // For the operation of `failure`.
+  kUnchanged,   // Like kEvaluated, under the reply rule: no read is newer than committed_version.
 };
 
 struct Vote {
@@ -66,7 +69,9 @@ struct Vote {
   StepKind step_kind{};
   VoteKind kind{};
   Epoch epoch;
-  LogPosition position;           // Of the prepare record.
+  // Of the partition's last record, which is the prepare record of a locking step. Zero unless the
+  // vote follows the reply rule.
+  LogPosition position;
   std::uint64_t fingerprint = 0;  // Equal for kRead and kValidate if nothing read was written.
   Failure failure;
   ByteView index_changes;

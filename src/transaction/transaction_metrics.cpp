@@ -23,6 +23,8 @@ TransactionMetrics::TransactionMetrics(MetricRegistry& registry)
       aborts(get_transaction_counter(registry, "aborted")),
       multi_partition_commits(registry.get_counter(
           "multi_partition_commits_total", "Commits that had prepared in other partitions")),
+      one_round_reads(registry.get_counter(
+          "one_round_reads_total", "Multi-partition reads that needed no validation round")),
       resent_writes(registry.get_counter("resent_writes_total",
                                          "Writes that were answered from the outcome table")),
       lock_waits(registry.get_counter("lock_waits_total", "Waits for a prepared transaction")),

@@ -27,6 +27,7 @@ class TransactionMetrics {
   Metric& commits;
   Metric& aborts;
   Metric& multi_partition_commits;
+  Metric& one_round_reads;
   Metric& resent_writes;
   Metric& lock_waits;
   Metric& retries;

@@ -40,6 +40,10 @@ class TransactionPlan {
     return last_participant_;
   }
 
+  // Returns true if the transaction only reads, has other participants, and the home's work needs
+  // nothing from them.
+  [[nodiscard]] bool can_read_home_first() const;
+
   // Returns the operations and validations that the coordinator evaluates itself.
   [[nodiscard]] LocalWork get_local_work() const;
   // Fills in what step.partition evaluates.

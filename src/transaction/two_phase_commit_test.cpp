@@ -135,6 +135,45 @@ TEST_F(TwoPhaseCommitTest, OvertakenReadFallsBackToLocks) {
   EXPECT_EQ(sum_counter("failed_read_validations_total"), 1);
 }
 
+TEST_F(TwoPhaseCommitTest, ReadOfUnchangedRemoteRowsTakesOneRoundWhileTheHomeRowChanges) {
+  read_balances();
+  hold_messages<StepRequest>();
+  const RequestId read = send_program(make_read({ids[0], ids[2], ids[3]}));
+  send_program(make_debit(ids[0], 10));
+  for (const SentFrame& step : std::exchange(held_frames, {})) {
+    deliver_frame(step);
+  }
+  run_until_idle();
+  EXPECT_THAT(get_values(read), ElementsAre(100, 100, 100));
+  EXPECT_TRUE(held_frames.empty());
+  EXPECT_EQ(sum_counter("one_round_reads_total"), 1);
+}
+
+TEST_F(TwoPhaseCommitTest, HomeIsReadAgainIfARemoteRowIsNewerThanItsFirstRead) {
+  read_balances();
+  hold_messages<StepRequest>();
+  const RequestId read = send_program(make_read({ids[0], ids[2], ids[3]}));
+  should_hold = nullptr;
+  send_program(make_transfer(ids[0], ids[2], 30));
+  release_held_frames();
+  EXPECT_THAT(get_values(read), ElementsAre(70, 130, 100));
+  EXPECT_EQ(sum_counter("one_round_reads_total"), 0);
+  EXPECT_EQ(sum_counter("failed_read_validations_total"), 0);
+}
+
+TEST_F(TwoPhaseCommitTest, OneRoundReadWaitsForTheReplicasOfBothPartitions) {
+  read_balances();
+  for (const PartitionId stalled : {PartitionId{0}, PartitionId{2}}) {
+    stalled_partitions = {stalled};
+    const RequestId read = send_program(make_read({ids[0], ids[2]}));
+    EXPECT_FALSE(find_code(read));
+    stalled_partitions.clear();
+    run_until_idle();
+    EXPECT_THAT(get_values(read), ElementsAre(100, 100));
+  }
+  EXPECT_EQ(sum_counter("one_round_reads_total"), 2);
+}
+
 TEST_F(TwoPhaseCommitTest, TakeoverAbortsAnAttemptWhoseDecisionWasLost) {
   stalled_partitions.insert(PartitionId{0});
   const TestRequest transfer = build_request(make_transfer(ids[0], ids[2], 30));

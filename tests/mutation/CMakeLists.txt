@@ -43,6 +43,13 @@ tessdb_add_mutant(unconfirmed_read
   FAULTS partition,pause
   EXPECTED "P[34]: a read")
 
+tessdb_add_mutant(unvalidated_read
+  SOURCE transaction/participant.cpp
+  ORIGINAL "evaluator.get_output().read_version > *step.committed_version"
+  REPLACEMENT "false"
+  FAULTS pause
+  EXPECTED "serializability")
+
 tessdb_add_mutant(double_grant
   SOURCE membership/acceptor.cpp
   ORIGINAL "vote.accepted = state_.accepted"
