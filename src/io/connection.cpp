@@ -55,15 +55,17 @@ void Connection::start_read(SocketBatch& batch, InputArena& arena, std::size_t q
 }
 
 Result<ByteView> Connection::finish_read(InputArena& arena, std::size_t max_payload_size) {
-  if (read_result_ == -EAGAIN) {
+  const int result = std::exchange(read_result_, -EAGAIN);
+  if (result == -EAGAIN) {
     return ByteView();
   }
-  if (read_result_ <= 0) {
-    errno = -read_result_;
+  if (result <= 0) {
+    errno = -result;
     return errno == 0 ? Status(ErrorCode::kIoError, "the peer closed the connection")
                       : make_system_error("read from", "the connection");
   }
-  const ByteView input(read_prefix_.data(), read_prefix_.size() + read_result_);
+  last_read_size_ = result;
+  const ByteView input(read_prefix_.data(), read_prefix_.size() + result);
   const bool is_in_arena = assembles_frames_in_arena();
   if (tls_) {
     TESSDB_RETURN_IF_ERROR(tls_->decrypt(input, partial_frame_, send_queue_.get_tail()));

@@ -32,8 +32,12 @@ class Connection {
   // Adds a read of about `quota` bytes to `batch`.
   void start_read(SocketBatch& batch, InputArena& arena, std::size_t quota);
   // Returns the frames that are now complete. They are valid until `arena` is cleared. A payload
-  // above `max_payload_size` is kLimitExceeded.
+  // above `max_payload_size` is kLimitExceeded. Without a started read, there are no frames.
   Result<ByteView> finish_read(InputArena& arena, std::size_t max_payload_size);
+  [[nodiscard]] std::size_t get_last_read_size() const { return last_read_size_; }
+  // The position of the last read in the ReadScheduler's order.
+  [[nodiscard]] std::uint64_t get_read_sequence() const { return read_sequence_; }
+  void set_read_sequence(std::uint64_t sequence) { read_sequence_ = sequence; }
 
   Buffer& get_send_buffer() { return tls_ ? plaintext_ : send_queue_.get_tail(); }
   // Adds a write of the send buffer to `batch`, unless the socket was full.
@@ -81,7 +85,9 @@ class Connection {
   std::unique_ptr<TlsSession> tls_;
   Buffer partial_frame_;
   ByteView read_prefix_;  // The copy of `partial_frame_` that the current read extends.
-  int read_result_ = 0;
+  int read_result_ = -EAGAIN;
+  std::size_t last_read_size_ = 0;
+  std::uint64_t read_sequence_ = 0;
   Buffer plaintext_;  // Frames that await encryption.
   SendQueue send_queue_;
   std::size_t peak_queued_bytes_ = 0;

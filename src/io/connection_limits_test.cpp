@@ -1,3 +1,4 @@
+#include <set>
 #include <thread>
 
 #include "io/test_network.h"
@@ -48,6 +49,44 @@ TEST_F(ConnectionLimitsTest, ClosesConnectionAfterHandshakeTimeout) {
   config.network.handshake_timeout = 20ms;
   start_node(kFirst);
   EXPECT_THAT(read_until_closed(open_raw_connection("\x01")), HasSubstr("handshake_timeout"));
+}
+
+TEST_F(ConnectionLimitsTest, BackloggedClientsTakeTurnsBehindNodeInput) {
+  constexpr std::size_t kFrameCount = 100;
+  TestProcess& server = start_node(kFirst);
+  const std::array senders = {&start_node(kSecond), &start_client(), &start_client(),
+                              &start_client()};
+  std::vector<Endpoint> endpoints;
+  endpoints.reserve(senders.size());
+  for (TestProcess* sender : senders) {
+    endpoints.push_back(deliver_message(*sender, kFirst, server));
+  }
+  // Returns the senders that one iteration reads while each has more than the client target.
+  const auto run_iteration = [&] {
+    for (const TestProcess* sender : senders) {
+      for (std::size_t index = 0; index < kFrameCount; ++index) {
+        sender->send_text(kFirst, std::string(ReadScheduler::kClientReadTarget / kFrameCount, 'x'));
+      }
+      sender->loop->flush();
+    }
+    std::this_thread::sleep_for(50ms);  // The kernel may deliver the bytes asynchronously.
+    const std::size_t first_index = server.messages.size();
+    server.loop->run_once(server, 0s);
+    std::set<Endpoint> read_senders;
+    for (const Message& message : std::span(server.messages).subspan(first_index)) {
+      read_senders.insert(message.sender);
+    }
+    return read_senders;
+  };
+
+  EXPECT_EQ(run_iteration().size(), senders.size());
+  std::set<Endpoint> all_read_senders;
+  for (std::size_t turn = 1; turn < senders.size(); ++turn) {
+    std::set<Endpoint> read_senders = run_iteration();
+    EXPECT_THAT(read_senders, testing::ElementsAre(kSecond, testing::_));
+    all_read_senders.merge(read_senders);
+  }
+  EXPECT_THAT(all_read_senders, testing::UnorderedElementsAreArray(endpoints));
 }
 
 TEST_F(ConnectionLimitsTest, DialToPausedNodeTimesOut) {

@@ -5,14 +5,7 @@
 namespace tessdb {
 namespace {
 
-// These bound the duration of an iteration, and so the delay of heartbeats and acknowledgements.
-// Each read budget is divided among the ready connections.
-constexpr std::size_t kNodeReadBudget = 3 * kMiB;
-constexpr std::size_t kMinNodeReadSize = 32 * kKiB;
-constexpr std::size_t kMaxNodeReadSize = 256 * kKiB;
-constexpr std::size_t kClientReadBudget = 256 * kKiB;
-constexpr std::size_t kMinClientReadSize = kKiB;
-constexpr std::size_t kMaxClientReadSize = 128 * kKiB;
+// Bounds the duration of an iteration, and so the delay of heartbeats and acknowledgements.
 constexpr Duration kHandshakeBudget = 250us;
 
 }  // namespace
@@ -28,6 +21,9 @@ EpollEventLoop::EpollEventLoop(const EventLoopOptions& options, const SessionIde
       actor_deadline_(read_clock()),
       iteration_count_(
           context_.metrics.get_counter("loop_iterations_total", "Iterations of the event loop")),
+      postponed_read_count_(context_.metrics.get_counter(
+          "postponed_client_reads_total",
+          "Reads of clients that waited for a later iteration of a saturated thread")),
       busy_nanoseconds_(
           context_.metrics.get_counter("loop_busy_nanoseconds_total",
                                        "Time that the thread spent neither sleeping nor polling")) {
@@ -101,18 +97,14 @@ Connection* EpollEventLoop::find_connection(const epoll_event& event) {
 }
 
 void EpollEventLoop::read_ready_links(std::span<const epoll_event> events) {
-  const std::size_t node_quota =
-      std::clamp(kNodeReadBudget / events.size(), kMinNodeReadSize, kMaxNodeReadSize);
-  const std::size_t client_quota =
-      std::clamp(kClientReadBudget / events.size(), kMinClientReadSize, kMaxClientReadSize);
   for (const epoll_event& event : events) {
     Connection* connection = find_connection(event);
     if (connection != nullptr && connection->get_link() != nullptr && event.events != EPOLLOUT) {
-      connection->start_read(
-          context_.batch, context_.arena,
-          connection->get_link()->endpoint.is_client() ? client_quota : node_quota);
+      read_scheduler_.add_ready_connection(*connection,
+                                           connection->get_link()->endpoint.is_client());
     }
   }
+  postponed_read_count_.add(read_scheduler_.start_reads(context_.batch, context_.arena));
   context_.batch.submit();
 }
 

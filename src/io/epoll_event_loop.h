@@ -6,6 +6,7 @@
 #include "io/event_loop.h"
 #include "io/idle_strategy.h"
 #include "io/link_table.h"
+#include "io/read_scheduler.h"
 
 namespace tessdb {
 
@@ -64,12 +65,14 @@ class EpollEventLoop final : public EventLoop {
   LoopContext context_;
   std::shared_ptr<Mailbox> mailbox_;
   LinkTable links_;
+  ReadScheduler read_scheduler_;
   IdleStrategy idle_strategy_;
   Duration batch_interval_;
   TimePoint next_batch_time_;
   std::vector<Mailbox::Batch> local_batches_;
   TimePoint actor_deadline_;
   Metric& iteration_count_;
+  Metric& postponed_read_count_;
   Metric& busy_nanoseconds_;
 };
 
