@@ -185,7 +185,7 @@ void Dispatcher::send_request(Slot& slot) {
   if (link == nullptr) [[unlikely]] {
     return;
   }
-  if (!link->is_window_open()) [[unlikely]] {
+  if (!link->window.is_open()) [[unlikely]] {
     blocked_sends_[link].push_back(
         {get_request_id(slot), context_.now + (slot.deadline - context_.now) / 2});
     return;
@@ -331,7 +331,7 @@ Dispatcher::Slot* Dispatcher::find_unsent_slot(RequestId id) {
 
 void Dispatcher::resume_blocked_sends() {
   for (auto& [link, queue] : blocked_sends_) {
-    for (; !queue.empty() && link->is_window_open(); queue.pop_front()) {
+    for (; !queue.empty() && link->window.is_open(); queue.pop_front()) {
       Slot* slot = find_unsent_slot(queue.front().id);
       if (slot == nullptr || slot->route.link != link) {
         continue;

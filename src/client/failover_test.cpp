@@ -93,8 +93,7 @@ TEST_F(FailoverTest, ReconnectingPrimaryThatGainsAPartitionServesAllOfThem) {
 }
 
 TEST_F(FailoverTest, SendWindowKeepsTheBacklogInTheClientAndShedsOldRequests) {
-  constexpr std::size_t kWindowSize =
-      WorkerLink::kRequestsPerPing * WorkerLink::kMaxUnansweredPingCount;
+  constexpr std::size_t kWindowSize = SendWindow::kMaxSize;
   start(debit_);
   const Endpoint worker = take_send().receiver;
   silent_endpoints.insert(worker);

@@ -83,20 +83,20 @@ void Router::handle_link_failure(Endpoint peer) {
 void Router::reset_connection(WorkerLink& link) {
   ++link.connection_number;
   link.has_answered = false;
-  link.unanswered_ping_count = 0;
+  link.window = {};
   link.probe_time = kNever;
   link.registered_programs.clear();
   last_sender_ = {};
 }
 
 void Router::send_ping(WorkerLink& link) {
-  ++link.unanswered_ping_count;
+  link.window.record_ping(context_.now);
   context_.transport.send(link.endpoint, Ping{});
 }
 
 void Router::handle_pong(Endpoint sender) {
-  if (WorkerLink* link = find_link(sender); link != nullptr && link->unanswered_ping_count > 0) {
-    --link->unanswered_ping_count;
+  if (WorkerLink* link = find_link(sender)) {
+    link->window.record_pong(context_.now);
   }
 }
 
@@ -144,7 +144,7 @@ void Router::extend_probe(WorkerLink& link, Duration poll_lateness) {
 }
 
 bool Router::check_reachable_link(WorkerLink& link) {
-  if (link.unanswered_count == 0 && link.unanswered_ping_count == 0) {
+  if (link.unanswered_count == 0 && !link.window.has_unanswered_ping()) {
     return false;
   }
   if (link.probe_time != kNever ||

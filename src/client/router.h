@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "client/send_window.h"
 #include "client/view_tracker.h"
 
 namespace tessdb {
@@ -14,22 +15,12 @@ struct WorkerLink {
     kUnreachable,   // Requests are forwarded by another node.
   };
 
-  // A request's timeout counts from its arrival, so the worker cannot tell how long it has waited
-  // in a socket. The send window bounds that backlog: a Ping follows every kRequestsPerPing
-  // requests, and its Pong shows that the worker has read them.
-  static constexpr std::uint32_t kRequestsPerPing = 256;
-  static constexpr std::uint32_t kMaxUnansweredPingCount = 8;
-  [[nodiscard]] bool is_window_open() const {
-    return unanswered_ping_count < kMaxUnansweredPingCount;
-  }
-
   Endpoint endpoint;
   State state = State::kReachable;
   bool has_answered = false;  // On the current connection.
   std::uint32_t connection_number = 0;
   std::uint32_t unanswered_count = 0;
-  std::uint32_t sent_count = 0;
-  std::uint32_t unanswered_ping_count = 0;
+  SendWindow window{};
   TimePoint silence_start{};
   TimePoint probe_time = kNever;  // Of the Ping that tests a silent link.
   std::size_t queued_bytes = 0;   // At the last check.
@@ -74,7 +65,7 @@ class Router {
   // Each request that awaits an answer from `link` is bracketed by these two calls.
   void add_unanswered_request(WorkerLink& link) {
     ++unanswered_count_;
-    if (++link.sent_count % WorkerLink::kRequestsPerPing == 0) {
+    if (link.window.record_request()) {
       send_ping(link);
     }
     if (link.unanswered_count++ == 0) {

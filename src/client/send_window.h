@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "common/time.h"
+
+namespace tessdb {
+
+// Bounds the requests of one connection that the worker has not read yet. A request's timeout
+// counts from its arrival, so the worker cannot tell how long it has waited in a socket.
+//
+// Pings are interleaved with the requests, and a Pong shows that the worker has read all before it.
+// The window shrinks until that takes kTargetDelay more than the shortest round trip, so a worker's
+// backlog does not grow with the number of its clients. Not thread-safe.
+class SendWindow {
+ public:
+  static constexpr std::uint32_t kPingsPerWindow = 8;
+  static constexpr std::uint32_t kMinSize = 32;
+  static constexpr std::uint32_t kMaxSize = 2048;
+  static constexpr Duration kTargetDelay = 100ms;
+
+  [[nodiscard]] bool is_open() const { return sent_count_ - read_count_ < size_ || pings_.empty(); }
+  [[nodiscard]] bool has_unanswered_ping() const { return !pings_.empty(); }
+
+  // Returns true if the caller must send a Ping with this request.
+  [[nodiscard]] bool record_request() {
+    return ++sent_count_ - pinged_count_ >= size_ / kPingsPerWindow;
+  }
+  void record_ping(TimePoint now);
+  // Ignores a Pong without a Ping.
+  void record_pong(TimePoint now);
+
+ private:
+  struct SentPing {
+    TimePoint time;
+    std::uint32_t sent_count;
+  };
+
+  std::uint32_t size_ = kMaxSize;
+  // These count requests and wrap around.
+  std::uint32_t sent_count_ = 0;
+  std::uint32_t pinged_count_ = 0;
+  std::uint32_t read_count_ = 0;
+  Duration shortest_round_trip_ = Duration::max();
+  std::vector<SentPing> pings_;
+};
+
+}  // namespace tessdb
