@@ -1,20 +1,21 @@
-"""Measure what faults cost under load: several trials of each scenario on one loaded cluster.
+"""Measure what faults cost: several trials of each scenario, on one cluster under continuous load.
 
 Prints each trial and then, as one JSON line, the worst value of each figure for each scenario.
-Figures named EVENT.FIGURE cover the time from that event to the next one. The time_to_* figures
-come from polling `tessdb status`, and are upper bounds.
+Figures named EVENT.FIGURE cover the time from that event to the next one. The times to suspect and
+to the next view come from the logs. The other time_to_* figures come from polling `tessdb status`,
+and are upper bounds.
 """
 
 import argparse
-import bisect
 import json
+import re
 import time
-from collections.abc import Callable, Iterable
 from pathlib import Path
 
-from benchmarks import common
-from harness.bench import BackgroundLoad, read_intervals
+from benchmarks import common, fault_figures
+from harness.bench import BackgroundLoad
 from harness.cluster import Cluster
+from harness.logs import read_suspicions, read_view_changes
 from harness.network import CLIENT_HOSTS, can_create_namespaces
 from harness.network_scenarios import NETWORK_SCENARIOS
 from harness.process_scenarios import PROCESS_SCENARIOS
@@ -22,30 +23,8 @@ from harness.programs import Json
 from harness.trial import Trial
 
 SCENARIOS = {scenario.__name__: scenario for scenario in PROCESS_SCENARIOS + NETWORK_SCENARIOS}
-MARGIN_SECONDS = 1.5  # Load before the first event and after the cluster is healthy again.
+MARGIN_SECONDS = 0.2  # Load before the first event and after the cluster is healthy again.
 INTERVAL_MS = 20
-REPORT_FIGURES = ("longest_stall_ms", "late_count", "error_count", "unknown_count")
-
-Figures = dict[str, float]
-
-
-def summarize_phases(intervals: list[Json], events: list[Json]) -> Figures:
-    """Assign each interval to the last event before its end, and summarize by event name."""
-    event_times = [event["unix_time"] for event in events]
-    names = ["before", *(event["name"] for event in events)]
-    phases: dict[str, list[Json]] = {}
-    for interval in intervals:
-        name = names[bisect.bisect(event_times, interval["unix_time"])]
-        phases.setdefault(name, []).append(interval)
-    figures = {}
-    for name, phase in phases.items():
-        figures[f"{name}.stall_ms"] = max(interval["latency_ms"]["max"] for interval in phase)
-        for count in ("late_count", "error_count"):
-            figures[f"{name}.{count}"] = sum(interval[count] for interval in phase)
-        if subset_count := sum(interval.get("subset_count", 0) for interval in phase):
-            late_count = sum(interval.get("subset_late_count", 0) for interval in phase)
-            figures[f"{name}.other_groups_late_percent"] = round(100 * late_count / subset_count, 2)
-    return figures
 
 
 def take_peak_memory(cluster: Cluster) -> dict[int, int]:
@@ -57,71 +36,78 @@ def take_peak_memory(cluster: Cluster) -> dict[int, int]:
     return peaks
 
 
-def run_trial(trial: Trial, scenario: Callable[[Trial], None], options: argparse.Namespace) -> Json:
+def execute_scenario(name: str, trial: Trial) -> None:
     cluster = trial.cluster
-    load = BackgroundLoad(
-        cluster, options.rate, "--workload", options.workload, "--interval-ms", INTERVAL_MS,
-        "--exclude-group", cluster.get_group_id(trial.node_id), *options.bench_arguments,
-        host=CLIENT_HOSTS[0])
-    view_number = cluster.get_status()["view"]
-    time.sleep(MARGIN_SECONDS)
     take_peak_memory(cluster)
     initial_memory = take_peak_memory(cluster)
-    scenario(trial)
+    time.sleep(MARGIN_SECONDS)
+    SCENARIOS[name](trial)
     cluster.wait_until_healthy()
+    time.sleep(MARGIN_SECONDS)
     trial.measurements["memory_growth_percent"] = max(
         (round(100 * (peak / initial_memory[pid] - 1), 1)
          for pid, peak in take_peak_memory(cluster).items() if pid in initial_memory), default=0)
-    time.sleep(MARGIN_SECONDS)
-    trial.measurements["view_change_count"] = cluster.get_status()["view"] - view_number
-    report = load.stop()
-    intervals = [line for line in read_intervals(load.interval_path) if line["time"] > 0]
-    figures = {name: report[name] for name in REPORT_FIGURES}
-    figures["p99_ms"] = report["latency_ms"]["p99"]
-    figures |= trial.measurements | summarize_phases(intervals, trial.events)
-    print(f"{scenario.__name__} node {trial.node_id}: ledger {report['ledger_check']}",
-          *(f"{name} {value}" for name, value in figures.items() if value),
-          *report["failure_examples"].values(), sep=", ")
-    return {"node": trial.node_id, "figures": figures, "report": report, "events": trial.events,
-            "intervals": intervals}
 
 
-def run_trials(cluster: Cluster, name: str, options: argparse.Namespace) -> list[Json]:
-    """Aim the first trial at the leader, and spread the others over the nodes."""
+def run_trial(name: str, trial: Trial, load: BackgroundLoad) -> Json:
+    cluster = trial.cluster
+    start_time = time.time()
+    generation = cluster.get_status()["generation"]
+    execute_scenario(name, trial)
+    intervals = load.take_intervals()
+    suspicions, view_changes = ([event for event in read(cluster) if event.unix_time > start_time]
+                                for read in (read_suspicions, read_view_changes))
+    group_id = cluster.get_group_id(trial.node_id)
+    figures = (fault_figures.summarize_intervals(intervals, group_id) | trial.measurements
+               | {"recovery_count": cluster.get_status()["generation"] - generation}
+               | fault_figures.summarize_reaction(trial.events[0]["unix_time"], suspicions,
+                                                  view_changes))
+    phases = fault_figures.summarize_phases(intervals, trial.events, group_id)
+    printed_figures = figures | {key: phases[key] for key in phases if key.endswith(".stall_ms")}
+    print(f"{name} node {trial.node_id}:",
+          ", ".join(f"{key} {value}" for key, value in printed_figures.items() if value))
+    return {"node": trial.node_id, "figures": figures | phases, "events": trial.events,
+            "views": [event.text for event in view_changes], "intervals": intervals}
+
+
+def run_trials(name: str, cluster: Cluster, load: BackgroundLoad,
+               options: argparse.Namespace) -> list[Json]:
+    """Aim the first and every fifth trial at the leader, and spread the others over the nodes."""
+    name, _, trial_count = name.partition(":")
     results = []
-    for index in range(options.trials):
-        node_id = 7 * index % options.nodes + 1 if index > 0 else cluster.get_status()["leader"]
-        trial = Trial(cluster, node_id, options.hold, options.pause_ms / 1000, options.excess_rate)
-        results.append(run_trial(trial, SCENARIOS[name], options))
+    for index in range(int(trial_count or options.trials)):
+        node_id = 7 * index % options.nodes + 1 if index % 5 else cluster.get_status()["leader"]
+        pause_seconds = options.pause_ms[index % len(options.pause_ms)] / 1000
+        trial = Trial(cluster, node_id, options.hold, pause_seconds, options.excess_rate)
+        results.append(run_trial(name, trial, load))
     return results
 
 
-def find_worst_figures(trials: Iterable[Json]) -> Figures:
-    worst: Figures = {}
-    for trial in trials:
-        for name, value in trial["figures"].items():
-            choose = min if name.endswith("_rate") else max
-            worst[name] = choose(value, worst.get(name, value))
-    return worst
+def check_scenario(argument: str) -> str:
+    match = re.fullmatch(r"(\w+)(:[1-9]\d*)?", argument)
+    if match is None or match[1] not in SCENARIOS:
+        raise argparse.ArgumentTypeError(f"{argument!r} is not NAME or NAME:TRIALS; see --help")
+    return argument
 
 
 def parse_options() -> argparse.Namespace:
     parser = common.create_parser("benchmark_faults.sh", __doc__)
     common.add_cluster_options(parser)
-    parser.add_argument("--scenario", nargs="+", choices=SCENARIOS, metavar="NAME",
+    parser.add_argument("--scenario", nargs="+", type=check_scenario, metavar="NAME[:TRIALS]",
                         default=["inject_no_fault", "kill_node", "pause_node"],
                         help=", ".join(SCENARIOS))
     parser.add_argument("--trials", type=int, default=10, help="trials of each scenario")
     parser.add_argument("--rate", type=int, default=250_000 * min(common.CORE_COUNT, 32) // 32,
                         help="transactions per second")
-    parser.add_argument("--pause-ms", type=float, default=Trial.pause_seconds * 1000,
-                        help="length of a pause")
+    parser.add_argument("--pause-ms", type=float, nargs="+", default=[Trial.pause_seconds * 1000],
+                        help="length of a pause; the trials use several values in turn")
     parser.add_argument("--hold", type=float, default=Trial.hold_seconds,
                         help="seconds for which any other fault lasts after the cluster reacts")
     parser.add_argument("--excess-rate", type=int, default=Trial.excess_rate,
                         help="additional transactions per second of overload_cluster")
     options = parser.parse_args()
-    options.partitionable = any(SCENARIOS[name] in NETWORK_SCENARIOS for name in options.scenario)
+    options.partitionable = any(SCENARIOS[name.partition(":")[0]] in NETWORK_SCENARIOS
+                                for name in options.scenario)
     if options.partitionable and not can_create_namespaces():
         parser.error("the network scenarios require root")
     return options
@@ -130,9 +116,19 @@ def parse_options() -> argparse.Namespace:
 def main() -> None:
     options = parse_options()
     with common.open_loaded_cluster(options, options.partitionable) as cluster:
-        trials = {name: run_trials(cluster, name, options) for name in options.scenario}
-    worst = {name: find_worst_figures(results) for name, results in trials.items()}
-    common.write_results(options, {"worst": worst, "trials": trials})
+        cluster.wait_until_healthy()
+        load = BackgroundLoad(cluster, options.rate, "--workload", options.workload,
+                              "--interval-ms", INTERVAL_MS, "--count-by-group",
+                              *options.bench_arguments, host=CLIENT_HOSTS[0])
+        for event in read_view_changes(cluster)[1:]:
+            print(f"before the first trial: {event.text}")
+        trials = {name.partition(":")[0]: run_trials(name, cluster, load, options)
+                  for name in options.scenario}
+        report = load.stop()
+        print(f"ledger check {report['ledger_check']}, {report['error_count']} errors",
+              *report["failure_examples"].values(), sep="; ")
+    worst = {name: fault_figures.find_worst_figures(results) for name, results in trials.items()}
+    common.write_results(options, {"worst": worst, "trials": trials, "report": report})
     print(json.dumps(worst))
 
 

@@ -43,7 +43,7 @@ def plot_trial(axes: Axes, title: str, trial: Json) -> None:
 def plot_faults(figure: Figure, results: list[Json]) -> None:
     """Draw the trial with the longest stall of each scenario."""
     panels = [(f"{name} at {result['options']['rate']:,} tx/s, worst of {len(trials)} trials",
-               max(trials, key=lambda trial: float(trial["figures"]["longest_stall_ms"])))
+               max(trials, key=lambda trial: float(trial["figures"]["stall_ms"])))
               for result in results for name, trials in result["trials"].items()]
     figure.set_size_inches(9, 3.2 * len(panels))
     for number, (title, trial) in enumerate(panels, start=1):

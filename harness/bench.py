@@ -41,6 +41,7 @@ class BackgroundLoad:
         directory = Path(tempfile.mkdtemp(prefix="bench-", dir=cluster.directory))
         self.interval_path = directory / "intervals.jsonl"
         self.interval_path.touch()
+        self._interval_offset = 0
         self._log_path = directory / "bench.log"
         self._is_stop_requested = False
         command = cluster.make_command(
@@ -49,6 +50,14 @@ class BackgroundLoad:
         self._process = start_program(command, self._log_path, stdout=subprocess.PIPE)
         cluster.cleanup.callback(kill_program, self._process)
         wait_until(self._is_measuring, "the end of the warm-up", LEDGER_SCAN_TIMEOUT_SECONDS)
+
+    def take_intervals(self) -> list[Json]:
+        """Return the intervals after the warm-up that no earlier call has returned."""
+        with self.interval_path.open("rb") as file:
+            file.seek(self._interval_offset)
+            lines = [line for line in file.read().splitlines(keepends=True) if line[-1:] == b"\n"]
+        self._interval_offset += sum(map(len, lines))
+        return [interval for interval in map(json.loads, lines) if interval["time"] > 0]
 
     def request_stop(self) -> None:
         """End the arrivals without waiting for the report."""

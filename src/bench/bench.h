@@ -17,8 +17,7 @@ struct RunOptions {
   double zipf_exponent = 0.9;
   double second_zipf_exponent = 0;  // For a transaction's second subscriber.
   bool checks_ledger = true;
-  // If set, the transactions that do not touch this group are also counted as a subset.
-  std::optional<std::uint16_t> excluded_group;
+  bool counts_by_group = false;  // Each interval counts the transactions that touch each group.
 };
 
 struct Report {

@@ -17,7 +17,7 @@ struct DriverContext {
 
 // Tracks the pending transactions of a workload, and records their latencies and verdicts.
 // `Request` holds what the workload needs to check an answer. It has the members `type` (an
-// enumeration), `scheduled_time` and `is_in_subset`, and a to_string overload.
+// enumeration), `scheduled_time` and `groups`, and a to_string overload.
 template <typename Request>
 class WorkloadDriver : public Driver {
  public:
@@ -90,7 +90,7 @@ class WorkloadDriver : public Driver {
     }
     context_.recorder.record_transaction(static_cast<std::size_t>(request.type),
                                          request.scheduled_time, last_result_time_, *verdict,
-                                         request.is_in_subset);
+                                         request.groups);
     if (*verdict == Verdict::kWrongAnswer) {
       context_.recorder.record_failure_example(
           "wrong_answer", to_string(request) + " returned " + to_string(result.get_status()));

@@ -46,10 +46,8 @@ void add_run_options(CLI::App& command, bench::RunOptions& options) {
   command.add_option("--clients", options.client_count, "Client library instances")
       ->check(CLI::Range(1, 100'000).description(""))
       ->default_str("threads");
-  command
-      .add_option("--exclude-group", options.excluded_group,
-                  "Also report the telco transactions that do not touch this group")
-      ->default_str("");
+  command.add_flag("--count-by-group", options.counts_by_group,
+                   "Count the telco transactions that touch each group in --interval-file");
   command.add_flag_callback(
       "--no-ledger", [&options] { options.checks_ledger = false; },
       "Skip the ledger check and its two table scans");

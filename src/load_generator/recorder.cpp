@@ -1,9 +1,12 @@
 #include "load_generator/recorder.h"
 
+#include <algorithm>
+#include <span>
+
 namespace tessdb::bench {
 
 void Statistics::record_transaction(Duration transaction_latency, Verdict verdict,
-                                    bool is_in_subset) {
+                                    std::optional<TouchedGroups> groups) {
   if (verdict == Verdict::kError || verdict == Verdict::kUnknownOutcome) {
     transaction_latency = std::max(transaction_latency, kLateThreshold + 1us);
     ++error_count;
@@ -14,8 +17,14 @@ void Statistics::record_transaction(Duration transaction_latency, Verdict verdic
   }
   const bool is_late = transaction_latency > kLateThreshold;
   late_count += is_late;
-  subset_count += is_in_subset;
-  subset_late_count += is_in_subset && is_late;
+  if (groups) {
+    for (const std::uint16_t group :
+         std::span(groups->begin(), std::unique(groups->begin(), groups->end()))) {
+      GroupCounts& counts = by_group[group];
+      ++counts.count;
+      counts.late_count += is_late;
+    }
+  }
   latency.record_latency(transaction_latency);
 }
 
@@ -26,8 +35,10 @@ void Statistics::merge_statistics(const Statistics& other) {
   unknown_count += other.unknown_count;
   wrong_answer_count += other.wrong_answer_count;
   late_count += other.late_count;
-  subset_count += other.subset_count;
-  subset_late_count += other.subset_late_count;
+  for (const auto& [group, counts] : other.by_group) {
+    by_group[group].count += counts.count;
+    by_group[group].late_count += counts.late_count;
+  }
 }
 
 void RunStatistics::merge_statistics(const RunStatistics& other) {
@@ -70,11 +81,11 @@ Recorder::Recorder(std::size_t type_count, TimePoint start_time, TimePoint measu
 }
 
 void Recorder::record_transaction(std::size_t type_index, TimePoint scheduled_time, TimePoint now,
-                                  Verdict verdict, bool is_in_subset) {
+                                  Verdict verdict, std::optional<TouchedGroups> groups) {
   Statistics& statistics =
       scheduled_time >= measurement_start_time_ ? run_.by_type[type_index] : run_.warm_up;
-  statistics.record_transaction(now - scheduled_time, verdict, is_in_subset);
-  interval_.record_transaction(now - scheduled_time, verdict, is_in_subset);
+  statistics.record_transaction(now - scheduled_time, verdict);
+  interval_.record_transaction(now - scheduled_time, verdict, groups);
   if (verdict == Verdict::kRightAnswer) {
     run_.last_completion_time = now;
   }

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -17,6 +19,14 @@ inline constexpr Duration kLateThreshold = 5ms;
 
 enum class Verdict : std::uint8_t { kRightAnswer, kWrongAnswer, kError, kUnknownOutcome };
 
+// The groups that a transaction touches. Both are equal if it touches only one.
+using TouchedGroups = std::array<std::uint16_t, 2>;
+
+struct GroupCounts {
+  std::uint64_t count = 0;
+  std::uint64_t late_count = 0;
+};
+
 struct Statistics {
   // Has one sample for each transaction. That of a failed one is above kLateThreshold.
   LatencyHistogram latency;
@@ -25,11 +35,10 @@ struct Statistics {
   std::uint64_t unknown_count = 0;
   std::uint64_t wrong_answer_count = 0;
   std::uint64_t late_count = 0;
-  // Of the transactions that the driver marks as a subset.
-  std::uint64_t subset_count = 0;
-  std::uint64_t subset_late_count = 0;
+  std::map<std::uint16_t, GroupCounts> by_group;  // Of the transactions that name their groups.
 
-  void record_transaction(Duration transaction_latency, Verdict verdict, bool is_in_subset = false);
+  void record_transaction(Duration transaction_latency, Verdict verdict,
+                          std::optional<TouchedGroups> groups = {});
   void merge_statistics(const Statistics& other);
 };
 
@@ -79,7 +88,7 @@ class Recorder {
            IntervalCollector& collector, std::size_t thread_index);
 
   void record_transaction(std::size_t type_index, TimePoint scheduled_time, TimePoint now,
-                          Verdict verdict, bool is_in_subset = false);
+                          Verdict verdict, std::optional<TouchedGroups> groups = {});
   void record_dropped_transaction(Duration age, Verdict verdict);
   void record_durable_latency(Duration latency) { run_.durable_latency.record_latency(latency); }
   void record_failure_example(std::string_view kind, std::string_view message);

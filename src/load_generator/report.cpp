@@ -39,9 +39,9 @@ Json describe_statistics(const Statistics& statistics) {
                  {"wrong_answer_count", statistics.wrong_answer_count},
                  {"late_count", statistics.late_count},
                  {"latency_ms", describe_latency(statistics.latency)}};
-  if (statistics.subset_count > 0) {
-    fields["subset_count"] = statistics.subset_count;
-    fields["subset_late_count"] = statistics.subset_late_count;
+  for (const auto& [group, counts] : statistics.by_group) {
+    fields["groups"][fmt::format("{}", group)] = {{"count", counts.count},
+                                                  {"late_count", counts.late_count}};
   }
   return fields;
 }

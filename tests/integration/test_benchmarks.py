@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from benchmarks.faults import summarize_phases
+from benchmarks.fault_figures import summarize_phases
 from benchmarks.rate_search import RateSearch
 from harness.programs import PROJECT_DIRECTORY, run_program
 
@@ -32,7 +32,7 @@ def test_fault_benchmark_sees_the_stall_of_a_paused_group(tmp_path):
     last_line, results = run_benchmark("faults", tmp_path, "--trials", 1,
                                        "--scenario", "pause_group")
     assert json.loads(last_line) == results["worst"]
-    assert results["worst"]["pause_group"]["longest_stall_ms"] > 200
+    assert results["worst"]["pause_group"]["stall_ms"] > 200
 
 
 @pytest.mark.parametrize("capacity", [0, 30_000, 2_000_000])
@@ -51,11 +51,13 @@ def test_search_reports_a_rate_that_long_runs_sustain(capacity):
 
 def test_intervals_belong_to_the_preceding_event():
     intervals = [{"unix_time": time, "latency_ms": {"max": 10 * time}, "late_count": 1,
-                  "error_count": 0} for time in (1, 2, 3, 4)]
+                  "count": 10, "error_count": 0, "unknown_count": 0,
+                  "groups": {"1": {"count": 5, "late_count": time % 2}}} for time in (1, 2, 3, 4)]
     figures = summarize_phases(intervals, [{"name": "kill", "unix_time": 1.5},
-                                           {"name": "restart", "unix_time": 3.5}])
+                                           {"name": "restart", "unix_time": 3.5}], group_id=1)
     assert [figures[f"{name}.stall_ms"] for name in ("before", "kill", "restart")] == [10, 30, 40]
     assert figures["kill.late_count"] == 2
+    assert figures["kill.other_groups_late_percent"] == 10
 
 
 def test_durability_benchmark_runs_each_trial(tmp_path):

@@ -28,7 +28,7 @@ struct Request {
   std::uint8_t row_type = 0;  // ai_type or sf_type.
   std::uint8_t start_time = 0;
   bool is_lookup = false;  // The first round trip of a call forwarding change.
-  bool is_in_subset = false;
+  std::optional<TouchedGroups> groups{};
 };
 
 std::string to_string(const Request& request);

@@ -22,7 +22,7 @@ TelcoDriver::TelcoDriver(const DriverContext& context, const RunOptions& options
       generator_(population, options.zipf_exponent, options.second_zipf_exponent),
       totals_(totals),
       hot_subscriber_(population.get_by_rank(0)),
-      excluded_group_(options.excluded_group),
+      counts_by_group_(options.counts_by_group),
       wall_clock_offset_(get_wall_clock_offset()) {
   for (const std::string_view name : kTransactionNames) {
     const auto type = static_cast<TransactionType>(transactions_.size());
@@ -36,7 +36,9 @@ TelcoDriver::TelcoDriver(const DriverContext& context, const RunOptions& options
 void TelcoDriver::start_transaction(TimePoint scheduled_time) {
   Request request = hot_row_type_ ? draw_hot_row_request(scheduled_time)
                                   : generator_.draw_request(scheduled_time, context_.random);
-  request.is_in_subset = excluded_group_ && !touches_group(request, {*excluded_group_});
+  if (counts_by_group_) {
+    request.groups = find_touched_groups(request);
+  }
   send_request(request);
 }
 
@@ -59,13 +61,17 @@ Request TelcoDriver::draw_hot_row_request(TimePoint scheduled_time) {
 
 GroupId TelcoDriver::find_group(ValueView key) const { return context_.clients.find_group(key); }
 
-bool TelcoDriver::touches_group(const Request& request, GroupId group) const {
-  const Subscriber subscriber = request.subscriber;
-  return find_group(subscriber.get_imsi()) == group ||
-         (request.type == kRouteCall && find_group(subscriber.get_msisdn().get_view()) == group) ||
-         (request.type == kHotDebitInsert && find_group(request.row_id) == group) ||
-         (request.has_second_subscriber() &&
-          find_group(request.second_subscriber.get_imsi()) == group);
+TouchedGroups TelcoDriver::find_touched_groups(const Request& request) const {
+  const GroupId first = find_group(request.subscriber.get_imsi());
+  GroupId second = first;
+  if (request.type == kRouteCall) {
+    second = find_group(request.subscriber.get_msisdn().get_view());
+  } else if (request.type == kHotDebitInsert) {
+    second = find_group(request.row_id);
+  } else if (request.has_second_subscriber()) {
+    second = find_group(request.second_subscriber.get_imsi());
+  }
+  return {first.value, second.value};
 }
 
 void TelcoDriver::send_request(const Request& request) {

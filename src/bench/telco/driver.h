@@ -31,7 +31,7 @@ class TelcoDriver final : public WorkloadDriver<Request> {
  private:
   Request draw_hot_row_request(TimePoint scheduled_time);
   [[nodiscard]] GroupId find_group(ValueView key) const;
-  [[nodiscard]] bool touches_group(const Request& request, GroupId group) const;
+  [[nodiscard]] TouchedGroups find_touched_groups(const Request& request) const;
   void send_request(const Request& request);
 
   std::optional<Verdict> check_result(const Request& request,
@@ -42,7 +42,7 @@ class TelcoDriver final : public WorkloadDriver<Request> {
   RequestGenerator generator_;
   ThreadTotals& totals_;
   const Subscriber hot_subscriber_;
-  const std::optional<std::uint16_t> excluded_group_;
+  const bool counts_by_group_;
   const Duration wall_clock_offset_;
   std::optional<TransactionType> hot_row_type_;
   std::vector<PreparedTransaction> transactions_;  // Indexed by TransactionType.

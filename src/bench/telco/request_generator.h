@@ -8,6 +8,7 @@
 
 #include "bench/telco/population.h"
 #include "common/time.h"
+#include "load_generator/recorder.h"
 #include "load_generator/zipf_distribution.h"
 
 namespace tessdb::bench::telco {
@@ -39,7 +40,7 @@ struct Request {
   std::int32_t granted = 0;      // To the session that is settled.
   std::uint32_t generation = 0;  // Of the commit epoch of that session.
   TransactionType type{};
-  bool is_in_subset = false;
+  std::optional<TouchedGroups> groups{};
 
   [[nodiscard]] bool has_second_subscriber() const {
     return type == TransactionType::kTransferCredit || type == TransactionType::kReadBalances;

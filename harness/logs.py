@@ -1,0 +1,33 @@
+"""Reads membership events from the logs of a cluster's processes."""
+
+import dataclasses
+import datetime
+import re
+
+from harness.cluster import Cluster
+
+
+@dataclasses.dataclass(frozen=True, order=True)
+class LogEvent:
+    unix_time: float
+    text: str
+
+
+def _read_events(cluster: Cluster, text_pattern: str) -> list[LogEvent]:
+    pattern = re.compile(rf"^(\S+Z) \w+ \[[^]]+\] ({text_pattern})", re.MULTILINE)
+    return sorted(LogEvent(datetime.datetime.fromisoformat(timestamp).timestamp(), text)
+                  for node_id in cluster.process_ids
+                  for timestamp, text in pattern.findall(cluster.get_log_path(node_id).read_text()))
+
+
+def read_suspicions(cluster: Cluster) -> list[LogEvent]:
+    """Return the suspicions of all workers, in the order of their times."""
+    return _read_events(cluster, r"suspecting node .*")
+
+
+def read_view_changes(cluster: Cluster) -> list[LogEvent]:
+    """Return each view with its cause and the time at which the first process installed it."""
+    first_events: dict[str, LogEvent] = {}
+    for event in _read_events(cluster, r"view \d+: .*(?= \[)"):
+        first_events.setdefault(event.text, event)
+    return list(first_events.values())
