@@ -79,7 +79,7 @@ Status DataDirectory::load_watermark(bool has_other_files) {
     return {};
   }
   if (record->node != watermark_.node) {
-    return make_error(ErrorCode::kFailedPrecondition, "{}: node ID is {}; expected {}",
+    return make_error(ErrorCode::kFailedPrecondition, "{} belongs to node {}; expected node {}",
                       kWatermarkFileName, record->node, watermark_.node);
   }
   watermark_ = *record;

@@ -155,7 +155,7 @@ TEST_F(DataDirectoryTest, KeepsTheWatermarkIfAnyOneBlockIsDamaged) {
 TEST_F(DataDirectoryTest, RejectsAnotherNodeClusterOrFormatVersion) {
   ASSERT_TRUE(complete_epochs(1).is_ok());
   EXPECT_EQ(directory_->write_watermark({78}, {}, {}).get_code(), ErrorCode::kFailedPrecondition);
-  EXPECT_EQ(open_directory({2}).get_message(), "watermark: node ID is 1; expected 2");
+  EXPECT_EQ(open_directory({2}).get_message(), "watermark belongs to node 1; expected node 2");
 
   const auto file = files_->open_file(kWatermarkFileName, {});
   ChunkWriter writer(**file, 0, 0);

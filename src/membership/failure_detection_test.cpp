@@ -53,6 +53,22 @@ TEST(SlownessDetectorTest, NeedsLateAcknowledgementsAndALatePeer) {
   EXPECT_TRUE(is_slow(12ms, 9ms, 100us, 3, 1ms));
 }
 
+TEST(SlownessDetectorTest, ToleratesDelaysThatAreUsualForALoadedNetwork) {
+  SlownessDetector detector;
+  const auto is_slow_after = [&](Duration ack_delay, Duration peer_delay) {
+    for (int index = 0; index < 10; ++index) {
+      detector.record_ack_delay(ack_delay);
+      detector.record_peer_scheduling_delay(peer_delay);
+      detector.finish_window({}, 500us, kStart);
+    }
+    return detector.is_slow(kStart);
+  };
+  EXPECT_FALSE(is_slow_after(700us, 100us));
+  EXPECT_FALSE(is_slow_after(7ms, 1ms));
+  EXPECT_FALSE(is_slow_after(14ms, 8ms));
+  EXPECT_TRUE(is_slow_after(70ms, 60ms));
+}
+
 TEST(FlapDamperTest, DoublesTheDelayUntilTheNodeIsStable) {
   const MembershipSettings settings{.max_readmission_delay = 500ms};
   FlapDamper damper(settings);

@@ -4,6 +4,7 @@
 
 #include "common/time.h"
 #include "membership/node_report.h"
+#include "protocol/actor.h"
 
 namespace tessdb {
 
@@ -96,6 +97,17 @@ struct ClusterStopped {
 struct WorkerHeartbeat {
   static constexpr MessageType kType = make_membership_type(16);
   Duration scheduling_delay{};  // How late the timer of this heartbeat fired.
+};
+
+// From a worker to the control thread of a silent peer, about that node's worker of equal index.
+struct WorkerProgressQuery {
+  static constexpr MessageType kType = make_membership_type(17);
+};
+
+// Not sent if that worker is stopped.
+struct WorkerProgressReply {
+  static constexpr MessageType kType = make_membership_type(18);
+  ThreadProgress progress;
 };
 
 // Between the control thread and the workers of one process.

@@ -40,7 +40,8 @@ class SlownessDetector {
   // acknowledges while it runs would hide the few that wait for its stalls.
   void record_ack_delay(Duration delay) {
     ack_delay_.add_sample(delay, static_cast<double>(delay.count()));
-    round_trip_ = std::min(round_trip_.value_or(delay), delay);
+    unweighted_ack_delay_.add_sample(delay);
+    shortest_round_trip_ = std::min(shortest_round_trip_.value_or(delay), delay);
   }
   void record_peer_scheduling_delay(Duration delay) { peer_scheduling_delay_.add_sample(delay); }
   void finish_window(const MembershipSettings& settings, Duration own_scheduling_delay,
@@ -51,8 +52,11 @@ class SlownessDetector {
 
  private:
   DurationMean ack_delay_;
+  DurationMean unweighted_ack_delay_;
   DurationMean peer_scheduling_delay_;
-  std::optional<Duration> round_trip_;  // The shortest acknowledgement delay so far.
+  std::optional<Duration> shortest_round_trip_;
+  // A moving average of the acknowledgement delay in windows in which the peer was punctual.
+  Duration usual_round_trip_{};
   int slow_window_count_ = 0;
   TimePoint slow_until_ = TimePoint::min();
 };

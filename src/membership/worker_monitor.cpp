@@ -1,5 +1,7 @@
 #include "membership/worker_monitor.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <map>
 
@@ -38,13 +40,8 @@ void WorkerMonitor::record_contact(NodeId node, TimePoint now) {
   if (peer == nullptr) {
     return;
   }
-  if (peer->is_listed) {
-    timeout_.record_gap(now - peer->last_contact);
-  }
-  if (peer->shares_ack_set && !suspicions_.empty()) {
-    next_deadline_ = now;
-  }
-  peer->last_contact = peer->silence_start = now;
+  end_silence(*peer, now);
+  peer->last_contact = now;
   peer->is_stopped = false;
   peer->may_reconnect = true;
 }
@@ -58,6 +55,9 @@ void WorkerMonitor::record_ack_delay(NodeId node, Duration delay, TimePoint /*no
 void WorkerMonitor::handle_message(const Message& message, TimePoint now) {
   dispatch_message<WorkerHeartbeat>(message, [&](const WorkerHeartbeat& heartbeat) {
     handle_heartbeat({message.sender.node, message.incarnation}, heartbeat, now);
+  });
+  dispatch_message<WorkerProgressReply>(message, [&](const WorkerProgressReply& reply) {
+    handle_progress_reply({message.sender.node, message.incarnation}, reply.progress, now);
   });
   dispatch_message<InstallView>(
       message, [&](const InstallView& install) { install_view(install.view, now); });
@@ -95,6 +95,7 @@ TimePoint WorkerMonitor::poll(TimePoint now) {
   if (now >= slowness_window_end_) {
     finish_slowness_window(now);
   }
+  query_silent_peers(now);
   report_suspicions(now);
   next_deadline_ = get_next_deadline(now);
   return next_deadline_;
@@ -115,7 +116,7 @@ void WorkerMonitor::install_view(const View& view, TimePoint now) {
     fenced_view_.reset();
   }
   if (next_deadline_ == kNever) {
-    last_poll_ = next_heartbeat_ = slowness_window_end_ = now;
+    last_run_time_ = next_heartbeat_ = slowness_window_end_ = now;
   }
   std::vector<Peer> peers;
   for (const auto& [node, shares_ack_set] :
@@ -157,10 +158,43 @@ void WorkerMonitor::handle_heartbeat(Member sender, const WorkerHeartbeat& heart
   }
 }
 
+void WorkerMonitor::handle_progress_reply(Member sender, const ThreadProgress& progress,
+                                          TimePoint now) {
+  Peer* peer = find_peer(sender.node);
+  if (peer == nullptr || sender != peer->member) {
+    return;
+  }
+  const ThreadProgress previous = std::exchange(peer->progress, progress);
+  if (progress.iteration_count == previous.iteration_count &&
+      progress.cpu_time > previous.cpu_time) {
+    peer->last_computation = now;
+  }
+  if (now - std::max(peer->last_contact, peer->last_computation) <
+          settings_.descheduled_worker_timeout &&
+      now - peer->last_contact < settings_.busy_worker_timeout) {
+    context_.metrics
+        .get_counter("worker_progress_replies_total",
+                     "Replies of a control thread that postponed the suspicion of its worker")
+        .add();
+    end_silence(*peer, now);
+  }
+}
+
+void WorkerMonitor::end_silence(Peer& peer, TimePoint now) {
+  discount_own_pause(now);
+  if (peer.shares_ack_set) {
+    timeout_.record_gap(now - peer.silence_start - settings_.worker_heartbeat_interval);
+  }
+  if (std::exchange(peer.is_queried, false) || (peer.shares_ack_set && !suspicions_.empty())) {
+    next_deadline_ = now;
+  }
+  peer.silence_start = now;
+}
+
 // A worker that did not run cannot tell whether its peers did.
 void WorkerMonitor::discount_own_pause(TimePoint now) {
-  const Duration elapsed = now - std::exchange(last_poll_, now);
-  if (elapsed <= settings_.worker_heartbeat_interval * 3 / 2) {
+  const Duration elapsed = now - std::exchange(last_run_time_, now);
+  if (now - settings_.worker_heartbeat_interval / 2 <= next_deadline_) {
     return;
   }
   for (Peer& peer : peers_) {
@@ -168,9 +202,25 @@ void WorkerMonitor::discount_own_pause(TimePoint now) {
   }
 }
 
+TimePoint WorkerMonitor::get_query_time(const Peer& peer) const {
+  return peer.shares_ack_set && !peer.is_queried
+             ? peer.silence_start + settings_.worker_heartbeat_interval * 9 / 8
+             : kNever;
+}
+
+void WorkerMonitor::query_silent_peers(TimePoint now) {
+  for (Peer& peer : peers_) {
+    if (now >= get_query_time(peer)) {
+      peer.is_queried = true;
+      context_.transport.send(get_control_endpoint(peer.member.node), WorkerProgressQuery{});
+    }
+  }
+}
+
 void WorkerMonitor::send_heartbeats(TimePoint now) {
-  const WorkerHeartbeat heartbeat{now - next_heartbeat_};
-  own_scheduling_delay_.add_sample(heartbeat.scheduling_delay);
+  const Duration scheduling_delay = now - next_heartbeat_;
+  own_scheduling_delay_.add_sample(scheduling_delay);
+  const WorkerHeartbeat heartbeat{is_restoring_ ? Duration{} : scheduling_delay};
   for (Peer& peer : peers_) {
     if (now - peer.silence_start >= settings_.control_timeout) {
       if (now < peer.last_heartbeat + settings_.control_heartbeat_interval) {
@@ -227,6 +277,10 @@ void WorkerMonitor::report_suspicions(TimePoint now) {
   for (const Peer& peer : peers_) {
     if (const Fault fault = get_fault(peer, now); fault != Fault::kNone) {
       suspicions.push_back({peer.member, fault});
+      if (std::ranges::count(suspicions_, suspicions.back()) == 0) {
+        spdlog::info("suspecting node {} ({}); its last message was {} ms ago", peer.member.node,
+                     to_string(fault), (now - peer.last_contact) / 1ms);
+      }
     }
   }
   if (suspicions != suspicions_) {
@@ -239,6 +293,7 @@ void WorkerMonitor::report_suspicions(TimePoint now) {
 TimePoint WorkerMonitor::get_next_deadline(TimePoint now) const {
   TimePoint deadline = next_heartbeat_;
   for (const Peer& peer : peers_) {
+    deadline = std::min(deadline, get_query_time(peer));
     const TimePoint suspicion_time = peer.silence_start + timeout_.get_timeout();
     if (peer.shares_ack_set && suspicion_time > now) {
       deadline = std::min(deadline, suspicion_time);

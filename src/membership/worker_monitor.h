@@ -11,8 +11,9 @@
 namespace tessdb {
 
 // The fast failure detector. It is a component of each worker, and watches the workers of equal
-// index on the nodes with which it shares a group or an ack set, so a stalled worker counts even
-// while its control thread runs. It sends its suspicions to the control thread.
+// index on the nodes with which it shares a group or an ack set, and sends its suspicions to the
+// control thread. It asks the control thread of a silent peer about that worker. An answer shows
+// that the process is neither paused nor dead, and counts as a heartbeat for a limited time.
 class WorkerMonitor final : public Actor {
  public:
   explicit WorkerMonitor(const ActorContext& context);
@@ -21,6 +22,8 @@ class WorkerMonitor final : public Actor {
   void record_contact(NodeId node, TimePoint now);
   // Records that `node` acknowledged a batch `delay` after it was sent.
   void record_ack_delay(NodeId node, Duration delay, TimePoint now);
+  // A worker that restores a partition is late by design, so it reports no scheduling delay.
+  void set_restoring(bool is_restoring) { is_restoring_ = is_restoring; }
   // Returns true while the worker must drop all replication messages: the node is voting for a
   // cluster recovery. The next view ends this.
   [[nodiscard]] bool is_fenced() const { return fenced_view_.has_value(); }
@@ -38,8 +41,12 @@ class WorkerMonitor final : public Actor {
     bool is_stopped = false;
     bool may_reconnect = true;
     TimePoint last_contact;
-    // `last_contact`, advanced by the time for which this worker did not run.
+    // The last contact or accepted progress reply, advanced by the time for which this worker did
+    // not run.
     TimePoint silence_start;
+    bool is_queried = false;     // About the current silence.
+    ThreadProgress progress;     // From the last progress reply.
+    TimePoint last_computation;  // When a reply last showed CPU time in an unfinished iteration.
     TimePoint next_link_reset;
     TimePoint last_heartbeat;
     SlownessDetector slowness;
@@ -49,7 +56,11 @@ class WorkerMonitor final : public Actor {
   [[nodiscard]] Endpoint get_endpoint(const Peer& peer) const;
   void install_view(const View& view, TimePoint now);
   void handle_heartbeat(Member sender, const WorkerHeartbeat& heartbeat, TimePoint now);
+  void handle_progress_reply(Member sender, const ThreadProgress& progress, TimePoint now);
+  void end_silence(Peer& peer, TimePoint now);
   void discount_own_pause(TimePoint now);
+  [[nodiscard]] TimePoint get_query_time(const Peer& peer) const;
+  void query_silent_peers(TimePoint now);
   void send_heartbeats(TimePoint now);
   void finish_slowness_window(TimePoint now);
   [[nodiscard]] Duration get_exclusion_timeout() const;
@@ -65,7 +76,8 @@ class WorkerMonitor final : public Actor {
   DurationMean own_scheduling_delay_;
   std::vector<Suspicion> suspicions_;
   std::optional<ViewNumber> fenced_view_;
-  TimePoint last_poll_;
+  bool is_restoring_ = false;
+  TimePoint last_run_time_;
   TimePoint next_heartbeat_;
   TimePoint slowness_window_end_;
   TimePoint next_deadline_ = kNever;

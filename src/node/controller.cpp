@@ -7,6 +7,12 @@ namespace {
 
 constexpr std::size_t kMaxRunningCommandCount = 64;
 
+void answer_progress_query(const ActorContext& context, Endpoint worker) {
+  if (const auto progress = context.process.get_thread_progress(worker.lane)) {
+    context.transport.send(worker, WorkerProgressReply{*progress});
+  }
+}
+
 }  // namespace
 
 Controller::Controller(const ActorContext& context)
@@ -25,6 +31,8 @@ void Controller::handle_message(const Message& message, TimePoint now) {
     return;
   } else if (family == MessageFamily::kDurability && durability_) {
     durability_->handle_message(message, now);
+  } else if (message.type == WorkerProgressQuery::kType) {
+    answer_progress_query(context_, message.sender);
   } else if (!dispatch_message<ClusterStopped>(message, [&](const ClusterStopped& stopped) {
                handle_cluster_stopped(stopped);
              })) {

@@ -64,6 +64,34 @@ TEST_P(FailoverTest, StalledWorkerSuspendsItsNode) {
   EXPECT_TRUE(cluster.wait_for_groups(3, "1 2 | 3 s4 w1 w2", 45ms));
 }
 
+TEST_P(FailoverTest, WorkerThatIsNotStoppedIsSuspendedOnlyAfterALongerTimeout) {
+  const MembershipSettings settings;
+  for (const auto& [kind, timeout] :
+       {std::pair(sim::PauseKind::kDescheduled, settings.descheduled_worker_timeout),
+        std::pair(sim::PauseKind::kComputing, settings.busy_worker_timeout)}) {
+    SCOPED_TRACE(timeout / 1ms);
+    TestCluster cluster(2, 2, GetParam());
+    cluster.form_cluster();
+    cluster.get_simulation().pause_thread(get_worker_endpoint({4}, 1), 2 * timeout, kind);
+    cluster.run_for(timeout);
+    EXPECT_EQ(cluster.get_counter("view_changes_total"), 0);
+    EXPECT_TRUE(cluster.wait_for_groups(3, "1 2 | 3 s4 w1 w2", 45ms));
+  }
+}
+
+TEST_P(FailoverTest, DescheduledWorkerDoesNotDelayTheDetectionOfALaterPause) {
+  TestCluster cluster(2, 2, GetParam());
+  cluster.form_cluster();
+  for (std::uint32_t index = 0; index < 8; ++index) {
+    cluster.get_simulation().pause_thread(get_worker_endpoint({4}, index % 2), 60ms,
+                                          sim::PauseKind::kDescheduled);
+    cluster.run_for(1s);
+  }
+  EXPECT_EQ(cluster.get_counter("view_changes_total"), 0);
+  cluster.pause_node(4, 300ms);
+  EXPECT_TRUE(cluster.wait_for_groups(3, "1 2 | 3 s4 w1 w2", 45ms));
+}
+
 TEST_P(FailoverTest, StalledControlThreadOfTheLeaderSuspendsIt) {
   TestCluster cluster(2, 2, GetParam());
   cluster.form_cluster();

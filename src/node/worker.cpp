@@ -52,6 +52,7 @@ void Worker::handle_link_failure(Endpoint peer, LinkFailure failure, std::string
 }
 
 TimePoint Worker::poll(TimePoint now) {
+  monitor_.set_restoring(replication_.is_restoring());
   TimePoint deadline = kNever;
   visit_components([&](auto& component) { deadline = std::min(deadline, component.poll(now)); });
   return deadline;

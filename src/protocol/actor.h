@@ -105,6 +105,12 @@ class Actor {
   virtual TimePoint poll(TimePoint now) = 0;
 };
 
+// What the host knows about the thread of an actor.
+struct ThreadProgress {
+  Duration cpu_time{};
+  std::int64_t iteration_count = 0;  // Of the event loop.
+};
+
 // Requests from an actor to the process that hosts it. Thread-safe.
 class ProcessControl {
  public:
@@ -119,6 +125,10 @@ class ProcessControl {
   [[nodiscard]] virtual std::int32_t get_pid() const { return 0; }
   // Returns each metric's sum over all actors of the process.
   [[nodiscard]] virtual std::map<std::string, std::int64_t> collect_metrics() const { return {}; }
+  // Returns std::nullopt if the thread of `lane` is stopped or does not exist.
+  [[nodiscard]] virtual std::optional<ThreadProgress> get_thread_progress(Lane /*lane*/) const {
+    return std::nullopt;
+  }
   // Returns the time since 1970 at `now`. No safety argument depends on it.
   [[nodiscard]] virtual Duration get_unix_time(TimePoint now) const {
     return now.time_since_epoch();

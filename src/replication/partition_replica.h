@@ -25,14 +25,14 @@ class PartitionReplica {
   [[nodiscard]] PartitionId get_partition() const { return partition_; }
   [[nodiscard]] bool is_current_follower() const { return follower_ && follower_->is_current(); }
   void add_to_report(WorkerReport& report) const;
+  [[nodiscard]] bool is_restoring() const {
+    return log_.get_content() == ReplicaLog::Content::kRestoring;
+  }
 
  private:
   [[nodiscard]] const GroupView& get_group() const { return context_.view.get_group(partition_); }
   [[nodiscard]] bool is_live() const {
     return contains_member(get_group().live, context_.get_self());
-  }
-  [[nodiscard]] bool is_restoring() const {
-    return log_.get_content() == ReplicaLog::Content::kRestoring;
   }
   void poll_restore(TimePoint now);
   void assign_role(TimePoint now);

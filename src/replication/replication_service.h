@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <vector>
@@ -21,6 +22,11 @@ class ReplicationService final : public Actor {
   // Called for each partition of the worker before the first message. The referents must outlive
   // the service.
   void add_partition(PartitionId partition, ReplicatedState& state, ReplicaStore& store);
+
+  // Returns true while any partition is being restored from disk.
+  [[nodiscard]] bool is_restoring() const {
+    return std::ranges::any_of(replicas_, &PartitionReplica::is_restoring);
+  }
 
   void handle_message(const Message& message, TimePoint now) override;
   void handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "server/descriptor_limit.h"
+#include "server/thread_usage.h"
 
 namespace tessdb {
 namespace {
@@ -58,6 +59,7 @@ Status ActorHost::listen(const std::vector<Lane>& lanes) {
   for (const Lane lane : lanes) {
     TESSDB_ASSIGN_OR_RETURN(mailbox, Mailbox::create());
     mailboxes_[lane] = mailbox;
+    thread_ids_[lane] = 0;
   }
   const NetworkSettings settings = fit_connection_limits(config_, get_descriptor_limit());
   const std::uint16_t port = config_.processes[node_.value].port;
@@ -93,6 +95,7 @@ Status ActorHost::listen(const std::vector<Lane>& lanes) {
 // must end the process instead of being stored in the future.
 std::unique_ptr<Actor> ActorHost::run_lane(Lane lane, const ActorFactory& factory) noexcept {
   pthread_setname_np(pthread_self(), get_lane_name(lane).c_str());
+  thread_ids_.at(lane) = gettid();
   EpollEventLoop& loop = *loops_.at(lane);
   std::unique_ptr<Actor> actor = factory(contexts_.at(lane));
   while (!is_stopping_.load(std::memory_order_relaxed)) {
@@ -164,6 +167,15 @@ std::map<std::string, std::int64_t> ActorHost::collect_metrics() const {
         });
   }
   return sums;
+}
+
+std::optional<ThreadProgress> ActorHost::get_thread_progress(Lane lane) const {
+  const std::optional<Duration> cpu_time =
+      thread_ids_.contains(lane) ? read_thread_cpu_time(thread_ids_.at(lane)) : std::nullopt;
+  if (!cpu_time) {
+    return std::nullopt;
+  }
+  return ThreadProgress{*cpu_time, loops_.at(lane)->get_iteration_count()};
 }
 
 Duration ActorHost::get_unix_time(TimePoint /*now*/) const {

@@ -46,6 +46,7 @@ class ActorHost final : public ProcessControl {
   void request_exit(Status status) override;
   [[nodiscard]] std::int32_t get_pid() const override { return getpid(); }
   [[nodiscard]] std::map<std::string, std::int64_t> collect_metrics() const override;
+  [[nodiscard]] std::optional<ThreadProgress> get_thread_progress(Lane lane) const override;
   [[nodiscard]] Duration get_unix_time(TimePoint now) const override;
 
  private:
@@ -59,6 +60,7 @@ class ActorHost final : public ProcessControl {
   MailboxMap mailboxes_;
   std::map<Lane, std::unique_ptr<EpollEventLoop>> loops_;
   std::map<Lane, ActorContext> contexts_;
+  std::map<Lane, std::atomic<pid_t>> thread_ids_;  // 0 until the thread runs.
   std::atomic<bool> is_stopping_ = false;
   mutable std::mutex exit_mutex_;
   std::optional<Status> exit_status_;

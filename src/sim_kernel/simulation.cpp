@@ -21,6 +21,10 @@ struct Simulation::Process final : ProcessControl {
     });
   }
 
+  [[nodiscard]] std::optional<ThreadProgress> get_thread_progress(Lane lane) const override {
+    return threads.contains(lane) ? threads.at(lane).get_progress() : std::nullopt;
+  }
+
   void add_metrics(MetricTotals& totals, bool includes_gauges) {
     for (auto& [lane, thread] : threads) {
       thread.get_metrics().visit_metrics(
@@ -127,9 +131,9 @@ void Simulation::pause_process(NodeId host, Duration duration) {
   }
 }
 
-void Simulation::pause_thread(Endpoint endpoint, Duration duration) {
+void Simulation::pause_thread(Endpoint endpoint, Duration duration, PauseKind kind) {
   if (is_running(endpoint.node)) {
-    get_thread(endpoint).pause_until(get_time() + duration);
+    get_thread(endpoint).pause_until(get_time() + duration, kind);
   }
 }
 

@@ -49,7 +49,7 @@ class Simulation {
   void destroy_processes();
   // Each replaces an earlier pause, so a `duration` of zero resumes. A stopped host is ignored.
   void pause_process(NodeId host, Duration duration);
-  void pause_thread(Endpoint endpoint, Duration duration);
+  void pause_thread(Endpoint endpoint, Duration duration, PauseKind kind = PauseKind::kStopped);
   // Sets the time between a thread's becoming runnable and its running, which determines batching.
   void set_wake_latency(DurationRange latency) { environment_.wake_latency = latency; }
 

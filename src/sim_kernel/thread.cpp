@@ -51,7 +51,19 @@ void Thread::destroy_actor() {
   inbox_.clear();
 }
 
-void Thread::pause_until(TimePoint time) {
+// Iterations take no simulated time, so only a pause can use CPU time.
+std::optional<ThreadProgress> Thread::get_progress() const {
+  const TimePoint now = environment_.scheduler.get_time();
+  if (now < paused_until_ && pause_kind_ == PauseKind::kStopped) {
+    return std::nullopt;
+  }
+  return pause_kind_ == PauseKind::kComputing
+             ? ThreadProgress{std::min(now, paused_until_).time_since_epoch()}
+             : ThreadProgress{};
+}
+
+void Thread::pause_until(TimePoint time, PauseKind kind) {
+  pause_kind_ = kind;
   paused_until_ = time;
   wake_up();
 }

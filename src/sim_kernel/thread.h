@@ -16,6 +16,13 @@ inline constexpr DurationRange kDefaultWakeLatency{1us, 30us};
 // Called just before an actor handles a frame. It may inject any fault.
 using FrameObserver = std::function<void(const FrameEvent&)>;
 
+// Why a thread handles no events.
+enum class PauseKind : std::uint8_t {
+  kStopped,      // By a signal or a debugger.
+  kDescheduled,  // It waits for a core.
+  kComputing,    // It uses CPU time in one long iteration.
+};
+
 // What all threads of a simulation share.
 struct ThreadEnvironment {
   Scheduler& scheduler;
@@ -48,8 +55,8 @@ class Thread final : public Transport, public SocketOwner {
   // runs.
   void destroy_actor();
 
-  // A later call replaces `time`.
-  void pause_until(TimePoint time);
+  // A later call replaces `time` and `kind`.
+  void pause_until(TimePoint time, PauseKind kind = PauseKind::kStopped);
   // Schedules an iteration of the event loop.
   void wake_up();
   // Precondition: called by this thread's actor, on a disk lane.
@@ -57,6 +64,7 @@ class Thread final : public Transport, public SocketOwner {
 
   [[nodiscard]] Actor& get_actor() const { return *actor_; }
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
+  [[nodiscard]] std::optional<ThreadProgress> get_progress() const;
   MetricRegistry& get_metrics() { return metrics_; }
 
   Buffer& get_send_buffer(Endpoint receiver, Urgency urgency) override;
@@ -94,6 +102,7 @@ class Thread final : public Transport, public SocketOwner {
   TimePoint run_time_ = kNever;
   std::vector<TimePoint> scheduled_times_;  // Of this thread's events, in descending order.
   TimePoint paused_until_;
+  PauseKind pause_kind_ = PauseKind::kStopped;
   TimePoint blocked_until_;
   boost::context::fiber fiber_;
   boost::context::fiber scheduler_fiber_;

@@ -10,7 +10,9 @@ struct MembershipSettings {
   Duration worker_heartbeat_interval = 10ms;
   Duration min_suspicion_timeout = 30ms;
   Duration max_suspicion_timeout = 75ms;
-  double suspicion_jitter_factor = 3;
+  double suspicion_jitter_factor = 4;
+  Duration descheduled_worker_timeout = 200ms;
+  Duration busy_worker_timeout = 5s;
   bool use_witnesses = true;
   Duration exclusion_timeout = 400ms;
   Duration suspension_timeout = 5s;
@@ -35,7 +37,11 @@ struct MembershipSettings {
     visit("max_suspicion_timeout", max_suspicion_timeout,
           "Bound up to which jitter raises that timeout; longer gaps are not counted as jitter");
     visit("suspicion_jitter_factor", suspicion_jitter_factor,
-          "Suspicion timeout as a multiple of the recent long gaps between messages");
+          "Suspicion timeout as a multiple of the recent long delays of heartbeats");
+    visit("descheduled_worker_timeout", descheduled_worker_timeout,
+          "Time for which a control thread may answer for a silent worker that uses no CPU time");
+    visit("busy_worker_timeout", busy_worker_timeout,
+          "The same for a worker that uses CPU time, such as for one large transaction");
     visit("use_witnesses", use_witnesses,
           "Suspend a silent replica onto witnesses; if false, only exclusion_timeout applies");
     visit("exclusion_timeout", exclusion_timeout,
