@@ -97,7 +97,7 @@ def _pause_thread(thread_id: int) -> Iterator[None]:
 
 def pause_worker_thread(trial: Trial) -> None:
     threads = Path(f"/proc/{trial.cluster.get_pid(trial.node_id)}/task").iterdir()
-    worker = next(thread for thread in threads if "worker" in (thread / "comm").read_text())
+    worker = next(thread for thread in threads if (thread / "comm").read_text() == "worker-0\n")
     trial.record_event("pause")
     with _pause_thread(int(worker.name)):
         time.sleep(trial.pause_seconds)
