@@ -12,7 +12,7 @@ Result<CheckpointWriter> CheckpointWriter::create(FileSystem& files, PartitionId
 
 Status CheckpointWriter::append_piece(ByteView piece) {
   chunks_.append_chunk(piece, /*is_padded=*/false);
-  return chunks_.get_buffered_bytes() >= write_bytes_ ? chunks_.write_blocks() : Status();
+  return chunks_.write_blocks(write_bytes_);
 }
 
 Status CheckpointWriter::finish(CheckpointHeader& header) {

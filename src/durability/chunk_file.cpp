@@ -22,14 +22,23 @@ std::uint64_t compute_checksum(ByteView chunk, std::uint64_t file_id, std::uint6
 
 }  // namespace
 
+void BlockBuffer::reserve(std::size_t capacity, std::size_t preserved_bytes) {
+  if (padding_ + capacity <= storage_.capacity()) {
+    return;
+  }
+  BlockBuffer previous = std::exchange(*this, {});
+  storage_.reserve(2 * capacity + kDiskBlockSize);
+  const auto address = reinterpret_cast<std::uintptr_t>(storage_.data());
+  padding_ = round_up_to_block(address) - address;
+  std::copy_n(previous.data(), preserved_bytes, data());
+}
+
 std::uint64_t ChunkWriter::append_chunk(ByteView payload, bool is_padded) {
   const std::uint64_t offset = get_end_offset();
   const std::size_t chunk_size = kChunkHeaderSize + payload.size();
   const std::size_t chunk_end = buffered_bytes_ + chunk_size;
   const std::size_t new_size = is_padded ? round_up_to_block(chunk_end) : chunk_end;
-  if (new_size > buffer_.size()) {
-    buffer_.resize(std::max(new_size, 2 * buffer_.size()));
-  }
+  buffer_.reserve(new_size, buffered_bytes_);
   char* const chunk = buffer_.data() + buffered_bytes_;
   store_unaligned(chunk + kSizeOffset, static_cast<std::uint32_t>(payload.size()));
   chunk[kPaddingFlagOffset] = static_cast<char>(is_padded);
@@ -40,9 +49,9 @@ std::uint64_t ChunkWriter::append_chunk(ByteView payload, bool is_padded) {
   return offset;
 }
 
-Status ChunkWriter::write_blocks() {
+Status ChunkWriter::write_blocks(std::size_t min_bytes) {
   const std::size_t size = round_down_to_block(buffered_bytes_);
-  if (size == 0) {
+  if (size == 0 || buffered_bytes_ < min_bytes) {
     return {};
   }
   TESSDB_RETURN_IF_ERROR(file_.write_at(buffer_offset_, {buffer_.data(), size}));
@@ -89,7 +98,7 @@ Result<ByteView> ChunkReader::read_range(std::uint64_t offset, std::size_t size,
     const std::uint64_t end_offset =
         std::clamp(offset + read_ahead_bytes, offset + size, file_size_);
     const std::size_t read_size = round_up_to_block(end_offset) - buffer_offset_;
-    buffer_.resize(std::max(buffer_.size(), read_size));
+    buffer_.reserve(read_size, 0);
     TESSDB_ASSIGN_OR_RETURN(count, file_->read_at(buffer_offset_, {buffer_.data(), read_size}));
     buffered_bytes_ = count;
   }

@@ -4,16 +4,11 @@
 // payload. The checksum depends on the file's ID and the chunk's offset, so it also detects
 // misplaced blocks. A padded chunk is followed by zeros up to the next block boundary.
 
-#include <boost/align/aligned_allocator.hpp>
-#include <vector>
-
 #include "common/file_system.h"
 
 namespace tessdb {
 
 inline constexpr std::size_t kChunkHeaderSize = 13;
-
-using AlignedBytes = std::vector<char, boost::alignment::aligned_allocator<char, kDiskBlockSize>>;
 
 constexpr std::uint64_t round_down_to_block(std::uint64_t offset) {
   return offset / kDiskBlockSize * kDiskBlockSize;
@@ -21,6 +16,18 @@ constexpr std::uint64_t round_down_to_block(std::uint64_t offset) {
 constexpr std::uint64_t round_up_to_block(std::uint64_t offset) {
   return round_down_to_block(offset + kDiskBlockSize - 1);
 }
+
+// Uninitialized memory that is aligned for direct I/O.
+class BlockBuffer {
+ public:
+  [[nodiscard]] char* data() { return storage_.data() + padding_; }
+  // Provides at least `capacity` bytes, and keeps the first `preserved_bytes`.
+  void reserve(std::size_t capacity, std::size_t preserved_bytes);
+
+ private:
+  Buffer storage_;
+  std::size_t padding_ = 0;
+};
 
 // Writes chunks in whole, aligned blocks, each of them once. After an error it must be discarded.
 class ChunkWriter {
@@ -31,17 +38,17 @@ class ChunkWriter {
 
   // Buffers a chunk and returns its offset.
   std::uint64_t append_chunk(ByteView payload, bool is_padded);
-  // Writes the complete blocks of the buffer. After a padded chunk that is all of it.
-  Status write_blocks();
+  // Writes the complete blocks of the buffer if it holds at least `min_bytes`. After a padded chunk
+  // all blocks are complete.
+  Status write_blocks(std::size_t min_bytes = 0);
 
-  [[nodiscard]] std::size_t get_buffered_bytes() const { return buffered_bytes_; }
   [[nodiscard]] std::uint64_t get_end_offset() const { return buffer_offset_ + buffered_bytes_; }
 
  private:
   File& file_;
   std::uint64_t file_id_;
   std::uint64_t buffer_offset_;
-  AlignedBytes buffer_;
+  BlockBuffer buffer_;
   std::size_t buffered_bytes_ = 0;
 };
 
@@ -76,7 +83,7 @@ class ChunkReader {
   std::string name_;
   std::uint64_t file_size_;
   std::uint64_t file_id_;
-  AlignedBytes buffer_;
+  BlockBuffer buffer_;
   std::uint64_t buffer_offset_ = 0;
   std::size_t buffered_bytes_ = 0;
 };

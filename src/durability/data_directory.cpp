@@ -175,7 +175,7 @@ Status DataDirectory::append_entries(std::span<const ByteView> entries) {
   if (!segment_writer_ || log_end_.offset >= settings_.log_segment_bytes) {
     TESSDB_RETURN_IF_ERROR(start_segment());
   }
-  const auto locations = segment_writer_->write_batch(entries);
+  const auto locations = segment_writer_->write_batch(entries, settings_.disk_io_bytes);
   if (!locations.is_ok()) {
     segment_writer_.reset();
     return locations.get_status();

@@ -15,12 +15,14 @@ Result<SegmentWriter> SegmentWriter::create(FileSystem& files, std::uint64_t seg
   return writer;
 }
 
-Result<std::vector<EntryLocation>> SegmentWriter::write_batch(std::span<const ByteView> payloads) {
+Result<std::vector<EntryLocation>> SegmentWriter::write_batch(std::span<const ByteView> payloads,
+                                                              std::size_t write_bytes) {
   std::vector<EntryLocation> locations;
   for (const ByteView& payload : payloads) {
     const std::uint64_t offset =
         chunks_.append_chunk(payload, /*is_padded=*/&payload == &payloads.back());
     locations.push_back({segment_, offset, chunks_.get_end_offset()});
+    TESSDB_RETURN_IF_ERROR(chunks_.write_blocks(write_bytes));
   }
   TESSDB_RETURN_IF_ERROR(chunks_.write_blocks());
   TESSDB_RETURN_IF_ERROR(file_->sync());

@@ -24,8 +24,9 @@ class SegmentWriter {
   static Result<SegmentWriter> create(FileSystem& files, std::uint64_t segment,
                                       const SegmentHeader& header);
 
-  // Writes and syncs `payloads`, and returns their locations.
-  Result<std::vector<EntryLocation>> write_batch(std::span<const ByteView> payloads);
+  // Writes `payloads` in parts of about `write_bytes`, syncs them, and returns their locations.
+  Result<std::vector<EntryLocation>> write_batch(std::span<const ByteView> payloads,
+                                                 std::size_t write_bytes = kDiskBlockSize);
 
   [[nodiscard]] LogOffset get_end() const { return {segment_, chunks_.get_end_offset()}; }
 
