@@ -5,6 +5,10 @@
 namespace tessdb {
 namespace {
 
+// A row costs at least a cache miss, so a piece of small rows must be shorter to take the same
+// time.
+constexpr std::size_t kMinRowCostBytes = 256;
+
 // Returns std::nullopt unless `types` and `known_layout` agree on the columns that both have.
 std::optional<RowLayout> build_piece_layout(const std::vector<ValueType>& types,
                                             const RowLayout& known_layout) {
@@ -33,6 +37,12 @@ ByteView truncate_body(ByteView body, const RowLayout& layout, std::size_t colum
   return storage.get_view();
 }
 
+void prefetch_index_entries(Decoder rows, const TableStore& table) {
+  while (!rows.get_remainder().empty()) {
+    table.get_index().prefetch_row(rows.read<PieceRow>().key, PrefetchStage::kIndex);
+  }
+}
+
 }  // namespace
 
 void append_piece(const TableStore& table, TableCursor& cursor, std::size_t target_bytes,
@@ -46,9 +56,10 @@ void append_piece(const TableStore& table, TableCursor& cursor, std::size_t targ
     header.stripe_versions = table.list_stripe_versions();
   }
   encode(output, header);
+  std::size_t row_count = 0;
   table.get_index().visit_rows(cursor, [&](const Row& row) {
     encode(output, PieceRow{row.version, row.get_key(), row.get_body()});
-    return output.size() - initial_size < target_bytes;
+    return std::max(output.size() - initial_size, ++row_count * kMinRowCostBytes) < target_bytes;
   });
 }
 
@@ -58,6 +69,7 @@ bool install_piece_rows(const PieceHeader& header, Decoder& rows, TableStore& ta
   if (!layout || !table.install_stripe_versions(header.stripe_versions)) {
     return false;
   }
+  prefetch_index_entries(rows, table);
   Buffer storage;
   while (!rows.get_remainder().empty()) {
     const auto row = rows.read<PieceRow>();
