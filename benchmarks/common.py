@@ -7,6 +7,7 @@ import os
 import signal
 import sys
 import tempfile
+import time
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
@@ -17,6 +18,7 @@ from harness.cluster import Cluster, ClusterOptions, open_cluster
 from harness.programs import BUILD_DIRECTORY, CommandError, Json
 
 CORE_COUNT = len(os.sched_getaffinity(0))
+ALLOCATOR_DECAY_SECONDS = 1.2  # A node returns freed buffers to the kernel within this time.
 
 
 def create_parser(script_name: str, description: str | None) -> argparse.ArgumentParser:
@@ -80,6 +82,7 @@ def open_loaded_cluster(options: argparse.Namespace,
         pids = [cluster.get_pid(node_id) for node_id in cluster.node_ids]
         initial_bytes = sum_resident_bytes(pids)
         report = load_workload(cluster, options.subscribers, options.workload)
+        time.sleep(ALLOCATOR_DECAY_SECONDS)
         added_bytes = sum_resident_bytes(pids) - initial_bytes
         print(f"loaded {options.subscribers} subscribers on {options.nodes} nodes in "
               f"{report['duration_seconds']:.1f} s; resident memory grew by {added_bytes} B "

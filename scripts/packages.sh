@@ -16,6 +16,7 @@ BUILD_PACKAGES=(
   libfmt-dev
   libgmock-dev
   libgtest-dev
+  libjemalloc-dev
   libpg-query-dev
   libroaring-dev
   libspdlog-dev

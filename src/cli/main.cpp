@@ -4,6 +4,13 @@
 #include "cli/commands.h"
 #include "server/descriptor_limit.h"
 
+// Options of jemalloc: freed memory is reused for a second without page faults, and then a thread
+// that serves no requests returns it to the kernel. See journal/memory_allocation.md.
+extern "C" {
+const char* malloc_conf =
+    "background_thread:true,max_background_threads:1,dirty_decay_ms:1000,oversize_threshold:0";
+}
+
 int main(int argc, char** argv) {
   tessdb::reserve_descriptors();
   // Standard output is reserved for results.

@@ -1,6 +1,5 @@
 #include "server/server.h"
 
-#include <malloc.h>
 #include <spdlog/async.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
@@ -16,6 +15,7 @@
 #include "server/descriptor_limit.h"
 #include "server/http_server.h"
 #include "server/prometheus_format.h"
+#include "storage/huge_pages.h"
 
 namespace tessdb {
 namespace {
@@ -139,12 +139,13 @@ Status wait_for_exit_request(ActorHost& host, const sigset_t& signals) {
 
 Status run_server(const ClusterConfig& config, NodeId node) {
   pin_local_process(config, node);
-  // glibc's adaptive threshold would keep the freed buffers of a bulk load resident.
-  mallopt(M_MMAP_THRESHOLD, 256 * kKiB);
   const sigset_t signals = block_signals();
   TESSDB_ASSIGN_OR_RETURN(file_system,
                           open_posix_file_system(config.processes.at(node.value).data_directory));
   start_logging(node);
+  if (node != kArbitratorId) {
+    start_prefault_threads();
+  }
 
   ActorHost host(config, node, [] { kill(getpid(), SIGHUP); });
   TESSDB_RETURN_IF_ERROR(host.listen(list_lanes(config, node)));

@@ -1,43 +1,25 @@
 #include "storage/row_allocator.h"
 
 #include <sanitizer/asan_interface.h>
-#include <sys/mman.h>
 
 #include <bit>
 
 #include "common/errors.h"
+#include "storage/huge_pages.h"
 
 namespace tessdb {
 namespace {
 
-constexpr std::size_t kHugePageSize = 2 * kMiB;
 constexpr std::size_t kMinChunkSize = 16 * kKiB;
 constexpr std::size_t kHeaderSize = 8;
 // A larger block has its own chunk. Rows exceed kMaxRowSize only transiently, when replay over a
 // fuzzy snapshot combines columns of different times.
 constexpr std::size_t kMaxSharedBlockSize = kMiB;
 
-char* map_huge_page() {
-  void* mapping =
-      mmap(nullptr, 2 * kHugePageSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  TESSDB_CHECK(mapping != MAP_FAILED, "mmap of row memory failed: {}", std::strerror(errno));
-  // Mappings grow downward. The highest aligned page adjoins the previous chunk, so the kernel
-  // merges the two areas and vm.max_map_count does not limit the store.
-  char* begin = static_cast<char*>(mapping);
-  const std::size_t tail_size = reinterpret_cast<std::uintptr_t>(begin) % kHugePageSize;
-  char* page = begin + kHugePageSize - tail_size;
-  munmap(begin, page - begin);
-  if (tail_size > 0) {
-    munmap(page + kHugePageSize, tail_size);
-  }
-  madvise(page, kHugePageSize, MADV_HUGEPAGE);
-  return page;
-}
-
 void free_chunk(void* chunk, std::size_t size) {
   ASAN_UNPOISON_MEMORY_REGION(chunk, size);
   if (size == kHugePageSize) {
-    munmap(chunk, size);
+    release_huge_page(chunk);
   } else {
     delete[] static_cast<char*>(chunk);
   }
@@ -192,7 +174,7 @@ RowAllocator::Block* RowAllocator::add_chunk(std::size_t block_size) {
 }
 
 char* RowAllocator::acquire_chunk(std::size_t size) {
-  char* chunk = size == kHugePageSize ? map_huge_page() : new char[size];
+  char* chunk = size == kHugePageSize ? acquire_huge_page() : new char[size];
   chunk_sizes_.emplace(chunk, size);
   chunk_bytes_ += size;
   return chunk;

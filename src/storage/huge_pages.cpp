@@ -1,0 +1,132 @@
+#include "storage/huge_pages.h"
+
+#include <sys/mman.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "common/errors.h"
+#include "common/time.h"
+
+namespace tessdb {
+namespace {
+
+constexpr std::size_t kSmallPageSize = 4 * kKiB;
+constexpr std::size_t kPrefaultThreadCount = 4;
+constexpr std::size_t kMaxReservedPageCount = 32;
+constexpr Duration kIdleTimeout = 100ms;
+
+char* map_huge_page() {
+  void* mapping =
+      mmap(nullptr, 2 * kHugePageSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  TESSDB_CHECK(mapping != MAP_FAILED, "mmap of row memory failed: {}", std::strerror(errno));
+  // Mappings grow downward. The highest aligned page adjoins the previous chunk, so the kernel
+  // merges the two areas and vm.max_map_count does not limit the store.
+  char* begin = static_cast<char*>(mapping);
+  const std::size_t tail_size = reinterpret_cast<std::uintptr_t>(begin) % kHugePageSize;
+  char* page = begin + kHugePageSize - tail_size;
+  munmap(begin, page - begin);
+  if (tail_size > 0) {
+    munmap(page + kHugePageSize, tail_size);
+  }
+  madvise(page, kHugePageSize, MADV_HUGEPAGE);
+  return page;
+}
+
+// The kernel falls back to small pages if it has no free huge page.
+void touch_huge_page(volatile char* page) {
+  for (std::size_t offset = 0; offset < kHugePageSize; offset += kSmallPageSize) {
+    page[offset] = 0;
+  }
+}
+
+class PageReserve {
+ public:
+  // Returns null if no page is ready.
+  char* take_page() {
+    const std::lock_guard lock(mutex_);
+    idle_time_ = std::chrono::steady_clock::now() + kIdleTimeout;
+    demand_.notify_one();
+    if (pages_.empty()) {
+      target_count_ = std::min(2 * target_count_, kMaxReservedPageCount);
+      return nullptr;
+    }
+    return pop_page();
+  }
+
+  [[noreturn]] void run_thread() {
+    pthread_setname_np(pthread_self(), "prefault");
+    for (std::unique_lock lock(mutex_);;) {
+      if (target_count_ > 1 && std::chrono::steady_clock::now() >= idle_time_) {
+        target_count_ = 1;
+      }
+      if (pages_.size() + faulting_count_ < target_count_) {
+        add_page(lock);
+      } else if (pages_.size() > target_count_) {
+        remove_page(lock);
+      } else if (target_count_ > 1) {
+        demand_.wait_for(lock, kIdleTimeout);
+      } else {
+        demand_.wait(lock);
+      }
+    }
+  }
+
+ private:
+  char* pop_page() {
+    char* page = pages_.back();
+    pages_.pop_back();
+    return page;
+  }
+
+  void add_page(std::unique_lock<std::mutex>& lock) {
+    if (pages_.size() + ++faulting_count_ < target_count_) {
+      demand_.notify_one();
+    }
+    lock.unlock();
+    char* page = map_huge_page();
+    touch_huge_page(page);
+    lock.lock();
+    --faulting_count_;
+    pages_.push_back(page);
+  }
+
+  void remove_page(std::unique_lock<std::mutex>& lock) {
+    char* page = pop_page();
+    lock.unlock();
+    release_huge_page(page);
+    lock.lock();
+  }
+
+  std::mutex mutex_;
+  std::condition_variable demand_;
+  std::vector<char*> pages_;
+  std::size_t faulting_count_ = 0;
+  std::size_t target_count_ = 1;
+  TimePoint idle_time_;
+};
+
+std::atomic<PageReserve*> page_reserve = nullptr;
+
+}  // namespace
+
+char* acquire_huge_page() {
+  PageReserve* reserve = page_reserve;
+  char* page = reserve != nullptr ? reserve->take_page() : nullptr;
+  return page != nullptr ? page : map_huge_page();
+}
+
+void release_huge_page(void* page) { munmap(page, kHugePageSize); }
+
+void start_prefault_threads() {
+  auto* reserve = new PageReserve();  // Never destroyed, because its threads never end.
+  for (std::size_t index = 0; index < kPrefaultThreadCount; ++index) {
+    std::thread(&PageReserve::run_thread, reserve).detach();
+  }
+  page_reserve = reserve;
+}
+
+}  // namespace tessdb

@@ -1,0 +1,20 @@
+#pragma once
+
+// The process's source of transparent huge pages. All functions are thread-safe.
+
+#include "common/buffer.h"
+
+namespace tessdb {
+
+inline constexpr std::size_t kHugePageSize = 2 * kMiB;
+
+// Aborts the process if the operating system has no memory.
+[[nodiscard]] char* acquire_huge_page();
+void release_huge_page(void* page);
+
+// Starts threads that touch pages before acquire_huge_page returns them, and that run until the
+// process ends. A first touch blocks for several milliseconds if a hypervisor must supply the
+// memory. The reserve grows with the demand, and shrinks to one page without it.
+void start_prefault_threads();
+
+}  // namespace tessdb
