@@ -86,6 +86,9 @@ void Coordinator::handle_vote(const Vote& vote) {
 }
 
 void Coordinator::handle_resolution_request(const ResolutionRequest& request) {
+  if (request.is_blocking) {
+    home_.decisions.handle_contention();
+  }
   if (!is_running(request.attempt)) {
     home_.decisions.answer_participant(request);
   } else if (request.is_blocking) {

@@ -8,6 +8,7 @@ namespace {
 // The number of checks in each attempt_timeout. Only memory depends on them: a participant that
 // still holds locks asks by itself.
 constexpr int kChecksPerTimeout = 8;
+constexpr std::uint32_t kImmediateCommitsAfterContention = 32;
 
 }  // namespace
 
@@ -15,11 +16,27 @@ DecisionService::DecisionService(PrimaryPartition& primary) : primary_(primary) 
   for (const auto& entry : primary_.state.get_decisions()) {
     primary_.environment.count_event("takeover_decisions_total",
                                      "Decisions that a new primary found in its log");
-    start_delivery(entry.first);
+    send_decision(entry.first, add_delivery(entry.first));
   }
 }
 
 void DecisionService::start_delivery(const AttemptId& attempt) {
+  Delivery& delivery = add_delivery(attempt);
+  Urgency urgency = Urgency::kImmediate;
+  if (immediate_commit_count_ > 0) {
+    --immediate_commit_count_;
+  } else if (deliveries_.size() >= primary_.environment.settings.deferred_commit_threshold &&
+             delivery.participants.size() == 1) {
+    urgency = Urgency::kDeferred;
+  }
+  send_decision(attempt, delivery, urgency);
+}
+
+void DecisionService::handle_contention() {
+  immediate_commit_count_ = kImmediateCommitsAfterContention;
+}
+
+DecisionService::Delivery& DecisionService::add_delivery(const AttemptId& attempt) {
   Delivery& delivery = deliveries_[attempt];
   auto& participants = delivery.participants;
   for (const PrepareLocation& prepare : primary_.state.get_decisions().at(attempt).prepares) {
@@ -27,7 +44,7 @@ void DecisionService::start_delivery(const AttemptId& attempt) {
   }
   std::sort(participants.begin(), participants.end());
   participants.erase(std::unique(participants.begin(), participants.end()), participants.end());
-  send_decision(attempt, delivery);
+  return delivery;
 }
 
 void DecisionService::handle_acknowledgement(const CommitAcknowledgement& acknowledgement) {
@@ -59,8 +76,14 @@ void DecisionService::answer_participant(const ResolutionRequest& request) {
     primary_.environment.count_event("requested_aborts_total",
                                      "Aborts sent because a participant asked");
   }
-  primary_.replies.queue_message(primary_.environment.get_primary_endpoint(request.participant),
-                                 resolution);
+  const Endpoint receiver = primary_.environment.get_primary_endpoint(request.participant);
+  const auto delivery = deliveries_.find(request.attempt);
+  if (delivery != deliveries_.end() &&
+      delivery->second.barrier <= primary_.log.get_confirmed_barrier()) {
+    primary_.environment.context.transport.send(receiver, resolution);  // It is committed.
+  } else {
+    primary_.replies.queue_message(receiver, resolution);
+  }
 }
 
 void DecisionService::handle_view_change() {
@@ -90,7 +113,7 @@ TimePoint DecisionService::poll() {
   return next_check_time_;
 }
 
-void DecisionService::send_decision(const AttemptId& attempt, Delivery& delivery) {
+void DecisionService::send_decision(const AttemptId& attempt, Delivery& delivery, Urgency urgency) {
   // A stalled primary must not queue a further copy after each timeout.
   if (delivery.barrier > primary_.log.get_confirmed_barrier()) {
     return;
@@ -101,7 +124,7 @@ void DecisionService::send_decision(const AttemptId& attempt, Delivery& delivery
   for (const PartitionId participant : delivery.participants) {
     resolution.partition = participant;
     primary_.replies.queue_message(primary_.environment.get_primary_endpoint(participant),
-                                   resolution);
+                                   resolution, urgency);
   }
 }
 

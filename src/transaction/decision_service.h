@@ -15,8 +15,11 @@ class DecisionService {
  public:
   explicit DecisionService(PrimaryPartition& primary);
 
-  // Precondition: the state has a decision for `attempt`.
+  // A busy home defers the commit until its next packet to the participant, unless its locks are
+  // contended. Precondition: the state has a decision for `attempt`.
   void start_delivery(const AttemptId& attempt);
+  // Reports that a transaction waits for a lock of one of this home's attempts.
+  void handle_contention();
   void handle_acknowledgement(const CommitAcknowledgement& acknowledgement);
   // Precondition: this primary is not running request.attempt.
   void answer_participant(const ResolutionRequest& request);
@@ -33,12 +36,15 @@ class DecisionService {
     Barrier barrier = 0;  // Of the last send.
   };
 
-  void send_decision(const AttemptId& attempt, Delivery& delivery);
+  Delivery& add_delivery(const AttemptId& attempt);
+  void send_decision(const AttemptId& attempt, Delivery& delivery,
+                     Urgency urgency = Urgency::kImmediate);
 
   PrimaryPartition& primary_;
   boost::unordered_flat_map<AttemptId, Delivery> deliveries_;
   ForgetDecisionsRecord acknowledged_;
   TimePoint next_check_time_;
+  std::uint32_t immediate_commit_count_ = 0;  // The next commits that must not be deferred.
 };
 
 }  // namespace tessdb

@@ -81,7 +81,9 @@ bool LockWaiters::mark_blocking_attempts(std::uint64_t key_hash, const LockWaite
   bool is_oldest = key_hash != kCatalogKey || waiter.changes_catalog;
   const auto mark_attempt = [&](const PrepareRecord& holder) {
     if (holder.id.attempt != waiter.attempt) {
-      blocking_attempts_.insert(holder.id.attempt);
+      if (blocking_attempts_.insert(holder.id.attempt).second) {
+        new_blocking_attempts_.push_back(holder.id.attempt);
+      }
       is_oldest &= waiter.age < holder.age ||
                    (waiter.changes_catalog && holder.effects.catalog_change.empty());
     }

@@ -40,6 +40,11 @@ class LockWaiters {
   // Removes and returns the next woken waiter.
   std::optional<LockWaiter> pop_woken_waiter();
 
+  // Returns the attempts for which is_blocking became true since the last call.
+  std::vector<AttemptId> take_new_blocking_attempts() {
+    return std::exchange(new_blocking_attempts_, {});
+  }
+
   [[nodiscard]] bool has_woken_waiters() const { return !woken_attempts_.empty(); }
   [[nodiscard]] bool has_waiters(std::uint64_t key_hash) const {
     return queues_.contains(key_hash);
@@ -76,6 +81,7 @@ class LockWaiters {
   boost::unordered_flat_map<std::uint64_t, KeyQueues> queues_;
   std::deque<AttemptId> woken_attempts_;
   std::set<AttemptId> blocking_attempts_;
+  std::vector<AttemptId> new_blocking_attempts_;
 };
 
 }  // namespace tessdb

@@ -7,6 +7,8 @@ namespace {
 
 // The interval between requests about one prepare grows to this multiple of resolve_interval.
 constexpr int kMaxResolveIntervalFactor = 16;
+// A prepare that blocks nothing is overdue after attempt_timeout divided by this.
+constexpr int kOverdueDivisor = 4;
 
 // Returns the strongest lock of each key.
 LockList collect_locks(const LocalWork& work, bool allows_exclusive) {
@@ -66,6 +68,11 @@ TimePoint Participant::poll() {
   WorkerEnvironment& environment = primary_.environment;
   const PrepareTable& prepares = primary_.state.get_prepare_table();
   const bool is_view_changed = std::exchange(is_view_changed_, false);
+  for (const AttemptId& attempt : primary_.waiters.take_new_blocking_attempts()) {
+    if (primary_.waiters.is_blocking(attempt)) {
+      request_resolution(attempt);  // The home may have deferred the commit.
+    }
+  }
   if (prepares.empty()) {
     prepare_times_.clear();
     return kNever;
@@ -76,21 +83,27 @@ TimePoint Participant::poll() {
   }
   const Duration interval = environment.settings.resolve_interval;
   next_check_time_ = now + interval;
+  const TimePoint overdue_time = now + environment.settings.attempt_timeout / kOverdueDivisor;
   std::map<AttemptId, PrepareTimes> previous_times = std::exchange(prepare_times_, {});
   for (const auto& entry : prepares.get_prepares()) {
     const AttemptId& attempt = entry.first.attempt;
     prepare_times_.insert(previous_times.extract(attempt));
     PrepareTimes& times =
-        prepare_times_.try_emplace(attempt, PrepareTimes{now, next_check_time_}).first->second;
+        prepare_times_.try_emplace(attempt, PrepareTimes{now, overdue_time}).first->second;
     const Duration age = now - times.first_seen;
     const bool is_blocking = primary_.waiters.is_blocking(attempt);
     if (is_view_changed || now >= times.next_request || (is_blocking && age >= interval)) {
       times.next_request = now + std::min(age, interval * kMaxResolveIntervalFactor);
-      environment.context.transport.send(environment.get_primary_endpoint(attempt.home),
-                                         ResolutionRequest{attempt, primary_.id, is_blocking});
+      request_resolution(attempt);
     }
   }
   return next_check_time_;
+}
+
+void Participant::request_resolution(const AttemptId& attempt) const {
+  primary_.environment.context.transport.send(
+      primary_.environment.get_primary_endpoint(attempt.home),
+      ResolutionRequest{attempt, primary_.id, primary_.waiters.is_blocking(attempt)});
 }
 
 Duration Participant::get_oldest_prepare_age() const {

@@ -19,7 +19,7 @@ class Participant {
 
   // Makes the next poll ask about every prepare, because a home may have a new primary.
   void handle_view_change() { is_view_changed_ = true; }
-  // Asks about the prepares that are overdue. Returns the time of the next call.
+  // Asks about the prepares that are overdue or block others. Returns the time of the next call.
   TimePoint poll();
 
   // The result is too low by at most `resolve_interval`, and restarts after a failover.
@@ -40,6 +40,7 @@ class Participant {
   Vote build_vote(const StepRequest& step);
   void wait_for_key(const StepRequest& step, std::uint64_t key_hash);
 
+  void request_resolution(const AttemptId& attempt) const;
   void resolve_prepare(const Prepare& prepare, const std::optional<Decision>& decision);
 
   PrimaryPartition& primary_;

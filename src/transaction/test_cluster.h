@@ -75,7 +75,8 @@ struct TestNode final : Transport, ProcessControl {
       : endpoint(get_worker_endpoint(id, 0)),
         service({config, endpoint, {id.value}, id.value, *this, metrics, *this}) {}
 
-  Buffer& get_send_buffer(Endpoint receiver, Urgency /*urgency*/) override {
+  Buffer& get_send_buffer(Endpoint receiver, Urgency urgency) override {
+    deferred_frame_count += urgency == Urgency::kDeferred ? 1 : 0;
     return send_buffers[receiver];
   }
   [[nodiscard]] std::size_t get_queued_bytes(Endpoint /*receiver*/) const override { return 0; }
@@ -85,6 +86,7 @@ struct TestNode final : Transport, ProcessControl {
 
   Endpoint endpoint;
   std::map<Endpoint, Buffer> send_buffers;
+  std::size_t deferred_frame_count = 0;  // They are delivered like all others.
   MetricRegistry metrics;
   TransactionService service;
 };

@@ -294,6 +294,21 @@ TEST_F(TwoPhaseCommitTest, DryRunReadsItsOwnWritesAndChangesNothing) {
   EXPECT_THAT(read_balances(), ElementsAre(100, 100, 100, 100));
 }
 
+TEST(DeferredCommitTest, WaiterRequestsTheCommitAtOnceAndSuspendsDeferral) {
+  AccountCluster cluster({.deferred_commit_threshold = 1});
+  const Program transfer = make_transfer(cluster.ids[0], cluster.ids[2], 30);
+  const TestNode& home = cluster.get_primary({0});
+  cluster.hold_messages<Resolution>();
+  EXPECT_EQ(cluster.find_code(cluster.send_program(transfer)), ErrorCode::kOk);
+  EXPECT_EQ(home.deferred_frame_count, 1);
+
+  cluster.should_hold = nullptr;
+  EXPECT_THAT(cluster.get_values(cluster.send_program(make_debit(cluster.ids[2], 1))),
+              ElementsAre(129));
+  EXPECT_EQ(cluster.find_code(cluster.send_program(transfer)), ErrorCode::kOk);
+  EXPECT_EQ(home.deferred_frame_count, 1);
+}
+
 TEST(LockQueueTest, RefusesWaitersAboveTheLimit) {
   AccountCluster cluster({.max_lock_waiters = 1});
   cluster.hold_messages<Resolution>();

@@ -22,6 +22,7 @@ struct TransactionSettings {
   std::size_t pending_reply_bytes = 32 * kMiB;
   std::uint32_t max_lock_waiters = 4096;
 
+  std::uint32_t deferred_commit_threshold = 8;
   Duration retry_backoff = 200us;
   Duration resolve_interval = 5ms;
   Duration stall_timeout = 10ms;
@@ -57,10 +58,12 @@ struct TransactionSettings {
           "Replies of a partition that wait for replication or durability");
     visit("max_lock_waiters", max_lock_waiters,
           "Transactions that wait for one key; 1/64 as many may wait to prepare it");
+    visit("deferred_commit_threshold", deferred_commit_threshold,
+          "Unacknowledged decisions of a home from which a commit waits to share a packet");
     visit("retry_backoff", retry_backoff,
           "First delay before a transaction that lost a lock conflict runs again");
     visit("resolve_interval", resolve_interval,
-          "Age at which a participant asks the home about a prepared transaction");
+          "Interval at which a participant asks the home about an overdue or blocking prepare");
     visit("stall_timeout", stall_timeout,
           "Wait for a vote after which an attempt that blocks others releases its locks");
     visit(
