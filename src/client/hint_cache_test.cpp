@@ -24,11 +24,26 @@ TEST(HintCacheTest, StoresReplacesAndRemoves) {
     ASSERT_TRUE(cache.find_hint(5, key));
     EXPECT_EQ(key, stored);
   }
-  EXPECT_FALSE(cache.find_hint(6, key)) << "hashes 5 and 6 share a slot";
+  EXPECT_FALSE(cache.find_hint(6, key)) << "hashes 5 and 6 share a bucket";
   cache.store_hint(6, "");
   EXPECT_TRUE(cache.find_hint(5, key));
   cache.store_hint(5, std::string(HintCache::kMaxPrimaryKeySize + 1, 'a'));
   EXPECT_FALSE(cache.find_hint(5, key));
+}
+
+TEST(HintCacheTest, KeepsNearlyAllKeysAtHalfOfItsCapacity) {
+  constexpr int kKeyCount = 2048;
+  HintCache cache(64 * kKiB);
+  for (int number = 0; number < kKeyCount; ++number) {
+    cache.store_hint(hash_number(number), std::to_string(number));
+  }
+  cache.prefault_memory();
+  int hit_count = 0;
+  for (int number = 0; number < kKeyCount; ++number) {
+    std::string key;
+    hit_count += cache.find_hint(hash_number(number), key) && key == std::to_string(number);
+  }
+  EXPECT_GT(hit_count, kKeyCount * 94 / 100);
 }
 
 TEST(HintCacheTest, SizeZeroDisablesIt) {
