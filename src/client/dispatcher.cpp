@@ -211,8 +211,7 @@ void Dispatcher::handle_answers() {
 
 void Dispatcher::prefetch_slot(std::size_t index) const {
   if (index < slots_.size()) {
-    __builtin_prefetch(&slots_[index].request, 1);
-    __builtin_prefetch(&slots_[index].owned_request, 1);
+    prefetch_memory(&slots_[index], sizeof(Slot));
   }
 }
 
@@ -220,6 +219,8 @@ void Dispatcher::prefetch_slot(std::size_t index) const {
 void Dispatcher::prefetch_for_answers(std::span<const Message> answers) {
   if (answers.size() > 2 * Request::kPrefetchDistance) {
     prefetch_slot(peek_request_id(answers[2 * Request::kPrefetchDistance]) % kMaxSlotCount);
+  }
+  if (answers.size() > Request::kPrefetchDistance) {
     if (const Slot* slot = find_slot(peek_request_id(answers[Request::kPrefetchDistance]))) {
       slot->request->prefetch();
     }

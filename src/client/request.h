@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/router.h"
+#include "common/prefetch.h"
 #include "protocol/client_messages.h"
 
 namespace tessdb {
@@ -40,13 +41,8 @@ class Request {
   virtual void handle_catalog_refresh() {}
 
   // With many pending requests, each step of each request would otherwise wait for main memory.
-  void prefetch() const {
-    for (std::size_t offset = 0; offset <= kPrefetchedSize; offset += kCacheLineSize) {
-      __builtin_prefetch(reinterpret_cast<const char*>(this) + offset, 1);
-    }
-  }
-  static constexpr std::size_t kCacheLineSize = 64;
-  static constexpr std::size_t kPrefetchedSize = 6 * kCacheLineSize;
+  void prefetch() const { prefetch_memory(this, kPrefetchedSize); }
+  static constexpr std::size_t kPrefetchedSize = 384;
   static constexpr std::size_t kPrefetchDistance = 4;  // In requests.
 
   RequestTarget target;
