@@ -202,11 +202,20 @@ TEST_F(ClientCoreTest, AcknowledgesOnlyBelowTheFirstUnfinishedSequence) {
   EXPECT_EQ(third->identity->sequence, 2);
   EXPECT_EQ(third->identity->acknowledged_below, 0);
   commit(first);
-  EXPECT_EQ(take_send<AcknowledgeResults>(1s)->acknowledged_below, 2);
+  EXPECT_EQ(take_send<AcknowledgeResults>(3s)->acknowledged_below, 2);
   commit(third);
   start(debit_);
   EXPECT_EQ(take_send(1s)->identity->acknowledged_below, 3);
   EXPECT_THAT(take_messages<AcknowledgeResults>(), IsEmpty());
+}
+
+TEST_F(ClientCoreTest, SendsNoSeparateAcknowledgementBetweenInfrequentWrites) {
+  for (int index = 0; index < 10; ++index) {
+    start(debit_);
+    commit(take_send());
+    run_for(700ms);
+    EXPECT_THAT(take_messages<AcknowledgeResults>(), IsEmpty());
+  }
 }
 
 TEST_F(ClientCoreTest, RotatesSessions) {

@@ -45,6 +45,7 @@ void WriteSession::mark_unused(const TransactionId& id) {
 std::uint32_t WriteSession::take_acknowledgement(PartitionId home) {
   Home& state = homes_[home.value];
   state.acknowledged_below = state.first_unfinished;
+  state.is_idle = false;
   return state.acknowledged_below;
 }
 
@@ -75,7 +76,7 @@ std::shared_ptr<WriteSession> SessionManager::find_session(const SessionId& id) 
 
 void SessionManager::finish_transaction(WriteSession& session, const TransactionId& id) {
   session.finish_transaction(id);
-  next_poll_time_ = std::min(next_poll_time_, context_.now + kAcknowledgementDelay);
+  next_poll_time_ = std::min(next_poll_time_, context_.now + kAcknowledgementInterval);
 }
 
 TimePoint SessionManager::poll() {
@@ -92,11 +93,17 @@ TimePoint SessionManager::poll() {
 void SessionManager::send_acknowledgements(WriteSession& session) {
   for (PartitionId home; home.value < router_.get_partition_count(); ++home.value) {
     const WorkerLink* link = router_.get_route(home).link;
-    if (link != nullptr && session.has_new_acknowledgement(home)) {
+    if (link == nullptr || !session.has_new_acknowledgement(home)) {
+      continue;
+    }
+    // A write carries the acknowledgement, so only a home without writes needs a packet for it.
+    if (session.mark_idle(home) || context_.is_closing) {
       context_.transport.send(
           link->endpoint,
           AcknowledgeResults{home, session.get_id(), session.take_acknowledgement(home)},
           context_.is_closing ? Urgency::kImmediate : Urgency::kDeferred);
+    } else {
+      next_poll_time_ = context_.now + kAcknowledgementInterval;
     }
   }
 }

@@ -30,6 +30,8 @@ class WriteSession {
   // Returns the sequence below which all are finished, and records that the home is told so.
   std::uint32_t take_acknowledgement(PartitionId home);
   [[nodiscard]] bool has_new_acknowledgement(PartitionId home) const;
+  // Returns true if take_acknowledgement was not called for `home` since the previous call.
+  bool mark_idle(PartitionId home) { return std::exchange(homes_[home.value].is_idle, true); }
 
  private:
   enum class SequenceState : std::uint8_t { kCreated, kStarted, kFinished };
@@ -37,6 +39,7 @@ class WriteSession {
   struct Home {
     std::uint32_t first_unfinished = 0;
     std::uint32_t acknowledged_below = 0;
+    bool is_idle = false;
     boost::circular_buffer<SequenceState> window;  // Starts at `first_unfinished`.
   };
 
@@ -54,7 +57,7 @@ enum class SessionKind : std::uint8_t { kAutomatic, kApplication };
 class SessionManager {
  public:
   static constexpr Duration kSessionLifetime = 10min;
-  static constexpr Duration kAcknowledgementDelay = 100ms;
+  static constexpr Duration kAcknowledgementInterval = 1s;
 
   SessionManager(ClientContext& context, const Router& router)
       : context_(context), router_(router) {}

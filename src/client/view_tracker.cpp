@@ -141,7 +141,10 @@ TimePoint ViewTracker::poll() {
     update_availability();
   }
   const bool is_settled = has_enough && std::ranges::none_of(sources_, &Source::awaits_reply);
-  next_poll_time_ = context_.now + (is_settled ? kKeepaliveInterval : context_.options.probe_delay);
+  // The jitter separates the keepalives of clients that started together.
+  const Duration jitter(context_.random() % (kKeepaliveInterval / 4).count());
+  next_poll_time_ =
+      context_.now + (is_settled ? kKeepaliveInterval + jitter : context_.options.probe_delay);
   return next_poll_time_;
 }
 
