@@ -39,6 +39,10 @@ class AsyncClient {
   AsyncClient& operator=(const AsyncClient&) = delete;
   virtual ~AsyncClient() = default;
 
+  // Connects to the primary of every partition and makes the hint cache resident. Without it, the
+  // first transactions wait for both.
+  void warm_up_async(StatusCallback callback);
+
   // Executes `transaction` atomically, at most once. Failovers are retried until the timeout.
   void execute_async(const PreparedTransaction& transaction, Parameters parameters,
                      const TransactionOptions& options, TransactionCallback callback) {

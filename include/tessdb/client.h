@@ -41,6 +41,7 @@ class Client final : public AsyncClient {
 
   // The blocking forms of the calls that AsyncClient documents. In a callback they fail with
   // kFailedPrecondition. A caller-driven client runs the callbacks of other calls meanwhile.
+  Status warm_up();
   TransactionResult execute(const PreparedTransaction& transaction, Parameters parameters = {},
                             const TransactionOptions& options = {});
   Result<TransactionId> create_transaction_id(const PreparedTransaction& transaction = {},
@@ -79,6 +80,9 @@ class Client final : public AsyncClient {
   // Sends submitted calls, waits up to `max_wait` for input, and runs callbacks. The timeout of a
   // call counts from the poll that first processes it.
   void poll(std::chrono::nanoseconds max_wait = {});
+  // Sends submitted transactions without the batch delay, and reads nothing. It runs the callbacks
+  // of calls that fail at once.
+  void flush();
   // For use inside another event loop: call poll when this descriptor is readable and at
   // get_next_poll_time. Every call on the client can change that time.
   [[nodiscard]] int get_descriptor() const;

@@ -96,9 +96,29 @@ void request_digests(ClientComponents& client,
   }
 }
 
+// Any request opens the connection; a catalog request is the cheapest that has an answer.
+void contact_partitions(ClientComponents& client, const StatusCallback& callback) {
+  struct Progress {
+    std::size_t unanswered_count;
+    Status status{};
+  };
+  const std::size_t partition_count = client.router.get_partition_count();
+  const auto progress = std::make_shared<Progress>(Progress{partition_count});
+  for (PartitionId partition; partition.value < partition_count; ++partition.value) {
+    client.catalog.fetch_catalog(partition, [progress, callback](const Status& status) {
+      if (progress->status.is_ok()) {
+        progress->status = status;
+      }
+      if (--progress->unanswered_count == 0) {
+        callback(progress->status);
+      }
+    });
+  }
+}
+
 // Returns a task that calls run(client, callback) once the view, an epoch and a catalog are known.
-template <typename T, typename Run>
-Task make_connected_task(ResultCallback<T> callback, Run run) {
+template <typename Callback, typename Run>
+Task make_connected_task(Callback callback, Run run) {
   return [callback = std::move(callback), run](ClientComponents& client) {
     if (client.catalog.is_valid()) {
       return run(client, callback);
@@ -110,6 +130,11 @@ Task make_connected_task(ResultCallback<T> callback, Run run) {
 }
 
 }  // namespace
+
+void AsyncClient::warm_up_async(StatusCallback callback) {
+  post([](ClientComponents& client) { client.hint_cache->prefault_memory(); });
+  post(make_connected_task(std::move(callback), contact_partitions));
+}
 
 void AsyncClient::create_transaction_id_async(const PreparedTransaction& transaction,
                                               Parameters parameters,

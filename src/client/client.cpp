@@ -57,6 +57,8 @@ void Client::submit(const Submission& submission, TransactionCallback&& callback
 
 void Client::post(std::function<void(ClientComponents&)> task) { driver_->post(std::move(task)); }
 
+Status Client::warm_up() { return call_and_wait<Status>(*driver_, this, &Client::warm_up_async); }
+
 TransactionResult Client::execute(const PreparedTransaction& transaction, Parameters parameters,
                                   const TransactionOptions& options) {
   return call_and_wait<TransactionResult>(*driver_, this, &Client::execute_async, transaction,
@@ -182,6 +184,11 @@ std::size_t Client::get_partition_count() const { return topology_->get_partitio
 void Client::poll(std::chrono::nanoseconds max_wait) {
   TESSDB_CHECK(driver_->get_options().threading == Threading::kCallerDriven);
   driver_->poll(max_wait);
+}
+
+void Client::flush() {
+  TESSDB_CHECK(driver_->get_options().threading == Threading::kCallerDriven);
+  driver_->flush();
 }
 
 int Client::get_descriptor() const { return driver_->get_descriptor(); }

@@ -31,8 +31,18 @@ void ClientCore::run_tasks() {
   }
 }
 
-TimePoint ClientCore::get_next_start_time() const {
-  return tasks_.empty() ? components_->scheduler.get_next_batch_time() : components_->context.now;
+void ClientCore::start_calls(TimePoint now) {
+  components_->context.now = now;
+  components_->scheduler.run_batch();
+}
+
+TimePoint ClientCore::get_next_poll_time() const {
+  const ClientComponents& client = *components_;
+  return std::max(
+      client.context.now,
+      std::min({tasks_.empty() ? next_timer_time_ : client.context.now,
+                client.router.get_next_poll_time(), client.dispatcher.get_next_poll_time(),
+                client.scheduler.get_next_batch_time()}));
 }
 
 void ClientCore::handle_message(const Message& message, TimePoint now) {
@@ -86,9 +96,9 @@ TimePoint ClientCore::poll(TimePoint now) {
     client.scheduler.run_batch();
   }
   // A braced list is evaluated in order, and each of these can bring the later times forward.
-  return std::max(now, std::min({client.scans.poll(), client.sessions.poll(), client.epochs.poll(),
-                                 client.views.poll(), client.router.get_next_poll_time(),
-                                 client.dispatcher.get_next_poll_time(), get_next_start_time()}));
+  next_timer_time_ = std::min(
+      {client.scans.poll(), client.sessions.poll(), client.epochs.poll(), client.views.poll()});
+  return get_next_poll_time();
 }
 
 void ClientCore::cancel_calls() {

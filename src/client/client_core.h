@@ -44,8 +44,11 @@ class ClientCore final : public Actor, public AsyncClient {
                       TransactionCallback&& callback);
   void post(std::function<void(ClientComponents&)> task) override;
 
-  // Returns when poll will start the queued calls, or kNever if there is none.
-  [[nodiscard]] TimePoint get_next_start_time() const;
+  // Starts the queued transactions without the batch delay. Unlike poll, it runs no timer, so input
+  // may be unread.
+  void start_calls(TimePoint now);
+  // Returns the time that poll last returned, or an earlier one that calls since then need.
+  [[nodiscard]] TimePoint get_next_poll_time() const;
 
   // Completes every unfinished call with an error. Calls that their callbacks make never start.
   void cancel_calls();
@@ -57,6 +60,7 @@ class ClientCore final : public Actor, public AsyncClient {
   std::unique_ptr<ClientComponents> components_;
   decltype(ClientEnvironment::set_address) set_address_;
   std::vector<std::function<void(ClientComponents&)>> tasks_;
+  TimePoint next_timer_time_{};  // Of scans, sessions, epoch waits and view subscriptions.
 };
 
 }  // namespace tessdb

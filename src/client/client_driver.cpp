@@ -86,17 +86,24 @@ void ClientDriver::shut_down() {
 
 void ClientDriver::poll(Duration max_wait) {
   TESSDB_CHECK(!is_in_callback(), "Client::poll was called from a callback");
-  // The loop knows only the time that the core's last poll returned.
-  if (const TimePoint start_time = core_.get_next_start_time();
-      start_time != kNever && max_wait > 0ns) {
-    max_wait = std::clamp(start_time - std::chrono::steady_clock::now(), 0ns, max_wait);
+  // The loop does not know of the calls and flushes since its last iteration.
+  if (const TimePoint poll_time = core_.get_next_poll_time();
+      poll_time != kNever && max_wait > 0ns) {
+    max_wait = std::clamp(poll_time - std::chrono::steady_clock::now(), 0ns, max_wait);
   }
   const CallbackScope scope(*this);
   loop_->run_once(core_, std::max(max_wait, 0ns));
 }
 
+void ClientDriver::flush() {
+  TESSDB_CHECK(!is_in_callback(), "Client::flush was called from a callback");
+  const CallbackScope scope(*this);
+  core_.start_calls(std::chrono::steady_clock::now());
+  loop_->flush();
+}
+
 TimePoint ClientDriver::get_next_poll_time() const {
-  return std::min(loop_->get_next_deadline(), core_.get_next_start_time());
+  return std::min(loop_->get_next_deadline(), core_.get_next_poll_time());
 }
 
 }  // namespace tessdb

@@ -56,6 +56,7 @@ class ClientDriver {
   virtual void shut_down();
 
   void poll(Duration max_wait);
+  void flush();
   [[nodiscard]] TimePoint get_next_poll_time() const;
   [[nodiscard]] int get_descriptor() const { return loop_->get_descriptor(); }
   [[nodiscard]] const ClientOptions& get_options() const { return options_; }

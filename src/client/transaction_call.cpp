@@ -7,7 +7,7 @@ namespace tessdb {
 
 void TransactionCall::reset(TransactionCallback&& callback,
                             const std::optional<TransactionId>& id) {
-  callback_ = std::move(callback);
+  callback_.swap(callback);
   id_ = id;
   is_id_adopted_ = id.has_value();
   target = {};

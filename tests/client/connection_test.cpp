@@ -4,6 +4,7 @@
 #include <future>
 #include <latch>
 #include <thread>
+#include <utility>
 
 #include "cluster_fixture.h"
 #include "config/config_file.h"
@@ -100,6 +101,29 @@ TEST_F(ConnectionTest, CallerDrivenClientRunsInAnotherEventLoop) {
     client_->poll();
   }
   EXPECT_EQ(sum_balances(), 1000);
+}
+
+TEST_F(ConnectionTest, FlushAfterWarmUpNeedsNoPollToSend) {
+  client_ = connect({.threading = Threading::kCallerDriven});
+  ASSERT_THAT(client_->warm_up(), IsOk());
+  int completed_count = 0;
+  for (int id = 0; id < 100; ++id) {
+    client_->execute_async(
+        make_insert(id, "balance", 1), {}, {},
+        [&](const TransactionResult& result) { completed_count += result.is_ok(); });
+  }
+  client_->flush();
+  // A handshake would need polls, so the rows appear only if all connections were open.
+  const std::unique_ptr<Client> writer = std::exchange(client_, connect());
+  const auto deadline = std::chrono::steady_clock::now() + 30s;
+  while (sum_balances() < 100 && std::chrono::steady_clock::now() < deadline) {
+  }
+  EXPECT_EQ(sum_balances(), 100);
+  EXPECT_EQ(completed_count, 0);
+  while (completed_count < 100 && std::chrono::steady_clock::now() < deadline) {
+    writer->poll(1s);
+  }
+  EXPECT_EQ(completed_count, 100);
 }
 
 }  // namespace
