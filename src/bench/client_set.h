@@ -18,7 +18,9 @@ class ClientSet {
 
   // The next poll sends the calls that are made on the returned client.
   Client& get_client(std::size_t index) {
-    poll_times_[index] = TimePoint::min();
+    if (used_indexes_.empty() || used_indexes_.back() != index) {
+      used_indexes_.push_back(index);
+    }
     return *clients_[index];
   }
   // Returns the clients in rotation.
@@ -37,13 +39,14 @@ class ClientSet {
   void close_clients() { clients_.clear(); }
 
  private:
-  // Returns the next time at which a client is due.
-  TimePoint poll_due_clients();
+  void flush_used_clients();
+  void poll_due_clients();
   void wait_for_input(TimePoint deadline);
 
   FileDescriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
   std::vector<std::unique_ptr<Client>> clients_;
   std::vector<TimePoint> poll_times_;
+  std::vector<std::size_t> used_indexes_;  // Since the last poll; may have duplicates.
   std::vector<epoll_event> events_;
   std::size_t next_index_ = 0;
 };

@@ -2,7 +2,7 @@
 
 #include <array>
 #include <cstdint>
-#include <span>
+#include <cstring>
 #include <string_view>
 
 namespace tessdb::bench {
@@ -15,11 +15,25 @@ struct FixedText {
   [[nodiscard]] std::string_view get_view() const { return {characters.data(), kSize}; }
 };
 
-// Fills `digits` with the lowest digits of `number` in base kBase, with leading zeros.
-template <unsigned kBase, typename Integer>
-void write_digits(Integer number, std::span<char> digits) {
-  for (auto digit = digits.rbegin(); digit != digits.rend(); ++digit, number /= kBase) {
-    *digit = "0123456789abcdef"[number % kBase];
+// The two digits of each number below kBase * kBase.
+template <unsigned kBase>
+inline constexpr auto kDigitPairs = [] {
+  constexpr std::string_view kDigits = "0123456789abcdef";
+  std::array<std::array<char, 2>, kBase * kBase> pairs{};
+  for (unsigned number = 0; number < pairs.size(); ++number) {
+    pairs[number] = {kDigits[number / kBase], kDigits[number % kBase]};
+  }
+  return pairs;
+}();
+
+// Writes the lowest kDigitCount digits of `number` in base kBase, with leading zeros.
+template <unsigned kBase, std::size_t kDigitCount, typename Integer>
+[[gnu::always_inline]] inline void write_digits(Integer number, char* output) {
+  if constexpr (kDigitCount == 1) {
+    *output = kDigitPairs<kBase>[number % kBase][1];
+  } else if constexpr (kDigitCount > 1) {
+    std::memcpy(output + kDigitCount - 2, &kDigitPairs<kBase>[number % (kBase * kBase)], 2);
+    write_digits<kBase, kDigitCount - 2>(number / (kBase * kBase), output);
   }
 }
 

@@ -2,6 +2,7 @@
 #include <future>
 
 #include "bench/dataset_registry.h"
+#include "common/cpu_affinity.h"
 #include "common/errors.h"
 
 namespace tessdb::bench {
@@ -48,7 +49,7 @@ class Loader {
 
   Status insert_subscribers() {
     std::vector<std::future<Status>> threads(
-        std::min<std::size_t>({kMaxThreadCount, get_core_count() / 4 + 1,
+        std::min<std::size_t>({kMaxThreadCount, list_allowed_cpus().size() / 4 + 1,
                                subscriber_count_ / kMinSubscribersPerThread + 1}));
     for (std::future<Status>& thread : threads) {
       thread = std::async(std::launch::async, [this] { return insert_chunks(); });

@@ -1,5 +1,6 @@
 #include "bench/dataset_registry.h"
 #include "bench/table_checks.h"
+#include "common/cpu_affinity.h"
 
 namespace tessdb::bench {
 namespace {
@@ -9,16 +10,19 @@ constexpr double kRatePerThread = 125'000;
 std::size_t choose_thread_count(const RunOptions& options) {
   // Many clients cannot batch, so each transaction costs several system calls.
   const double rate_per_thread = options.client_count > 16 ? kRatePerThread / 8 : kRatePerThread;
+  const std::size_t cpu_count = list_allowed_cpus().size();
   // A local cluster leaves a quarter of the cores. On a large machine, interrupts need one of them.
-  const std::size_t max_thread_count =
-      std::max<std::size_t>(get_core_count() / 4 - get_core_count() / 32, 1);
+  const std::size_t max_thread_count = std::max<std::size_t>(cpu_count / 4 - cpu_count / 32, 1);
   return std::min<std::size_t>(std::ceil(options.load.rate / rate_per_thread), max_thread_count);
 }
 
 Status connect_clients(const std::string& config_path, const RunOptions& options,
                        std::vector<ClientSet>& client_sets) {
-  // LoadOptions::batch_interval replaces the library's batching.
-  const ClientOptions client_options{.threading = Threading::kCallerDriven, .max_batch_delay = 0s};
+  // Each batch of arrivals is flushed. Under load, the second step of a call that needed a hint
+  // waits for that flush instead of taking a packet of its own.
+  const ClientOptions client_options{.threading = Threading::kCallerDriven,
+                                     .batch_delay_per_request = 16us,
+                                     .max_batch_delay = 2 * options.load.batch_interval};
   for (std::size_t index = 0; index < options.client_count; ++index) {
     TESSDB_RETURN_IF_ERROR(
         client_sets[index % client_sets.size()].add_client(config_path, client_options));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <span>
 #include <vector>
 
 #include "bench/client_set.h"
@@ -27,7 +29,10 @@ class WorkloadDriver : public Driver {
     context_.clients.close_clients();
   }
 
-  void poll(TimePoint deadline) final { context_.clients.poll(deadline); }
+  void poll(TimePoint deadline) final {
+    context_.clients.poll(deadline);
+    record_completions();
+  }
   [[nodiscard]] std::size_t get_pending_count() const final {
     return requests_.size() - free_indexes_.size();
   }
@@ -77,20 +82,30 @@ class WorkloadDriver : public Driver {
   const DriverContext context_;
 
  private:
+  struct Completion {
+    TimePoint scheduled_time;
+    std::uint8_t type_index;
+    Verdict verdict;
+    std::optional<TouchedGroups> groups;
+  };
+  // One clock read, after the last of them, ends the latency of this many transactions.
+  static constexpr std::size_t kMaxCompletionCount = 32;
+
   void handle_result(std::uint32_t index, const TransactionResult& result) {
     if (requests_.empty()) {
       return;  // The destructor cancels the transactions that were recorded as dropped.
     }
-    last_result_time_ = std::chrono::steady_clock::now();
     const Request request = requests_[index];
     free_indexes_.push_back(index);
     const std::optional<Verdict> verdict = check_result(request, result);
     if (!verdict) {
       return;
     }
-    context_.recorder.record_transaction(static_cast<std::size_t>(request.type),
-                                         request.scheduled_time, last_result_time_, *verdict,
-                                         request.groups);
+    completions_[completion_count_++] = {
+        request.scheduled_time, static_cast<std::uint8_t>(request.type), *verdict, request.groups};
+    if (completion_count_ == kMaxCompletionCount) {
+      record_completions();
+    }
     if (*verdict == Verdict::kWrongAnswer) {
       context_.recorder.record_failure_example(
           "wrong_answer", to_string(request) + " returned " + to_string(result.get_status()));
@@ -102,11 +117,21 @@ class WorkloadDriver : public Driver {
     }
   }
 
+  void record_completions() {
+    last_result_time_ = std::chrono::steady_clock::now();
+    for (const Completion& completion :
+         std::span(completions_).first(std::exchange(completion_count_, 0))) {
+      context_.recorder.record_transaction(completion.type_index, completion.scheduled_time,
+                                           last_result_time_, completion.verdict,
+                                           completion.groups);
+    }
+  }
+
   void sample_durable_latency(Epoch commit_epoch) {
     constexpr Duration kSampleInterval = 13ms;  // Shares no factor with the epoch interval.
     next_sample_time_ = last_result_time_ + kSampleInterval;
     context_.clients.get_client(0).wait_until_durable_async(
-        commit_epoch, [this, commit_time = last_result_time_](const Status& status) {
+        commit_epoch, [this, commit_time = std::chrono::steady_clock::now()](const Status& status) {
           if (status.is_ok()) {
             context_.recorder.record_durable_latency(std::chrono::steady_clock::now() -
                                                      commit_time);
@@ -116,6 +141,8 @@ class WorkloadDriver : public Driver {
 
   std::vector<Request> requests_;
   std::vector<std::uint32_t> free_indexes_;
+  std::array<Completion, kMaxCompletionCount> completions_{};
+  std::size_t completion_count_ = 0;
   TransactionOptions options_;
   TimePoint next_sample_time_ = context_.thread_index == 0 ? TimePoint() : kNever;
   TimePoint last_result_time_;  // Stands in for the current time, to save a clock read.

@@ -1,7 +1,10 @@
 #include "bench/bench.h"
 #include "cli/commands.h"
+#include "common/cpu_affinity.h"
 #include "common/errors.h"
+#include "config/config_file.h"
 #include "load_generator/command_options.h"
+#include "server/cpu_assignment.h"
 
 namespace tessdb {
 namespace {
@@ -53,6 +56,13 @@ void add_run_options(CLI::App& command, bench::RunOptions& options) {
       "Skip the ledger check and its two table scans");
 }
 
+Result<bench::Report> run_workload(const BenchOptions& options) {
+  TESSDB_ASSIGN_OR_RETURN(config, load_config(options.config_path));
+  bench::RunOptions run_options = options.run;
+  run_options.load.cpus = list_client_cpus(config, list_allowed_cpus());
+  return bench::run_workload(options.config_path, run_options);
+}
+
 }  // namespace
 
 void add_bench_command(CLI::App& app) {
@@ -70,8 +80,7 @@ void add_bench_command(CLI::App& app) {
       ->required();
 
   CLI::App& run = add_report_command(
-      group, "run", "Run a workload at a fixed rate and check every answer", options,
-      [](const BenchOptions& given) { return bench::run_workload(given.config_path, given.run); });
+      group, "run", "Run a workload at a fixed rate and check every answer", options, run_workload);
   add_run_options(run, options->run);
 
   add_report_command(

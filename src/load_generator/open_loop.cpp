@@ -1,6 +1,5 @@
 #include "load_generator/open_loop.h"
 
-#include <sched.h>
 #include <sys/prctl.h>
 
 #include <atomic>
@@ -8,6 +7,7 @@
 #include <ctime>
 #include <future>
 
+#include "common/cpu_affinity.h"
 #include "common/errors.h"
 #include "load_generator/interval_reporter.h"
 
@@ -127,12 +127,16 @@ Status wait_for_start_time(Duration start_unix_time) {
   return {};
 }
 
-}  // namespace
-
-std::size_t get_core_count() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+// Each thread gets its own CPU if they need more than half. Fewer threads may share the CPUs with
+// another generator, which would choose the same ones. The first CPU usually handles interrupts.
+std::span<const int> choose_cpus(const LoadOptions& options, std::size_t thread_index) {
+  const std::span<const int> cpus = options.cpus;
+  const bool is_pinned =
+      2 * options.thread_count > cpus.size() && options.thread_count <= cpus.size();
+  return is_pinned ? cpus.last(thread_index + 1).first(1) : cpus;
 }
+
+}  // namespace
 
 Duration get_wall_clock_offset() {
   return std::chrono::system_clock::now().time_since_epoch() - Clock::now().time_since_epoch();
@@ -150,6 +154,7 @@ Result<LoadResult> run_open_loop(const LoadOptions& options, std::size_t type_co
   TESSDB_RETURN_IF_ERROR(reporter.open_file(options.interval_path));
 
   const auto run_thread = [&](std::size_t thread_index, Random random) {
+    set_allowed_cpus(choose_cpus(options, thread_index));
     prctl(PR_SET_TIMERSLACK, 1000UL);  // Nanoseconds. The default delays each batch by 50 us.
     Recorder recorder(type_count, start_time, measurement_start_time, collector, thread_index);
     const Random arrival_random(random.generate_bits());

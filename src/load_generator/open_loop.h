@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "load_generator/random.h"
 #include "load_generator/recorder.h"
@@ -24,6 +25,7 @@ struct LoadOptions {
   std::uint64_t seed = generate_unique_number() >> 10;  // Exact as a JSON number.
   Duration report_interval = 100ms;
   std::string interval_path;  // If not empty, receives one JSON line for each report interval.
+  std::vector<int> cpus;      // Those that the database leaves free. Empty allows all.
 };
 
 // Executes the transactions of one thread and records their results.
@@ -48,9 +50,6 @@ struct LoadResult {
   Duration measured_duration{};
   double cpu_core_count = 0;  // The generator's mean CPU use.
 };
-
-// Returns the number of cores on which this process may run.
-std::size_t get_core_count();
 
 // Returns the Unix time minus the time of the steady clock.
 Duration get_wall_clock_offset();

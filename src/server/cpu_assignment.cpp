@@ -1,22 +1,16 @@
 #include "server/cpu_assignment.h"
 
-#include <sched.h>
-
 #include <algorithm>
+
+#include "common/cpu_affinity.h"
 
 namespace tessdb {
 namespace {
 
-std::vector<int> list_allowed_cpus() {
-  cpu_set_t cpu_set{};
-  sched_getaffinity(0, sizeof cpu_set, &cpu_set);
-  std::vector<int> cpus;
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &cpu_set)) {
-      cpus.push_back(cpu);
-    }
-  }
-  return cpus;
+bool is_local_cluster(const ClusterConfig& config) {
+  return std::all_of(
+      config.processes.begin(), config.processes.end(),
+      [&](const ProcessConfig& process) { return process.host == config.processes.front().host; });
 }
 
 }  // namespace
@@ -33,18 +27,18 @@ std::vector<int> assign_cpus(const Topology& topology, NodeId node,
 }
 
 void pin_local_process(const ClusterConfig& config, NodeId node) {
-  const bool is_local = std::all_of(
-      config.processes.begin(), config.processes.end(),
-      [&](const ProcessConfig& process) { return process.host == config.processes.front().host; });
-  const std::vector<int> cpus = assign_cpus(config.topology, node, list_allowed_cpus());
-  if (!is_local || cpus.empty()) {
-    return;
+  if (is_local_cluster(config)) {
+    set_allowed_cpus(assign_cpus(config.topology, node, list_allowed_cpus()));
   }
-  cpu_set_t cpu_set{};
-  for (const int cpu : cpus) {
-    CPU_SET(cpu, &cpu_set);
+}
+
+std::vector<int> list_client_cpus(const ClusterConfig& config, std::vector<int> allowed_cpus) {
+  const std::vector<int> first_node_cpus = assign_cpus(config.topology, NodeId{1}, allowed_cpus);
+  if (!is_local_cluster(config) || first_node_cpus.empty()) {
+    return {};
   }
-  sched_setaffinity(0, sizeof cpu_set, &cpu_set);
+  std::erase_if(allowed_cpus, [&](int cpu) { return cpu >= first_node_cpus.front(); });
+  return allowed_cpus;
 }
 
 }  // namespace tessdb

@@ -18,4 +18,7 @@ std::vector<int> assign_cpus(const Topology& topology, NodeId node,
 // starts later, to the CPUs that assign_cpus returns.
 void pin_local_process(const ClusterConfig& config, NodeId node);
 
+// Returns those of `allowed_cpus` to which no node is pinned, or none if the nodes are not pinned.
+std::vector<int> list_client_cpus(const ClusterConfig& config, std::vector<int> allowed_cpus);
+
 }  // namespace tessdb

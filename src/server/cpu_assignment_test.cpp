@@ -22,5 +22,14 @@ TEST(CpuAssignmentTest, LeavesSmallAndOversizedClustersUnpinned) {
   EXPECT_THAT(assign_cpus({.group_count = 4}, NodeId{1}, kCpus), IsEmpty());
 }
 
+TEST(CpuAssignmentTest, LeavesTheFirstCpusToClientsOfALocalCluster) {
+  ClusterConfig config;
+  config.topology = {.group_count = 3};
+  config.processes.resize(7);
+  EXPECT_THAT(list_client_cpus(config, kCpus), ElementsAre(0, 1));
+  config.processes.back().host = "other";
+  EXPECT_THAT(list_client_cpus(config, kCpus), IsEmpty());
+}
+
 }  // namespace
 }  // namespace tessdb

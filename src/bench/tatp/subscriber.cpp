@@ -30,7 +30,7 @@ unsigned select_bits(int selected_count, int bit_count, Random& random) {
 
 FixedText<15> format_number(std::uint64_t number) {
   FixedText<15> text;
-  write_digits<10>(number, text.characters);
+  write_digits<10, sizeof text.characters>(number, text.characters.data());
   return text;
 }
 

@@ -12,10 +12,9 @@ namespace {
 
 constexpr std::size_t kChecksumSize = sizeof(XXH64_hash_t);
 
-FixedText<14> make_phone_number(std::string_view prefix, std::uint32_t index) {
-  FixedText<14> number;
-  const std::size_t prefix_size = prefix.copy(number.characters.data(), prefix.size());
-  write_digits<10>(index, std::span(number.characters).subspan(prefix_size));
+inline FixedText<14> make_phone_number(char area_digit, std::uint32_t index) {
+  FixedText<14> number{{'+', '1', '5', '5', area_digit}};
+  write_digits<10, 9>(index, &number.characters[5]);
   return number;
 }
 
@@ -26,19 +25,17 @@ XXH64_hash_t compute_checksum(std::string_view profile, std::uint32_t index) {
 
 }  // namespace
 
-FixedText<14> Subscriber::get_msisdn() const { return make_phone_number("+1555", index); }
+FixedText<14> Subscriber::get_msisdn() const { return make_phone_number('5', index); }
 
-FixedText<14> Subscriber::get_forwarding_number() const {
-  return make_phone_number("+1556", index);
-}
+FixedText<14> Subscriber::get_forwarding_number() const { return make_phone_number('6', index); }
 
 FixedText<69> Subscriber::get_serving_node(std::int64_t location) const {
   constexpr std::string_view kTemplate =
       "mmec-################.mmegi8001.mme.epc.mnc150.mcc310.3gppnetwork.org";
   FixedText<kTemplate.size()> name;
   kTemplate.copy(name.characters.data(), kTemplate.size());
-  write_digits<16>(Random(Random(index).generate_bits() + location).generate_bits(),
-                   std::span(name.characters).subspan(kTemplate.find('#'), 16));
+  write_digits<16, 16>(Random(Random(index).generate_bits() + location).generate_bits(),
+                       &name.characters[kTemplate.find('#')]);
   return name;
 }
 
