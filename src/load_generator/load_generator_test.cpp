@@ -112,6 +112,7 @@ TEST(OpenLoopTest, StallDelaysArrivalsWithoutOmittingThem) {
   EXPECT_EQ(report["count"], run_with_stall(0s, 60s)["count"]);
   EXPECT_GT(report["late_count"], 1700);
   EXPECT_GT(report["longest_stall_ms"], 195);
+  EXPECT_GT(report["send_delay_ms"]["max"], 170);
   EXPECT_EQ(report["error_count"], 0);
 }
 

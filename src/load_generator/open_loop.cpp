@@ -20,6 +20,7 @@ using Clock = std::chrono::steady_clock;
 constexpr std::size_t kMaxPendingCount = 1 << 18;
 // Makes a thread that is behind its schedule still read replies.
 constexpr std::size_t kMaxBatchSize = 1024;
+constexpr std::uint64_t kSendDelaySampleInterval = 16;  // In arrivals.
 constexpr Duration kMaxPollDuration = 10ms;
 // Time beyond the timeout for which a thread waits for a driver's last transactions.
 constexpr Duration kDrainMargin = 5s;
@@ -85,6 +86,9 @@ class ArrivalLoop {
       if (age < options_.timeout / 2 && driver_.get_pending_count() < kMaxPendingCount) {
         driver_.start_transaction(arrival_time_);
         ++batch_size;
+        if (started_count_++ % kSendDelaySampleInterval == 0) {
+          recorder_.record_send_delay(arrival_time_, now);
+        }
       } else {
         recorder_.record_dropped_transaction(age, Verdict::kError);
       }
@@ -115,6 +119,7 @@ class ArrivalLoop {
   Recorder& recorder_;
   const TimePoint end_time_;
   TimePoint arrival_time_;
+  std::uint64_t started_count_ = 0;
 };
 
 Status wait_for_start_time(Duration start_unix_time) {

@@ -49,6 +49,7 @@ void RunStatistics::merge_statistics(const RunStatistics& other) {
   warm_up.merge_statistics(other.warm_up);
   dropped.merge_statistics(other.dropped);
   durable_latency.merge_samples(other.durable_latency);
+  send_delay.merge_samples(other.send_delay);
   last_completion_time = std::max(last_completion_time, other.last_completion_time);
   failure_examples.insert(other.failure_examples.begin(), other.failure_examples.end());
 }
@@ -94,6 +95,12 @@ void Recorder::record_transaction(std::size_t type_index, TimePoint scheduled_ti
 void Recorder::record_dropped_transaction(Duration age, Verdict verdict) {
   run_.dropped.record_transaction(age, verdict);
   interval_.record_transaction(age, verdict);
+}
+
+void Recorder::record_send_delay(TimePoint scheduled_time, TimePoint now) {
+  if (scheduled_time >= measurement_start_time_) {
+    run_.send_delay.record_latency(now - scheduled_time);
+  }
 }
 
 void Recorder::record_failure_example(std::string_view kind, std::string_view message) {

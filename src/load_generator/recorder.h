@@ -47,6 +47,7 @@ struct RunStatistics {
   Statistics warm_up;
   Statistics dropped;  // Transactions that the generator did not start, or stopped waiting for.
   LatencyHistogram durable_latency;  // From acknowledgement to durability, of sampled commits.
+  LatencyHistogram send_delay;       // From the scheduled to the actual start, of sampled arrivals.
   TimePoint last_completion_time;
   // The first message for each kind of error or wrong answer.
   std::map<std::string, std::string, std::less<>> failure_examples;
@@ -91,6 +92,7 @@ class Recorder {
                           Verdict verdict, std::optional<TouchedGroups> groups = {});
   void record_dropped_transaction(Duration age, Verdict verdict);
   void record_durable_latency(Duration latency) { run_.durable_latency.record_latency(latency); }
+  void record_send_delay(TimePoint scheduled_time, TimePoint now);
   void record_failure_example(std::string_view kind, std::string_view message);
 
   // Passes the current interval to the collector if it has ended.

@@ -69,6 +69,7 @@ Json make_report(const LoadOptions& options, const LoadResult& result,
   if (run.durable_latency.get_sample_count() > 0) {
     report["durable_latency_ms"] = describe_latency(run.durable_latency);
   }
+  report["send_delay_ms"] = describe_latency(run.send_delay);
   report["dropped_count"] = run.dropped.error_count;
   report["failure_examples"] = run.failure_examples;
   report["transactions"] = transactions;
