@@ -3,6 +3,7 @@
 import pytest
 
 from harness import process_scenarios as scenarios
+from harness.logs import read_view_changes
 
 
 @pytest.mark.parametrize("scenario", [
@@ -32,6 +33,15 @@ def test_pause_of_one_node_is_hidden(start_cluster, under_load, two_groups, paus
     with under_load(start_cluster(**two_groups)) as trial:
         trial.pause_seconds = pause_seconds
         scenarios.pause_node(trial)
+
+
+@pytest.mark.parametrize("pause_seconds", [1, 6])
+def test_stopped_worker_thread_is_removed_and_returns(cluster, under_load, pause_seconds):
+    with under_load(cluster) as trial:
+        trial.pause_seconds = pause_seconds
+        scenarios.pause_worker_thread(trial)
+    assert any(f"suspended node {trial.node_id} " in event.text
+               for event in read_view_changes(cluster))
 
 
 @pytest.mark.parametrize("pause_seconds", [0.3, 6])
