@@ -52,6 +52,11 @@ void ControlDurability::handle_message(const Message& message, TimePoint now) {
       handle_announcement(std::move(announcement), now);
     }
   });
+  dispatch_message<WatermarkConfirmation>(message, [&](const WatermarkConfirmation& confirmation) {
+    if (leader_) {
+      leader_->record_confirmation(confirmation);
+    }
+  });
   dispatch_message<EpochReport>(message, [&](EpochReport& report) {
     if (is_current(report.announced) && message.sender.node != kArbitratorId) {
       handle_report({message.sender.node, message.incarnation}, std::move(report), now);
@@ -179,6 +184,9 @@ void ControlDurability::announce_epoch(EpochLeader& leader, TimePoint now) {
     if (const NodeId node{static_cast<std::uint16_t>(index)}; node != context_.self.node) {
       send_to_peer(node, announcement);
     }
+  }
+  if (has_single_live_node(view_)) {
+    send_to_peer(kArbitratorId, announcement);
   }
   handle_announcement(std::move(announcement), now);
 }

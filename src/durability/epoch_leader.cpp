@@ -24,7 +24,7 @@ EpochAnnouncement EpochLeader::make_announcement(const EpochAnnouncement& previo
     update_disk_health({static_cast<std::uint16_t>(node)}, next.announced, now);
   }
   // Until a disk has synced an epoch of this generation, it reports epochs that may be lost.
-  if (const auto watermark = find_watermark(next.announced);
+  if (const auto watermark = find_watermark(next.announced, next.watermark);
       watermark && watermark->generation == generation) {
     next.watermark = std::max(next.watermark, *watermark);
   }
@@ -56,15 +56,16 @@ void EpochLeader::update_disk_health(NodeId node, Epoch announced, TimePoint now
   if (!is_live || progress.lag_target <= progress.report.closed) {
     progress.lag_target.reset();
   }
-  if (is_live && !progress.lag_target) {
+  Epoch group_closed;
+  for (const Member& peer : live) {
+    group_closed = std::max(group_closed, get_report(peer).closed);
+  }
+  if (is_live && !progress.lag_target && group_closed.generation == view_.get_generation()) {
+    progress.lag_target = group_closed;
+  }
+  // In a stalled group, a replica may not know that the last close record is committed.
+  if (progress.lag_target >= group_closed) {
     progress.lag_start_time = now;
-    for (const Member& peer : live) {
-      progress.lag_target =
-          std::max(progress.lag_target.value_or(Epoch{}), get_report(peer).closed);
-    }
-    if (progress.lag_target < Epoch{view_.get_generation(), 0}) {
-      progress.lag_target.reset();
-    }
   }
   if (progress.report.has_disk_failure ||
       (progress.lag_target && now - progress.lag_start_time > disk_timeout_)) {
@@ -74,26 +75,35 @@ void EpochLeader::update_disk_health(NodeId node, Epoch announced, TimePoint now
   }
 }
 
-// The watermark does not wait for an unhealthy disk. Otherwise a replica that joined after the disk
-// stalled could never restore the watermark, and so never replace that disk. The peer must have
-// reported since the disk was listed: its earlier reports may describe a disk that no longer
-// exists.
-bool EpochLeader::can_skip_disk(NodeId node) const {
-  const std::optional<Epoch>& unhealthy_since = nodes_[node.value].unhealthy_since;
-  const std::vector<Member>& live = view_.get_group(node).live;
-  return unhealthy_since && std::any_of(live.begin(), live.end(), [&](Member peer) {
+bool EpochLeader::is_durable_replica(Member member, Epoch watermark) const {
+  const DiskSummary& disk = get_report(member).disk;
+  return !nodes_[member.node.value].unhealthy_since && disk.can_restore(watermark) &&
+         has_authoritative_watermark(view_, member.node, disk);
+}
+
+// A disk that the watermark has passed cannot restore its group. So the watermark passes an
+// unhealthy disk only for a replica that joined after the disk stalled, and could otherwise never
+// replace it. Both must have reported since the disk was listed: the node then no longer claims a
+// complete disk, and the peer's report does not describe a disk that has been lost.
+bool EpochLeader::can_skip_disk(Member member, Epoch watermark) const {
+  const std::optional<Epoch>& unhealthy_since = nodes_[member.node.value].unhealthy_since;
+  const std::vector<Member>& live = view_.get_group(member.node).live;
+  return unhealthy_since && get_report(member).announced >= unhealthy_since &&
+         std::ranges::none_of(live,
+                              [&](Member peer) { return is_durable_replica(peer, watermark); }) &&
+         std::ranges::any_of(live, [&](Member peer) {
            return !nodes_[peer.node.value].unhealthy_since &&
                   get_report(peer).announced >= unhealthy_since;
          });
 }
 
-std::optional<Epoch> EpochLeader::find_watermark(Epoch announced) const {
+std::optional<Epoch> EpochLeader::find_watermark(Epoch announced, Epoch watermark) const {
   Epoch candidate = announced;
   for (const GroupView& group : view_.groups) {
     Epoch last_restorable;
     for (const Member& member : group.live) {
       const EpochReport& report = get_report(member);
-      if (!can_skip_disk(member.node)) {
+      if (!can_skip_disk(member, watermark)) {
         candidate = std::min(candidate, report.closed);
       }
       for (const EpochRange& range : report.disk.restorable) {
@@ -118,7 +128,8 @@ std::optional<Epoch> EpochLeader::find_watermark(Epoch announced) const {
 // A node can learn a watermark from the leader of a later view. Limiting it to what the node has
 // closed keeps the result within the terms that this leader knows.
 Epoch EpochLeader::find_durable_epoch(Epoch watermark) const {
-  Epoch durable = watermark;
+  Epoch durable =
+      has_single_live_node(view_) ? std::min(watermark, arbitrator_watermark_) : watermark;
   for (const GroupView& group : view_.groups) {
     for (const Member& member : group.live) {
       const EpochReport& report = get_report(member);
@@ -135,12 +146,9 @@ void EpochLeader::list_exceptional_nodes(EpochAnnouncement& announcement) const 
     if (is_unhealthy) {
       announcement.unhealthy_disks.push_back(node);
     }
-    if (const Member* member = find_member(view_.get_group(node).live, node)) {
-      const DiskSummary& disk = get_report(*member).disk;
-      if (is_unhealthy || !disk.can_restore(announcement.watermark) ||
-          !has_authoritative_watermark(view_, node, disk)) {
-        announcement.non_durable_replicas.push_back(node);
-      }
+    const Member* member = find_member(view_.get_group(node).live, node);
+    if (member != nullptr && !is_durable_replica(*member, announcement.watermark)) {
+      announcement.non_durable_replicas.push_back(node);
     }
   }
 }

@@ -18,6 +18,9 @@ class EpochLeader {
   void handle_view_change() { stop_epoch_.reset(); }
   // Precondition: `sender` is a data node, and `report` belongs to the view's generation.
   void record_report(Member sender, EpochReport report);
+  void record_confirmation(const WatermarkConfirmation& confirmation) {
+    arbitrator_watermark_ = confirmation.watermark;
+  }
   // Returns the announcement that follows `previous`, the newest state known to this node.
   EpochAnnouncement make_announcement(const EpochAnnouncement& previous, TimePoint now);
 
@@ -36,8 +39,10 @@ class EpochLeader {
   [[nodiscard]] bool are_live_replicas_fenced() const;
 
   void update_disk_health(NodeId node, Epoch announced, TimePoint now);
-  [[nodiscard]] bool can_skip_disk(NodeId node) const;
-  [[nodiscard]] std::optional<Epoch> find_watermark(Epoch announced) const;
+  // Returns true if the live replica `member` counts for P2 at `watermark`.
+  [[nodiscard]] bool is_durable_replica(Member member, Epoch watermark) const;
+  [[nodiscard]] bool can_skip_disk(Member member, Epoch watermark) const;
+  [[nodiscard]] std::optional<Epoch> find_watermark(Epoch announced, Epoch watermark) const;
   [[nodiscard]] Epoch find_durable_epoch(Epoch watermark) const;
   void list_exceptional_nodes(EpochAnnouncement& announcement) const;
   void advance_stop_phase(EpochAnnouncement& announcement);
@@ -45,6 +50,7 @@ class EpochLeader {
   const View& view_;
   Duration disk_timeout_;
   std::vector<NodeProgress> nodes_;  // Indexed by NodeId. Element 0 stays empty.
+  Epoch arbitrator_watermark_;
   // The stop phase `stop_epoch_phase_` ends when `stop_epoch_` is durable.
   std::optional<Epoch> stop_epoch_;
   StopPhase stop_epoch_phase_ = StopPhase::kRunning;

@@ -80,22 +80,47 @@ TEST_F(EpochLeaderTest, RequiresARestoringDiskInEveryGroup) {
   EXPECT_THAT(known_.non_durable_replicas, IsEmpty());
 }
 
-TEST_F(EpochLeaderTest, ALaggingDiskIsUnhealthyAndStillBlocksTheDurableEpoch) {
+TEST_F(EpochLeaderTest, ALaggingDiskIsUnhealthyAndStillBlocksTheWatermark) {
   send_reports({1, 2, 3, 4}, make_report(5, 5));
   announce_epoch();
   EXPECT_THAT(announce_epoch(5s).unhealthy_disks, IsEmpty());  // All disks are equally late.
-  send_reports({1, 2, 3}, make_report(9, 9));
+  send_reports({1, 2, 3}, make_report(8, 5));
+  announce_epoch();
+  EXPECT_THAT(announce_epoch(5s).unhealthy_disks, IsEmpty());  // Node 3 may have died.
+  EpochReport report = make_report(9, 5);
+  send_reports({1, 2, 3}, report);
   EXPECT_THAT(announce_epoch().unhealthy_disks, IsEmpty());
   EXPECT_THAT(announce_epoch(2s).unhealthy_disks, ElementsAre(NodeId{4}));
   EXPECT_THAT(known_.non_durable_replicas, ElementsAre(NodeId{4}));
-  EXPECT_EQ(announce_epoch().watermark, (Epoch{1, 5}));  // Node 3 may have died meanwhile.
-  EpochReport later_report = make_report(9, 9);
-  later_report.announced = known_.announced;
-  send_reports({3}, later_report);
-  EXPECT_EQ(announce_epoch().watermark, (Epoch{1, 9}));
-  EXPECT_EQ(known_.durable, (Epoch{1, 5}));
-  send_reports({4}, make_report(9, 9));
+  EpochReport lagging_report = make_report(5, 5);
+  lagging_report.announced = report.announced = known_.announced;
+  send_reports({3}, report);
+  send_reports({4}, lagging_report);
+  EXPECT_EQ(announce_epoch().watermark, (Epoch{1, 5}));
+  send_reports({4}, report);
   EXPECT_THAT(announce_epoch().unhealthy_disks, IsEmpty());
+}
+
+TEST_F(EpochLeaderTest, PassesAFailedDiskForANewPeerOnceBothHaveReportedAgain) {
+  EpochReport failed = make_report(5, 5);
+  failed.has_disk_failure = true;
+  EpochReport copied = make_report(9, 5);
+  copied.disk.restorable[0].first = {1, 8};
+  send_reports({1, 2}, make_report(9, 5));
+  send_reports({3}, copied);
+  send_reports({4}, failed);
+  const Epoch listed_at = announce_epoch().announced;
+  const auto find_watermark = [&](Epoch peer_announced, Epoch own_announced) {
+    copied.announced = peer_announced;
+    failed.announced = own_announced;
+    send_reports({3}, copied);
+    send_reports({4}, failed);
+    return announce_epoch().watermark;
+  };
+  EXPECT_EQ(find_watermark(listed_at, {}), (Epoch{1, 5}));
+  EXPECT_EQ(find_watermark({}, listed_at), (Epoch{1, 5}));
+  EXPECT_EQ(find_watermark(listed_at, listed_at), (Epoch{1, 9}));
+  EXPECT_EQ(known_.durable, (Epoch{1, 5}));
 }
 
 TEST_F(EpochLeaderTest, StopsOnlyWhenAnEpochAfterTheLastFenceIsDurable) {

@@ -20,7 +20,7 @@ enum class StopPhase : std::uint8_t {
   kExiting,  // The other nodes had time to learn of the stop. The controller ends the process.
 };
 
-// Leader to every data node.
+// Leader to every data node, and to the arbitrator while only one data node is live.
 struct EpochAnnouncement {
   static constexpr MessageType kType = make_message_type(MessageFamily::kDurability, 0);
   ViewNumber view_number;
@@ -46,6 +46,13 @@ struct EpochReport {
   bool is_fenced = false;  // No worker of the sender acknowledges any more commits.
 
   friend bool operator==(const EpochReport&, const EpochReport&) = default;
+};
+
+// Arbitrator to leader: the watermark that it has synced. Without a second record of each durable
+// epoch, an old copy of the only live node's disk would pass for the current one.
+struct WatermarkConfirmation {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kDurability, 7);
+  Epoch watermark;
 };
 
 // Control to worker and back. The echo proves that the worker has seen the preceding ServingUpdate.

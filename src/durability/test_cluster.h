@@ -133,6 +133,22 @@ class TestWorker final : public Actor {
   Epoch announced_;
 };
 
+// Confirms each announced watermark at once.
+class TestArbitrator final : public Actor {
+ public:
+  explicit TestArbitrator(Transport& transport) : transport_(transport) {}
+
+  void handle_message(const Message& message, TimePoint /*now*/) override {
+    dispatch_message<EpochAnnouncement>(message, [&](const EpochAnnouncement& announcement) {
+      transport_.send(message.sender, WatermarkConfirmation{announcement.watermark});
+    });
+  }
+  TimePoint poll(TimePoint /*now*/) override { return kNever; }
+
+ private:
+  Transport& transport_;
+};
+
 class DurabilityTestCluster {
  public:
   DurabilityTestCluster(std::uint16_t group_count, const DurabilitySettings& settings,
@@ -140,6 +156,10 @@ class DurabilityTestCluster {
       : view(make_test_view(group_count)),
         simulation({.topology = view.topology, .durability = settings}, seed) {
     spdlog::set_level(spdlog::level::off);
+    simulation.start_process(kArbitratorId, {kControlLane},
+                             [](const ActorContext& context, FileSystem&) {
+                               return std::make_unique<TestArbitrator>(context.transport);
+                             });
   }
 
   // Starts the live nodes of `view` and gives them that view.

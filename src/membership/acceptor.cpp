@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "durability/epoch_messages.h"
 #include "protocol/admin_messages.h"
 
 namespace tessdb {
@@ -17,6 +18,9 @@ constexpr std::size_t kMaxIncarnationCount = 32;
 void Acceptor::handle_message(const Message& message, TimePoint now) {
   dispatch_message<VoteRequest>(
       message, [&](VoteRequest& request) { handle_request(request, message.sender.node, now); });
+  dispatch_message<EpochAnnouncement>(message, [&](const EpochAnnouncement& announcement) {
+    record_watermark(announcement.watermark);
+  });
   if (message.sender == Endpoint{context_.self.node, kVoterStoreLane}) {
     dispatch_message<VoterStateLoaded>(
         message, [&](VoterStateLoaded& loaded) { handle_loaded(loaded, now); });
@@ -38,6 +42,8 @@ TimePoint Acceptor::poll(TimePoint now) {
     is_dirty_ = false;
     is_saving_view_ = state_.chosen.has_value();
     saving_votes_ = std::exchange(unsaved_votes_, {});
+    saving_watermark_ =
+        std::exchange(needs_confirmation_, false) ? std::optional(state_.watermark) : std::nullopt;
     context_.transport.send(store, SaveVoterState{state_});
   } else {
     context_.transport.send(store, LoadVoterState{});
@@ -86,6 +92,10 @@ void Acceptor::handle_saved(const Status& status, TimePoint now) {
   for (const auto& [proposer, vote] : votes) {
     context_.transport.send(get_control_endpoint(proposer), vote);
   }
+  if (saving_watermark_) {
+    context_.transport.send(get_control_endpoint(state_.chosen->view.leader),
+                            WatermarkConfirmation{*saving_watermark_});
+  }
 }
 
 void Acceptor::record_disk_status(const Status& status, TimePoint now) {
@@ -111,6 +121,13 @@ void Acceptor::add_own_incarnation() {
     incarnations.erase(incarnations.begin() + (keeps_oldest ? 1 : 0));
   }
   incarnations.push_back(context_.incarnation);
+}
+
+void Acceptor::record_watermark(Epoch watermark) {
+  if (state_.chosen) {
+    state_.watermark = std::max(state_.watermark, watermark);
+    needs_confirmation_ = is_dirty_ = true;
+  }
 }
 
 void Acceptor::handle_request(VoteRequest& request, NodeId proposer, TimePoint now) {

@@ -13,7 +13,7 @@ class Acceptor {
  public:
   explicit Acceptor(const ActorContext& context) : context_(context) {}
 
-  // Handles vote requests and the voter store's replies.
+  // Handles vote requests, the voter store's replies and, on the arbitrator, epoch announcements.
   void handle_message(const Message& message, TimePoint now);
   // Starts the next load or save. Returns the time of the retry after a disk error.
   TimePoint poll(TimePoint now);
@@ -30,6 +30,7 @@ class Acceptor {
   [[nodiscard]] bool is_voter() const;
   [[nodiscard]] Ballot get_promised_ballot() const { return state_.promised; }
   [[nodiscard]] bool has_undecided_vote() const { return state_.accepted.has_value(); }
+  [[nodiscard]] Epoch get_watermark() const { return state_.watermark; }
   // Returns the result of the last load or save.
   [[nodiscard]] const Status& get_disk_status() const { return disk_status_; }
 
@@ -38,6 +39,7 @@ class Acceptor {
   void handle_saved(const Status& status, TimePoint now);
   void record_disk_status(const Status& status, TimePoint now);
   void add_own_incarnation();
+  void record_watermark(Epoch watermark);
   void handle_request(VoteRequest& request, NodeId proposer, TimePoint now);
   [[nodiscard]] bool is_reserved_for_other_proposer(const VoteRequest& request,
                                                     TimePoint now) const;
@@ -49,6 +51,8 @@ class Acceptor {
   bool is_dirty_ = false;
   bool is_store_busy_ = false;
   bool is_saving_view_ = false;
+  bool needs_confirmation_ = false;
+  std::optional<Epoch> saving_watermark_;  // To be confirmed after the running save.
   bool has_saved_view_ = false;
   Status disk_status_;
   TimePoint retry_time_ = TimePoint::min();

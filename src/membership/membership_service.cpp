@@ -208,15 +208,19 @@ void MembershipService::exit_if_rejected(TimePoint now) {
   }
 }
 
+bool MembershipService::is_fence_requested() const {
+  return std::ranges::any_of(peers_.get_peers(), [&](const PeerTable::Peer& peer) {
+    return peer.report.requests_fence && peer.report.view == get_view()->number;
+  });
+}
+
 // The cluster ID reaches the disk before any data does, so `cluster init` never overwrites data.
 void MembershipService::update_replica(TimePoint now) {
   if (!replica_ || !acceptor_.has_saved_view()) {
     return;
   }
   const View& view = *get_view();
-  if (std::ranges::any_of(peers_.get_peers(), [&](const PeerTable::Peer& peer) {
-        return peer.report.requests_fence && peer.report.view == view.number;
-      })) {
+  if (is_fence_requested()) {
     replica_->start_fence(view);
   }
   const bool has_running_peer =
@@ -240,6 +244,8 @@ TimePoint MembershipService::update_report(TimePoint now) {
     report.suspicions = peers_.list_suspicions();
     deadline = replica_->update_report(*get_view(), report, now);
     view_changer_.fill_report(report);
+  } else if (get_view() && is_fence_requested()) {
+    report.fenced_disk = {.watermark = acceptor_.get_watermark()};
   }
   if (peers_.set_own_report(std::move(report), acceptor_.has_undecided_vote())) {
     heartbeats_.publish_report(now);

@@ -52,6 +52,7 @@ class MembershipService final : public Actor {
   void install_view(const View& view, TimePoint now);
   void start_if_ready(TimePoint now);
   void exit_if_rejected(TimePoint now);
+  [[nodiscard]] bool is_fence_requested() const;
   void update_replica(TimePoint now);
   TimePoint update_report(TimePoint now);
   void update_serving(TimePoint now);

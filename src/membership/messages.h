@@ -133,6 +133,7 @@ struct VoterState {
   // The acceptor's state in the instance of that view.
   Ballot promised;
   std::optional<AcceptedProposal> accepted;
+  Epoch watermark;  // Only on the arbitrator: see WatermarkConfirmation.
 };
 
 struct LoadVoterState {

@@ -48,6 +48,7 @@ struct NodeReport {
   bool has_bad_disk = false;
   bool is_draining = false;
   // Present once the node has stopped serving and acknowledging in `view`, for a cluster recovery.
+  // The arbitrator sets only the watermark.
   std::optional<DiskSummary> fenced_disk;
   std::vector<Member> declared_stopped;  // By a running command of the operator.
   // The remaining fields are set only by nodes that probe every process.

@@ -97,19 +97,68 @@ bool depends_on_one_restarted_disk(const ClusterFacts& facts, const DiskSummarie
   });
 }
 
-bool is_durable_epoch_known(const ClusterFacts& facts, const DiskSummaries& summaries) {
-  const bool is_covered = covers_durable_epoch(facts.get_view(), summaries);
-  if (!are_live_disks_accounted_for(facts, summaries)) {
-    return is_covered && !depends_on_one_restarted_disk(facts, summaries);
-  }
-  // The operator accepts the loss of epochs that only the declared nodes knew to be durable.
-  const NodeSet& declared = facts.get_recovery_evidence().declared_stopped;
+// The operator then accepts the loss of epochs that only the declared node knew to be durable.
+bool is_live_node_declared(const ClusterFacts& facts) {
   const std::vector<Member> voters = list_voters(facts.get_view());
-  const std::vector<NodeId> missing = list_missing_watermarks(facts.get_view().topology, summaries);
-  return is_covered ||
-         std::any_of(voters.begin() + 1, voters.end(),
-                     [&](Member voter) { return declared[voter.node.value]; }) ||
-         std::ranges::all_of(missing, [&](NodeId node) { return declared[node.value]; });
+  return std::any_of(voters.begin() + 1, voters.end(), [&](Member voter) {
+    return facts.get_recovery_evidence().declared_stopped[voter.node.value];
+  });
+}
+
+bool is_durable_epoch_known(const ClusterFacts& facts, const DiskSummaries& summaries) {
+  const View& view = facts.get_view();
+  const bool is_covered = covers_durable_epoch(view, summaries);
+  if (is_covered && !depends_on_one_restarted_disk(facts, summaries)) {
+    return true;
+  }
+  const std::vector<NodeId> missing = list_missing_watermarks(view.topology, summaries);
+  const auto is_declared = [&](NodeId node) {
+    return facts.get_recovery_evidence().declared_stopped[node.value];
+  };
+  // A disk without a watermark is the one fault that is tolerated, so no other is an old copy.
+  const bool has_damaged_disk =
+      std::ranges::any_of(missing, [&](NodeId node) { return summaries.contains(node); });
+  return are_live_disks_accounted_for(facts, summaries) &&
+         ((is_covered && has_damaged_disk) || is_live_node_declared(facts) ||
+          std::ranges::all_of(missing, is_declared));
+}
+
+// A one-group cluster has no recovery quorum without the arbitrator, unless the operator has
+// declared a process stopped.
+std::variant<Epoch, Blocker> find_restart_epoch(const ClusterFacts& facts,
+                                                const DiskSummaries& summaries) {
+  const View& view = facts.get_view();
+  if (!is_durable_epoch_known(facts, summaries)) {
+    return Blocker{"cluster recovery waits for a disk that knows the last durable epoch",
+                   list_missing_watermarks(view.topology, summaries)};
+  }
+  const Epoch restart_epoch = choose_restart_epoch(view, summaries);
+  const NodeReport* report = facts.get_node(kArbitratorId).report;
+  if (view.groups.size() > 1 || report == nullptr || is_live_node_declared(facts)) {
+    return restart_epoch;
+  }
+  if (report->view != view.number || !report->fenced_disk) {
+    return Blocker{"cluster recovery waits for the arbitrator's watermark", {kArbitratorId}};
+  }
+  const Epoch watermark = report->fenced_disk->watermark;
+  if (watermark <= restart_epoch || is_epoch_lost(view.restart_epochs, watermark)) {
+    return restart_epoch;
+  }
+  if (std::ranges::any_of(summaries,
+                          [&](const auto& entry) { return entry.second.can_restore(watermark); })) {
+    return watermark;
+  }
+  Blocker blocker{
+      fmt::format("a data directory is an old copy or damaged: the arbitrator has synced epoch {}, "
+                  "and the data "
+                  "nodes only epoch {}; put the current directory back, or accept the loss with "
+                  "`tessdb cluster "
+                  "declare-stopped`",
+                  watermark, restart_epoch)};
+  for (const Member member : view.groups.front().live) {
+    blocker.awaited_nodes.push_back(member.node);
+  }
+  return blocker;
 }
 
 }  // namespace
@@ -146,11 +195,11 @@ std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts, GroupId
     return Blocker{"cluster recovery waits for a node of each group to stop serving",
                    list_missing_disks(view.topology, summaries)};
   }
-  if (!is_durable_epoch_known(facts, summaries)) {
-    return Blocker{"cluster recovery waits for a disk that knows the last durable epoch",
-                   list_missing_watermarks(view.topology, summaries)};
+  const std::variant<Epoch, Blocker> result = find_restart_epoch(facts, summaries);
+  if (const Blocker* blocker = std::get_if<Blocker>(&result)) {
+    return *blocker;
   }
-  const Epoch restart_epoch = choose_restart_epoch(view, summaries);
+  const Epoch restart_epoch = std::get<Epoch>(result);
   std::vector<Member> replicas;
   for (const auto& [node, summary] : summaries) {
     if (summary.can_restore(restart_epoch)) {

@@ -82,8 +82,22 @@ TEST_F(RecoveryPlannerTest, DoesNotTrustTheWatermarkOfASingleRestartedNode) {
   EXPECT_THAT(std::get<Blocker>(plan_recovery(facts.collect_facts(), GroupId{0})).awaited_nodes,
               ElementsAre(NodeId{2}, NodeId{3}));
   facts.get_report(2).fenced_disk = make_summary(11, 12);
+  facts.get_report(0).fenced_disk = DiskSummary{};
   const View view = std::get<Proposal>(plan_recovery(facts.collect_facts(), GroupId{0})).view;
   EXPECT_THAT(view.restart_epochs, ElementsAre(Epoch{1, 11}));
+}
+
+TEST_F(RecoveryPlannerTest, ANewlyAdmittedNodeDoesNotVouchForTheLastReplicaOfAnotherGroup) {
+  facts_.restart_node(2);
+  facts_.restart_node(4);
+  ASSERT_EQ(facts_.change_view(), "1 | 3");
+  View view = facts_.get_view();
+  view.live_since[1] = view.number;
+  facts_.install_view(view);
+  facts_.restart_node(3);
+  fence_node(1, 4, 12);
+  fence_node(3, 4, 5);  // An old copy of the disk.
+  EXPECT_THAT(get_plan<Blocker>().awaited_nodes, ElementsAre(NodeId{2}, NodeId{4}));
 }
 
 TEST_F(RecoveryPlannerTest, NamesTheNodeWhoseWatermarkIsDamaged) {

@@ -93,6 +93,68 @@ TEST_P(RestartTest, OutdatedReplicaWaitsForTheLastOne) {
   EXPECT_GE(cluster.get_view(1).restart_epochs.at(0), durable);
 }
 
+TEST_P(RestartTest, RolledBackLastReplicaWaitsForItsCurrentDisk) {
+  for (const std::string groups : {"1", "1 | 3 4", "1 | 3 s4 w1"}) {
+    TestCluster cluster(groups == "1" ? 1 : 2, 2, GetParam());
+    cluster.form_cluster();
+    cluster.crash_nodes({2});
+    cluster.run_for(300ms);
+    if (groups.ends_with("w1")) {
+      cluster.pause_node(4, 2s);
+    }
+    ASSERT_TRUE(cluster.wait_for_groups(1, groups, 100ms));
+    const sim::DiskImage old_image = cluster.get_disk(1).get_image();
+    cluster.run_for(1s);
+    const Epoch durable = cluster.get_status(1).durable_epoch;
+    cluster.cut_power(cluster.list_processes());
+    const sim::DiskImage current_image = cluster.get_disk(1).get_image();
+    cluster.get_disk(1).set_image(old_image);
+    cluster.start_nodes(cluster.list_processes());
+    cluster.run_for(5s);
+    EXPECT_EQ(cluster.get_view(1).get_generation(), 1) << groups;
+    EXPECT_THAT(cluster.get_status(1).reason,
+                HasSubstr(groups == "1" ? "is an old copy" : "a disk that restores epoch"));
+
+    cluster.crash_nodes({1});
+    cluster.get_disk(1).set_image(current_image);
+    cluster.start_nodes({1});
+    ASSERT_TRUE(cluster.wait_until_serving(cluster.list_processes(), 2s));
+    EXPECT_GE(cluster.get_view(1).restart_epochs.at(0), durable);
+  }
+}
+
+TEST_P(RestartTest, DeclarationAcceptsTheRollbackOfTheOnlyLiveNode) {
+  TestCluster cluster(1, 2, GetParam());
+  cluster.form_cluster();
+  cluster.crash_nodes({2});
+  cluster.run_for(300ms);
+  const sim::DiskImage old_image = cluster.get_disk(1).get_image();
+  cluster.run_for(1s);
+  cluster.crash_nodes({1});
+  cluster.get_disk(1).set_image(old_image);
+  cluster.start_nodes({1, 2});
+  cluster.run_for(3s);
+  EXPECT_THAT(cluster.get_status(1).awaited_nodes, ElementsAre(NodeId{1}));
+  EXPECT_EQ(to_string(cluster.run_command(1, DeclareStoppedCommand{{{1}}}).status), "ok");
+  EXPECT_TRUE(cluster.wait_until_serving({1, 2}, 1s));
+}
+
+TEST_P(RestartTest, OnlyLiveNodeNeedsTheArbitratorForDurableEpochs) {
+  TestCluster cluster(1, 2, GetParam());
+  cluster.form_cluster();
+  cluster.crash_nodes({2});
+  cluster.run_for(300ms);
+  cluster.crash_nodes({0});
+  const Epoch announced = cluster.get_status(1).announced_epoch;
+  const auto is_durable = [&] { return cluster.get_status(1).durable_epoch >= announced; };
+  EXPECT_FALSE(cluster.wait_until(is_durable, 2s));
+  EXPECT_THAT(cluster.list_serving({1}), ElementsAre(1));
+  EXPECT_THAT(cluster.get_status(1).awaited_nodes, ElementsAre(kArbitratorId));
+  cluster.get_disk(0).set_image({});
+  cluster.start_nodes({0});
+  EXPECT_TRUE(cluster.wait_until(is_durable, 1s));
+}
+
 TEST_P(RestartTest, EmptyAndRolledBackVotersChooseNoSecondView) {
   TestCluster cluster(2, 2, GetParam());
   cluster.form_cluster();

@@ -59,6 +59,10 @@ const Member* find_member(const View& view, NodeId node) {
   return live != nullptr ? live : find_member(group.suspended, node);
 }
 
+bool has_single_live_node(const View& view) {
+  return view.groups.size() == 1 && view.groups.front().live.size() == 1;
+}
+
 std::string format_groups(const View& view) {
   std::vector<std::string> words;
   const auto append_members = [&](std::string_view prefix, const std::vector<Member>& members) {

@@ -73,6 +73,9 @@ struct View {
 // suspended or arbitrator, or nullptr.
 const Member* find_member(const View& view, NodeId node);
 
+// Returns true if the whole cluster has one live data node.
+bool has_single_live_node(const View& view);
+
 // Returns a text such as "1 2 | 3 s4 w1 w2": the live nodes, suspended nodes and witnesses of each
 // group.
 std::string format_groups(const View& view);

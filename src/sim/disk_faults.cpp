@@ -90,6 +90,37 @@ bool FaultInjector::roll_back_disk(NodeId target) {
   return true;
 }
 
+bool FaultInjector::roll_back_last_disk(NodeId target) {
+  if (damaged_node_ || target == kArbitratorId || !monitor_.is_live(target) ||
+      monitor_.get_view().get_group(target).get_replicas().size() > 1) {
+    return false;
+  }
+  Disk& disk = simulation_.get_disk(target);
+  const DiskImage old_image = disk.get_durable_image();
+  cluster_.run_for(draw_fault_duration());
+  simulation_.crash_process(target);
+  damaged_node_ = target;
+  removed_disk_ = {target, monitor_.get_view().number, disk.get_image()};
+  replace_disk(target, old_image);
+  return true;
+}
+
+void FaultInjector::restore_current_disk() {
+  if (!removed_disk_ || cluster_.wait_until_healthy(3s).is_ok()) {
+    return;
+  }
+  const NodeId node = removed_disk_->node;
+  const View& view = monitor_.get_view();
+  if (view.get_generation() == monitor_.get_views().at(removed_disk_->view).get_generation() &&
+      view.live_since[node.value] <= removed_disk_->view) {
+    spdlog::info("put the current disk of node {} back", node);
+    simulation_.crash_process(node);
+    simulation_.get_disk(node).set_image(removed_disk_->image);
+    cluster_.start_process(node);
+    ++counters_["sim_restored_disks_total"];
+  }
+}
+
 bool FaultInjector::corrupt_file(NodeId target) {
   if (!reserve_disk_damage(target)) {
     return false;

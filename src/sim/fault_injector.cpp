@@ -34,6 +34,7 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::list_fault_types() {
       {"damage", "fail_sync", 2, &FaultInjector::fail_sync},
       {"damage", "erase_disk", 3, &FaultInjector::erase_disk},
       {"damage", "roll_back_disk", 3, &FaultInjector::roll_back_disk},
+      {"damage", "roll_back_last_disk", 6, &FaultInjector::roll_back_last_disk},
       {"damage", "corrupt_file", 3, &FaultInjector::corrupt_file},
   };
   return types;
@@ -102,6 +103,7 @@ void FaultInjector::end_faults() {
   has_ended_ = true;
   cluster_.end_faults();
   cluster_.run_for(std::max<Duration>(last_stall_end_time_ - simulation_.get_time(), 50ms));
+  restore_current_disk();
   for (int attempt = 0; damaged_node_ && attempt < 3 && !cluster_.wait_until_healthy(2s).is_ok();
        ++attempt) {
     const NodeId contact{static_cast<std::uint16_t>(damaged_node_->value == 1 ? 2 : 1)};

@@ -32,6 +32,13 @@ class FaultInjector {
   [[nodiscard]] const MetricTotals& get_counters() const { return counters_; }
 
  private:
+  // The disk that `node` had in `view`, before an old copy replaced it.
+  struct RemovedDisk {
+    NodeId node;
+    ViewNumber view;
+    DiskImage image;
+  };
+
   struct FaultType {
     const char* fault_class;
     const char* name;
@@ -84,6 +91,9 @@ class FaultInjector {
   bool fail_sync(NodeId target);
   bool erase_disk(NodeId target);
   bool roll_back_disk(NodeId target);
+  // The cluster must wait instead of losing a durable epoch, until restore_current_disk.
+  bool roll_back_last_disk(NodeId target);
+  void restore_current_disk();
   bool corrupt_file(NodeId target);
 
   Cluster& cluster_;
@@ -104,6 +114,7 @@ class FaultInjector {
       granted_node_;  // The last proposer that the arbitrator's acceptance reached.
   std::uint64_t partition_number_ = 0;
   TimePoint last_stall_end_time_;
+  std::optional<RemovedDisk> removed_disk_;
   std::optional<NodeId> damaged_node_;  // Its disk lost data and is not complete again.
   std::map<NodeId, DiskImage> old_images_;
 };
