@@ -55,6 +55,7 @@ void Acceptor::record_chosen(Proposal chosen) {
   state_.chosen = std::move(chosen);
   state_.promised = {};
   state_.accepted.reset();
+  is_contested_ = false;
   reserved_until_ = TimePoint::min();
   unsaved_votes_.clear();
   is_dirty_ = true;
@@ -140,20 +141,37 @@ void Acceptor::handle_request(VoteRequest& request, NodeId proposer, TimePoint n
     context_.transport.send(get_control_endpoint(proposer), vote);
     return;
   }
-  if (request.ballot != state_.promised) {
-    if (request.ballot.proposer != state_.promised.proposer) {
-      reserved_until_ = now + context_.config.membership.proposal_timeout;
+  record_promise(request.ballot, now);
+  if (request.proposal) {
+    if (!state_.accepted || state_.accepted->ballot != request.ballot) {
+      state_.accepted = {request.ballot, std::move(*request.proposal)};
+      is_dirty_ = true;
     }
-    state_.promised = request.ballot;
-    is_dirty_ = true;
-  }
-  if (!request.proposal) {
+    vote.kind = ViewVoteKind::kAcceptedInMemory;
+    context_.transport.send(get_control_endpoint(proposer), vote);
+    vote.kind = ViewVoteKind::kAccepted;
+  } else {
+    vote.kind = ViewVoteKind::kPromised;
     vote.accepted = state_.accepted;
-  } else if (!state_.accepted || state_.accepted->ballot != request.ballot) {
-    state_.accepted = {request.ballot, std::move(*request.proposal)};
-    is_dirty_ = true;
+    vote.is_contested = is_contested_;
   }
-  vote.kind = request.proposal ? ViewVoteKind::kAccepted : ViewVoteKind::kPromised;
+  if (request.proposal || request.ballot.is_recovery) {
+    send_after_sync(proposer, std::move(vote));
+  } else {
+    context_.transport.send(get_control_endpoint(proposer), vote);
+  }
+}
+
+void Acceptor::record_promise(Ballot ballot, TimePoint now) {
+  if (ballot.proposer != state_.promised.proposer) {
+    reserved_until_ = now + context_.config.membership.proposal_timeout;
+    is_contested_ |= state_.promised != Ballot{};
+  }
+  is_dirty_ |= ballot.is_recovery && ballot != state_.promised;
+  state_.promised = ballot;
+}
+
+void Acceptor::send_after_sync(NodeId proposer, ViewVote vote) {
   if (is_dirty_ || is_store_busy_) {
     (is_dirty_ ? unsaved_votes_ : saving_votes_)[proposer] = std::move(vote);
   } else {

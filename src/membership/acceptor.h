@@ -7,8 +7,8 @@
 
 namespace tessdb {
 
-// The Paxos acceptor of a control thread, and the owner of its latest view. It sends a promise or
-// an acceptance only after the voter store has synced the state behind it.
+// The Paxos acceptor of a control thread, and the owner of its latest view. It sends
+// kAccepted, and a promise to a recovery ballot, only after the voter store has synced the state.
 class Acceptor {
  public:
   explicit Acceptor(const ActorContext& context) : context_(context) {}
@@ -41,6 +41,8 @@ class Acceptor {
   void add_own_incarnation();
   void record_watermark(Epoch watermark);
   void handle_request(VoteRequest& request, NodeId proposer, TimePoint now);
+  void record_promise(Ballot ballot, TimePoint now);
+  void send_after_sync(NodeId proposer, ViewVote vote);
   [[nodiscard]] bool is_reserved_for_other_proposer(const VoteRequest& request,
                                                     TimePoint now) const;
 
@@ -49,6 +51,7 @@ class Acceptor {
   bool is_loaded_ = false;
   bool is_ready_ = false;
   bool is_dirty_ = false;
+  bool is_contested_ = false;
   bool is_store_busy_ = false;
   bool is_saving_view_ = false;
   bool needs_confirmation_ = false;

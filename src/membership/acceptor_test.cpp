@@ -34,7 +34,8 @@ class AcceptorTest : public testing::Test {
 
   AcceptorTest() {
     simulation_.add_observer([this](const sim::FrameEvent& event) {
-      if (std::optional<ViewVote> vote = event.decode_as<ViewVote>()) {
+      if (std::optional<ViewVote> vote = event.decode_as<ViewVote>();
+          vote && vote->kind != ViewVoteKind::kAcceptedInMemory) {
         votes_.push_back(std::move(*vote));
       }
     });
@@ -58,7 +59,7 @@ class AcceptorTest : public testing::Test {
   // Sends phase 2 if `cause` is not empty. Returns as soon as the vote is sent.
   std::optional<ViewVoteKind> request_vote(std::uint64_t round, std::uint16_t proposer,
                                            const std::string& cause = "") {
-    VoteRequest request{get_instance(view_), {round, {{proposer}}}};
+    VoteRequest request{get_instance(view_), {is_recovery_, round, {{proposer}}}};
     if (!cause.empty()) {
       request.proposal = {view_, cause};
     }
@@ -73,6 +74,7 @@ class AcceptorTest : public testing::Test {
   sim::LogCapture log_capture_{simulation_, spdlog::level::off};
   View view_ = TestFacts(1, 2).get_view();
   std::vector<ViewVote> votes_;
+  bool is_recovery_ = true;  // Of the requested ballots.
 };
 
 TEST_F(AcceptorTest, VotesSurvivePowerLoss) {
@@ -100,6 +102,17 @@ TEST_F(AcceptorTest, FailedSyncWithholdsTheVote) {
   EXPECT_FALSE(get_acceptor().get_disk_status().is_ok());
   run_for(200ms);
   EXPECT_EQ(request_vote(1, 1), ViewVoteKind::kPromised);
+}
+
+TEST_F(AcceptorTest, OrdinaryBallotIsPromisedFromMemoryAndLosesToARecoveryBallot) {
+  get_disk().get_conditions().stalled_until = simulation_.get_time() + 1s;
+  is_recovery_ = false;
+  EXPECT_EQ(request_vote(7, 1), ViewVoteKind::kPromised);
+  EXPECT_EQ(request_vote(7, 1, "not synced"), std::nullopt);
+  is_recovery_ = true;
+  EXPECT_EQ(request_vote(1, 1), std::nullopt);
+  is_recovery_ = false;
+  EXPECT_EQ(request_vote(8, 1), ViewVoteKind::kRejected);
 }
 
 TEST_F(AcceptorTest, DamagedStateCastsNoVote) {

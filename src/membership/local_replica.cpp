@@ -54,6 +54,18 @@ void LocalReplica::install_view(const View& view, bool is_in_service, TimePoint 
   durability_.install_view(view, now);
 }
 
+bool LocalReplica::install_provisional_view(const View& view) {
+  if (is_fencing_ || view.number.value != installed_view_.value + 1) {
+    return false;
+  }
+  spdlog::info("provisional view {} [{}]", view.number, format_groups(view));
+  context_.metrics
+      .get_counter("provisional_views_total", "Views that the node used before they were synced")
+      .add();
+  workers_.install_view(view);
+  return true;
+}
+
 void LocalReplica::start_fence(const View& view) {
   if (std::exchange(is_fencing_, true)) {
     return;

@@ -20,6 +20,9 @@ class LocalReplica {
   // Passes `view` on, unless that has happened. The workers start to restore from disk with their
   // first view, so that one must list this process or have `is_in_service` set.
   void install_view(const View& view, bool is_in_service, TimePoint now);
+  // Passes `view` to the workers only, so no epoch becomes durable by its rules. Returns false if
+  // the node is fenced or `view` does not follow the installed one.
+  bool install_provisional_view(const View& view);
   void set_serving(const ServingUpdate& update) { workers_.set_serving(update); }
   // Stops serving, acknowledging and making epochs durable until the view after `view`.
   void start_fence(const View& view);

@@ -31,6 +31,9 @@ void MembershipService::handle_message(const Message& message, TimePoint now) {
   dispatch_message<ViewVote>(message, [&](ViewVote& vote) {
     view_changer_.handle_vote({message.sender.node, message.incarnation}, std::move(vote));
   });
+  dispatch_message<ProvisionalView>(message, [&](ProvisionalView& provisional) {
+    handle_provisional_view(std::move(provisional.view));
+  });
   if (is_ready_ && is_peer(message.sender)) {
     handle_peer_message(message, now);
   }
@@ -152,7 +155,16 @@ void MembershipService::handle_chosen_view(Proposal chosen, TimePoint now) {
   install_view(acceptor_.get_chosen()->view, now);
 }
 
+void MembershipService::handle_provisional_view(View view) {
+  const std::optional<View>& current = get_view();
+  if (current && replica_ && is_well_formed(view) && view.cluster_id == current->cluster_id &&
+      view.topology == current->topology && replica_->install_provisional_view(view)) {
+    provisional_view_ = std::move(view);
+  }
+}
+
 void MembershipService::install_view(const View& view, TimePoint now) {
+  provisional_view_.reset();
   if (!get_view()) {
     context_.process.set_cluster_id(view.cluster_id);
   }

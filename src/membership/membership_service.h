@@ -40,6 +40,10 @@ class MembershipService final : public Actor {
   }
   [[nodiscard]] bool has_saved_view() const { return acceptor_.has_saved_view(); }
   [[nodiscard]] const std::optional<View>& get_view() const { return peers_.get_view(); }
+  // Returns the view by which workers and clients route requests: the provisional one, if any.
+  [[nodiscard]] const std::optional<View>& get_routing_view() const {
+    return provisional_view_ ? provisional_view_ : get_view();
+  }
   [[nodiscard]] const PeerTable& get_peers() const { return peers_; }
   [[nodiscard]] NodeState get_state() const;
   [[nodiscard]] NodeStatus get_status(TimePoint now) const;
@@ -49,6 +53,7 @@ class MembershipService final : public Actor {
   void handle_peer_message(const Message& message, TimePoint now);
   void handle_heartbeat(Member sender, Heartbeat& heartbeat, TimePoint now);
   void handle_chosen_view(Proposal chosen, TimePoint now);
+  void handle_provisional_view(View view);
   void install_view(const View& view, TimePoint now);
   void start_if_ready(TimePoint now);
   void exit_if_rejected(TimePoint now);
@@ -66,6 +71,7 @@ class MembershipService final : public Actor {
   HeartbeatExchange heartbeats_;
   ViewChanger view_changer_;
   std::optional<LocalReplica> replica_;  // Absent on the arbitrator.
+  std::optional<View> provisional_view_;
   OperatorIntent intent_;
   ServingUpdate serving_;
   bool is_ready_ = false;

@@ -45,6 +45,13 @@ struct ChosenView {
   Proposal proposal;
 };
 
+// A successor of the receiver's view that a quorum of data nodes has accepted in memory. Either it
+// or the first view of a new generation will be chosen, so workers and clients may use it already.
+struct ProvisionalView {
+  static constexpr MessageType kType = make_membership_type(5);
+  View view;
+};
+
 // The Paxos instance that chooses the successor of `view`.
 struct Instance {
   ClusterId cluster_id;
@@ -56,6 +63,9 @@ struct Instance {
 inline Instance get_instance(const View& view) { return {view.cluster_id, view.number}; }
 
 struct Ballot {
+  // Only a recovery ballot counts restarted voters, and it outranks all others. So the promises to
+  // the others need not survive a restart.
+  bool is_recovery = false;
   std::uint64_t round = 0;
   Member proposer;
 
@@ -75,7 +85,8 @@ struct VoteRequest {
   std::optional<Proposal> proposal;
 };
 
-enum class ViewVoteKind : std::uint8_t { kPromised, kAccepted, kRejected };
+// A voter answers phase 2 twice: at once, and after it has synced the proposal.
+enum class ViewVoteKind : std::uint8_t { kPromised, kAcceptedInMemory, kAccepted, kRejected };
 
 struct ViewVote {
   static constexpr MessageType kType = make_membership_type(3);
@@ -84,6 +95,7 @@ struct ViewVote {
   ViewVoteKind kind = ViewVoteKind::kRejected;
   Ballot promised;
   std::optional<AcceptedProposal> accepted;  // Only with kPromised.
+  bool is_contested = false;  // The voter has promised ballots of more than one proposer.
 };
 
 // To the arbitrator, after a clean stop. Only the named incarnation exits.

@@ -2,12 +2,15 @@
 
 namespace tessdb {
 
-ProposerRound::ProposerRound(Transport& transport, const View& view, Ballot ballot)
+ProposerRound::ProposerRound(Transport& transport, const View& view, Ballot ballot,
+                             bool has_proposed)
     : transport_(transport),
       view_(view),
       request_{get_instance(view), ballot},
       responders_(view.topology),
-      highest_round_(ballot.round) {
+      memory_acceptors_(view.topology),
+      may_send_provisional_view_(!has_proposed && !ballot.is_recovery),
+      highest_ballot_(ballot) {
   send_requests();
 }
 
@@ -18,22 +21,51 @@ void ProposerRound::handle_vote(Member voter, ViewVote vote) {
   }
   if (vote.kind == ViewVoteKind::kRejected) {
     is_rejected_ = true;
-    highest_round_ = std::max(highest_round_, vote.promised.round);
-    return;
+    highest_ballot_ = std::max(highest_ballot_, vote.promised);
+  } else if (vote.kind != ViewVoteKind::kPromised) {
+    handle_acceptance(voter, vote.kind == ViewVoteKind::kAccepted);
+  } else if (!request_.proposal) {
+    handle_promise(voter, std::move(vote));
   }
-  if (vote.kind != (request_.proposal ? ViewVoteKind::kAccepted : ViewVoteKind::kPromised)) {
-    return;
-  }
+}
+
+void ProposerRound::handle_promise(Member voter, ViewVote vote) {
   responders_.add_process(view_, voter);
+  may_send_provisional_view_ &= !vote.is_contested;
   if (vote.accepted && (!prior_ || prior_->ballot < vote.accepted->ballot)) {
     prior_ = std::move(vote.accepted);
   }
 }
 
+void ProposerRound::handle_acceptance(Member voter, bool is_synced) {
+  if (!request_.proposal) {
+    return;
+  }
+  memory_acceptors_.add_process(view_, voter);
+  if (is_synced) {
+    responders_.add_process(view_, voter);
+  }
+  if (may_send_provisional_view_ && is_provisional_quorum(view_, memory_acceptors_.verified)) {
+    may_send_provisional_view_ = false;
+    const ProvisionalView message{request_.proposal->view};
+    for (const Member receiver : list_voters(view_)) {
+      transport_.send(get_control_endpoint(receiver.node), message);
+    }
+  }
+}
+
 void ProposerRound::propose(Proposal proposal) {
+  may_send_provisional_view_ &= can_be_provisional(view_, proposal.view);
   request_.proposal = std::move(proposal);
   responders_ = Responders(view_.topology);
   send_requests();
+}
+
+// The second condition does without a stalled disk that belongs to every quorum.
+bool ProposerRound::has_verified_quorum() const {
+  return is_quorum(view_, responders_.verified) ||
+         (is_quorum(view_, memory_acceptors_.verified) &&
+          is_visible_to_every_recovery(view_, memory_acceptors_.verified, responders_.verified));
 }
 
 void ProposerRound::send_requests() {

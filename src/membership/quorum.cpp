@@ -62,4 +62,45 @@ bool is_recovery_quorum(const View& view, const Responders& responders,
   return evidence.is_every_process_present && std::ranges::all_of(voters, has_responded);
 }
 
+bool is_visible_to_every_recovery(const View& view, const NodeSet& accepted,
+                                  const NodeSet& synced) {
+  const auto has_synced = [&](Member voter) -> bool { return synced[voter.node.value]; };
+  const std::vector<Member> voters = list_voters(view);
+  Responders unaware(view.topology);
+  for (const Member voter : voters) {
+    const std::size_t index = voter.node.value;
+    (accepted[index] ? unaware.unverified : unaware.verified)[index] = !synced[index];
+  }
+  const auto is_hidden_by_rollback = [&](Member voter) {
+    Responders responders = unaware;
+    responders.unverified[voter.node.value] = true;
+    return has_synced(voter) && tolerates_one_rollback(view, responders);
+  };
+  return std::ranges::any_of(voters, has_synced) &&
+         std::ranges::none_of(voters, is_hidden_by_rollback);
+}
+
+bool is_provisional_quorum(const View& view, NodeSet nodes) {
+  nodes[kArbitratorId.value] = false;
+  return is_quorum(view, nodes);
+}
+
+bool may_miss_provisional_view(const View& view, const Responders& responders) {
+  NodeSet others = responders.verified;
+  others.flip();
+  return is_provisional_quorum(view, std::move(others));
+}
+
+bool can_be_provisional(const View& view, const View& next) {
+  const auto is_fenced_with_view = [&](const GroupView& previous, const GroupView& group) {
+    return group == previous ||
+           (contains_members(previous.live, group.live) &&
+            std::ranges::any_of(view.groups, [&](const GroupView& other) {
+              return contains_members(group.get_ack_set(), other.get_ack_set());
+            }));
+  };
+  return next.get_generation() == view.get_generation() && next.groups != view.groups &&
+         std::ranges::equal(view.groups, next.groups, is_fenced_with_view);
+}
+
 }  // namespace tessdb

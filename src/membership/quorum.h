@@ -68,4 +68,19 @@ struct RecoveryEvidence {
 bool is_recovery_quorum(const View& view, const Responders& responders,
                         const RecoveryEvidence& evidence);
 
+// Returns true if every recovery round finds a proposal that the verified voters `accepted` hold in
+// memory, and their subset `synced` on disk, even if one of those disks is rolled back.
+bool is_visible_to_every_recovery(const View& view, const NodeSet& accepted, const NodeSet& synced);
+
+// Returns true if the acceptances of `nodes`, in memory, make a proposal provisional.
+bool is_provisional_quorum(const View& view, NodeSet nodes);
+
+// Returns true if `responders` may all be unaware of a provisional view, because the voters that
+// accepted it are absent or have restarted.
+bool may_miss_provisional_view(const View& view, const Responders& responders);
+
+// Returns true if `next` adds no live node, and each of its ack sets contains one of `view`. A
+// cluster recovery that fences `view` then fences `next` too, without knowing it.
+bool can_be_provisional(const View& view, const View& next);
+
 }  // namespace tessdb

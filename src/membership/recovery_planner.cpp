@@ -214,7 +214,7 @@ std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts, GroupId
                    list_missing_disks(view.topology, summaries, uncovered)};
   }
   View next = view;
-  ++next.number.value;
+  next.number.value += 2;  // An absent node may use a provisional view with the next number.
   next.restart_epochs.push_back(restart_epoch);
   next.arbitrator = facts.get_arbitrator();
   start_generation(next, replicas);

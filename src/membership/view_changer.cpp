@@ -45,7 +45,7 @@ void ViewChanger::start_instance() {
 void ViewChanger::handle_vote(Member voter, ViewVote vote) {
   if (round_) {
     round_->handle_vote(voter, std::move(vote));
-    attempts_.highest_round = round_->get_highest_round();
+    attempts_.highest_ballot = round_->get_highest_ballot();
   }
 }
 
@@ -78,6 +78,9 @@ std::optional<Proposal> ViewChanger::advance(TimePoint now) {
     abandon_round();
     return std::nullopt;
   }
+  if (round_ && needs_recovery_round_ && !round_->is_recovery()) {
+    abandon_round();
+  }
   if (round_ && round_->get_proposal()) {
     if (has_quorum_of_votes(facts)) {
       return round_->get_proposal();
@@ -86,13 +89,14 @@ std::optional<Proposal> ViewChanger::advance(TimePoint now) {
     abandon_round();
   } else if (!round_) {
     attempts_.needed_since = std::min(attempts_.needed_since, now);
-    deadline_ = get_start_time(facts);
-    if (now >= deadline_) {
+    if (const TimePoint start_time = get_start_time(facts); now < start_time) {
+      deadline_ = start_time;
+    } else {
       spdlog::debug("proposing view {}: {}", plan->view.number, plan->cause);
       start_round(now);
     }
   } else if (has_quorum_of_votes(facts)) {
-    start_phase_two(std::move(plan), now);
+    start_phase_two(*plan, now);
   }
   if (round_) {
     run_round_timers(now);
@@ -128,10 +132,9 @@ std::optional<Proposal> ViewChanger::plan_successor(const ClusterFacts& facts) {
 }
 
 bool ViewChanger::has_quorum_of_votes(const ClusterFacts& facts) const {
-  const Responders& votes = round_->get_responders();
-  return is_quorum(facts.get_view(), votes.verified) ||
-         (needs_recovery_round_ &&
-          is_recovery_quorum(facts.get_view(), votes, facts.get_recovery_evidence()));
+  return round_->has_verified_quorum() ||
+         (needs_recovery_round_ && is_recovery_quorum(facts.get_view(), round_->get_responders(),
+                                                      facts.get_recovery_evidence()));
 }
 
 TimePoint ViewChanger::get_start_time(const ClusterFacts& facts) const {
@@ -161,25 +164,30 @@ int ViewChanger::get_rank(const ClusterFacts& facts) const {
 
 void ViewChanger::start_round(TimePoint now) {
   context_.metrics.get_counter("view_ballots_total", "Ballots that this node started").add();
-  attempts_.highest_round =
-      std::max(attempts_.highest_round, acceptor_.get_promised_ballot().round) + 1;
+  const Ballot highest = std::max(attempts_.highest_ballot, acceptor_.get_promised_ballot());
+  attempts_.highest_ballot = {highest.is_recovery || needs_recovery_round_,
+                              highest.round + 1,
+                              {context_.self.node, context_.incarnation}};
+  attempts_.promised_at = kNever;
   attempts_.round_start = now;
   attempts_.resend_time = now + settings_.proposal_timeout / 2;
   attempts_.retry_time.reset();
   heartbeats_.probe_all(now);
-  round_.emplace(context_.transport, *peers_.get_view(),
-                 Ballot{attempts_.highest_round, {context_.self.node, context_.incarnation}});
+  round_.emplace(context_.transport, *peers_.get_view(), attempts_.highest_ballot,
+                 attempts_.has_proposed);
 }
 
-void ViewChanger::start_phase_two(std::optional<Proposal> plan, TimePoint now) {
+void ViewChanger::start_phase_two(const Proposal& expected, TimePoint now) {
+  std::optional<Proposal> plan;
   if (round_->get_prior_proposal()) {
     context_.metrics
         .get_counter("adopted_view_proposals_total", "Proposals taken over from an earlier ballot")
         .add();
     plan = round_->get_prior_proposal()->proposal;
-  } else if (!needs_cluster_recovery_) {
-    const TimePoint since = std::max(attempts_.round_start, now - settings_.control_timeout);
-    plan = plan_view(peers_.collect_facts(since, now), settings_.use_witnesses);
+  } else if (needs_cluster_recovery_) {
+    plan = expected;
+  } else if (!may_miss_provisional_view(*peers_.get_view(), round_->get_responders())) {
+    plan = plan_from_fresh_replies(expected.view, now);
   }
   if (!plan) {
     return;
@@ -189,7 +197,22 @@ void ViewChanger::start_phase_two(std::optional<Proposal> plan, TimePoint now) {
         .get_counter("recovery_rounds_total", "Proposals without a quorum of verified voters")
         .add();
   }
+  attempts_.has_proposed = true;
   round_->propose(std::move(*plan));
+}
+
+// The first quorum of replies may lack nodes that `expected` relies on, such as its witnesses.
+std::optional<Proposal> ViewChanger::plan_from_fresh_replies(const View& expected, TimePoint now) {
+  const TimePoint since = std::max(attempts_.round_start, now - settings_.control_timeout);
+  std::optional<Proposal> plan =
+      plan_view(peers_.collect_facts(since, now), settings_.use_witnesses);
+  attempts_.promised_at = std::min(attempts_.promised_at, now);
+  const TimePoint reply_deadline = attempts_.promised_at + settings_.worker_heartbeat_interval / 2;
+  if (plan && plan->view != expected && now < reply_deadline) {
+    deadline_ = reply_deadline;
+    return std::nullopt;
+  }
+  return plan;
 }
 
 // A ballot is resent, not replaced, until it is rejected, so it completes however slow the disks
@@ -206,7 +229,7 @@ void ViewChanger::run_round_timers(TimePoint now) {
     attempts_.resend_time = now + settings_.proposal_timeout / 2;
     round_->send_requests();
   }
-  deadline_ = std::min(attempts_.resend_time, attempts_.retry_time.value_or(kNever));
+  deadline_ = std::min({deadline_, attempts_.resend_time, attempts_.retry_time.value_or(kNever)});
 }
 
 void ViewChanger::abandon_round() {

@@ -34,7 +34,9 @@ class ViewChanger {
     TimePoint round_start;
     TimePoint resend_time;
     std::optional<TimePoint> retry_time;  // Set when a voter rejects the round.
-    std::uint64_t highest_round = 0;
+    TimePoint promised_at = kNever;       // When a quorum had promised the round.
+    Ballot highest_ballot;
+    bool has_proposed = false;
     unsigned rejection_count = 0;
   };
 
@@ -45,7 +47,8 @@ class ViewChanger {
   [[nodiscard]] TimePoint get_start_time(const ClusterFacts& facts) const;
   [[nodiscard]] int get_rank(const ClusterFacts& facts) const;
   void start_round(TimePoint now);
-  void start_phase_two(std::optional<Proposal> plan, TimePoint now);
+  void start_phase_two(const Proposal& expected, TimePoint now);
+  std::optional<Proposal> plan_from_fresh_replies(const View& expected, TimePoint now);
   void run_round_timers(TimePoint now);
   void abandon_round();
 

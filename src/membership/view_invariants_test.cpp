@@ -31,24 +31,19 @@ void apply_random_event(TestFacts& facts, std::mt19937& random) {
   events[std::discrete_distribution<>({6, 6, 8, 16, 8, 1, 1, 1, 1, 1, 1, 1})(random)]();
 }
 
-bool contains_all(const std::vector<Member>& members, const std::vector<Member>& subset) {
-  return std::ranges::all_of(subset,
-                             [&](Member member) { return contains_member(members, member); });
-}
-
 void check_witness_rules(const View& view, const GroupView& previous, const GroupView& group) {
   EXPECT_TRUE(std::ranges::any_of(view.groups, [&](const GroupView& other) {
-    return contains_all(group.get_ack_set(), other.get_replicas());
+    return contains_members(group.get_ack_set(), other.get_replicas());
   }));
   EXPECT_EQ(group.witnesses.empty(), group.suspended.empty() && !group.is_promoting);
   if (!group.witnesses.empty() && !previous.witnesses.empty()) {
-    EXPECT_TRUE(contains_all(previous.witnesses, group.witnesses));
+    EXPECT_TRUE(contains_members(previous.witnesses, group.witnesses));
     EXPECT_EQ(group.witness_term, previous.witness_term);
   }
-  EXPECT_TRUE(contains_all(previous.get_replicas(), group.suspended));
+  EXPECT_TRUE(contains_members(previous.get_replicas(), group.suspended));
   if (group.is_promoting) {
     EXPECT_EQ(group.live.size(), 1);
-    EXPECT_TRUE(contains_all(previous.get_replicas(), group.live));
+    EXPECT_TRUE(contains_members(previous.get_replicas(), group.live));
   }
 }
 
@@ -59,8 +54,8 @@ void check_group_change(const ClusterFacts& facts, const View& view, const Group
   EXPECT_TRUE(std::ranges::any_of(previous.get_ack_set(), [&](Member member) {
     return contains_member(group.get_ack_set(), member);
   }));
-  if (!contains_all(group.live, previous.live) ||
-      !contains_all(group.get_replicas(), previous.suspended)) {
+  if (!contains_members(group.live, previous.live) ||
+      !contains_members(group.get_replicas(), previous.suspended)) {
     EXPECT_TRUE(std::ranges::any_of(group.live, [&](Member member) {
       return facts.find_report(member) != nullptr && !facts.has_lost_memory(member);
     }));

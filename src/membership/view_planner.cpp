@@ -29,10 +29,10 @@ class ViewPlanner {
   // Each step completes for all groups first, because the choice of witnesses and admissions depend
   // on the changes in other groups.
   std::optional<Proposal> plan_view() && {
-    for (const auto step : {&ViewPlanner::fail_stopped_nodes, &ViewPlanner::promote_suspended_node,
-                            &ViewPlanner::remove_silent_nodes, &ViewPlanner::remove_leaving_nodes,
-                            &ViewPlanner::admit_learners, &ViewPlanner::end_suspensions,
-                            &ViewPlanner::finish_group}) {
+    for (const auto step : {&ViewPlanner::remove_stopped_nodes,
+                            &ViewPlanner::promote_suspended_node, &ViewPlanner::remove_silent_nodes,
+                            &ViewPlanner::remove_leaving_nodes, &ViewPlanner::admit_learners,
+                            &ViewPlanner::end_suspensions, &ViewPlanner::finish_group}) {
       for (std::uint16_t index = 0; index < view_.topology.group_count; ++index) {
         (this->*step)(GroupId{index}, next_.groups[index]);
       }
@@ -98,12 +98,18 @@ class ViewPlanner {
     causes_.push_back(fmt::format("{} node {}", action, member.node));
   }
 
-  void fail_stopped_nodes(GroupId group_id, GroupView& group) {
+  // A suspension can be provisional and a failure cannot, so a live process that has ended is
+  // suspended first, and its group does not wait for a disk.
+  void remove_stopped_nodes(GroupId group_id, GroupView& group) {
     if (find_connected(group.live) == nullptr) {
       return;
     }
     for (const Member member : view_.groups[group_id.value].get_replicas()) {
-      if (get_health(member).fault == Fault::kStopped) {
+      if (get_health(member).fault != Fault::kStopped) {
+        continue;
+      }
+      if (!group.witnesses.empty() || facts_.get_node(member.node).report != nullptr ||
+          !suspend_node(group_id, group, member)) {
         fail_node(group, member, to_string(Fault::kStopped));
       }
     }
@@ -126,26 +132,30 @@ class ViewPlanner {
   }
 
   void remove_silent_nodes(GroupId group_id, GroupView& group) {
-    const Member* survivor = find_connected(group.live);
-    if (survivor == nullptr) {
+    if (find_connected(group.live) == nullptr) {
       return;
     }
-    // A group that is still restoring has no commit LSN from which witnesses could keep the log.
-    const bool may_suspend = use_witnesses_ && facts_.find_report(*survivor)->has_complete_memory;
     for (const Member member : std::vector(group.live)) {
       const NodeHealth& health = get_health(member);
-      if (health.is_connected || health.fault == Fault::kNone) {
-        continue;
-      }
-      if (may_suspend && provide_witnesses(group_id, group)) {
-        std::erase(group.live, member);
-        group.suspended.push_back(member);
-        causes_.push_back(
-            fmt::format("suspended node {} ({})", member.node, to_string(health.fault)));
-      } else if (health.fault > Fault::kSilent) {
+      if (!health.is_connected && health.fault != Fault::kNone &&
+          !suspend_node(group_id, group, member) && health.fault > Fault::kSilent) {
         fail_node(group, member, to_string(health.fault));
       }
     }
+  }
+
+  // Returns false if `group` can have no witnesses. Precondition: it has a connected live node.
+  bool suspend_node(GroupId group_id, GroupView& group, Member member) {
+    // A group that is still restoring has no commit LSN from which witnesses could keep the log.
+    if (!use_witnesses_ || !facts_.find_report(*find_connected(group.live))->has_complete_memory ||
+        !provide_witnesses(group_id, group)) {
+      return false;
+    }
+    std::erase(group.live, member);
+    group.suspended.push_back(member);
+    causes_.push_back(
+        fmt::format("suspended node {} ({})", member.node, to_string(get_health(member).fault)));
+    return true;
   }
 
   // Returns false if `group` has no witnesses and no choice of them satisfies witness rule 1.

@@ -14,14 +14,16 @@ TEST(ViewPlannerTest, SilenceWithoutSuspicionChangesNothing) {
   EXPECT_EQ(facts.change_view(), "unchanged");
 }
 
-TEST(ViewPlannerTest, FailsAStoppedNodeAndChangesOnlyItsGroup) {
+TEST(ViewPlannerTest, SuspendsAndThenFailsAStoppedNodeAndChangesOnlyItsGroup) {
   TestFacts facts(2, 2);
   facts.silence_node(3, 4, Fault::kStopped);
+  EXPECT_EQ(facts.change_view(), "1 2 | 4 s3 w1 w2");
+  facts.silence_node(3, 1, Fault::kStopped);
   EXPECT_EQ(plan_view(facts.collect_facts(), true).value_or(Proposal{}).cause,
             "failed node 3 (stopped)");
   EXPECT_EQ(facts.change_view(), "1 2 | 4");
   EXPECT_EQ(facts.get_view().groups[0].term, Term{1});
-  EXPECT_EQ(facts.get_view().groups[1].term, Term{2});
+  EXPECT_EQ(facts.get_view().groups[1].term, Term{3});
   EXPECT_THAT(facts.get_view().groups[1].primaries, ElementsAre(NodeId{4}, NodeId{4}));
 }
 

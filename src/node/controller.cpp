@@ -66,7 +66,7 @@ TimePoint Controller::poll(TimePoint now) {
     epochs = {membership_.is_serving(), durability_->get_epochs().announced,
               durability_->get_epochs().durable};
   }
-  subscriptions_.publish_state(membership_.get_view(), epochs);
+  subscriptions_.publish_state(membership_.get_routing_view(), epochs);
   return deadline;
 }
 

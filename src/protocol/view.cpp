@@ -32,6 +32,11 @@ bool contains_member(const std::vector<Member>& members, Member member) {
   return std::find(members.begin(), members.end(), member) != members.end();
 }
 
+bool contains_members(const std::vector<Member>& members, const std::vector<Member>& subset) {
+  return std::ranges::all_of(subset,
+                             [&](Member member) { return contains_member(members, member); });
+}
+
 const Member* find_member(const std::vector<Member>& members, NodeId node) {
   const auto iterator = std::find_if(members.begin(), members.end(),
                                      [&](const Member& member) { return member.node == node; });

@@ -17,6 +17,7 @@ struct Member {
 };
 
 bool contains_member(const std::vector<Member>& members, Member member);
+bool contains_members(const std::vector<Member>& members, const std::vector<Member>& subset);
 // Returns nullptr if `members` has no incarnation of `node`.
 const Member* find_member(const std::vector<Member>& members, NodeId node);
 

@@ -77,11 +77,14 @@ void ClusterMonitor::record_view(const View& view) {
     return;
   }
   check_witness_rule(view);
-  const auto previous = views_.find(ViewNumber{view.number.value - 1});
-  if (previous == views_.end()) {
+  if (entry == views_.begin()) {
     return;
   }
+  const auto previous = std::prev(entry);
   const bool is_recovery = previous->second.get_generation() != view.get_generation();
+  if (view.number.value > previous->first.value + (is_recovery ? 2 : 1)) {
+    return;
+  }
   if (is_recovery) {
     check_recovery_cause(previous->second, view);
   }

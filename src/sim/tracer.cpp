@@ -70,9 +70,10 @@ void trace_frame(const FrameEvent& event) {
       ScanPageRequest, ScanPageReply, DigestRequest, DigestReply, SubscribeRequest,
       ViewNotification, EpochNotification, AdminRequest, AdminReply, InstallView, ServingUpdate,
       EpochUpdate, WorkerReport, LearnerHold, StreamRequest, StreamStart, LogBatch, CopyPiece,
-      StreamProbe, StreamAck, FetchRequest, FetchResponse, Heartbeat, ChosenView, VoteRequest,
-      ViewVote, WorkerHeartbeat, WorkerSuspicions, WorkerFence, EpochAnnouncement, EpochReport,
-      StepRequest, Vote, Resolution, CommitAcknowledgement, ResolutionRequest>(event);
+      StreamProbe, StreamAck, FetchRequest, FetchResponse, Heartbeat, ChosenView, ProvisionalView,
+      WatermarkConfirmation, VoteRequest, ViewVote, WorkerHeartbeat, WorkerSuspicions, WorkerFence,
+      EpochAnnouncement, EpochReport, StepRequest, Vote, Resolution, CommitAcknowledgement,
+      ResolutionRequest>(event);
   spdlog::trace("<- {} {}", format_endpoint(event.sender), text);
 }
 

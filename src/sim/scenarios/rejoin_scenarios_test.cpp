@@ -21,8 +21,9 @@ TEST_P(ScenarioTest, Case14RestartBeforeDetection) {
   const int& pieces_to_b = count_deliveries<CopyPiece>(match_receiver(kB));
   cut_power({kA});  // No connection closes.
   restart_with_empty_disk(kA);
-  serve_from(kA);
+  wait_until_healthy();
   EXPECT_EQ(get_counter("node_suspensions_total"), 0);
+  serve_from(kA);
   EXPECT_GT(pieces_to_a, 0);
   EXPECT_EQ(pieces_to_b, 0);
   EXPECT_EQ(read_field(key_, history::kStamp), write.id);
