@@ -11,8 +11,9 @@ std::size_t choose_thread_count(const RunOptions& options) {
   // Many clients cannot batch, so each transaction costs several system calls.
   const double rate_per_thread = options.client_count > 16 ? kRatePerThread / 8 : kRatePerThread;
   const std::size_t cpu_count = list_allowed_cpus().size();
-  // A local cluster leaves a quarter of the cores. On a large machine, interrupts need one of them.
-  const std::size_t max_thread_count = std::max<std::size_t>(cpu_count / 4 - cpu_count / 32, 1);
+  // A local cluster leaves a quarter of the cores. A quarter of those stays idle, so that other
+  // programs do not preempt a pinned thread.
+  const std::size_t max_thread_count = std::max<std::size_t>(cpu_count / 4 - cpu_count / 16, 1);
   return std::min<std::size_t>(std::ceil(options.load.rate / rate_per_thread), max_thread_count);
 }
 
@@ -22,7 +23,7 @@ Status connect_clients(const std::string& config_path, const RunOptions& options
   // waits for that flush instead of taking a packet of its own.
   const ClientOptions client_options{.threading = Threading::kCallerDriven,
                                      .batch_delay_per_request = 16us,
-                                     .max_batch_delay = 2 * options.load.batch_interval};
+                                     .max_batch_delay = 2 * options.load.get_batch_interval()};
   for (std::size_t index = 0; index < options.client_count; ++index) {
     TESSDB_RETURN_IF_ERROR(
         client_sets[index % client_sets.size()].add_client(config_path, client_options));

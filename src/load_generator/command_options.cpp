@@ -30,8 +30,13 @@ void add_load_options(CLI::App& command, LoadOptions& options) {
                       "Unix time at which the warm-up starts; 0 starts at once");
   add_duration_option(command, "--timeout-ms", options.timeout, 1ms, 1,
                       "Deadline of each transaction, from its scheduled send time");
-  add_duration_option(command, "--batch-us", options.batch_interval, 1us, 0,
-                      "Shortest time between two sends of a thread");
+  command
+      .add_option_function<int>(
+          "--batch-us", [&options](int count) { options.batch_interval = count * 1us; },
+          "Shortest time between two sends of a thread")
+      ->check(CLI::Range(0, 10'000'000).description(""))
+      ->default_str(options.batch_interval ? fmt::to_string(*options.batch_interval / 1us)
+                                           : "by rate");
   add_duration_option(command, "--interval-ms", options.report_interval, 1ms, 10,
                       "Interval length for --interval-file");
   command.add_option("--interval-file", options.interval_path,

@@ -65,7 +65,7 @@ class ArrivalLoop {
       const TimePoint now = Clock::now();
       if (now >= batch_time) {
         start_batch(now);
-        batch_time = std::max(arrival_time_, now + options_.batch_interval);
+        batch_time = std::max(arrival_time_, now + options_.get_batch_interval());
       }
       poll_driver(now, batch_time);
     }
@@ -104,7 +104,7 @@ class ArrivalLoop {
     const TimePoint deadline = Clock::now() + options_.timeout + kDrainMargin;
     while (driver_.get_pending_count() > 0 && Clock::now() < deadline) {
       const TimePoint now = Clock::now();
-      poll_driver(now, now + options_.batch_interval);
+      poll_driver(now, now + options_.get_batch_interval());
     }
     for (std::size_t index = 0; index < driver_.get_pending_count(); ++index) {
       recorder_.record_dropped_transaction(options_.timeout + kDrainMargin,
@@ -142,6 +142,14 @@ std::span<const int> choose_cpus(const LoadOptions& options, std::size_t thread_
 }
 
 }  // namespace
+
+// A batch costs a packet for each worker, so a busy thread can afford fewer batches.
+Duration LoadOptions::get_batch_interval() const {
+  constexpr Duration kShortestInterval = 300us;
+  constexpr double kBusyThreadRate = 200'000;
+  const double factor = std::clamp(rate / thread_count / kBusyThreadRate, 1.0, 2.0);
+  return batch_interval.value_or(std::chrono::round<Duration>(factor * kShortestInterval));
+}
 
 Duration get_wall_clock_offset() {
   return std::chrono::system_clock::now().time_since_epoch() - Clock::now().time_since_epoch();

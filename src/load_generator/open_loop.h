@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,12 +21,15 @@ struct LoadOptions {
   Duration warm_up = 1s;
   Duration timeout = 5s;  // Counts from the scheduled send time.
   // Each thread sends the arrivals of this interval together. The delay is part of the latency.
-  Duration batch_interval = 300us;
+  std::optional<Duration> batch_interval{};
   std::size_t thread_count = 0;
   std::uint64_t seed = generate_unique_number() >> 10;  // Exact as a JSON number.
   Duration report_interval = 100ms;
   std::string interval_path;  // If not empty, receives one JSON line for each report interval.
   std::vector<int> cpus;      // Those that the database leaves free. Empty allows all.
+
+  // Returns batch_interval, or else one that suits the rate of a thread.
+  [[nodiscard]] Duration get_batch_interval() const;
 };
 
 // Executes the transactions of one thread and records their results.

@@ -22,7 +22,8 @@ Status load_shards(const Keyspace& keyspace) {
 
 Status run_telco(const Keyspace& keyspace, LoadOptions load, DriverOptions driver) {
   // The driver batches for each shard, instead of the generator for all shards.
-  driver.flush_interval = std::exchange(load.batch_interval, 0s);
+  driver.flush_interval = load.get_batch_interval();
+  load.batch_interval = 0s;
   const auto create_driver = [&](std::size_t, Random& random, Recorder& recorder) {
     return std::make_unique<ValkeyDriver>(keyspace, driver, random, recorder);
   };
