@@ -21,8 +21,11 @@ class Follower {
 
   // Returns false if the context's view deposes the primary of this stream.
   [[nodiscard]] bool can_continue() const;
-  // Returns true if the log is complete and the stream has started.
-  [[nodiscard]] bool is_current() const { return log_.is_complete() && header_.sequence > 0; }
+  // Returns true if the stream has started, and neither a copy nor a backlog of records is
+  // arriving.
+  [[nodiscard]] bool is_current() const {
+    return log_.is_complete() && header_.sequence > 0 && !log_.lacks_committed_records();
+  }
   void add_to_report(WorkerReport& report) const;
 
  private:

@@ -9,7 +9,8 @@ OutboundStream::OutboundStream(ReplicationContext& context, const ReplicaLog& lo
       log_(log),
       follower_(follower),
       header_{request.partition, request.stream},
-      sent_{start_lsn} {
+      sent_{start_lsn},
+      backlog_bytes_(count_unsent_bytes()) {
   StreamStart start{add_message(0, now), log.get_buffer().get_position(start_lsn)};
   if (is_copy) {
     cursor_ = log.get_state().start_snapshot();
@@ -43,26 +44,34 @@ bool OutboundStream::can_send_batch(bool is_required) const {
     return false;
   }
   return in_flight_.size() < settings.max_batches_in_flight || is_copying() ||
-         log_.get_buffer().count_bytes_after(sent_.lsn) >= settings.copy_piece_bytes;
+         count_unsent_bytes() >= settings.copy_piece_bytes;
 }
 
 TimePoint OutboundStream::send_batches(Barrier barrier, bool is_required, TimePoint now) {
-  const Lsn tail_lsn = log_.get_tail().lsn;
-  while ((sent_.lsn < tail_lsn || (is_required && sent_.barrier < barrier)) &&
-         can_send_batch(is_required)) {
-    const RecordRange range =
-        sent_.lsn < tail_lsn
-            ? log_.get_buffer().read(sent_.lsn, tail_lsn, context_.settings.copy_piece_bytes)
-            : RecordRange{{}, tail_lsn};
-    sent_.lsn = range.last_lsn;
-    if (sent_.lsn == tail_lsn) {
-      sent_.barrier = barrier;
-    }
-    sent_commit_lsn_ = log_.get_commit_lsn();
-    context_.send(follower_.node,
-                  LogBatch{add_message(range.bytes.size(), now), sent_commit_lsn_, {range.bytes}});
+  bool has_reached_quota = false;
+  while ((sent_.lsn < log_.get_tail().lsn || (is_required && sent_.barrier < barrier)) &&
+         can_send_batch(is_required) && !has_reached_quota) {
+    send_batch(barrier, now);
+    has_reached_quota =
+        !is_required && count_unsent_bytes() + context_.settings.copy_piece_bytes <= backlog_bytes_;
   }
-  return send_probe(now);
+  backlog_bytes_ = is_required ? 0 : count_unsent_bytes();
+  return std::min(send_probe(now), has_reached_quota ? now : kNever);
+}
+
+void OutboundStream::send_batch(Barrier barrier, TimePoint now) {
+  const Lsn tail_lsn = log_.get_tail().lsn;
+  const RecordRange range =
+      sent_.lsn < tail_lsn
+          ? log_.get_buffer().read(sent_.lsn, tail_lsn, context_.settings.copy_piece_bytes)
+          : RecordRange{{}, tail_lsn};
+  sent_.lsn = range.last_lsn;
+  if (sent_.lsn == tail_lsn) {
+    sent_.barrier = barrier;
+  }
+  sent_commit_lsn_ = log_.get_commit_lsn();
+  context_.send(follower_.node,
+                LogBatch{add_message(range.bytes.size(), now), sent_commit_lsn_, {range.bytes}});
 }
 
 TimePoint OutboundStream::send_probe(TimePoint now) {

@@ -16,7 +16,8 @@ class OutboundStream {
                  const StreamRequest& request, Lsn start_lsn, bool is_copy, TimePoint now);
 
   // Sends the records that the window allows. A required follower also gets an empty batch if
-  // `barrier` is new. Returns the time of the next loss probe.
+  // `barrier` is new. Any other follower gets the new records and one piece of its backlog, so that
+  // requests do not wait for a whole window. Returns the time of the next call.
   TimePoint send_batches(Barrier barrier, bool is_required, TimePoint now);
 
   [[nodiscard]] bool can_send_piece() const;
@@ -54,6 +55,10 @@ class OutboundStream {
     return sent_.byte_count - acked_.byte_count;
   }
   [[nodiscard]] bool can_send_batch(bool is_required) const;
+  [[nodiscard]] std::uint64_t count_unsent_bytes() const {
+    return log_.get_buffer().count_bytes_after(sent_.lsn);
+  }
+  void send_batch(Barrier barrier, TimePoint now);
   // Records a message of `byte_count` bytes as in flight and returns its header.
   StreamHeader add_message(std::size_t byte_count, TimePoint now);
   TimePoint send_probe(TimePoint now);
@@ -67,6 +72,7 @@ class OutboundStream {
   Progress acked_;
   std::deque<Progress> in_flight_;
   Lsn sent_commit_lsn_ = 0;
+  std::uint64_t backlog_bytes_;  // The records that send_batches last left unsent to a learner.
   TimePoint probe_time_;
   Duration ack_delay_{};
   bool is_admissible_ = false;

@@ -25,6 +25,10 @@ class ReplicaLog {
   [[nodiscard]] const LogBuffer& get_buffer() const { return buffer_; }
   [[nodiscard]] LogPosition get_tail() const { return buffer_.get_tail(); }
   [[nodiscard]] Lsn get_commit_lsn() const { return commit_lsn_; }
+  // Returns true if a primary has reported a commit LSN above the tail.
+  [[nodiscard]] bool lacks_committed_records() const {
+    return reported_commit_lsn_ > get_tail().lsn;
+  }
   [[nodiscard]] LogSummary summarize() const { return buffer_.summarize(commit_lsn_); }
   [[nodiscard]] ReplicatedState& get_state() const { return *state_; }
 

@@ -278,6 +278,24 @@ TEST_F(ReplicationServiceTest, CopyConvergesUnderWritesAndTermChanges) {
   EXPECT_EQ(get_report(kNodeA).ready_learners.size(), 2);
 }
 
+TEST_F(ReplicationServiceTest, LearnerIsNotRequiredWhileAnotherPartitionCatchesUp) {
+  constexpr int kRowCount = 250;
+  simulation_.pause_process(kNodeB, 1h);
+  keep_only(kNodeA);
+  install_next_view({kNodeA, kNodeB});
+  for (int key = 0; key < kRowCount; ++key) {
+    write_row(kNodeA, key, key);
+  }
+  run_for(20ms);
+  simulation_.pause_process(kNodeB, 0s);
+  for (int step = 0; get_report(kNodeA).ready_learners.empty(); ++step) {
+    ASSERT_LT(step, 100'000);
+    run_for(10us);
+  }
+  EXPECT_EQ(get_partition(kNodeB).rows.size(), kRowCount);
+  EXPECT_EQ(get_partition(kNodeB).copy_count, 0);
+}
+
 TEST_F(ReplicationServiceTest, ReadyLearnerIsRequiredUntilTheTermChanges) {
   keep_only(kNodeA);
   install_next_view({kNodeA, kNodeB});
