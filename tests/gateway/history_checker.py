@@ -105,7 +105,7 @@ class HistoryChecker:
         """
         writer = self._records[token]
         start_time = max(reader["start_time"], writer["start_time"])
-        return not self._is_applied(reader) and any(
+        return not writer.get("is_block") and not self._is_applied(reader) and any(
             start_time < time < writer["end_time"] for time in self._power_cut_times)
 
     def _may_read_lost_write(self, reader, writer):

@@ -27,6 +27,8 @@ UNKNOWN_SQLSTATES = {"08007", None}  # None is a lost connection.
 
 CREATE_TABLE = "CREATE TABLE IF NOT EXISTS list (id bigint PRIMARY KEY, alias bigint UNIQUE, " \
                "items text)"
+# The gateway validates a transaction with this many reads in another way.
+READ_UNUSED_KEYS = f"SELECT 1 FROM list WHERE id IN {tuple(range(20))}"
 
 
 def query_value(connection, sql, *parameters):
@@ -115,7 +117,10 @@ class RecordedTransaction:
             "SELECT id, items FROM list WHERE id >= %s", [self._keys.start]))
 
     def _run_block(self):
+        self.record["is_block"] = True
         self._connection.execute("BEGIN")
+        if random.random() < 0.5:
+            self._connection.execute(READ_UNUSED_KEYS)
         if random.random() < 0.5:
             self.record["id"] = query_value(self._connection, "SELECT tessdb_transaction_id()")
         for _ in range(random.randint(1, 3)):

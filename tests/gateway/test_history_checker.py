@@ -58,9 +58,10 @@ def test_first_violation(expected, records, lists, options):
     assert (violations[0][0] if violations else None) == expected
 
 
-@pytest.mark.parametrize("writer_end_time, is_valid", [(20, True), (9, False)])
-def test_only_a_statement_that_spans_a_power_cut_may_run_again(writer_end_time, is_valid):
-    records = [make_record("a", [1], times=(1, writer_end_time)),
+@pytest.mark.parametrize("end_time, is_block, is_valid", [
+    (20, False, True), (9, False, False), (20, True, False)])
+def test_only_autocommit_across_a_power_cut_may_run_again(end_time, is_block, is_valid):
+    records = [make_record("a", [1], times=(1, end_time), is_block=is_block),
                make_record("b", [1], times=(1, 15)),
                make_record("c", [], times=(2, 3)) | {"reads": [[1, ["a"], False]]}]
     checker = HistoryChecker(records, {1: ["b", "a"]}, **POWER_LOSS)
