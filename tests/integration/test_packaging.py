@@ -28,6 +28,7 @@ def test_installation_builds_the_example_and_runs_telco(install, tmp_path, free_
     prefix = tmp_path / "usr"
     assert (prefix / "lib/systemd/system/tessdb-node@.service").is_file()
     assert (prefix / "share/tessdb/alerts.yml").is_file()
+    assert (prefix / "share/doc/tessdb/copyright").is_file()
     run_program(["cmake", "-G", "Ninja", "-S", prefix / "share/doc/tessdb/examples", "-B", "build",
                  f"-DCMAKE_PREFIX_PATH={prefix}"], cwd=tmp_path)
     run_program(["cmake", "--build", "build"], cwd=tmp_path)
