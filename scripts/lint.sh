@@ -22,9 +22,12 @@ run_check() {
       list_files '*.py' ':!tests/' | xargs -0 "$PYTHON" -m mypy
       ;;
     tidy)
-      cmake --preset release --log-level=WARNING >/dev/null
-      list_files '*.cpp' | xargs -0 -n 1 -P "$(get_job_count)" clang-tidy -p build/release --quiet \
-        2> >(grep -v 'warnings\? generated' >&2)
+      # Each component is one translation unit, so its headers are analyzed once.
+      cmake --preset lint --log-level=WARNING >/dev/null
+      jq --raw-output '.[].file | select(contains("/mutation/") | not)' \
+        build/lint/compile_commands.json |
+        xargs -d '\n' -n 1 -P "$(get_job_count)" clang-tidy -p build/lint --quiet \
+          2> >(grep -v 'warnings\? generated' >&2)
       ;;
     *)
       echo "check is \"$1\"; expected format, shell, python or tidy" >&2

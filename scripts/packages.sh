@@ -65,7 +65,7 @@ DEMO_PACKAGES=(jq)
 PLOT_PACKAGES=(python3-matplotlib)
 VALKEY_PACKAGES=(python3-redis)
 FUZZ_PACKAGES=(clang libclang-rt-14-dev llvm)
-LINT_PACKAGES=(clang-format clang-tidy flake8 git mypy shellcheck)
+LINT_PACKAGES=(clang-format clang-tidy flake8 git jq mypy shellcheck)
 
 # Debian's Python packages are visible only to Debian's interpreter.
 PYTHON=/usr/bin/python3

@@ -12,8 +12,8 @@ namespace tessdb::gateway {
 namespace {
 
 enum class SettingKind : std::uint8_t {
-  kText,
-  kBool,
+  kAnyText,
+  kFlag,
   kDuration,
   kChoice,  // One of the accepted values.
   kFixed,   // Every accepted value is satisfied by the initial one.
@@ -34,12 +34,12 @@ constexpr std::string_view kIsolationLevels =
 
 // In the order of Setting.
 constexpr SettingInfo kSettings[] = {
-    {"application_name", "", kText, true},
+    {"application_name", "", kAnyText, true},
     {"client_encoding", "UTF8", kFixed, true, "|utf8|utf-8|'utf-8'|unicode|sql_ascii|"},
     {"client_min_messages", "notice", kChoice, false, "|notice|warning|error|"},
     {"DateStyle", "ISO, MDY", kFixed, true, "|iso|iso,mdy|iso,dmy|iso,ymd|"},
     {"default_transaction_isolation", "serializable", kFixed, false, kIsolationLevels},
-    {"default_transaction_read_only", "off", kBool, true},
+    {"default_transaction_read_only", "off", kFlag, true},
     {"extra_float_digits", "1", kChoice, false, "|1|2|3|"},
     {"integer_datetimes", "on", kFixed, true},
     {"search_path", "public", kFixed, false, "|public|$user,public|"},
@@ -50,8 +50,8 @@ constexpr SettingInfo kSettings[] = {
     {"statement_timeout", "0", kDuration},
     {"TimeZone", "UTC", kFixed, true, "|utc|etc/utc|gmt|0|"},
     {"transaction_isolation", "serializable", kFixed, false, kIsolationLevels},
-    {"transaction_read_only", "off", kBool},
-    {"tessdb.wait_for_durability", "off", kBool},
+    {"transaction_read_only", "off", kFlag},
+    {"tessdb.wait_for_durability", "off", kFlag},
 };
 
 std::string normalize_duration(const SettingInfo& info, const std::string& word) {
@@ -70,9 +70,9 @@ std::string normalize_value(const SettingInfo& info, const std::string& value) {
   std::string word = absl::AsciiStrToLower(value);
   std::erase(word, ' ');
   switch (info.kind) {
-    case kText:
+    case kAnyText:
       return value;
-    case kBool:
+    case kFlag:
       return parse_text_value(SqlTypeId::kBool, value).get_bool() ? "on" : "off";
     case kDuration:
       return normalize_duration(info, word);

@@ -21,6 +21,10 @@ function(tessdb_add_mutant name)
     DEPENDS ${source} ${script}
     VERBATIM)
   add_executable(mutant_${name} EXCLUDE_FROM_ALL ${name}.cpp $<TARGET_OBJECTS:tessdb_sim_program>)
+  set_target_properties(mutant_${name} PROPERTIES UNITY_BUILD OFF)
+  cmake_path(GET source PARENT_PATH component_directory)
+  set_source_files_properties(${source} DIRECTORY ${component_directory}
+                              PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
   target_link_libraries(mutant_${name} PRIVATE tessdb_sim)
   add_dependencies(mutants mutant_${name})
   add_test(NAME mutant_${name} COMMAND mutant_${name}
