@@ -13,4 +13,5 @@ tessdb_add_component(gateway DEPENDS
   tessdb_io
   tessdb_security
   tessdb_storage
+  TEST_DEPENDS tessdb_sim
 )
