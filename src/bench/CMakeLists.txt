@@ -1,1 +1,1 @@
-tessdb_add_component(bench DEPENDS tessdb_client tessdb_load_generator)
+tessdb_add_component(bench DEPENDS tessdb_client tessdb_load_generator tessdb_transfer)

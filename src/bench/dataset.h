@@ -3,9 +3,9 @@
 #include <memory>
 #include <span>
 
-#include "bench/batch_inserter.h"
 #include "bench/bench.h"
 #include "bench/workload_driver.h"
+#include "transfer/bulk_loader.h"
 
 namespace tessdb::bench {
 
@@ -26,16 +26,18 @@ class WorkloadRun {
 // The result of each check of `bench verify`, by name.
 using CheckResults = std::vector<std::pair<std::string, Status>>;
 
+using TableLoaders = std::deque<transfer::BulkLoader>;
+
 // The tables that one or more workloads use.
 class Dataset {
  public:
   virtual ~Dataset() = default;
 
   [[nodiscard]] virtual std::vector<TableSchema> get_schemas() const = 0;
-  // Inserts the initial rows of one subscriber. `inserters` corresponds to get_schemas().
+  // Inserts the initial rows of one subscriber. `loaders` corresponds to get_schemas().
   // Thread-safe.
   virtual void insert_subscriber(std::uint32_t subscriber_index, Random& random,
-                                 std::span<BatchInserter> inserters) const = 0;
+                                 TableLoaders& loaders) const = 0;
   // `options` and this object must outlive the run.
   [[nodiscard]] virtual std::unique_ptr<WorkloadRun> create_run(
       const RunOptions& options) const = 0;

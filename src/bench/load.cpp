@@ -1,17 +1,9 @@
-#include <atomic>
-#include <future>
-
 #include "bench/dataset_registry.h"
-#include "common/cpu_affinity.h"
 #include "common/errors.h"
+#include "transfer/progress.h"
 
 namespace tessdb::bench {
 namespace {
-
-constexpr std::size_t kMaxThreadCount = 8;
-constexpr std::size_t kBatchesInFlightPerThread = 8;
-constexpr std::uint32_t kChunkSubscriberCount = 1024;
-constexpr std::uint32_t kMinSubscribersPerThread = 50'000;
 
 // Drops the tables of an earlier load. The row in bench_dataset shows that a load created them.
 Status create_tables(Client& client, const DatasetKind& kind, const Dataset& dataset) {
@@ -42,56 +34,25 @@ Status create_tables(Client& client, const DatasetKind& kind, const Dataset& dat
   return {};
 }
 
-class Loader {
- public:
-  Loader(const std::string& config_path, const Dataset& dataset, std::uint32_t subscriber_count)
-      : config_path_(config_path), dataset_(dataset), subscriber_count_(subscriber_count) {}
-
-  Status insert_subscribers() {
-    std::vector<std::future<Status>> threads(
-        std::min<std::size_t>({kMaxThreadCount, list_allowed_cpus().size() / 4 + 1,
-                               subscriber_count_ / kMinSubscribersPerThread + 1}));
-    for (std::future<Status>& thread : threads) {
-      thread = std::async(std::launch::async, [this] { return insert_chunks(); });
-    }
-    for (std::future<Status>& thread : threads) {
-      while (thread.wait_for(1s) == std::future_status::timeout) {
-        fmt::print(stderr, "loaded {} of {} subscribers\n",
-                   std::min(next_subscriber_index_.load(), subscriber_count_), subscriber_count_);
-      }
-      TESSDB_RETURN_IF_ERROR(thread.get());
-    }
-    return {};
+Status insert_subscribers(Client& client, const Dataset& dataset, std::uint32_t subscriber_count) {
+  TableLoaders loaders;
+  for (const TableSchema& schema : dataset.get_schemas()) {
+    loaders.emplace_back(client, schema);
   }
-
- private:
-  Status insert_chunks() {
-    TESSDB_ASSIGN_OR_RETURN(client, connect_bulk_client(config_path_));
-    CallWindow window(*client, kBatchesInFlightPerThread);
-    std::vector<BatchInserter> inserters;
-    for (const TableSchema& schema : dataset_.get_schemas()) {
-      inserters.emplace_back(schema, window);
+  Random random(generate_unique_number());
+  transfer::ProgressPrinter progress("loading subscribers");
+  for (std::uint32_t index = 0; index < subscriber_count; ++index) {
+    dataset.insert_subscriber(index, random, loaders);
+    progress.add_rows(1);
+    for (const transfer::BulkLoader& loader : loaders) {
+      TESSDB_RETURN_IF_ERROR(loader.get_error());
     }
-    Random random(generate_unique_number());
-    while (next_subscriber_index_ < subscriber_count_ && !window.has_failed()) {
-      const std::uint32_t begin = next_subscriber_index_.fetch_add(kChunkSubscriberCount);
-      const std::uint32_t end = std::min(begin + kChunkSubscriberCount, subscriber_count_);
-      for (std::uint32_t index = begin; index < end; ++index) {
-        dataset_.insert_subscriber(index, random, inserters);
-      }
-    }
-    next_subscriber_index_ = subscriber_count_;  // After an error, this stops the other threads.
-    for (BatchInserter& inserter : inserters) {
-      inserter.flush_batches();
-    }
-    return window.wait_for_calls();
   }
-
-  const std::string& config_path_;
-  const Dataset& dataset_;
-  const std::uint32_t subscriber_count_;
-  std::atomic<std::uint32_t> next_subscriber_index_ = 0;
-};
+  for (transfer::BulkLoader& loader : loaders) {
+    TESSDB_RETURN_IF_ERROR(loader.finish());
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -102,7 +63,7 @@ Result<Report> load_workload(const std::string& config_path, const std::string& 
   TESSDB_ASSIGN_OR_RETURN(client, connect_bulk_client(config_path));
   const std::unique_ptr<Dataset> dataset = kind->create_dataset(subscriber_count);
   TESSDB_RETURN_IF_ERROR(create_tables(*client, *kind, *dataset));
-  TESSDB_RETURN_IF_ERROR(Loader(config_path, *dataset, subscriber_count).insert_subscribers());
+  TESSDB_RETURN_IF_ERROR(insert_subscribers(*client, *dataset, subscriber_count));
   TESSDB_RETURN_IF_ERROR(write_subscriber_count(*client, *kind, subscriber_count));
   return Report{{{"workload", kind->name},
                  {"subscriber_count", subscriber_count},

@@ -103,8 +103,7 @@ Status create_tables(Client& client, const std::vector<TableSchema>& tables, boo
 Status load_rows(Client& client, const std::string& path, const std::vector<TableSchema>& tables) {
   std::deque<BulkLoader> loaders;
   for (const TableSchema& table : tables) {
-    loaders.emplace_back(client, table, list_column_names(table), ConflictPolicy::kSkip,
-                         [](std::uint64_t /*number*/, const Status& reason) { return reason; });
+    loaders.emplace_back(client, table);
   }
   ProgressPrinter progress("restoring");
   const auto load_row = [&](std::uint32_t table_index, ByteView row) {

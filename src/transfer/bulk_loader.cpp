@@ -51,6 +51,10 @@ BulkLoader::BulkLoader(Client& client, TableSchema table, std::vector<std::strin
   }
 }
 
+BulkLoader::BulkLoader(Client& client, const TableSchema& table)
+    : BulkLoader(client, table, list_column_names(table), ConflictPolicy::kSkip,
+                 [](std::uint64_t /*number*/, const Status& reason) { return reason; }) {}
+
 BulkLoader::~BulkLoader() {
   error_ = {ErrorCode::kCancelled, "the load was abandoned"};
   std::ignore = finish();
@@ -70,6 +74,14 @@ Status BulkLoader::add_row(ByteView row, std::uint64_t number) {
     }
   }
   return error_;
+}
+
+void BulkLoader::add_values(const std::vector<Value>& row) {
+  row_bytes_.clear();
+  for (const Value& value : row) {
+    encode(row_bytes_, value);
+  }
+  std::ignore = add_row(row_bytes_.get_view(), 0);
 }
 
 Status BulkLoader::finish() {

@@ -33,6 +33,8 @@ class BulkLoader {
   // Precondition: `client` is caller-driven.
   BulkLoader(Client& client, TableSchema table, std::vector<std::string> columns,
              ConflictPolicy policy, RejectionHandler handle_rejection);
+  // Each row has all columns of `table`. Existing rows stay, and a rejected row ends the load.
+  BulkLoader(Client& client, const TableSchema& table);
   BulkLoader(const BulkLoader&) = delete;
   BulkLoader& operator=(const BulkLoader&) = delete;
   // Waits for the batches that were sent.
@@ -40,10 +42,13 @@ class BulkLoader {
 
   // Waits while too many rows are unwritten. Returns the error that ended the load, if any.
   Status add_row(ByteView row, std::uint64_t number);
+  // Like add_row, with the number 0. get_error and finish report an error.
+  void add_values(const std::vector<Value>& row);
   // Waits until all rows are written and durable.
   Status finish();
 
   [[nodiscard]] const LoadCounts& get_counts() const { return counts_; }
+  [[nodiscard]] const Status& get_error() const { return error_; }
 
  private:
   // A sequence of batches for one partition, of which only the first is in flight.
@@ -79,9 +84,10 @@ class BulkLoader {
   // A cluster recovery during the load can lose the last epochs of a generation.
   std::map<std::uint32_t, Epoch> last_epoch_by_generation_;
   Status error_;
-  std::vector<ValueView> values_;  // Scratch space, like the next two.
+  std::vector<ValueView> values_;  // Scratch space, like the next three.
   std::vector<ValueView> key_values_;
   Buffer key_bytes_;
+  Buffer row_bytes_;
 };
 
 }  // namespace tessdb::transfer

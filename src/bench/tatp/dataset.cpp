@@ -21,27 +21,27 @@ class TatpRun final : public WorkloadRun {
   const std::uint32_t subscriber_count_;
 };
 
-void insert_subscriber_row(Subscriber subscriber, Random& random, BatchInserter& inserter) {
+void insert_subscriber_row(Subscriber subscriber, Random& random, transfer::BulkLoader& loader) {
   const auto number = subscriber.get_number();
   const auto attributes = subscriber.get_attributes();
   std::vector<Value> row = {subscriber.id, number.get_view()};
   row.insert(row.end(), attributes.begin(), attributes.end());
   row.insert(row.end(),
              {random.generate_between(1, UINT32_MAX), random.generate_between(1, UINT32_MAX)});
-  inserter.add_row(std::move(row));
+  loader.add_values(row);
 }
 
 void insert_facility_rows(Subscriber subscriber, int sf_type, Random& random,
-                          std::span<BatchInserter> inserters) {
-  inserters[kSpecialFacility].add_row({subscriber.id, sf_type,
-                                       subscriber.is_facility_active(sf_type) ? 1 : 0,
-                                       random.generate_below(256), random.generate_below(256),
-                                       generate_letters<5>(random).get_view()});
+                          TableLoaders& loaders) {
+  loaders[kSpecialFacility].add_values({subscriber.id, sf_type,
+                                        subscriber.is_facility_active(sf_type) ? 1 : 0,
+                                        random.generate_below(256), random.generate_below(256),
+                                        generate_letters<5>(random).get_view()});
   const int forwarding_count = random.generate_between(0, kStartTimeCount);
   unsigned mask = select_bits(forwarding_count, kStartTimeCount, random);
   for (int start_time = 0; mask != 0; mask >>= 1, start_time += kStartTimeStep) {
     if ((mask & 1) != 0) {
-      inserters[kCallForwarding].add_row(
+      loaders[kCallForwarding].add_values(
           {subscriber.id, sf_type, start_time,
            start_time + random.generate_between(1, kStartTimeStep),
            subscriber.get_forwarding_number(sf_type, start_time).get_view()});
@@ -56,17 +56,17 @@ class TatpDataset final : public Dataset {
   [[nodiscard]] std::vector<TableSchema> get_schemas() const override { return make_schemas(); }
 
   void insert_subscriber(std::uint32_t subscriber_index, Random& random,
-                         std::span<BatchInserter> inserters) const override {
+                         TableLoaders& loaders) const override {
     const Subscriber subscriber{subscriber_index + 1};
-    insert_subscriber_row(subscriber, random, inserters[kSubscriber]);
+    insert_subscriber_row(subscriber, random, loaders[kSubscriber]);
     for (int type = 1; type <= kTypeCount; ++type) {
       if (subscriber.has_access_info(type)) {
         const AccessInfo info = subscriber.get_access_info(type);
-        inserters[kAccessInfo].add_row({subscriber.id, type, info.data1, info.data2,
-                                        info.data3.get_view(), info.data4.get_view()});
+        loaders[kAccessInfo].add_values({subscriber.id, type, info.data1, info.data2,
+                                         info.data3.get_view(), info.data4.get_view()});
       }
       if (subscriber.has_facility(type)) {
-        insert_facility_rows(subscriber, type, random, inserters);
+        insert_facility_rows(subscriber, type, random, loaders);
       }
     }
   }

@@ -19,8 +19,9 @@ class TelcoDataset final : public Dataset {
   }
 
   void insert_subscriber(std::uint32_t subscriber_index, Random& random,
-                         std::span<BatchInserter> inserters) const override {
-    inserters.front().add_row(make_initial_row(population_.get_by_index(subscriber_index), random));
+                         TableLoaders& loaders) const override {
+    loaders.front().add_values(
+        make_initial_row(population_.get_by_index(subscriber_index), random));
   }
 
   [[nodiscard]] std::unique_ptr<WorkloadRun> create_run(const RunOptions& options) const override {

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "bench/call_window.h"
 #include "bench/table_checks.h"
 
 namespace tessdb::bench::telco {
