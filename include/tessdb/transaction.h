@@ -74,6 +74,8 @@ struct TransactionOptions {
   std::optional<TransactionId> id{};
   // Evaluates writes and returns their results, but changes nothing and ignores `id`.
   bool is_dry_run = false;
+  // Makes the result of a read or dry run usable with a ReadSnapshot.
+  bool returns_read_set = false;
   // If set and the schema has another version, the transaction fails with kSchemaChanged, and `id`
   // stays unused.
   std::optional<SchemaVersion> schema_version{};
@@ -118,6 +120,7 @@ class [[nodiscard]] TransactionResult {
 
  private:
   friend class TransactionCall;
+  friend class ReadSnapshot;
   friend class AsyncOptimisticTransaction;
 
   struct Summary {
@@ -134,8 +137,8 @@ class [[nodiscard]] TransactionResult {
   Summary summary_;
   ResultSet results_;
   std::string_view encoded_results_;
-  std::vector<char> storage_;  // Holds `encoded_results_` in a copy.
-  std::string_view read_set_;  // Empty in a copy.
+  std::string_view read_set_;
+  std::vector<char> storage_;  // Holds the previous two in a copy.
 };
 
 // A lambda that captures at most two pointers or integers is stored without an allocation.

@@ -29,7 +29,7 @@ void ProgramCall::initialize(const AsyncClient::Submission& submission, ByteView
   schema_version_ = options.schema_version.value_or(SchemaVersion());
   flags_ = (options.priority == Priority::kLow ? kLowPriorityFlag : 0) |
            (options.waits_for_durability ? kReplyWhenDurableFlag : 0) |
-           (submission.is_optimistic_read ? kReturnReadSetFlag : 0);
+           (submission.is_optimistic_read || options.returns_read_set ? kReturnReadSetFlag : 0);
   is_started_ = false;
   has_refreshed_catalog_ = false;
   has_requested_hints_ = false;

@@ -15,8 +15,10 @@ PreparedTransaction::PreparedTransaction(const Program& program)
 TransactionResult::TransactionResult(const TransactionResult& other)
     : summary_(other.summary_),
       storage_(other.encoded_results_.begin(), other.encoded_results_.end()) {
-  encoded_results_ = {storage_.data(), storage_.size()};
-  if (!storage_.empty()) {
+  storage_.insert(storage_.end(), other.read_set_.begin(), other.read_set_.end());
+  encoded_results_ = {storage_.data(), other.encoded_results_.size()};
+  read_set_ = {storage_.data() + encoded_results_.size(), other.read_set_.size()};
+  if (!encoded_results_.empty()) {
     summary_.status = results_.parse(encoded_results_);
   }
 }

@@ -107,7 +107,7 @@ class PlanRunner : PlanExecution {
     const bool has_several_keys = std::any_of(
         plan.key_values.begin(), plan.key_values.end(),
         [](const ColumnConstraint& constraint) { return constraint.values.size() > 1; });
-    if (!transaction.has_added_unique_entries(*plan.table) &&
+    if (!transaction.get_steps().has_added_unique_entries(*plan.table) &&
         !(plan.adds_unique_entries && has_several_keys)) {
       return add_step(plan.operation);
     }
@@ -123,7 +123,7 @@ class PlanRunner : PlanExecution {
     Step lookup(plan, finder.lookup, slots_);
     lookup.precedes_writes = true;
     lookup.needed.clear();
-    std::vector<PrimaryKey> keys = transaction.list_written_keys(
+    std::vector<PrimaryKey> keys = transaction.get_steps().list_written_keys(
         get_unique_value_footprints(plan, finder.unique_key_index, slots_));
     if (std::optional<PrimaryKey> key = read_primary_key({std::move(lookup)})) {
       keys.push_back(std::move(*key));

@@ -1,7 +1,5 @@
 #include "gateway/sql_transaction.h"
 
-#include <boost/unordered/unordered_flat_set.hpp>
-
 #include "tessdb/limits.h"
 
 namespace tessdb::gateway {
@@ -10,6 +8,8 @@ namespace {
 constexpr std::size_t kMaxTransactionBytes = 16 * kMiB;
 constexpr std::size_t kMaxCachedProgramSize = 16 * kKiB;
 constexpr std::size_t kMaxCachedProgramCount = 1024;
+// Up to this many observations cost less to repeat than the second round trip of a snapshot miss.
+constexpr std::size_t kMaxRepeatedObservationCount = 16;
 
 void record_result(Step& step, const OperationResult& result) {
   step.fingerprint = result.get_fingerprint().data;
@@ -33,22 +33,18 @@ void SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
   if (steps.empty()) {
     return;
   }
-  // A successful INSERT reveals nothing, so it need not be consistent with earlier results. This
-  // keeps a transaction of many inserts linear.
-  Coverage coverage = mode == Mode::kCommit ? Coverage::kAllSteps : Coverage::kDependencies;
+  bool has_observation = false;
   for (Step& step : steps) {
-    coverage = step.is_observation ? std::max(coverage, Coverage::kObservations) : coverage;
+    has_observation |= step.is_observation;
     byte_count_ += step.get_byte_count();
-    steps_.push_back(std::move(step));
+    steps_.add_step(std::move(step));
   }
   check_size(steps_.size(), byte_count_);
-  Selection selection = select_steps(coverage);
-  TransactionResult result = submit_steps(selection, mode);
-  if (result.get_failed_operation() && coverage == Coverage::kDependencies) {
-    selection = select_steps(Coverage::kObservations);
-    result = submit_steps(selection, mode);
-  }
-  check_result(selection, result);
+  const Evaluation evaluation = mode == Mode::kCommit
+                                    ? submit_steps(steps_.select_all_steps(), mode)
+                                    : evaluate_new_steps(has_observation);
+  check_result(evaluation);
+  const auto& [selection, result] = evaluation;
   for (std::size_t index = 0; index < selection.size(); ++index) {
     if (selection[index].is_new()) {
       if (mode == Mode::kDryRun) {
@@ -61,20 +57,19 @@ void SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
 }
 
 void SqlTransaction::commit() {
-  // The last statement of a read-only transaction has validated all of its results.
-  if (commit_epoch_ ||
-      (!id_ && std::none_of(steps_.begin(), steps_.end(), std::mem_fn(&Step::is_write)))) {
+  // All results of a read-only transaction held at its last validation.
+  if (commit_epoch_ || (!id_ && !steps_.has_write())) {
     return;
   }
-  const Selection selection = select_steps(Coverage::kAllSteps);
-  const TransactionResult result = submit_steps(selection, Mode::kCommit);
-  if (result.get_code() != ErrorCode::kResultsDiscarded) {
-    check_result(selection, result);
+  const Evaluation evaluation = submit_steps(steps_.select_all_steps(), Mode::kCommit);
+  if (evaluation.result.get_code() != ErrorCode::kResultsDiscarded) {
+    check_result(evaluation);
   }
 }
 
 void SqlTransaction::discard_steps() {
-  steps_.clear();
+  steps_ = {};
+  snapshot_ = {};
   byte_count_ = 0;
 }
 
@@ -86,23 +81,6 @@ TransactionId SqlTransaction::get_or_create_id() {
   return *id_;
 }
 
-bool SqlTransaction::has_added_unique_entries(const SqlTable& table) const {
-  return std::any_of(steps_.begin(), steps_.end(), [&](const Step& step) {
-    return step.adds_unique_entries && step.table->get_name() == table.get_name();
-  });
-}
-
-std::vector<PrimaryKey> SqlTransaction::list_written_keys(const Footprints& footprints) const {
-  std::vector<PrimaryKey> keys;
-  for (const Step& step : steps_) {
-    if (std::find_first_of(step.provided.begin(), step.provided.end(), footprints.begin(),
-                           footprints.end()) != step.provided.end()) {
-      keys.insert(keys.end(), step.written_keys.begin(), step.written_keys.end());
-    }
-  }
-  return keys;
-}
-
 void SqlTransaction::check_size(std::size_t step_count, std::size_t byte_count) {
   if (step_count > kMaxOperationCount || byte_count > kMaxTransactionBytes) {
     throw_if_error({ErrorCode::kLimitExceeded,
@@ -111,27 +89,23 @@ void SqlTransaction::check_size(std::size_t step_count, std::size_t byte_count) 
   }
 }
 
-SqlTransaction::Selection SqlTransaction::select_steps(Coverage coverage) {
-  Selection selection;
-  boost::unordered_flat_set<Footprint> needed;
-  const auto is_needed = [&](Footprint footprint) { return needed.contains(footprint); };
-  for (auto step = steps_.rbegin(); step != steps_.rend(); ++step) {
-    if (coverage == Coverage::kAllSteps) {
-      selection.push_back({&*step});
-      continue;
-    }
-    const bool is_required = step->fingerprint.empty() ||
-                             std::any_of(step->provided.begin(), step->provided.end(), is_needed);
-    if (is_required || (step->is_observation && coverage == Coverage::kObservations)) {
-      selection.push_back({&*step, !is_required && step->probe != nullptr});
-      needed.insert(step->needed.begin(), step->needed.end());
-    }
+SqlTransaction::Evaluation SqlTransaction::evaluate_new_steps(bool has_observation) {
+  if (has_observation && steps_.get_observation_count() <= kMaxRepeatedObservationCount) {
+    return submit_steps(steps_.select_observations(), Mode::kDryRun);
   }
-  std::reverse(selection.begin(), selection.end());
-  std::stable_partition(selection.begin(), selection.end(), [](const SelectedStep& selected) {
-    return selected.step->precedes_writes;
-  });
-  return selection;
+  Evaluation partial =
+      submit_steps(steps_.select_new_steps(), Mode::kDryRun, {.returns_read_set = has_observation});
+  const TransactionResult& result = partial.result;
+  // A successful INSERT reveals nothing, so it need not be consistent with earlier results.
+  if (result.is_ok() ? !has_observation || snapshot_.contains(result)
+                     : !result.get_failed_operation()) {
+    return partial;
+  }
+  Evaluation complete = submit_steps(steps_.select_observations(), Mode::kDryRun);
+  if (result.is_ok() && complete.result.is_ok()) {
+    snapshot_.advance_to(result);
+  }
+  return complete;
 }
 
 // The home's rows are never locked across the network, so a commit chooses the most contended key.
@@ -182,7 +156,8 @@ PreparedTransaction SqlTransaction::prepare_program(const Selection& selection,
   return prepared;
 }
 
-TransactionResult SqlTransaction::submit_steps(const Selection& selection, Mode mode) {
+SqlTransaction::Evaluation SqlTransaction::submit_steps(Selection selection, Mode mode,
+                                                        TransactionOptions options) {
   const PreparedTransaction program =
       selection.empty() ? PreparedTransaction()
                         : prepare_program(selection, choose_home(selection, mode));
@@ -198,8 +173,8 @@ TransactionResult SqlTransaction::submit_steps(const Selection& selection, Mode 
     has_write |= selected.step->is_write();
   }
   const bool is_commit = has_write && mode == Mode::kCommit;
-  TransactionOptions options{.waits_for_durability = is_commit && waits_for_durability_,
-                             .id = is_commit ? id_ : std::nullopt};
+  options.waits_for_durability = is_commit && waits_for_durability_;
+  options.id = is_commit ? id_ : std::nullopt;
   options.is_dry_run = has_write && !is_commit;
   while (true) {
     task_.check_interrupts();
@@ -218,16 +193,17 @@ TransactionResult SqlTransaction::submit_steps(const Selection& selection, Mode 
       commit_epoch_ = result.get_epoch();
     }
     if (result.get_code() != ErrorCode::kSchemaChanged) {
-      return result;
+      return {std::move(selection), std::move(result)};
     }
     cluster_.refresh_schema(task_);
     if (cluster_.schema.get_version() == options.schema_version) {
-      return result;
+      return {std::move(selection), std::move(result)};
     }
   }
 }
 
-void SqlTransaction::check_result(const Selection& selection, const TransactionResult& result) {
+void SqlTransaction::check_result(const Evaluation& evaluation) {
+  const auto& [selection, result] = evaluation;
   const std::uint32_t index = result.get_failed_operation().value_or(selection.size());
   // This step succeeded before, so only a concurrent transaction can have made it fail.
   if (index < selection.size() && !selection[index].is_new() &&

@@ -1,7 +1,8 @@
 #pragma once
 
 #include "gateway/cluster_context.h"
-#include "gateway/step.h"
+#include "gateway/step_list.h"
+#include "tessdb/read_snapshot.h"
 
 namespace tessdb::gateway {
 
@@ -9,7 +10,8 @@ namespace tessdb::gateway {
 // run, after the earlier writes on which it depends and atomically with a check that all earlier
 // results are unchanged. The commit runs all steps again and requires the same results. So a write
 // conflicts only if something that the client has seen changes: for an UPDATE without RETURNING,
-// that is just its row count.
+// that is just its row count. A long transaction skips that check for a statement whose rows have
+// not changed since the last one.
 //
 // Errors throw SqlError; the transaction must then be discarded.
 class SqlTransaction {
@@ -26,43 +28,34 @@ class SqlTransaction {
   // Forgets the steps, but keeps the ID and the start time.
   void discard_steps();
 
-  [[nodiscard]] bool is_empty() const { return steps_.empty(); }
+  [[nodiscard]] bool is_empty() const { return steps_.size() == 0; }
   [[nodiscard]] bool has_id() const { return id_.has_value(); }
   TransactionId get_or_create_id();
   [[nodiscard]] Timestamp get_start_time() const { return start_time_; }
   [[nodiscard]] std::optional<Epoch> get_commit_epoch() const { return commit_epoch_; }
   void set_waits_for_durability(bool is_enabled) { waits_for_durability_ = is_enabled; }
-
-  [[nodiscard]] bool has_added_unique_entries(const SqlTable& table) const;
-  // Returns the rows that got unique key entries from the steps that provide one of `footprints`.
-  [[nodiscard]] std::vector<PrimaryKey> list_written_keys(const Footprints& footprints) const;
+  [[nodiscard]] const StepList& get_steps() const { return steps_; }
 
   // Throws 54000 if these counts exceed the limits of a transaction.
   static void check_size(std::size_t step_count, std::size_t byte_count);
 
  private:
-  struct SelectedStep {
-    Step* step;
-    bool uses_probe = false;
-
-    [[nodiscard]] bool is_new() const { return step->fingerprint.empty(); }
-    [[nodiscard]] const OperationTemplate& get_template() const {
-      return uses_probe ? *step->probe : *step->operation;
-    }
+  struct Evaluation {
+    Selection selection;
+    TransactionResult result;
   };
-  using Selection = std::vector<SelectedStep>;
-  enum class Coverage : std::uint8_t { kDependencies, kObservations, kAllSteps };
 
-  Selection select_steps(Coverage coverage);
+  Evaluation evaluate_new_steps(bool has_observation);
   std::uint32_t choose_home(const Selection& selection, Mode mode);
   PreparedTransaction prepare_program(const Selection& selection, std::uint32_t home);
-  TransactionResult submit_steps(const Selection& selection, Mode mode);
-  static void check_result(const Selection& selection, const TransactionResult& result);
+  Evaluation submit_steps(Selection selection, Mode mode, TransactionOptions options = {});
+  static void check_result(const Evaluation& evaluation);
 
   ClusterContext& cluster_;
   SessionTask& task_;
   Timestamp start_time_;
-  std::vector<Step> steps_;
+  StepList steps_;
+  ReadSnapshot snapshot_;  // A state in which all observations hold.
   std::size_t byte_count_ = 0;
   std::optional<TransactionId> id_;
   std::optional<Epoch> commit_epoch_;

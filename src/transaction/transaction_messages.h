@@ -6,6 +6,7 @@
 #include "partition/partition_state.h"
 #include "protocol/actor.h"
 #include "protocol/client_messages.h"
+#include "protocol/encoded_sequence.h"
 
 namespace tessdb {
 
@@ -115,19 +116,5 @@ struct ReplicaDigestReply {
   Lsn lsn = 0;
   StateDigest digest;
 };
-
-// Calls `visit` with each T of `encoded`, a sequence without a count. Returns false if it stops at
-// a malformed element.
-template <typename T, typename Visitor>
-bool visit_encoded(ByteView encoded, Visitor&& visit) {
-  for (Decoder decoder(encoded); !decoder.get_remainder().empty();) {
-    const T element = decoder.read<T>();
-    if (!decoder.is_ok()) {
-      return false;
-    }
-    visit(element);
-  }
-  return true;
-}
 
 }  // namespace tessdb

@@ -15,6 +15,7 @@ bool is_lock_blocked(const PrepareTable& prepares, Lock lock, const AttemptId& a
 }
 
 void WorkEvaluator::evaluate(const PartitionState& state, const LocalWork& work) {
+  partition_version_ = make_row_version(state.get_last_position());
   if (!work.index_changes.empty()) {
     record_status(executor_.execute_index_changes(state.get_store(), work.index_changes,
                                                   get_memory_limit(state)));
@@ -88,7 +89,7 @@ std::uint64_t WorkEvaluator::compute_fingerprint(Term term) const {
 void WorkEvaluator::write_read_set(PartitionId partition, Buffer& output) const {
   for (RowRead read : get_output().reads) {
     read.reads_version = true;  // Validation compares versions, so any pending write conflicts.
-    encode(output, ReadSetEntry{partition, read});
+    encode(output, ReadSetEntry{partition, partition_version_, read});
   }
 }
 

@@ -4,16 +4,10 @@
 #include <span>
 
 #include "storage/executor.h"
+#include "storage/read_set.h"
 #include "transaction/transaction_messages.h"
 
 namespace tessdb {
-
-// An element of ExecuteRequest::read_set. It names the partition because each one has its own
-// versions for the rows of a reference table.
-struct ReadSetEntry {
-  PartitionId partition;
-  RowRead read;
-};
 
 // The part of a transaction that one partition evaluates.
 struct LocalWork {
@@ -94,6 +88,7 @@ class WorkEvaluator {
   std::uint64_t memory_limit_;
   Executor executor_;
   Failure failure_;
+  RowVersion partition_version_ = 0;  // At the last evaluation.
 };
 
 }  // namespace tessdb

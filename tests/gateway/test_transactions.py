@@ -50,6 +50,41 @@ def test_reads_never_show_half_of_a_commit(connection, connect):
         connection.execute(READ_BALANCE, [2])
 
 
+def insert_accounts(connection, ids):
+    rows = ", ".join(f"({id}, '+{id}', 1)" for id in ids)
+    connection.execute(f"INSERT INTO account VALUES {rows}")
+
+
+@pytest.mark.parametrize("concurrent_write, observation", [
+    (ADD_CREDIT % (5, 2), READ_BALANCE % 2),
+    ("DELETE FROM account WHERE id = 2", READ_BALANCE % 2),
+    ("INSERT INTO account VALUES (3)", ADD_CREDIT % (1, 3)),
+    ("UPDATE account SET phone = '+3' WHERE id = 2", "SELECT 1 FROM account WHERE phone = '+2'"),
+])
+def test_long_transaction_never_shows_half_of_a_commit(connection, connect, concurrent_write,
+                                                       observation):
+    insert_accounts(connection, range(10, 60))
+    connection.execute("BEGIN")
+    for id in [1, *range(10, 60)]:
+        connection.execute(READ_BALANCE, [id])
+    connect().execute(f"{ADD_CREDIT % (-5, 1)}; {concurrent_write}")
+    with pytest.raises(errors.SerializationFailure):
+        connection.execute(observation)
+
+
+def test_long_transaction_validates_only_at_a_changed_row_and_at_the_commit(connection, connect):
+    insert_accounts(connection, range(10, 110))
+    connection.execute("BEGIN")
+    for id in [1, *range(10, 60)]:
+        connection.execute(READ_BALANCE, [id])
+    connect().execute(ADD_CREDIT, [-5, 1])
+    for id in range(60, 110):
+        assert query_value(connection, f"{ADD_CREDIT} RETURNING balance", 1, id) == 2
+    with pytest.raises(errors.SerializationFailure):
+        connection.execute("COMMIT")
+    assert query_value(connection, READ_BALANCE, 60) == 1
+
+
 def test_failure_in_the_gateway_aborts_earlier_writes(connection):
     with pytest.raises(errors.DivisionByZero):
         connection.execute(f"{ADD_CREDIT % (1, 1)}; SELECT 1 / count(*) FROM account WHERE id = 3")
