@@ -43,7 +43,7 @@ def summarize_reaction(fault_time: float, suspicions: list[LogEvent],
                        view_changes: list[LogEvent]) -> Figures:
     """Count a trial's view changes, and time the first suspicion and view after `fault_time`."""
     causes = " ".join(event.text for event in view_changes)
-    figures: Figures = {"view_change_count": len(view_changes),
+    figures: Figures = {"view_change_count": len(view_changes) - causes.count("provisional"),
                         "suspension_count": causes.count("suspended node"),
                         "node_failure_count": causes.count("failed node")}
     for name, events in (("time_to_suspect_ms", suspicions), ("time_to_view_ms", view_changes)):

@@ -26,8 +26,8 @@ def read_suspicions(cluster: Cluster) -> list[LogEvent]:
 
 
 def read_view_changes(cluster: Cluster) -> list[LogEvent]:
-    """Return each view with its cause and the time at which the first process installed it."""
+    """Return each provisional or chosen view, at the time of its first installation."""
     first_events: dict[str, LogEvent] = {}
-    for event in _read_events(cluster, r"view \d+: .*(?= \[)"):
+    for event in _read_events(cluster, r"provisional view \d+|view \d+: .*(?= \[)"):
         first_events.setdefault(event.text, event)
     return list(first_events.values())

@@ -26,6 +26,8 @@ class HeartbeatExchange {
 
   // Returns true if this node probes every process and may therefore propose views.
   [[nodiscard]] bool is_supervising(TimePoint now) const;
+  // Returns true if the evidence of a quorum is older than it is without a fault.
+  [[nodiscard]] bool is_quorum_evidence_stale(TimePoint now) const;
   // Returns the time at which the evidence of a connected quorum expires.
   [[nodiscard]] TimePoint get_quorum_deadline() const {
     return quorum_time_ + settings_.quorum_timeout;
@@ -41,7 +43,6 @@ class HeartbeatExchange {
 
   void handle_reply(Member sender, Heartbeat& reply, TimePoint now);
   void handle_probe(Member sender, Heartbeat& probe, TimePoint now);
-  [[nodiscard]] bool is_quorum_evidence_stale(TimePoint now) const;
   [[nodiscard]] bool is_leader_working(TimePoint now) const;
   [[nodiscard]] bool needs_fallback_supervisor(TimePoint now) const;
   [[nodiscard]] bool has_fallback_turn() const;

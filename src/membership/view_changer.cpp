@@ -61,6 +61,11 @@ std::optional<Proposal> ViewChanger::poll(TimePoint now) {
   }
   reaches_quorum_ = false;
   outage_start_ = attempts_.needed_since = kNever;
+  // This node's turn to supervise may start just before the outage ends.
+  if (heartbeats_.is_quorum_evidence_stale(now) &&
+      std::ranges::count(peers_.list_suspicions(), Fault::kUnreachable, &Suspicion::fault) > 0) {
+    settled_at_ = now + settings_.control_timeout + 2 * settings_.control_heartbeat_interval;
+  }
   return std::nullopt;
 }
 

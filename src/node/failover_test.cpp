@@ -242,6 +242,19 @@ TEST_P(FailoverTest, SplitBetweenGroupsRefusesAlthoughTheArbitratorReachesBothSi
   EXPECT_TRUE(cluster.wait_until_serving({1, 2, 3, 4}, 1s));
 }
 
+// The other nodes take turns to supervise, so some start just before the heal.
+TEST_P(FailoverTest, HealOfASplitBetweenManyGroupsRemovesNoNode) {
+  TestCluster cluster(8, 2, GetParam());
+  cluster.form_cluster();
+  for (Duration duration = 1200ms; duration < 2200ms; duration += 100ms) {
+    cluster.partition_nodes({1, 2, 3, 4, 5, 6, 7, 8}, {9, 10, 11, 12, 13, 14, 15, 16});
+    cluster.run_for(duration);
+    cluster.get_network().heal_partitions();
+    cluster.run_for(3s - duration);
+  }
+  EXPECT_EQ(cluster.get_counter("view_changes_total"), 0);
+}
+
 TEST_P(FailoverTest, BrokenLinkBetweenAnyTwoNodesRemovesOneOfThem) {
   for (const auto& [sender, receiver] : std::vector<std::pair<std::uint16_t, std::uint16_t>>{
            {1, 2}, {3, 4}, {1, 5}, {6, 2}, {4, 6}}) {
