@@ -18,6 +18,8 @@
 
 namespace tessdb {
 
+class PreparedProgram;
+
 // A Program in its wire format. Immutable, thread-safe and cheap to copy. It works with any client
 // and across schema changes, because names are resolved when it is executed.
 class PreparedTransaction {
@@ -27,12 +29,15 @@ class PreparedTransaction {
   // Implicit, so that a Program that runs once can be passed directly.
   PreparedTransaction(const Program& program);
 
-  [[nodiscard]] std::string_view get_encoding() const { return *encoding_; }
+  [[nodiscard]] std::string_view get_encoding() const { return encoding_; }
   [[nodiscard]] std::uint64_t get_hash() const { return hash_; }
   [[nodiscard]] std::size_t get_operation_count() const { return operation_count_; }
 
  private:
-  std::shared_ptr<const std::string> encoding_;
+  friend class OptimisticStatement;
+
+  std::shared_ptr<const PreparedProgram> program_;
+  std::string_view encoding_;  // Of `program_`.
   std::uint64_t hash_;
   std::size_t operation_count_;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/prepared_program.h"
 #include "common/errors.h"
 #include "storage/expression_rewriting.h"
 
@@ -12,7 +13,7 @@ namespace {
 ValueView get_constant(const Expression& expression, const OptimisticStatement& statement) {
   const std::vector<ExpressionNode>& nodes = expression.get_nodes();
   if (nodes.size() == 1 && nodes[0].opcode == Opcode::kParameter) {
-    return statement.parameters[nodes[0].index];
+    return statement.get_parameters()[nodes[0].index];
   }
   return nodes.size() == 1 && nodes[0].opcode == Opcode::kLiteral ? nodes[0].value.get_view()
                                                                   : ValueView();
@@ -49,7 +50,7 @@ bool can_overlap(const RowRange& left, const RowRange& right) {
 
 void add_read_ranges(const OptimisticStatement& statement, const Catalog& catalog,
                      std::vector<RowRange>& ranges) {
-  for (const Operation& operation : statement.program.operations) {
+  for (const Operation& operation : statement.get_program().operations) {
     ranges.push_back(get_row_range(operation, statement));
     if (operation.kind == OperationKind::kRead || operation.kind == OperationKind::kErase) {
       continue;
@@ -63,7 +64,7 @@ void add_read_ranges(const OptimisticStatement& statement, const Catalog& catalo
 }
 
 bool can_write_any(const OptimisticStatement& statement, const std::vector<RowRange>& ranges) {
-  return std::ranges::any_of(statement.program.operations, [&](const Operation& operation) {
+  return std::ranges::any_of(statement.get_program().operations, [&](const Operation& operation) {
     return operation.kind != OperationKind::kRead &&
            std::ranges::any_of(ranges,
                                std::bind_front(can_overlap, get_row_range(operation, statement)));
@@ -74,45 +75,56 @@ bool can_write_any(const OptimisticStatement& statement, const std::vector<RowRa
 
 Result<OptimisticStatement> OptimisticStatement::create(const PreparedTransaction& transaction,
                                                         Parameters parameters) {
-  std::optional<Program> program = decode<Program>(transaction.get_encoding());
-  if (!program) {
+  const std::optional<PreparedProgram::Decoded>& decoded = transaction.program_->get_decoded();
+  if (!decoded) {
     return Status(ErrorCode::kInvalidArgument, "the program is malformed or exceeds a limit");
   }
-  std::size_t expected_count = 0;
-  for (Operation& operation : program->operations) {
-    rewrite_nodes(operation, [&](const ExpressionNode& node) {
-      if (node.opcode == Opcode::kParameter) {
-        expected_count = std::max(expected_count, std::size_t{node.index} + 1);
-      }
-    });
-  }
-  if (parameters.size() != expected_count) {
+  if (parameters.size() != decoded->parameter_count) {
     return make_error(ErrorCode::kInvalidArgument, "the parameter count is {}; expected {}",
-                      parameters.size(), expected_count);
+                      parameters.size(), decoded->parameter_count);
   }
-  OptimisticStatement statement{std::move(*program), {}};
+  OptimisticStatement statement;
+  statement.source_ = transaction;
+  statement.parameters_.reserve(parameters.size());
   for (std::size_t index = 0; index < parameters.size(); ++index) {
-    statement.parameters.emplace_back(parameters[index]);
+    statement.parameters_.emplace_back(parameters[index]);
   }
   return statement;
 }
 
+const Program& OptimisticStatement::get_program() const {
+  return source_ ? source_->program_->get_decoded()->program : program_;
+}
+
+Program& OptimisticStatement::edit_program() {
+  if (source_) {
+    program_ = get_program();
+    source_.reset();
+  }
+  return program_;
+}
+
 bool OptimisticStatement::has_write() const {
-  return std::ranges::any_of(program.operations, [](const Operation& operation) {
+  return std::ranges::any_of(get_program().operations, [](const Operation& operation) {
     return operation.kind != OperationKind::kRead;
   });
 }
 
 bool OptimisticStatement::has_only_known_tables(const Catalog& catalog) const {
-  return std::ranges::all_of(program.operations, [&](const Operation& operation) {
+  return std::ranges::all_of(get_program().operations, [&](const Operation& operation) {
     return catalog.get_tables().contains(operation.table);
   });
 }
 
 void OptimisticStatement::append(const OptimisticStatement& other) {
+  if (get_program().operations.empty()) {
+    *this = other;
+    return;
+  }
+  Program& program = edit_program();
   const std::uint32_t operation_offset = program.operations.size();
-  const std::uint32_t parameter_offset = parameters.size();
-  for (const Operation& operation : other.program.operations) {
+  const std::uint32_t parameter_offset = parameters_.size();
+  for (const Operation& operation : other.get_program().operations) {
     rewrite_nodes(program.operations.emplace_back(operation), [&](ExpressionNode& node) {
       if (node.opcode == Opcode::kParameter) {
         node.index += parameter_offset;
@@ -121,25 +133,28 @@ void OptimisticStatement::append(const OptimisticStatement& other) {
       }
     });
   }
-  if (!program.home_operation && other.program.home_operation) {
-    program.home_operation = operation_offset + *other.program.home_operation;
+  if (!program.home_operation && other.get_program().home_operation) {
+    program.home_operation = operation_offset + *other.get_program().home_operation;
   }
-  parameters.insert(parameters.end(), other.parameters.begin(), other.parameters.end());
+  parameters_.insert(parameters_.end(), other.parameters_.begin(), other.parameters_.end());
 }
 
 void OptimisticStatement::replace_parameters_with_literals() {
-  for (Operation& operation : program.operations) {
+  for (Operation& operation : edit_program().operations) {
     rewrite_nodes(operation, [this](ExpressionNode& node) {
       if (node.opcode == Opcode::kParameter) {
-        node = {Opcode::kLiteral, 0, parameters[node.index]};
+        node = {Opcode::kLiteral, 0, parameters_[node.index]};
       }
     });
   }
-  parameters.clear();
+  parameters_.clear();
 }
 
 OptimisticStatement combine_dependencies(std::span<const OptimisticStatement> buffered,
                                          const OptimisticStatement& next, const Catalog& catalog) {
+  if (buffered.empty()) {
+    return {};
+  }
   std::vector<RowRange> read_ranges;
   add_read_ranges(next, catalog, read_ranges);
   std::vector<const OptimisticStatement*> dependencies;

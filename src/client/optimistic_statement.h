@@ -2,6 +2,7 @@
 
 // The statements of an optimistic transaction, and their combination into one program.
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -10,11 +11,21 @@
 
 namespace tessdb {
 
-// A program with its own copy of the parameters.
-struct OptimisticStatement {
+// A program with its own copy of the parameters. It shares the program of a PreparedTransaction
+// until it is edited, so a statement that runs alone is neither copied nor encoded again.
+class OptimisticStatement {
+ public:
   // Fails unless the program uses exactly as many parameters as are given.
   static Result<OptimisticStatement> create(const PreparedTransaction& transaction,
                                             Parameters parameters);
+
+  [[nodiscard]] const Program& get_program() const;
+  // Invalidates the result of get_program.
+  Program& edit_program();
+  [[nodiscard]] const std::vector<Value>& get_parameters() const { return parameters_; }
+  [[nodiscard]] PreparedTransaction prepare_transaction() const {
+    return source_ ? *source_ : program_;
+  }
 
   [[nodiscard]] bool has_write() const;
   [[nodiscard]] bool has_only_known_tables(const Catalog& catalog) const;
@@ -22,8 +33,10 @@ struct OptimisticStatement {
   void append(const OptimisticStatement& other);
   void replace_parameters_with_literals();
 
-  Program program;
-  std::vector<Value> parameters;
+ private:
+  std::optional<PreparedTransaction> source_;  // If set, `program_` is unused.
+  Program program_;
+  std::vector<Value> parameters_;
 };
 
 // Returns the concatenation of those `buffered` statements that can affect the result of `next`.

@@ -28,7 +28,7 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
     }
     OptimisticStatement combined = combine_dependencies(
         std::span(statements).first(statements.size() - 1), statements.back(), catalog_);
-    const std::uint32_t first_operation = combined.program.operations.size();
+    const std::uint32_t first_operation = combined.get_program().operations.size();
     combined.append(statements.back());
     evaluate(combined, [this, first_operation](const TransactionResult& result) {
       finish_evaluation(result.copy_from_operation(first_operation));
@@ -46,8 +46,9 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
     for (const OptimisticStatement& statement : statements) {
       combined.append(statement);
     }
-    client_->submit({combined.program, combined.parameters, options_, read_set_},
-                    std::move(callback_));
+    client_->submit(
+        {combined.prepare_transaction(), combined.get_parameters(), options_, read_set_},
+        std::move(callback_));
   }
 
   std::vector<OptimisticStatement> statements;  // The buffered ones, then the one being evaluated.
@@ -79,16 +80,17 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
 
   // Runs `statement` without writing, and adds its reads to the transaction.
   void evaluate(const OptimisticStatement& statement, TransactionCallback handle_result) {
-    client_->submit({statement.program, statement.parameters, options_, read_set_, true},
-                    [self = shared_from_this(),
-                     handle_result = std::move(handle_result)](const TransactionResult& result) {
-                      self->read_set_ += result.read_set_;
-                      self->read_epoch_ = std::max(self->read_epoch_, result.get_epoch());
-                      if (result.get_code() == ErrorCode::kConflict) {
-                        self->error = result.get_status();
-                      }
-                      handle_result(result);
-                    });
+    client_->submit(
+        {statement.prepare_transaction(), statement.get_parameters(), options_, read_set_, true},
+        [self = shared_from_this(),
+         handle_result = std::move(handle_result)](const TransactionResult& result) {
+          self->read_set_ += result.read_set_;
+          self->read_epoch_ = std::max(self->read_epoch_, result.get_epoch());
+          if (result.get_code() == ErrorCode::kConflict) {
+            self->error = result.get_status();
+          }
+          handle_result(result);
+        });
   }
 
   void finish_evaluation(const TransactionResult& result) {

@@ -1,6 +1,6 @@
 #include "tessdb/transaction.h"
 
-#include "storage/codecs.h"
+#include "client/prepared_program.h"
 #include "tessdb/scan.h"
 
 namespace tessdb {
@@ -8,8 +8,9 @@ namespace tessdb {
 PreparedTransaction::PreparedTransaction() : PreparedTransaction(Program()) {}
 
 PreparedTransaction::PreparedTransaction(const Program& program)
-    : encoding_(std::make_shared<const std::string>(encode_to_string(program))),
-      hash_(std::hash<std::string>()(*encoding_)),
+    : program_(std::make_shared<const PreparedProgram>(program)),
+      encoding_(program_->get_encoding()),
+      hash_(std::hash<std::string_view>()(encoding_)),
       operation_count_(program.operations.size()) {}
 
 TransactionResult::TransactionResult(const TransactionResult& other)

@@ -7,7 +7,8 @@ namespace tessdb {
 std::optional<UniqueKeyProbe> UniqueKeyProbe::find_next(std::span<OptimisticStatement> statements,
                                                         const Catalog& catalog) {
   for (std::size_t index = 1; index < statements.size(); ++index) {
-    for (Operation& operation : statements[index].program.operations) {
+    const std::vector<Operation>& operations = statements[index].get_program().operations;
+    for (const Operation& operation : operations) {
       if (operation.key.kind != KeyKind::kUnique ||
           !catalog.get_tables().contains(operation.table)) {
         continue;
@@ -18,9 +19,10 @@ std::optional<UniqueKeyProbe> UniqueKeyProbe::find_next(std::span<OptimisticStat
       if (key == table.unique_keys.end()) {
         continue;
       }
-      const UniqueKeyProbe probe(statements.first(index + 1), operation, catalog, table, *key);
+      const UniqueKeyProbe probe(statements.first(index + 1), &operation - operations.data(),
+                                 catalog, table, *key);
       for (const OptimisticStatement& earlier : probe.get_earlier_statements()) {
-        if (std::ranges::any_of(earlier.program.operations,
+        if (std::ranges::any_of(earlier.get_program().operations,
                                 std::bind_front(&UniqueKeyProbe::can_change_key, &probe))) {
           // The probe copies the key, and replacing the key could leave a parameter unused.
           statements[index].replace_parameters_with_literals();
@@ -30,6 +32,10 @@ std::optional<UniqueKeyProbe> UniqueKeyProbe::find_next(std::span<OptimisticStat
     }
   }
   return std::nullopt;
+}
+
+KeySelector& UniqueKeyProbe::get_key_selector() const {
+  return statements_.back().edit_program().operations[operation_index_].key;
 }
 
 bool UniqueKeyProbe::is_table_write(const Operation& operation) const {
@@ -44,20 +50,21 @@ bool UniqueKeyProbe::can_change_key(const Operation& operation) const {
 }
 
 OptimisticStatement UniqueKeyProbe::build_statement() const {
-  const std::vector<Expression>& key_values = operation_->key.values;
+  const std::vector<Expression>& key_values = get_key_selector().values;
   Expression has_key = true;
   for (std::size_t index = 0; index < std::min(key_values.size(), key_->columns.size()); ++index) {
     has_key = has_key && new_column(key_->columns[index]) == key_values[index];
   }
   OptimisticStatement probe;
-  probe.program.read(table_->name, by_unique_key(key_->name, key_values))
+  Program& program = probe.edit_program();
+  program.read(table_->name, by_unique_key(key_->name, key_values))
       .returning_columns(table_->primary_key)
       .returning({true});
   probe.append(combine_dependencies(get_earlier_statements(), probe, *catalog_));
-  for (std::uint32_t index = 1; index < probe.program.operations.size(); ++index) {
-    if (Operation& operation = probe.program.operations[index]; is_table_write(operation)) {
+  for (std::uint32_t index = 1; index < program.operations.size(); ++index) {
+    if (Operation& operation = program.operations[index]; is_table_write(operation)) {
       operation.expected_result = {};
-      OperationBuilder(probe.program, index)
+      OperationBuilder(program, index)
           .returning_columns(table_->primary_key)
           .returning({operation.kind == OperationKind::kErase ? Expression(false) : has_key});
     }
@@ -66,7 +73,7 @@ OptimisticStatement UniqueKeyProbe::build_statement() const {
 }
 
 Status UniqueKeyProbe::apply_result(const TransactionResult& result) const {
-  const std::vector<Operation> operations = build_statement().program.operations;
+  const std::vector<Operation> operations = build_statement().get_program().operations;
   const std::size_t key_length = table_->primary_key.size();
   const ResultRow no_row(key_length);  // A key of nulls selects no row.
   ResultRow owner = no_row;
@@ -86,7 +93,7 @@ Status UniqueKeyProbe::apply_result(const TransactionResult& result) const {
       }
     }
   }
-  operation_->key = std::vector<Expression>(owner.begin(), owner.end());
+  get_key_selector() = std::vector<Expression>(owner.begin(), owner.end());
   return {};
 }
 

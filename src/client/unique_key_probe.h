@@ -23,22 +23,23 @@ class UniqueKeyProbe {
   Status apply_result(const TransactionResult& result) const;
 
  private:
-  UniqueKeyProbe(std::span<OptimisticStatement> statements, Operation& operation,
+  UniqueKeyProbe(std::span<OptimisticStatement> statements, std::size_t operation_index,
                  const Catalog& catalog, const TableSchema& table, const UniqueKeySchema& key)
       : statements_(statements),
-        operation_(&operation),
+        operation_index_(operation_index),
         catalog_(&catalog),
         table_(&table),
         key_(&key) {}
 
+  [[nodiscard]] KeySelector& get_key_selector() const;
   [[nodiscard]] bool is_table_write(const Operation& operation) const;
   [[nodiscard]] bool can_change_key(const Operation& operation) const;
   [[nodiscard]] std::span<const OptimisticStatement> get_earlier_statements() const {
     return statements_.first(statements_.size() - 1);
   }
 
-  std::span<OptimisticStatement> statements_;  // Ends with the statement of `operation_`.
-  Operation* operation_;
+  std::span<OptimisticStatement> statements_;  // Ends with the statement of the lookup.
+  std::size_t operation_index_;
   const Catalog* catalog_;
   const TableSchema* table_;
   const UniqueKeySchema* key_;
