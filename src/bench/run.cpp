@@ -7,9 +7,11 @@ namespace {
 
 constexpr double kRatePerThread = 125'000;
 
+// Many clients cannot batch, so each transaction costs several system calls.
+bool has_many_clients(const RunOptions& options) { return options.client_count > 16; }
+
 std::size_t choose_thread_count(const RunOptions& options) {
-  // Many clients cannot batch, so each transaction costs several system calls.
-  const double rate_per_thread = options.client_count > 16 ? kRatePerThread / 8 : kRatePerThread;
+  const double rate_per_thread = has_many_clients(options) ? kRatePerThread / 8 : kRatePerThread;
   const std::size_t cpu_count = list_allowed_cpus().size();
   // A local cluster leaves a quarter of the cores. A quarter of those stays idle, so that other
   // programs do not preempt a pinned thread.
@@ -45,6 +47,12 @@ Status check_answers(const Json& fields) {
 Result<Report> run_workload(const std::string& config_path, RunOptions options) {
   if (options.load.thread_count == 0) {
     options.load.thread_count = choose_thread_count(options);
+  }
+  if (has_many_clients(options)) {
+    // A large batch would evict its clients and sockets from the processor's cache before the
+    // replies are read.
+    options.load.max_batch_size = 4;
+    options.load.batch_interval = options.load.batch_interval.value_or(0s);
   }
   options.client_count = std::max(options.client_count, options.load.thread_count);
   TESSDB_ASSIGN_OR_RETURN(kind, find_dataset_kind(options.workload));

@@ -18,8 +18,6 @@ using Clock = std::chrono::steady_clock;
 
 // Bounds a thread's memory under overload.
 constexpr std::size_t kMaxPendingCount = 1 << 18;
-// Makes a thread that is behind its schedule still read replies.
-constexpr std::size_t kMaxBatchSize = 1024;
 constexpr std::uint64_t kSendDelaySampleInterval = 16;  // In arrivals.
 constexpr Duration kMaxPollDuration = 10ms;
 // Time beyond the timeout for which a thread waits for a driver's last transactions.
@@ -79,7 +77,8 @@ class ArrivalLoop {
 
   void start_batch(TimePoint now) {
     const TimePoint due_time = std::min(now, end_time_);
-    for (std::size_t batch_size = 0; arrival_time_ <= due_time && batch_size < kMaxBatchSize;
+    for (std::size_t batch_size = 0;
+         arrival_time_ <= due_time && batch_size < options_.max_batch_size;
          arrival_time_ += draw_gap()) {
       const Duration age = now - arrival_time_;
       // The second half of the timeout is left to the database.

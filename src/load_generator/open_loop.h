@@ -22,6 +22,8 @@ struct LoadOptions {
   Duration timeout = 5s;  // Counts from the scheduled send time.
   // Each thread sends the arrivals of this interval together. The delay is part of the latency.
   std::optional<Duration> batch_interval{};
+  // Makes a thread that is behind its schedule still read replies.
+  std::size_t max_batch_size = 1024;
   std::size_t thread_count = 0;
   std::uint64_t seed = generate_unique_number() >> 10;  // Exact as a JSON number.
   Duration report_interval = 100ms;
