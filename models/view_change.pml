@@ -1,10 +1,10 @@
 /* One view change: single-decree Paxos with the group quorum rule, an arbitrator and restarted
  * voters. The property is agreement: no two different successors are chosen.
  *
- * The voters are the arbitrator (bit 0) and two groups of two nodes (bits 1-2 and 3-4). A request
- * and its reply are one step. A proposer contacts any voters in any order and may stop at any time,
- * which covers every partition, loss and delay. One voter may restart with a rolled-back disk, and
- * one with an empty disk.
+ * A request and its reply are one step. A proposer contacts any voters in any order and may stop at
+ * any time, which covers every partition, loss and delay. One voter may restart with a rolled-back
+ * disk, one with an empty disk, and any number without their promises to ordinary ballots.
+ * view_provisional.pml covers acceptances that are not synced.
  *
  * Each variant removes one rule and must violate the property.
  * variant NO_TIE_BREAKER: a member of every group is a quorum.
@@ -13,46 +13,20 @@
  * variant NO_ADOPTION: a proposer ignores the proposals that voters have accepted.
  * variant EMPTY_VOTER_VOTES: a voter without its voter state takes part in a recovery round.
  * variant NO_ROLLBACK_TOLERANCE: an unverified voter counts like a verified one.
+ * variant LOW_RECOVERY_BALLOT: an ordinary ballot may outrank a recovery ballot.
  */
 
-#define VOTER_COUNT 5
+#include "quorums.inc"
+
 #define BALLOT_COUNT 2
-#define ARBITRATOR 1
-#define GROUP_0 6
-#define GROUP_1 24
-#define ALL_VOTERS 31
 
-#define bit_of(voter) (1 << (voter))
-#define contains_all(set, subset) (((set) & (subset)) == (subset))
-
-#ifdef NO_GROUP_COVERAGE
-#define covers_groups(set) true
-#else
-#define covers_groups(set) (((set) & GROUP_0) && ((set) & GROUP_1))
-#endif
-
-#ifdef NO_TIE_BREAKER
-#define breaks_tie(set) true
-#else
-#define breaks_tie(set) \
-  (((set) & ARBITRATOR) || contains_all(set, GROUP_0) || contains_all(set, GROUP_1))
-#endif
-
-#define is_quorum(set) (covers_groups(set) && breaks_tie(set))
-
-/* The responders intersect every quorum even without `voter`, if that voter is unverified. */
-#ifdef NO_ROLLBACK_TOLERANCE
-#define tolerates_rollback(voter) true
-#else
-#define tolerates_rollback(voter) \
-  (!(unverified_responders & bit_of(voter)) || \
-   !is_quorum((ALL_VOTERS & ~responders) | bit_of(voter)))
-#endif
+#define is_recovery(ballot) ((recovery_ballots & bit_of(ballot)) != 0)
 
 #define has_enough_responders \
-  (is_quorum(responders) && tolerates_rollback(0) && tolerates_rollback(1) && \
-   tolerates_rollback(2) && tolerates_rollback(3) && tolerates_rollback(4))
+  (is_recovery(ballot) -> is_recovery_quorum(responders, unverified_responders) \
+                        : is_quorum(responders))
 
+byte recovery_ballots;
 byte promised[VOTER_COUNT];
 byte accepted_ballot[VOTER_COUNT];
 byte view_of_ballot[BALLOT_COUNT + 1];
@@ -80,8 +54,12 @@ inline request_vote() {
     :: view_of_ballot[ballot] != 0 -> accepted_ballot[voter] = ballot
     :: else -> prior = (accepted_ballot[voter] > prior -> accepted_ballot[voter] : prior)
     fi;
-    responders = responders | bit_of(voter);
-    unverified_responders = unverified_responders | (unverified_voters & bit_of(voter))
+    if
+    :: is_recovery(ballot) ->
+      responders = responders | bit_of(voter);
+      unverified_responders = unverified_responders | (unverified_voters & bit_of(voter))
+    :: else -> responders = responders | (bit_of(voter) & ~unverified_voters)
+    fi
   :: else
   fi;
 #ifdef ARBITRATOR_GRANTS_TWICE
@@ -92,8 +70,7 @@ inline request_vote() {
 }
 
 /* The proposer of ballot b prefers its own view b. */
-active [BALLOT_COUNT] proctype run_proposer() {
-  byte ballot = _pid + 1;
+proctype run_proposer(byte ballot) {
   byte voter, prior, responders, unverified_responders;
   do
   :: atomic { request_vote() }
@@ -128,6 +105,7 @@ active proctype restart_with_old_disk() {
     accepted_ballot[voter] =
       (old_acceptance <= old_promise && view_of_ballot[old_acceptance] != 0 -> old_acceptance : 0);
     unverified_voters = unverified_voters | bit_of(voter);
+    voter = 0;
     old_promise = 0;
     old_acceptance = 0
   }
@@ -140,9 +118,43 @@ active proctype restart_with_empty_disk() {
     promised[voter] = 0;
     accepted_ballot[voter] = 0;
 #ifdef EMPTY_VOTER_VOTES
-    unverified_voters = unverified_voters | bit_of(voter)
+    unverified_voters = unverified_voters | bit_of(voter);
 #else
-    abstaining_voters = bit_of(voter)
+    abstaining_voters = bit_of(voter);
+    unverified_voters = unverified_voters & ~bit_of(voter);
 #endif
+    voter = 0
+  }
+}
+
+/* A restart that loses nothing only weakens the voter's votes, so it needs no step. */
+active proctype restart_without_promise() {
+  byte voter;
+  do
+  :: atomic {
+      select_voter();
+      if
+      :: promised[voter] > accepted_ballot[voter] && !is_recovery(promised[voter]) ->
+        promised[voter] = accepted_ballot[voter];
+        unverified_voters = unverified_voters | bit_of(voter)
+      :: else
+      fi;
+      voter = 0
+    }
+  od
+}
+
+init {
+  atomic {
+    if
+    :: recovery_ballots = 0
+    :: recovery_ballots = bit_of(2)
+    :: recovery_ballots = bit_of(1) | bit_of(2)
+    fi;
+#ifdef LOW_RECOVERY_BALLOT
+    recovery_ballots = bit_of(1);
+#endif
+    run run_proposer(1);
+    run run_proposer(2)
   }
 }

@@ -5,15 +5,6 @@
 #include <algorithm>
 
 namespace tessdb {
-namespace {
-
-bool is_witness(const View& view, Member member) {
-  return std::ranges::any_of(view.groups, [&](const GroupView& group) {
-    return contains_member(group.witnesses, member);
-  });
-}
-
-}  // namespace
 
 LocalReplica::LocalReplica(const ActorContext& context, ControlDurability& durability)
     : context_(context),
@@ -151,7 +142,8 @@ TimePoint LocalReplica::hold_learners(const View& view, NodeReport& report, Time
       deadline = std::min(deadline, readmission_time);
     }
     if (readmission_time > now || has_suspicion(report, node, Fault::kSlow) ||
-        is_witness(view, self_)) {
+        (find_member(view, node) == nullptr &&
+         holds_witness_log(view, view.topology.get_group(node)))) {
       held_nodes.push_back(node);
     }
   }

@@ -36,9 +36,16 @@ void check_witness_rules(const View& view, const GroupView& previous, const Grou
     return contains_members(group.get_ack_set(), other.get_replicas());
   }));
   EXPECT_EQ(group.witnesses.empty(), group.suspended.empty() && !group.is_promoting);
-  if (!group.witnesses.empty() && !previous.witnesses.empty()) {
-    EXPECT_TRUE(contains_members(previous.witnesses, group.witnesses));
-    EXPECT_EQ(group.witness_term, previous.witness_term);
+  const std::vector<WitnessSet> previous_sets = previous.list_witness_sets();
+  const std::vector<WitnessSet> sets = group.list_witness_sets();
+  EXPECT_TRUE(sets.empty() || sets.size() >= previous_sets.size());
+  for (std::size_t index = 0; index < sets.size(); ++index) {
+    const std::vector<Member>& members = sets[index].members;
+    EXPECT_TRUE(contains_members(members, view.get_group(members.at(0).node).get_replicas()));
+    if (index < previous_sets.size()) {
+      EXPECT_TRUE(contains_members(previous_sets[index].members, members));
+      EXPECT_EQ(sets[index].term, previous_sets[index].term);
+    }
   }
   EXPECT_TRUE(contains_members(previous.get_replicas(), group.suspended));
   if (group.is_promoting) {

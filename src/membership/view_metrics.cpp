@@ -15,6 +15,9 @@ void count_group_changes(MetricRegistry& metrics, const GroupView& previous,
       metrics.get_counter("node_suspensions_total", "Nodes suspended onto witnesses").add();
     }
   }
+  if (next.former_witnesses.size() > previous.former_witnesses.size()) {
+    metrics.get_counter("witness_replacements_total", "Replacements of a group's witnesses").add();
+  }
   for (const Member member : next.live) {
     if (contains_member(previous.live, member)) {
       continue;

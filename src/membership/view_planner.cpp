@@ -9,6 +9,8 @@ namespace {
 
 // Bounds the additional load of a witness.
 constexpr std::size_t kMaxWitnessedGroupCount = 3;
+// Bounds the size of a view, and the log that is kept for one suspension.
+constexpr std::size_t kMaxFormerWitnessSetCount = 4;
 
 PartitionId get_partition(const Topology& topology, GroupId group_id, std::size_t index_in_group) {
   return {static_cast<std::uint16_t>(group_id.value * topology.get_partitions_per_group() +
@@ -29,7 +31,7 @@ class ViewPlanner {
   // Each step completes for all groups first, because the choice of witnesses and admissions depend
   // on the changes in other groups.
   std::optional<Proposal> plan_view() && {
-    for (const auto step : {&ViewPlanner::remove_stopped_nodes,
+    for (const auto step : {&ViewPlanner::replace_witnesses, &ViewPlanner::remove_stopped_nodes,
                             &ViewPlanner::promote_suspended_node, &ViewPlanner::remove_silent_nodes,
                             &ViewPlanner::remove_leaving_nodes, &ViewPlanner::admit_learners,
                             &ViewPlanner::end_suspensions, &ViewPlanner::finish_group}) {
@@ -87,6 +89,9 @@ class ViewPlanner {
     std::erase(group.suspended, member);
     for (GroupView& other : next_.groups) {
       std::erase(other.witnesses, member);
+      for (WitnessSet& set : other.former_witnesses) {
+        std::erase(set.members, member);
+      }
     }
     causes_.push_back(fmt::format("failed node {} ({})", member.node, reason));
   }
@@ -96,6 +101,20 @@ class ViewPlanner {
     group.live.insert(std::ranges::upper_bound(group.live, member), member);
     next_.live_since[member.node.value] = next_.number;
     causes_.push_back(fmt::format("{} node {}", action, member.node));
+  }
+
+  // A silent witness stalls `group`, and cannot be suspended while its own group witnesses.
+  void replace_witnesses(GroupId group_id, GroupView& group) {
+    const bool has_faulty_witness = std::ranges::any_of(
+        group.witnesses, [&](Member witness) { return get_health(witness).fault != Fault::kNone; });
+    if (!has_faulty_witness || group.former_witnesses.size() >= kMaxFormerWitnessSetCount) {
+      return;
+    }
+    if (const GroupView* successor = choose_witness_group(group_id)) {
+      group.former_witnesses.push_back({std::exchange(group.witness_term, next_.number),
+                                        std::exchange(group.witnesses, successor->live)});
+      causes_.push_back(fmt::format("replaced the witnesses of group {}", group_id));
+    }
   }
 
   // A suspension can be provisional and a failure cannot, so a live process that has ended is
@@ -120,8 +139,11 @@ class ViewPlanner {
     const bool are_all_live_nodes_lost = std::ranges::all_of(group.live, [&](Member member) {
       return !get_health(member).is_connected && get_health(member).fault >= Fault::kUnreachable;
     });
-    if (!are_all_live_nodes_lost || candidate == nullptr ||
-        find_connected(group.witnesses) == nullptr) {
+    // With new witnesses too, the group would keep no member of its ack set.
+    if (!are_all_live_nodes_lost || candidate == nullptr || group.witness_term == next_.number ||
+        std::ranges::any_of(group.list_witness_sets(), [&](const WitnessSet& set) {
+          return find_connected(set.members) == nullptr;
+        })) {
       return;
     }
     make_live(group, *candidate, "promoted");
@@ -232,15 +254,16 @@ class ViewPlanner {
   // A new node in a witness group would hold none of the witnessed log, and break witness rule 1.
   void admit_learners(GroupId group_id, GroupView& group) {
     if (group.live.size() == view_.topology.replica_count || group.is_promoting ||
-        group != view_.groups[group_id.value] || count_witnessed_groups(group_id) > 0) {
+        group != view_.groups[group_id.value]) {
       return;
     }
+    const bool may_add_node = !holds_witness_log(next_, group_id);
     for (std::uint32_t index = 0; index < view_.topology.replica_count; ++index) {
       const NodeId node = view_.topology.get_node(group_id, index);
       const Member learner{node, facts_.get_node(node).incarnation};
       const bool is_suspended = contains_member(group.suspended, learner);
-      if ((is_suspended || find_member(view_, node) == nullptr) && is_ready(group_id, learner) &&
-          is_admissible(learner)) {
+      if ((is_suspended || (may_add_node && find_member(view_, node) == nullptr)) &&
+          is_ready(group_id, learner) && is_admissible(learner)) {
         make_live(group, learner, is_suspended ? "resumed" : "admitted");
       }
     }
@@ -304,6 +327,7 @@ class ViewPlanner {
     if (group.suspended.empty() && !group.is_promoting) {
       group.witnesses.clear();
       group.witness_term = {};
+      group.former_witnesses.clear();
     }
     assign_primaries(view_.topology, group_id, group);
     if (group != previous) {

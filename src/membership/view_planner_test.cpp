@@ -62,6 +62,26 @@ TEST(ViewPlannerTest, SpreadsWitnessesOverHealthyGroups) {
   EXPECT_EQ(facts.change_view(), "1 s2 w7 w8 | 3 s4 w9 w10 | 5 6 | 7 8 | 9 10");
 }
 
+TEST(ViewPlannerTest, SuspendsASilentWitnessOntoAThirdGroup) {
+  TestFacts facts(3, 2);
+  facts.silence_node(2, 1, Fault::kSilent);
+  ASSERT_EQ(facts.change_view(), "1 s2 w3 w4 | 3 4 | 5 6");
+  facts.silence_node(3, 1, Fault::kSilent);
+  ASSERT_EQ(facts.change_view(), "1 s2 w5 w6 | 4 s3 w5 w6 | 5 6");
+
+  // Only nodes 3 and 4 hold the first part of the log that node 2 has missed.
+  facts.expire_suspension(3);
+  ASSERT_EQ(facts.change_view(), "1 s2 w5 w6 | 4 | 5 6");
+  facts.report_ready(3);
+  EXPECT_EQ(facts.change_view(), "unchanged");
+  facts.restart_node(1);
+  facts.set_answering(2, true);
+  facts.set_answering(4, false);
+  EXPECT_EQ(facts.change_view(), "1 s2 w5 w6 | 4 | 5 6");  // Only the leader changes.
+  facts.set_answering(4, true);
+  EXPECT_EQ(facts.change_view(), "2 w5 w6 | 4 | 5 6");
+}
+
 TEST(ViewPlannerTest, SplitFailsTheOtherSideOnlyAfterTheLongerTimeout) {
   TestFacts facts(2, 3);
   for (const Fault fault : {Fault::kSilent, Fault::kUnreachable}) {
@@ -205,7 +225,7 @@ TEST_F(SuspensionTest, LastCopyDoesNotExpire) {
   EXPECT_EQ(find_lost_group(facts_.collect_facts()), std::nullopt);
 }
 
-TEST_F(SuspensionTest, WitnessIsFailedInsteadOfSuspended) {
+TEST_F(SuspensionTest, WitnessIsFailedWithoutAThirdGroup) {
   facts_.silence_node(2, 1, Fault::kSilent);
   EXPECT_EQ(facts_.change_view(), "unchanged");
   facts_.silence_node(2, 3, Fault::kUnreachable);

@@ -18,10 +18,13 @@ bool is_well_formed(const GroupView& group, GroupId group_id, const Topology& to
   const auto is_foreign = [&](Member member) {
     return is_data_node(topology, member.node) && !is_replica(member);
   };
+  const auto is_foreign_set = [&](const WitnessSet& set) {
+    return !set.members.empty() && std::ranges::all_of(set.members, is_foreign);
+  };
   const auto is_live = [&](NodeId node) { return find_member(group.live, node) != nullptr; };
   return std::all_of(group.live.begin(), group.live.end(), is_replica) &&
          std::all_of(group.suspended.begin(), group.suspended.end(), is_replica) &&
-         std::all_of(group.witnesses.begin(), group.witnesses.end(), is_foreign) &&
+         std::ranges::all_of(group.list_witness_sets(), is_foreign_set) &&
          group.primaries.size() == topology.get_partitions_per_group() &&
          std::all_of(group.primaries.begin(), group.primaries.end(), is_live);
 }
@@ -55,6 +58,14 @@ std::vector<Member> GroupView::get_replicas() const {
   return replicas;
 }
 
+std::vector<WitnessSet> GroupView::list_witness_sets() const {
+  std::vector<WitnessSet> sets = former_witnesses;
+  if (!witnesses.empty()) {
+    sets.push_back({witness_term, witnesses});
+  }
+  return sets;
+}
+
 const Member* find_member(const View& view, NodeId node) {
   if (node == kArbitratorId) {
     return &view.arbitrator;
@@ -62,6 +73,14 @@ const Member* find_member(const View& view, NodeId node) {
   const GroupView& group = view.get_group(node);
   const Member* live = find_member(group.live, node);
   return live != nullptr ? live : find_member(group.suspended, node);
+}
+
+bool holds_witness_log(const View& view, GroupId group_id) {
+  return std::ranges::any_of(view.groups, [&](const GroupView& group) {
+    return std::ranges::any_of(group.list_witness_sets(), [&](const WitnessSet& set) {
+      return view.topology.get_group(set.members.front().node) == group_id;
+    });
+  });
 }
 
 bool has_single_live_node(const View& view) {

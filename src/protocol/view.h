@@ -21,14 +21,24 @@ bool contains_members(const std::vector<Member>& members, const std::vector<Memb
 // Returns nullptr if `members` has no incarnation of `node`.
 const Member* find_member(const std::vector<Member>& members, NodeId node);
 
+// The live and suspended nodes of one group, as witnesses of another group since the view `term`.
+struct WitnessSet {
+  Term term;
+  std::vector<Member> members;
+
+  friend bool operator==(const WitnessSet&, const WitnessSet&) = default;
+};
+
 struct GroupView {
   Term term;  // Changes whenever another field changes, and on request.
   std::vector<Member> live;
   std::vector<Member> suspended;
-  // Chosen by the view `witness_term`, whose predecessor has no witnesses for this group. Until it
-  // is released the set only shrinks, so every witness holds the log of the whole suspension.
+  // Chosen by the view `witness_term`. The set only shrinks afterwards, so every witness holds all
+  // records that were committed since that view.
   std::vector<Member> witnesses;
   Term witness_term;
+  // Replaced witnesses, oldest first. They acknowledge nothing, but keep their part of the log.
+  std::vector<WitnessSet> former_witnesses;
   // The only live node was suspended, and must adopt a witness's log before it serves. Stays set
   // until that node reports WorkerReport::is_started from every worker.
   bool is_promoting = false;
@@ -40,6 +50,8 @@ struct GroupView {
   [[nodiscard]] std::vector<Member> get_ack_set() const;
   // Returns the live replicas followed by the suspended ones.
   [[nodiscard]] std::vector<Member> get_replicas() const;
+  // Returns the former witnesses followed by the current ones, if there are any.
+  [[nodiscard]] std::vector<WitnessSet> list_witness_sets() const;
 };
 
 struct View {
@@ -73,6 +85,9 @@ struct View {
 // Returns the incarnation of the data node or arbitrator `node` that `view` lists as live,
 // suspended or arbitrator, or nullptr.
 const Member* find_member(const View& view, NodeId node);
+
+// Returns true if the nodes of `group_id` are current or former witnesses of another group.
+bool holds_witness_log(const View& view, GroupId group_id);
 
 // Returns true if the whole cluster has one live data node.
 bool has_single_live_node(const View& view);

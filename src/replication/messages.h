@@ -75,6 +75,7 @@ struct FetchRequest {
   static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 6);
   PartitionId partition;
   Term term;
+  Term witness_term;  // Names the witness log.
   LogSummary log;
 };
 
@@ -84,6 +85,7 @@ struct FetchResponse {
   static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 7);
   PartitionId partition;
   Term term;
+  Term witness_term;
   LogPosition requester_tail;
   Lsn common_lsn = 0;
   Lsn commit_lsn = 0;

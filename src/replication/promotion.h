@@ -6,12 +6,16 @@
 namespace tessdb {
 
 // Extends the log of a suspended node that a view has promoted, until it is at least as recent as
-// the log of one witness that has installed that view. Such a log holds every committed record, and
-// the witness acknowledges no earlier primary any more.
+// the log of one member of each WitnessSet that has installed that view. Together these logs hold
+// every committed record, and their witnesses acknowledge no earlier primary any more.
 class Promotion {
  public:
+  // Precondition: the group has witnesses. The object is valid until the group's term changes.
   Promotion(ReplicationContext& context, PartitionId partition, ReplicaLog& log)
-      : context_(context), partition_(partition), log_(log) {}
+      : context_(context),
+        partition_(partition),
+        log_(log),
+        remaining_sets_(context.view.get_group(partition).list_witness_sets()) {}
 
   // Returns true if the log is now complete.
   [[nodiscard]] bool handle_fetch_response(Member sender, const FetchResponse& response);
@@ -21,11 +25,8 @@ class Promotion {
   ReplicationContext& context_;
   PartitionId partition_;
   ReplicaLog& log_;
+  std::vector<WitnessSet> remaining_sets_;  // Oldest first.
   TimePoint request_time_ = TimePoint::min();
 };
-
-// Answers `request` from the witness log `log`.
-void answer_fetch_request(const ReplicationContext& context, const ReplicaLog& log, Member sender,
-                          const FetchRequest& request);
 
 }  // namespace tessdb

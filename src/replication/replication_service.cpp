@@ -38,7 +38,8 @@ void ReplicationService::route_message(const Message& message, TimePoint now) {
       return;
     }
   }
-  if (const auto witness = witnesses_.find(partition); witness != witnesses_.end()) {
+  for (auto witness = witnesses_.lower_bound({partition, Term{}});
+       witness != witnesses_.end() && witness->first.first == partition; ++witness) {
     witness->second.handle_message(sender, message, now);
   }
 }
@@ -51,12 +52,17 @@ void ReplicationService::install_view(View view, TimePoint now) {
   for (auto witness = witnesses_.begin(); witness != witnesses_.end();) {
     witness = witness->second.install_view() ? std::next(witness) : witnesses_.erase(witness);
   }
-  const Topology& topology = context_.view.topology;
-  for (GroupId group; group.value < topology.group_count; ++group.value) {
-    if (contains_member(context_.view.groups[group.value].witnesses, context_.get_self())) {
+  for (GroupId group; group.value < context_.view.topology.group_count; ++group.value) {
+    add_witnesses(group);
+  }
+}
+
+void ReplicationService::add_witnesses(GroupId group) {
+  for (const WitnessSet& set : context_.view.groups[group.value].list_witness_sets()) {
+    if (contains_member(set.members, context_.get_self())) {
       for (const PartitionId partition :
-           topology.get_partitions(group, context_.actor.get_worker_index())) {
-        witnesses_.try_emplace(partition, context_, partition);
+           context_.view.topology.get_partitions(group, context_.actor.get_worker_index())) {
+        witnesses_.try_emplace({partition, set.term}, context_, partition, set.term);
       }
     }
   }

@@ -91,9 +91,12 @@ bool FaultInjector::roll_back_disk(NodeId target) {
 }
 
 bool FaultInjector::roll_back_last_disk(NodeId target) {
-  if (damaged_node_ || target == kArbitratorId || !monitor_.is_live(target) ||
-      monitor_.get_view().get_group(target).get_replicas().size() > 1) {
+  if (damaged_node_ || target == kArbitratorId || !monitor_.is_live(target)) {
     return false;
+  }
+  const std::vector<NodeId> peers = cluster_.list_peers(target);
+  for (const NodeId peer : peers) {
+    simulation_.crash_process(peer);
   }
   Disk& disk = simulation_.get_disk(target);
   const DiskImage old_image = disk.get_durable_image();
@@ -102,6 +105,9 @@ bool FaultInjector::roll_back_last_disk(NodeId target) {
   damaged_node_ = target;
   removed_disk_ = {target, monitor_.get_view().number, disk.get_image()};
   replace_disk(target, old_image);
+  for (const NodeId peer : peers) {
+    schedule_restart(peer);
+  }
   return true;
 }
 

@@ -34,7 +34,7 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::list_fault_types() {
       {"damage", "fail_sync", 2, &FaultInjector::fail_sync},
       {"damage", "erase_disk", 3, &FaultInjector::erase_disk},
       {"damage", "roll_back_disk", 3, &FaultInjector::roll_back_disk},
-      {"damage", "roll_back_last_disk", 6, &FaultInjector::roll_back_last_disk},
+      {"damage", "roll_back_last_disk", 2, &FaultInjector::roll_back_last_disk},
       {"damage", "corrupt_file", 3, &FaultInjector::corrupt_file},
   };
   return types;

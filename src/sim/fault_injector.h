@@ -91,7 +91,8 @@ class FaultInjector {
   bool fail_sync(NodeId target);
   bool erase_disk(NodeId target);
   bool roll_back_disk(NodeId target);
-  // The cluster must wait instead of losing a durable epoch, until restore_current_disk.
+  // Crashes the peers of `target` first. The cluster must wait instead of losing a durable epoch,
+  // until restore_current_disk.
   bool roll_back_last_disk(NodeId target);
   void restore_current_disk();
   bool corrupt_file(NodeId target);

@@ -114,6 +114,10 @@ bool FaultInjector::crash_peers_of_suspended_node(NodeId target) {
   }
   start_burst(10);
   cluster_.run_for(random_.draw_duration({{}, random_.draw_element<Duration>({1ms, 30ms})}));
+  const std::vector<Member> witnesses = monitor_.get_view().get_group(target).witnesses;
+  if (!witnesses.empty() && random_.draw_bool(0.6)) {
+    crash_peers_of_suspended_node(random_.draw_element(witnesses).node);
+  }
   for (const NodeId peer : cluster_.list_peers(target)) {
     spdlog::info("crash node {}", peer);
     simulation_.crash_process(peer);

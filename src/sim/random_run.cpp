@@ -9,7 +9,7 @@ namespace tessdb::sim {
 namespace {
 
 Topology draw_topology(Random& random, const RunOptions& options) {
-  Topology topology{.group_count = random.draw_element<std::uint16_t>({1, 2, 2, 2, 2, 3, 3, 4}),
+  Topology topology{.group_count = random.draw_element<std::uint16_t>({1, 2, 2, 2, 3, 3, 3, 4}),
                     .replica_count = random.draw_element<std::uint16_t>({2, 2, 3}),
                     .worker_count = random.draw_element<std::uint16_t>({1, 1, 1, 1, 2})};
   if (options.replica_count != 0) {

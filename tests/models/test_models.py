@@ -22,7 +22,7 @@ VARIANTS = [
 
 def run_verifier(model_path: Path, build_directory: Path, *macros: str) -> str:
     """Generates, compiles and runs the verifier of `model_path`, and returns its report."""
-    shutil.copy(model_path, build_directory)
+    shutil.copytree(model_path.parent, build_directory, dirs_exist_ok=True)
     for command in (
         ["spin", *(f"-D{macro}" for macro in macros), "-a", model_path.name],
         ["cc", "-O2", "-w", "-DSAFETY", "-DMEMLIM=8192", "-o", "pan", "pan.c"],

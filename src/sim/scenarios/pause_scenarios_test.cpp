@@ -85,7 +85,43 @@ TEST_P(ScenarioTest, Case32PromotionWhileThePrimaryStillCommits) {
   EXPECT_TRUE(is_live(kB));
 }
 
-TEST_P(ScenarioTest, Case33GroupsWitnessEachOther) {
+TEST_P(ScenarioTest, Case33WitnessPausesAndThePeersOfBothDie) {
+  options_.config.topology.group_count = 3;
+  options_.config.membership.suspension_timeout = 5s;
+  start_cluster();
+  const NodeId witness = first_side_[1];
+  pause_nodes({kA});
+  ASSERT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
+  ASSERT_NE(find_member(get_view().get_group(kA).witnesses, witness), nullptr);
+  pause_nodes({witness});
+  Call stalled_write = commit_write();
+  EXPECT_LT(Duration(stalled_write.end_time - stalled_write.start_time), 50ms);
+  run_for(1s);
+  Call write = commit_write();
+  crash_nodes(second_side_);
+  resume_nodes(first_side_);
+  run_for(1s);
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+  expect_transfer_count(1);
+  EXPECT_EQ(get_view().get_generation(), 1);
+  EXPECT_GT(get_counter("replication_former_witness_fetches_total"), 0);
+}
+
+TEST_P(ScenarioTest, Case33WithTwoGroupsBeforeTheExclusionTimeout) {
+  start_cluster();
+  pause_nodes({kA});
+  Call write = commit_write();
+  pause_nodes({first_side_[1]});
+  run_for(300ms);
+  crash_nodes(second_side_);
+  run_for(3s);
+  resume_nodes(first_side_);
+  run_for(2s);
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+  EXPECT_EQ(get_view().get_generation(), 1);
+}
+
+TEST_P(ScenarioTest, Case33WithTwoGroupsAfterTheExclusionTimeout) {
   start_cluster();
   pause_nodes({kA});
   wait_until("the suspension", [&] { return get_monitor().is_suspended(kA); });
