@@ -48,3 +48,8 @@ the last report of a peer whose disk had just been destroyed, and no disk restor
 Now the peer must have reported after the disk was listed as unhealthy, and an unhealthy disk stops
 counting for P2 at once. Falling back to a lower restart epoch was rejected: with one rolled-back
 disk it could fall below the durable epoch.
+
+A sweep of a million seeds found the remaining case: a partitioned node never learned that the watermark
+had passed it. The watermark now passes a disk only if no peer counts for P2 yet, and only after the node
+has answered an announcement that lists it. The same sweep failed a healthy node that lagged one close
+record behind a dead peer's last report, so lag now counts only once a peer has closed a further epoch.

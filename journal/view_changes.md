@@ -20,14 +20,62 @@ to propose, and they probe everyone all the time. In the simulator a killed lead
 by construction; 97 were counted in the first seconds of a 144-node cluster, because the first probe
 of a peer is answered with a probe.
 
-The leader could skip phase 1 with a reserved ballot. That was not built: it does not help the worst
-case, which is the leader's own death, and phase 1 is where the planner gets fresh replies.
+## Syncs in a view change
+
+Both Paxos phases waited for `fdatasync`, which takes 80 to 316 ms on a busy disk. That explained the
+worst stalls: 100 ms after a kill and 710 ms after a pause.
+
+| Option | Syncs in the stall | Result |
+|---|---|---|
+| The leader skips phase 1 with a reserved ballot | 1; 2 if the leader fails | Not built. Phase 1 is also where the planner gets fresh replies. |
+| Promise from memory; recovery ballots outrank all others | 1, for any proposer | Built. |
+| Accept every view from memory; only durable epochs wait | 0 | Unsafe. After `1 2` becomes `1`, all but node 1 lose power. The disks look like a power loss with node 1 absent, so the others recover while node 1 still serves. Only a clock, or never recovering without a node, would prevent it. |
+| Use a view from memory only if each ack set contains an earlier one | 0 | Built as provisional views. The recovery that fences the old view fences this one too. |
+
+A failure shrinks the ack set, so a killed node is now suspended first. That costs one more view and a
+witness log for the duration of two syncs.
+
+With every voter store blocked, the simulator commits again within 15 ms of a kill and 50 ms of a pause
+(`VoterScenarioTest`); before, it could not commit at all. On 24 real nodes in groups of 3 at
+250,000 tx/s, suspicion to first install fell from 4-10 ms to 1.1-1.9 ms (16 and 14 trials on a shared
+machine, so indicative). The two changes were not timed separately.
+
+The syncs had also given every probe reply time to arrive. Without them the plan would rest on the
+fastest quorum, which need not contain the witnesses, so the proposer waits up to 5 ms for a plan that
+equals the expected one.
+
+A group's last replica belongs to every quorum, so its stalled disk blocked all view changes. Counting
+it as the one rolled-back disk would have used up that tolerance. The proposer instead checks that no
+recovery round could miss the proposal, with any one synced disk rolled back.
+
+## A rolled-back only live node
+
+| Option | Result |
+|---|---|
+| Always wait for the operator | Every ordinary restart of a degraded one-group cluster needs a command. |
+| The arbitrator records the watermark while it is reachable | A copy taken after the arbitrator's loss is indistinguishable from a power loss at that moment. |
+| No epoch is durable until the arbitrator has synced it | Built. Writes stop when a node and the arbitrator are both down, which is two of three processes. |
+
+Other groups' watermarks already reveal the rollback of a last replica, with one gap: a live node that
+was just admitted has an old watermark too. Recovery now waits for the remaining disks in that case.
+
+## Later witnesses
+
+| Option | Result |
+|---|---|
+| Witnesses never change (the first version) | A silent witness stalled two groups for 400 ms and was then failed, so case 33 ended in a cluster recovery. |
+| New witnesses catch up as learners (the starting design) | Not built: two views with a sync between them, a log transfer during the stall, and a primary that must pin the whole log. |
+| Former witnesses keep their part of the log | Built: one provisional view and no transfer. The second pause of case 33 stalls a write for under 50 ms. |
+
+With two groups there is no third set. While one node of each is paused, a commit can reach only their
+two peers, so no design both commits and survives the death of those peers. The witness is still failed
+after 400 ms there, because a split looks the same and must be resolved within 1 s.
 
 ## Departures from the starting design
 
 | Change | Reason |
 |---|---|
-| Witnesses always equal the live nodes of one group, and nobody joins them later | Rule 1 becomes a check of two sets, and no witness is ever a learner. The cost: a silent witness stalls two groups for 400 ms, and its group admits no node until the suspension ends. |
+| Witnesses always equal the live nodes of one group | Rule 1 becomes a check of two sets, and no witness is ever a learner. The cost: that group admits no new node until the suspension ends. |
 | A one-group cluster recovers when all processes answer | Its only live node is a quorum by itself, so the rollback rule could never be met, and an ordinary restart would need the operator. |
 | Workers are fenced explicitly before a recovery | Requiring a previously live node in each group of the new view would also fence the old generation, but the only disk that restores the restart epoch may belong to a failed node. |
 | Each node probes one more peer in rotation | A broken link between two groups was otherwise invisible until a send timed out after 30 s. |
