@@ -8,14 +8,12 @@ import signal
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
-
-import psutil
 
 from harness.bench import load_workload, verify_database
 from harness.cluster import Cluster, ClusterOptions, open_cluster
-from harness.programs import BUILD_DIRECTORY, CommandError, Json
+from harness.programs import BUILD_DIRECTORY, CommandError, Json, sum_resident_bytes
 
 CORE_COUNT = len(os.sched_getaffinity(0))
 ALLOCATOR_DECAY_SECONDS = 1.2  # A node returns freed buffers to the kernel within this time.
@@ -63,10 +61,6 @@ def open_directory(options: argparse.Namespace) -> Iterator[Path]:
     else:
         with tempfile.TemporaryDirectory(prefix="benchmark-", dir=options.dir) as directory:
             yield Path(directory)
-
-
-def sum_resident_bytes(pids: Iterable[int]) -> int:
-    return sum(psutil.Process(pid).memory_info().rss for pid in pids)
 
 
 @contextlib.contextmanager

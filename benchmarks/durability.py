@@ -17,7 +17,7 @@ from pathlib import Path
 from benchmarks import common
 from harness.bench import BackgroundLoad
 from harness.cluster import Cluster
-from harness.programs import Json, run_program
+from harness.programs import Json, run_program, sum_resident_bytes
 from harness.waiting import wait_until
 
 JOINER, SOURCE = 2, 1
@@ -58,7 +58,7 @@ def measure_sustained_load(cluster: Cluster, options: argparse.Namespace) -> Jso
     disk_samples, memory_samples = [], []
     for _ in range(int(options.duration / SAMPLE_SECONDS) + 1):
         disk_samples.append(sum_file_bytes(list_data_files(cluster, SOURCE)))
-        memory_samples.append(common.sum_resident_bytes([cluster.get_pid(SOURCE)]))
+        memory_samples.append(sum_resident_bytes([cluster.get_pid(SOURCE)]))
         time.sleep(SAMPLE_SECONDS)
     increase = sum_metrics(cluster) - initial_metrics
     delay_counts = {match[1]: count for name, count in increase.items()
@@ -98,10 +98,10 @@ def measure_rejoin(cluster: Cluster, options: argparse.Namespace) -> Json:
     cluster.kill_nodes(JOINER)
     cluster.erase_disks(JOINER)
     load = start_load(cluster, options)
-    source_bytes = [common.sum_resident_bytes([cluster.get_pid(SOURCE)])]
+    source_bytes = [sum_resident_bytes([cluster.get_pid(SOURCE)])]
 
     def has_complete_disk(status: Json) -> bool:
-        source_bytes.append(common.sum_resident_bytes([cluster.get_pid(SOURCE)]))
+        source_bytes.append(sum_resident_bytes([cluster.get_pid(SOURCE)]))
         return bool(status["nodes"][JOINER - 1]["complete_disk"])
 
     start_time = time.monotonic()

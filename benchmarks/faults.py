@@ -12,6 +12,8 @@ import re
 import time
 from pathlib import Path
 
+import psutil
+
 from benchmarks import common, fault_figures
 from harness.bench import BackgroundLoad
 from harness.cluster import Cluster
@@ -40,10 +42,12 @@ def execute_scenario(name: str, trial: Trial) -> None:
     cluster = trial.cluster
     take_peak_memory(cluster)
     initial_memory = take_peak_memory(cluster)
+    psutil.cpu_times_percent()
     time.sleep(MARGIN_SECONDS)
     SCENARIOS[name](trial)
     cluster.wait_until_healthy()
     time.sleep(MARGIN_SECONDS)
+    trial.measurements["cpu_steal_percent"] = psutil.cpu_times_percent().steal
     trial.measurements["memory_growth_percent"] = max(
         (round(100 * (peak / initial_memory[pid] - 1), 1)
          for pid, peak in take_peak_memory(cluster).items() if pid in initial_memory), default=0)
@@ -78,7 +82,8 @@ def run_trials(name: str, cluster: Cluster, load: BackgroundLoad,
     for index in range(int(trial_count or options.trials)):
         node_id = 7 * index % options.nodes + 1 if index % 5 else cluster.get_status()["leader"]
         pause_seconds = options.pause_ms[index % len(options.pause_ms)] / 1000
-        trial = Trial(cluster, node_id, options.hold, pause_seconds, options.excess_rate)
+        excess_rate = options.excess_rate[index % len(options.excess_rate)]
+        trial = Trial(cluster, node_id, options.hold, pause_seconds, excess_rate)
         results.append(run_trial(name, trial, load))
     return results
 
@@ -103,8 +108,8 @@ def parse_options() -> argparse.Namespace:
                         help="length of a pause; the trials use several values in turn")
     parser.add_argument("--hold", type=float, default=Trial.hold_seconds,
                         help="seconds for which any other fault lasts after the cluster reacts")
-    parser.add_argument("--excess-rate", type=int, default=Trial.excess_rate,
-                        help="additional transactions per second of overload_cluster")
+    parser.add_argument("--excess-rate", type=int, nargs="+", default=[Trial.excess_rate],
+                        help="additional transactions per second of overload_cluster, in turn")
     options = parser.parse_args()
     options.partitionable = any(SCENARIOS[name.partition(":")[0]] in NETWORK_SCENARIOS
                                 for name in options.scenario)

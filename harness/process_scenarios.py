@@ -4,19 +4,25 @@ import contextlib
 import ctypes
 import os
 import signal
+import statistics
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from harness.bench import BackgroundLoad
 from harness.cluster import ARBITRATOR
-from harness.programs import CommandError
+from harness.programs import CommandError, sum_resident_bytes
 from harness.trial import Trial
 
 
 def inject_no_fault(trial: Trial) -> None:
+    """Also measure the growth of all nodes' memory in the second half, when buffers are full."""
     trial.record_event("none")
-    trial.hold_fault()
+    pids = [trial.cluster.get_pid(node_id) for node_id in trial.cluster.node_ids]
+    time.sleep(trial.hold_seconds / 2)
+    initial_bytes = sum_resident_bytes(pids)
+    time.sleep(trial.hold_seconds / 2)
+    trial.measurements["second_half_growth_bytes"] = sum_resident_bytes(pids) - initial_bytes
 
 
 def _kill_and_restart(trial: Trial, node_ids: list[int], erase_disks: bool = False) -> None:
@@ -116,28 +122,44 @@ def kill_peers_of_paused_node(trial: Trial) -> None:
     trial.restart_nodes(*peers)
 
 
-def throttle_node(trial: Trial) -> None:
+def _throttle_process(trial: Trial, node_id: int) -> None:
     """Let the node run for a tenth of the time. The event `throttled` is 5 s after the start."""
     for event_name, duration_seconds in (("throttle", 5.0), ("throttled", trial.hold_seconds)):
         trial.record_event(event_name)
         deadline = time.monotonic() + duration_seconds
         while time.monotonic() < deadline:
             for signal_number, seconds in ((signal.SIGSTOP, 0.018), (signal.SIGCONT, 0.002)):
-                trial.cluster.send_signal(signal_number, trial.node_id)
+                trial.cluster.send_signal(signal_number, node_id)
                 time.sleep(seconds)
     trial.record_event("resume")
+
+
+def throttle_node(trial: Trial) -> None:
+    _throttle_process(trial, trial.node_id)
+    trial.wait_for_rejoin()
+
+
+def throttle_nodes_in_turn(trial: Trial) -> None:
+    """Throttle every second node, without waiting for the readmission of the previous one."""
+    for node_id in trial.cluster.node_ids[::2]:
+        _throttle_process(trial, node_id)
     trial.wait_for_rejoin()
 
 
 def overload_cluster(trial: Trial) -> None:
+    interval_ms = 100
     trial.record_event("overload")
-    excess_load = BackgroundLoad(trial.cluster, trial.excess_rate, "--timeout-ms", 500)
+    excess_load = BackgroundLoad(trial.cluster, trial.excess_rate, "--timeout-ms", 500,
+                                 "--interval-ms", interval_ms)
     trial.hold_fault()
+    counts = [interval["count"] for interval in excess_load.take_intervals()]
+    trial.measurements["excess_completed_rate"] = statistics.mean(counts) * 1000 // interval_ms
     trial.record_event("end_overload")
     excess_load.request_stop()
     time.sleep(1)
     trial.record_event("after_overload")
-    trial.measurements["excess_completed_rate"] = excess_load.stop()["completed_rate"]
+    report = excess_load.stop()
+    trial.measurements["excess_unsent_count"] = report["dropped_count"]
     trial.wait_for_rejoin()
 
 
@@ -145,5 +167,5 @@ PROCESS_SCENARIOS: list[Callable[[Trial], None]] = [
     inject_no_fault, kill_node, replace_node, kill_all_but_one_per_group,
     kill_arbitrator_then_node, restart_nodes_in_turn, pause_node, pause_group,
     pause_all_processes, pause_worker_thread, kill_peers_of_paused_node, throttle_node,
-    overload_cluster,
+    throttle_nodes_in_turn, overload_cluster,
 ]

@@ -3,9 +3,11 @@
 import os
 import shlex
 import subprocess
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import IO, Any
+
+import psutil
 
 PROJECT_DIRECTORY = Path(__file__).resolve().parent.parent
 BUILD_DIRECTORY = Path(os.getenv("TESSDB_BUILD_DIRECTORY", PROJECT_DIRECTORY / "build/release"))
@@ -46,6 +48,10 @@ def start_program(arguments: Sequence[object], log_path: Path,
 def kill_program(process: "subprocess.Popen[str]") -> None:
     process.kill()
     process.wait()
+
+
+def sum_resident_bytes(pids: Iterable[int]) -> int:
+    return sum(psutil.Process(pid).memory_info().rss for pid in pids)
 
 
 def read_log_tail(path: Path, line_count: int = 30) -> str:
