@@ -6,37 +6,61 @@
 
 namespace tessdb {
 
-// The silence after which a worker suspects a peer. It is a multiple of the second-longest of the
-// per-second maximum gaps between messages, so one pause does not raise it but recurring jitter
-// does.
+// The second-longest of the maximum delays of the last 30 windows, so one pause does not raise it
+// but recurring jitter does.
+class RecurringDelay {
+ public:
+  // Delays above `limit` are pauses, not jitter, and are ignored.
+  RecurringDelay(Duration window_duration, Duration limit)
+      : window_duration_(window_duration), limit_(limit) {}
+
+  void record_delay(Duration delay) {
+    if (delay > longest_delays_[window_index_] && delay <= limit_) {
+      set_longest_delay(delay);
+    }
+  }
+  // Starts a new window, which replaces the oldest one, if the current one has ended.
+  void advance_window(TimePoint now);
+
+  [[nodiscard]] Duration get_delay() const { return recurring_delay_; }
+
+ private:
+  static constexpr std::size_t kWindowCount = 30;
+
+  void set_longest_delay(Duration delay);
+
+  Duration window_duration_;
+  Duration limit_;
+  std::array<Duration, kWindowCount> longest_delays_{};
+  std::size_t window_index_ = 0;
+  TimePoint window_end_ = TimePoint::min();
+  Duration recurring_delay_{};
+};
+
+// The silence after which a worker suspects a peer. It follows the delays of the peers' heartbeats
+// in the last 30 s. It also follows the worker's own delays in the last 3 s, because they show
+// contention for the host's cores before that silences two threads of a peer at once.
 class AdaptiveTimeout {
  public:
   // `settings` must outlive this object.
   explicit AdaptiveTimeout(const MembershipSettings& settings)
-      : settings_(settings), timeout_(settings.min_suspicion_timeout) {}
+      : settings_(settings),
+        peer_delay_(1s, settings.max_suspicion_timeout),
+        own_delay_(100ms, settings.descheduled_worker_timeout) {}
 
-  void record_gap(Duration gap) {
-    if (gap > longest_gaps_[window_index_] && gap <= settings_.max_suspicion_timeout) {
-      longest_gaps_[window_index_] = gap;
-      update_timeout();
-    }
+  void record_peer_delay(Duration delay) { peer_delay_.record_delay(delay); }
+  void record_own_delay(Duration delay) { own_delay_.record_delay(delay); }
+  void advance_window(TimePoint now) {
+    peer_delay_.advance_window(now);
+    own_delay_.advance_window(now);
   }
-  // Starts a new window, in place of the oldest one, if the current one has ended.
-  void advance_window(TimePoint now);
 
-  [[nodiscard]] Duration get_timeout() const { return timeout_; }
+  [[nodiscard]] Duration get_timeout() const;
 
  private:
-  static constexpr Duration kWindowDuration = 1s;
-  static constexpr std::size_t kWindowCount = 30;
-
-  void update_timeout();
-
   const MembershipSettings& settings_;
-  std::array<Duration, kWindowCount> longest_gaps_{};
-  std::size_t window_index_ = 0;
-  TimePoint window_end_ = TimePoint::min();
-  Duration timeout_;
+  RecurringDelay peer_delay_;
+  RecurringDelay own_delay_;
 };
 
 }  // namespace tessdb

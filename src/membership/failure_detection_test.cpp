@@ -18,7 +18,7 @@ TEST(AdaptiveTimeoutTest, FollowsRecurringJitterButNotPauses) {
   TimePoint now = kStart;
   const auto record_window = [&](Duration gap) {
     timeout.advance_window(now += 1s);
-    timeout.record_gap(gap);
+    timeout.record_peer_delay(gap);
     return timeout.get_timeout();
   };
   EXPECT_EQ(record_window(300ms), 30ms);
@@ -30,6 +30,24 @@ TEST(AdaptiveTimeoutTest, FollowsRecurringJitterButNotPauses) {
     record_window(1ms);
   }
   EXPECT_EQ(timeout.get_timeout(), 30ms);
+}
+
+TEST(AdaptiveTimeoutTest, BrieflyFollowsRecurringDelaysOfTheObserver) {
+  const MembershipSettings settings;
+  AdaptiveTimeout timeout(settings);
+  TimePoint now = kStart;
+  const auto record_window = [&](Duration delay) {
+    timeout.advance_window(now += 100ms);
+    timeout.record_own_delay(delay);
+    return timeout.get_timeout();
+  };
+  EXPECT_EQ(record_window(80ms), settings.min_suspicion_timeout);
+  EXPECT_EQ(record_window(25ms), 100ms);
+  EXPECT_EQ(record_window(80ms), settings.descheduled_worker_timeout);
+  for (int window_count = 0; window_count < 30; ++window_count) {
+    record_window(1ms);
+  }
+  EXPECT_EQ(timeout.get_timeout(), settings.min_suspicion_timeout);
 }
 
 TEST(SlownessDetectorTest, NeedsLateAcknowledgementsAndALatePeer) {

@@ -183,7 +183,7 @@ void WorkerMonitor::handle_progress_reply(Member sender, const ThreadProgress& p
 void WorkerMonitor::end_silence(Peer& peer, TimePoint now) {
   discount_own_pause(now);
   if (peer.shares_ack_set) {
-    timeout_.record_gap(now - peer.silence_start - settings_.worker_heartbeat_interval);
+    timeout_.record_peer_delay(now - peer.silence_start - settings_.worker_heartbeat_interval);
   }
   if (std::exchange(peer.is_queried, false) || (peer.shares_ack_set && !suspicions_.empty())) {
     next_deadline_ = now;
@@ -220,6 +220,7 @@ void WorkerMonitor::query_silent_peers(TimePoint now) {
 void WorkerMonitor::send_heartbeats(TimePoint now) {
   const Duration scheduling_delay = now - next_heartbeat_;
   own_scheduling_delay_.add_sample(scheduling_delay);
+  timeout_.record_own_delay(scheduling_delay);
   const WorkerHeartbeat heartbeat{is_restoring_ ? Duration{} : scheduling_delay};
   for (Peer& peer : peers_) {
     if (now - peer.silence_start >= settings_.control_timeout) {
