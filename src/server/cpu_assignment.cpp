@@ -32,6 +32,16 @@ void pin_local_process(const ClusterConfig& config, NodeId node) {
   }
 }
 
+std::vector<int> list_control_cpus(const ClusterConfig& config, NodeId node,
+                                   const std::vector<int>& allowed_cpus) {
+  if (node == kArbitratorId || !is_local_cluster(config)) {
+    return {};
+  }
+  const Topology& topology = config.topology;
+  node.value = (node.value - 1 + topology.replica_count) % topology.get_node_count() + 1;
+  return assign_cpus(topology, node, allowed_cpus);
+}
+
 std::vector<int> list_client_cpus(const ClusterConfig& config, std::vector<int> allowed_cpus) {
   const std::vector<int> first_node_cpus = assign_cpus(config.topology, NodeId{1}, allowed_cpus);
   if (!is_local_cluster(config) || first_node_cpus.empty()) {

@@ -18,6 +18,11 @@ std::vector<int> assign_cpus(const Topology& topology, NodeId node,
 // starts later, to the CPUs that assign_cpus returns.
 void pin_local_process(const ClusterConfig& config, NodeId node);
 
+// Returns the CPUs for the control thread of `node`, or none if the nodes are not pinned. They are
+// those of a node of the next group, so that it answers while its own worker's core is preempted.
+std::vector<int> list_control_cpus(const ClusterConfig& config, NodeId node,
+                                   const std::vector<int>& allowed_cpus);
+
 // Returns those of `allowed_cpus` to which no node is pinned, or none if the nodes are not pinned.
 std::vector<int> list_client_cpus(const ClusterConfig& config, std::vector<int> allowed_cpus);
 

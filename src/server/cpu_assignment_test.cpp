@@ -31,5 +31,16 @@ TEST(CpuAssignmentTest, LeavesTheFirstCpusToClientsOfALocalCluster) {
   EXPECT_THAT(list_client_cpus(config, kCpus), IsEmpty());
 }
 
+TEST(CpuAssignmentTest, ControlThreadUsesACpuOfTheNextGroup) {
+  ClusterConfig config;
+  config.topology = {.group_count = 3, .replica_count = 2, .worker_count = 1};
+  config.processes.resize(7);
+  const std::vector<int> cpus{0, 1, 2, 3, 4, 5, 6, 7};
+  EXPECT_EQ(list_control_cpus(config, NodeId{1}, cpus), std::vector{4});
+  EXPECT_EQ(list_control_cpus(config, NodeId{6}, cpus), std::vector{3});
+  config.processes[1].host = "another_host";
+  EXPECT_TRUE(list_control_cpus(config, NodeId{1}, cpus).empty());
+}
+
 }  // namespace
 }  // namespace tessdb

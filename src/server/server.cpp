@@ -7,6 +7,7 @@
 
 #include <csignal>
 
+#include "common/cpu_affinity.h"
 #include "io/posix_file_system.h"
 #include "node/actor_factory.h"
 #include "protocol/admin_messages.h"
@@ -138,6 +139,7 @@ Status wait_for_exit_request(ActorHost& host, const sigset_t& signals) {
 }  // namespace
 
 Status run_server(const ClusterConfig& config, NodeId node) {
+  const std::vector<int> control_cpus = list_control_cpus(config, node, list_allowed_cpus());
   pin_local_process(config, node);
   const sigset_t signals = block_signals();
   TESSDB_ASSIGN_OR_RETURN(file_system,
@@ -155,7 +157,12 @@ Status run_server(const ClusterConfig& config, NodeId node) {
       {"/ready", [&] { return report_readiness(host); }},
   });
   TESSDB_RETURN_IF_ERROR(start_http_server(http_server, config, node));
-  host.start([&](const ActorContext& context) { return create_actor(context, *file_system); });
+  host.start([&](const ActorContext& context) {
+    if (context.self.lane == kControlLane) {
+      set_allowed_cpus(control_cpus);
+    }
+    return create_actor(context, *file_system);
+  });
 
   const Status status = wait_for_exit_request(host, signals);
   if (!host.stop(kStopTimeout)) {
