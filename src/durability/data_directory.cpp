@@ -160,14 +160,25 @@ Result<std::vector<LogOffset>> DataDirectory::find_segment_chain(
 Status DataDirectory::scan_segment(LogOffset end) {
   advance_log_end({end.segment, kDiskBlockSize});
   TESSDB_ASSIGN_OR_RETURN(reader, SegmentReader::open(files_, end.segment));
+  if (const auto indexed_entries = reader.read_index(end.offset); indexed_entries.is_ok()) {
+    for (const LocatedEntry& located : *indexed_entries) {
+      TESSDB_RETURN_IF_ERROR(load_entry(located));
+    }
+  }
   while (log_end_ < end) {
     TESSDB_ASSIGN_OR_RETURN(located, reader.read_entry(log_end_.offset, settings_.disk_io_bytes));
-    if (!partitions_.contains(located.entry.partition)) {
-      return make_error(ErrorCode::kFailedPrecondition, "{}: node {} has no partition {}",
-                        format_segment_name(end.segment), watermark_.node, located.entry.partition);
-    }
-    index_entry(located.entry, located.location);
+    TESSDB_RETURN_IF_ERROR(load_entry(located));
   }
+  return {};
+}
+
+Status DataDirectory::load_entry(const LocatedEntry& located) {
+  if (!partitions_.contains(located.entry.partition)) {
+    return make_error(ErrorCode::kFailedPrecondition, "{}: node {} has no partition {}",
+                      format_segment_name(located.location.segment), watermark_.node,
+                      located.entry.partition);
+  }
+  index_entry(located.entry, located.location);
   return {};
 }
 
@@ -187,7 +198,9 @@ Status DataDirectory::append_entries(std::span<const ByteView> entries) {
 }
 
 Status DataDirectory::start_segment() {
-  segment_writer_.reset();
+  if (auto full_segment = std::exchange(segment_writer_, std::nullopt)) {
+    TESSDB_RETURN_IF_ERROR(full_segment->write_index());
+  }
   if (watermark_state_ == WatermarkState::kAbsent) {
     // A log without a watermark file then always means damage.
     TESSDB_RETURN_IF_ERROR(write_watermark({}, {}, {}));

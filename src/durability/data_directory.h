@@ -52,6 +52,7 @@ class DataDirectory {
   Result<std::vector<LogOffset>> find_segment_chain(const std::vector<std::uint64_t>& segments);
   // Indexes the entries before `end` and advances log_end_. Stops with kCorruption at invalid data.
   Status scan_segment(LogOffset end);
+  Status load_entry(const LocatedEntry& located);
   Status start_segment();
   void index_entry(const LogEntry& entry, EntryLocation location);
   void advance_log_end(LogOffset end);

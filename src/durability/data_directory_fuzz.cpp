@@ -42,9 +42,9 @@ Status write_segment(FileSystem& files, Decoder& input) {
   TESSDB_ASSIGN_OR_RETURN(writer, SegmentWriter::create(files, segment, header));
   while (const int kind = input.read<std::uint8_t>() % 3) {
     const std::string payload = kind == 1 ? read_entry(input) : input.read<std::string>();
-    TESSDB_RETURN_IF_ERROR(writer.write_batch(std::vector<ByteView>{payload}).get_status());
+    TESSDB_RETURN_IF_ERROR(writer.write_batch(std::vector<ByteView>{payload}, 1).get_status());
   }
-  return {};
+  return input.read<std::uint8_t>() % 2 == 1 ? writer.write_index() : Status();
 }
 
 Status write_checkpoint(FileSystem& files, Decoder& input) {

@@ -134,11 +134,34 @@ TEST_F(DataDirectoryTest, ReportsAMissingLastSegment) {
 TEST_F(DataDirectoryTest, RestoresNothingAcrossADamagedOrMissingSegment) {
   ASSERT_TRUE(complete_epochs(8).is_ok());
   const std::string name = format_segment_name(2);
-  ASSERT_TRUE(reopen_with([&](auto& image) { image.at(name)[5000] ^= 1; }).is_ok());
+  const auto damage = [&](auto& image) {
+    image.at(name)[5000] ^= 1;
+    image.at(name).resize(config_.durability.log_segment_bytes);  // Removes the index.
+  };
+  ASSERT_TRUE(reopen_with(damage).is_ok());
   EXPECT_EQ(directory_->get_damage().size(), 1);
   EXPECT_THAT(directory_->summarize().restorable, IsEmpty());
   ASSERT_TRUE(reopen_with([&](auto& image) { image.erase(name); }).is_ok());
   EXPECT_THAT(directory_->summarize().restorable, IsEmpty());
+}
+
+TEST_F(DataDirectoryTest, ReadsTheEntriesOfAFullSegmentOnlyIfItsIndexIsDamaged) {
+  config_.durability.disk_io_bytes = 1;
+  ASSERT_TRUE(complete_epochs(8).is_ok());
+  const std::vector<EpochRange> expected = directory_->summarize().restorable;
+  const std::string name = format_segment_name(2);
+  int read_count = 0;
+  disk_.set_observer([&](sim::DiskOperation operation, const std::string& file_name) {
+    read_count += operation == sim::DiskOperation::kRead && file_name == name ? 1 : 0;
+  });
+  ASSERT_TRUE(open_directory().is_ok());
+  EXPECT_EQ(std::exchange(read_count, 0), 2);  // The header and the index.
+  EXPECT_EQ(directory_->summarize().restorable, expected);
+
+  ASSERT_TRUE(reopen_with([&](auto& image) { image.at(name)[7 * kDiskBlockSize] ^= 1; }).is_ok());
+  EXPECT_GT(read_count, 2);
+  EXPECT_EQ(directory_->summarize().restorable, expected);
+  EXPECT_THAT(directory_->get_damage(), IsEmpty());
 }
 
 TEST_F(DataDirectoryTest, KeepsTheWatermarkIfAnyOneBlockIsDamaged) {

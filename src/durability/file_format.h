@@ -43,6 +43,17 @@ struct LogEntry {
   TrailingBytes records;
 };
 
+// Follows the last entry of a full segment, so that a starting node need not read the entries. It
+// is not synced: a segment without a valid index is scanned.
+struct SegmentIndex {
+  static constexpr std::string_view kMagic = "tessdb-log-index";
+  struct Item {
+    std::uint64_t next_offset = 0;
+    std::string entry;  // An encoded LogEntry without records.
+  };
+  std::vector<Item> items;
+};
+
 struct CheckpointHeader {
   static constexpr std::string_view kMagic = "tessdb-checkpoint";
   PartitionId partition;

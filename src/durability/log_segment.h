@@ -1,7 +1,7 @@
 #pragma once
 
 // A redo log segment is a header block followed by batches of LogEntry chunks. The last chunk of a
-// batch is padded, so no write touches a block that holds synced data.
+// batch is padded, so no write touches a block that holds synced data. A SegmentIndex may follow.
 
 #include <span>
 
@@ -26,7 +26,9 @@ class SegmentWriter {
 
   // Writes `payloads` in parts of about `write_bytes`, syncs them, and returns their locations.
   Result<std::vector<EntryLocation>> write_batch(std::span<const ByteView> payloads,
-                                                 std::size_t write_bytes = kDiskBlockSize);
+                                                 std::size_t write_bytes);
+  // Writes the index at get_end(). No batch may follow.
+  Status write_index();
 
   [[nodiscard]] LogOffset get_end() const { return {segment_, chunks_.get_end_offset()}; }
 
@@ -34,9 +36,12 @@ class SegmentWriter {
   SegmentWriter(std::unique_ptr<File> file, std::uint64_t segment)
       : file_(std::move(file)), segment_(segment), chunks_(*file_, segment, 0) {}
 
+  Status sync_chunks();
+
   std::unique_ptr<File> file_;
   std::uint64_t segment_;
   ChunkWriter chunks_;
+  SegmentIndex index_;
 };
 
 struct LocatedEntry {
@@ -52,12 +57,16 @@ class SegmentReader {
   Result<SegmentHeader> read_header() { return read_file_header<SegmentHeader>(chunks_); }
   // The first entry is at kDiskBlockSize. The records are valid until the next call.
   Result<LocatedEntry> read_entry(std::uint64_t offset, std::size_t read_ahead_bytes);
+  // Returns the entries before `end_offset`, without their records, from the index at that offset.
+  Result<std::vector<LocatedEntry>> read_index(std::uint64_t end_offset);
 
   [[nodiscard]] std::uint64_t get_segment() const { return segment_; }
 
  private:
   SegmentReader(ChunkReader chunks, std::uint64_t segment)
       : chunks_(std::move(chunks)), segment_(segment) {}
+
+  [[nodiscard]] Result<LocatedEntry> decode_entry(ByteView payload, EntryLocation location) const;
 
   ChunkReader chunks_;
   std::uint64_t segment_;

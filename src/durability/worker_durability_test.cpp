@@ -205,5 +205,22 @@ TEST_F(WorkerDurabilityTest, ADamagedOnlyCheckpointFailsTheRestoreAndIsKept) {
   EXPECT_TRUE(get_disk().get_image().contains(damaged_names.at(0)));
 }
 
+TEST_F(WorkerDurabilityTest, ADamagedEntryOfAnIndexedSegmentFailsTheRestore) {
+  write_rows(0, 50);
+  run_for(280ms);  // Less than checkpoint_interval.
+  view.restart_epochs = {cut_power().watermark};
+  sim::DiskImage image = get_disk().get_image();
+  ASSERT_TRUE(image.contains(format_segment_name(2)));
+  image.at(format_segment_name(1))[30 * kKiB] ^= 1;
+  get_disk().set_image(image);
+  start_nodes();
+  run_for(1s);
+  EXPECT_EQ(get_partition().restore_result.value_or(LogPosition{}).get_code(),
+            ErrorCode::kNotFound);
+  EXPECT_TRUE(get_rows().empty());
+  EXPECT_GE(get_metric("damaged_files_total"), 1);
+  EXPECT_FALSE(get_control().is_durable_replica(kNode));
+}
+
 }  // namespace
 }  // namespace tessdb
