@@ -36,6 +36,10 @@ def create_parser(script_name: str, description: str | None) -> argparse.Argumen
     return parser
 
 
+def parse_rates(text: str) -> list[int]:
+    return [int(rate) for rate in text.split(",")]
+
+
 def parse_setting(assignment: str) -> tuple[str, object]:
     key, value = assignment.split("=", 1)
     try:

@@ -1,4 +1,4 @@
-"""Measure sustained load with checkpoints, cluster recovery, and the rejoin of an empty node.
+"""Measure load with checkpoints, the start of an empty or intact node, and cluster recovery.
 
 Prints each trial and then all results as one JSON line. Times come from polling `tessdb status`,
 and are upper bounds.
@@ -6,12 +6,13 @@ and are upper bounds.
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import re
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from benchmarks import common
@@ -48,8 +49,9 @@ def start_load(cluster: Cluster, options: argparse.Namespace) -> BackgroundLoad:
 
 def stop_load(load: BackgroundLoad) -> Json:
     report = load.stop()
-    return {"p99_ms": report["latency_ms"]["p99"], "longest_stall_ms": report["longest_stall_ms"],
-            "error_count": report["error_count"]}
+    worst_p99_ms = max(figures["latency_ms"]["p99"] for figures in report["transactions"].values())
+    return {"completed_rate": round(report["completed_rate"]), "worst_p99_ms": worst_p99_ms,
+            "longest_stall_ms": report["longest_stall_ms"], "error_count": report["error_count"]}
 
 
 def measure_sustained_load(cluster: Cluster, options: argparse.Namespace) -> Json:
@@ -73,12 +75,14 @@ def measure_sustained_load(cluster: Cluster, options: argparse.Namespace) -> Jso
                            for sample in memory_samples[::len(memory_samples) // 6 + 1]]}
 
 
-def measure_recovery(cluster: Cluster, _: argparse.Namespace) -> Json:
+def measure_start_from_disk(cluster: Cluster, process_ids: Sequence[int],
+                            wait_for_start: Callable[[], None]) -> Json:
+    """Kill the processes, and compare their start with a sequential read of their files."""
     cluster.wait_for_durable_epochs()
-    generation = cluster.get_durable_epoch()[0]
-    cluster.kill_nodes(*cluster.process_ids)
-    paths = list_data_files(cluster, *cluster.node_ids)
+    cluster.kill_nodes(*process_ids)
+    paths = list_data_files(cluster, *process_ids)
     file_bytes = sum_file_bytes(paths)
+    log_bytes = sum_file_bytes([path for path in paths if path.name.startswith("log-")])
     read_start_time = time.monotonic()
     for path in paths:
         run_program(["dd", f"if={path}", "of=/dev/null", "bs=8M", "iflag=direct"])
@@ -88,10 +92,21 @@ def measure_recovery(cluster: Cluster, _: argparse.Namespace) -> Json:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     start_time = time.monotonic()
-    cluster.start_nodes(*cluster.process_ids)
-    wait_until(lambda: cluster.get_durable_epoch()[0] > generation, "a commit in every partition")
-    return {"file_mb": file_bytes // 10**6, "sequential_read_seconds": round(read_seconds, 2),
+    cluster.start_nodes(*process_ids)
+    wait_for_start()
+    return {"file_mb": file_bytes // 10**6, "log_mb": log_bytes // 10**6,
+            "sequential_read_seconds": round(read_seconds, 2),
             "recovery_seconds": round(time.monotonic() - start_time, 2)}
+
+
+def measure_recovery(cluster: Cluster, _: argparse.Namespace) -> Json:
+    generation = cluster.get_status()["generation"]
+    return measure_start_from_disk(cluster, cluster.process_ids, lambda: wait_until(
+        lambda: cluster.get_durable_epoch()[0] > generation, "a commit in every partition"))
+
+
+def measure_restart(cluster: Cluster, _: argparse.Namespace) -> Json:
+    return measure_start_from_disk(cluster, [JOINER], cluster.wait_until_live)
 
 
 def measure_rejoin(cluster: Cluster, options: argparse.Namespace) -> Json:
@@ -116,7 +131,8 @@ def measure_rejoin(cluster: Cluster, options: argparse.Namespace) -> Json:
 
 
 MEASUREMENTS: dict[str, Callable[[Cluster, argparse.Namespace], Json]] = {
-    "load": measure_sustained_load, "rejoin": measure_rejoin, "recovery": measure_recovery}
+    "load": measure_sustained_load, "rejoin": measure_rejoin, "restart": measure_restart,
+    "recovery": measure_recovery}
 
 
 def main() -> None:
@@ -124,13 +140,14 @@ def main() -> None:
     common.add_cluster_options(parser)
     parser.add_argument("--measure", nargs="+", choices=MEASUREMENTS, default=list(MEASUREMENTS),
                         help="trials, in order; a name may be repeated")
-    parser.add_argument("--rate", type=int, default=250_000 * min(common.CORE_COUNT, 32) // 32,
-                        help="transactions per second")
+    parser.add_argument("--rate", type=common.parse_rates, dest="rates", metavar="RATE[,RATE...]",
+                        default=[250_000 * min(common.CORE_COUNT, 32) // 32],
+                        help="transactions per second; all trials run at each rate")
     parser.add_argument("--duration", type=float, default=60, help="seconds of a load trial")
     options = parser.parse_args()
     results: dict[str, list[Json]] = {}
     with common.open_loaded_cluster(options) as cluster:
-        for name in options.measure:
+        for options.rate, name in itertools.product(options.rates, options.measure):
             cluster.wait_until_healthy()
             figures = MEASUREMENTS[name](cluster, options)
             print(f"{name}: {json.dumps(figures)}", flush=True)

@@ -5,7 +5,7 @@ import dataclasses
 import math
 from collections.abc import Callable
 
-from benchmarks.common import CORE_COUNT
+from benchmarks.common import CORE_COUNT, parse_rates
 from harness.programs import Json
 
 LATENCY_LIMIT_MS = 5
@@ -16,7 +16,7 @@ BACKOFF_FACTOR = 0.92
 
 
 def add_search_options(parser: argparse.ArgumentParser, start_rate_per_core: int) -> None:
-    parser.add_argument("--rate", type=lambda text: [int(rate) for rate in text.split(",")],
+    parser.add_argument("--rate", type=parse_rates,
                         metavar="RATE[,RATE...]", help="measure these rates instead of searching")
     parser.add_argument("--runs", type=int, default=3, help="runs at each final or given rate")
     parser.add_argument("--duration", type=float, default=60, help="seconds of each such run")

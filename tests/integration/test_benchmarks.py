@@ -63,5 +63,5 @@ def test_intervals_belong_to_the_preceding_event():
 def test_durability_benchmark_runs_each_trial(tmp_path):
     last_line, results = run_benchmark("durability", tmp_path, "--duration", 1,
                                        "--set", "durability.checkpoint_interval=200ms")
-    assert list(json.loads(last_line)) == ["load", "rejoin", "recovery"]
+    assert list(json.loads(last_line)) == ["load", "rejoin", "restart", "recovery"]
     assert results["trials"]["load"][0]["checkpoint_count"] > 0
