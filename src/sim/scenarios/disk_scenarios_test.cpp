@@ -229,6 +229,7 @@ TEST_P(DiskScenarioTest, DeclarationEndsTheWaitForTheWatermarkOfAFailedNode) {
   wait_until("the admission", [&] { return is_live(kB); });
   // B becomes the last replica before its watermark covers the admission.
   get_simulation().pause_thread({kB, kLogLane}, kIndefinitely);
+  run_for(20ms);  // B learns that it is a voter.
   crash_nodes(cluster_->list_peers(kB));
   wait_until_failed(cluster_->list_peers(kB));
   run_for(20ms);  // B syncs that view to its voter state.
