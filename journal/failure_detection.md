@@ -1,7 +1,8 @@
 # Failure detection and the reaction to a pause
 
-All figures are from a 32-core machine that ran other heavy work (load average 20 to 80), so p99 was
-rarely below 7 ms. They rank the options; they are not results for the reference setup.
+The first five sections used a 32-core machine that ran other heavy work (load average 20 to 80), so
+p99 was rarely below 7 ms. The later ones used the reference setup on a host with varying CPU steal, in
+single runs. All figures are indicative.
 
 ## Waiting, excluding and suspending
 
@@ -60,3 +61,60 @@ Under TSan, a 16 MiB transaction failed after 30 attempts although the failure t
 first guess, the cap on the stall timeout, was wrong: the counters showed retries but no stalled attempt.
 The monitor reset the link to a busy peer after `control_timeout`, and each reset aborted the attempt. It
 now also waits for `exclusion_timeout`. The defaults of both are equal.
+
+## Asking the control thread
+
+One timeout cannot be 30 ms for a paused process and also exceed this host's scheduling gaps of up to
+80 ms. But a pause stops every thread, and a gap or a long iteration usually only one. So a worker asks
+the silent peer's control thread, which reads the worker's state and CPU time from `/proc`.
+
+| Option | Result |
+|---|---|
+| Query after 11 ms of silence (chosen) | A load of 2 million subscribers in groups of 3, and 17 fault trials, had 1,466 silences over 25 ms, nearly all during the load. One led to a false suspension: its control thread was pinned to the same core. It now uses another node's core |
+| The control thread watches its workers and sends heartbeats for them | Not built: 100 more wake-ups per second on every node, also when nothing is late |
+| A thread CPU-time clock instead of `/proc` | Not built: steal is accounted only when the core runs again, so a preempted thread would seem to compute |
+| A timeout that grows with utilization | Not built: batching keeps a worker similarly busy over a wide range of rates |
+
+The cost: a single worker that loses its core for 300 ms now stalls its group for about 230 ms instead
+of 35 ms, and one that loops forever for 5 s. A computing worker gets the longer limit because a failover
+only makes the next primary execute the same large transaction.
+
+The first version left the observer's own delays out of the timeout. In a burst of host contention it
+made two false suspensions in one load: the timeout was still 30 ms, because the peers' delays must recur
+in two seconds. Own delays now count for 3 s. With that and the other core, 45 s of faults at up to 17%
+steal had no false suspension; the two changes were not measured separately.
+
+## Where the time goes
+
+24 nodes in groups of 3, 250,000 tx/s, directly after the load. Ranges are over ten pauses, in ms.
+
+| Step | Two voter syncs | Provisional views, prefaulted memory |
+|---|---|---|
+| SIGSTOP to suspicion | 30-44 | 30 |
+| To the first installed view | 4-10 | 1.1-1.9 |
+| To the clients' resends | | 0.3-0.5 (two trials) |
+| To the term start, with new connections to the witnesses | | 2-6 (two trials) |
+| Longest stall | 41-65 | 35-41 |
+
+The guess that the voter files paid for metadata syncs was wrong: they were already overwritten in
+place. The disk has no FUA, so each `fdatasync` flushes the whole shared device, and only a protocol
+without a sync could help (view_changes.md). A lower timeout would cut the rest, at the cost of the
+19 ms that a control thread has to answer.
+
+A killed process with 600 MB refuses connections after 11 to 26 ms. A larger one is suspended for its
+silence after 30 ms, so closing its sockets earlier, through a second process that keeps the address
+space alive, could gain at most that and was not built.
+
+## Wrong removals
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Nodes failed as slow during a restore | A restoring worker's timers are late by design | It reports no delay |
+| The same at 250,000 tx/s on real machines | Probably the tolerance of four *shortest* round trips: the median under load was three times the idle one | A moving average from windows in which the peer was punctual |
+| 7 and 10 of 24 nodes failed after the heal of a split between groups | A fallback supervisor started its turn just before the heal, saw no outage, and acted on old suspicions | Nodes track the outage while they do not supervise |
+
+Subtracting CPU time from a worker's lateness would also have covered restores, but would hide a core
+that is throttled to a tenth of its frequency.
+
+`pause_worker_thread` had always passed, with a stall of 2 ms. It stopped `civetweb-worker`, a thread of
+the HTTP server. The stall figure showed that, and a test now requires the suspension.
