@@ -47,13 +47,24 @@ void SessionOutcomes::remove_outcome(std::uint32_t sequence) {
 }
 
 std::optional<RetainedReply> SessionOutcomes::find_reply(std::uint32_t sequence) const {
-  std::optional<RetainedReply> latest;  // Earlier ones belong to removed outcomes.
-  for (Decoder decoder(replies_.get_view()); !decoder.get_remainder().empty();) {
-    if (const auto reply = decoder.read<RetainedReply>(); reply.sequence == sequence) {
-      latest = reply;
-    }
+  if (!reply_index_) {
+    reply_index_ = std::make_unique<ReplyIndex>();
+    reply_index_->initial_bytes = replies_.size();
   }
-  return latest;
+  ReplyIndex& index = *reply_index_;
+  const auto open_replies = [&](std::size_t offset) {
+    return Decoder(replies_.get_view().substr(offset - index.freed_bytes));
+  };
+  for (Decoder decoder = open_replies(index.indexed_bytes); !decoder.get_remainder().empty();) {
+    // An earlier reply with the same sequence belongs to a removed outcome.
+    index.offsets_by_sequence[decoder.read<RetainedReply>().sequence] = index.indexed_bytes;
+    index.indexed_bytes = index.freed_bytes + replies_.size() - decoder.get_remainder().size();
+  }
+  const auto entry = index.offsets_by_sequence.find(sequence);
+  if (entry == index.offsets_by_sequence.end() || entry->second < index.freed_bytes) {
+    return std::nullopt;
+  }
+  return open_replies(entry->second).read<RetainedReply>();
 }
 
 void Codec<SessionOutcomes>::write(Buffer& output, const SessionOutcomes& session) {
@@ -64,6 +75,7 @@ void Codec<SessionOutcomes>::write(Buffer& output, const SessionOutcomes& sessio
 void Codec<SessionOutcomes>::read(Decoder& input, SessionOutcomes& session) {
   input.read_into(session.end_sequence_, session.undecided_, session.aborted_);
   session.replies_.clear();
+  session.reply_index_.reset();
   session.replies_.get_tail().append(input.read<ByteView>());
   if (session.end_sequence_ > kMaxSequence + 1) {
     input.set_failed();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
 #include <optional>
 #include <roaring/roaring.hh>
 
@@ -38,7 +40,7 @@ class SessionOutcomes {
 
   // Precondition: called once after each add_outcome.
   void retain_reply(const RetainedReply& reply) { encode(replies_.get_tail(), reply); }
-  // The result is valid until this object changes.
+  // Takes amortized constant time. The result is valid until this object changes.
   [[nodiscard]] std::optional<RetainedReply> find_reply(std::uint32_t sequence) const;
   [[nodiscard]] std::size_t get_reply_bytes() const { return replies_.size(); }
   // Frees the oldest reply for as long as is_obsolete(reply) is true.
@@ -49,7 +51,7 @@ class SessionOutcomes {
       if (!is_obsolete(decoder.read<RetainedReply>())) {
         return;
       }
-      replies_.pop_front(replies_.size() - decoder.get_remainder().size());
+      free_reply_bytes(replies_.size() - decoder.get_remainder().size());
     }
   }
   void release_reply_buffer() { replies_ = ByteQueue(); }
@@ -57,10 +59,26 @@ class SessionOutcomes {
  private:
   friend struct Codec<SessionOutcomes>;
 
+  // Exists only after a resend. Offsets count from the oldest reply when the index was created.
+  struct ReplyIndex {
+    std::size_t initial_bytes = 0;  // The index is dropped once these are freed.
+    std::size_t freed_bytes = 0;
+    std::size_t indexed_bytes = 0;
+    boost::unordered_flat_map<std::uint32_t, std::size_t> offsets_by_sequence;
+  };
+
+  void free_reply_bytes(std::size_t count) {
+    replies_.pop_front(count);
+    if (reply_index_ && (reply_index_->freed_bytes += count) >= reply_index_->initial_bytes) {
+      reply_index_.reset();
+    }
+  }
+
   std::uint32_t end_sequence_ = 0;  // No sequence from this one on has an outcome.
   Roaring undecided_;               // The lower sequences that have none.
   Roaring aborted_;
   ByteQueue replies_;  // Encoded RetainedReplies in log order.
+  mutable std::unique_ptr<ReplyIndex> reply_index_;
 };
 
 template <>
