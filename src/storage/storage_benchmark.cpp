@@ -3,6 +3,7 @@
 #include <benchmark/benchmark.h>
 #include <unistd.h>
 
+#include <deque>
 #include <fstream>
 #include <random>
 
@@ -81,13 +82,13 @@ class TelcoPartition {
     store_.apply(output.write_set.get_view(), ++version_, &undo_);
   }
 
-  void commit_batch(bool uses_prefetch) {
+  void commit_batch(std::size_t batch_size, bool uses_prefetch) {
     for (const PrefetchStage stage : {PrefetchStage::kIndex, PrefetchStage::kRow}) {
-      for (std::size_t index = 0; index < kBatchSize && uses_prefetch; ++index) {
+      for (std::size_t index = 0; index < batch_size && uses_prefetch; ++index) {
         executor_.prefetch_rows(store_, requests_[index], {}, stage);
       }
     }
-    for (std::size_t index = 0; index < kBatchSize; ++index) {
+    for (std::size_t index = 0; index < batch_size; ++index) {
       commit_request(index);
     }
   }
@@ -133,6 +134,19 @@ Program make_reservation() {
   return program;
 }
 
+Program make_settlement() {
+  Program program;
+  const Expression grant = program.erase("session", {parameter(1), parameter(0)})
+                               .abort_unless(row_exists())
+                               .returning_columns({"amount"})
+                               .get_result(0);
+  program.update("subscriber", {parameter(1)})
+      .set("reserved", column("reserved") - grant)
+      .set("spent", column("spent") + minimum(7, grant))
+      .set("balance", column("balance") + grant - minimum(7, grant));
+  return program;
+}
+
 void measure_transaction(benchmark::State& state, const Program& program) {
   static TelcoPartition partition(kSubscriberCount);
   static std::int64_t counter = 0;
@@ -142,7 +156,7 @@ void measure_transaction(benchmark::State& state, const Program& program) {
     for (std::size_t index = 0; index < kBatchSize; ++index) {
       partition.bind_request(index, *compiled, {++counter, random() % kSubscriberCount});
     }
-    partition.commit_batch(state.range(0) != 0);
+    partition.commit_batch(kBatchSize, state.range(0) != 0);
   }
 }
 BENCHMARK_CAPTURE(measure_transaction, read_routing, make_routing_read())
@@ -156,6 +170,39 @@ BENCHMARK_CAPTURE(measure_transaction, reserve, make_reservation())
     ->ArgName("prefetch")
     ->DenseRange(0, 1)
     ->Iterations(50'000);
+
+// A random mix mispredicts branches as a worker does. Its typical batch has four requests.
+void measure_mix(benchmark::State& state) {
+  constexpr std::size_t kMinSessionCount = 500;
+  TelcoPartition partition(kSubscriberCount);
+  const auto reservation = partition.compile(make_reservation());
+  const auto settlement = partition.compile(make_settlement());
+  const auto routing_read = partition.compile(make_routing_read());
+  const auto profile_read = partition.compile(make_profile_read());
+  const std::array programs = {routing_read, routing_read, routing_read,
+                               profile_read, profile_read, partition.compile(make_debit()),
+                               reservation,  reservation,  settlement,
+                               settlement};
+  std::deque<std::pair<std::int64_t, std::int64_t>> sessions;
+  std::int64_t counter = 0;
+  std::minstd_rand random(1);
+  while (state.KeepRunningBatch(state.range(0))) {
+    for (std::int64_t index = 0; index < state.range(0); ++index) {
+      const CompiledProgram* program = programs[random() % programs.size()].get();
+      std::pair<std::int64_t, std::int64_t> parameters(++counter, random() % kSubscriberCount);
+      if (program == settlement.get() && sessions.size() > kMinSessionCount) {
+        parameters = sessions.front();
+        sessions.pop_front();
+      } else if (program == settlement.get() || program == reservation.get()) {
+        program = reservation.get();
+        sessions.push_back(parameters);
+      }
+      partition.bind_request(index, *program, {parameters.first, parameters.second});
+    }
+    partition.commit_batch(state.range(0), true);
+  }
+}
+BENCHMARK(measure_mix)->ArgName("batch_size")->Arg(4)->Arg(kBatchSize)->Iterations(1'000'000);
 
 void measure_subscriber_memory(benchmark::State& state) {
   while (state.KeepRunning()) {
