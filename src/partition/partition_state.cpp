@@ -4,18 +4,24 @@
 
 #include "common/errors.h"
 #include "protocol/view.h"
+#include "storage/row_prefetcher.h"
 
 namespace tessdb {
 namespace {
 
-// Returns the write set of a single-partition write, unless it is too large to gain from a
-// prefetch.
-ByteView peek_small_write_set(const LogRecord& record) {
-  constexpr std::size_t kMaxPrefetchedRecordSize = 8 * kKiB;
-  if (record.type != OutcomeRecord::kType || record.payload.size() > kMaxPrefetchedRecordSize) {
-    return {};
+// Returns the write set that `record` is likely to apply.
+ByteView peek_write_set(const LogRecord& record, const PrepareTable::PrepareMap& prepares) {
+  Decoder decoder(record.payload);
+  if (record.type == OutcomeRecord::kType) [[likely]] {
+    return decoder.read<OutcomeRecord>().effects.write_set;
   }
-  return Decoder(record.payload).read<OutcomeRecord>().effects.write_set;
+  if (record.type == DecisionRecord::kType) {
+    return decoder.read<DecisionRecord>().outcome.effects.write_set;
+  }
+  const auto prepare = record.type == ResolveRecord::kType
+                           ? prepares.find(decoder.read<PrepareId>())
+                           : prepares.end();
+  return prepare == prepares.end() ? ByteView() : prepare->second->record.effects.write_set;
 }
 
 }  // namespace
@@ -46,19 +52,18 @@ void PartitionState::apply_record(const LogRecord& record, bool is_revocable) {
 
 void PartitionState::apply_records(ByteView records, bool is_revocable) {
   constexpr std::size_t kWindowSize = 32;
+  constexpr std::size_t kMaxPrefetchedWriteSetSize = 8 * kKiB;
+  RowPrefetcher prefetcher;
   while (!records.empty()) {
     boost::container::static_vector<LogRecord, kWindowSize> window;
-    boost::container::static_vector<ByteView, kWindowSize> write_sets;
     while (!records.empty() && window.size() < kWindowSize) {
       const std::optional<LogRecord> record = consume_log_record(records);
       TESSDB_CHECK(record.has_value(), "incomplete record of {} bytes", records.size());
       window.push_back(*record);
-      write_sets.push_back(peek_small_write_set(*record));
-      store_.prefetch_writes(write_sets.back(), PrefetchStage::kIndex);
+      const ByteView write_set = peek_write_set(*record, prepares_.get_prepares());
+      prefetcher.add_writes(store_, write_set.substr(0, kMaxPrefetchedWriteSetSize));
     }
-    for (const ByteView write_set : write_sets) {
-      store_.prefetch_writes(write_set, PrefetchStage::kRow);
-    }
+    prefetcher.prefetch_all();
     for (const LogRecord& record : window) {
       apply_record(record, is_revocable);
     }

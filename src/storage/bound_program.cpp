@@ -44,6 +44,7 @@ Status BoundProgram::route_operations(ByteView hints, const Topology& topology) 
   }
   Decoder hint_decoder(hints);
   routes_.resize(program_->operations.size());
+  retained_keys_.clear();
   for (std::size_t index = 0; index < routes_.size(); ++index) {
     const CompiledOperation& operation = program_->operations[index];
     OperationRoute& route = routes_[index];
@@ -55,6 +56,10 @@ Status BoundProgram::route_operations(ByteView hints, const Topology& topology) 
                                 : hash_partition_key(encode_routing_key(operation));
     if (evaluator_.has_failed()) {
       return get_operation_error(index);
+    }
+    if (index < kRetainedKeyCount) {
+      retained_keys_.append(route.hint ? ByteView() : key_.get_view());
+      key_offsets_[index + 1] = retained_keys_.size();
     }
     route.partition = topology.get_partition(route.key_hash);
     route.is_write = operation.is_write();

@@ -35,6 +35,8 @@ struct OperationRoute {
 // allocates nothing when it is reused. After an error, only bind and set_parameters may be called.
 class BoundProgram {
  public:
+  static constexpr std::size_t kRetainedKeyCount = 8;
+
   // set_parameters, then route_operations.
   Status bind(const CompiledProgram& program, ByteView parameters, ByteView hints,
               const Topology& topology);
@@ -52,6 +54,13 @@ class BoundProgram {
   [[nodiscard]] std::span<const ValueView> get_parameters() const { return parameters_; }
   // One route for each operation.
   [[nodiscard]] std::span<const OperationRoute> get_routes() const { return routes_; }
+  // Returns the hint of an operation, or else its encoded partition key or unique key.
+  // Precondition: `operation_index` < kRetainedKeyCount.
+  [[nodiscard]] ByteView get_routing_key(std::size_t operation_index) const {
+    return routes_[operation_index].hint.value_or(
+        ByteView(retained_keys_.data() + key_offsets_[operation_index],
+                 retained_keys_.data() + key_offsets_[operation_index + 1]));
+  }
   [[nodiscard]] PartitionId get_home() const { return routes_[program_->home_operation].partition; }
   // Returns the partitions that execute operations, in ascending order and with the home. Index
   // changes can add further participants.
@@ -69,6 +78,8 @@ class BoundProgram {
   std::vector<PartitionId> partitions_;
   Evaluator evaluator_;
   Buffer key_;
+  Buffer retained_keys_;
+  std::array<std::uint32_t, kRetainedKeyCount + 1> key_offsets_{};
 };
 
 }  // namespace tessdb

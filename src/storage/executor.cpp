@@ -10,12 +10,9 @@ namespace tessdb {
 
 struct Executor::Workspace : ExecutionState {
   std::vector<IndexChange> sorted_changes;
-  Evaluator prefetch_evaluator;
 };
 
 namespace {
-
-constexpr std::size_t kMaxPrefetchedOperationCount = 8;
 
 // Encodes a kPut RowWrite with its body in place. Returns the row's logical size.
 std::int64_t append_put(const Table& table, ByteView key, std::span<const ValueView> values,
@@ -212,27 +209,6 @@ Status Executor::execute_index_changes(const RowStore& store, std::span<const In
     first = last;
   }
   return check_memory_limit(store, output_.memory_growth, memory_limit);
-}
-
-void Executor::prefetch_rows(const RowStore& store, const BoundProgram& program,
-                             PartitionId partition, PrefetchStage stage) {
-  const CompiledProgram& compiled = program.get_program();
-  Evaluator& evaluator = workspace_->prefetch_evaluator;
-  evaluator.reset(&compiled.expressions, program.get_parameters());
-  Buffer& key = workspace_->key;
-  const std::size_t count = std::min(compiled.operations.size(), kMaxPrefetchedOperationCount);
-  for (std::size_t index = 0; index < count; ++index) {
-    const CompiledOperation& operation = compiled.operations[index];
-    const OperationRoute& route = program.get_routes()[index];
-    const bool is_selected = route.partition == partition && !operation.table->is_ordered();
-    const TableStore* table = is_selected ? store.find_table(operation.table->id) : nullptr;
-    key.clear();
-    if (table != nullptr &&
-        (route.hint || (operation.unique_key == nullptr &&
-                        evaluator.evaluate_key(operation.key, operation.table->key_types, key)))) {
-      table->get_index().prefetch_row(route.hint.value_or(key.get_view()), stage);
-    }
-  }
 }
 
 }  // namespace tessdb

@@ -75,10 +75,6 @@ class Executor {
 
   [[nodiscard]] const ExecutionOutput& get_output() const { return output_; }
 
-  // Prefetches what `execute` will look up in `partition`. Does not change the output.
-  void prefetch_rows(const RowStore& store, const BoundProgram& program, PartitionId partition,
-                     PrefetchStage stage);
-
  private:
   struct Workspace;
 

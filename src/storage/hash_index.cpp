@@ -3,14 +3,15 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "common/prefetch.h"
+
 namespace tessdb {
 namespace {
 
 constexpr std::size_t kSegmentCapacity = 256;
 constexpr std::size_t kSplitThreshold = 208;
 constexpr std::size_t kMergeThreshold = 96;  // For two sibling segments together.
-constexpr std::size_t kCacheLineSize = 64;
-constexpr std::size_t kPrefetchedRowBytes = 4 * kCacheLineSize;
+constexpr std::size_t kPrefetchedRowBytes = 192;
 
 struct Entry {
   std::uint64_t hash = 0;
@@ -82,7 +83,7 @@ HashIndex::~HashIndex() {
   }
 }
 
-inline std::uint64_t HashIndex::hash_key(ByteView key) const {
+[[gnu::flatten]] inline std::uint64_t HashIndex::hash_key(ByteView key) const {
   return XXH3_64bits_withSeed(key.data(), key.size(), seed_);
 }
 
@@ -134,22 +135,20 @@ Row* HashIndex::remove_row(ByteView key) {
   return row;
 }
 
-void HashIndex::prefetch_row(ByteView key, PrefetchStage stage) const {
-  if (directory_.empty()) {
-    return;
-  }
+HashIndex::Probe HashIndex::make_probe(ByteView key) const {
   const std::uint64_t hash = hash_key(key);
-  Segment& segment = get_segment(hash);
-  if (stage == PrefetchStage::kIndex) {
-    __builtin_prefetch(&segment.entries[hash % kSegmentCapacity]);
-    __builtin_prefetch(&segment.entries[(hash + 2) % kSegmentCapacity]);
-    return;
+  return {&directory_[get_directory_index(hash)], hash};
+}
+
+void HashIndex::prefetch_rows(std::span<const Probe> probes) {
+  for (const Probe& probe : probes) {
+    prefetch_memory(&(*probe.segment)->entries[probe.hash % kSegmentCapacity], 4 * sizeof(Entry));
   }
-  const Row* row =
-      segment.probe_entries(hash, [&](const Entry& entry) { return entry.hash == hash; }).row;
-  for (std::size_t offset = 0; row != nullptr && offset < kPrefetchedRowBytes;
-       offset += kCacheLineSize) {
-    __builtin_prefetch(reinterpret_cast<const char*>(row) + offset);
+  for (const Probe& probe : probes) {
+    const auto has_hash = [&](const Entry& entry) { return entry.hash == probe.hash; };
+    if (const Row* row = (*probe.segment)->probe_entries(probe.hash, has_hash).row) {
+      prefetch_memory(row, kPrefetchedRowBytes);
+    }
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "storage/row_allocator.h"
@@ -11,7 +12,15 @@ namespace tessdb {
 // table. Growth splits one segment at a time and reads no row, so it causes no pause. A row's
 // position is its hash, which neither splits nor merges change.
 class HashIndex final : public RowIndex {
+  struct Segment;
+
  public:
+  // A lookup that has not read the index yet. It is valid until the next insertion or removal.
+  struct Probe {
+    Segment* const* segment;
+    std::uint64_t hash;
+  };
+
   HashIndex(RowAllocator& allocator, std::uint64_t seed) : allocator_(allocator), seed_(seed) {}
   HashIndex(const HashIndex&) = delete;
   ~HashIndex() override;
@@ -19,13 +28,15 @@ class HashIndex final : public RowIndex {
   [[nodiscard]] Row** find_slot(ByteView key) const override;
   Row* put_row(Row* row) override;
   Row* remove_row(ByteView key) override;
-  void prefetch_row(ByteView key, PrefetchStage stage) const override;
   void visit_rows(TableCursor& cursor, RowVisitor visit) const override;
   [[nodiscard]] std::string get_position(ByteView key) const override;
 
- private:
-  struct Segment;
+  // Precondition: the index is not empty.
+  [[nodiscard]] Probe make_probe(ByteView key) const;
+  // `probes` may belong to different indexes.
+  static void prefetch_rows(std::span<const Probe> probes);
 
+ private:
   [[nodiscard]] std::uint64_t hash_key(ByteView key) const;
   [[nodiscard]] std::size_t get_directory_index(std::uint64_t hash) const;
   [[nodiscard]] Segment& get_segment(std::uint64_t hash) const;

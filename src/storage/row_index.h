@@ -22,10 +22,6 @@ struct Row {
   std::uint32_t body_size;
 };
 
-// A lookup has two dependent cache misses. For a batch of requests, prefetch kIndex for all, then
-// kRow for all, then execute them.
-enum class PrefetchStage : std::uint8_t { kIndex, kRow };
-
 // A position in the iteration order of one RowIndex. It stays valid across all mutations.
 struct TableCursor {
   [[nodiscard]] bool has_visited(ByteView position) const {
@@ -51,7 +47,6 @@ class RowIndex {
   virtual Row* put_row(Row* row) = 0;
   // Returns the removed row, or null.
   virtual Row* remove_row(ByteView key) = 0;
-  virtual void prefetch_row(ByteView /*key*/, PrefetchStage /*stage*/) const {}
 
   // Visits rows in the order of their positions and advances `cursor` past them. It stops only
   // between different positions.

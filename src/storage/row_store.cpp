@@ -132,20 +132,6 @@ std::optional<RowVersion> RowStore::get_current_version(const RowRead& read) con
   return row != nullptr ? row->version : table->get_stripe_version(read.key_hash);
 }
 
-void RowStore::prefetch_hint(const IndexKey& index_key, PrefetchStage stage) const {
-  if (const TableStore* index = find_table(index_key.index)) {
-    index->get_index().prefetch_row(index_key.key, stage);
-  }
-}
-
-void RowStore::prefetch_writes(ByteView write_set, PrefetchStage stage) const {
-  visit_writes(write_set, [&](const RowWrite& write) {
-    if (const TableStore* table = find_table(write.table)) {
-      table->get_index().prefetch_row(write.key, stage);
-    }
-  });
-}
-
 std::uint64_t RowStore::get_logical_bytes() const { return logical_bytes_; }
 
 std::uint64_t RowStore::get_allocated_bytes() const {

@@ -44,8 +44,6 @@ class RowStore {
   // Returns the version that `read` would have now. If it equals read.version, nothing that `read`
   // covers was written since. `read` is untrusted; std::nullopt means that its table is unknown.
   [[nodiscard]] std::optional<RowVersion> get_current_version(const RowRead& read) const;
-  void prefetch_hint(const IndexKey& index_key, PrefetchStage stage) const;
-  void prefetch_writes(ByteView write_set, PrefetchStage stage) const;
 
   // Returns the size of the catalog's rows with their index entries. Equal on all replicas.
   [[nodiscard]] std::uint64_t get_logical_bytes() const;

@@ -1,5 +1,6 @@
 #include "storage/snapshot_piece.h"
 
+#include "storage/row_prefetcher.h"
 #include "tessdb/limits.h"
 
 namespace tessdb {
@@ -38,9 +39,11 @@ ByteView truncate_body(ByteView body, const RowLayout& layout, std::size_t colum
 }
 
 void prefetch_index_entries(Decoder rows, const TableStore& table) {
+  RowPrefetcher prefetcher;
   while (!rows.get_remainder().empty()) {
-    table.get_index().prefetch_row(rows.read<PieceRow>().key, PrefetchStage::kIndex);
+    prefetcher.add_row(table, rows.read<PieceRow>().key);
   }
+  prefetcher.prefetch_all();
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <random>
 
+#include "storage/row_prefetcher.h"
 #include "storage/test_database.h"
 
 namespace tessdb {
@@ -83,11 +84,11 @@ class TelcoPartition {
   }
 
   void commit_batch(std::size_t batch_size, bool uses_prefetch) {
-    for (const PrefetchStage stage : {PrefetchStage::kIndex, PrefetchStage::kRow}) {
-      for (std::size_t index = 0; index < batch_size && uses_prefetch; ++index) {
-        executor_.prefetch_rows(store_, requests_[index], {}, stage);
-      }
+    RowPrefetcher prefetcher;
+    for (std::size_t index = 0; index < batch_size && uses_prefetch; ++index) {
+      prefetcher.add_program(store_, requests_[index], {});
     }
+    prefetcher.prefetch_all();
     for (std::size_t index = 0; index < batch_size; ++index) {
       commit_request(index);
     }

@@ -1,5 +1,6 @@
 // The first byte selects a decoder: write set, snapshot piece, results, catalog or catalog change.
 
+#include "storage/row_prefetcher.h"
 #include "storage/table_scan.h"
 #include "storage/test_database.h"
 
@@ -31,7 +32,9 @@ void check_write_set(ByteView input) {
   RowStore store;
   store.set_catalog(get_test_catalog());
   Buffer undo;
-  store.prefetch_writes(input, PrefetchStage::kRow);
+  RowPrefetcher prefetcher;
+  prefetcher.add_writes(store, input);
+  prefetcher.prefetch_all();
   store.apply(input, 1, &undo);
   read_all_rows(store);
   is_read_changed({TableId{1}, true}, input);

@@ -43,8 +43,13 @@ bool TableStore::visit_range(const KeyRange& range, RowVisitor visit) const {
   return row == nullptr || visit(*row);
 }
 
+const RowVersion* TableStore::find_stripe(std::uint64_t key_hash) const {
+  return stripe_versions_.empty() ? nullptr : &stripe_versions_[get_stripe_index(key_hash)];
+}
+
 RowVersion TableStore::get_stripe_version(std::uint64_t key_hash) const {
-  return stripe_versions_.empty() ? 0 : stripe_versions_[get_stripe_index(key_hash)];
+  const RowVersion* stripe = find_stripe(key_hash);
+  return stripe == nullptr ? 0 : *stripe;
 }
 
 RowVersion& TableStore::get_stripe(ByteView key) {

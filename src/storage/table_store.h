@@ -43,6 +43,8 @@ class TableStore {
   // Returns false if `visit` ended the iteration. Unless the table is ordered, range.lower is a
   // whole key.
   bool visit_range(const KeyRange& range, RowVisitor visit) const;
+  // Returns null while all stripes have version 0.
+  [[nodiscard]] const RowVersion* find_stripe(std::uint64_t key_hash) const;
   [[nodiscard]] RowVersion get_stripe_version(std::uint64_t key_hash) const;
 
   // Appends one undo entry to `undo` unless it is null. Returns false, without any effect, if

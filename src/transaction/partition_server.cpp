@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/errors.h"
+#include "storage/row_prefetcher.h"
 
 namespace tessdb {
 namespace {
@@ -108,11 +109,11 @@ TimePoint PartitionServer::poll() {
 
 void PartitionServer::answer_hint_requests() {
   const RowStore& store = primary_.state.get_store();
-  for (const PrefetchStage stage : {PrefetchStage::kIndex, PrefetchStage::kRow}) {
-    for (const auto& [sender, request] : hint_requests_) {
-      store.prefetch_hint({request.index_table, request.key.bytes}, stage);
-    }
+  RowPrefetcher prefetcher;
+  for (const auto& [sender, request] : hint_requests_) {
+    prefetcher.add_row(store, request.index_table, request.key.bytes);
   }
+  prefetcher.prefetch_all();
   for (const auto& [sender, request] : hint_requests_) {
     const UniqueKeyHint hint = store.find_hint({request.index_table, request.key.bytes});
     primary_.environment.context.transport.send(

@@ -1,6 +1,7 @@
 #include "transaction/request_batch.h"
 
 #include "common/errors.h"
+#include "storage/row_prefetcher.h"
 
 namespace tessdb {
 
@@ -36,20 +37,17 @@ void RequestBatch::refuse_all(RefusalReason reason, const Status& status) {
 }
 
 void RequestBatch::execute_window(std::span<const QueuedRequest> window) {
-  WorkEvaluator& evaluator = primary_.environment.evaluator;
+  RowPrefetcher prefetcher;
   std::array<bool, kWindowSize> is_local{};
   for (std::size_t index = 0; index < window.size(); ++index) {
-    is_local[index] = bind_local_request(window[index], programs_[index]);
-  }
-  if (window.size() > 1) {
-    for (const PrefetchStage stage : {PrefetchStage::kIndex, PrefetchStage::kRow}) {
-      for (std::size_t index = 0; index < window.size(); ++index) {
-        if (is_local[index]) {
-          evaluator.prefetch_rows(primary_.state, programs_[index], primary_.id, stage);
-        }
-      }
+    BoundProgram& program = programs_[index];
+    if (bind_simple_request(window[index], program)) {
+      is_local[index] =
+          program.get_partitions().size() == 1 && program.get_partitions()[0] == primary_.id;
+      prefetcher.add_program(primary_.state.get_store(), program, primary_.id);
     }
   }
+  prefetcher.prefetch_all();
   for (std::size_t index = 0; index < window.size(); ++index) {
     const QueuedRequest& queued = window[index];
     if (check_backlog(queued) &&
@@ -59,7 +57,7 @@ void RequestBatch::execute_window(std::span<const QueuedRequest> window) {
   }
 }
 
-bool RequestBatch::bind_local_request(const QueuedRequest& queued, BoundProgram& program) {
+bool RequestBatch::bind_simple_request(const QueuedRequest& queued, BoundProgram& program) {
   const ExecuteRequest& request = queued.request;
   const Catalog& catalog = primary_.state.get_catalog();
   const bool is_simple = request.read_set.empty() && (request.flags & kReturnReadSetFlag) == 0 &&
@@ -70,8 +68,7 @@ bool RequestBatch::bind_local_request(const QueuedRequest& queued, BoundProgram&
          !queued.program->compiled->can_change_unique_keys &&
          bind_execute_request(request, *queued.program->compiled, primary_.environment.topology,
                               program)
-             .is_ok() &&
-         program.get_partitions().size() == 1 && program.get_partitions()[0] == primary_.id;
+             .is_ok();
 }
 
 bool RequestBatch::check_backlog(const QueuedRequest& queued) {

@@ -34,8 +34,8 @@ class RequestBatch {
   static constexpr std::size_t kWindowSize = 16;
 
   void execute_window(std::span<const QueuedRequest> window);
-  // Returns false if the request is not valid, not simple or not for this partition alone.
-  bool bind_local_request(const QueuedRequest& queued, BoundProgram& program);
+  // Returns false if the request is not valid or not simple.
+  bool bind_simple_request(const QueuedRequest& queued, BoundProgram& program);
   // Refuses the request and returns false if the partition has too much unconfirmed work.
   bool check_backlog(const QueuedRequest& queued);
   // Returns false if the request must wait for a lock or has a stale hint.

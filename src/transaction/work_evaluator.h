@@ -74,11 +74,6 @@ class WorkEvaluator {
   // Appends the program's reads as ReadSetEntries.
   void write_read_set(PartitionId partition, Buffer& output) const;
 
-  void prefetch_rows(const PartitionState& state, const BoundProgram& program,
-                     PartitionId partition, PrefetchStage stage) {
-    executor_.prefetch_rows(state.get_store(), program, partition, stage);
-  }
-
  private:
   [[nodiscard]] std::optional<std::uint64_t> find_pending_write(const PrepareTable& prepares,
                                                                 const LocalWork& work) const;
