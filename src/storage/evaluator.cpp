@@ -23,8 +23,7 @@ void Evaluator::reset(const ExpressionPool* expressions, std::span<const ValueVi
   }
 }
 
-ValueView Evaluator::evaluate_as_type(ExpressionId root, ValueType type, std::string_view subject) {
-  ValueView value = evaluate_expression(root);
+ValueView Evaluator::convert_value(ValueView value, ValueType type, std::string_view subject) {
   if (!coerce_value(value, type)) {
     set_error(make_type_error(subject, value, type));
     return {};
@@ -83,12 +82,10 @@ void Evaluator::append_returned_values(const CompiledOperation& operation, Buffe
   }
 }
 
-bool Evaluator::consume_steps(std::size_t step_count) {
-  step_count_ += step_count;
-  if (step_count_ > kMaxEvaluationStepCount && !has_failed()) {
+void Evaluator::fail_step_limit() {
+  if (!has_failed()) {
     set_error(make_limit_error("evaluation step count", step_count_, kMaxEvaluationStepCount));
   }
-  return !has_failed();
 }
 
 void Evaluator::set_error(Status error) {
@@ -102,8 +99,6 @@ ValueView Evaluator::evaluate_node(const CompiledNode& node) {
   switch (node.opcode) {
     case Opcode::kLiteral:
       return inputs_.expressions->get_literal(operands[0]);
-    case Opcode::kColumn:
-      return inputs_.row.get_column(operands[0]);
     case Opcode::kNewColumn:
       return inputs_.new_row.get_column(operands[0]);
     case Opcode::kRowExists:

@@ -4,6 +4,7 @@
 
 #include "storage/compiled_program.h"
 #include "storage/scratch_arena.h"
+#include "tessdb/limits.h"
 #include "tessdb/result_set.h"
 
 namespace tessdb {
@@ -45,11 +46,17 @@ class Evaluator {
 
   ValueView evaluate_expression(ExpressionId root) {
     const CompiledNode& node = inputs_.expressions->get_nodes()[root];
+    if (node.opcode == Opcode::kColumn) {
+      return inputs_.row.get_column(node.operands[0]);
+    }
     return node.opcode == Opcode::kParameter ? inputs_.parameters[node.operands[0]]
                                              : evaluate_node(node);
   }
   // Returns null, or a value of `type`. `subject` names the expression in a type error.
-  ValueView evaluate_as_type(ExpressionId root, ValueType type, std::string_view subject);
+  ValueView evaluate_as_type(ExpressionId root, ValueType type, std::string_view subject) {
+    const ValueView value = evaluate_expression(root);
+    return value.get_type() == type ? value : convert_value(value, type, subject);
+  }
 
   // Appends the encoding of `values`, which have the first of `types`, to `key`, and stores them in
   // `decoded` unless that is null. Returns false if it stops at a null value or an error.
@@ -62,7 +69,13 @@ class Evaluator {
                               std::size_t size_limit);
 
   // Fails once the total exceeds kMaxEvaluationStepCount. Returns false after any error.
-  bool consume_steps(std::size_t step_count);
+  bool consume_steps(std::size_t step_count) {
+    step_count_ += step_count;
+    if (step_count_ > kMaxEvaluationStepCount) [[unlikely]] {
+      fail_step_limit();
+    }
+    return !has_failed();
+  }
   [[nodiscard]] std::size_t get_step_count() const { return step_count_; }
 
   [[gnu::cold]] void set_error(Status error);
@@ -70,6 +83,8 @@ class Evaluator {
   [[nodiscard]] const Status& get_error() const { return error_; }
 
  private:
+  [[gnu::cold]] void fail_step_limit();
+  ValueView convert_value(ValueView value, ValueType type, std::string_view subject);
   ValueView evaluate_node(const CompiledNode& node);
   ValueView evaluate_operator(const CompiledNode& node);
   ValueView evaluate_logical(const CompiledNode& node);

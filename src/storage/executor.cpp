@@ -32,7 +32,8 @@ std::int64_t append_update(const RowState& row, std::span<const ValueView> value
   std::size_t column_count = RowLayout::get_stored_column_count(body);
   payload.clear();
   for (std::size_t index = 0; index < values.size(); ++index) {
-    if (values[index] != layout.read_column(body, index)) {
+    if ((row.assigned_columns & get_column_bit(index)) != 0 &&
+        values[index] != layout.read_column(body, index)) {
       encode(payload, ColumnWrite{static_cast<std::uint8_t>(index), values[index]});
       column_count = std::max(column_count, index + 1);
     }
@@ -115,6 +116,7 @@ Status change_index_entry(const RowStore& store, std::span<const IndexChange> ch
   }
   const ValueView primary_key = Bytes{changes.back().primary_key};
   row.values = is_present ? &primary_key : nullptr;
+  row.assigned_columns = get_column_bit(0);
   add_write(row, state, output);
   return state.evaluator.get_error();
 }
@@ -156,7 +158,8 @@ Status Executor::execute(const RowStore& store, const BoundProgram& program,
   TESSDB_RETURN_IF_ERROR(compiled.check_schema_version(store.get_catalog()));
   ExecutionState& state = *workspace_;
   state.results.assign(compiled.operations.size(), {});
-  if (!ResultCodec::parse_results(options.imported_results, state.results)) {
+  if (!options.imported_results.empty() &&
+      !ResultCodec::parse_results(options.imported_results, state.results)) {
     return {ErrorCode::kCorruption, "the results of a participant are malformed"};
   }
   state.evaluator.get_inputs() = {&compiled.expressions, program.get_parameters(), state.results};

@@ -180,7 +180,7 @@ class OperationRunner {
       if (evaluator_.has_failed()) {
         return;
       }
-      state_.overlay.write_row(row, values, result_.operation_index);
+      state_.overlay.write_row(row, values, assigned_columns_, result_.operation_index);
       inputs_.new_row = {.values = values};
     }
     ++result_.row_count;
@@ -223,6 +223,7 @@ class OperationRunner {
 
   std::span<ValueView> build_proposed_row() {
     const std::span<ValueView> values = allocate_row();
+    assigned_columns_ = ~ColumnMask{0};
     for (std::size_t index = 0; index < values.size(); ++index) {
       values[index] = table_.layout.get_default(index);
     }
@@ -257,6 +258,7 @@ class OperationRunner {
         evaluator_.set_error(make_column_type_error(table_.schema.columns[column_index], value));
       }
       values[column_index] = value;
+      assigned_columns_ |= get_column_bit(column_index);
     }
   }
 
@@ -319,6 +321,7 @@ class OperationRunner {
   EvaluationInputs& inputs_;
   ExecutionOutput& output_;
   ResultHeader result_;
+  ColumnMask assigned_columns_ = 0;
   ValueView* key_values_ = nullptr;  // Of an insert or upsert.
 };
 

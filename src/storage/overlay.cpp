@@ -68,15 +68,14 @@ void Overlay::visit_range(const TableStore& table, const KeyRange& range,
   }
 }
 
-void Overlay::write_row(RowState row, const ValueView* values, std::uint32_t operation_index) {
-  row.values = values;
-  row.operation_index = operation_index;
-  if (row.overlay_index == RowState::kNotWritten) {
-    row.overlay_index = rows_.size();
-    rows_.push_back(row);
-  } else {
-    rows_[row.overlay_index] = row;
-  }
+void Overlay::write_row(const RowState& row, const ValueView* values, ColumnMask assigned_columns,
+                        std::uint32_t operation_index) {
+  const auto index = std::min<std::uint32_t>(row.overlay_index, rows_.size());
+  RowState& written = index < rows_.size() ? rows_[index] : rows_.emplace_back(row);
+  written.values = values;
+  written.overlay_index = index;
+  written.operation_index = operation_index;
+  written.assigned_columns |= assigned_columns;
 }
 
 void Overlay::update_sorted_index() {

@@ -26,6 +26,7 @@ struct RowState {
   const ValueView* values = nullptr;  // Of a written row: all columns, or null if it is erased.
   std::uint32_t overlay_index = kNotWritten;
   std::uint32_t operation_index = 0;  // Of the last write.
+  ColumnMask assigned_columns = 0;    // The other columns of `values` are those of `stored`.
 };
 
 // The rows that one transaction has written, on top of the store. It owns no keys or values.
@@ -39,7 +40,8 @@ class Overlay {
   void visit_range(const TableStore& table, const KeyRange& range,
                    absl::FunctionRef<bool(const RowState&)> visit);
   // `row` comes from find_row or visit_range. Null `values` erase it.
-  void write_row(RowState row, const ValueView* values, std::uint32_t operation_index);
+  void write_row(const RowState& row, const ValueView* values, ColumnMask assigned_columns,
+                 std::uint32_t operation_index);
 
   // In the order of their first writes.
   [[nodiscard]] const std::vector<RowState>& get_written_rows() const { return rows_; }

@@ -3,16 +3,12 @@
 namespace tessdb {
 namespace {
 
-using StringOffset = std::uint32_t;
-
 std::uint16_t get_slot_size(ValueType type) {
   if (is_string_type(type)) {
-    return sizeof(StringOffset);
+    return sizeof(RowLayout::StringOffset);
   }
   return type == ValueType::kBool ? 1 : sizeof(std::int64_t);
 }
-
-char get_null_flag(std::size_t column_index) { return static_cast<char>(1U << column_index % 8); }
 
 void store_number(char* slot, ValueType type, ValueView value) {
   if (type == ValueType::kBool) {
@@ -45,31 +41,6 @@ void RowLayout::add_column(ValueType type, Value default_value) {
   slot.end_offset = slot.offset + get_slot_size(type);
   slots_.push_back(slot);
   defaults_.push_back(std::move(default_value));
-}
-
-inline std::size_t RowLayout::get_string_begin(const char* body, const Slot& slot) const {
-  return slot.previous_string_offset != 0
-             ? load_unaligned<StringOffset>(body + slot.previous_string_offset)
-             : slots_[get_stored_column_count(body) - 1].end_offset;
-}
-
-ValueView RowLayout::read_column(const char* body, std::size_t column_index) const {
-  if (column_index >= get_stored_column_count(body)) [[unlikely]] {
-    return defaults_[column_index];
-  }
-  const Slot& slot = slots_[column_index];
-  if ((body[slot.null_flags_offset] & get_null_flag(column_index)) != 0) {
-    return {};
-  }
-  if (is_string_type(slot.type)) {
-    const std::size_t begin = get_string_begin(body, slot);
-    const std::size_t end = load_unaligned<StringOffset>(body + slot.offset);
-    return {slot.type, ByteView(body + begin, end - begin)};
-  }
-  if (slot.type == ValueType::kBool) {
-    return body[slot.offset] != 0;
-  }
-  return {slot.type, load_unaligned<std::int64_t>(body + slot.offset)};
 }
 
 [[gnu::flatten]] void RowLayout::read_columns(const char* body, std::span<ValueView> values) const {

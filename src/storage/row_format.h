@@ -17,6 +17,8 @@ namespace tessdb {
 
 class RowLayout {
  public:
+  using StringOffset = std::uint32_t;
+
   void add_column(ValueType type, Value default_value);
 
   [[nodiscard]] std::size_t get_column_count() const { return slots_.size(); }
@@ -54,10 +56,38 @@ class RowLayout {
     std::uint16_t previous_string_offset;  // Of the nearest earlier string slot, or 0.
   };
 
+  static char get_null_flag(std::size_t column_index) {
+    return static_cast<char>(1U << column_index % 8);
+  }
   [[nodiscard]] std::size_t get_string_begin(const char* body, const Slot& slot) const;
 
   std::vector<Slot> slots_;
   std::vector<Value> defaults_;
 };
+
+inline std::size_t RowLayout::get_string_begin(const char* body, const Slot& slot) const {
+  return slot.previous_string_offset != 0
+             ? load_unaligned<StringOffset>(body + slot.previous_string_offset)
+             : slots_[get_stored_column_count(body) - 1].end_offset;
+}
+
+inline ValueView RowLayout::read_column(const char* body, std::size_t column_index) const {
+  if (column_index >= get_stored_column_count(body)) [[unlikely]] {
+    return defaults_[column_index];
+  }
+  const Slot& slot = slots_[column_index];
+  if ((body[slot.null_flags_offset] & get_null_flag(column_index)) != 0) {
+    return {};
+  }
+  if (is_string_type(slot.type)) {
+    const std::size_t begin = get_string_begin(body, slot);
+    const std::size_t end = load_unaligned<StringOffset>(body + slot.offset);
+    return {slot.type, ByteView(body + begin, end - begin)};
+  }
+  if (slot.type == ValueType::kBool) {
+    return body[slot.offset] != 0;
+  }
+  return {slot.type, load_unaligned<std::int64_t>(body + slot.offset)};
+}
 
 }  // namespace tessdb

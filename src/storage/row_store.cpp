@@ -27,6 +27,12 @@ void RowStore::set_catalog(Catalog catalog) {
       attach_table(unique_key.index);
     }
   }
+  table_cache_ = {};
+  for (const auto& table : tables_) {
+    if (!table->is_dropped()) {
+      table_cache_[table->get_id().value % table_cache_.size()] = table.get();
+    }
+  }
 }
 
 void RowStore::attach_table(const std::shared_ptr<const Table>& table) {
@@ -160,6 +166,10 @@ std::size_t RowStore::find_table_index(TableId id) const {
 }
 
 TableStore* RowStore::find_mutable_table(TableId id) const {
+  TableStore* cached = table_cache_[id.value % table_cache_.size()];
+  if (cached != nullptr && cached->get_id() == id) [[likely]] {
+    return cached;
+  }
   const std::size_t index = find_table_index(id);
   TableStore* table = index < tables_.size() ? tables_[index].get() : nullptr;
   return table != nullptr && table->get_id() == id && !table->is_dropped() ? table : nullptr;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <vector>
 
@@ -75,6 +76,8 @@ class RowStore {
   std::unique_ptr<RowAllocator> allocator_;
   std::vector<std::unique_ptr<TableStore>> tables_;  // Ordered by ID.
   std::vector<std::unique_ptr<TableStore>> garbage_;
+  // Tables of the catalog, indexed by the low bits of their IDs.
+  std::array<TableStore*, 32> table_cache_{};
 };
 
 }  // namespace tessdb
