@@ -19,14 +19,12 @@ void RequestBatch::add_request(const QueuedRequest& queued) {
 }
 
 void RequestBatch::execute_requests() {
-  lease_.apply_confirmed_renewals();
   for (std::vector<QueuedRequest>& queue : queues_) {
     for (std::size_t offset = 0; offset < queue.size(); offset += kWindowSize) {
       execute_window({queue.data() + offset, std::min(kWindowSize, queue.size() - offset)});
     }
     queue.clear();
   }
-  lease_.request_renewal();
 }
 
 void RequestBatch::refuse_all(RefusalReason reason, const Status& status) {
@@ -107,9 +105,7 @@ bool RequestBatch::execute_local_request(const QueuedRequest& queued, const Boun
     outcomes_.finish_write(requesters, *identity, result, {output.write_set.get_view()});
   } else {
     outcomes_.finish_read(requesters, result, primary_.state.get_epoch(),
-                          lease_.covers_read(output.read_version)
-                              ? primary_.log.get_confirmed_barrier()
-                              : primary_.log.request_barrier());
+                          primary_.log.request_barrier());
   }
   return true;
 }

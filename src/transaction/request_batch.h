@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "transaction/coordinator.h"
-#include "transaction/read_lease.h"
 
 namespace tessdb {
 
@@ -45,7 +44,6 @@ class RequestBatch {
   PrimaryPartition& primary_;
   OutcomeService& outcomes_;
   Coordinator& coordinator_;
-  ReadLease lease_{primary_};
   std::array<std::vector<QueuedRequest>, 2> queues_;  // Normal priority, then low priority.
   std::array<BoundProgram, kWindowSize> programs_;
 };

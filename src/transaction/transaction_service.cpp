@@ -31,7 +31,6 @@ struct TransactionService::Replica {
 
   PartitionState state;
   std::unique_ptr<PartitionServer> server;  // Null unless this worker is the primary.
-  TimePoint serving_time;  // The lease of the previous primary has expired by then.
 };
 
 TransactionService::TransactionService(const ActorContext& context)
@@ -116,7 +115,6 @@ void TransactionService::start_primary(PartitionId partition, PrimaryLog& log, T
   TESSDB_CHECK(environment_->has_view());
   environment_->programs.invalidate_compilations();
   Replica& replica = *find_replica(partition);
-  replica.serving_time = now + environment_->settings.read_lease_duration;
   replica.server = std::make_unique<PartitionServer>(*environment_, partition, replica.state, log);
 }
 
@@ -138,8 +136,7 @@ TransactionService::Replica* TransactionService::find_replica(PartitionId partit
 
 PartitionServer* TransactionService::find_server(PartitionId partition) {
   Replica* replica = find_replica(partition);
-  return replica == nullptr || environment_->now < replica->serving_time ? nullptr
-                                                                         : replica->server.get();
+  return replica == nullptr ? nullptr : replica->server.get();
 }
 
 void TransactionService::handle_execute_request(const Message& message) {
@@ -251,7 +248,7 @@ void TransactionService::handle_notification(const Message& message) {
       replica->state.free_acknowledged_replies(results.session, results.acknowledged_below);
     }
   });
-  if (replica->server && environment_->now >= replica->serving_time) {
+  if (replica->server) {
     replica->server->handle_notification(message);
   } else {
     dispatch_message<StepRequest>(

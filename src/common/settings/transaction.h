@@ -3,7 +3,6 @@
 #include <cstdint>
 
 #include "common/buffer.h"
-#include "common/settings/zero_allowed.h"
 #include "common/time.h"
 
 namespace tessdb {
@@ -36,10 +35,6 @@ struct TransactionSettings {
   Duration scan_idle_timeout = 60s;
 
   Duration row_expiry_interval = 1s;
-
-  // Saves single-partition reads a replication round. It is off because P4 would depend on clocks;
-  // turn it on only for measurements. See journal/read_leases.md.
-  Duration read_lease_duration = 0ms;
 
   // Calls visit(key, field, description) for each setting.
   template <typename Visitor>
@@ -80,8 +75,6 @@ struct TransactionSettings {
     visit("scan_memory_bytes", scan_memory_bytes,
           "Before-images of one table in one partition above which its scan fails");
     visit("scan_idle_timeout", scan_idle_timeout, "Time without a request after which a scan ends");
-    visit("read_lease_duration", read_lease_duration,
-          "Experimental: time for which a primary reads without confirmation", ZeroAllowed::kYes);
     visit("row_expiry_interval", row_expiry_interval, "Pause between searches for expired rows");
   }
 };
