@@ -19,6 +19,7 @@ inline constexpr std::size_t kMaxOperationCount = 32768;
 inline constexpr std::size_t kMaxParameterCount = 1 << 20;
 inline constexpr std::size_t kMaxReturnedValueCount = 1024;  // For each row.
 inline constexpr std::size_t kMaxExpressionDepth = 200;
+inline constexpr std::size_t kMaxProgramMemory = 128 << 20;  // Without the contents of strings.
 
 // For one transaction in one partition.
 inline constexpr std::size_t kMaxWriteSetSize = 24 << 20;

@@ -85,6 +85,16 @@ class Decoder {
     return 0;
   }
 
+  // Makes reading fail once the elements of all containers need more than `byte_count` bytes.
+  void set_memory_limit(std::size_t byte_count) { memory_limit_ = byte_count; }
+  void add_memory_use(std::size_t byte_count) {
+    memory_use_ += byte_count;
+    if (is_memory_limit_exceeded()) {
+      set_failed();
+    }
+  }
+  [[nodiscard]] bool is_memory_limit_exceeded() const { return memory_use_ > memory_limit_; }
+
   void set_failed() {
     is_ok_ = false;
     remainder_ = {};
@@ -97,6 +107,8 @@ class Decoder {
  private:
   ByteView remainder_;
   bool is_ok_ = true;
+  std::size_t memory_use_ = 0;
+  std::size_t memory_limit_ = SIZE_MAX;
 };
 
 // Returns std::nullopt unless `input` is exactly one encoded T.
@@ -215,6 +227,8 @@ struct Codec<T> {
     std::uint64_t count = input.read_varint();
     if (count > input.get_remainder().size()) {
       input.set_failed();
+    } else {
+      input.add_memory_use(count * sizeof(typename T::value_type));
     }
     for (; count > 0 && input.is_ok(); --count) {
       if constexpr (requires { typename T::mapped_type; }) {

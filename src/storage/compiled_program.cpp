@@ -387,11 +387,17 @@ Result<std::shared_ptr<const CompiledProgram>> compile_program(const Program& pr
 
 Result<std::shared_ptr<const CompiledProgram>> compile_program(ByteView encoded_program,
                                                                const Catalog& catalog) {
-  const std::optional<Program> program = decode<Program>(encoded_program);
-  if (!program) {
+  Decoder decoder(encoded_program);
+  decoder.set_memory_limit(kMaxProgramMemory);
+  const auto program = decoder.read<Program>();
+  if (decoder.is_memory_limit_exceeded()) {
+    return make_error(ErrorCode::kLimitExceeded, "the decoded program exceeds {} bytes",
+                      kMaxProgramMemory);
+  }
+  if (!decoder.is_complete()) {
     return make_invalid("the encoded program is malformed");
   }
-  return compile_program(*program, catalog);
+  return compile_program(program, catalog);
 }
 
 }  // namespace tessdb

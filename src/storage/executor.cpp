@@ -14,6 +14,9 @@ struct Executor::Workspace : ExecutionState {
 
 namespace {
 
+// Erasing or resizing a row copies all of it, however small the write is.
+constexpr std::size_t kCopiedBytesPerStep = 16;
+
 // Encodes a kPut RowWrite with its body in place. Returns the row's logical size.
 std::int64_t append_put(const Table& table, ByteView key, std::span<const ValueView> values,
                         Buffer& write_set) {
@@ -25,20 +28,28 @@ std::int64_t append_put(const Table& table, ByteView key, std::span<const ValueV
 }
 
 // Encodes the changed columns. Returns the row's new logical size.
-std::int64_t append_update(const RowState& row, std::span<const ValueView> values, Buffer& payload,
-                           Buffer& write_set) {
+std::int64_t append_update(const RowState& row, std::span<const ValueView> values,
+                           ExecutionState& state, Buffer& write_set) {
   const RowLayout& layout = row.table->layout;
   const char* body = row.stored->get_body().data();
   std::size_t column_count = RowLayout::get_stored_column_count(body);
-  payload.clear();
+  bool is_resized = false;
+  state.payload.clear();
   for (std::size_t index = 0; index < values.size(); ++index) {
-    if ((row.assigned_columns & get_column_bit(index)) != 0 &&
-        values[index] != layout.read_column(body, index)) {
-      encode(payload, ColumnWrite{static_cast<std::uint8_t>(index), values[index]});
+    if ((row.assigned_columns & get_column_bit(index)) == 0) {
+      continue;
+    }
+    if (const ValueView stored = layout.read_column(body, index); values[index] != stored) {
+      encode(state.payload, ColumnWrite{static_cast<std::uint8_t>(index), values[index]});
+      is_resized |=
+          index >= column_count || values[index].get_string_size() != stored.get_string_size();
       column_count = std::max(column_count, index + 1);
     }
   }
-  encode(write_set, RowWrite{WriteKind::kUpdate, row.table->id, row.key, payload.get_view()});
+  if (is_resized) {
+    state.evaluator.consume_steps(row.stored->body_size / kCopiedBytesPerStep);
+  }
+  encode(write_set, RowWrite{WriteKind::kUpdate, row.table->id, row.key, state.payload.get_view()});
   return get_logical_row_size(row.key.size(), layout.compute_body_size(values.first(column_count)));
 }
 
@@ -50,9 +61,10 @@ void add_write(const RowState& row, ExecutionState& state, ExecutionOutput& outp
   if (row.values != nullptr) {
     const std::span values(row.values, row.table->layout.get_column_count());
     output.memory_growth += row.stored != nullptr
-                                ? append_update(row, values, state.payload, output.write_set)
+                                ? append_update(row, values, state, output.write_set)
                                 : append_put(*row.table, row.key, values, output.write_set);
   } else if (row.stored != nullptr) {
+    state.evaluator.consume_steps(row.stored->body_size / kCopiedBytesPerStep);
     encode(output.write_set, RowWrite{WriteKind::kErase, row.table->id, row.key});
   }
   if (output.write_set.size() > kMaxWriteSetSize) {

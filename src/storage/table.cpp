@@ -67,6 +67,7 @@ Status build_layout(Table& table) {
                         column.name, to_string(default_value.get_type()), to_string(column.type));
     }
     column.default_value = default_value;
+    table.column_indexes.emplace(column.name, table.layout.get_column_count());
     table.layout.add_column(column.type, column.default_value);
   }
   return {};
@@ -107,7 +108,7 @@ Status build_unique_keys(Table& table) {
     index->id.value = table.id.value + 1 + table.unique_keys.size();
     index->schema.name = table.schema.name + "." + key.name;
     index->schema.columns = {{"primary_key", ValueType::kBytes, false}};
-    index->layout.add_column(ValueType::kBytes, Value());
+    TESSDB_RETURN_IF_ERROR(build_layout(*index));
     for (const std::uint16_t column_index : columns) {
       index->key_types.push_back(table.layout.get_type(column_index));
     }
@@ -144,12 +145,8 @@ Status build_expiry(Table& table) {
 }  // namespace
 
 std::optional<std::uint16_t> Table::find_column(std::string_view name) const {
-  for (std::size_t index = 0; index < schema.columns.size(); ++index) {
-    if (schema.columns[index].name == name) {
-      return index;
-    }
-  }
-  return std::nullopt;
+  const auto entry = column_indexes.find(name);
+  return entry == column_indexes.end() ? std::nullopt : std::optional(entry->second);
 }
 
 Result<std::uint16_t> Table::resolve_column(std::string_view name) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -32,6 +33,7 @@ struct Table {
 
   TableId id;
   TableSchema schema;  // For a hidden table, schema.name is "TABLE.UNIQUE_KEY".
+  std::map<std::string, std::uint16_t, std::less<>> column_indexes;  // By name.
   RowLayout layout;
   std::vector<std::uint16_t> key_columns;  // Empty for a hidden table.
   std::vector<ValueType> key_types;

@@ -139,10 +139,15 @@ bool RunningTransaction::run_stage() {
     case Stage::kProbesSent:
       stage_ = Stage::kOperationsSent;
       stalled_partitions_.clear();
+      sent_participant_count_ = 0;
       read_home_first();
-      send_operations(plan_.get_participants());
+      send_next_operations();
       return true;
     case Stage::kOperationsSent:
+      if (sent_participant_count_ < plan_.get_participants().size()) {
+        send_next_operations();
+        return true;
+      }
       if (early_home_read_ && attempt_->are_all_reads_unchanged()) {
         finish_read_in_one_round();
         return false;
@@ -150,7 +155,7 @@ bool RunningTransaction::run_stage() {
       stage_ = Stage::kLastOperationsSent;
       if (const std::optional<PartitionId> last = plan_.get_last_participant();
           last && !attempt_->get_totals().failure.is_set()) {
-        send_operations({&*last, 1});
+        send_operations({&*last, 1}, attempt_->get_totals().results.get_view());
       }
       return true;
     case Stage::kLastOperationsSent:
@@ -200,7 +205,10 @@ bool RunningTransaction::admit_at_home() {
 void RunningTransaction::read_home_first() {
   early_home_read_.reset();
   WorkEvaluator& evaluator = environment_.evaluator;
-  if (failed_validation_count_ > 0 || !plan_.can_read_home_first() || !has_current_schema() ||
+  // A later round of steps would carry versions that were committed after this read.
+  const bool has_one_round = get_next_participants().size() == plan_.get_participants().size();
+  if (failed_validation_count_ > 0 || !has_one_round || !plan_.can_read_home_first() ||
+      !has_current_schema() ||
       evaluator.evaluate_unless_blocked(primary_.state, plan_.get_local_work(), false) ||
       evaluator.get_failure().is_set()) {
     return;
@@ -222,14 +230,29 @@ void RunningTransaction::append_home_output(Buffer& results, Buffer& read_set) c
   }
 }
 
-void RunningTransaction::send_operations(std::span<const PartitionId> partitions) {
+std::span<const PartitionId> RunningTransaction::get_next_participants() const {
+  const std::span<const PartitionId> remaining =
+      plan_.get_participants().subspan(sent_participant_count_);
+  const std::size_t max_count =
+      1 + environment_.settings.running_transaction_bytes / (plan_.get_size() + 1);
+  return remaining.first(std::min(remaining.size(), max_count));
+}
+
+void RunningTransaction::send_next_operations() {
+  const std::span<const PartitionId> partitions = get_next_participants();
+  sent_participant_count_ += partitions.size();
+  send_operations(partitions, {});
+}
+
+void RunningTransaction::send_operations(std::span<const PartitionId> partitions,
+                                         ByteView imported_results) {
   for (const PartitionId partition : partitions) {
     StepRequest step = build_step(partition, partitions.size());
     plan_.describe_step(step);
     if (early_home_read_) {
       step.committed_version = primary_.committed_versions[partition.value];
     }
-    step.imported_results = attempt_->get_totals().results.get_view();
+    step.imported_results = imported_results;
     attempt_->send_step(step);
   }
 }

@@ -77,7 +77,10 @@ class RunningTransaction {
   [[nodiscard]] bool has_current_schema() const;
   // Appends what the evaluator holds.
   void append_home_output(Buffer& results, Buffer& read_set) const;
-  void send_operations(std::span<const PartitionId> partitions);
+  // Each step has a copy of the request, so a large one goes to a few participants at a time.
+  [[nodiscard]] std::span<const PartitionId> get_next_participants() const;
+  void send_next_operations();
+  void send_operations(std::span<const PartitionId> partitions, ByteView imported_results);
   [[nodiscard]] StepRequest build_step(PartitionId partition,
                                        std::size_t parallel_step_count) const;
   // Evaluates the home's operations and, unless it must wait again, decides.
@@ -118,6 +121,7 @@ class RunningTransaction {
 
   std::unique_ptr<Attempt> attempt_;  // Null between attempts.
   Stage stage_ = Stage::kCreated;
+  std::size_t sent_participant_count_ = 0;
   TimePoint stage_start_time_;
   std::string predicted_index_changes_;      // The home's, when the index changes were sent.
   std::optional<HomeRead> early_home_read_;  // Evaluated before the kRead steps were sent.

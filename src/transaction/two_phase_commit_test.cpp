@@ -309,6 +309,35 @@ TEST(DeferredCommitTest, WaiterRequestsTheCommitAtOnceAndSuspendsDeferral) {
   EXPECT_EQ(home.deferred_frame_count, 1);
 }
 
+TEST(LargeTransactionTest, SendsStepsInRoundsOfBoundedSize) {
+  AccountCluster cluster({.running_transaction_bytes = 1});
+  Program program = make_transfer(cluster.ids[0], cluster.ids[1], 30);
+  program.update("account", {cluster.ids[3]}).set("balance", 0);
+  cluster.hold_messages<StepRequest>();
+  const RequestId write = cluster.send_program(program);
+  EXPECT_EQ(cluster.held_frames.size(), 1);
+  cluster.release_held_frames();
+  EXPECT_EQ(cluster.find_code(write), ErrorCode::kOk);
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_THAT(cluster.read_balances(), ElementsAre(70, 130, 100, 0));
+  }
+  EXPECT_EQ(cluster.sum_counter("one_round_reads_total"), 0);
+}
+
+TEST(LargeTransactionTest, ManyReadsWaitInsteadOfExaminingALargePendingWrite) {
+  AccountCluster cluster;
+  Program program = make_debit(cluster.ids[0], 1);
+  program.update("account", {cluster.ids[2]}).set("note", std::string(200 * kKiB, 'n'));
+  cluster.hold_messages<Resolution>();
+  cluster.send_program(program);
+  EXPECT_EQ(cluster.find_code(cluster.send_program(make_read({cluster.ids[2]}))), ErrorCode::kOk);
+  const RequestId read =
+      cluster.send_program(make_read(std::vector<Expression>(100, cluster.ids[2])));
+  EXPECT_FALSE(cluster.find_code(read));
+  cluster.release_held_frames();
+  EXPECT_EQ(cluster.find_code(read), ErrorCode::kOk);
+}
+
 TEST(LockQueueTest, RefusesWaitersAboveTheLimit) {
   AccountCluster cluster({.max_lock_waiters = 1});
   cluster.hold_messages<Resolution>();

@@ -65,11 +65,18 @@ void WorkEvaluator::clear_output() {
 
 std::optional<std::uint64_t> WorkEvaluator::find_pending_write(const PrepareTable& prepares,
                                                                const LocalWork& work) const {
+  // Each read is compared with a whole write set. Beyond this much work, it waits regardless.
+  constexpr std::size_t kMaxComparedBytes = 4 * kMiB;
+  std::size_t compared_bytes = 0;
   std::optional<std::uint64_t> changed_key;
   const auto check_read = [&](const RowRead& read) {
     for (const LockHolder& holder : prepares.get_holders(read.key_hash)) {
-      if (!changed_key && holder.is_exclusive &&
-          is_read_changed(read, holder.prepare->record.effects.write_set)) {
+      const ByteView write_set = holder.prepare->record.effects.write_set;
+      if (changed_key || !holder.is_exclusive) {
+        continue;
+      }
+      compared_bytes += write_set.size();
+      if (compared_bytes > kMaxComparedBytes || is_read_changed(read, write_set)) {
         changed_key = read.key_hash;
       }
     }
