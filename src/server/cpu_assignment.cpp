@@ -15,8 +15,8 @@ bool is_local_cluster(const ClusterConfig& config) {
 
 }  // namespace
 
-std::vector<int> assign_cpus(const Topology& topology, NodeId node,
-                             const std::vector<int>& allowed_cpus) {
+std::vector<int> assign_worker_cpus(const Topology& topology, NodeId node,
+                                    const std::vector<int>& allowed_cpus) {
   const std::size_t worker_count = topology.get_node_count() * topology.worker_count;
   if (node == kArbitratorId || 2 * worker_count <= allowed_cpus.size() ||
       4 * worker_count > 3 * allowed_cpus.size()) {
@@ -26,24 +26,26 @@ std::vector<int> assign_cpus(const Topology& topology, NodeId node,
   return {first, first + topology.worker_count};
 }
 
-void pin_local_process(const ClusterConfig& config, NodeId node) {
-  if (is_local_cluster(config)) {
-    set_allowed_cpus(assign_cpus(config.topology, node, list_allowed_cpus()));
+std::vector<int> assign_background_cpus(const Topology& topology, NodeId node,
+                                        const std::vector<int>& allowed_cpus) {
+  if (node != kArbitratorId) {
+    node.value = (node.value - 1 + topology.replica_count) % topology.get_node_count() + 1;
   }
+  return assign_worker_cpus(topology, node, allowed_cpus);
 }
 
-std::vector<int> list_control_cpus(const ClusterConfig& config, NodeId node,
-                                   const std::vector<int>& allowed_cpus) {
-  if (node == kArbitratorId || !is_local_cluster(config)) {
+std::vector<int> pin_local_process(const ClusterConfig& config, NodeId node) {
+  if (!is_local_cluster(config)) {
     return {};
   }
-  const Topology& topology = config.topology;
-  node.value = (node.value - 1 + topology.replica_count) % topology.get_node_count() + 1;
-  return assign_cpus(topology, node, allowed_cpus);
+  const std::vector<int> allowed_cpus = list_allowed_cpus();
+  set_allowed_cpus(assign_background_cpus(config.topology, node, allowed_cpus));
+  return assign_worker_cpus(config.topology, node, allowed_cpus);
 }
 
 std::vector<int> list_client_cpus(const ClusterConfig& config, std::vector<int> allowed_cpus) {
-  const std::vector<int> first_node_cpus = assign_cpus(config.topology, NodeId{1}, allowed_cpus);
+  const std::vector<int> first_node_cpus =
+      assign_worker_cpus(config.topology, NodeId{1}, allowed_cpus);
   if (!is_local_cluster(config) || first_node_cpus.empty()) {
     return {};
   }

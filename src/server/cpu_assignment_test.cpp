@@ -12,14 +12,21 @@ const std::vector<int> kCpus = {0, 1, 2, 3, 8, 9, 10, 11};
 
 TEST(CpuAssignmentTest, GivesEachWorkerOneOfTheLastCpus) {
   const Topology topology{.group_count = 1, .replica_count = 3, .worker_count = 2};
-  EXPECT_THAT(assign_cpus(topology, NodeId{1}, kCpus), ElementsAre(2, 3));
-  EXPECT_THAT(assign_cpus(topology, NodeId{3}, kCpus), ElementsAre(10, 11));
-  EXPECT_THAT(assign_cpus(topology, kArbitratorId, kCpus), IsEmpty());
+  EXPECT_THAT(assign_worker_cpus(topology, NodeId{1}, kCpus), ElementsAre(2, 3));
+  EXPECT_THAT(assign_worker_cpus(topology, NodeId{3}, kCpus), ElementsAre(10, 11));
+  EXPECT_THAT(assign_worker_cpus(topology, kArbitratorId, kCpus), IsEmpty());
+}
+
+TEST(CpuAssignmentTest, PutsBackgroundThreadsOnTheCpusOfTheNextGroup) {
+  const Topology topology{.group_count = 3};
+  EXPECT_THAT(assign_background_cpus(topology, NodeId{1}, kCpus), ElementsAre(8));
+  EXPECT_THAT(assign_background_cpus(topology, NodeId{6}, kCpus), ElementsAre(3));
+  EXPECT_THAT(assign_background_cpus(topology, kArbitratorId, kCpus), IsEmpty());
 }
 
 TEST(CpuAssignmentTest, LeavesSmallAndOversizedClustersUnpinned) {
-  EXPECT_THAT(assign_cpus({.group_count = 2}, NodeId{1}, kCpus), IsEmpty());
-  EXPECT_THAT(assign_cpus({.group_count = 4}, NodeId{1}, kCpus), IsEmpty());
+  EXPECT_THAT(assign_worker_cpus({.group_count = 2}, NodeId{1}, kCpus), IsEmpty());
+  EXPECT_THAT(assign_worker_cpus({.group_count = 4}, NodeId{1}, kCpus), IsEmpty());
 }
 
 TEST(CpuAssignmentTest, LeavesTheFirstCpusToClientsOfALocalCluster) {
@@ -29,17 +36,6 @@ TEST(CpuAssignmentTest, LeavesTheFirstCpusToClientsOfALocalCluster) {
   EXPECT_THAT(list_client_cpus(config, kCpus), ElementsAre(0, 1));
   config.processes.back().host = "other";
   EXPECT_THAT(list_client_cpus(config, kCpus), IsEmpty());
-}
-
-TEST(CpuAssignmentTest, ControlThreadUsesACpuOfTheNextGroup) {
-  ClusterConfig config;
-  config.topology = {.group_count = 3, .replica_count = 2, .worker_count = 1};
-  config.processes.resize(7);
-  const std::vector<int> cpus{0, 1, 2, 3, 4, 5, 6, 7};
-  EXPECT_EQ(list_control_cpus(config, NodeId{1}, cpus), std::vector{4});
-  EXPECT_EQ(list_control_cpus(config, NodeId{6}, cpus), std::vector{3});
-  config.processes[1].host = "another_host";
-  EXPECT_TRUE(list_control_cpus(config, NodeId{1}, cpus).empty());
 }
 
 }  // namespace
