@@ -7,6 +7,7 @@ import collections
 import contextlib
 import json
 import random
+import signal
 import subprocess
 import sys
 import time
@@ -16,6 +17,7 @@ import pytest
 from fault.conftest import check_guarantees_under_load
 from gateway import history_recorder
 from gateway.history_checker import REFUSAL_NANOSECONDS, HistoryChecker
+from gateway.random_faults import RandomFaults
 from harness import network_scenarios, process_scenarios
 from harness.network import CLIENT_HOSTS
 from harness.ports import reserve_ports
@@ -131,11 +133,34 @@ def test_partition(start_cluster, scenario, replica_count):
         scenario(trial)
 
 
+@pytest.mark.parametrize("replica_count", [2, 3])
+def test_overlapping_faults(start_cluster, replica_count):
+    cluster = start_cluster(partitionable=True, node_count=6, replica_count=replica_count,
+                            settings=SETTINGS)
+    with check_sql_guarantees(cluster):
+        for _ in range(6):
+            faults = RandomFaults(cluster)
+            faults.start_faults()
+            faults.disturb_rejoins()
+            faults.end_faults()
+            cluster.wait_for_durable_epochs()
+            cluster.wait_until_healthy()
+
+
 def test_gateway_crashes(start_cluster):
     with check_sql_guarantees(start_cluster(settings=SETTINGS)) as (trial, clients):
         for client in clients * 3:
             client.restart_gateway()
             trial.hold_fault()
+
+
+def power_cycle_cluster(power):
+    """Return a time at which no process was running."""
+    power.cut_power()
+    cut_time = time.time_ns()
+    power.cluster.start_nodes(*power.cluster.process_ids)
+    power.cluster.wait_until_live()
+    return cut_time
 
 
 @pytest.mark.skipif(not can_mount_images(), reason="loop devices require root")
@@ -147,7 +172,20 @@ def test_power_cuts(start_cluster):
     with check_sql_guarantees(cluster, power_cut_times):
         for _ in range(4):
             cluster.wait_for_durable_epochs(random.randint(15, 30))
-            power.cut_power()
-            power_cut_times.append(time.time_ns())
-            cluster.start_nodes(*cluster.process_ids)
-            cluster.wait_until_live()
+            power_cut_times.append(power_cycle_cluster(power))
+
+
+@pytest.mark.skipif(not can_mount_images(), reason="loop devices require root")
+@pytest.mark.parametrize("replica_count", [2, 3])
+def test_power_cuts_during_failovers(start_cluster, replica_count):
+    cluster = start_cluster(initialize=False, node_count=6, replica_count=replica_count,
+                            settings=SETTINGS)
+    power = PowerControl(cluster)
+    cluster.initialize()
+    power_cut_times = []
+    with check_sql_guarantees(cluster, power_cut_times):
+        for _ in range(4):
+            cluster.wait_for_durable_epochs(15)
+            cluster.send_signal(signal.SIGSTOP, random.choice(cluster.node_ids))
+            time.sleep(random.uniform(0.02, 0.15))
+            power_cut_times.append(power_cycle_cluster(power))
