@@ -39,6 +39,30 @@ CPU time of both the gateway and a node was in the kernel.
 
 Not tried: omitting the dry run of an `INSERT` that cannot fail, which is one of six requests in TPC-B.
 
+## Long transactions
+
+P3 requires every read to be consistent with the earlier ones, so each statement repeated them all, and
+n statements cost O(n²).
+
+| Option | Verdict |
+|---|---|
+| Validate only at the commit | Not built: an application could see half of a commit |
+| Validate once for each flush of a pipeline | Not built: it does nothing for a client that waits for each result |
+| Compare a row's version with the highest one read from its partition | Not built: rows that are read in insertion order always exceed it |
+| Compare it with the partition's own version before the last validation, as TL2 does with its clock | Built (`ReadSnapshot`) |
+
+The first draft took the partitions' versions from the validating request. That is wrong when a read is
+serialized at its home before the other partitions are read, so they come from the request before it.
+
+Seconds for one transaction of alternating `SELECT` and `UPDATE` statements on distinct rows, from psycopg to
+four nodes. The runs alternated on a saturated machine, so they are indicative.
+
+| Statements | Before | After |
+|---|---|---|
+| 250 | 0.41, 1.28, 0.85 | 0.21, 0.09, 0.63 |
+| 1,000 | 4.3, 7.6, 23.1 | 0.47, 0.24, 1.97 |
+| 4,000 | Stopped after more than 70 | 1.80, 0.87, 1.34 |
+
 ## What went wrong
 
 - libpg_query 15-4.0.0 prints a negative integer literal in JSON exactly like 0. The gateway reads such a
