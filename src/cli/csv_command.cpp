@@ -131,7 +131,7 @@ void add_import_options(CLI::App& command, CsvOptions& options) {
                        options.import_options.conventions.decimal_separator, {".", ","},
                        "Decimal separator of double columns");
   command.add_option("--time-zone", options.time_zone, "Time zone of timestamps without an offset");
-  options.import_options.thread_count = std::clamp(std::thread::hardware_concurrency(), 1U, 16U);
+  options.import_options.thread_count = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
   command.add_option("--threads", options.import_options.thread_count, "Parser threads")
       ->check(CLI::Range(1, 256));
 }

@@ -14,6 +14,7 @@ constexpr std::size_t kMaxHeaderSize = 128 * kKiB;
 constexpr std::size_t kMaxRecordSize = 8 * kMiB;
 constexpr std::string_view kUtf8ByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::string_view kDelimiterDeclaration = "sep=";
+constexpr std::string_view kSpaces = " \t";
 constexpr std::string_view kCommonDelimiters = ",;\t|";
 
 // Removes and returns the prefix of `text` up to and including `terminator`, or all of `text`.
@@ -23,11 +24,15 @@ ByteView consume_through(ByteView& text, char terminator) {
   return prefix;
 }
 
+ByteView remove_trailing(ByteView text, std::string_view characters) {
+  return text.substr(0, text.find_last_not_of(characters) + 1);
+}
+
 // Adapts the callbacks of libcsv to a CsvRecordVisitor.
 class RecordParser {
  public:
   RecordParser(CsvDialect dialect, const CsvRecordVisitor& visit_record)
-      : line_end_(dialect.line_end), visit_record_(visit_record) {
+      : delimiter_(dialect.delimiter), line_end_(dialect.line_end), visit_record_(visit_record) {
     csv_init(&parser_, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL | CSV_EMPTY_IS_NULL);
     csv_set_delim(&parser_, dialect.delimiter);
     csv_set_blk_size(&parser_, 64 * kKiB);
@@ -37,8 +42,12 @@ class RecordParser {
   ~RecordParser() { csv_free(&parser_); }
 
   Status parse(ByteView text, std::uint64_t first_line) {
+    const bool has_quotes = text.find('"') != ByteView::npos;
     for (line_ = record_line_ = first_line; !text.empty(); ++line_) {
       const ByteView line = consume_through(text, line_end_);
+      if (!has_quotes && split_unquoted_line(line)) {
+        continue;
+      }
       if (csv_parse(&parser_, line.data(), line.size(), add_field, end_record, this) <
           line.size()) {
         return make_syntax_error("a quote is misplaced; quote the field and double its quotes");
@@ -50,6 +59,32 @@ class RecordParser {
   }
 
  private:
+  // Has the effect of csv_parse, which costs 4 ns for each byte (journal/bulk_transfer.md). Returns
+  // false if `line` has another kind of line end within it.
+  bool split_unquoted_line(ByteView line) {
+    line = remove_trailing(line, "\r\n");
+    if (line.find(line_end_ == '\n' ? '\r' : '\n') != ByteView::npos) {
+      return false;
+    }
+    for (std::size_t begin = 0, end = 0; begin <= line.size(); begin = end + 1) {
+      end = std::min(line.find(delimiter_, begin), line.size());
+      const ByteView field = remove_trailing(line.substr(begin, end - begin), kSpaces);
+      fields_.push_back(field.empty() ? CsvField()
+                                      : field.substr(field.find_first_not_of(kSpaces)));
+    }
+    finish_record();
+    return true;
+  }
+
+  void finish_record() {
+    if (std::ranges::any_of(fields_, [](const CsvField& field) { return field.has_value(); })) {
+      visit_record_(std::min(record_line_, line_), fields_);
+    }
+    fields_.clear();
+    record_text_.clear();
+    record_line_ = line_ + 1;
+  }
+
   static void add_field(void* data, std::size_t size, void* context) {
     auto& self = *static_cast<RecordParser*>(context);
     self.fields_.emplace_back();
@@ -61,20 +96,13 @@ class RecordParser {
 
   static void end_record(int /*terminator*/, void* context) {
     auto& self = *static_cast<RecordParser*>(context);
-    bool has_value = false;
     for (std::size_t offset = 0; CsvField & field : self.fields_) {
       if (field) {
         field = self.record_text_.get_view().substr(offset, field->size());
         offset += field->size();
-        has_value = true;
       }
     }
-    if (has_value) {
-      self.visit_record_(std::min(self.record_line_, self.line_), self.fields_);
-    }
-    self.fields_.clear();
-    self.record_text_.clear();
-    self.record_line_ = self.line_ + 1;
+    self.finish_record();
   }
 
   [[nodiscard]] Status make_syntax_error(std::string_view problem) const {
@@ -83,6 +111,7 @@ class RecordParser {
   }
 
   csv_parser parser_{};
+  char delimiter_;
   char line_end_;
   const CsvRecordVisitor& visit_record_;
   std::uint64_t line_ = 0;

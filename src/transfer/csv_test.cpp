@@ -34,6 +34,34 @@ TEST(CsvTest, KeepsNullEmptyTextAndSpecialCharactersApart) {
   EXPECT_THAT(convert_csv_text(text)->lines, ElementsAre(2, 3, 4, 5, 7));
 }
 
+TEST(CsvTest, TextWithoutQuotesIsSplitAsByLibcsv) {
+  const auto describe_records = [](const std::string& text, std::uint64_t first_line,
+                                   CsvDialect dialect) {
+    std::string description;
+    const auto describe_record = [&](std::uint64_t line, std::span<const CsvField> fields) {
+      for (const CsvField& field : line == 0 ? fields.first(0) : fields) {
+        description +=
+            fmt::format("{}.{}<{}>", line, &field - fields.data(), field.value_or("null"));
+      }
+    };
+    EXPECT_TRUE(parse_csv_records(text, first_line, dialect, describe_record).is_ok());
+    return description;
+  };
+  constexpr std::string_view kAlphabet = "a, \t\r\n";
+  for (std::size_t number = 0; number < 10'000; ++number) {  // All texts of up to 5 characters.
+    std::string text;
+    for (std::size_t digits = number; digits > 0; digits = (digits - 1) / kAlphabet.size()) {
+      text += kAlphabet[(digits - 1) % kAlphabet.size()];
+    }
+    for (const CsvDialect dialect : {CsvDialect{',', '\n'}, {'\t', '\r'}}) {
+      const std::string quoted_line = std::string("\"a\"") + dialect.line_end;
+      ASSERT_EQ(describe_records(text, 1, dialect),
+                describe_records(quoted_line + text, 0, dialect))
+          << testing::PrintToString(text);
+    }
+  }
+}
+
 TEST(CsvTest, ChunkBoundariesChangeNeitherRowsNorLines) {
   std::string text = "id,full_name\n";
   std::vector<std::uint64_t> lines;
