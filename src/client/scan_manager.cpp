@@ -225,7 +225,7 @@ void ScanManager::deliver_page(const ScanPointer& scan) {
 
 void ScanManager::close_partition(const Scan& scan, PartitionId partition) {
   if (const WorkerLink* link = router_.get_route(partition).link) {
-    context_.transport.send(link->endpoint, CloseScan{partition, scan.id});
+    context_.transport.send(link->endpoint, CloseScan{partition, scan.id}, Urgency::kImmediate);
   }
 }
 

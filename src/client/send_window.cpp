@@ -18,7 +18,7 @@ void SendWindow::record_pong(TimePoint now) {
   const Duration round_trip = now - ping.time;
   // The bound keeps a connection that opens during an overload from taking the backlog for
   // distance.
-  shortest_round_trip_ = std::min({shortest_round_trip_, round_trip, 2 * kTargetDelay});
+  shortest_round_trip_ = std::min({shortest_round_trip_, round_trip, kTargetDelay});
   const Duration target = shortest_round_trip_ + kTargetDelay;
   const std::int64_t size =
       round_trip > target

@@ -18,7 +18,7 @@ class SendWindow {
   static constexpr std::uint32_t kPingsPerWindow = 8;
   static constexpr std::uint32_t kMinSize = 32;
   static constexpr std::uint32_t kMaxSize = 2048;
-  static constexpr Duration kTargetDelay = 100ms;
+  static constexpr Duration kTargetDelay = 200ms;  // Exceeds the pacing of a Ping and its Pong.
 
   [[nodiscard]] bool is_open() const { return sent_count_ - read_count_ < size_ || pings_.empty(); }
   [[nodiscard]] bool has_unanswered_ping() const { return !pings_.empty(); }

@@ -18,12 +18,16 @@ EpollEventLoop::EpollEventLoop(const EventLoopOptions& options, const SessionIde
       links_(context_, options.mailboxes),
       idle_strategy_(options.is_worker ? options.settings.busy_poll_duration : 0ns),
       batch_interval_(options.is_worker ? options.settings.batch_interval : 0ns),
+      is_worker_(options.is_worker),
       actor_deadline_(read_clock()),
       iteration_count_(
           context_.metrics.get_counter("loop_iterations_total", "Iterations of the event loop")),
       postponed_read_count_(context_.metrics.get_counter(
           "postponed_client_reads_total",
           "Reads of clients that waited for a later iteration of a saturated thread")),
+      flush_interval_(context_.metrics.get_gauge(
+          "flush_interval_microseconds",
+          "Time between writes to a remote connection; 0 unless saturated")),
       busy_nanoseconds_(
           context_.metrics.get_counter("loop_busy_nanoseconds_total",
                                        "Time that the thread spent neither sleeping nor polling")) {
@@ -63,7 +67,12 @@ void EpollEventLoop::run_once(Actor& actor, Duration max_wait) {
   context_.arena.clear();
   local_batches_.clear();
   iteration_count_.add();
-  busy_nanoseconds_.add((read_clock() - start_time).count());
+  const TimePoint end_time = read_clock();
+  busy_nanoseconds_.add((end_time - start_time).count());
+  if (is_worker_) {
+    links_.get_pacer().record_iteration(start_time, end_time);
+    flush_interval_.set(links_.get_pacer().get_interval() / 1us);
+  }
 }
 
 void EpollEventLoop::send_remaining_frames(Duration timeout) {

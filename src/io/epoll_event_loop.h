@@ -16,7 +16,7 @@ struct EventLoopOptions {
   std::shared_ptr<Authenticator> authenticator;
   MailboxMap mailboxes;     // One for each lane of the process, including `lane`.
   FileDescriptor listener;  // Not open for a client or a disk lane.
-  bool is_worker = false;   // Only workers apply busy_poll_duration and batch_interval.
+  bool is_worker = false;   // Only workers poll, apply batch_interval and pace their links.
 };
 
 // The event loop of every server thread and of the client library. One iteration reads all ready
@@ -68,11 +68,13 @@ class EpollEventLoop final : public EventLoop {
   ReadScheduler read_scheduler_;
   IdleStrategy idle_strategy_;
   Duration batch_interval_;
+  bool is_worker_;
   TimePoint next_batch_time_;
   std::vector<Mailbox::Batch> local_batches_;
   TimePoint actor_deadline_;
   Metric& iteration_count_;
   Metric& postponed_read_count_;
+  Metric& flush_interval_;
   Metric& busy_nanoseconds_;
 };
 

@@ -26,7 +26,7 @@ class EventLoop : public Transport {
   // Precondition: every call passes the same `actor`.
   virtual void run_once(Actor& actor, Duration max_wait) = 0;
 
-  // Writes the immediate frames that are queued, without waiting, reading or calling the actor.
+  // Writes the queued frames that are due, without waiting, reading or calling the actor.
   virtual void flush() = 0;
 
   // Makes the current or next run_once stop waiting. Thread-safe; makes at most one system call

@@ -1,11 +1,15 @@
 #include "io/link_table.h"
 
+#include "security/session_messages.h"
+
 namespace tessdb {
 namespace {
 
 constexpr Duration kShrinkInterval = 2s;
 constexpr Duration kDeliveryCheckInterval = 200ms;
 constexpr int kMaxRetransmissionTimeoutCount = 2;
+// Pacing would not reduce the cost of a batch of this size.
+constexpr std::size_t kFullBatchSize = 48 * kKiB;
 
 bool is_permitted(MessageFamily family, Endpoint sender) {
   if (sender.is_client()) {
@@ -32,6 +36,7 @@ LinkTable::LinkTable(LoopContext& context, MailboxMap mailboxes)
     : context_(context),
       mailboxes_(std::move(mailboxes)),
       connector_(context, *this),
+      pacer_(context.settings),
       client_count_(
           context.metrics.get_gauge("client_connections", "Authenticated client connections")),
       client_buffer_bytes_(context.metrics.get_gauge(
@@ -41,6 +46,8 @@ LinkTable::LinkTable(LoopContext& context, MailboxMap mailboxes)
           "Connections closed for an invalid frame, a buffer limit or a changed user")),
       received_bytes_(context.metrics.get_counter("network_received_bytes_total",
                                                   "Bytes of the frames received over TCP")),
+      received_frame_count_(
+          context.metrics.get_counter("network_received_frames_total", "Frames received over TCP")),
       write_count_(context.metrics.get_counter("network_flushes_total",
                                                "Batches of frames flushed to TCP connections")) {}
 
@@ -70,8 +77,13 @@ Buffer& LinkTable::get_send_buffer(Endpoint receiver, Urgency urgency) {
   }
   if (urgency == Urgency::kImmediate) {
     schedule_flush(*link);
+  } else if (urgency == Urgency::kPaced) {
+    if (!std::exchange(link->has_paced_frames, true)) {
+      paced_links_.push_back(link);
+    }
   } else if (!link->has_deferred_frames && !link->has_immediate_frames) {
-    defer_flush(*link);
+    defer_flush(*link, std::max(context_.now + context_.settings.deferred_flush_delay,
+                                get_paced_flush_time(*link)));
   }
   return link->connection ? link->connection->get_send_buffer() : link->pending_frames;
 }
@@ -150,6 +162,7 @@ void LinkTable::handle_connected(Endpoint endpoint, AuthenticatedPeer peer,
   link->peer = std::move(peer);
   link->connection = std::move(connection);
   link->connection->set_link(link);
+  link->is_remote = !get_local_address(link->connection->get_socket()).is_loopback();
   link->connection->get_send_buffer().append(link->pending_frames.get_view());
   link->pending_frames = Buffer();
   schedule_flush(*link);
@@ -191,7 +204,11 @@ void LinkTable::deliver_frames(Link& link, ByteView frames) {
   }
   while (!frames.empty() && !link.is_closed) {
     const Frame frame = *consume_frame(frames);
+    received_frame_count_.add();
     if (!is_permitted(get_family(frame.type), link.endpoint)) [[unlikely]] {
+      if (accept_pacing_request(link, frame)) {
+        continue;
+      }
       fail_link(link, make_frame_error(frame, link.endpoint));
       return;
     }
@@ -201,6 +218,15 @@ void LinkTable::deliver_frames(Link& link, ByteView frames) {
   }
 }
 
+bool LinkTable::accept_pacing_request(Link& link, const Frame& frame) const {
+  return !link.endpoint.is_client() &&
+         dispatch_message<SessionPacing>(
+             {.type = frame.type, .payload = frame.payload}, [&](const SessionPacing& request) {
+               link.peer_flush_interval =
+                   std::min(request.flush_interval, context_.settings.max_flush_interval);
+             });
+}
+
 void LinkTable::schedule_flush(Link& link) {
   if (!link.has_immediate_frames) {
     link.has_immediate_frames = true;
@@ -208,16 +234,45 @@ void LinkTable::schedule_flush(Link& link) {
   }
 }
 
-void LinkTable::defer_flush(Link& link) {
-  link.has_deferred_frames = true;
-  link.deferred_deadline = context_.now + context_.settings.deferred_flush_delay;
+void LinkTable::defer_flush(Link& link, TimePoint deadline) {
+  if (std::exchange(link.has_deferred_frames, true) && link.deferred_deadline <= deadline) {
+    return;
+  }
+  link.deferred_deadline = deadline;
+  link.deferred_release_time =
+      deadline - std::min(deadline - context_.now, context_.settings.deferred_flush_delay) / 4;
   deferred_deadline_ = std::min(deferred_deadline_, link.deferred_deadline);
   if (!std::exchange(link.is_in_deferred_list, true)) {
     deferred_links_.push_back(&link);
   }
 }
 
+TimePoint LinkTable::get_paced_flush_time(const Link& link) const {
+  return link.last_flush_time + std::max(link.announced_flush_interval, link.peer_flush_interval);
+}
+
+void LinkTable::schedule_paced_links() {
+  for (Link* link : paced_links_) {
+    link->has_paced_frames = false;
+    const TimePoint flush_time = get_paced_flush_time(*link);
+    if (flush_time <= context_.now || count_queued_bytes(*link) >= kFullBatchSize) {
+      schedule_paced_flush(*link);
+    } else {
+      defer_flush(*link, flush_time);
+    }
+  }
+  paced_links_.clear();
+}
+
+void LinkTable::schedule_paced_flush(Link& link) {
+  if (link.is_remote && !link.has_immediate_frames) {
+    pacer_.record_paced_flush();
+  }
+  schedule_flush(link);
+}
+
 void LinkTable::flush() {
+  schedule_paced_links();
   for (const auto step : {&LinkTable::start_flush, &LinkTable::finish_flush}) {
     for (Link* link : immediate_links_) {
       if (const Status status = link->is_closed ? Status() : (this->*step)(*link);
@@ -242,6 +297,11 @@ Status LinkTable::start_flush(Link& link) {
     return make_error(ErrorCode::kOverloaded, "peer_send_buffer_bytes ({}) is exceeded", limit);
   }
   if (link.connection) {
+    const Duration interval = link.is_remote ? pacer_.get_interval() : 0ns;
+    if (std::exchange(link.announced_flush_interval, interval) != interval) {
+      append_frame(link.connection->get_send_buffer(), SessionPacing{interval});
+    }
+    link.last_flush_time = context_.now;
     return link.connection->start_write(context_.batch);
   }
   if (link.pending_frames.empty()) {
@@ -322,15 +382,14 @@ void LinkTable::run_timers() {
 }
 
 void LinkTable::schedule_due_deferred_links() {
-  // Links that are nearly due share this wake-up.
-  const TimePoint due_time = context_.now + context_.settings.deferred_flush_delay / 4;
   deferred_deadline_ = kNever;
   std::erase_if(deferred_links_, [&](Link* link) {
-    link->is_in_deferred_list = link->has_deferred_frames && link->deferred_deadline > due_time;
+    link->is_in_deferred_list =
+        link->has_deferred_frames && link->deferred_release_time > context_.now;
     if (link->is_in_deferred_list) {
       deferred_deadline_ = std::min(deferred_deadline_, link->deferred_deadline);
     } else if (link->has_deferred_frames) {
-      schedule_flush(*link);
+      schedule_paced_flush(*link);
     }
     return !link->is_in_deferred_list;
   });
@@ -371,13 +430,14 @@ void LinkTable::release_closed_links() {
   if (!closed_links_.empty()) {
     const auto is_closed = [](const Link* link) { return link->is_closed; };
     std::erase_if(immediate_links_, is_closed);
+    std::erase_if(paced_links_, is_closed);
     std::erase_if(deferred_links_, is_closed);
     closed_links_.clear();
   }
 }
 
 TimePoint LinkTable::get_next_deadline() const {
-  if (!failures_.empty() || !immediate_links_.empty()) {
+  if (!failures_.empty() || !immediate_links_.empty() || !paced_links_.empty()) {
     return context_.now;
   }
   return std::min(

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "io/connector.h"
+#include "io/flush_pacer.h"
 #include "io/mailbox.h"
 
 namespace tessdb {
@@ -14,7 +15,9 @@ namespace tessdb {
 struct Link {
   Endpoint endpoint;
   bool is_closed = false;
+  bool is_remote = false;  // Connected to another host.
   bool has_immediate_frames = false;
+  bool has_paced_frames = false;  // Since the last flush of the table.
   bool has_deferred_frames = false;
   bool is_in_deferred_list = false;
   bool has_recent_input = false;  // Since the last delivery check.
@@ -23,6 +26,10 @@ struct Link {
   Mailbox* mailbox = nullptr;
   Buffer pending_frames;  // Used while there is no connection.
   TimePoint deferred_deadline;
+  TimePoint deferred_release_time;  // From then on, another link's deadline flushes this one too.
+  TimePoint last_flush_time;
+  Duration announced_flush_interval{};
+  Duration peer_flush_interval{};
   std::size_t accounted_bytes = 0;  // A client's share of total_client_buffer_bytes.
   AuthenticatedPeer peer;
 };
@@ -35,6 +42,7 @@ class LinkTable final : private Connector::Observer {
   LinkTable(LoopContext& context, MailboxMap mailboxes);
 
   Connector& get_connector() { return connector_; }
+  FlushPacer& get_pacer() { return pacer_; }
   // Sets the receiver of messages and link failures.
   void set_actor(Actor& actor) { actor_ = &actor; }
 
@@ -71,7 +79,11 @@ class LinkTable final : private Connector::Observer {
   void fail_link(Link& link, const Status& status);
   void deliver_frames(Link& link, ByteView frames);
   void schedule_flush(Link& link);
-  void defer_flush(Link& link);
+  void defer_flush(Link& link, TimePoint deadline);
+  [[nodiscard]] TimePoint get_paced_flush_time(const Link& link) const;
+  void schedule_paced_links();
+  void schedule_paced_flush(Link& link);
+  bool accept_pacing_request(Link& link, const Frame& frame) const;
   Status start_flush(Link& link);
   Status finish_flush(Link& link);
   void account_client_buffers(Link& link);
@@ -82,9 +94,11 @@ class LinkTable final : private Connector::Observer {
   LoopContext& context_;
   MailboxMap mailboxes_;
   Connector connector_;
+  FlushPacer pacer_;
   Actor* actor_ = nullptr;
   boost::unordered_flat_map<Endpoint, std::unique_ptr<Link>> links_;
   std::vector<Link*> immediate_links_;
+  std::vector<Link*> paced_links_;
   std::vector<Link*> deferred_links_;
   std::vector<std::unique_ptr<Link>> closed_links_;
   std::vector<Failure> failures_;
@@ -99,6 +113,7 @@ class LinkTable final : private Connector::Observer {
   Metric& client_buffer_bytes_;
   Metric& dropped_count_;
   Metric& received_bytes_;
+  Metric& received_frame_count_;
   Metric& write_count_;
 };
 

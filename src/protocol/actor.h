@@ -59,8 +59,16 @@ enum class LinkFailure : std::uint8_t {
 
 enum class Urgency : std::uint8_t {
   kImmediate,  // Sent when the current or next Actor::poll returns.
-  kDeferred,   // Sent with the next immediate frame for that endpoint, or after about 10 ms.
+  kPaced,      // The same, but delayed by up to max_flush_interval while either end is saturated.
+  kDeferred,   // Sent with the next other frame for that endpoint, or paced after about 10 ms.
 };
+
+// Replication and heartbeats use few links, and their delay would stall or suspend a node.
+constexpr Urgency get_default_urgency(MessageFamily family) {
+  return family == MessageFamily::kClient || family == MessageFamily::kTransaction
+             ? Urgency::kPaced
+             : Urgency::kImmediate;
+}
 
 // Connects on demand. Frames to one endpoint arrive in order and at most once. A link failure loses
 // any of the frames sent before it is reported, and frames of the failed connection may still
@@ -82,7 +90,8 @@ class Transport {
   virtual void close_link(Endpoint peer) = 0;
 
   template <typename M>
-  void send(Endpoint receiver, const M& message, Urgency urgency = Urgency::kImmediate) {
+  void send(Endpoint receiver, const M& message,
+            Urgency urgency = get_default_urgency(get_family(M::kType))) {
     append_frame(get_send_buffer(receiver, urgency), message);
   }
 };

@@ -50,4 +50,11 @@ struct SessionRejection {
   Status status;
 };
 
+// A node asks its peer to pace the connection, until the next such message. Clients may not send
+// it.
+struct SessionPacing {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kSession, 5);
+  Duration flush_interval;
+};
+
 }  // namespace tessdb

@@ -29,7 +29,7 @@ void Attempt::send_validations() {
       step.receiver = primary_.environment.get_primary_endpoint(step.partition);
       step.is_pending = true;
       ++pending_vote_count_;
-      primary_.environment.context.transport.get_send_buffer(step.receiver, Urgency::kImmediate)
+      primary_.environment.context.transport.get_send_buffer(step.receiver, Urgency::kPaced)
           .append(step.validation_frame.get_view());
     }
   }

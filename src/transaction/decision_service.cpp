@@ -22,7 +22,7 @@ DecisionService::DecisionService(PrimaryPartition& primary) : primary_(primary) 
 
 void DecisionService::start_delivery(const AttemptId& attempt) {
   Delivery& delivery = add_delivery(attempt);
-  Urgency urgency = Urgency::kImmediate;
+  Urgency urgency = Urgency::kPaced;
   if (immediate_commit_count_ > 0) {
     --immediate_commit_count_;
   } else if (deliveries_.size() >= primary_.environment.settings.deferred_commit_threshold &&

@@ -38,7 +38,7 @@ class DecisionService {
 
   Delivery& add_delivery(const AttemptId& attempt);
   void send_decision(const AttemptId& attempt, Delivery& delivery,
-                     Urgency urgency = Urgency::kImmediate);
+                     Urgency urgency = Urgency::kPaced);
 
   PrimaryPartition& primary_;
   boost::unordered_flat_map<AttemptId, Delivery> deliveries_;

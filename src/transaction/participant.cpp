@@ -7,8 +7,6 @@ namespace {
 
 // The interval between requests about one prepare grows to this multiple of resolve_interval.
 constexpr int kMaxResolveIntervalFactor = 16;
-// A prepare that blocks nothing is overdue after attempt_timeout divided by this.
-constexpr int kOverdueDivisor = 4;
 
 // Returns the strongest lock of each key.
 LockList collect_locks(const LocalWork& work, bool allows_exclusive) {
@@ -83,7 +81,7 @@ TimePoint Participant::poll() {
   }
   const Duration interval = environment.settings.resolve_interval;
   next_check_time_ = now + interval;
-  const TimePoint overdue_time = now + environment.settings.attempt_timeout / kOverdueDivisor;
+  const TimePoint overdue_time = now + environment.settings.attempt_timeout;
   std::map<AttemptId, PrepareTimes> previous_times = std::exchange(prepare_times_, {});
   for (const auto& entry : prepares.get_prepares()) {
     const AttemptId& attempt = entry.first.attempt;

@@ -68,7 +68,7 @@ void ReplyQueue::release_durable_replies(Barrier confirmed_barrier) {
     if (reply.barrier > confirmed_barrier || reply.epoch > environment_.epochs.durable) {
       return;
     }
-    environment_.context.transport.get_send_buffer(reply.requester.endpoint, Urgency::kImmediate)
+    environment_.context.transport.get_send_buffer(reply.requester.endpoint, Urgency::kPaced)
         .append(reply.frame.get_view());
     durable_reply_bytes_ -= sizeof(reply) + reply.frame.size();
   }

@@ -39,7 +39,7 @@ class ReplyQueue {
   }
   // For a message to another worker.
   template <typename M>
-  void queue_message(Endpoint receiver, const M& message, Urgency urgency = Urgency::kImmediate) {
+  void queue_message(Endpoint receiver, const M& message, Urgency urgency = Urgency::kPaced) {
     add_entry({log_.request_barrier(), receiver, environment_.now, urgency}, message);
   }
 
@@ -54,7 +54,7 @@ class ReplyQueue {
     Barrier barrier = 0;
     Endpoint receiver;
     TimePoint arrival_time;
-    Urgency urgency = Urgency::kImmediate;
+    Urgency urgency = Urgency::kPaced;
   };
 
   struct Entry {

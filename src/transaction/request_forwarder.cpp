@@ -89,7 +89,7 @@ TimePoint RequestForwarder::poll() {
 
 void RequestForwarder::send_with_id(Endpoint receiver, MessageType type, RequestId request_id,
                                     ByteView payload) {
-  Buffer& output = environment_.context.transport.get_send_buffer(receiver, Urgency::kImmediate);
+  Buffer& output = environment_.context.transport.get_send_buffer(receiver, Urgency::kPaced);
   const std::size_t offset = begin_frame(output, type);
   encode(output, request_id, TrailingBytes{payload.substr(sizeof(request_id))});
   finish_frame(output, offset);

@@ -17,6 +17,8 @@ struct NetworkSettings {
   Duration reconnect_interval = 20ms;
   Duration send_timeout = 30s;
   Duration deferred_flush_delay = 10ms;
+  Duration max_flush_interval = 50ms;
+  std::uint32_t min_flush_rate = 1000;
   Duration busy_poll_duration = 500us;
   // With busy_poll_duration = 0, a value of 200us takes a third of the CPU time and 55% of the
   // packets at 250,000 tx/s, but doubles the latency. Use it where cores are shared or packets are
@@ -43,6 +45,12 @@ struct NetworkSettings {
           "Time after which a connection whose peer accepts no data is closed");
     visit("deferred_flush_delay", deferred_flush_delay,
           "Longest time for which a background message waits to share a packet");
+    visit("max_flush_interval", max_flush_interval,
+          "Longest time between writes to a remote connection of a saturated worker; 0 disables "
+          "pacing",
+          ZeroAllowed::kYes);
+    visit("min_flush_rate", min_flush_rate,
+          "Writes per second below which a worker paces no further");
     visit("busy_poll_duration", busy_poll_duration,
           "Longest time for which a busy worker polls before it sleeps; 0 disables polling",
           ZeroAllowed::kYes);

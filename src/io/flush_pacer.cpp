@@ -1,0 +1,32 @@
+#include "io/flush_pacer.h"
+
+#include <algorithm>
+
+namespace tessdb {
+namespace {
+
+constexpr Duration kControlPeriod = 40ms;
+constexpr double kTargetUtilization = 0.8;
+constexpr Duration kStep = 100us;
+
+}  // namespace
+
+void FlushPacer::record_iteration(TimePoint start_time, TimePoint end_time) {
+  busy_time_ += end_time - start_time;
+  if (const Duration period = end_time - period_start_; period >= kControlPeriod) {
+    adjust_interval(period);
+    period_start_ = end_time;
+    busy_time_ = 0ns;
+    flush_count_ = 0;
+  }
+}
+
+void FlushPacer::adjust_interval(Duration period) {
+  const bool is_saturated = busy_time_ > kTargetUtilization * period;
+  const bool has_costly_flushes = flush_count_ / (period / 1.0s) > min_flush_rate_;
+  const Duration change =
+      is_saturated && has_costly_flushes ? interval_ / 2 + kStep : -(interval_ / 4 + kStep);
+  interval_ = std::clamp(interval_ + change, 0ns, max_interval_);
+}
+
+}  // namespace tessdb

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "common/settings/network.h"
+
+namespace tessdb {
+
+// Chooses the shortest time between two writes of paced frames to one connection.
+//
+// A worker's links grow with the cluster, so its batches shrink until packets cost more than the
+// transactions in them. The interval therefore rises while the thread is saturated, and falls to
+// zero while it has time to spare. See journal/scaling.md. Not thread-safe.
+class FlushPacer {
+ public:
+  explicit FlushPacer(const NetworkSettings& settings)
+      : max_interval_(settings.max_flush_interval), min_flush_rate_(settings.min_flush_rate) {}
+
+  // Counts a write that a longer interval could have postponed.
+  void record_paced_flush() { ++flush_count_; }
+  void record_iteration(TimePoint start_time, TimePoint end_time);
+
+  [[nodiscard]] Duration get_interval() const { return interval_; }
+
+ private:
+  void adjust_interval(Duration period);
+
+  Duration max_interval_;
+  std::uint32_t min_flush_rate_;
+  Duration interval_{};
+  TimePoint period_start_;
+  Duration busy_time_{};
+  std::int64_t flush_count_ = 0;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,70 @@
+#include "io/flush_pacer.h"
+
+#include "io/test_network.h"
+#include "security/session_messages.h"
+
+namespace tessdb {
+namespace {
+
+class FlushPacerTest : public testing::Test {
+ protected:
+  // Simulates two seconds, and returns the interval.
+  Duration run_load(Duration busy_time_per_millisecond, int flushes_per_millisecond) {
+    for (const TimePoint end_time = now_ + 2s; now_ < end_time; now_ += 1ms) {
+      for (int count = 0; count < flushes_per_millisecond; ++count) {
+        pacer_.record_paced_flush();
+      }
+      pacer_.record_iteration(now_, now_ + busy_time_per_millisecond);
+    }
+    return pacer_.get_interval();
+  }
+
+  NetworkSettings settings_;
+  FlushPacer pacer_{settings_};
+  TimePoint now_{1h};
+};
+
+TEST_F(FlushPacerTest, PacesOnlyWhileFlushesSaturateTheThread) {
+  EXPECT_EQ(run_load(500us, 20), 0ns);
+  EXPECT_EQ(run_load(1ms, 0), 0ns);
+  EXPECT_EQ(run_load(1ms, 20), settings_.max_flush_interval);
+  EXPECT_EQ(run_load(500us, 20), 0ns);
+}
+
+class PacedLinkTest : public NetworkTest {
+ protected:
+  // Returns a client that the server has asked for one write in `interval`.
+  TestProcess& start_paced_client(TestProcess& server, Duration interval) {
+    TestProcess& client = start_client();
+    const Endpoint endpoint = deliver_message(client, kFirst, server);
+    server.loop->send(endpoint, SessionPacing{interval});
+    deliver_message(server, endpoint, client);
+    server.messages.clear();
+    server.texts.clear();
+    return client;
+  }
+};
+
+TEST_F(PacedLinkTest, PacedFramesWaitForAnImmediateFrameOrAFullBatch) {
+  config.network.max_flush_interval = 1h;
+  TestProcess& server = start_node(kFirst);
+  TestProcess& client = start_paced_client(server, 1h);
+
+  client.send_text(kFirst, "paced", Urgency::kPaced);
+  EXPECT_FALSE(run_until([&] { return !server.texts.empty(); }, 100ms));
+  client.send_text(kFirst, "immediate");
+  ASSERT_TRUE(run_until([&] { return server.texts.size() == 2; }));
+  EXPECT_THAT(server.texts, testing::ElementsAre("paced", "immediate"));
+
+  client.send_text(kFirst, std::string(kMiB, 'x'), Urgency::kPaced);
+  EXPECT_TRUE(run_until([&] { return server.texts.size() == 3; }));
+}
+
+TEST_F(PacedLinkTest, MaxFlushIntervalBoundsTheAnnouncedInterval) {
+  TestProcess& server = start_node(kFirst);
+  start_paced_client(server, 1h).send_text(kFirst, "paced", Urgency::kPaced);
+  EXPECT_TRUE(run_until([&] { return !server.texts.empty(); }));
+}
+
+}  // namespace
+}  // namespace tessdb
