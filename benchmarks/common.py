@@ -19,18 +19,24 @@ CORE_COUNT = len(os.sched_getaffinity(0))
 ALLOCATOR_DECAY_SECONDS = 1.2  # A node returns freed buffers to the kernel within this time.
 
 
-def create_parser(script_name: str, description: str | None) -> argparse.ArgumentParser:
-    """Return a parser whose defaults are the reference setup, scaled down below 32 cores."""
+def create_base_parser(script_name: str, description: str | None) -> argparse.ArgumentParser:
+    """Return a parser with the options of open_directory and write_results."""
     parser = argparse.ArgumentParser(f"scripts/{script_name}", description=description,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    node_count = 6 * min(max(CORE_COUNT // 8, 1), 4)
-    parser.add_argument("--nodes", type=int, default=node_count, help="server processes")
-    parser.add_argument("--subscribers", type=int, default=2_000_000 * node_count // 24,
-                        help="subscribers to load")
     parser.add_argument("--dir", type=Path, default=BUILD_DIRECTORY.parent,
                         help="directory, on a real disk, for the temporary cluster directory")
     parser.add_argument("--keep-logs", action="store_true", help="keep the cluster's logs")
     parser.add_argument("--output", type=Path, help="JSON file for all results")
+    return parser
+
+
+def create_parser(script_name: str, description: str | None) -> argparse.ArgumentParser:
+    """Return a parser whose defaults are the reference setup, scaled down below 32 cores."""
+    parser = create_base_parser(script_name, description)
+    node_count = 6 * min(max(CORE_COUNT // 8, 1), 4)
+    parser.add_argument("--nodes", type=int, default=node_count, help="server processes")
+    parser.add_argument("--subscribers", type=int, default=2_000_000 * node_count // 24,
+                        help="subscribers to load")
     parser.add_argument("bench_arguments", nargs="*", metavar="-- ARGUMENT",
                         help="further arguments for the load generator, such as --zipf 0.99")
     return parser

@@ -65,3 +65,13 @@ def test_durability_benchmark_runs_each_trial(tmp_path):
                                        "--set", "durability.checkpoint_interval=200ms")
     assert list(json.loads(last_line)) == ["load", "rejoin", "restart", "recovery"]
     assert results["trials"]["load"][0]["checkpoint_count"] > 0
+
+
+def test_control_traffic_of_a_node_does_not_grow_with_the_cluster(tmp_path):
+    output = run_program([sys.executable, "-m", "benchmarks.cluster_size", "--dir", tmp_path,
+                          "--nodes", 6, 12], cwd=PROJECT_DIRECTORY).stdout
+    small, large = json.loads(output.splitlines()[-1]).values()
+    assert 0 < (large["idle"]["control_frames_per_second"]
+                / small["idle"]["control_frames_per_second"]) < 1.5
+    assert large["loaded"]["connection_count"] > small["loaded"]["connection_count"]
+    assert len(large["view_change_ms"]) == 3
