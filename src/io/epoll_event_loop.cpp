@@ -15,7 +15,7 @@ EpollEventLoop::EpollEventLoop(const EventLoopOptions& options, const SessionIde
     : context_{identity.endpoint, identity.incarnation, options.settings, options.authenticator,
                std::move(poller)},
       mailbox_(options.mailboxes.at(options.lane)),
-      links_(context_, options.mailboxes),
+      links_(context_, pacer_, options.mailboxes),
       idle_strategy_(options.is_worker ? options.settings.busy_poll_duration : 0ns),
       batch_interval_(options.is_worker ? options.settings.batch_interval : 0ns),
       is_worker_(options.is_worker),
@@ -70,8 +70,8 @@ void EpollEventLoop::run_once(Actor& actor, Duration max_wait) {
   const TimePoint end_time = read_clock();
   busy_nanoseconds_.add((end_time - start_time).count());
   if (is_worker_) {
-    links_.get_pacer().record_iteration(start_time, end_time);
-    flush_interval_.set(links_.get_pacer().get_interval() / 1us);
+    pacer_.record_iteration(start_time, end_time);
+    flush_interval_.set(pacer_.get_interval() / 1us);
   }
 }
 

@@ -39,6 +39,7 @@ class EpollEventLoop final : public EventLoop {
   [[nodiscard]] std::size_t get_queued_bytes(Endpoint receiver) const override {
     return links_.get_queued_bytes(receiver);
   }
+  [[nodiscard]] Duration get_pacing_delay() const override { return pacer_.get_longest_interval(); }
   void close_link(Endpoint peer) override { links_.close_link(peer); }
 
   void set_address(NodeId node, const std::string& host, std::uint16_t port) override {
@@ -64,6 +65,7 @@ class EpollEventLoop final : public EventLoop {
 
   LoopContext context_;
   std::shared_ptr<Mailbox> mailbox_;
+  FlushPacer pacer_{context_.settings};
   LinkTable links_;
   ReadScheduler read_scheduler_;
   IdleStrategy idle_strategy_;

@@ -11,11 +11,17 @@ constexpr Duration kStep = 100us;
 
 }  // namespace
 
+void FlushPacer::record_paced_flush(Duration peer_interval) {
+  ++flush_count_;
+  longest_peer_interval_ = std::max(longest_peer_interval_, peer_interval);
+}
+
 void FlushPacer::record_iteration(TimePoint start_time, TimePoint end_time) {
   busy_time_ += end_time - start_time;
   if (const Duration period = end_time - period_start_; period >= kControlPeriod) {
     adjust_interval(period);
     period_start_ = end_time;
+    longest_peer_interval_ = 0ns;
     busy_time_ = 0ns;
     flush_count_ = 0;
   }
@@ -27,6 +33,7 @@ void FlushPacer::adjust_interval(Duration period) {
   const Duration change =
       is_saturated && has_costly_flushes ? interval_ / 2 + kStep : -(interval_ / 4 + kStep);
   interval_ = std::clamp(interval_ + change, 0ns, max_interval_);
+  longest_interval_ = std::max(interval_, longest_peer_interval_);
 }
 
 }  // namespace tessdb

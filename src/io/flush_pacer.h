@@ -14,11 +14,14 @@ class FlushPacer {
   explicit FlushPacer(const NetworkSettings& settings)
       : max_interval_(settings.max_flush_interval), min_flush_rate_(settings.min_flush_rate) {}
 
-  // Counts a write that a longer interval could have postponed.
-  void record_paced_flush() { ++flush_count_; }
+  // Counts a write that a longer interval could have postponed, to a peer that asks for
+  // `peer_interval`.
+  void record_paced_flush(Duration peer_interval);
   void record_iteration(TimePoint start_time, TimePoint end_time);
 
   [[nodiscard]] Duration get_interval() const { return interval_; }
+  // Includes the intervals of the peers that were recently written to.
+  [[nodiscard]] Duration get_longest_interval() const { return longest_interval_; }
 
  private:
   void adjust_interval(Duration period);
@@ -26,7 +29,11 @@ class FlushPacer {
   Duration max_interval_;
   std::uint32_t min_flush_rate_;
   Duration interval_{};
+  Duration longest_interval_{};
+
+  // These describe the current control period.
   TimePoint period_start_;
+  Duration longest_peer_interval_{};
   Duration busy_time_{};
   std::int64_t flush_count_ = 0;
 };

@@ -12,7 +12,7 @@ class FlushPacerTest : public testing::Test {
   Duration run_load(Duration busy_time_per_millisecond, int flushes_per_millisecond) {
     for (const TimePoint end_time = now_ + 2s; now_ < end_time; now_ += 1ms) {
       for (int count = 0; count < flushes_per_millisecond; ++count) {
-        pacer_.record_paced_flush();
+        pacer_.record_paced_flush(peer_interval_);
       }
       pacer_.record_iteration(now_, now_ + busy_time_per_millisecond);
     }
@@ -22,6 +22,7 @@ class FlushPacerTest : public testing::Test {
   NetworkSettings settings_;
   FlushPacer pacer_{settings_};
   TimePoint now_{1h};
+  Duration peer_interval_{};
 };
 
 TEST_F(FlushPacerTest, PacesOnlyWhileFlushesSaturateTheThread) {
@@ -29,6 +30,14 @@ TEST_F(FlushPacerTest, PacesOnlyWhileFlushesSaturateTheThread) {
   EXPECT_EQ(run_load(1ms, 0), 0ns);
   EXPECT_EQ(run_load(1ms, 20), settings_.max_flush_interval);
   EXPECT_EQ(run_load(500us, 20), 0ns);
+}
+
+TEST_F(FlushPacerTest, LongestIntervalFollowsThePeers) {
+  for (const Duration interval : {20ms, 0ms}) {
+    peer_interval_ = interval;
+    EXPECT_EQ(run_load(500us, 20), 0ns);
+    EXPECT_EQ(pacer_.get_longest_interval(), interval);
+  }
 }
 
 class PacedLinkTest : public NetworkTest {

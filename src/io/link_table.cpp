@@ -32,11 +32,11 @@ std::size_t count_queued_bytes(const Link& link) {
 
 }  // namespace
 
-LinkTable::LinkTable(LoopContext& context, MailboxMap mailboxes)
+LinkTable::LinkTable(LoopContext& context, FlushPacer& pacer, MailboxMap mailboxes)
     : context_(context),
       mailboxes_(std::move(mailboxes)),
       connector_(context, *this),
-      pacer_(context.settings),
+      pacer_(pacer),
       client_count_(
           context.metrics.get_gauge("client_connections", "Authenticated client connections")),
       client_buffer_bytes_(context.metrics.get_gauge(
@@ -266,7 +266,7 @@ void LinkTable::schedule_paced_links() {
 
 void LinkTable::schedule_paced_flush(Link& link) {
   if (link.is_remote && !link.has_immediate_frames) {
-    pacer_.record_paced_flush();
+    pacer_.record_paced_flush(link.peer_flush_interval);
   }
   schedule_flush(link);
 }

@@ -38,11 +38,10 @@ struct Link {
 // enforces the buffer limits. See Transport for the contract of its methods. Not thread-safe.
 class LinkTable final : private Connector::Observer {
  public:
-  // `context` must outlive the table. `mailboxes` has the lanes of this process.
-  LinkTable(LoopContext& context, MailboxMap mailboxes);
+  // `context` and `pacer` must outlive the table. `mailboxes` has the lanes of this process.
+  LinkTable(LoopContext& context, FlushPacer& pacer, MailboxMap mailboxes);
 
   Connector& get_connector() { return connector_; }
-  FlushPacer& get_pacer() { return pacer_; }
   // Sets the receiver of messages and link failures.
   void set_actor(Actor& actor) { actor_ = &actor; }
 
@@ -94,7 +93,7 @@ class LinkTable final : private Connector::Observer {
   LoopContext& context_;
   MailboxMap mailboxes_;
   Connector connector_;
-  FlushPacer pacer_;
+  FlushPacer& pacer_;
   Actor* actor_ = nullptr;
   boost::unordered_flat_map<Endpoint, std::unique_ptr<Link>> links_;
   std::vector<Link*> immediate_links_;

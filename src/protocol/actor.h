@@ -85,6 +85,9 @@ class Transport {
   // Returns the bytes for `receiver` that the operating system has not accepted yet.
   [[nodiscard]] virtual std::size_t get_queued_bytes(Endpoint receiver) const = 0;
 
+  // Returns the longest delay of paced frames that applies to a recently used link.
+  [[nodiscard]] virtual Duration get_pacing_delay() const { return 0ns; }
+
   // Closes the connections to `peer` and discards queued frames, without a link failure report. The
   // next frame reconnects, which avoids TCP's retransmission backoff after a network partition.
   virtual void close_link(Endpoint peer) = 0;

@@ -98,7 +98,8 @@ TimePoint DecisionService::poll() {
   }
   const TimePoint now = primary_.environment.now;
   if (now >= next_check_time_) {
-    const Duration timeout = primary_.environment.settings.attempt_timeout;
+    const Duration timeout =
+        primary_.environment.add_pacing_delay(primary_.environment.settings.attempt_timeout);
     next_check_time_ = now + timeout / kChecksPerTimeout;
     for (auto& [attempt, delivery] : deliveries_) {
       if (now - delivery.send_time >= timeout) {

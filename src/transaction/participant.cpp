@@ -79,9 +79,10 @@ TimePoint Participant::poll() {
   if (now < next_check_time_ && !is_view_changed) {
     return next_check_time_;
   }
-  const Duration interval = environment.settings.resolve_interval;
+  const Duration interval = environment.add_pacing_delay(environment.settings.resolve_interval);
   next_check_time_ = now + interval;
-  const TimePoint overdue_time = now + environment.settings.attempt_timeout;
+  const TimePoint overdue_time =
+      now + environment.add_pacing_delay(environment.settings.attempt_timeout);
   std::map<AttemptId, PrepareTimes> previous_times = std::exchange(prepare_times_, {});
   for (const auto& entry : prepares.get_prepares()) {
     const AttemptId& attempt = entry.first.attempt;

@@ -94,9 +94,9 @@ void RunningTransaction::handle_lock_release() { advance_attempt(); }
 
 void RunningTransaction::handle_blocking_report() {
   if (attempt_->has_pending_votes() &&
-      environment_.now - stage_start_time_ >= double_repeatedly(environment_.settings.stall_timeout,
-                                                                timeout_count_,
-                                                                kMaxTimeoutDoublings)) {
+      environment_.now - stage_start_time_ >=
+          double_repeatedly(environment_.add_pacing_delay(environment_.settings.stall_timeout),
+                            timeout_count_, kMaxTimeoutDoublings)) {
     environment_.count_event("stalled_attempts_total",
                              "Attempts that released their locks because a participant stalled");
     abandon_stalled_attempt();
@@ -127,8 +127,10 @@ void RunningTransaction::advance_attempt() {
     stage_start_time_ = environment_.now;
     // A probe is small, so it is repeated at the base timeout however often it is lost.
     const std::uint32_t doublings = stage_ == Stage::kProbesSent ? 0 : timeout_count_;
-    wake_time_ = environment_.now + double_repeatedly(environment_.settings.attempt_timeout,
-                                                      doublings, kMaxTimeoutDoublings);
+    wake_time_ =
+        environment_.now +
+        double_repeatedly(environment_.add_pacing_delay(environment_.settings.attempt_timeout),
+                          doublings, kMaxTimeoutDoublings);
   }
 }
 

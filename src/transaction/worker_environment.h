@@ -38,6 +38,10 @@ struct WorkerEnvironment {
   }
   [[nodiscard]] bool has_view() const { return view.number != ViewNumber(); }
   [[nodiscard]] Timestamp get_wall_time() const;
+  // Extends `timeout` by the pacing of a prepare, its vote and its decision.
+  [[nodiscard]] Duration add_pacing_delay(Duration timeout) const {
+    return timeout + 3 * context.transport.get_pacing_delay();
+  }
 
   void refuse_request(const Requester& requester, RefusalReason reason, const Status& status,
                       std::uint32_t operation_index = 0);
