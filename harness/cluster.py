@@ -160,6 +160,10 @@ class Cluster:
             error.add_note(self.run_command("status", check=False).stdout)
             raise
 
+    def wait_until_suspended(self, node_id: int) -> None:
+        self.wait_for_status(lambda status: status["nodes"][node_id - 1]["state"] == "suspended",
+                             f"the suspension of node {node_id}")
+
     def wait_until_live(self) -> None:
         """Wait until every started process is live and serves."""
         def are_all_live(status: Json) -> bool:

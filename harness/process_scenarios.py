@@ -114,9 +114,7 @@ def pause_worker_thread(trial: Trial) -> None:
 def kill_peers_of_paused_node(trial: Trial) -> None:
     peers = trial.cluster.get_peers(trial.node_id)
     with trial.pause_nodes(trial.node_id):
-        trial.cluster.wait_for_status(
-            lambda status: status["nodes"][trial.node_id - 1]["state"] == "suspended",
-            f"the suspension of node {trial.node_id}")
+        trial.cluster.wait_until_suspended(trial.node_id)
         trial.kill_nodes(*peers)
     trial.hold_fault()
     trial.restart_nodes(*peers)

@@ -98,11 +98,13 @@ after 400 ms there, because a split looks the same and must be resolved within 1
 
 | Model | States | Time |
 |---|---|---|
-| `view_change.pml` | 6.3 million | 16 s |
+| `view_change.pml` | 8.3 million | 56 s on a saturated machine |
+| `view_provisional.pml` | 2.5 million | 21 s on a saturated machine |
+| `witness_replacement.pml` | 4,897 | under 1 s |
 | `view_witnesses.pml` | 7.9 million | 21 s |
 | `view_witnesses.pml` with `-DMAX_TERM=5` | 42 million | 155 s |
 
-None has a violation, and all 13 rule-removal variants have one. The witness model first required a
+None has a violation, and all 20 rule-removal variants have one. The witness model first required a
 primary to hold every acknowledged record when it confirms a batch, and failed. That property is too
 strong, because a deposed primary may read old acknowledgements late. It now applies to the moment at
 which the batch is sent.

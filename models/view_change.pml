@@ -31,7 +31,6 @@ byte promised[VOTER_COUNT];
 byte accepted_ballot[VOTER_COUNT];
 byte view_of_ballot[BALLOT_COUNT + 1];
 byte unverified_voters;
-byte abstaining_voters;
 byte chosen_view;
 
 inline select_voter() {
@@ -48,7 +47,7 @@ inline select_voter() {
 inline request_vote() {
   select_voter();
   if
-  :: !(abstaining_voters & bit_of(voter)) && promised[voter] <= ballot ->
+  :: promised[voter] <= ballot ->
     promised[voter] = ballot;
     if
     :: view_of_ballot[ballot] != 0 -> accepted_ballot[voter] = ballot
@@ -98,7 +97,7 @@ proctype run_proposer(byte ballot) {
 active proctype restart_with_old_disk() {
   byte voter, old_promise, old_acceptance;
   atomic {
-    select_voter();
+    select(voter : 0 .. 1); /* The data nodes are symmetric. */
     select(old_promise : 0 .. promised[voter]);
     select(old_acceptance : 0 .. accepted_ballot[voter]);
     promised[voter] = old_promise;
@@ -111,30 +110,31 @@ active proctype restart_with_old_disk() {
   }
 }
 
+/* A voter with an empty disk does not vote, which equals a voter that no proposer contacts. */
+#ifdef EMPTY_VOTER_VOTES
 active proctype restart_with_empty_disk() {
   byte voter;
   atomic {
     select_voter();
     promised[voter] = 0;
     accepted_ballot[voter] = 0;
-#ifdef EMPTY_VOTER_VOTES
     unverified_voters = unverified_voters | bit_of(voter);
-#else
-    abstaining_voters = bit_of(voter);
-    unverified_voters = unverified_voters & ~bit_of(voter);
-#endif
     voter = 0
   }
 }
+#endif
 
-/* A restart that loses nothing only weakens the voter's votes, so it needs no step. */
+/* A promise to ballot 1 excludes nothing, and a restart that loses nothing only weakens the voter's
+ * votes, so neither needs a step.
+ */
 active proctype restart_without_promise() {
   byte voter;
   do
   :: atomic {
       select_voter();
       if
-      :: promised[voter] > accepted_ballot[voter] && !is_recovery(promised[voter]) ->
+      :: promised[voter] > 1 && promised[voter] > accepted_ballot[voter] &&
+         !is_recovery(promised[voter]) ->
         promised[voter] = accepted_ballot[voter];
         unverified_voters = unverified_voters | bit_of(voter)
       :: else
@@ -147,9 +147,9 @@ active proctype restart_without_promise() {
 init {
   atomic {
     if
-    :: recovery_ballots = 0
-    :: recovery_ballots = bit_of(2)
     :: recovery_ballots = bit_of(1) | bit_of(2)
+    :: recovery_ballots = bit_of(2)
+    :: recovery_ballots = 0
     fi;
 #ifdef LOW_RECOVERY_BALLOT
     recovery_ballots = bit_of(1);

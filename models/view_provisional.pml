@@ -110,6 +110,12 @@ inline run_phase_one() {
   prior = 0
 }
 
+inline choose_view() {
+  assert(chosen_view == 0 || chosen_view == view_of_ballot[ballot]);
+  chosen_view = view_of_ballot[ballot];
+  assert(provisional_view == 0 || provisional_view == chosen_view || chosen_view > NEXT_GENERATION)
+}
+
 inline run_phase_two() {
   for (voter : 0 .. VOTER_COUNT - 1) {
     if
@@ -129,11 +135,7 @@ inline run_phase_two() {
   :: else
   fi;
   if
-  :: is_chosen ->
-    assert(chosen_view == 0 || chosen_view == view_of_ballot[ballot]);
-    chosen_view = view_of_ballot[ballot];
-    assert(provisional_view == 0 || provisional_view == chosen_view ||
-           chosen_view > NEXT_GENERATION)
+  :: is_chosen -> choose_view()
   :: else
   fi;
   voter = 0;
@@ -141,10 +143,27 @@ inline run_phase_two() {
   synced = 0
 }
 
+/* Clears the voters' state, so that the verifier stores few final states. */
+inline end_run() {
+  for (voter : 0 .. VOTER_COUNT - 1) {
+    memory_ballot[voter] = 0;
+    disk_ballot[voter] = 0
+  }
+  false
+}
+
+/* Only the success of the last ballot can violate a property. */
 active proctype run_ballots() {
   for (ballot : 1 .. BALLOT_COUNT) {
     atomic { restart_voters() }
-    atomic { run_phase_one() }
-    atomic { view_of_ballot[ballot] != 0 -> run_phase_two() }
+    atomic {
+      run_phase_one();
+      if
+      :: view_of_ballot[ballot] != 0 && ballot == BALLOT_COUNT -> choose_view(); end_run()
+      :: view_of_ballot[ballot] == 0 -> end_run()
+      :: else
+      fi
+    }
+    atomic { run_phase_two() }
   }
 }

@@ -48,6 +48,19 @@ bool FaultInjector::stall_disk(NodeId target) {
   return true;
 }
 
+bool FaultInjector::stall_voter_stores(NodeId target) {
+  const Duration duration = 100ms + draw_fault_duration();
+  const double probability = random_.draw_element({0.5, 1.0});
+  for (const NodeId node : cluster_.list_processes()) {
+    if (simulation_.is_running(node) && random_.draw_bool(probability)) {
+      spdlog::info("stall the voter store of node {} for {} ms", node, duration / 1ms);
+      simulation_.pause_thread({node, kVoterStoreLane}, duration);
+    }
+  }
+  simulation_.pause_process(target, random_.draw_duration({40ms, duration}));
+  return true;
+}
+
 bool FaultInjector::slow_down_disk(NodeId target) {
   DurationRange& latency = simulation_.get_disk(target).get_conditions().sync_latency;
   latency.maximum = random_.draw_element<Duration>({10ms, 50ms});

@@ -28,6 +28,7 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::list_fault_types() {
       {"power", "cut_power", 10, &FaultInjector::cut_power},
       {"overload", "overload_cluster", 1, &FaultInjector::overload_cluster},
       {"disk", "stall_disk", 2, &FaultInjector::stall_disk},
+      {"disk", "stall_voter_stores", 4, &FaultInjector::stall_voter_stores},
       {"disk", "slow_down_disk", 2, &FaultInjector::slow_down_disk},
       {"disk", "fill_disk", 1, &FaultInjector::fill_disk},
       {"disk", "fail_disk", 1, &FaultInjector::fail_disk},

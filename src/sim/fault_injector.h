@@ -85,6 +85,8 @@ class FaultInjector {
   bool cut_power(NodeId target);
   bool overload_cluster(NodeId target);
   bool stall_disk(NodeId target);
+  // Also pauses `target`, so that the following faults meet a view that no disk holds.
+  bool stall_voter_stores(NodeId target);
   bool slow_down_disk(NodeId target);
   bool fill_disk(NodeId target);
   bool fail_disk(NodeId target);

@@ -5,6 +5,7 @@ epoch statuses agree with the data."""
 import os
 import random
 import shutil
+import signal
 import time
 
 import pytest
@@ -22,6 +23,11 @@ SLOW_RESTORE = {"durability.checkpoint_piece_bytes": "1KiB",
 
 def get_node_metric(cluster, node_id, name):
     return cluster.get_status("--metrics")["nodes"][node_id - 1]["metrics"].get(name, 0)
+
+
+def replace_disk(cluster, node_id, source_directory):
+    cluster.erase_disks(node_id)
+    shutil.copytree(source_directory, cluster.get_data_directory(node_id), dirs_exist_ok=True)
 
 
 def restart_with_empty_disk(cluster, node_id):
@@ -132,8 +138,7 @@ def test_a_node_restarts_with_an_old_disk(with_power_control, tmp_path):
         start_until_live(cluster, 1)
         cluster.wait_for_durable_epochs()
         power.cut_power()
-        cluster.erase_disks(1)
-        shutil.copytree(tmp_path / "old_disk", cluster.get_data_directory(1), dirs_exist_ok=True)
+        replace_disk(cluster, 1, tmp_path / "old_disk")
         start_until_live(cluster)
         kill_peers(cluster, 1)
 
@@ -163,6 +168,26 @@ def test_an_evicted_node_waits_for_the_last_replica(with_power_control):
         expect_recovery_to_wait(cluster, 2)
         start_until_live(cluster, 2)
         kill_peers(cluster, 1)
+
+
+def test_the_only_live_node_does_not_recover_from_an_old_disk(with_power_control, tmp_path):
+    with with_power_control(node_count=2) as (cluster, power):
+        directory = cluster.get_data_directory(1)
+        kill_peers(cluster, 1)
+        cluster.send_signal(signal.SIGSTOP, 1)
+        shutil.copytree(directory, tmp_path / "old_disk")
+        cluster.send_signal(signal.SIGCONT, 1)
+        cluster.wait_for_durable_epochs()
+        power.cut_power(*list_other_processes(cluster, 2))
+        shutil.copytree(directory, tmp_path / "current_disk")
+        replace_disk(cluster, 1, tmp_path / "old_disk")
+        cluster.start_nodes(*cluster.process_ids)
+        expect_recovery_to_wait(cluster, 1)
+        assert "is an old copy" in cluster.get_status()["nodes"][0]["reason"]
+
+        cluster.kill_nodes(1)
+        replace_disk(cluster, 1, tmp_path / "current_disk")
+        start_until_live(cluster, 1)
 
 
 def test_an_operator_declares_the_awaited_node_stopped(with_power_control):
