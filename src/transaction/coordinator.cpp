@@ -86,12 +86,12 @@ void Coordinator::handle_vote(const Vote& vote) {
 }
 
 void Coordinator::handle_resolution_request(const ResolutionRequest& request) {
-  if (request.is_blocking) {
+  if (request.contention != LockContention::kNone) {
     home_.decisions.handle_contention();
   }
   if (!is_running(request.attempt)) {
     home_.decisions.answer_participant(request);
-  } else if (request.is_blocking) {
+  } else if (request.contention == LockContention::kPersistent) {
     update_transaction(request.attempt.transaction_number,
                        std::mem_fn(&RunningTransaction::handle_blocking_report));
   }

@@ -68,7 +68,8 @@ TimePoint Participant::poll() {
   const bool is_view_changed = std::exchange(is_view_changed_, false);
   for (const AttemptId& attempt : primary_.waiters.take_new_blocking_attempts()) {
     if (primary_.waiters.is_blocking(attempt)) {
-      request_resolution(attempt);  // The home may have deferred the commit.
+      // The home may have deferred the commit.
+      request_resolution(attempt, LockContention::kNew);
     }
   }
   if (prepares.empty()) {
@@ -93,16 +94,17 @@ TimePoint Participant::poll() {
     const bool is_blocking = primary_.waiters.is_blocking(attempt);
     if (is_view_changed || now >= times.next_request || (is_blocking && age >= interval)) {
       times.next_request = now + std::min(age, interval * kMaxResolveIntervalFactor);
-      request_resolution(attempt);
+      request_resolution(attempt,
+                         is_blocking ? LockContention::kPersistent : LockContention::kNone);
     }
   }
   return next_check_time_;
 }
 
-void Participant::request_resolution(const AttemptId& attempt) const {
+void Participant::request_resolution(const AttemptId& attempt, LockContention contention) const {
   primary_.environment.context.transport.send(
       primary_.environment.get_primary_endpoint(attempt.home),
-      ResolutionRequest{attempt, primary_.id, primary_.waiters.is_blocking(attempt)});
+      ResolutionRequest{attempt, primary_.id, contention});
 }
 
 Duration Participant::get_oldest_prepare_age() const {

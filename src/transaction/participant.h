@@ -40,7 +40,7 @@ class Participant {
   Vote build_vote(const StepRequest& step);
   void wait_for_key(const StepRequest& step, std::uint64_t key_hash);
 
-  void request_resolution(const AttemptId& attempt) const;
+  void request_resolution(const AttemptId& attempt, LockContention contention) const;
   void resolve_prepare(const Prepare& prepare, const std::optional<Decision>& decision);
 
   PrimaryPartition& primary_;

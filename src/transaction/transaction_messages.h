@@ -95,12 +95,18 @@ struct CommitAcknowledgement {
   PartitionId participant;
 };
 
+enum class LockContention : std::uint8_t {
+  kNone,
+  kNew,  // Another transaction has begun to need a lock. The vote may not have been sent yet.
+  kPersistent,  // It needs a lock that was taken at least resolve_interval ago.
+};
+
 // Participant to home. The answer is a Resolution, unless the attempt is still running.
 struct ResolutionRequest {
   static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 4);
   AttemptId attempt;
   PartitionId participant;
-  bool is_blocking = false;  // Another transaction needs a lock of this attempt.
+  LockContention contention = LockContention::kNone;
 };
 
 // Primary to another replica, which answers once the digest of the record at `lsn` is complete.

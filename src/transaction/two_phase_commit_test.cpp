@@ -87,6 +87,17 @@ TEST_F(TwoPhaseCommitTest, WaiterThatTakesNoLockOvertakesWaitingPrepares) {
   EXPECT_THAT(read_balances(), ElementsAre(90, 90, 129, 90));
 }
 
+TEST_F(TwoPhaseCommitTest, PrepareKeepsTheLockForWhichItWaitedLongerThanTheStallTimeout) {
+  hold_messages<Resolution>();
+  for (const std::int64_t source : {ids[0], ids[1], ids[3]}) {
+    send_program(make_transfer(source, ids[2], 10));
+  }
+  run_for(20ms);
+  release_held_frames();
+  EXPECT_EQ(sum_counter("stalled_attempts_total"), 0);
+  EXPECT_THAT(read_balances(), ElementsAre(90, 90, 130, 90));
+}
+
 TEST_F(TwoPhaseCommitTest, AnyParticipantCanBeTheUnlockedHome) {
   hold_messages<Vote>();
   TestRequest request = build_request(make_transfer(ids[0], ids[2], 30));
