@@ -10,14 +10,14 @@
  * variant FORMER_GROUP_ADMITS: the group of former witnesses admits a new node.
  */
 
-#define NODE_COUNT 4
+#define WITNESS_COUNT 4
 #define MAX_SET_COUNT 3
 #define MAX_RECORD_COUNT 3
 
 #define bit_of(index) (1 << (index))
 #define is_in(set, node) (((set) & bit_of(node)) != 0)
 #define group_of_set(index) (3 << 2 * ((index) % 2))
-#define log_of(index, node) logs[(index) * NODE_COUNT + (node)]
+#define log_of(index, node) logs[(index) * WITNESS_COUNT + (node)]
 
 #ifdef FORMER_GROUP_ADMITS
 #define may_admit(node) (!is_in(group_of_set(current), node))
@@ -35,14 +35,14 @@ byte listed = 15;
 byte intact = 15;
 byte members[MAX_SET_COUNT];
 byte current;
-byte logs[MAX_SET_COUNT * NODE_COUNT];
+byte logs[MAX_SET_COUNT * WITNESS_COUNT];
 byte record_count;
 
 /* These are 0 between two steps. */
 byte index, node, fetched;
 
 inline commit_record() {
-  for (node : 0 .. NODE_COUNT - 1) {
+  for (node : 0 .. WITNESS_COUNT - 1) {
     log_of(current, node) =
       log_of(current, node) | (is_in(members[current], node) -> bit_of(record_count) : 0)
   }
@@ -62,7 +62,7 @@ inline check_promotion() {
     assert(members[index] & intact);
     do
     :: is_in(members[index] & intact, node) -> break
-    :: else -> node = (node + 1) % NODE_COUNT
+    :: else -> node = (node + 1) % WITNESS_COUNT
     od;
     fetched = fetched | log_of(index, node)
   }
@@ -73,7 +73,7 @@ active proctype run_views() {
   members[0] = group_of_set(0);
   do
   :: atomic {
-      select(node : 0 .. NODE_COUNT - 1);
+      select(node : 0 .. WITNESS_COUNT - 1);
       if
       :: record_count < MAX_RECORD_COUNT && !(members[current] & ~intact) -> commit_record()
       :: current + 1 < MAX_SET_COUNT ->
