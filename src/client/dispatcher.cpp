@@ -10,6 +10,8 @@ constexpr std::size_t kMaxSlotCount = std::size_t{1} << kSlotIndexBits;
 
 constexpr Duration kFirstRetryDelay = 500us;
 constexpr Duration kMaxRetryDelay = 200ms;
+// A partition with more pending requests has its retries suspended; see RetryQueue.
+constexpr std::size_t kMaxIndependentRetryCount = 256;
 // Each reply adds 1 to the budget, so retries add at most 10% to the load of an overloaded server.
 constexpr std::uint32_t kRetryCost = 10;
 constexpr std::uint32_t kMaxRetryBudget = 100 * kRetryCost;
@@ -143,6 +145,13 @@ Request& Dispatcher::release_slot(Slot& slot) {
   return request;
 }
 
+Request& Dispatcher::release_answered_slot(Slot& slot) {
+  if (slot.last_refusal) [[unlikely]] {
+    retries_.release_partition(slot.partition);
+  }
+  return release_slot(slot);
+}
+
 void Dispatcher::fail_request(Slot& slot, Status status) {
   const std::unique_ptr<Request> owned_request = std::move(slot.owned_request);
   release_slot(slot).handle_failure(std::move(status));
@@ -238,7 +247,7 @@ void Dispatcher::handle_answer(const Message& message) {
   }
   retry_budget_ = std::min(retry_budget_ + 1, kMaxRetryBudget);
   const std::unique_ptr<Request> owned_request = std::move(slot->owned_request);
-  release_slot(*slot).handle_reply(message);
+  release_answered_slot(*slot).handle_reply(message);
 }
 
 void Dispatcher::handle_refusal(Slot& slot, Refusal& refusal) {
@@ -257,30 +266,37 @@ void Dispatcher::handle_refusal(Slot& slot, Refusal& refusal) {
     case RefusalReason::kNotServing:
     case RefusalReason::kInterrupted:
       views_.verify_subscriptions();
-      return schedule_retry(slot, std::move(refusal.status));
+      return schedule_retry(slot, refusal);
     case RefusalReason::kOverloaded:
       if (retry_budget_ >= kRetryCost) {
         retry_budget_ -= kRetryCost;
-        return schedule_retry(slot, std::move(refusal.status));
+        return schedule_retry(slot, refusal);
       }
       [[fallthrough]];
     case RefusalReason::kDeadlineExceeded:
       if (may_have_executed(slot)) {
-        return schedule_retry(slot, std::move(refusal.status));
+        return schedule_retry(slot, refusal);
       }
       [[fallthrough]];
     default:
       const std::unique_ptr<Request> owned_request = std::move(slot.owned_request);
-      release_slot(slot).handle_refusal(refusal);
+      release_answered_slot(slot).handle_refusal(refusal);
   }
 }
 
-void Dispatcher::schedule_retry(Slot& slot, Status refusal_status) {
+void Dispatcher::schedule_retry(Slot& slot, Refusal& refusal) {
   mark_waiting(slot);
-  slot.last_refusal = std::make_unique<Status>(std::move(refusal_status));
+  slot.last_refusal = std::make_unique<Status>(std::move(refusal.status));
   const Duration delay =
       compute_backoff(slot.retry_count++, kFirstRetryDelay, kMaxRetryDelay, context_.random());
-  retries_.emplace(context_.now + delay, get_request_id(slot));
+  const RetryQueue::Retry retry(context_.now + delay, get_request_id(slot));
+  // An overloaded partition accepts some retries, so retry_budget_ limits those instead.
+  if (refusal.reason != RefusalReason::kOverloaded &&
+      get_load(slot.partition).request_count > kMaxIndependentRetryCount) {
+    retries_.suspend_retry(slot.partition, retry);
+  } else {
+    retries_.add_retry(retry);
+  }
   context_.count_event("client_retries_total", "Requests retried after a transient refusal");
 }
 
@@ -303,7 +319,7 @@ void Dispatcher::poll() {
 }
 
 TimePoint Dispatcher::get_next_poll_time() const {
-  return std::min(retries_.empty() ? kNever : retries_.top().first,
+  return std::min(retries_.get_next_poll_time(),
                   std::max(earliest_deadline_, earliest_expiry_scan_time_));
 }
 
@@ -350,10 +366,10 @@ void Dispatcher::resume_blocked_sends() {
 }
 
 void Dispatcher::run_retries() {
-  while (!retries_.empty() && retries_.top().first <= context_.now) {
-    const RequestId id = retries_.top().second;
-    retries_.pop();
-    if (Slot* slot = find_unsent_slot(id)) {
+  retries_.release_probes(context_.now,
+                          [this](RequestId id) { return find_unsent_slot(id) != nullptr; });
+  while (const std::optional<RequestId> id = retries_.take_due_request(context_.now)) {
+    if (Slot* slot = find_unsent_slot(*id)) {
       send_request(*slot);
     }
   }

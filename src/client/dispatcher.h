@@ -3,11 +3,11 @@
 #include <deque>
 #include <map>
 #include <memory>
-#include <queue>
 #include <span>
 #include <vector>
 
 #include "client/request.h"
+#include "client/retry_queue.h"
 #include "tessdb/async_client.h"
 
 namespace tessdb {
@@ -68,7 +68,6 @@ class Dispatcher {
 
   template <typename Reply, typename Query>
   class QueryRequest;
-  using Retry = std::pair<TimePoint, RequestId>;
 
   void submit_owned(std::unique_ptr<Request> request);
   Slot* allocate_slot(Request& request);
@@ -77,6 +76,7 @@ class Dispatcher {
   Slot* find_slot(RequestId id);
   [[nodiscard]] RequestId get_request_id(const Slot& slot) const;
   Request& release_slot(Slot& slot);
+  Request& release_answered_slot(Slot& slot);
   void fail_request(Slot& slot, Status status);
 
   void send_request(Slot& slot);
@@ -86,7 +86,7 @@ class Dispatcher {
   void prefetch_for_answers(std::span<const Message> answers);
   void handle_answer(const Message& message);
   void handle_refusal(Slot& slot, Refusal& refusal);
-  void schedule_retry(Slot& slot, Status refusal_status);
+  void schedule_retry(Slot& slot, Refusal& refusal);
   [[nodiscard]] static bool may_have_executed(const Slot& slot);
   void resend_requests(bool includes_all_waiting);
   void run_retries();
@@ -103,7 +103,7 @@ class Dispatcher {
   std::vector<std::uint32_t> free_slot_indexes_;
   std::vector<Load> loads_;
   std::vector<Message> answers_;
-  std::priority_queue<Retry, std::vector<Retry>, std::greater<>> retries_;
+  RetryQueue retries_;
   std::map<const WorkerLink*, std::deque<BlockedSend>>
       blocked_sends_;  // The keys are in one array.
   std::uint32_t retry_budget_;

@@ -287,5 +287,28 @@ TEST_F(FailoverTest, CancellationDistinguishesSentWrites) {
   EXPECT_EQ(epoch_wait.value().get_code(), kCancelled);
 }
 
+TEST_F(FailoverTest, ProbesARefusingPartitionInsteadOfResendingEveryWrite) {
+  constexpr std::size_t kWriteCount = 1000;
+  for (std::size_t index = 0; index < kWriteCount; ++index) {
+    start(debit_);
+  }
+  std::size_t refusal_count = 0;
+  for (int millisecond = 0; millisecond < 500; ++millisecond) {
+    run_for(1ms);
+    for (const Send& send : take_messages<ExecuteRequest>()) {
+      refuse(send, RefusalReason::kNotServing);
+      ++refusal_count;
+    }
+  }
+  EXPECT_NEAR(refusal_count, kWriteCount + 500, 10);
+  for (int millisecond = 0; millisecond < 5; ++millisecond) {
+    run_for(1ms);
+    for (const Send& send : take_messages<ExecuteRequest>()) {
+      commit(send);
+    }
+  }
+  EXPECT_EQ(get_codes(), std::vector(kWriteCount, ErrorCode::kOk));
+}
+
 }  // namespace
 }  // namespace tessdb
