@@ -11,21 +11,13 @@ ScanQuery make_query(const RowScan& scan) {
   return query;
 }
 
-void visit_rows(const ScanPage& page, const RowScan& scan) {
-  std::vector<ValueView> values;
-  page.rows.read_values(values);
-  for (std::size_t offset = 0; offset < values.size(); offset += scan.columns.size()) {
-    scan.visit_row(std::span(values).subspan(offset, scan.columns.size()));
-  }
-}
-
 }  // namespace
 
 Status scan_rows(Client& client, const std::vector<RowScan>& scans) {
   std::vector<ScanQuery> queries(scans.size());
   std::transform(scans.begin(), scans.end(), queries.begin(), make_query);
   const auto visit_page = [&](const ScanPage& page) {
-    visit_rows(page, scans[page.query_index]);
+    transfer::visit_rows(page, scans[page.query_index].visit_row);
     return Status();
   };
   return client.scan(std::move(queries), visit_page).get_status();
@@ -57,7 +49,7 @@ Status check_unique_index(Client& client, const std::string& table,
       client.scan({make_query(table_scan), index_query}, [&](const ScanPage& page) {
         row_counts[page.query_index] += page.rows.get_row_count();
         if (page.query_index == 0 && !window.has_failed()) {
-          visit_rows(page, table_scan);
+          transfer::visit_rows(page, look_up_row);
         }
         return Status();
       });

@@ -6,6 +6,7 @@
 
 #include "common/errors.h"
 #include "tessdb/client.h"
+#include "transfer/snapshot_reader.h"
 
 namespace tessdb::bench {
 
@@ -25,16 +26,6 @@ struct RowScan {
 
 // Runs all `scans` on one snapshot.
 Status scan_rows(Client& client, const std::vector<RowScan>& scans);
-
-// A change of primary aborts a scan. Calls `scan` again in that case, a bounded number of times.
-auto retry_aborted_scan(const auto& scan) {
-  constexpr int kMaxRetryCount = 4;
-  auto result = scan();
-  for (int count = 0; count < kMaxRetryCount && result.get_code() == ErrorCode::kAborted; ++count) {
-    result = scan();
-  }
-  return result;
-}
 
 // Checks that a lookup of each row's unique key finds that row, and that the index has as many
 // entries as the table has rows. The unique key has the name of its only column. Precondition:

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/view_tracker.h"
 #include "common/errors.h"
 #include "history/final_state.h"
 #include "history/history_file.h"

@@ -1,5 +1,6 @@
 #include "sim/load_client.h"
 
+#include "client/view_tracker.h"
 #include "sim_kernel/network.h"
 
 namespace tessdb::sim {
@@ -31,14 +32,6 @@ TimePoint LoadClient::poll(TimePoint now) {
     next_start_time_ = now + random_.draw_duration({{}, 2 * mean_interval_});
   }
   return std::min(core_.poll(now), next_start_time_);
-}
-
-std::vector<NodeId> list_data_nodes(const Topology& topology) {
-  std::vector<NodeId> nodes(topology.get_node_count());
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
-    nodes[index].value = index + 1;
-  }
-  return nodes;
 }
 
 }  // namespace tessdb::sim

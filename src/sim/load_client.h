@@ -38,7 +38,4 @@ class LoadClient final : public Actor {
   TimePoint next_start_time_;
 };
 
-// Returns the IDs of all data nodes.
-std::vector<NodeId> list_data_nodes(const Topology& topology);
-
 }  // namespace tessdb::sim

@@ -76,10 +76,11 @@ class TatpDataset final : public Dataset {
   }
 
   Result<CheckResults> verify_tables(Client& client) const override {
-    return CheckResults{{"rows_match", retry_aborted_scan([&] { return check_rows(client); })},
-                        {"unique_index_matches", retry_aborted_scan([&] {
-                           return check_unique_index(client, "tatp_subscriber", "s_id", "sub_nbr");
-                         })}};
+    return CheckResults{
+        {"rows_match", transfer::retry_interrupted_scan([&] { return check_rows(client); })},
+        {"unique_index_matches", transfer::retry_interrupted_scan([&] {
+           return check_unique_index(client, "tatp_subscriber", "s_id", "sub_nbr");
+         })}};
   }
 
  private:

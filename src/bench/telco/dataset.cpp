@@ -31,7 +31,7 @@ class TelcoDataset final : public Dataset {
   Result<CheckResults> verify_tables(Client& client) const override {
     TESSDB_ASSIGN_OR_RETURN(audit, scan_accounts<MoneyAudit>(client));
     CheckResults checks = audit.check_invariants(population_);
-    checks.emplace_back("unique_index_matches", retry_aborted_scan([&] {
+    checks.emplace_back("unique_index_matches", transfer::retry_interrupted_scan([&] {
                           return check_unique_index(client, "subscriber", "imsi", "msisdn");
                         }));
     return checks;
