@@ -29,6 +29,30 @@ and without a rate limit 2.3 to 2.6 s, and the restore 4.4 to 4.9 s.
 - The comparison with the stored row looked expensive, but `--on-conflict skip` cost the servers as much.
 - The real cost was the unique key: each batch commits in all 24 partitions. Larger batches spread that.
 
+### Reaching 200,000 rows/s
+
+The first full-size figure was 166,000 rows/s. A profile then showed 31 µs of importer CPU time for each row:
+15 µs in `csv_parse`, and 7 µs on the loading thread, which shared the eight cores that the workers leave with 16
+parser threads and started one of them for each MiB.
+
+The table has the seconds for 2 million subscribers on 24 nodes, from start to exit, in alternating runs on an idle
+32-core machine.
+
+| Importer | Seconds | Importer CPU seconds |
+|---|---|---|
+| Unchanged, with the servers' new [allocator](memory_allocation.md) (fa395e0) | 10.2, 10.0, 9.8 | 59 to 60 |
+| Chunks without quotes split by `memchr`; 4 MiB chunks; 8 threads (0c33127) | 7.6, 8.2, 7.2 | 15 to 17 |
+
+The three changes were not timed separately. A chunk with a quote still goes through libcsv, and a test compares
+both paths on all short texts. Chunks of 4 MiB made the kill test wait forever, because its pipe supplies less, so
+pipes keep 1 MiB.
+
+### One loader
+
+`bench load` had its own inserter with eight threads and eight clients. One thread with the import's loader took
+7.2 s for 2 million subscribers against 8.9 s (one run each), so the threads were never the limit. The nodes then
+write 1.3 GB/s of redo log.
+
 ## Input forms
 
 Of 72 rewritten forms of one small file, none was misread silently. Two ordinary ones were rejected at

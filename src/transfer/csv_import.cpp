@@ -9,10 +9,18 @@
 namespace tessdb::transfer {
 namespace {
 
+// Each chunk costs a thread start. But the rows of a pipe are not loaded until their chunk is full.
+std::size_t choose_chunk_size(const InputFile& file) {
+  return file.is_seekable() ? 4 * kMiB : kMiB;
+}
+
 class CsvImport {
  public:
   CsvImport(InputFile& file, const ImportOptions& options, ImportReport& report)
-      : path_(file.get_path()), options_(options), report_(report), reader_(file) {}
+      : path_(file.get_path()),
+        options_(options),
+        report_(report),
+        reader_(file, choose_chunk_size(file)) {}
 
   Status run(Client& client) {
     TESSDB_ASSIGN_OR_RETURN(table, client.describe_table(options_.table));

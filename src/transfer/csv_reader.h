@@ -32,8 +32,7 @@ Status parse_csv_records(ByteView text, std::uint64_t first_line, CsvDialect dia
 
 class CsvReader {
  public:
-  explicit CsvReader(InputFile& file, std::size_t chunk_size = 4 * kMiB)
-      : file_(file), chunk_size_(chunk_size) {}
+  CsvReader(InputFile& file, std::size_t chunk_size) : file_(file), chunk_size_(chunk_size) {}
 
   // Returns the fields of the first record. It is the first call. Without `delimiter`, a "sep="
   // line or else the header determines it.

@@ -28,6 +28,7 @@ class InputFile {
 
   // Appends `count` bytes to `output`, or fewer at the end of the input. Returns their number.
   Result<std::size_t> read(std::size_t count, Buffer& output);
+  [[nodiscard]] bool is_seekable() const { return std::ftell(stream_.get()) >= 0; }
   [[nodiscard]] const std::string& get_path() const { return path_; }
 
  private:
