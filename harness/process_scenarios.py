@@ -120,6 +120,19 @@ def kill_peers_of_paused_node(trial: Trial) -> None:
     trial.restart_nodes(*peers)
 
 
+def kill_peers_of_paused_node_and_witness(trial: Trial) -> None:
+    """Needs at least three groups of 2. Node 3 becomes a witness of node 1."""
+    cluster = trial.cluster
+    with trial.pause_nodes(1):
+        cluster.wait_until_suspended(1)
+        cluster.send_signal(signal.SIGSTOP, 3)
+        cluster.wait_until_suspended(3)
+        trial.kill_nodes(2, 4)
+        cluster.send_signal(signal.SIGCONT, 3)
+    trial.hold_fault()
+    trial.restart_nodes(2, 4)
+
+
 def _throttle_process(trial: Trial, node_id: int) -> None:
     """Let the node run for a tenth of the time. The event `throttled` is 5 s after the start."""
     for event_name, duration_seconds in (("throttle", 5.0), ("throttled", trial.hold_seconds)):

@@ -1,7 +1,5 @@
 """Kills, pauses and overload under load. The under_load fixture checks the guarantees."""
 
-import signal
-
 import pytest
 
 from harness import process_scenarios as scenarios
@@ -68,14 +66,7 @@ def test_suspended_node_is_promoted_without_loss(start_cluster, under_load, two_
 def test_paused_witness_is_suspended_and_promoted_without_loss(start_cluster, under_load):
     cluster = start_cluster(node_count=6)
     with under_load(cluster, allow_errors=True) as trial:
-        with trial.pause_nodes(1):
-            cluster.wait_until_suspended(1)
-            cluster.send_signal(signal.SIGSTOP, 3)
-            cluster.wait_until_suspended(3)
-            trial.kill_nodes(2, 4)
-            cluster.send_signal(signal.SIGCONT, 3)
-        trial.hold_fault()
-        trial.restart_nodes(2, 4)
+        scenarios.kill_peers_of_paused_node_and_witness(trial)
     assert any("replaced the witnesses" in event.text for event in read_view_changes(cluster))
 
 

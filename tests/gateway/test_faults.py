@@ -147,19 +147,9 @@ def test_overlapping_faults(start_cluster, replica_count):
             cluster.wait_until_healthy()
 
 
-def test_witness_pauses_and_the_peers_of_both_paused_nodes_die(start_cluster):
-    cluster = start_cluster(node_count=6, settings=SETTINGS | {
-        "membership.suspension_timeout": "60s"})
-    with check_sql_guarantees(cluster) as (trial, _):
-        with contextlib.ExitStack() as pauses:
-            for node_id, groups in ((1, "2 s1 w3 w4"), (3, "2 s1 w5 w6 | 4 s3 w5 w6")):
-                cluster.send_signal(signal.SIGSTOP, node_id)
-                pauses.callback(cluster.send_signal, signal.SIGCONT, node_id)
-                wait_until(lambda: groups in cluster.get_log_path(5).read_text(), groups)
-                trial.hold_fault()
-            trial.kill_nodes(2, 4)
-        trial.wait_for_failover([2, 4])
-        trial.restart_nodes(2, 4)
+def test_paused_witness(start_cluster):
+    with check_sql_guarantees(start_cluster(node_count=6, settings=SETTINGS)) as (trial, _):
+        process_scenarios.kill_peers_of_paused_node_and_witness(trial)
 
 
 def test_gateway_crashes(start_cluster):
