@@ -19,13 +19,14 @@ class VoterScenarioTest : public ScenarioTest {
     return Duration(write.end_time - write.start_time);
   }
 
-  // Suspends B in a view that no disk knows, and commits a write in it.
+  // Suspends B in a view that B, the arbitrator and the disks do not know, and commits in it.
   Call commit_in_provisional_view() {
     options_.config.topology.group_count = 3;
     start_cluster();
     stall_voter_stores(cluster_->list_processes());
     intercept_frames<VoteRequest>(FrameAction::kHold, [](const FrameEvent& event, const auto&) {
-      return event.sender.node == kA && event.receiver.node == kB;
+      return event.sender.node == kA &&
+             (event.receiver.node == kB || event.receiver.node == kArbitratorId);
     });
     pause_nodes({kB});
     return commit_write();
@@ -72,12 +73,12 @@ TEST_P(VoterScenarioTest, RecoverySupersedesAProvisionalViewThatOnlyAnAbsentNode
 TEST_P(VoterScenarioTest, RestartedVotersDoNotReplaceAProvisionalViewWithinItsGeneration) {
   Call write = commit_in_provisional_view();
   const ViewNumber provisional_view = get_view().number;
-  // B is the only verified voter on its side.
+  // In groups of 3, B, the arbitrator and the restarted nodes are a recovery quorum.
   Nodes restarted_nodes = second_side_;
   std::erase(restarted_nodes, kB);
   isolate_nodes(first_side_);
-  cut_power(restarted_nodes + Nodes{kArbitratorId});
-  start_nodes(restarted_nodes + Nodes{kArbitratorId});
+  cut_power(restarted_nodes);
+  start_nodes(restarted_nodes);
   resume_nodes({kB});
   run_for(3s);
   EXPECT_EQ(get_view().number, provisional_view);
