@@ -11,12 +11,13 @@ constexpr double kRatePerThread = 125'000;
 bool has_many_clients(const RunOptions& options) { return options.client_count > 16; }
 
 std::size_t choose_thread_count(const RunOptions& options) {
-  const double rate_per_thread = has_many_clients(options) ? kRatePerThread / 8 : kRatePerThread;
-  const std::size_t cpu_count = list_allowed_cpus().size();
-  // A local cluster leaves a quarter of the cores. A quarter of those stays idle, so that other
-  // programs do not preempt a pinned thread.
-  const std::size_t max_thread_count = std::max<std::size_t>(cpu_count / 4 - cpu_count / 16, 1);
-  return std::min<std::size_t>(std::ceil(options.load.rate / rate_per_thread), max_thread_count);
+  // A local cluster leaves a quarter of the CPUs. Unless many clients need them all, a quarter of
+  // those stays idle, so that other programs do not preempt a pinned thread.
+  const std::size_t cpu_count = std::max<std::size_t>(list_allowed_cpus().size() / 4, 1);
+  const double needed_count = options.load.rate / kRatePerThread;
+  return has_many_clients(options)
+             ? std::min<std::size_t>(std::ceil(8 * needed_count), cpu_count)
+             : std::min<std::size_t>(std::ceil(needed_count), cpu_count - cpu_count / 4);
 }
 
 Status connect_clients(const std::string& config_path, const RunOptions& options,
