@@ -71,6 +71,15 @@ def test_tls_with_certificate_verification_and_channel_binding(connect, shared_c
     assert connection.execute("SELECT %s", [text]).fetchall() == [(text,)]
 
 
+def wait_for_disconnection(session):
+    """Return the reason. libpq reports it as a notice if it arrives together with a result."""
+    notices = []
+    session.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    with pytest.raises(psycopg.OperationalError) as failure:
+        wait_until(lambda: not session.execute("SELECT 1"), "the end of the session", 10)
+    return "\n".join([*notices, str(failure.value)])
+
+
 def test_passwords_and_roles(connection, connect, shared_cluster):
     def try_login(user, password):
         try:
@@ -90,8 +99,7 @@ def test_passwords_and_roles(connection, connect, shared_cluster):
         with pytest.raises(errors.InsufficientPrivilege):
             session.execute(statements[rank + 1])
         shared_cluster.run_command("user", "remove", role)
-        with pytest.raises(psycopg.OperationalError, match="user was changed or removed"):
-            wait_until(lambda: not session.execute("SELECT 1"), "the end of the session", 10)
+        assert "user was changed or removed" in wait_for_disconnection(session)
     with pytest.raises(errors.ReadOnlySqlTransaction):
         connection.execute(f"BEGIN READ ONLY; {statements[1]}")
 
