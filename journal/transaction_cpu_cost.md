@@ -34,6 +34,36 @@ Multi-partition transactions are 5% of `telco` and about a quarter of this cost.
 objects is the next step if that matters. At 50,000 of them a second on one home, that worker used
 93% of a core, 55% of it in the kernel.
 
+## Trying to halve the user time
+
+The goal was missed. At 2.2 million tx/s the profile is flat: only row lookups and copies exceed 1% of the
+samples each, and the allocator has under 1%. Three quarters of the samples of the prefetch function fell
+just after a prefetch instruction, which suggests that a prefetch stalls on a TLB miss and overlaps only
+with its close neighbours. So `RowPrefetcher` computes all hashes first and prefetches in tight loops.
+
+`storage_benchmark --benchmark_filter=mix.*:4` runs a random mix in batches of four. Separate runs differed
+by 60%, so all versions ran at the same time on one CPU, on each of five CPUs. That inflates all figures.
+
+| Version, each including the previous | CPU time of a transaction, ns | Gain in the median |
+|---|---|---|
+| Before | 1,548, 1,556, 1,604, 1,606, 1,524 | |
+| `RowPrefetcher`, with the keys kept from routing | 1,250, 1,236, 1,394, 1,388, 1,216 | 20% |
+| Compare only assigned columns, inline column reads, cache tables | 1,184, 1,127, 1,236, 1,170, 1,133 | 6% |
+| `-O3` with link-time optimization; not adopted | 1,152, 1,118, 1,212, 1,131, 1,121 | 3% |
+
+The cluster does not confirm the total. These profiles, in microseconds for each transaction, were taken 70
+minutes apart and include unrelated changes. In the later two, the workers lost their CPUs for over 2 ms 5
+to 20 times as often, and in one the cost of copies doubled within the run.
+
+| 24 nodes, 2.2 million tx/s | Hash lookups | B-tree | Copies | Event loop | Other user time | Kernel, with polling |
+|---|---|---|---|---|---|---|
+| Before | 0.53 | 0.14 | 0.23 | 0.61 | 2.18 | 6.78 |
+| After, two runs | 0.38, 0.41 | 0.21, 0.20 | 0.39, 0.38 | 0.89, 0.84 | 2.53, 2.43 | 6.26, 6.55 |
+
+A B-tree with prefetching and pools for two-phase commit were not built, because each could save only about
+1% of a worker's time. The samples, 0.4 ms apart, show no long run in a function that grows, compacts or
+frees a container. Pauses below about 1 ms are invisible to that method.
+
 ## Outcome bitmaps
 
 A bitmap of all outcomes would need an update for every write. Sequences are dense and nearly all
