@@ -5,6 +5,8 @@
 namespace tessdb {
 namespace {
 
+constexpr int kFirstContactTimeoutFactor = 3;
+
 Incarnation get_listed_incarnation(const View& view, NodeId node) {
   const Member* listed = find_member(view, node);
   return listed != nullptr ? listed->incarnation : Incarnation{};
@@ -112,8 +114,11 @@ Fault PeerTable::get_fault(NodeId node) const {
   if (peer.is_refusing) {
     return Fault::kStopped;
   }
+  // The first reply needs two handshakes, and after a start a supervisor has them with all peers.
+  const Duration timeout = (peer.incarnation == Incarnation{} ? kFirstContactTimeoutFactor : 1) *
+                           settings_.control_timeout;
   // The count includes a probe that may have been sent only just now.
-  return peer.unanswered_count * settings_.control_heartbeat_interval > settings_.control_timeout
+  return peer.unanswered_count * settings_.control_heartbeat_interval > timeout
              ? Fault::kUnreachable
              : Fault::kNone;
 }

@@ -22,6 +22,17 @@ TEST_P(FailoverTest, IdleClusterKeepsItsView) {
   EXPECT_TRUE(cluster.get_status(4).has_complete_disk);
 }
 
+TEST_P(FailoverTest, SlowFirstConnectionChangesNoView) {
+  TestCluster cluster(3, 2, GetParam());
+  cluster.partition_nodes({1}, {5});
+  cluster.start_nodes(cluster.list_processes());
+  ASSERT_EQ(to_string(cluster.run_command(0, InitCommand{}).status), "ok");
+  cluster.run_for(700ms);
+  cluster.get_network().heal_partitions();
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.get_counter("view_changes_total"), 0);
+}
+
 TEST_P(FailoverTest, KilledNodeIsFailedAtOnceAndRejoins) {
   TestCluster cluster(3, 2, GetParam());
   cluster.form_cluster();
