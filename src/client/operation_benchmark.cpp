@@ -178,9 +178,12 @@ class OperationBenchmark {
   void run(benchmark::State& state, bool is_blocking) {
     const std::int64_t block_count =
         operation_.is_repeatable ? 2 * window_size_ : state.max_iterations;
-    load_rows(block_count);
-    for (std::int64_t block = 0; operation_.is_repeatable && block < block_count; ++block) {
-      execute_async(block);  // Fills the hint and program caches.
+    // The warm-up fills the hint and program caches. A program is registered at its second use.
+    const std::int64_t first_warm_up_block = operation_.is_repeatable ? 0 : block_count;
+    const std::int64_t end_block = operation_.is_repeatable ? block_count : block_count + 2;
+    load_rows(end_block);
+    for (std::int64_t block = first_warm_up_block; block < end_block; ++block) {
+      execute_async(block);
     }
     calls_.wait_until_below(1);
     for (std::int64_t index = 0; state.KeepRunning(); ++index) {
@@ -201,6 +204,8 @@ class OperationBenchmark {
     TESSDB_CHECK(config_path != nullptr, "set TESSDB_CONFIG to the path of a cluster.toml");
     auto client = Client::connect(config_path, {.threading = threading, .default_timeout = 60s});
     TESSDB_CHECK(client.is_ok(), "{}", client.get_status());
+    const Status status = (*client)->warm_up();
+    TESSDB_CHECK(status.is_ok(), "{}", status);
     return std::move(*client);
   }
 

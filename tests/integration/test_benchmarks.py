@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import re
 import sys
 
 import pytest
@@ -26,6 +27,13 @@ def test_fixed_rate_benchmark(tmp_path):
                                        "--", "--threads", 2)
     assert last_line.startswith("worst p99: ")
     assert [run["thread_count"] for run in results["runs"]] == [2, 2]
+
+
+def test_operation_benchmark_prints_both_tables():
+    output = run_program([sys.executable, "-m", "benchmarks.operations", "--nodes", 2,
+                          "--duration", 0.001, "--filter", "^erase/.*/100/1/"],
+                         cwd=PROJECT_DIRECTORY).stdout
+    assert len(re.findall(r"\| `erase` \| [\d.,]+ / [\d.,]+ \|", output)) == 2
 
 
 def test_fault_benchmark_sees_the_stall_of_a_paused_group(tmp_path):
