@@ -23,14 +23,22 @@ std::uint64_t compute_checksum(ByteView chunk, std::uint64_t file_id, std::uint6
 }  // namespace
 
 void BlockBuffer::reserve(std::size_t capacity, std::size_t preserved_bytes) {
-  if (padding_ + capacity <= storage_.capacity()) {
+  if (capacity > bytes_.size()) {
+    BlockBuffer previous = std::exchange(*this, {});
+    allocate_bytes(capacity);
+    std::copy_n(previous.data(), preserved_bytes, data());
+  }
+}
+
+void BlockBuffer::allocate_bytes(std::size_t capacity) {
+  if (capacity > kHugePageSize / 8 && capacity <= kHugePageSize) {
+    huge_page_.reset(acquire_huge_page());
+    bytes_ = {huge_page_.get(), kHugePageSize};
     return;
   }
-  BlockBuffer previous = std::exchange(*this, {});
-  storage_.reserve(2 * capacity + kDiskBlockSize);
-  const auto address = reinterpret_cast<std::uintptr_t>(storage_.data());
-  padding_ = round_up_to_block(address) - address;
-  std::copy_n(previous.data(), preserved_bytes, data());
+  char* start = heap_storage_.extend(2 * capacity + kDiskBlockSize);
+  const auto address = reinterpret_cast<std::uintptr_t>(start);
+  bytes_ = {start + (round_up_to_block(address) - address), 2 * capacity};
 }
 
 std::uint64_t ChunkWriter::append_chunk(ByteView payload, bool is_padded) {

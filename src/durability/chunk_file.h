@@ -5,6 +5,7 @@
 // misplaced blocks. A padded chunk is followed by zeros up to the next block boundary.
 
 #include "common/file_system.h"
+#include "common/huge_pages.h"
 
 namespace tessdb {
 
@@ -17,16 +18,20 @@ constexpr std::uint64_t round_up_to_block(std::uint64_t offset) {
   return round_down_to_block(offset + kDiskBlockSize - 1);
 }
 
-// Uninitialized memory that is aligned for direct I/O.
+// Uninitialized memory that is aligned for direct I/O. A large buffer is a huge page, which a
+// device transfers as one segment.
 class BlockBuffer {
  public:
-  [[nodiscard]] char* data() { return storage_.data() + padding_; }
+  [[nodiscard]] char* data() { return bytes_.data(); }
   // Provides at least `capacity` bytes, and keeps the first `preserved_bytes`.
   void reserve(std::size_t capacity, std::size_t preserved_bytes);
 
  private:
-  Buffer storage_;
-  std::size_t padding_ = 0;
+  void allocate_bytes(std::size_t capacity);
+
+  Buffer heap_storage_;
+  HugePage huge_page_;
+  std::span<char> bytes_;
 };
 
 // Writes chunks in whole, aligned blocks, each of them once. After an error it must be discarded.

@@ -31,7 +31,12 @@ class ChunkFileTest : public testing::Test {
 };
 
 TEST_F(ChunkFileTest, ReadsChunksThatSpanBlocks) {
-  const std::vector<std::string> payloads{"", std::string(4065, 'a'), std::string(20000, 'b'), "c"};
+  const std::vector<std::string> payloads{"",
+                                          std::string(4065, 'a'),
+                                          std::string(20000, 'b'),
+                                          std::string(kMiB, 'c'),
+                                          std::string(3 * kMiB, 'd'),
+                                          "e"};
   const std::string content = write_file(payloads);
   ChunkReader reader = open_reader(content);
   std::uint64_t offset = 0;

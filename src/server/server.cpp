@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "common/cpu_affinity.h"
+#include "common/huge_pages.h"
 #include "io/posix_file_system.h"
 #include "node/actor_factory.h"
 #include "protocol/admin_messages.h"
@@ -16,7 +17,6 @@
 #include "server/descriptor_limit.h"
 #include "server/http_server.h"
 #include "server/prometheus_format.h"
-#include "storage/huge_pages.h"
 
 namespace tessdb {
 namespace {

@@ -5,7 +5,7 @@
 #include <bit>
 
 #include "common/errors.h"
-#include "storage/huge_pages.h"
+#include "common/huge_pages.h"
 
 namespace tessdb {
 namespace {

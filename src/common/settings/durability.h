@@ -23,7 +23,7 @@ struct DurabilitySettings {
   std::size_t checkpoint_max_bytes_per_second = 256 * kMiB;
   std::size_t disk_io_bytes = 1 * kMiB;
   std::size_t disk_backlog_bytes = 32 * kMiB;
-  std::size_t restore_window_bytes = 2 * kMiB;
+  std::size_t restore_window_bytes = 4 * kMiB;
 
   // Calls visit(key, field, description) for each setting.
   template <typename Visitor>

@@ -1,4 +1,4 @@
-#include "storage/huge_pages.h"
+#include "common/huge_pages.h"
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>

@@ -1,4 +1,4 @@
-#include "storage/huge_pages.h"
+#include "common/huge_pages.h"
 
 #include <sys/mman.h>
 
@@ -8,6 +8,7 @@
 #include <thread>
 #include <vector>
 
+#include "common/cpu_affinity.h"
 #include "common/errors.h"
 #include "common/time.h"
 
@@ -15,9 +16,9 @@ namespace tessdb {
 namespace {
 
 constexpr std::size_t kSmallPageSize = 4 * kKiB;
-constexpr std::size_t kPrefaultThreadCount = 4;
+constexpr std::size_t kMaxPrefaultThreadCount = 12;
 constexpr std::size_t kMaxReservedPageCount = 32;
-constexpr Duration kIdleTimeout = 100ms;
+constexpr Duration kReserveIdleTimeout = 500ms;
 
 char* map_huge_page() {
   void* mapping =
@@ -48,7 +49,7 @@ class PageReserve {
   // Returns null if no page is ready.
   char* take_page() {
     const std::lock_guard lock(mutex_);
-    idle_time_ = std::chrono::steady_clock::now() + kIdleTimeout;
+    idle_time_ = std::chrono::steady_clock::now() + kReserveIdleTimeout;
     demand_.notify_one();
     if (pages_.empty()) {
       target_count_ = std::min(2 * target_count_, kMaxReservedPageCount);
@@ -68,7 +69,7 @@ class PageReserve {
       } else if (pages_.size() > target_count_) {
         remove_page(lock);
       } else if (target_count_ > 1) {
-        demand_.wait_for(lock, kIdleTimeout);
+        demand_.wait_for(lock, kReserveIdleTimeout);
       } else {
         demand_.wait(lock);
       }
@@ -123,7 +124,9 @@ void release_huge_page(void* page) { munmap(page, kHugePageSize); }
 
 void start_prefault_threads() {
   auto* reserve = new PageReserve();  // Never destroyed, because its threads never end.
-  for (std::size_t index = 0; index < kPrefaultThreadCount; ++index) {
+  const std::size_t thread_count =
+      std::clamp<std::size_t>(list_allowed_cpus().size() / 2, 1, kMaxPrefaultThreadCount);
+  for (std::size_t index = 0; index < thread_count; ++index) {
     std::thread(&PageReserve::run_thread, reserve).detach();
   }
   page_reserve = reserve;

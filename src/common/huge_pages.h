@@ -12,6 +12,11 @@ inline constexpr std::size_t kHugePageSize = 2 * kMiB;
 [[nodiscard]] char* acquire_huge_page();
 void release_huge_page(void* page);
 
+struct HugePageDeleter {
+  void operator()(char* page) const { release_huge_page(page); }
+};
+using HugePage = std::unique_ptr<char, HugePageDeleter>;
+
 // Starts threads that touch pages before acquire_huge_page returns them, and that run until the
 // process ends. A first touch blocks for several milliseconds if a hypervisor must supply the
 // memory. The reserve grows with the demand, and shrinks to one page without it.
