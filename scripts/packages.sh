@@ -17,6 +17,7 @@ BUILD_PACKAGES=(
   libgmock-dev
   libgtest-dev
   libjemalloc-dev
+  liblz4-dev
   libpg-query-dev
   libroaring-dev
   libspdlog-dev

@@ -6,6 +6,9 @@ namespace tessdb {
 namespace {
 
 constexpr double kProgressStep = 0.002;
+// A sync that closes more epochs shows that the disk is overloaded.
+constexpr std::uint64_t kMaxEpochsPerSync = 2;
+constexpr Duration kLogDelayDuration = 1s;
 
 std::uint64_t sum_data_bytes(const DataDirectory& directory) {
   std::uint64_t data_bytes = 0;
@@ -42,8 +45,13 @@ void CheckpointScheduler::record_end(PartitionId partition, bool is_written,
 }
 
 void CheckpointScheduler::poll(const DataDirectory& directory, TimePoint now) {
+  const Epoch previous_epoch = std::exchange(synced_epoch_, directory.get_closed_epoch());
+  if (synced_epoch_.generation == previous_epoch.generation &&
+      synced_epoch_.number > previous_epoch.number + kMaxEpochsPerSync) {
+    log_delay_end_time_ = now + kLogDelayDuration;
+  }
   if (running_) {
-    require_progress(*running_, directory);
+    require_progress(*running_, directory, now < log_delay_end_time_);
   } else {
     start_due_checkpoint(directory, now);
   }
@@ -79,15 +87,18 @@ void CheckpointScheduler::start_due_checkpoint(const DataDirectory& directory, T
 }
 
 void CheckpointScheduler::require_progress(RunningCheckpoint& running,
-                                           const DataDirectory& directory) {
+                                           const DataDirectory& directory, bool is_log_delayed) {
   const std::uint64_t round_log_bytes =
       context_.config.durability.checkpoint_log_bytes + sum_data_bytes(directory) / 4;
   const std::uint64_t log_bytes = directory.get_appended_bytes() - running.origin.log_bytes;
   const double fraction = static_cast<double>(log_bytes * states_.size()) /
                           static_cast<double>(std::max<std::uint64_t>(round_log_bytes, 1));
-  if (fraction >= running.required_fraction + kProgressStep) {
+  if (fraction >= running.required_fraction + kProgressStep ||
+      is_log_delayed != running.is_log_delayed) {
+    running.is_log_delayed = is_log_delayed;
     running.required_fraction = fraction;
-    send_to_partition_worker(context_, RequireProgress{running.partition, fraction});
+    send_to_partition_worker(context_,
+                             RequireProgress{running.partition, fraction, is_log_delayed});
   }
 }
 

@@ -36,14 +36,18 @@ class CheckpointScheduler {
     PartitionId partition;
     Origin origin;
     double required_fraction = 0;
+    bool is_log_delayed = false;
   };
 
   void start_due_checkpoint(const DataDirectory& directory, TimePoint now);
-  void require_progress(RunningCheckpoint& running, const DataDirectory& directory);
+  void require_progress(RunningCheckpoint& running, const DataDirectory& directory,
+                        bool is_log_delayed);
 
   ActorContext context_;
   std::map<PartitionId, PartitionSchedule> states_;
   std::optional<RunningCheckpoint> running_;
+  Epoch synced_epoch_;
+  TimePoint log_delay_end_time_;
 };
 
 }  // namespace tessdb

@@ -15,6 +15,7 @@ void Checkpointer::start_scan(const CheckpointHeader& header, TimePoint now) {
   cursor_ = state_.start_snapshot();
   scanned_bytes_ = 0;
   required_bytes_ = 0;
+  is_log_delayed_ = false;
   next_piece_time_ = now;
 }
 
@@ -57,6 +58,7 @@ void Checkpointer::handle_message(const Message& message) {
   dispatch_message<CheckpointWritten>(message,
                                       [&](const auto& written) { handle_written(written); });
   dispatch_message<RequireProgress>(message, [&](const RequireProgress& progress) {
+    is_log_delayed_ = progress.is_log_delayed;
     required_bytes_ = static_cast<std::uint64_t>(
         progress.fraction * static_cast<double>(state_.estimate_snapshot_bytes()));
   });
@@ -83,7 +85,11 @@ void Checkpointer::scan_piece(Lsn applied_lsn, TimePoint now) {
   }
   channel_.send_piece(piece_.get_view(), Urgency::kDeferred);
   scanned_bytes_ += piece_.size();
-  const Duration delay(std::nano::den * piece_.size() / get_bytes_per_second());
+  Duration delay(std::nano::den * piece_.size() / get_bytes_per_second());
+  if (is_log_delayed_ && scanned_bytes_ >= required_bytes_) {
+    constexpr int kSlowdownFactor = 8;
+    delay *= kSlowdownFactor;
+  }
   // A late poll shortens the next delay, but no credit accumulates for a burst.
   next_piece_time_ = std::max(next_piece_time_ + delay, now);
 }

@@ -45,6 +45,7 @@ class Checkpointer {
   Buffer piece_;
   std::uint64_t scanned_bytes_ = 0;
   std::uint64_t required_bytes_ = 0;
+  bool is_log_delayed_ = false;
   TimePoint next_piece_time_;
   Metric& active_count_;
   Metric& completed_count_;

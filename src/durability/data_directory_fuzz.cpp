@@ -3,6 +3,7 @@
 // files.
 
 #include "durability/data_directory.h"
+#include "durability/entry_compression.h"
 #include "durability/image_reader.h"
 #include "sim_kernel/disk.h"
 
@@ -32,7 +33,7 @@ std::string read_entry(Decoder& input) {
   }
   records.append(input.read<ByteView>());
   entry.records = {records.get_view()};
-  return encode_to_string(entry);
+  return entry.uncompressed_bytes == 0 ? encode_compressed_entry(entry) : encode_to_string(entry);
 }
 
 Status write_segment(FileSystem& files, Decoder& input) {

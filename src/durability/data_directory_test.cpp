@@ -33,7 +33,7 @@ class DataDirectoryTest : public testing::Test {
   Status close_next_epoch() {
     const std::uint64_t number = get_closed_number() + 1;
     const std::string records(3000, 'r');
-    LogEntry entry{{0}, {5}, 1, number, number, {1, number}, {records}};
+    LogEntry entry{{0}, {5}, 1, number, number, {1, number}, 0, {records}};
     const std::string first = encode_to_string(entry);
     entry.partition = {1};
     const std::string second = encode_to_string(entry);

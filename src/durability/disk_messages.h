@@ -90,6 +90,7 @@ struct RequireProgress {
   static constexpr MessageType kType = make_durability_type(21);
   PartitionId partition;
   double fraction = 0;
+  bool is_log_delayed = false;  // Progress beyond `fraction` is then slower.
 };
 
 // Worker to log lane.

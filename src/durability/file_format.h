@@ -39,7 +39,8 @@ struct LogEntry {
   std::uint32_t generation = 0;
   Lsn first_lsn = 0;
   Lsn last_lsn = 0;
-  Epoch closed_epoch;  // The last epoch that `records` close, or Epoch{}.
+  Epoch closed_epoch;                    // The last epoch that `records` close, or Epoch{}.
+  std::uint32_t uncompressed_bytes = 0;  // If not 0, `records` is an LZ4 block.
   TrailingBytes records;
 };
 

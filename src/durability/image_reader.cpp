@@ -1,5 +1,7 @@
 #include "durability/image_reader.h"
 
+#include "durability/entry_compression.h"
+
 namespace tessdb {
 
 ImageReader::ImageReader(FileSystem& files, PartitionId partition, RestorePlan plan,
@@ -60,7 +62,8 @@ Result<ByteView> ImageReader::read_entry(LogExtent& extent) {
   if (located.entry.partition != partition_ || located.entry.image != plan_.image) {
     return ByteView();
   }
-  return select_records(located.entry.records.bytes, extent.last_lsn);
+  TESSDB_ASSIGN_OR_RETURN(records, decompress_records(located.entry, records_));
+  return select_records(records, extent.last_lsn);
 }
 
 Result<ByteView> ImageReader::select_records(ByteView records, Lsn last_lsn) {

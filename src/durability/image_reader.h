@@ -40,6 +40,7 @@ class ImageReader {
   std::size_t read_bytes_;
   std::optional<CheckpointReader> checkpoint_reader_;
   std::optional<SegmentReader> segment_reader_;
+  Buffer records_;
   std::size_t extent_index_ = 0;
   LogPosition position_;
   bool has_reached_stop_epoch_ = false;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "durability/damage_report.h"
+#include "durability/entry_compression.h"
 
 namespace tessdb {
 
@@ -18,8 +19,8 @@ LogActor::LogActor(const ActorContext& context, FileSystem& files)
                                             "Size of the redo log and the complete checkpoints")) {}
 
 void LogActor::handle_message(const Message& message, TimePoint now) {
-  dispatch_message<AppendEntry>(
-      message, [&](const AppendEntry& request) { queue_entry(request, message.payload, now); });
+  dispatch_message<AppendEntry>(message,
+                                [&](const AppendEntry& request) { queue_entry(request, now); });
   dispatch_message<SyncWatermark>(
       message, [&](SyncWatermark& request) { pending_watermark_ = std::move(request); });
   dispatch_message<CheckpointEnded>(
@@ -43,12 +44,10 @@ TimePoint LogActor::poll(TimePoint now) {
   return std::max(now, get_batch_deadline());
 }
 
-void LogActor::queue_entry(const AppendEntry& request, ByteView payload, TimePoint now) {
+void LogActor::queue_entry(const AppendEntry& request, TimePoint now) {
   const LogEntry& entry = request.entry;
-  Decoder decoder(payload);
-  decoder.read<EntryAttributes>();
   pending_entries_.push_back(
-      {entry.partition, entry.records.bytes.size(), now, std::string(decoder.get_remainder())});
+      {entry.partition, entry.records.bytes.size(), now, encode_compressed_entry(entry)});
   pending_bytes_ += entry.records.bytes.size();
   PartitionInput& input = inputs_[entry.partition];
   if (request.attributes.has_state_records) {

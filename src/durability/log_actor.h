@@ -29,7 +29,7 @@ class LogActor final : public Actor {
     BacklogReleaser backlog;
   };
 
-  void queue_entry(const AppendEntry& request, ByteView payload, TimePoint now);
+  void queue_entry(const AppendEntry& request, TimePoint now);
   void release_entry(const PendingEntry& entry);
   void queue_restore(PlanRestore request);
   void answer_worker_requests(TimePoint now);

@@ -1,5 +1,7 @@
 #include "durability/worker_durability.h"
 
+#include <random>
+
 #include "durability/data_directory.h"
 #include "durability/test_cluster.h"
 
@@ -29,7 +31,10 @@ class WorkerDurabilityTest : public testing::Test, protected DurabilityTestClust
 
   void write_rows(int first_key, int count, std::size_t partition_index = 0) {
     for (int key = first_key; key < first_key + count; ++key) {
-      get_partition(partition_index).write_row(key, fmt::format("{:1000}", ++write_count_));
+      std::string incompressible_value(1000, '\0');
+      std::generate(incompressible_value.begin(), incompressible_value.end(),
+                    [&] { return static_cast<char>(value_generator_()); });
+      get_partition(partition_index).write_row(key, incompressible_value);
     }
   }
   void wait_for_restore() {
@@ -69,7 +74,7 @@ class WorkerDurabilityTest : public testing::Test, protected DurabilityTestClust
     EXPECT_TRUE(get_rows() == expected);
   }
 
-  int write_count_ = 0;
+  std::minstd_rand value_generator_;
 };
 
 TEST_F(WorkerDurabilityTest, RestoresExactlyTheRestartEpochThroughRepeatedPowerLosses) {
@@ -115,6 +120,16 @@ TEST_F(WorkerDurabilityTest, PacesACheckpoint) {
   const TimePoint start_time = simulation.get_time();
   wait_for_metric("checkpoints_total", 1);
   EXPECT_NEAR((simulation.get_time() - start_time) / 1ms, 100, 15);  // 10 KB at 100 KiB/s.
+}
+
+TEST_F(WorkerDurabilityTest, SlowsACheckpointAfterTheLogWasDelayed) {
+  write_rows(0, 50);  // 500 ms at the normal rate.
+  wait_for_metric("checkpoints_active", 1);
+  get_disk().get_conditions().stalled_until = simulation.get_time() + 400ms;
+  run_for(650ms);
+  EXPECT_EQ(get_metric("checkpoints_total"), 0);
+  run_for(1s);
+  EXPECT_GE(get_metric("checkpoints_total"), 1);
 }
 
 TEST_F(WorkerDurabilityTest, CompletesNoCheckpointThatHasReadUncommittedRecords) {

@@ -13,13 +13,13 @@ struct DurabilitySettings {
   Duration max_durable_lag = 5s;
   Duration stop_linger = 200ms;
   std::size_t log_segment_bytes = 32 * kMiB;
-  std::size_t log_entry_bytes = 128 * kKiB;
+  std::size_t log_entry_bytes = 64 * kKiB;
   std::size_t log_batch_bytes = 4 * kMiB;
-  Duration checkpoint_interval = 40s;
+  Duration checkpoint_interval = 30s;
   Duration checkpoint_max_duration = 300s;
-  std::size_t checkpoint_log_bytes = 512 * kMiB;
+  std::size_t checkpoint_log_bytes = 1 * kGiB;
   std::size_t checkpoint_piece_bytes = 64 * kKiB;
-  std::size_t checkpoint_bytes_per_second = 12 * kMiB;
+  std::size_t checkpoint_bytes_per_second = 6 * kMiB;
   std::size_t checkpoint_max_bytes_per_second = 256 * kMiB;
   std::size_t disk_io_bytes = 1 * kMiB;
   std::size_t disk_backlog_bytes = 32 * kMiB;

@@ -1,15 +1,31 @@
 #include "durability/disk_messages.h"
+#include "durability/entry_compression.h"
 #include "sim/scenarios/scenario_fixture.h"
 
 namespace tessdb::sim {
 namespace {
 
-// Returns true if a file whose name starts with `prefix` holds the stamp of `write`.
-bool contains_write(const DiskImage& image, std::string_view prefix,
-                    const history::Operation& write) {
-  const std::string stamp = encode_to_string(write.id);
+// Returns the uncompressed records of the readable entries of `segment`.
+std::string read_segment_records(FileSystem& files, std::uint64_t segment) {
+  SegmentReader reader = *SegmentReader::open(files, segment);
+  std::string records;
+  Buffer storage;
+  for (auto located = reader.read_entry(kDiskBlockSize, 0); located.is_ok();
+       located = reader.read_entry(located->location.next_offset, 0)) {
+    records += *decompress_records(located->entry, storage);
+  }
+  return records;
+}
+
+// Returns true if the redo log in `image` holds the stamp of `write`.
+bool contains_write(const DiskImage& image, const history::Operation& write) {
+  Disk disk(0);
+  disk.set_image(image);
   return std::any_of(image.begin(), image.end(), [&](const auto& file) {
-    return file.first.starts_with(prefix) && file.second.find(stamp) != std::string::npos;
+    const std::optional<std::uint64_t> segment = parse_segment_name(file.first);
+    return segment &&
+           read_segment_records(*disk.mount(), *segment).find(encode_to_string(write.id)) !=
+               std::string::npos;
   });
 }
 
@@ -63,8 +79,8 @@ TEST_P(DiskScenarioTest, Case20LogDivergence) {
   Call lost_write = commit_steps({{history::StepKind::kInsertItem, key_}});
   run_for(200ms);
   cut_power(cluster_->list_processes());
-  ASSERT_TRUE(contains_write(get_disk(kA).get_image(), "log", lost_write));
-  ASSERT_FALSE(contains_write(get_disk(kB).get_image(), "log", lost_write));
+  ASSERT_TRUE(contains_write(get_disk(kA).get_image(), lost_write));
+  ASSERT_FALSE(contains_write(get_disk(kB).get_image(), lost_write));
 
   for (const std::uint32_t generation : {2, 3}) {
     cut_power(others);
@@ -116,15 +132,15 @@ TEST_P(DiskScenarioTest, Case23SyncError) {
   bool has_failed = false;
   Disk& disk = get_disk(kA);
   disk.set_observer([&](DiskOperation operation, const std::string& name) {
-    if (!has_failed && operation == DiskOperation::kSync &&
-        contains_write(disk.get_image(), name, write)) {
+    if (!has_failed && operation == DiskOperation::kSync && parse_segment_name(name) &&
+        contains_write(disk.get_image(), write)) {
       has_failed = true;
       disk.get_conditions().failing_sync_count = 1;
     }
   });
   wait_until_failed({kA});
   ASSERT_TRUE(has_failed);
-  ASSERT_FALSE(contains_write(disk.get_durable_image(), "log", write));
+  ASSERT_FALSE(contains_write(disk.get_durable_image(), write));
 
   // Only A's disk can restore the group afterwards.
   serve_from(kA);
