@@ -80,6 +80,7 @@ struct TestNode final : Transport, ProcessControl {
     return send_buffers[receiver];
   }
   [[nodiscard]] std::size_t get_queued_bytes(Endpoint /*receiver*/) const override { return 0; }
+  [[nodiscard]] Duration get_pacing_delay() const override { return pacing_delay; }
   void close_link(Endpoint /*peer*/) override {}
   void set_cluster_id(ClusterId /*cluster_id*/) override {}
   void request_exit(Status /*status*/) override {}
@@ -87,6 +88,7 @@ struct TestNode final : Transport, ProcessControl {
   Endpoint endpoint;
   std::map<Endpoint, Buffer> send_buffers;
   std::size_t deferred_frame_count = 0;  // They are delivered like all others.
+  Duration pacing_delay{};               // Reported, but not applied.
   MetricRegistry metrics;
   TransactionService service;
 };

@@ -98,6 +98,17 @@ TEST_F(TwoPhaseCommitTest, PrepareKeepsTheLockForWhichItWaitedLongerThanTheStall
   EXPECT_THAT(read_balances(), ElementsAre(90, 90, 130, 90));
 }
 
+TEST_F(TwoPhaseCommitTest, PacedVoteIsNotAStall) {
+  get_primary({0}).pacing_delay = 50ms;
+  hold_messages<Vote>();
+  send_program(make_transfer(ids[0], ids[2], 10));
+  send_program(make_debit(ids[2], 1));
+  run_for(100ms);
+  release_held_frames();
+  EXPECT_EQ(sum_counter("attempt_retries_total"), 0);
+  EXPECT_THAT(read_balances(), ElementsAre(90, 100, 109, 100));
+}
+
 TEST_F(TwoPhaseCommitTest, AnyParticipantCanBeTheUnlockedHome) {
   hold_messages<Vote>();
   TestRequest request = build_request(make_transfer(ids[0], ids[2], 30));
