@@ -26,21 +26,23 @@ std::vector<int> assign_worker_cpus(const Topology& topology, NodeId node,
   return {first, first + topology.worker_count};
 }
 
-std::vector<int> assign_background_cpus(const Topology& topology, NodeId node,
-                                        const std::vector<int>& allowed_cpus) {
+std::vector<int> assign_control_cpus(const Topology& topology, NodeId node,
+                                     const std::vector<int>& allowed_cpus) {
   if (node != kArbitratorId) {
     node.value = (node.value - 1 + topology.replica_count) % topology.get_node_count() + 1;
   }
   return assign_worker_cpus(topology, node, allowed_cpus);
 }
 
-std::vector<int> pin_local_process(const ClusterConfig& config, NodeId node) {
+ThreadCpus pin_local_process(const ClusterConfig& config, NodeId node) {
   if (!is_local_cluster(config)) {
     return {};
   }
   const std::vector<int> allowed_cpus = list_allowed_cpus();
-  set_allowed_cpus(assign_background_cpus(config.topology, node, allowed_cpus));
-  return assign_worker_cpus(config.topology, node, allowed_cpus);
+  ThreadCpus cpus{assign_worker_cpus(config.topology, node, allowed_cpus),
+                  assign_control_cpus(config.topology, node, allowed_cpus)};
+  set_allowed_cpus(cpus.workers);
+  return cpus;
 }
 
 std::vector<int> list_client_cpus(const ClusterConfig& config, std::vector<int> allowed_cpus) {

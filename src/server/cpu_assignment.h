@@ -14,14 +14,20 @@ namespace tessdb {
 std::vector<int> assign_worker_cpus(const Topology& topology, NodeId node,
                                     const std::vector<int>& allowed_cpus);
 
-// Returns the CPUs for the other threads of `node`: those of a node in the next group. So each CPU
-// has one node's background work, and a control thread still runs while its worker is delayed.
-std::vector<int> assign_background_cpus(const Topology& topology, NodeId node,
-                                        const std::vector<int>& allowed_cpus);
+// Returns the CPUs for the control thread of `node`: those of a node in the next group, so that it
+// still runs while its worker is delayed.
+std::vector<int> assign_control_cpus(const Topology& topology, NodeId node,
+                                     const std::vector<int>& allowed_cpus);
+
+struct ThreadCpus {
+  std::vector<int> workers;
+  std::vector<int> control;
+};
 
 // If `config` puts all processes on one host, restricts the calling thread, and the threads that it
-// starts later, to the background CPUs, and returns the workers' CPUs.
-std::vector<int> pin_local_process(const ClusterConfig& config, NodeId node);
+// starts later, to the workers' CPUs. A restore on the disk threads then delays no other node.
+// Otherwise the returned lists are empty.
+ThreadCpus pin_local_process(const ClusterConfig& config, NodeId node);
 
 // Returns those of `allowed_cpus` to which no node is pinned, or none if the nodes are not pinned.
 std::vector<int> list_client_cpus(const ClusterConfig& config, std::vector<int> allowed_cpus);

@@ -17,11 +17,11 @@ TEST(CpuAssignmentTest, GivesEachWorkerOneOfTheLastCpus) {
   EXPECT_THAT(assign_worker_cpus(topology, kArbitratorId, kCpus), IsEmpty());
 }
 
-TEST(CpuAssignmentTest, PutsBackgroundThreadsOnTheCpusOfTheNextGroup) {
+TEST(CpuAssignmentTest, PutsTheControlThreadOnTheCpusOfTheNextGroup) {
   const Topology topology{.group_count = 3};
-  EXPECT_THAT(assign_background_cpus(topology, NodeId{1}, kCpus), ElementsAre(8));
-  EXPECT_THAT(assign_background_cpus(topology, NodeId{6}, kCpus), ElementsAre(3));
-  EXPECT_THAT(assign_background_cpus(topology, kArbitratorId, kCpus), IsEmpty());
+  EXPECT_THAT(assign_control_cpus(topology, NodeId{1}, kCpus), ElementsAre(8));
+  EXPECT_THAT(assign_control_cpus(topology, NodeId{6}, kCpus), ElementsAre(3));
+  EXPECT_THAT(assign_control_cpus(topology, kArbitratorId, kCpus), IsEmpty());
 }
 
 TEST(CpuAssignmentTest, LeavesSmallAndOversizedClustersUnpinned) {

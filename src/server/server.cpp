@@ -139,7 +139,7 @@ Status wait_for_exit_request(ActorHost& host, const sigset_t& signals) {
 }  // namespace
 
 Status run_server(const ClusterConfig& config, NodeId node) {
-  const std::vector<int> worker_cpus = pin_local_process(config, node);
+  const ThreadCpus cpus = pin_local_process(config, node);
   const sigset_t signals = block_signals();
   TESSDB_ASSIGN_OR_RETURN(file_system,
                           open_posix_file_system(config.processes.at(node.value).data_directory));
@@ -158,8 +158,10 @@ Status run_server(const ClusterConfig& config, NodeId node) {
   TESSDB_RETURN_IF_ERROR(start_http_server(http_server, config, node));
   host.start([&](const ActorContext& context) {
     const Lane lane = context.self.lane;
-    if (lane >= kFirstWorkerLane && lane < kFirstWorkerLane + worker_cpus.size()) {
-      set_allowed_cpus(std::span(worker_cpus).subspan(context.get_worker_index(), 1));
+    if (lane == kControlLane) {
+      set_allowed_cpus(cpus.control);
+    } else if (lane < kFirstWorkerLane + cpus.workers.size()) {
+      set_allowed_cpus(std::span(cpus.workers).subspan(context.get_worker_index(), 1));
     }
     return create_actor(context, *file_system);
   });
