@@ -112,6 +112,7 @@ space alive, could gain at most that and was not built.
 | Nodes failed as slow during a restore | A restoring worker's timers are late by design | It reports no delay |
 | The same at 250,000 tx/s on real machines | Probably the tolerance of four *shortest* round trips: the median under load was three times the idle one | A moving average from windows in which the peer was punctual |
 | 7 and 10 of 24 nodes failed after the heal of a split between groups | A fallback supervisor started its turn just before the heal, saw no outage, and acted on old suspicions | Nodes track the outage while they do not supervise |
+| A healthy node removed as slow while a node of another group restarted, at 750,000 tx/s | Disk threads had moved to the next group's core with the control thread | Only the control thread moves; no such removal in 18 further restarts |
 
 Subtracting CPU time from a worker's lateness would also have covered restores, but would hide a core
 that is throttled to a tenth of its frequency.
