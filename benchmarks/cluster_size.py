@@ -18,7 +18,7 @@ import psutil
 from benchmarks import common
 from harness.bench import BackgroundLoad, load_workload, verify_database
 from harness.cluster import Cluster, ClusterOptions, open_cluster
-from harness.programs import Json
+from harness.programs import Json, sum_resident_bytes
 from harness.waiting import wait_until
 
 SUBSCRIBERS_PER_NODE = 200
@@ -59,7 +59,7 @@ def measure_steady_state(cluster: Cluster, duration_seconds: float) -> Json:
     connection_count = sum(connection.pid in pids and connection.status == psutil.CONN_ESTABLISHED
                            for connection in psutil.net_connections("tcp"))
     return traffic | {"connection_count": round(connection_count / len(pids)),
-                      "resident_mb": common.sum_resident_bytes(pids) // len(pids) // 10**6}
+                      "resident_mb": sum_resident_bytes(pids) // len(pids) // 10**6}
 
 
 def measure_view_change_ms(cluster: Cluster, victim_id: int) -> int:
