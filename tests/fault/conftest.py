@@ -1,6 +1,7 @@
 """Runs the telco workload and history recorders during a fault test, and checks them afterwards."""
 
 import contextlib
+import os
 
 import pytest
 
@@ -9,6 +10,8 @@ from harness.history import History
 from harness.network import CLIENT_HOSTS
 from harness.trial import Trial
 from harness.waiting import wait_until
+
+LOAD_FACTOR = int(os.getenv("TESSDB_FAULT_LOAD_FACTOR", "1"))
 
 
 @contextlib.contextmanager
@@ -22,8 +25,8 @@ def check_guarantees_under_load(cluster, node_id=None, *, subscriber_count=2000,
     load_workload(cluster, subscriber_count)
     history = History(cluster)
     for host in CLIENT_HOSTS:
-        history.start_recorder(host)
-    load = BackgroundLoad(cluster, 1000, "--warm-up", 0.2, "--timeout-ms", 60_000,
+        history.start_recorder(host, 300 * LOAD_FACTOR)
+    load = BackgroundLoad(cluster, 1000 * LOAD_FACTOR, "--warm-up", 0.2, "--timeout-ms", 60_000,
                           host=CLIENT_HOSTS[0])
     cluster.wait_until_healthy()
     trial = Trial(cluster, node_id or cluster.get_status()["leader"], hold_seconds=0.5)

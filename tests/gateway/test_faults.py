@@ -136,7 +136,7 @@ def test_partition(start_cluster, scenario, replica_count):
 @pytest.mark.parametrize("replica_count", [2, 3])
 def test_overlapping_faults(start_cluster, replica_count):
     cluster = start_cluster(partitionable=True, node_count=6, replica_count=replica_count,
-                            settings=SETTINGS)
+                            settings=SETTINGS | {"transaction.deferred_commit_threshold": 1})
     with check_sql_guarantees(cluster):
         for _ in range(6):
             faults = RandomFaults(cluster)
