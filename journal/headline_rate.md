@@ -48,7 +48,7 @@ With 8 generator threads the worst type's p99 at 2.5 million tx/s was 11.2 and 1
 
 A generator's first 200 ms are slow. Huge pages for the hint cache left that at 215 ms, and reserving the
 descriptor table left 60 to 170 ms. Both stayed, but most of the delay is unexplained. It lies within the
-warm-up.
+warm-up. [client_cost.md](client_cost.md) later found the cause.
 
 ## Memory
 
