@@ -39,3 +39,16 @@ idle cluster. The decision moved into `poll`, and a learner acknowledges when it
 - Two runs of one stream ID could be spliced: once when a dropped stream was requested again, and once
   when frames for a dead incarnation reached its successor, whose IDs also started at 1. An ID is now
   started at most once, and IDs start at a value derived from the incarnation.
+
+## Stalls while a learner catches up
+
+After the heal of a split at 750,000 tx/s, requests stalled for 30 to 50 ms, and for up to 103 ms when
+twelve nodes restarted. The guess was the move of the primaries, or TCP backoff. A timeline of 20 ms
+intervals showed most stalls *before* each admission. The code had two causes:
+
+- The source sent a whole 4 MiB window of each partition's backlog in one turn of its event loop. It
+  now sends the new records and one piece of the backlog.
+- A partition required the learner while the other partition's backlog filled their shared connection.
+  A learner is now admissible only if no stream has reported a commit LSN above its tail.
+
+Both changes were measured together; docs/performance_durability.md has the result.
