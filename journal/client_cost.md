@@ -44,7 +44,7 @@ machine obtains fresh memory. The handshakes add to that, and took a second with
 
 ## A collapse that looked like the client's
 
-On the quiet machine, all six 30 s runs at 2.5 million tx/s collapsed, with latencies fixed at half of the
+On the quiet machine, all six 30 s runs at 2.5 million tx/s failed, five with latencies fixed at half of the
 timeout and saturated generator threads. The first guesses were a lock convoy and a step in the client that
 is linear in the backlog. The cause was the disk: the durable epoch stood still for 8 s, so the cluster
 refused writes. The client made it worse, because each of 262,144 pending writes was resent about 40 times;
