@@ -67,6 +67,16 @@ class WorkerDurabilityTest : public testing::Test, protected DurabilityTestClust
       partition.store->append_copy_piece(piece);
     }
   }
+  void expect_restore_to_find_damage(const sim::DiskImage& image) {
+    get_disk().set_image(image);
+    start_nodes();
+    run_for(1s);
+    EXPECT_EQ(get_partition().restore_result.value_or(LogPosition{}).get_code(),
+              ErrorCode::kNotFound);
+    EXPECT_TRUE(get_rows().empty());
+    EXPECT_GE(get_metric("damaged_files_total"), 1);
+    EXPECT_FALSE(get_control().is_durable_replica(kNode));
+  }
   void expect_rows_to_survive_recovery() {
     const TestState::Rows expected = get_rows();
     start_recovery();
@@ -209,14 +219,7 @@ TEST_F(WorkerDurabilityTest, ADamagedOnlyCheckpointFailsTheRestoreAndIsKept) {
       damaged_names.push_back(name);
     }
   }
-  get_disk().set_image(image);
-  start_nodes();
-  run_for(1s);
-  EXPECT_EQ(get_partition().restore_result.value_or(LogPosition{}).get_code(),
-            ErrorCode::kNotFound);
-  EXPECT_TRUE(get_rows().empty());
-  EXPECT_GE(get_metric("damaged_files_total"), 1);
-  EXPECT_FALSE(get_control().is_durable_replica(kNode));
+  expect_restore_to_find_damage(image);
   EXPECT_TRUE(get_disk().get_image().contains(damaged_names.at(0)));
 }
 
@@ -227,14 +230,7 @@ TEST_F(WorkerDurabilityTest, ADamagedEntryOfAnIndexedSegmentFailsTheRestore) {
   sim::DiskImage image = get_disk().get_image();
   ASSERT_TRUE(image.contains(format_segment_name(2)));
   image.at(format_segment_name(1))[30 * kKiB] ^= 1;
-  get_disk().set_image(image);
-  start_nodes();
-  run_for(1s);
-  EXPECT_EQ(get_partition().restore_result.value_or(LogPosition{}).get_code(),
-            ErrorCode::kNotFound);
-  EXPECT_TRUE(get_rows().empty());
-  EXPECT_GE(get_metric("damaged_files_total"), 1);
-  EXPECT_FALSE(get_control().is_durable_replica(kNode));
+  expect_restore_to_find_damage(image);
 }
 
 }  // namespace
