@@ -108,3 +108,9 @@ None has a violation, and all 20 rule-removal variants have one. The witness mod
 primary to hold every acknowledged record when it confirms a batch, and failed. That property is too
 strong, because a deposed primary may read old acknowledgements late. It now applies to the moment at
 which the batch is sent.
+
+## First contact
+
+On 48 machines with TLS, 3 of 8 starts suspended or failed healthy nodes 0.66 s after `cluster init`. The
+probable cause is that the supervisors' handshakes with all peers exceed `control_timeout`. A peer that has
+never replied now gets three times that timeout.
