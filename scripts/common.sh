@@ -28,7 +28,7 @@ build_preset() {
   local preset=$1
   shift
   install_packages "${BUILD_PACKAGES[@]}"
-  if [[ ! -f $PROJECT_DIRECTORY/build/$preset/build.ninja ]]; then
+  if [[ $PROJECT_DIRECTORY/CMakePresets.json -nt $PROJECT_DIRECTORY/build/$preset/build.ninja ]]; then
     cmake -S "$PROJECT_DIRECTORY" --preset "$preset" --log-level=WARNING >&2
   fi
   cmake --build "$PROJECT_DIRECTORY/build/$preset" --parallel "$(get_job_count)" \
