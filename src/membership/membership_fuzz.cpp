@@ -51,8 +51,10 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
   const ByteView input(data, size);
   check_round_trip<Heartbeat>(input);
   check_round_trip<ChosenView>(input);
+  check_round_trip<ProvisionalView>(input);
   check_round_trip<VoteRequest>(input);
   check_round_trip<ViewVote>(input);
+  check_round_trip<WorkerProgressReply>(input);
   check_round_trip<AdminRequest>(input);
   check_round_trip<NodeStatus>(input);
   check_voter_file(input);
