@@ -23,6 +23,8 @@ struct RequestOptions {
 // that runs the client's callbacks. It must outlive its unfinished calls.
 class RecordingClient {
  public:
+  using PageVisitor = std::function<void(const ScanPage&)>;
+
   // `record` receives each completed operation, and each write also before it is sent.
   RecordingClient(AsyncClient& client, std::int64_t client_number,
                   std::function<Timestamp()> read_clock, OperationCallback record);
@@ -37,6 +39,9 @@ class RecordingClient {
                       const RequestOptions& options, const OperationCallback& callback);
   void read_snapshot(Key key_count, const OperationCallback& callback);
   void read_ledger(const ResultCallback<std::vector<LedgerEntry>>& callback);
+  // Reads one snapshot, without recording an operation.
+  void scan_tables(std::vector<ScanQuery> queries, const PageVisitor& visit_page,
+                   const ResultCallback<Epoch>& callback);
 
   void query_outcome(const Operation& write, const OperationCallback& callback);
   void query_durable_epoch(const OperationCallback& callback);
@@ -49,7 +54,6 @@ class RecordingClient {
  private:
   struct Call;
   struct OptimisticRun;
-  using PageVisitor = std::function<void(const ScanPage&)>;
 
   Operation begin_operation(OperationKind kind, std::string name);
   void finish_operation(Operation& operation, const OperationCallback& callback);
@@ -67,8 +71,6 @@ class RecordingClient {
   void commit_optimistic(const std::shared_ptr<OptimisticRun>& run,
                          const std::shared_ptr<Call>& call);
 
-  void scan_tables(std::vector<ScanQuery> queries, const PageVisitor& visit_page,
-                   const ResultCallback<Epoch>& callback);
   void read_pages(const ScanCursor& cursor, const PageVisitor& visit_page,
                   const ResultCallback<Epoch>& callback);
 

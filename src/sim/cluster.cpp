@@ -51,16 +51,36 @@ Status Cluster::start() {
   run_for(10ms);
   TESSDB_RETURN_IF_ERROR(operator_.run_command(kArbitratorId, InitCommand{}, 10s));
   TESSDB_RETURN_IF_ERROR(wait_until_healthy());
-  const NodeId loader = add_client(kVerifierOptions);
-  std::optional<Status> result;
-  history::create_workload_tables(get_client(loader).get_library(), get_key_count(),
-                                  [&](Status status) { result = std::move(status); });
-  wait_for_client([&] { return result.has_value(); });
-  simulation_.crash_process(loader);
+  TESSDB_RETURN_IF_ERROR(create_tables());
   while (client_hosts_.size() < options_.client_count) {
     client_hosts_.push_back(add_client(options_.client));
   }
-  return *result;
+  if (options_.has_expiry_workload) {
+    expiry_workload_.emplace(simulation_.get_scheduler(), simulation_.get_random().draw_bits(),
+                             [this](Random& random) -> LoadClient& {
+                               return get_client(random.draw_element(client_hosts_));
+                             });
+    expiry_workload_->start_writes();
+  }
+  return {};
+}
+
+Status Cluster::create_tables() {
+  const NodeId loader = add_client(kVerifierOptions);
+  std::optional<Status> result;
+  const auto set_result = [&](Status status) { result = std::move(status); };
+  const auto wait_for_result = [&] {
+    wait_for_client([&] { return result.has_value(); });
+    return *std::exchange(result, std::nullopt);
+  };
+  if (options_.has_expiry_workload) {
+    ExpiryWorkload::create_table(get_client(loader).get_library(), set_result);
+    TESSDB_RETURN_IF_ERROR(wait_for_result());
+  }
+  history::create_workload_tables(get_client(loader).get_library(), get_key_count(), set_result);
+  TESSDB_RETURN_IF_ERROR(wait_for_result());
+  simulation_.crash_process(loader);
+  return {};
 }
 
 void Cluster::start_process(NodeId node) {
@@ -139,6 +159,9 @@ Status Cluster::finish() {
   end_faults();
   TESSDB_RETURN_IF_ERROR(wait_until_healthy());
   set_load(0);
+  if (expiry_workload_) {
+    expiry_workload_->stop_writes();
+  }
   for (const NodeId host : client_hosts_) {
     wait_for_client([&client = get_client(host)] { return client.is_idle(); });
   }
@@ -159,6 +182,9 @@ Status Cluster::finish() {
 Status Cluster::run_final_checks() {
   spdlog::info("the final checks start");
   TESSDB_RETURN_IF_ERROR(write_all_keys());
+  if (expiry_workload_) {
+    TESSDB_RETURN_IF_ERROR(expiry_workload_->check_rows());
+  }
   const NodeId verifier = add_client(kVerifierOptions);
   TESSDB_RETURN_IF_ERROR(check_history(verifier));
   TESSDB_RETURN_IF_ERROR(check_replicas(verifier));

@@ -4,6 +4,7 @@
 
 #include "history/checker.h"
 #include "sim/cluster_monitor.h"
+#include "sim/expiry_workload.h"
 #include "sim/load_client.h"
 #include "sim/operator_client.h"
 #include "sim/tracer.h"
@@ -18,6 +19,7 @@ struct ClusterOptions {
   history::WorkloadOptions workload{.key_count = 16};
   history::Key reserved_key_count = 0;  // Keys after the workload's, for scripted operations.
   double max_clock_error = 0;           // The largest relative error of a process's clock rate.
+  bool has_expiry_workload = false;
   TraceLevel trace_level = TraceLevel::kNone;
 };
 
@@ -81,6 +83,7 @@ class Cluster {
   // Aborts the program if a call on a client does not complete long after its timeout.
   void wait_for_client(const std::function<bool()>& condition);
 
+  Status create_tables();
   Status run_final_checks();
   Status wait_until_quiescent();
   Status check_replicas(NodeId verifier);
@@ -93,6 +96,7 @@ class Cluster {
   ClusterMonitor monitor_;
   OperatorClient operator_;
   std::vector<NodeId> client_hosts_;
+  std::optional<ExpiryWorkload> expiry_workload_;
 };
 
 }  // namespace tessdb::sim

@@ -11,7 +11,9 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::list_fault_types() {
       {"delay", "delay_packets", 2, &FaultInjector::delay_packets},
       {"delay", "delay_threads", 3, &FaultInjector::delay_threads},
       {"link", "break_connections", 4, &FaultInjector::break_connections},
+      {"link", "delay_failure_reports", 3, &FaultInjector::delay_failure_reports},
       {"link", "delay_rare_frames", 3, &FaultInjector::delay_rare_frames},
+      {"link", "duplicate_prepares", 2, &FaultInjector::duplicate_prepares},
       {"partition", "isolate_host", 3, &FaultInjector::isolate_host},
       {"partition", "split_network", 4, &FaultInjector::split_network},
       {"partition", "split_network_until_refusal", 1, &FaultInjector::split_network_until_refusal},
@@ -141,6 +143,9 @@ void FaultInjector::observe_frame(const FrameEvent& event) {
   if (const auto vote = event.decode_as<ViewVote>();
       vote && vote->kind == ViewVoteKind::kAccepted && event.sender.node == kArbitratorId) {
     granted_node_ = event.receiver.node;
+  }
+  if (simulation_.get_time() < duplication_end_time_) {
+    schedule_duplicate_prepare(event);
   }
   const std::uint64_t count = ++frame_counts_[event.frame.type];
   if (awaits_trigger_ && random_.draw_below(count + 4) == 0) {

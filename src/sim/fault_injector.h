@@ -68,7 +68,13 @@ class FaultInjector {
   bool delay_packets(NodeId target);
   bool delay_threads(NodeId target);
   bool break_connections(NodeId target);
+  // Breaks connections of `target` or of a client, which reconnects before the failure reports.
+  bool delay_failure_reports(NodeId target);
   bool delay_rare_frames(NodeId target);
+  // Exceeds the Transport contract. No coordinator resends a step, so only this fault tests the
+  // commit protocol's tolerance of duplicates.
+  bool duplicate_prepares(NodeId target);
+  void schedule_duplicate_prepare(const FrameEvent& event);
   bool isolate_host(NodeId target);
   bool split_network(NodeId target);
   bool split_network_until_refusal(NodeId target);
@@ -117,6 +123,7 @@ class FaultInjector {
       granted_node_;  // The last proposer that the arbitrator's acceptance reached.
   std::uint64_t partition_number_ = 0;
   TimePoint last_stall_end_time_;
+  TimePoint duplication_end_time_;
   std::optional<RemovedDisk> removed_disk_;
   std::optional<NodeId> damaged_node_;  // Its disk lost data and is not complete again.
   std::map<NodeId, DiskImage> old_images_;

@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "sim/fault_injector.h"
+#include "transaction/transaction_messages.h"
 
 namespace tessdb::sim {
 
@@ -48,6 +49,16 @@ bool FaultInjector::break_connections(NodeId target) {
   return true;
 }
 
+bool FaultInjector::delay_failure_reports(NodeId target) {
+  const NodeId host =
+      random_.draw_bool() ? target : random_.draw_element(cluster_.get_client_hosts());
+  const Duration report_delay = random_.draw_element<Duration>({200us, 2ms, 20ms});
+  spdlog::info("break connections of host {}; report after {} us", host, report_delay / 1us);
+  network_.break_connections(host, random_.draw_element({0.2, 1.0}), report_delay);
+  start_burst(random_.draw_below(24));
+  return true;
+}
+
 bool FaultInjector::delay_rare_frames(NodeId /*target*/) {
   network_.set_interceptor([this](const FrameEvent& event) {
     if (event.sender.node == event.receiver.node ||
@@ -65,6 +76,32 @@ bool FaultInjector::delay_rare_frames(NodeId /*target*/) {
     });
   });
   return true;
+}
+
+bool FaultInjector::duplicate_prepares(NodeId /*target*/) {
+  duplication_end_time_ = simulation_.get_time() + draw_fault_duration();
+  start_burst(random_.draw_below(24));
+  return true;
+}
+
+void FaultInjector::schedule_duplicate_prepare(const FrameEvent& event) {
+  const std::optional<StepRequest> step = event.decode_as<StepRequest>();
+  if (!step || !takes_locks(step->kind) || !simulation_.is_running(event.sender.node) ||
+      random_.draw_bool()) {
+    return;
+  }
+  const auto max_delay = random_.draw_element<Duration>({200us, 2ms, 200ms});
+  schedule_action(
+      random_.draw_duration({{}, max_delay}),
+      [this, sender = event.sender, receiver = event.receiver,
+       incarnation = simulation_.get_incarnation(event.sender.node),
+       payload = std::string(event.frame.payload)] {
+        if (simulation_.is_running(sender.node) && simulation_.is_running(receiver.node) &&
+            simulation_.get_incarnation(sender.node) == incarnation &&
+            !network_.is_blocked(sender.node, receiver.node)) {
+          simulation_.inject_message(sender, receiver, decode<StepRequest>(payload).value());
+        }
+      });
 }
 
 bool FaultInjector::isolate_host(NodeId target) {

@@ -76,6 +76,7 @@ class SettingShrinker {
     shrink(settings.scan_page_bytes, 0.8, 256, 2 * kKiB);
     shrink(settings.scan_memory_bytes, 0.1, 512, 4 * kKiB);
     shrink(settings.scan_idle_timeout, 1, 500ms, 1s);
+    shrink(settings.row_expiry_interval, 0.8, 20ms, 200ms);
   }
 
  private:
@@ -108,6 +109,7 @@ ClusterOptions draw_cluster_options(Random& random, const RunOptions& run_option
                       .always_creates_id_first = false,
                       .has_global_writes = random.draw_bool(0.6)};
   options.client.default_timeout = std::max<Duration>(options.workload.timeout, 300ms);
+  options.has_expiry_workload = random.draw_bool(0.25);
   const double clock_error = random.draw_element({0.0, 0.001, 0.2});
   options.max_clock_error = run_options.fault_classes.contains("clock") ? clock_error : 0;
   return options;

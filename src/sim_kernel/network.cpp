@@ -23,11 +23,16 @@ bool Network::is_blocked(NodeId sender, NodeId receiver) const {
          (blocked_.contains({sender, receiver}) || powered_off_hosts_.contains(receiver));
 }
 
-void Network::break_connections(NodeId host, double probability) {
+void Network::break_connections(NodeId host, double probability, Duration report_delay) {
   for (Socket& socket : sockets_) {
     const bool is_crossing =
         (socket.owner->get_endpoint().node == host) != (socket.peer_host.node == host);
-    if (socket.is_open && is_crossing && random_.draw_bool(probability)) {
+    if (!socket.is_open || !is_crossing || !random_.draw_bool(probability)) {
+      continue;
+    }
+    if (report_delay > Duration{} && find_socket(*socket.owner, socket.peer) == &socket) {
+      close_with_delayed_report(socket, report_delay);
+    } else {
       drop_packet_suffix(socket);
       report_failure(socket, LinkFailure::kClosed);
     }
@@ -259,6 +264,16 @@ void Network::report_failure(Socket& socket, LinkFailure failure) {
     socket.owner->push_event({socket.peer, socket.peer_host, {}, {}, failure});
   }
   shut_down_socket(socket);
+}
+
+void Network::close_with_delayed_report(Socket& socket, Duration report_delay) {
+  close_socket(*socket.owner, socket.peer);
+  scheduler_.schedule_after(report_delay, [this, &socket] {
+    const auto attached = owners_.find(socket.owner->get_endpoint());
+    if (attached != owners_.end() && attached->second == socket.owner) {
+      socket.owner->push_event({socket.peer, socket.peer_host, {}, {}, LinkFailure::kClosed});
+    }
+  });
 }
 
 void Network::abort_connection(Socket& socket, LinkFailure failure) {

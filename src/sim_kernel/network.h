@@ -87,8 +87,9 @@ class Network {
   void heal_partitions() { blocked_.clear(); }
   [[nodiscard]] bool is_blocked(NodeId sender, NodeId receiver) const;
   // Breaks each connection between `host` and another host with `probability`. A random prefix of
-  // the frames in flight still arrives, possibly late.
-  void break_connections(NodeId host, double probability = 1);
+  // the frames in flight still arrives, possibly late. The owners learn of the failure after
+  // `report_delay`; a frame that they send during this delay opens a new connection.
+  void break_connections(NodeId host, double probability = 1, Duration report_delay = {});
 
   // `interceptor` sees each frame when it is sent, and may inject any fault.
   void set_interceptor(Interceptor interceptor) { interceptor_ = std::move(interceptor); }
@@ -138,6 +139,7 @@ class Network {
   void retransmit_packet(Socket& socket);
   std::optional<LinkFailure> establish_connection(Socket& socket);
   void report_failure(Socket& socket, LinkFailure failure);
+  void close_with_delayed_report(Socket& socket, Duration report_delay);
   void abort_connection(Socket& socket, LinkFailure failure);
   void drop_packet_suffix(Socket& socket);
   void shut_down_socket(Socket& socket);

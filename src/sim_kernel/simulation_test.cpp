@@ -141,6 +141,16 @@ TEST_F(SimulationTest, FrameOfFailedConnectionArrivesAfterItsSuccessor) {
   EXPECT_THAT(get_actor(kReceiver).values, ElementsAre(2, 1));
 }
 
+TEST_F(SimulationTest, FrameReconnectsBeforeADelayedFailureReport) {
+  send_number(1);
+  network_.break_connections(kSender.node, 1, 1min);
+  send_number(2);
+  EXPECT_THAT(get_actor(kReceiver).values, ElementsAre(1, 2));
+  EXPECT_THAT(get_actor(kSender).failures, IsEmpty());
+  run_for(1min);
+  EXPECT_THAT(get_actor(kSender).failures, ElementsAre(LinkFailure::kClosed));
+}
+
 TEST_F(SimulationTest, ClientConnectionCarriesRepliesAndReportsDisconnection) {
   const Endpoint client = simulation_.start_client(create_recording_actor);
   send_number(7, kReceiver, client);

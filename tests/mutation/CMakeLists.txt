@@ -67,3 +67,17 @@ tessdb_add_mutant(missing_sync
   REPLACEMENT "Status()"
   FAULTS power
   EXPECTED "(P2|liveness)")
+
+tessdb_add_mutant(unconditional_expiry
+  SOURCE transaction/row_expirer.cpp
+  ORIGINAL "column(table.schema.expiry_column) <= wall_time"
+  REPLACEMENT "row_exists()"
+  FAULTS delay,pause
+  EXPECTED "P2: a renewed row is missing")
+
+tessdb_add_mutant(repeated_prepare
+  SOURCE transaction/participant.cpp
+  ORIGINAL "primary_.state.get_prepare_table().get_prepares().contains(step.id)"
+  REPLACEMENT "false"
+  FAULTS link
+  EXPECTED "src/partition/partition_state.cpp:[0-9]+: check failed: is_applied")

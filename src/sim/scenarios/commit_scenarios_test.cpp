@@ -51,6 +51,13 @@ class CommitScenarioTest : public ScenarioTest {
     return transfer;
   }
 
+  // Bypasses the network, which delivers each frame at most once.
+  void inject_duplicate_prepare() {
+    get_simulation().inject_message(get_worker_endpoint(kA, 0),
+                                    get_worker_endpoint(witnesses_.front(), 0),
+                                    decode<StepRequest>(last_prepare_).value());
+  }
+
   void expect_one_outcome(Call transfer) {
     wait_for_completion(transfer);
     const Answer outcome = query_outcome(transfer);
@@ -199,6 +206,16 @@ TEST_P(CommitScenarioTest, Case25CommitDuringACheckpoint) {
   expect_transfer_count(1);
 }
 
+TEST_P(CommitScenarioTest, Case26DuplicatePrepareBeforeCommit) {
+  start_cluster();
+  Call transfer = start_transfer_without_vote();
+  inject_duplicate_prepare();
+  wait_for_increment("duplicate_prepares_total");
+  release_frames();
+  EXPECT_EQ(wait_for_completion(transfer), Completion::kSucceeded);
+  expect_transfer_count(1);
+}
+
 TEST_P(CommitScenarioTest, Case26DuplicatePrepareAfterCommit) {
   start_cluster();
   Call transfer = start_tracked_transfer();
@@ -210,9 +227,7 @@ TEST_P(CommitScenarioTest, Case26DuplicatePrepareAfterCommit) {
 
   const int& vote_count = intercept_frames<Vote>(FrameAction::kDeliver, match_transfer());
   const int& resolution_count = count_deliveries<Resolution>(match_transfer());
-  get_simulation().inject_message(get_worker_endpoint(kA, 0),
-                                  get_worker_endpoint(witnesses_.front(), 0),
-                                  decode<StepRequest>(last_prepare_).value());
+  inject_duplicate_prepare();
   wait_until("the duplicate's resolution", [&] { return vote_count > 0 && resolution_count > 0; });
   release_frames();
   expect_transfer_count(1);
