@@ -133,6 +133,7 @@ class [[nodiscard]] TransactionResult {
     std::optional<std::uint32_t> failed_operation;
     std::optional<TransactionId> id;
     Epoch epoch;
+    SchemaVersion schema_version;     // For which the program was compiled.
     std::size_t first_operation = 0;  // Earlier elements of `results_` are hidden.
   };
 

@@ -44,7 +44,6 @@ class ProgramCall final : public TransactionCall,
 
   std::shared_ptr<CachedProgram> program_;
   Duration timeout_{};
-  SchemaVersion schema_version_;
   std::uint32_t catalog_revision_ = 0;  // With which the call was last bound.
   std::uint8_t flags_ = 0;              // ExecuteRequest::flags.
   bool is_dry_run_ = false;

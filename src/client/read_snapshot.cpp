@@ -6,9 +6,9 @@
 namespace tessdb {
 
 void ReadSnapshot::advance_to(const TransactionResult& result) {
-  // A cluster recovery returns rows to lower versions.
-  const std::uint32_t generation = result.get_epoch().generation;
-  if (std::exchange(generation_, generation) != generation) {
+  if (!is_comparable(result)) {
+    generation_ = result.get_epoch().generation;
+    schema_version_ = result.summary_.schema_version;
     version_by_partition_.clear();
   }
   visit_encoded<ReadSetEntry>(result.read_set_, [&](const ReadSetEntry& entry) {
@@ -17,13 +17,20 @@ void ReadSnapshot::advance_to(const TransactionResult& result) {
 }
 
 bool ReadSnapshot::contains(const TransactionResult& result) const {
-  bool is_unchanged = !result.read_set_.empty() && result.get_epoch().generation == generation_;
+  bool is_unchanged = !result.read_set_.empty() && is_comparable(result);
   const bool is_well_formed =
       visit_encoded<ReadSetEntry>(result.read_set_, [&](const ReadSetEntry& entry) {
         const auto known = version_by_partition_.find(entry.partition);
         is_unchanged &= known != version_by_partition_.end() && entry.read.version <= known->second;
       });
   return is_well_formed && is_unchanged;
+}
+
+// A cluster recovery returns rows to lower versions. A schema change raises no version: the absent
+// rows of a new table have version 0.
+bool ReadSnapshot::is_comparable(const TransactionResult& result) const {
+  return result.get_epoch().generation == generation_ &&
+         result.summary_.schema_version == schema_version_;
 }
 
 }  // namespace tessdb

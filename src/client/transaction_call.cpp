@@ -88,6 +88,7 @@ void TransactionCall::handle_execute_reply(ExecuteReply& reply) {
     context.observe_epoch(reply.epoch);
   }
   result.summary_.epoch = reply.epoch;
+  result.summary_.schema_version = schema_version_;
   result.summary_.status = std::move(reply.status);
   result.read_set_ = reply.read_set;
   complete(result);

@@ -36,6 +36,7 @@ class TransactionCall : public Request {
   void abandon(Status cause);
 
   ClientComponents& client_;
+  SchemaVersion schema_version_;  // Of the last send of a program.
 
  private:
   void handle_execute_reply(ExecuteReply& reply);
@@ -45,10 +46,10 @@ class TransactionCall : public Request {
   // `result` holds everything but the ID.
   void complete(TransactionResult& result);
 
+  bool is_id_adopted_ = false;
   TransactionCallback callback_;
   std::optional<TransactionId> id_;
   std::shared_ptr<WriteSession> session_;  // Null unless this call is the first use of its ID.
-  bool is_id_adopted_ = false;
   std::unique_ptr<Status> abandon_cause_;  // Set while the outcome is requested.
 };
 

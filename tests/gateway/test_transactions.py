@@ -72,6 +72,21 @@ def test_long_transaction_never_shows_half_of_a_commit(connection, connect, conc
         connection.execute(observation)
 
 
+def test_long_transaction_never_reads_a_table_and_its_replacement(connection, connect):
+    read_tariff = "SELECT 1 FROM tariff WHERE id = 1"
+    connection.execute("CREATE TABLE tariff (id int PRIMARY KEY)")
+    connection.execute("BEGIN")
+    for id in [*range(1, 60), 1]:
+        connection.execute(READ_BALANCE, [id])
+    connection.execute(read_tariff)
+    other = connect()
+    other.execute("DROP TABLE account")
+    other.execute("CREATE TABLE account (id int PRIMARY KEY, balance bigint)")
+    with pytest.raises(errors.SerializationFailure):
+        connection.execute(read_tariff)  # The gateway fetches the new schema.
+        connection.execute(READ_BALANCE, [1])
+
+
 def test_long_transaction_validates_only_at_a_changed_row_and_at_the_commit(connection, connect):
     insert_accounts(connection, range(10, 110))
     connection.execute("BEGIN")
