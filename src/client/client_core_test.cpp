@@ -202,10 +202,11 @@ TEST_F(ClientCoreTest, AcknowledgesOnlyBelowTheFirstUnfinishedSequence) {
   EXPECT_EQ(third->identity->sequence, 2);
   EXPECT_EQ(third->identity->acknowledged_below, 0);
   commit(first);
-  EXPECT_EQ(take_send<AcknowledgeResults>(3s)->acknowledged_below, 2);
+  constexpr Duration kMaxDelay = 2 * SessionManager::kAcknowledgementInterval + 100ms;
+  EXPECT_EQ(take_send<AcknowledgeResults>(kMaxDelay)->acknowledged_below, 2);
   commit(third);
   start(debit_);
-  EXPECT_EQ(take_send(1s)->identity->acknowledged_below, 3);
+  EXPECT_EQ(take_send(kMaxDelay)->identity->acknowledged_below, 3);
   EXPECT_THAT(take_messages<AcknowledgeResults>(), IsEmpty());
 }
 

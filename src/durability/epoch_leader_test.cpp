@@ -99,6 +99,7 @@ TEST_F(EpochLeaderTest, ALaggingDiskIsUnhealthyAndStillBlocksTheWatermark) {
   EXPECT_EQ(announce_epoch().watermark, (Epoch{1, 5}));
   send_reports({4}, report);
   EXPECT_THAT(announce_epoch().unhealthy_disks, IsEmpty());
+  EXPECT_EQ(known_.watermark, (Epoch{1, 9}));
 }
 
 TEST_F(EpochLeaderTest, PassesAFailedDiskForANewPeerOnceBothHaveReportedAgain) {
