@@ -107,6 +107,50 @@ TEST_P(ScenarioTest, Case33WitnessPausesAndThePeersOfBothDie) {
   EXPECT_GT(get_counter("replication_former_witness_fetches_total"), 0);
 }
 
+// The nodes of the second group then hold two separate parts of the log that A has missed.
+TEST_P(ScenarioTest, Case33WitnessesReturnToTheirFirstGroup) {
+  options_.config.topology.group_count = 3;
+  options_.config.membership.suspension_timeout = 5s;
+  start_cluster();
+  pause_nodes({kA});
+  ASSERT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
+  for (const NodeId witness : {first_side_[1], first_side_[2]}) {
+    pause_nodes({witness});
+    commit_write();
+    resume_nodes({witness});
+    wait_until("the resumption", [&] { return is_live(witness); });
+    run_for(200ms);
+  }
+  Call write = commit_write();
+  ASSERT_EQ(get_view().get_group(kA).former_witnesses.size(), 2);
+  ASSERT_NE(find_member(get_view().get_group(kA).witnesses, first_side_[1]), nullptr);
+  crash_nodes(second_side_);
+  resume_nodes({kA});
+  run_for(1s);
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+  expect_transfer_count(1);
+  EXPECT_EQ(get_view().get_generation(), 1);
+}
+
+TEST_P(ScenarioTest, WitnessesAreReplacedDuringAPromotion) {
+  options_.config.topology.group_count = 3;
+  options_.config.membership.suspension_timeout = 5s;
+  start_cluster();
+  pause_nodes({kA});
+  Call write = commit_write();
+  const int& response_count =
+      intercept_frames<FetchResponse>(FrameAction::kHold, match_receiver(kA));
+  crash_nodes(peers_);
+  resume_nodes({kA});
+  wait_until("the fetch", [&] { return response_count > 0; });
+  crash_nodes({first_side_[1]});
+  wait_until("the replacement", [&] { return !get_view().get_group(kA).former_witnesses.empty(); });
+  ASSERT_TRUE(get_view().get_group(kA).is_promoting);
+  release_frames();
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+  EXPECT_EQ(get_view().get_generation(), 1);
+}
+
 TEST_P(ScenarioTest, Case33WithTwoGroupsBeforeTheExclusionTimeout) {
   start_cluster();
   pause_nodes({kA});

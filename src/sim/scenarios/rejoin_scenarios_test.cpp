@@ -6,10 +6,6 @@
 namespace tessdb::sim {
 namespace {
 
-auto match_receiver(NodeId node) {
-  return [node](const FrameEvent& event, const auto&) { return event.receiver.node == node; };
-}
-
 bool has_ready_learner(const FrameEvent& /*event*/, const WorkerReport& report) {
   return !report.ready_learners.empty();
 }

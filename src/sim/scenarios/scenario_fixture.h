@@ -18,6 +18,11 @@ using Nodes = std::vector<NodeId>;
 
 Nodes operator+(Nodes left, const Nodes& right);
 
+// Returns a predicate for intercept_frames and count_deliveries.
+inline auto match_receiver(NodeId node) {
+  return [node](const FrameEvent& event, const auto&) { return event.receiver.node == node; };
+}
+
 // Runs a cluster under random load, and every final check of Cluster::finish after the test. The
 // parameter is the size of a group.
 //
