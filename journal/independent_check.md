@@ -2,7 +2,8 @@
 
 A check of [docs/guarantees.md](../docs/guarantees.md) by a model that had written none of the code: recorded
 histories under faults, a review of the code that the simulator does not run, and a review of tests
-that were changed after they had failed.
+that were changed after they had failed. [A second review](#second-review), by another such model, covers the
+changes after e5cb256.
 
 ## A second checker for SQL
 
@@ -37,15 +38,15 @@ None of these lost data or returned a wrong row. All are fixed.
 
 All 37 scenarios have a test that creates its situation, with three remarks. Case 25 did not verify that the
 checkpoint had read the row; it does now. Case 31 cannot change the primary in a group of 2. Case 33
-cannot occur, because groups never witness each other: the second paused node is failed, and the result
-is a cluster recovery, which is stated as a limit of P1.
+ended in a cluster recovery, because the second paused node was failed. Since 51daf2c a third group takes
+over as witnesses and nothing is lost; the limit of P1 remains for a cluster without such a group.
 
 ## Recovery when one node is a quorum
 
 The rule "every configured process answers" is safe if that node's disk is current, because its voter state
-then holds every vote. With a rolled-back disk it can discard durable epochs silently, where the original rule
-would wait for an operator, who could not recover them either. The code also applies the rule to a
-group's only node that witnesses all other groups, which the documents had omitted. No model covers it.
+then holds every vote. With a rolled-back disk it could discard durable epochs silently; since 2c97738 the
+arbitrator's watermark reveals that, and recovery waits. The code also applies the rule to a
+group's only node that witnesses all other groups, which the documents had omitted. No Spin model covers it.
 
 ## Results
 
@@ -53,6 +54,7 @@ group's only node that witnesses all other groups, which the documents had omitt
 |---|---|---|
 | 34caea2 | `tests/gateway/test_faults.py`, and `tests/fault/test_network_faults.py` without the 24-node test | 31 passed |
 | 2418555 | `tests/gateway/test_faults.py`, `tests/fault` without the 24-node test, and `tests/power`, once | 90 passed |
+| 01c5af7 | The fault tests with real processes, at `TESSDB_FAULT_LOAD_FACTOR=10` | 98 passed, no violation |
 
 The second run had 28,972 SQL transactions and no violation. Of these, 96 had an unknown outcome and 59
 belonged to epochs that a power cut discarded.
@@ -62,12 +64,61 @@ a restart epoch below the durable one. The review had covered the quorum rule fo
 watermark.
 
 Not checked: histories on several machines, clock steps with real processes, and the `systemd` and `ssh` steps
-of the deployment page. The SQL histories have a few hundred transactions per second, beside 1,600 through the library.
+of the deployment page. The SQL histories have a few hundred transactions per second, beside 1,600 through the
+library at load factor 1.
 
 ## A false report of the SQL checker
 
 One later run of `test_power_cuts` reported a read of an aborted write. An autocommit statement had
 committed and been read, the power failed before its reply, the recovery discarded its epoch, and the
 gateway ran it again. It took effect once, and the reader was lost with the same epoch, so the history is
-valid. The checker had assumed one execution for each token. It now allows a second one only for a
-statement that spans a power cut, and only for a reader that started before that cut and left no write.
+valid. The checker had assumed one execution for each token. It now allows a second one only for an
+autocommit statement that spans a power cut, and only for a reader that started before that cut and left no
+write.
+
+## Second review
+
+This review read the changes from e5cb256 to 28b8c1a. It ran only the tests that it added or changed and their
+neighbours, and repeated no fault suite, seed sweep or Spin model.
+
+### A wrong answer in long SQL transactions
+
+Since 4ea18cf, a transaction with more than 16 results skips validation if the versions that it reads are not
+above the partition's version at its last validation. The absent rows of a new table have version 0. So a
+transaction could read a row, find it absent after a concurrent `DROP TABLE` and `CREATE TABLE`, and commit.
+`ReadSnapshot` now also compares the schema version (06f161a).
+`test_long_transaction_never_reads_a_table_and_its_replacement` failed before that commit. No checker could
+have found it: the simulator does not run the gateway, and the SQL histories drop no table.
+
+### Protocol changes without a finding
+
+| Change | Cases examined |
+|---|---|
+| Provisional views | A lower ballot in phase 2, a recovery round that misses the view, a fence before or after it, and the reuse of its term in row versions |
+| Witness replacement | A gap between two witness logs, a superseded suffix, and a former set that loses all members. Two cases had no script, and pass with 9 seeds: `Case33WitnessesReturnToTheirFirstGroup` and `WitnessesAreReplacedDuringAPromotion` |
+| The arbitrator's watermark | A recovery without the arbitrator, and a watermark of a lost epoch. With an empty disk the arbitrator has no vote, so the cluster waits |
+| One-round reads | Pending writes at either partition, absent rows after a copy, revoked records, and votes of another generation |
+| Deferred commits | The direct answer to a participant follows the decision's confirmed barrier, also after a takeover |
+| LZ4 and the segment index | Empty entries, a wrong size, an index after a failed write, and power loss between the index and the next segment |
+
+The limit of P1 omitted two reasons for which a paused node is failed before 5 s: a nearly full witness log,
+and a silent witness that cannot be replaced. Both are now stated.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| `AcknowledgesOnlyBelowTheFirstUnfinishedSequence` waited 3 s instead of 1 s | The delay rose from 100 ms to at most 2 s by design. But the last assertion became vacuous, because its 1 s ended before a redundant acknowledgement could be sent. Both waits are now 2.1 s. |
+| `ALaggingDiskIsUnhealthyAndStillBlocksTheWatermark` | Stricter: the lagging disk now blocks the watermark too, and a second test covers the skipped disk. It had lost the assertion that the watermark advances again, which is restored. |
+| Case 14 counts suspensions before `serve_from` | As strict. `serve_from` kills the peers, which are now suspended before they are failed. The count still covers A's restart and copy. |
+| Case 33 became three tests | Stricter. The old script is unchanged as `Case33WithTwoGroupsAfterTheExclusionTimeout`, and the new ones allow no loss. |
+| `contains_write` (cases 20 and 23) decodes the log instead of searching its bytes | Needed: a search can miss a stamp in an LZ4 block, so the negative assertions would pass falsely. |
+| The SQL checker's second execution of a statement | Valid, and stricter since 32d085d: the gateway retries only autocommit statements. A partial or repeated write is still a violation. |
+| The simulator's monitor accepts a recovery view two numbers after its predecessor | Needed: recovery now skips a number, so the old monitor would not have checked the cause of any recovery that follows no provisional view. |
+| Random runs draw three groups instead of two in one more of 8 cases | Valid: witness replacement needs three groups, and two groups keep 3 of 8. |
+| `DeclarationEndsTheWaitForTheWatermarkOfAFailedNode` waits 20 ms before the crash | Valid. Without the wait the script could stop without a quorum, before its situation. No assertion changed. |
+| `RestoresNothingAcrossADamagedOrMissingSegment` removes the segment's index | The behaviour changed: damage in an indexed segment is found by the restore. `ADamagedEntryOfAnIndexedSegmentFailsTheRestore` covers that. |
+| The acceptor's tests use recovery ballots; a stopped node is suspended before it is failed; the witness invariants apply to each set | These follow the design. Ordinary ballots have a new test, and the invariants are stricter. |
+| `test_passwords_and_roles` accepts the reason as a notice | As strict: it still requires the disconnection and the text. |
+| `pause_worker_thread` matches `worker-0` exactly | Stricter. It had paused a thread of the HTTP server, so the first two results above may not cover a paused worker. |
+| `format_1.tar.xz` was regenerated twice without a new format version | Acceptable only because version 1 was not released. Data directories of earlier builds are not readable. |
