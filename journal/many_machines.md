@@ -15,6 +15,29 @@ below; the fault runs had all except the forwarder's, the declaration's and the 
 A short `TCP_USER_TIMEOUT` was considered for the first row and not tried: it also closes connections whose
 receiver merely does not read.
 
+## A connection that stalls in one direction
+
+Not fixed in b3c2a9a. Two of 56 clusters in the saturation runs (6 and 12 nodes, no injected fault) stopped their
+durable epoch and refused all writes until they were killed, one after 70 s. All nodes stayed live, and no log names
+a cause. In both, one worker's oldest prepare aged by 1 s each second, while a worker of another group answered 8,000
+to 32,000 of its resolution requests a second. The first case showed that no answer arrived, and the second why:
+
+```
+ESTAB 0 1318856 timer:(persist,192ms,0) mss:59948 lastsnd:10576 lastrcv:20 rwnd_limited:10496ms
+                notsent:1318856 snd_wnd:58368
+```
+
+The receiver had nothing unread, but its window was smaller than one segment, so the sender (Linux 7.3, MTU 60,000)
+waited for the persist timer. That timer had not fired in 10 s. Probably each incoming segment restarts it, and the
+participant repeats its requests every `resolve_interval` of 5 ms, so the retries sustain the stall.
+
+Nothing closes such a connection. `check_deliveries` skips a link with recent input, and otherwise looks only for
+unacknowledged data and retransmissions, of which there are none. `TCP_USER_TIMEOUT` did not end it. Heartbeats
+between groups use the control connections.
+
+Untried options: bound the segment size with `TCP_MAXSEG`; close a link between nodes whose queued bytes make no progress
+although the peer's window is open; reset the link to a home partition that leaves resolution requests unanswered.
+
 ## Found by the simulator
 
 The first 200,000 seeds had four failures, and later sweeps showed the rest.

@@ -73,3 +73,22 @@ with only 10,000 rows on a node, 10 to 13% of all transactions waited for a lock
 - The first saturation table assumed that the generators ran together. They register in one ledger row, so the first ones
   can overload the cluster while the others still retry. `--start-at` now aligns them. How much of the old
   result that explains was not measured.
+- `--batch-us 10000` was taken from the first table, whose generators had three threads. A batch has at most 1,024
+  arrivals, so one thread then sends at most 102,400 tx/s. A whole series showed 95,000 to 100,000 at every size, a
+  ratio of 97% that measured only this limit. The workers' utilization of 60 to 80% gave it away.
+
+## The series on b3c2a9a
+
+With `--batch-us 3000`, every median worker was 98 to 99% busy. 48 nodes completed 129,000, between runs of 6 nodes
+with 161,000 and 167,000: 77 to 80%, where other machines had given 85%. A second run of 48 nodes did not fit into
+the series. 24 nodes still completed 156,000, so most of the loss comes with the last doubling.
+
+| Nodes, at 180,000 offered | Median flush interval, ms | Writes/s of a worker | Lock waits per transaction, uniform | Zipf 0.9 |
+|---|---|---|---|---|
+| 6 | 11 | 1,400 | 6.6% | 9.2% |
+| 12 | 24 | 1,500 | 8.7% | 13% |
+| 24 | 50 | 1,500 | 9.7% | 19% |
+| 48 | 50 | 2,300 | 11% | 21% |
+
+Pacing holds the packet rate up to 24 nodes, where it reaches `max_flush_interval`. Hosts withheld up to 31% of a
+machine's CPU time, and one slow machine limits a larger share of a large cluster; the two effects were not separated.
