@@ -16,25 +16,55 @@ namespace tessdb {
 namespace {
 
 constexpr std::size_t kSmallPageSize = 4 * kKiB;
+constexpr std::size_t kRegionSize = 256 * kMiB;
 constexpr std::size_t kMaxPrefaultThreadCount = 12;
 constexpr std::size_t kMaxReservedPageCount = 32;
 constexpr Duration kReserveIdleTimeout = 500ms;
 
-char* map_huge_page() {
-  void* mapping =
-      mmap(nullptr, 2 * kHugePageSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  TESSDB_CHECK(mapping != MAP_FAILED, "mmap of row memory failed: {}", std::strerror(errno));
-  // Mappings grow downward. The highest aligned page adjoins the previous chunk, so the kernel
-  // merges the two areas and vm.max_map_count does not limit the store.
-  char* begin = static_cast<char*>(mapping);
-  const std::size_t tail_size = reinterpret_cast<std::uintptr_t>(begin) % kHugePageSize;
-  char* page = begin + kHugePageSize - tail_size;
-  munmap(begin, page - begin);
-  if (tail_size > 0) {
-    munmap(page + kHugePageSize, tail_size);
-  }
-  madvise(page, kHugePageSize, MADV_HUGEPAGE);
+char* pop_page(std::vector<char*>& pages) {
+  char* page = pages.back();
+  pages.pop_back();
   return page;
+}
+
+// Supplies untouched pages from large mappings. A mapping for each page would serialize the
+// threads, because a change of the address space waits for the page faults in progress.
+class AddressPool {
+ public:
+  char* take_page() {
+    const std::lock_guard lock(mutex_);
+    if (pages_.empty()) {
+      map_region();
+    }
+    return pop_page(pages_);
+  }
+
+  void return_page(char* page) {
+    madvise(page, kHugePageSize, MADV_DONTNEED);
+    const std::lock_guard lock(mutex_);
+    pages_.push_back(page);
+  }
+
+ private:
+  void map_region() {
+    void* mapping = mmap(nullptr, kRegionSize, PROT_READ | PROT_WRITE,
+                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    TESSDB_CHECK(mapping != MAP_FAILED, "mmap of {} bytes failed: {}", kRegionSize,
+                 std::strerror(errno));
+    madvise(mapping, kRegionSize, MADV_HUGEPAGE);
+    const std::size_t misalignment = reinterpret_cast<std::uintptr_t>(mapping) % kHugePageSize;
+    for (std::size_t offset = kHugePageSize; offset < kRegionSize; offset += kHugePageSize) {
+      pages_.push_back(static_cast<char*>(mapping) + offset - misalignment);
+    }
+  }
+
+  std::mutex mutex_;
+  std::vector<char*> pages_;
+};
+
+AddressPool& get_address_pool() {
+  static auto* pool = new AddressPool();  // Never destroyed, because the prefault threads use it.
+  return *pool;
 }
 
 // The kernel falls back to small pages if it has no free huge page.
@@ -55,7 +85,7 @@ class PageReserve {
       target_count_ = std::min(2 * target_count_, kMaxReservedPageCount);
       return nullptr;
     }
-    return pop_page();
+    return pop_page(pages_);
   }
 
   [[noreturn]] void run_thread() {
@@ -77,18 +107,12 @@ class PageReserve {
   }
 
  private:
-  char* pop_page() {
-    char* page = pages_.back();
-    pages_.pop_back();
-    return page;
-  }
-
   void add_page(std::unique_lock<std::mutex>& lock) {
     if (pages_.size() + ++faulting_count_ < target_count_) {
       demand_.notify_one();
     }
     lock.unlock();
-    char* page = map_huge_page();
+    char* page = get_address_pool().take_page();
     touch_huge_page(page);
     lock.lock();
     --faulting_count_;
@@ -96,7 +120,7 @@ class PageReserve {
   }
 
   void remove_page(std::unique_lock<std::mutex>& lock) {
-    char* page = pop_page();
+    char* page = pop_page(pages_);
     lock.unlock();
     release_huge_page(page);
     lock.lock();
@@ -117,10 +141,10 @@ std::atomic<PageReserve*> page_reserve = nullptr;
 char* acquire_huge_page() {
   PageReserve* reserve = page_reserve;
   char* page = reserve != nullptr ? reserve->take_page() : nullptr;
-  return page != nullptr ? page : map_huge_page();
+  return page != nullptr ? page : get_address_pool().take_page();
 }
 
-void release_huge_page(void* page) { munmap(page, kHugePageSize); }
+void release_huge_page(void* page) { get_address_pool().return_page(static_cast<char*>(page)); }
 
 void start_prefault_threads() {
   auto* reserve = new PageReserve();  // Never destroyed, because its threads never end.

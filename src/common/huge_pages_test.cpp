@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 
-#include <set>
 #include <thread>
+#include <vector>
 
 #include "common/time.h"
 
@@ -14,6 +14,16 @@ namespace {
 bool is_resident(char* page) {
   unsigned char flags = 0;
   return mincore(page, 1, &flags) == 0 && (flags & 1) != 0;
+}
+
+TEST(HugePagesTest, PagesDoNotOverlap) {
+  std::vector<HugePage> pages(200);  // More than one mapping holds.
+  for (HugePage& page : pages) {
+    page.reset(acquire_huge_page());
+    EXPECT_EQ(reinterpret_cast<std::uintptr_t>(page.get()) % kHugePageSize, 0);
+  }
+  std::sort(pages.begin(), pages.end());
+  EXPECT_EQ(std::adjacent_find(pages.begin(), pages.end()), pages.end());
 }
 
 TEST(HugePagesTest, PrefaultThreadsSupplyResidentPages) {
@@ -26,14 +36,6 @@ TEST(HugePagesTest, PrefaultThreadsSupplyResidentPages) {
     release_huge_page(page);
   }
   EXPECT_TRUE(has_resident_page);
-
-  std::set<char*> pages;
-  for (int count = 0; count < 100; ++count) {
-    char* page = acquire_huge_page();
-    EXPECT_EQ(reinterpret_cast<std::uintptr_t>(page) % kHugePageSize, 0);
-    EXPECT_TRUE(pages.insert(page).second);
-  }
-  std::for_each(pages.begin(), pages.end(), release_huge_page);
 }
 
 }  // namespace
