@@ -74,6 +74,8 @@ void touch_huge_page(volatile char* page) {
   }
 }
 
+// Holds resident pages. It keeps one more than its target, so that a buffer that is released and
+// acquired in turn, as for each log segment, causes no page fault.
 class PageReserve {
  public:
   // Returns null if no page is ready.
@@ -88,6 +90,16 @@ class PageReserve {
     return pop_page(pages_);
   }
 
+  // Returns false if the reserve is full.
+  bool keep_page(char* page) {
+    const std::lock_guard lock(mutex_);
+    if (pages_.size() > target_count_) {
+      return false;
+    }
+    pages_.push_back(page);
+    return true;
+  }
+
   [[noreturn]] void run_thread() {
     pthread_setname_np(pthread_self(), "prefault");
     for (std::unique_lock lock(mutex_);;) {
@@ -96,7 +108,7 @@ class PageReserve {
       }
       if (pages_.size() + faulting_count_ < target_count_) {
         add_page(lock);
-      } else if (pages_.size() > target_count_) {
+      } else if (pages_.size() > target_count_ + 1) {
         remove_page(lock);
       } else if (target_count_ > 1) {
         demand_.wait_for(lock, kReserveIdleTimeout);
@@ -122,7 +134,7 @@ class PageReserve {
   void remove_page(std::unique_lock<std::mutex>& lock) {
     char* page = pop_page(pages_);
     lock.unlock();
-    release_huge_page(page);
+    get_address_pool().return_page(page);
     lock.lock();
   }
 
@@ -144,7 +156,12 @@ char* acquire_huge_page() {
   return page != nullptr ? page : get_address_pool().take_page();
 }
 
-void release_huge_page(void* page) { get_address_pool().return_page(static_cast<char*>(page)); }
+void release_huge_page(void* page) {
+  PageReserve* reserve = page_reserve;
+  if (reserve == nullptr || !reserve->keep_page(static_cast<char*>(page))) {
+    get_address_pool().return_page(static_cast<char*>(page));
+  }
+}
 
 void start_prefault_threads() {
   auto* reserve = new PageReserve();  // Never destroyed, because its threads never end.
