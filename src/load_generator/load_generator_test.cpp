@@ -1,7 +1,9 @@
 #include <gtest/gtest.h>
 
+#include <future>
 #include <thread>
 
+#include "load_generator/arrival_schedule.h"
 #include "load_generator/report.h"
 #include "load_generator/zipf_distribution.h"
 
@@ -71,6 +73,43 @@ TEST(RecorderTest, IntervalIsCompleteWhenEveryThreadHasPassedIt) {
   EXPECT_EQ(intervals.at(start + 100ms).late_count, 1U);
 }
 
+std::vector<TimePoint> take_all_arrivals(ArrivalSchedule& schedule, TimePoint end_time) {
+  std::vector<TimePoint> all_times;
+  std::vector<TimePoint> times;
+  do {
+    schedule.take_arrivals(end_time, 7, times);
+    all_times.insert(all_times.end(), times.begin(), times.end());
+  } while (!times.empty());
+  return all_times;
+}
+
+TEST(ArrivalScheduleTest, GapsAreExponentialAndIndependent) {
+  ArrivalSchedule schedule(TimePoint(), 1e6, 7);
+  const std::vector<TimePoint> times = take_all_arrivals(schedule, TimePoint(200ms));
+  EXPECT_NEAR(times.size(), 200'000, 2000);
+  double long_gap_count = 0;
+  double long_pair_count = 0;
+  for (std::size_t index = 2; index < times.size(); ++index) {
+    if (times[index] - times[index - 1] > 1us) {
+      ++long_gap_count;
+      long_pair_count += times[index - 1] - times[index - 2] > 1us ? 1 : 0;
+    }
+  }
+  EXPECT_NEAR(long_gap_count / times.size(), std::exp(-1), 0.005);
+  EXPECT_NEAR(long_pair_count / times.size(), std::exp(-2), 0.005);
+}
+
+TEST(ArrivalScheduleTest, ConcurrentThreadsTakeEachArrivalOnce) {
+  ArrivalSchedule shared_schedule(TimePoint(), 1e6, 7);
+  auto other_thread = std::async(std::launch::async, take_all_arrivals, std::ref(shared_schedule),
+                                 TimePoint(200ms));
+  std::vector<TimePoint> times = take_all_arrivals(shared_schedule, TimePoint(200ms));
+  std::ranges::copy(other_thread.get(), std::back_inserter(times));
+  std::ranges::sort(times);
+  ArrivalSchedule private_schedule(TimePoint(), 1e6, 7);
+  EXPECT_TRUE(times == take_all_arrivals(private_schedule, TimePoint(200ms)));
+}
+
 // Blocks its thread once for `stall`, and otherwise answers at the next poll.
 class StallingDriver : public Driver {
  public:
@@ -114,6 +153,17 @@ TEST(OpenLoopTest, StallDelaysArrivalsWithoutOmittingThem) {
   EXPECT_GT(report["longest_stall_ms"], 195);
   EXPECT_GT(report["send_delay_ms"]["max"], 170);
   EXPECT_EQ(report["error_count"], 0);
+}
+
+TEST(OpenLoopTest, OtherThreadsTakeTheArrivalsOfAStalledThread) {
+  const LoadOptions options{.rate = 10'000, .duration = 400ms, .warm_up = 0s, .thread_count = 2};
+  const auto create_driver = [&](std::size_t thread_index, Random&, Recorder& recorder) {
+    return std::make_unique<StallingDriver>(recorder, thread_index == 0 ? 3s : 0s);
+  };
+  const std::string_view type_names[] = {"read"};
+  const Json report = make_report(options, *run_open_loop(options, 1, create_driver), type_names);
+  EXPECT_NEAR(report["count"], 4000, 400);
+  EXPECT_LT(report["send_delay_ms"]["max"], 2000);
 }
 
 TEST(OpenLoopTest, WaitsForStartTimeAndFailsIfItHasPassed) {

@@ -9,6 +9,7 @@
 
 #include "common/cpu_affinity.h"
 #include "common/errors.h"
+#include "load_generator/arrival_schedule.h"
 #include "load_generator/interval_reporter.h"
 
 namespace tessdb::bench {
@@ -44,26 +45,28 @@ class StopSignalHandler {
   }
 };
 
-// The arrivals of one thread.
+// One thread's work. The threads take turns at equal distances within the batch interval, and each
+// starts all arrivals that are due. So an arrival waits for a fraction of that interval.
 class ArrivalLoop {
  public:
-  ArrivalLoop(const LoadOptions& options, TimePoint start_time, Random random, Driver& driver,
-              Recorder& recorder)
+  ArrivalLoop(const LoadOptions& options, TimePoint start_time, std::size_t thread_index,
+              ArrivalSchedule& schedule, Driver& driver, Recorder& recorder)
       : options_(options),
-        mean_gap_nanoseconds_(1e9 * options.thread_count / options.rate),
-        random_(random),
-        driver_(driver),
-        recorder_(recorder),
+        batch_interval_(options.get_batch_interval()),
+        first_turn_time_(start_time +
+                         Duration(batch_interval_ * thread_index / options.thread_count)),
         end_time_(start_time + options.warm_up + options.duration),
-        arrival_time_(start_time + draw_gap()) {}
+        schedule_(schedule),
+        driver_(driver),
+        recorder_(recorder) {}
 
   void run_to_completion() {
-    TimePoint batch_time = arrival_time_;
-    while (arrival_time_ < end_time_ && !is_stop_requested) {
+    TimePoint batch_time = first_turn_time_;
+    while (schedule_.get_next_time() <= end_time_ && !is_stop_requested) {
       const TimePoint now = Clock::now();
       if (now >= batch_time) {
         start_batch(now);
-        batch_time = std::max(arrival_time_, now + options_.get_batch_interval());
+        batch_time = std::max(schedule_.get_next_time(), get_next_turn_time(now));
       }
       poll_driver(now, batch_time);
     }
@@ -71,27 +74,36 @@ class ArrivalLoop {
   }
 
  private:
-  Duration draw_gap() {
-    return Duration(std::llrint(random_.generate_exponential(mean_gap_nanoseconds_)));
+  [[nodiscard]] TimePoint get_next_turn_time(TimePoint now) const {
+    return batch_interval_ == 0s
+               ? now
+               : now + batch_interval_ - (now - first_turn_time_) % batch_interval_;
   }
 
   void start_batch(TimePoint now) {
-    const TimePoint due_time = std::min(now, end_time_);
-    for (std::size_t batch_size = 0;
-         arrival_time_ <= due_time && batch_size < options_.max_batch_size;
-         arrival_time_ += draw_gap()) {
-      const Duration age = now - arrival_time_;
-      // The second half of the timeout is left to the database.
-      if (age < options_.timeout / 2 && driver_.get_pending_count() < kMaxPendingCount) {
-        driver_.start_transaction(arrival_time_);
-        ++batch_size;
-        if (started_count_++ % kSendDelaySampleInterval == 0) {
-          recorder_.record_send_delay(arrival_time_, now);
-        }
-      } else {
-        recorder_.record_dropped_transaction(age, Verdict::kError);
+    std::size_t batch_size = 0;
+    do {
+      schedule_.take_arrivals(std::min(now, end_time_), options_.max_batch_size - batch_size,
+                              arrival_times_);
+      for (const TimePoint arrival_time : arrival_times_) {
+        batch_size += start_or_drop_transaction(arrival_time, now) ? 1 : 0;
       }
+    } while (!arrival_times_.empty());
+  }
+
+  // Returns whether it started the transaction.
+  bool start_or_drop_transaction(TimePoint arrival_time, TimePoint now) {
+    const Duration age = now - arrival_time;
+    // The second half of the timeout is left to the database.
+    if (age >= options_.timeout / 2 || driver_.get_pending_count() >= kMaxPendingCount) {
+      recorder_.record_dropped_transaction(age, Verdict::kError);
+      return false;
     }
+    driver_.start_transaction(arrival_time);
+    if (started_count_++ % kSendDelaySampleInterval == 0) {
+      recorder_.record_send_delay(arrival_time, now);
+    }
+    return true;
   }
 
   void poll_driver(TimePoint now, TimePoint deadline) {
@@ -103,7 +115,7 @@ class ArrivalLoop {
     const TimePoint deadline = Clock::now() + options_.timeout + kDrainMargin;
     while (driver_.get_pending_count() > 0 && Clock::now() < deadline) {
       const TimePoint now = Clock::now();
-      poll_driver(now, now + options_.get_batch_interval());
+      poll_driver(now, now + batch_interval_);
     }
     for (std::size_t index = 0; index < driver_.get_pending_count(); ++index) {
       recorder_.record_dropped_transaction(options_.timeout + kDrainMargin,
@@ -112,12 +124,13 @@ class ArrivalLoop {
   }
 
   const LoadOptions& options_;
-  const double mean_gap_nanoseconds_;
-  Random random_;
+  const Duration batch_interval_;
+  const TimePoint first_turn_time_;
+  const TimePoint end_time_;
+  ArrivalSchedule& schedule_;
   Driver& driver_;
   Recorder& recorder_;
-  const TimePoint end_time_;
-  TimePoint arrival_time_;
+  std::vector<TimePoint> arrival_times_;
   std::uint64_t started_count_ = 0;
 };
 
@@ -165,16 +178,16 @@ Result<LoadResult> run_open_loop(const LoadOptions& options, std::size_t type_co
   IntervalReporter reporter(start_time, measurement_start_time);
   TESSDB_RETURN_IF_ERROR(reporter.open_file(options.interval_path));
 
+  Random seeds(options.seed);
+  ArrivalSchedule schedule(start_time, options.rate, seeds.generate_bits());
   const auto run_thread = [&](std::size_t thread_index, Random random) {
     set_allowed_cpus(choose_cpus(options, thread_index));
     prctl(PR_SET_TIMERSLACK, 1000UL);  // Nanoseconds. The default delays each batch by 50 us.
     Recorder recorder(type_count, start_time, measurement_start_time, collector, thread_index);
-    const Random arrival_random(random.generate_bits());
     const std::unique_ptr<Driver> driver = create_driver(thread_index, random, recorder);
-    ArrivalLoop(options, start_time, arrival_random, *driver, recorder).run_to_completion();
+    ArrivalLoop(options, start_time, thread_index, schedule, *driver, recorder).run_to_completion();
     return recorder.finish_run();
   };
-  Random seeds(options.seed);
   std::vector<std::future<RunStatistics>> threads(options.thread_count);
   for (std::size_t index = 0; index < threads.size(); ++index) {
     threads[index] =
