@@ -26,16 +26,17 @@ TEST(HugePagesTest, PagesDoNotOverlap) {
   EXPECT_EQ(std::adjacent_find(pages.begin(), pages.end()), pages.end());
 }
 
-TEST(HugePagesTest, PrefaultThreadsSupplyResidentPages) {
+TEST(HugePagesTest, ReserveSuppliesResidentPagesAndKeepsAReleasedOne) {
   start_prefault_threads();
-  bool has_resident_page = false;
-  for (int attempt = 0; attempt < 3000 && !has_resident_page; ++attempt) {
+  std::vector<HugePage> pages;
+  do {
     std::this_thread::sleep_for(10ms);
-    char* page = acquire_huge_page();
-    has_resident_page = is_resident(page);
-    release_huge_page(page);
-  }
-  EXPECT_TRUE(has_resident_page);
+    pages.emplace_back(acquire_huge_page());
+  } while (!is_resident(pages.back().get()) && pages.size() < 3000);
+  char* page = pages.back().release();
+  EXPECT_TRUE(is_resident(page));
+  release_huge_page(page);
+  EXPECT_TRUE(is_resident(page));
 }
 
 }  // namespace
