@@ -47,6 +47,23 @@ others were caught by release-build assertions, before any client saw a wrong an
 Scripted case 3 showed a weakness that breaks no promise: after a split, the winning side excluded the
 unreachable nodes in two views, and so needed the arbitrator twice.
 
+## Three paths that a million seeds missed
+
+Three counters stayed zero in 1,000,500 seeds. More seeds could not have reached them.
+
+| Path | Why it never ran | Change | Seeds of 100,000 |
+|---|---|---|---|
+| Row expiry | No table had an expiry column. | One seed of four inserts expired rows with a unique key and renews half of them. | 24,795 |
+| Refusal `unknown_program` | The simulated network discarded frames between a connection's failure and its report. The real transport reconnects for them, so a request can name a program that the old connection registered. | The fault `delay_failure_reports` | 7,377 |
+| Duplicate prepare | The transport delivers at most once, and a coordinator retries with a new attempt ID. | The fault `duplicate_prepares` delivers a copy up to 200 ms later, outside the transport's contract. | 12,162 |
+
+The clocks of simulated processes differ by hours, so an expiry time either precedes or follows all of them. The
+workload therefore tests the race between deletion and renewal, and not the accuracy of the expiry time.
+
+The 100,000 seeds (commit 28b8c1a; 25,000 from 2132783190000, and 37,500 each from 902664054000 and 1516151910000)
+found no bug. The mutant `unconditional_expiry` fails 30 of 400 seeds and `repeated_prepare` 274 of 400. No mutant
+covers `unknown_program`; the history checker checks the resent requests like all others.
+
 ## Wrong guesses
 
 - **Random partitions test the arbitrator.** The `double_grant` mutant failed only 1 of 400 seeds, because the
@@ -63,3 +80,6 @@ unreachable nodes in two views, and so needed the arbitrator twice.
 - **A 2 KiB log limit is a harder test of copying** (case 15). With that limit and a 16 KiB window the copy
   restarted. With a 2 KiB window and a 5 ms round trip the learner was not admitted within 15 s. The test
   uses a 16 KiB limit and a 4 KiB window.
+- **Short fuzzer runs with one corpus add up.** `protocol_fuzz` runs about 27 inputs a second, so a process spent
+  115 s of a 165 s run on reloading 3,100 inputs, and coverage stayed at 24,746 edges. With 200 random inputs for each
+  process and `-len_control=0 -max_len=256`, it reached 25,530.
