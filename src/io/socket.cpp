@@ -144,6 +144,12 @@ void configure_connection(const FileDescriptor& socket, const NetworkSettings& s
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 2 * kKeepAliveSeconds);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveSeconds);
+  // With a large MTU, as on loopback, small messages can shrink the window of the default receive
+  // buffer below one segment. The peer then sends only after a timer that each of our segments
+  // restarts. A high low-water mark grows the buffer and, unlike SO_RCVBUF, keeps autotuning on.
+  constexpr int kInitialWindowBytes = 512 << 10;
+  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, kInitialWindowBytes);
+  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
 }
 
 DeliveryState get_delivery_state(const FileDescriptor& socket) {
