@@ -37,9 +37,11 @@ With 8 generator threads the worst type's p99 at 2.5 million tx/s was 11.2 and 1
 
 ## Tried without a clear gain
 
+The first three were adopted later, when a quieter machine could separate them from the noise.
+
 | Change | Result |
 |---|---|
-| `-O3` with link-time optimization | About 10% less CPU in the microbenchmarks, within their noise; not separable on the cluster. Not adopted: every test program would repeat the optimization |
+| `-O3` with link-time optimization | About 10% less CPU in the microbenchmarks, within their noise; not separable on the cluster. Not adopted at first, because every test program repeats the optimization |
 | Reno instead of BBR | Not separable from the host's noise |
 | Generator batches of 600 µs instead of 300 µs | Worst p99 10.4 against 12.4 ms; the same p50 |
 | Equal scheduler weights for the generator and the nodes | The generator got 6.6 instead of 5.6 cores; pinning made it moot |
@@ -55,12 +57,52 @@ warm-up. [client_cost.md](client_cost.md) later found the cause.
 After a load, glibc's adaptive mmap threshold kept freed buffers resident: 2,850 B for each subscriber. A
 fixed threshold gives 2,370 B. The load went from 6.9 s to between 8.6 and 11.1 s.
 
+## From 1 to 2.5 million
+
+The second round started at e5cb256. At 2 million tx/s, the kernel had 61% of the CPU time, with 1.3 TCP segments for
+each transaction. So the work went into packets and stalls rather than the row store.
+
+| Change | Effect |
+|---|---|
+| Reno, and 6 pinned generator threads with batches of 600 µs ([client_cost.md](client_cost.md)) | Worst p99 at 2 million tx/s from 11-33 to 3.5 ms. Measured together, and with other programs kept off those CPUs |
+| One round for two-partition reads, and fewer commit messages | [two_partition_messages.md](two_partition_messages.md) |
+| Prefetching and cheaper column access | [transaction_cpu_cost.md](transaction_cpu_cost.md) |
+| LZ4 for the log, and slower checkpoints ([redo_log_and_checkpoints.md](redo_log_and_checkpoints.md)) | Disk writes at 2.5 million tx/s from 950 to 270-435 MB/s. The former rate had been throttled, which ended every long run in a collapse. Before that was found, a lock convoy and then the generator were blamed |
+| `-O3` with link-time optimization, three alternating runs of 10 s at 2.8 million tx/s | Worst p99 9.7, 5.4, 4.9 ms instead of 10.0, 7.0, 10.9; a lower p50 in all nine pairs of that comparison |
+| 1, 2 or 4 for `max_batches_in_flight` | No clear difference |
+| A node's other threads on its own CPU, the next group's, or the spare ones | 65% of a worker's stalls above 1.5 ms were bursts of its log thread. The next group's CPU was best in quiet runs, but a restoring node then slowed a healthy one, so only the control thread moved |
+| Leases | Not adopted: [read_leases.md](read_leases.md) |
+
+## The generator's threads share their arrivals
+
+b3c2a9a passed on a machine with steady CPUs, but had a worst p99 of 11 to 15 ms on a busier host. The first guess was
+that the host descheduled the virtual CPUs. Samples 1 ms apart refuted it: the gaps added up to 0.3 s in 33 s on 30 CPUs.
+Instead single CPUs ran slower for a while. A generator thread had 0 to 15% of slack, so the slow one built a
+backlog of its own arrivals while the others slept.
+
+Now all threads draw from one Poisson sequence, in staggered turns. Three alternating runs of 7 s on the steady machine:
+
+| 2.5 million tx/s | b3c2a9a | 9db70cb |
+|---|---|---|
+| p99 of the send delay, ms | 0.82, 0.77, 0.78 | 0.36, 0.36, 0.33 |
+| Worst p99, ms | 4.99, 5.89, 4.93 | 3.89, 5.06, 2.96 |
+
+On the busy host, the p99 of the send delay fell from 2 to 186 ms to under 0.5 ms. 9db70cb also reuses the huge page of a
+log segment's buffer, which took the huge page faults of all nodes from about 8 a second to under 1. Its effect on the
+latency was not measured separately.
+
+Larger batches are now cheap for the generator, but gained nothing clear. Worst p99 at 3 million tx/s:
+
+| Threads | Batch interval, µs | ms |
+|---|---|---|
+| 6 (kept) | 600 | 7.9, 8.7, 5.0 |
+| 6 | 1,000 | 13.2, 5.8, 4.5 |
+| 7 | 700; 1,050; 1,400 | 7.4, 9.3, 10.1; 6.3, 12.9, 4.3; 12.6, 14.4, 5.7 |
+| 8 | 1,200; 1,600 | 22.0, 7.7, 10.2; 10.8, 9.6, 11.1 |
+
 ## What limits it now
 
-`read_balances` is the slowest type, because it reads its remote row twice. Validating the home instead
-would save a round, but the home is the hot row and would often have changed. Not built. The other
-candidates are prefetching in the B-tree (about 15% of a worker's user time when many sessions are open)
-and fewer allocations in two-phase commit.
-
-Leases were not built, so their gain was not measured in this code. The bare-message baseline suggests that
-confirming reads costs one replica round trip of latency, and no extra packet once a batch has a write.
+The primaries of the hottest partitions. At 2.5 million tx/s they poll or sleep for about a fifth of the time, and their
+profile is flat: 48% kernel, 38% user code of the worker and 7% the log thread, mostly LZ4. When the host slows one of
+those CPUs for 100 ms, it has no idle sample left, and its group's latency rises to 30 to 60 ms. One percent of such time
+decides the p99.

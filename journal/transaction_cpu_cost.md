@@ -49,7 +49,7 @@ by 60%, so all versions ran at the same time on one CPU, on each of five CPUs. T
 | Before | 1,548, 1,556, 1,604, 1,606, 1,524 | |
 | `RowPrefetcher`, with the keys kept from routing | 1,250, 1,236, 1,394, 1,388, 1,216 | 20% |
 | Compare only assigned columns, inline column reads, cache tables | 1,184, 1,127, 1,236, 1,170, 1,133 | 6% |
-| `-O3` with link-time optimization; not adopted | 1,152, 1,118, 1,212, 1,131, 1,121 | 3% |
+| `-O3` with link-time optimization | 1,152, 1,118, 1,212, 1,131, 1,121 | 3% |
 
 The cluster does not confirm the total. These profiles, in microseconds for each transaction, were taken 70
 minutes apart and include unrelated changes. In the later two, the workers lost their CPUs for over 2 ms 5

@@ -33,7 +33,7 @@ void add_load_options(CLI::App& command, LoadOptions& options) {
   command
       .add_option_function<int>(
           "--batch-us", [&options](int count) { options.batch_interval = count * 1us; },
-          "Shortest time between two sends of a thread")
+          "Time between two batches of a thread")
       ->check(CLI::Range(0, 10'000'000).description(""))
       ->default_str(options.batch_interval ? fmt::to_string(*options.batch_interval / 1us)
                                            : "by rate");

@@ -20,7 +20,7 @@ struct LoadOptions {
   Duration duration = 10s;
   Duration warm_up = 1s;
   Duration timeout = 5s;  // Counts from the scheduled send time.
-  // Each thread sends the arrivals of this interval together. The delay is part of the latency.
+  // Each thread sends one batch in this interval. The wait for a batch is part of the latency.
   std::optional<Duration> batch_interval{};
   // Makes a thread that is behind its schedule still read replies.
   std::size_t max_batch_size = 1024;
