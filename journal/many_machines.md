@@ -1,7 +1,7 @@
 # Real machines and a million seeds
 
-The figures are in docs/performance_cluster.md and docs/testing.md. The 10-minute run preceded the fixes
-below; the fault runs had all except the forwarder's, the declaration's and the last scan fix.
+The current figures are in docs/performance_cluster.md and docs/testing.md. Commit 87da918 has those of the first
+series, with up to 40 million subscribers, which led to the fixes below.
 
 ## Found on real machines
 
@@ -14,6 +14,22 @@ below; the fault runs had all except the forwarder's, the declaration's and the 
 
 A short `TCP_USER_TIMEOUT` was considered for the first row and not tried: it also closes connections whose
 receiver merely does not read.
+
+## The faults again, on b3c2a9a
+
+The data sets were smaller (6 million subscribers in groups of 2, 500,000 in groups of 3), so only the rows that do not
+depend on the size compare well.
+
+| | First series | b3c2a9a |
+|---|---|---|
+| Errors in a split with groups of 2; of 3 | About 10,000; 90 | 0; 0 |
+| From the heal until all nodes are live | 3.4 s; 2.9 s | 0.9 s; 1.3 s |
+| Nodes failed as slow during a load, a restore or steady traffic | Several | None, but the restore took 6 s instead of 38 s, and groups of 3 ran for only 45 s |
+| Bulk load, subscribers/s | 77,000 | 137,000 |
+
+One generator dropped 382,450 arrivals in 21 s without a fault. All its errors were arrivals that had waited half of the
+5 s timeout before their start, and the other generators saw nothing. The generator machines were about 95% busy with
+their tunnels, so a loss of CPU time to the host is likely, but it was not recorded.
 
 ## A connection that stalls in one direction
 
