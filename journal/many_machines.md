@@ -33,7 +33,7 @@ their tunnels, so a loss of CPU time to the host is likely, but it was not recor
 
 ## A connection that stalls in one direction
 
-Not fixed in b3c2a9a. Two of 56 clusters in the saturation runs (6 and 12 nodes, no injected fault) stopped their
+On b3c2a9a, two of 56 clusters in the saturation runs (6 and 12 nodes, no injected fault) stopped their
 durable epoch and refused all writes until they were killed, one after 70 s. All nodes stayed live, and no log names
 a cause. In both, one worker's oldest prepare aged by 1 s each second, while a worker of another group answered 8,000
 to 32,000 of its resolution requests a second. The first case showed that no answer arrived, and the second why:
@@ -51,8 +51,9 @@ Nothing closes such a connection. `check_deliveries` skips a link with recent in
 unacknowledged data and retransmissions, of which there are none. `TCP_USER_TIMEOUT` did not end it. Heartbeats
 between groups use the control connections.
 
-Untried options: bound the segment size with `TCP_MAXSEG`; close a link between nodes whose queued bytes make no progress
-although the peer's window is open; reset the link to a home partition that leaves resolution requests unanswered.
+Commit cac3ba7 starts each connection with a larger receive window. It has not run on these machines. Untried options:
+bound the segment size with `TCP_MAXSEG`; close a link between nodes whose queued bytes make no progress although the
+peer's window is open; reset the link to a home partition that leaves resolution requests unanswered.
 
 ## Found by the simulator
 
