@@ -51,9 +51,18 @@ Nothing closes such a connection. `check_deliveries` skips a link with recent in
 unacknowledged data and retransmissions, of which there are none. `TCP_USER_TIMEOUT` did not end it. Heartbeats
 between groups use the control connections.
 
-Commit cac3ba7 starts each connection with a larger receive window. It has not run on these machines. Untried options:
-bound the segment size with `TCP_MAXSEG`; close a link between nodes whose queued bytes make no progress although the
-peer's window is open; reset the link to a home partition that leaves resolution requests unanswered.
+The window was 114/256 of the default receive buffer of 131,072 bytes. Linux estimates that ratio of payload to memory
+from recent segments, so a few messages of about 540 bytes lower it. On loopback, a dozen messages of 12 KB followed by
+small ones gave a window of 51,200 and a segment of 60,928 bytes, and the next large write waited 0.2 s for the timer.
+
+| Option, in that reproduction | Result |
+|---|---|
+| `TCP_MAXSEG` of 16 KiB | No wait. It would quadruple the packets of a copy on these machines |
+| Raising `SO_RCVLOWAT` once, which grows the buffer to 1 MiB (cac3ba7) | No wait; the window stays above 400,000 bytes |
+| `SO_RCVBUF` | Not tried: it disables autotuning, and `rmem_max` would cap a copy near 100 MB/s at a round trip of 2 ms |
+| Closing a link whose queued bytes make no progress | Not built: it would also close the connections of slow readers |
+
+`SocketTest.ReceiveWindowExceedsTheSegmentSizeAfterSmallMessages` fails without the change. It has not run on these machines.
 
 ## Found by the simulator
 

@@ -279,8 +279,11 @@ void WorkerMonitor::report_suspicions(TimePoint now) {
     if (const Fault fault = get_fault(peer, now); fault != Fault::kNone) {
       suspicions.push_back({peer.member, fault});
       if (std::ranges::count(suspicions_, suspicions.back()) == 0) {
-        spdlog::info("suspecting node {} ({}); its last message was {} ms ago", peer.member.node,
-                     to_string(fault), (now - peer.last_contact) / 1ms);
+        spdlog::info(
+            "suspecting node {} ({}); its last message was {} ms ago, and the suspicion timeout is "
+            "{} ms",
+            peer.member.node, to_string(fault), (now - peer.last_contact) / 1ms,
+            timeout_.get_timeout() / 1ms);
       }
     }
   }
