@@ -3,7 +3,7 @@
 A check of [docs/guarantees.md](../docs/guarantees.md) by a model that had written none of the code: recorded
 histories under faults, a review of the code that the simulator does not run, and a review of tests
 that were changed after they had failed. [A second review](#second-review), by another such model, covers the
-changes after e5cb256.
+changes after e5cb256, and [a third one](#repeat-after-the-last-fixes) repeated the fault tests at 4ae9cfd.
 
 ## A second checker for SQL
 
@@ -122,3 +122,46 @@ and a silent witness that cannot be replaced. Both are now stated.
 | `test_passwords_and_roles` accepts the reason as a notice | As strict: it still requires the disconnection and the text. |
 | `pause_worker_thread` matches `worker-0` exactly | Stricter. It had paused a thread of the HTTP server, so the first two results above may not cover a paused worker. |
 | `format_1.tar.xz` was regenerated twice without a new format version | Acceptable only because version 1 was not released. Data directories of earlier builds are not readable. |
+
+## Repeat after the last fixes
+
+A third model that had written none of the code checked commit 4ae9cfd. Each command ran once, on one 32-core
+machine, the first two at the same time. No test was skipped or changed.
+
+| Command | Result |
+|---|---|
+| `TESSDB_FAULT_LOAD_FACTOR=10 pytest -n 7 tests/fault tests/power tests/gateway/test_faults.py` | 100 passed in 127 s, the 24-node split included. No violation |
+| `TESSDB_POWER_CUT_COUNT=100 pytest --timeout 840 tests/power -k two_groups` | Passed in 117 s, so the default timeout suffices. 100 cluster recoveries, 61,144 completed operations, no violation |
+| `tessdb_sim --count 10000` | First seed 1383375534000, 0 failed |
+
+The first command recorded 1,393,115 completed operations through the library: 984,865 succeeded, 176,658 failed
+and 231,592 were rejected. It recorded 37,244 SQL transactions: 24,994 committed, 223 had an unknown outcome, and
+164 belonged to epochs that a recovery discarded. The load factor does not apply to the SQL recorders.
+
+Six fuzz targets went from 13 to 63 CPU minutes without a finding. Their binaries predate 4ae9cfd, but no decoder
+has changed since 28b8c1a.
+
+Not checked, as before: histories on several machines and clock steps with real processes.
+
+### Promises
+
+`docs/guarantees.md` has P1 to P6 and strict serializability with their limits, and every test that it names exists.
+Two promises of other pages are not in its tables:
+
+| Promise | Page | Test |
+|---|---|---|
+| A row version never repeats, even after reinsertion or failover | `data_model.md` | `VersionsDetectInsertionFollowedByErasure` covers insertion and erasure. No test that compares versions across a failover was found; the histories check it indirectly, through optimistic transactions |
+| Concurrent `SET n = n + 1` never conflict | `sql.md` | `test_unread_updates_do_not_conflict` |
+
+### Review of the source changes after 0b91a63
+
+No defect was found.
+
+| Change | Cases examined |
+|---|---|
+| A released huge page is reused without being zeroed | Neither user needs zeros. `RowAllocator` writes the first and last header of a chunk, and value-initializes the header of a block with its own chunk. `ChunkWriter` writes all 13 header bytes and the padding, so no old contents reach a file. `ChunkReader` returns only bytes that it has read |
+| `SO_RCVLOWAT` is raised and reset to grow the receive buffer | Both callers do so before they register the socket with a poller, so no readiness event is lost. If the kernel ignores the option, the buffer keeps its default size |
+| The generator's threads share one `ArrivalSchedule` | The times depend only on the seed and the rate, so the loop is open. Each gap is exponential, drawn from a hash of a strictly increasing time. One compare-and-swap on that time assigns each arrival to exactly one thread, which starts it or counts it as an error. Latency runs from the scheduled time |
+
+Two side effects are not defects. An access to a released huge page no longer faults, and ASan does not report it.
+With several generator threads, `--seed` fixes the arrival times but not which transaction each arrival gets.
