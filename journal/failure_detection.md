@@ -84,6 +84,11 @@ made two false suspensions in one load: the timeout was still 30 ms, because the
 in two seconds. Own delays now count for 3 s. With that and the other core, 45 s of faults at up to 17%
 steal had no false suspension; the two changes were not measured separately.
 
+Own delays at first also counted while a node restored or copied. The third of ten pauses then stalled for 96 ms, and
+for 63 ms in a repeat, against 35 to 40 ms for the others. A bulk load and the host were suspected, but 25 pauses alone
+had no such trial. The log showed that the paused node's peer had finished its own restart 2.9 s earlier. Only a live
+worker that is not restoring now counts its delays.
+
 ## Where the time goes
 
 24 nodes in groups of 3, 250,000 tx/s, directly after the load. Ranges are over ten pauses, in ms.

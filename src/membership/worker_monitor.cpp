@@ -220,7 +220,10 @@ void WorkerMonitor::query_silent_peers(TimePoint now) {
 void WorkerMonitor::send_heartbeats(TimePoint now) {
   const Duration scheduling_delay = now - next_heartbeat_;
   own_scheduling_delay_.add_sample(scheduling_delay);
-  timeout_.record_own_delay(scheduling_delay);
+  // A restore or a copy makes the timers late without any contention for the host's cores.
+  if (!is_restoring_ && std::ranges::any_of(peers_, &Peer::shares_ack_set)) {
+    timeout_.record_own_delay(scheduling_delay);
+  }
   const WorkerHeartbeat heartbeat{is_restoring_ ? Duration{} : scheduling_delay};
   for (Peer& peer : peers_) {
     if (now - peer.silence_start >= settings_.control_timeout) {
