@@ -37,3 +37,20 @@ Pinning and omitting the yield gained nothing beyond the noise; cb6520a removed 
   270,000-370,000 tx/s, so all variants looked equally overloaded at 1.5 million tx/s.
 - Pinning was expected to shorten the tail. It lengthened it in two of three runs at 250,000 tx/s,
   possibly because a pinned worker cannot move away from a generator thread.
+
+## The idle leader
+
+The goal for an idle node is 5% of a core. Of 24 idle nodes, 23 use 2.9 to 4.5% and the leader 6.5
+to 7.0%. Its worker takes 2.2% and its log thread 0.7%, as on every node, and its control thread 3.7 to 4.0% in 460
+wake-ups a second. Half of that thread's samples are in TCP transmission, mostly in waking the receivers' halted virtual CPUs.
+
+| Variant, each including the previous; one window of 5 s | Leader | Wake-ups of its control thread per second |
+|---|---|---|
+| Default | 6.5% | 457 |
+| The control thread handles its input at most every 2 ms | 7.6% | 260 |
+| Probes every 190 ms instead of 100 | 5.5% | 191 |
+| Worker heartbeats every 20 ms instead of 10 | 5.4% | 199 |
+
+The guess that wake-ups dominate was wrong: the cost is the packets. No variant reaches the goal, and each slows a
+failover, so none was kept. A tree for probes and epoch announcements would spread the packets, but adds a hop and another
+node that can fail to each of them. It was not built.

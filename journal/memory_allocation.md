@@ -45,4 +45,7 @@ indicative runs on two nodes:
   the small pages of 1 MiB. In a stand-alone test with two threads, direct reads rose from 2.4 to
   5.2 GB/s and writes from 1.4 to 2.1 GB/s.
 
-With all of them, a quiet machine that keeps its memory copies 10.2 GB in 7.8 s.
+With all of them, a quiet machine that keeps its memory copied 10.2 GB in 7.8 s. The development machine still took
+20.8 s, and a restart 2.2 to 2.8 times a sequential read. Each page had its own `mmap`, which waits for the faults in
+progress and so serialized the prefault threads. With mappings of 256 MiB (37ccbc1), that machine took 9.4 s, and 0.8 to
+0.9 times the read. Those are single runs, hours apart.
