@@ -63,7 +63,8 @@ TEST_PACKAGES=(
 )
 
 DEMO_PACKAGES=(jq)
-PLOT_PACKAGES=(python3-matplotlib)
+# Without python3-munkres, apt chooses python3-scipy, whose Boost 1.74 conflicts with 1.81.
+PLOT_PACKAGES=(python3-matplotlib python3-munkres)
 VALKEY_PACKAGES=(python3-redis)
 FUZZ_PACKAGES=(clang libclang-rt-14-dev llvm)
 LINT_PACKAGES=(clang-format clang-tidy flake8 git jq mypy shellcheck)
