@@ -106,3 +106,25 @@ The primaries of the hottest partitions. At 2.5 million tx/s they poll or sleep 
 profile is flat: 48% kernel, 38% user code of the worker and 7% the log thread, mostly LZ4. When the host slows one of
 those CPUs for 100 ms, it has no idle sample left, and its group's latency rises to 30 to 60 ms. One percent of such time
 decides the p99.
+
+A last comparison on one cluster, six runs of 5 s each at 2.5 million tx/s, found no scheduling variant that helps. That
+host was busy, so only large differences would show.
+
+| Variant | Median of the worst p99, ms | Remark |
+|---|---|---|
+| Default | 11.1 | Range 5.9 to 35 |
+| The generator of b3c2a9a | 55 | Three runs above 98 ms |
+| Log threads in `SCHED_BATCH` | 11.5 | Epochs become durable later |
+| Log threads at nice 10 | 12.5 | Epochs took over 1 s in two runs |
+| Batches of 900 µs; 7 threads with 700 µs; with 1,050 µs | 9.8; 11.7; 9.3 | |
+
+A second group of 60 s runs alternated b3c2a9a and the later code on two other machines. Worst p99 in ms:
+
+| Wait of the virtual CPUs for the host in each series | b3c2a9a | With shared arrivals |
+|---|---|---|
+| 54 to 637 s | 117, 8.6, 2,671 with errors | 24, 25, 13 (cac3ba7) |
+| 0.4 to 38 s | 45, 8.5, 4.99 | 10.4, 9.3, 5.12 (d5523b0) |
+
+So sharing removes the generator's collapses but does not lower the floor, and 2.5 million tx/s needs a host that leaves
+the CPUs alone. On the first of these machines, `tatp` at 3 million tx/s had 5.1, 6.3 and 27 ms with b3c2a9a, and 93, 141 and
+18 ms with cac3ba7. Groups of 3 at 1.8 million had 3.7, 10.5 and 116 ms, and 1,434 (with errors), 12 and 16 ms.
