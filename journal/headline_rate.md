@@ -128,3 +128,5 @@ A second group of 60 s runs alternated b3c2a9a and the later code on two other m
 So sharing removes the generator's collapses but does not lower the floor, and 2.5 million tx/s needs a host that leaves
 the CPUs alone. On the first of these machines, `tatp` at 3 million tx/s had 5.1, 6.3 and 27 ms with b3c2a9a, and 93, 141 and
 18 ms with cac3ba7. Groups of 3 at 1.8 million had 3.7, 10.5 and 116 ms, and 1,434 (with errors), 12 and 16 ms.
+
+On a third machine, with a wait under 4 s, d5523b0 had 4.58, 4.13 and 4.48 ms.
