@@ -19,4 +19,6 @@ It is the default. cb6520a replaced the prototype with `SocketBatch`, which avoi
 extra copy; the figures above are the prototype's. Plain system calls remain for batches of one,
 where io_uring is unavailable, and with `network.use_io_uring = false`.
 
+On a slow network, neither is measurably faster ([server_flush_policy.md](server_flush_policy.md)).
+
 Not built: multishot receives with provided buffers, which would also replace epoll.

@@ -18,4 +18,17 @@ Writing to nodes before clients was meant to start replication earlier. With one
 250,000 tx/s, p99 was 4.77, 1.62, 1.42 ms, against 33.8, 1.26, 1.53 ms in arrival order (the host was
 busy in the first round). cb6520a removed it.
 
-Not measured: these policies with a round trip of 1 ms. The machine's kernel had no `netem`.
+## On a slow network
+
+Four nodes and a generator on five 4-core virtual machines with a round trip of about 3 ms and TLS; 20,000 subscribers;
+40,000 tx/s for 5 s on d5523b0. The variants ran in turn, three times, each on a new cluster and without an error.
+
+| Variant | p50 ms | p99 ms |
+|---|---|---|
+| **Each iteration, polling, io_uring** | 5.7, 12.7, 7.9 | 15, 92, 45 |
+| Sleeping | 6.6, 10.0, 9.5 | 23, 54, 38 |
+| Sleeping, at most every 200 us | 10.5, 9.4, 8.6 | 28, 67, 42 |
+| Polling, one system call for each socket | 14.8, 9.0, 7.9 | 69, 53, 25 |
+
+The network's variation hides any difference, so the defaults stay. Near saturation the flush policy does matter on that
+network: see [scaling.md](scaling.md).
