@@ -55,6 +55,7 @@ group's only node that witnesses all other groups, which the documents had omitt
 | 34caea2 | `tests/gateway/test_faults.py`, and `tests/fault/test_network_faults.py` without the 24-node test | 31 passed |
 | 2418555 | `tests/gateway/test_faults.py`, `tests/fault` without the 24-node test, and `tests/power`, once | 90 passed |
 | 01c5af7 | The fault tests with real processes, at `TESSDB_FAULT_LOAD_FACTOR=10` | 98 passed, no violation |
+| df43365 | `tests/fault`, `tests/power` and `tests/gateway/test_faults.py` at load factor 10, once, after [the last product change](#review-of-d5523b0) | 100 passed in 127 s, none skipped, no violation |
 
 The second run had 28,972 SQL transactions and no violation. Of these, 96 had an unknown outcome and 59
 belonged to epochs that a power cut discarded.
@@ -165,3 +166,14 @@ No defect was found.
 
 Two side effects are not defects. An access to a released huge page no longer faults, and ASan does not report it.
 With several generator threads, `--seed` fixes the arrival times but not which transaction each arrival gets.
+
+## Review of d5523b0
+
+A fourth model that had written none of the code read the only product change after 4ae9cfd and found no defect.
+The change omits some samples of a worker's own delay, so it can only shorten the suspicion and exclusion timeouts.
+They stay at or above `min_suspicion_timeout` and `exclusion_timeout`, so the limits of P1 are unchanged. The 3 s of
+P5 depend on `quorum_timeout`, which does not adapt.
+
+On a contended host, a false suspicion is more likely during a restore and directly after a worker enters an ack
+set, until it has two windows of 100 ms with delays. That rate was not measured. The simulator's seed sweep and the
+100 power cuts were not repeated.
