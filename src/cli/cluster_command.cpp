@@ -84,6 +84,15 @@ Status stop_cluster(const ClusterOptions& options) {
   return {};
 }
 
+Status finalize_upgrade(const ClusterOptions& options) {
+  TESSDB_ASSIGN_OR_RETURN(session, ClusterSession::open(options.config_path));
+  return retry_while_unavailable(options.timeout, [&] {
+    const std::optional<NodeId> node = session.fetch_status().find_serving_node();
+    return node ? session.run_command(*node, FinalizeCommand{}, options.timeout)
+                : Status(ErrorCode::kUnavailable, "no data node serves");
+  });
+}
+
 Status ask_for_confirmation() {
   std::cout << "A declared process that still runs can cause two serving clusters. Type yes to "
                "confirm that these have stopped permanently: "
@@ -176,6 +185,15 @@ void add_stop_command(CLI::App& group) {
   add_timeout_option(command, options->timeout);
 }
 
+void add_finalize_command(CLI::App& group) {
+  const auto options = std::make_shared<ClusterOptions>(ClusterOptions{.timeout = 15s});
+  CLI::App& command =
+      add_command(group, "finalize", "End a rolling upgrade; no process can be downgraded after it",
+                  [options] { return finalize_upgrade(*options); });
+  add_config_option(command, options->config_path);
+  add_timeout_option(command, options->timeout);
+}
+
 void add_declare_stopped_command(CLI::App& group) {
   const auto options = std::make_shared<ClusterOptions>();
   CLI::App& command =
@@ -193,10 +211,12 @@ void add_declare_stopped_command(CLI::App& group) {
 }  // namespace
 
 void add_cluster_command(CLI::App& app) {
-  CLI::App& group = add_command_group(app, "cluster", "Initialize, start or stop a cluster");
+  CLI::App& group =
+      add_command_group(app, "cluster", "Initialize, start, stop or upgrade a cluster");
   add_init_command(group);
   add_start_command(group);
   add_stop_command(group);
+  add_finalize_command(group);
   add_declare_stopped_command(group);
 }
 

@@ -14,6 +14,7 @@ Json describe_process(const ProcessConfig& process, const ClusterStatus& status)
   const Result<NodeStatus>& reply = status.get_reply(process.id);
   return {{"state", to_string(status.get_state(process.id))},
           {"pid", reply.is_ok() ? Json(reply->pid) : Json()},
+          {"max_version", reply.is_ok() ? Json(reply->supported_versions.max.value) : Json()},
           {"address", fmt::format("{}:{}", process.host, process.port)},
           {"data_directory", process.data_directory},
           {"serving", reply.is_ok() && reply->is_serving},
@@ -106,6 +107,7 @@ Json make_status_report(const ClusterConfig& config, const ClusterStatus& status
           {"view", view != nullptr ? Json(view->number.value) : Json()},
           {"leader", view != nullptr ? Json(view->leader.value) : Json()},
           {"generation", view != nullptr ? Json(view->get_generation()) : Json()},
+          {"active_version", view != nullptr ? Json(view->active_version.value) : Json()},
           {"durable_epoch", to_string(status.get_durable_epoch())},
           {"arbitrator", describe_process(config.processes.front(), status)},
           {"nodes", nodes}};

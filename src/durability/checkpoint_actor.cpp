@@ -4,10 +4,12 @@
 
 namespace tessdb {
 
-CheckpointActor::CheckpointActor(const ActorContext& context, FileSystem& files)
+CheckpointActor::CheckpointActor(const ActorContext& context, FileSystem& files,
+                                 FormatUpgrader upgrader)
     : context_(context),
       settings_(context.config.durability),
       files_(files),
+      upgrader_(upgrader),
       written_bytes_(context.metrics.get_counter("checkpoint_written_bytes_total",
                                                  "Bytes written to checkpoints, copies included")),
       restored_bytes_(context.metrics.get_counter("restored_bytes_total",
@@ -111,9 +113,10 @@ void CheckpointActor::remove_file(const std::string& name) {
 
 void CheckpointActor::start_read(RestorePlanned request) {
   reads_.erase(request.partition);
-  reads_.emplace(request.partition, Read{request.restore_id, ImageReader(files_, request.partition,
-                                                                         std::move(request.plan),
-                                                                         settings_.disk_io_bytes)});
+  reads_.emplace(
+      request.partition,
+      Read{request.restore_id, ImageReader(files_, request.partition, std::move(request.plan),
+                                           settings_.disk_io_bytes, upgrader_)});
 }
 
 // Frames leave when poll returns, so sending the window in parts overlaps reading with installing.

@@ -10,7 +10,7 @@ namespace tessdb {
 // at a time, as the partition's worker directs.
 class CheckpointActor final : public Actor {
  public:
-  CheckpointActor(const ActorContext& context, FileSystem& files);
+  CheckpointActor(const ActorContext& context, FileSystem& files, FormatUpgrader upgrader);
 
   void handle_message(const Message& message, TimePoint now) override;
   TimePoint poll(TimePoint now) override;
@@ -40,6 +40,7 @@ class CheckpointActor final : public Actor {
   ActorContext context_;
   const DurabilitySettings& settings_;
   FileSystem& files_;
+  FormatUpgrader upgrader_;
   std::map<PartitionId, Write> writes_;
   std::map<PartitionId, Read> reads_;
   std::map<PartitionId, BacklogReleaser> backlogs_;

@@ -32,13 +32,14 @@ Status CheckpointWriter::finish(CheckpointHeader& header) {
 Result<CheckpointReader> CheckpointReader::open(FileSystem& files, const std::string& name) {
   const CheckpointId id = parse_checkpoint_name(name).value_or(CheckpointId{});
   TESSDB_ASSIGN_OR_RETURN(chunks, ChunkReader::open(files, name, id.value));
-  TESSDB_ASSIGN_OR_RETURN(header, read_file_header<CheckpointHeader>(chunks));
+  std::uint32_t format_version = 0;
+  TESSDB_ASSIGN_OR_RETURN(header, read_file_header<CheckpointHeader>(chunks, 0, &format_version));
   const std::string expected_name = format_checkpoint_name(header.partition, header.id);
   if (name != expected_name || chunks.get_file_size() != header.file_bytes) {
     return make_error(ErrorCode::kCorruption, "{}: size is {}; its header describes {} of size {}",
                       name, chunks.get_file_size(), expected_name, header.file_bytes);
   }
-  return CheckpointReader(std::move(chunks), header);
+  return CheckpointReader(std::move(chunks), header, format_version);
 }
 
 Result<std::optional<ByteView>> CheckpointReader::read_piece(std::size_t read_ahead_bytes) {

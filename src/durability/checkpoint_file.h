@@ -40,15 +40,17 @@ class CheckpointReader {
   static Result<CheckpointReader> open(FileSystem& files, const std::string& name);
 
   [[nodiscard]] const CheckpointHeader& get_header() const { return header_; }
+  [[nodiscard]] std::uint32_t get_format_version() const { return format_version_; }
   // Returns std::nullopt after the last piece. A piece is valid until the next call.
   Result<std::optional<ByteView>> read_piece(std::size_t read_ahead_bytes);
 
  private:
-  CheckpointReader(ChunkReader chunks, const CheckpointHeader& header)
-      : chunks_(std::move(chunks)), header_(header) {}
+  CheckpointReader(ChunkReader chunks, const CheckpointHeader& header, std::uint32_t format_version)
+      : chunks_(std::move(chunks)), header_(header), format_version_(format_version) {}
 
   ChunkReader chunks_;
   CheckpointHeader header_;
+  std::uint32_t format_version_;
   std::uint64_t offset_ = kDiskBlockSize;
 };
 

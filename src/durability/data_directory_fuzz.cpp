@@ -85,7 +85,7 @@ Status restore_partition(FileSystem& files, RestoreTarget target, Epoch restart_
   TESSDB_ASSIGN_OR_RETURN(directory, DataDirectory::open(files, config, NodeId{1}));
   directory->release_obsolete_files(directory->summarize().watermark, {restart_epoch});
   TESSDB_ASSIGN_OR_RETURN(plan, directory->get_images({0}).plan_restore(target, {restart_epoch}));
-  for (ImageReader reader(files, {0}, plan, kDiskBlockSize);;) {
+  for (ImageReader reader(files, {0}, plan, kDiskBlockSize, refuse_format_upgrade);;) {
     TESSDB_ASSIGN_OR_RETURN(data, reader.read_next());
     if (data.kind == ImageDataKind::kEnd) {
       return {};

@@ -13,11 +13,12 @@ std::vector<Lane> list_durability_lanes(const ClusterConfig& config) {
   return lanes;
 }
 
-std::unique_ptr<Actor> create_durability_actor(const ActorContext& context, FileSystem& files) {
+std::unique_ptr<Actor> create_durability_actor(const ActorContext& context, FileSystem& files,
+                                               FormatUpgrader upgrader) {
   if (context.self.lane == kLogLane) {
     return std::make_unique<LogActor>(context, files);
   }
-  return std::make_unique<CheckpointActor>(context, files);
+  return std::make_unique<CheckpointActor>(context, files, upgrader);
 }
 
 }  // namespace tessdb

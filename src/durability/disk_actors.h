@@ -5,6 +5,7 @@
 
 #include "common/file_system.h"
 #include "protocol/actor.h"
+#include "protocol/format_upgrade.h"
 
 namespace tessdb {
 
@@ -12,6 +13,7 @@ namespace tessdb {
 std::vector<Lane> list_durability_lanes(const ClusterConfig& config);
 
 // Precondition: list_durability_lanes includes the lane of `context`. `files` outlives the actor.
-std::unique_ptr<Actor> create_durability_actor(const ActorContext& context, FileSystem& files);
+std::unique_ptr<Actor> create_durability_actor(const ActorContext& context, FileSystem& files,
+                                               FormatUpgrader upgrader = refuse_format_upgrade);
 
 }  // namespace tessdb

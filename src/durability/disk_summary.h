@@ -26,6 +26,7 @@ enum class WatermarkState : std::uint8_t {
 
 // Describes synced data only.
 struct DiskSummary {
+  static constexpr bool kIsExtensible = true;
   WatermarkState watermark_state = WatermarkState::kAbsent;
   Epoch watermark;
   // `watermark` is above every epoch that the node's group closed before this term.

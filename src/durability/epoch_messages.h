@@ -22,6 +22,7 @@ enum class StopPhase : std::uint8_t {
 
 // Leader to every data node, and to the arbitrator while only one data node is live.
 struct EpochAnnouncement {
+  static constexpr bool kIsExtensible = true;
   static constexpr MessageType kType = make_message_type(MessageFamily::kDurability, 0);
   ViewNumber view_number;
   Epoch announced;
@@ -35,6 +36,7 @@ struct EpochAnnouncement {
 
 // Data node to leader.
 struct EpochReport {
+  static constexpr bool kIsExtensible = true;
   static constexpr MessageType kType = make_message_type(MessageFamily::kDurability, 1);
   Term term;  // Of the sender's group, in the sender's view.
   Epoch announced;

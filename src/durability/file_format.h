@@ -8,11 +8,10 @@
 
 #include "common/errors.h"
 #include "durability/chunk_file.h"
+#include "protocol/format_upgrade.h"
 #include "protocol/log_record.h"
 
 namespace tessdb {
-
-inline constexpr std::uint32_t kFileFormatVersion = 1;
 
 // An image is one history of a partition on a disk: a run of log records without a gap, and the
 // checkpoints taken during it. Each streamed copy starts a new image. Both IDs are random.
@@ -92,17 +91,20 @@ std::string encode_file_header(const Header& header) {
   return encode_to_string(Header::kMagic, kFileFormatVersion, header);
 }
 
-// Returns kFailedPrecondition for an intact header of another format version, so that the files of
-// a later release are not mistaken for damaged ones.
+// Returns kFailedPrecondition for an intact header of a later format version. Headers are the same
+// in all earlier ones; `format_version` receives the version of the file's other contents.
 template <typename Header>
-Result<Header> read_file_header(ChunkReader& reader, std::uint64_t offset = 0) {
+Result<Header> read_file_header(ChunkReader& reader, std::uint64_t offset = 0,
+                                std::uint32_t* format_version = nullptr) {
   TESSDB_ASSIGN_OR_RETURN(chunk, reader.read_chunk(offset));
   Decoder decoder(chunk.payload);
   const bool has_magic = decoder.read<ByteView>() == Header::kMagic;
   const auto version = decoder.read<std::uint32_t>();
-  if (has_magic && version != kFileFormatVersion) {
-    return make_error(ErrorCode::kFailedPrecondition, "{}: format version is {}; expected {}",
-                      reader.get_name(), version, kFileFormatVersion);
+  if (has_magic) {
+    TESSDB_RETURN_IF_ERROR(check_format_version(reader.get_name(), version));
+  }
+  if (format_version != nullptr) {
+    *format_version = version;
   }
   const auto header = decoder.read<Header>();
   if (!has_magic || !decoder.is_complete()) {

@@ -5,18 +5,22 @@
 namespace tessdb {
 
 ImageReader::ImageReader(FileSystem& files, PartitionId partition, RestorePlan plan,
-                         std::size_t read_bytes)
+                         std::size_t read_bytes, FormatUpgrader upgrader)
     : files_(files),
       partition_(partition),
       plan_(std::move(plan)),
       read_bytes_(read_bytes),
+      upgrader_(upgrader),
       position_(plan_.checkpoint ? plan_.checkpoint->start : LogPosition{}) {}
 
 Result<ImageData> ImageReader::read_next() {
   if (plan_.checkpoint) {
     TESSDB_ASSIGN_OR_RETURN(piece, read_piece(*plan_.checkpoint));
     if (piece) {
-      return ImageData{ImageDataKind::kPiece, *piece};
+      TESSDB_ASSIGN_OR_RETURN(
+          bytes, upgrade_data(StoredData::kSnapshotPiece, checkpoint_reader_->get_format_version(),
+                              *piece));
+      return ImageData{ImageDataKind::kPiece, bytes};
     }
     plan_.checkpoint.reset();
     checkpoint_reader_.reset();
@@ -29,7 +33,9 @@ Result<ImageData> ImageReader::read_next() {
     }
     TESSDB_ASSIGN_OR_RETURN(records, read_entry(extent));
     if (!records.empty()) {
-      return ImageData{ImageDataKind::kRecords, records};
+      TESSDB_ASSIGN_OR_RETURN(bytes, upgrade_data(StoredData::kLogRecords,
+                                                  segment_reader_->get_format_version(), records));
+      return ImageData{ImageDataKind::kRecords, bytes};
     }
   }
   if (plan_.stop_epoch && !has_reached_stop_epoch_) {
@@ -53,6 +59,7 @@ Result<ByteView> ImageReader::read_entry(LogExtent& extent) {
   EntryLocation& location = extent.location;
   if (!segment_reader_ || segment_reader_->get_segment() != location.segment) {
     TESSDB_ASSIGN_OR_RETURN(reader, SegmentReader::open(files_, location.segment));
+    TESSDB_RETURN_IF_ERROR(reader.read_header().get_status());
     segment_reader_ = std::move(reader);
   }
   const std::size_t read_ahead_bytes =
@@ -85,6 +92,16 @@ Result<ByteView> ImageReader::select_records(ByteView records, Lsn last_lsn) {
   }
   records.remove_suffix(remainder.size());
   return records;
+}
+
+Result<ByteView> ImageReader::upgrade_data(StoredData kind, std::uint32_t format_version,
+                                           ByteView bytes) {
+  if (format_version == kFileFormatVersion) {
+    return bytes;
+  }
+  TESSDB_ASSIGN_OR_RETURN(upgraded, upgrader_(kind, format_version, bytes));
+  upgraded_data_ = std::move(upgraded);
+  return ByteView(upgraded_data_);
 }
 
 }  // namespace tessdb

@@ -13,9 +13,11 @@ struct ImageData {
 };
 
 // Reads what a RestorePlan names: the checkpoint's pieces, then exactly the records to replay.
+// It returns them in the current format.
 class ImageReader {
  public:
-  ImageReader(FileSystem& files, PartitionId partition, RestorePlan plan, std::size_t read_bytes);
+  ImageReader(FileSystem& files, PartitionId partition, RestorePlan plan, std::size_t read_bytes,
+              FormatUpgrader upgrader);
 
   // Returns kCorruption if a file is damaged or missing. The bytes are valid until the next call.
   Result<ImageData> read_next();
@@ -33,11 +35,14 @@ class ImageReader {
   // replay.
   Result<ByteView> read_entry(LogExtent& extent);
   Result<ByteView> select_records(ByteView records, Lsn last_lsn);
+  Result<ByteView> upgrade_data(StoredData kind, std::uint32_t format_version, ByteView bytes);
 
   FileSystem& files_;
   PartitionId partition_;
   RestorePlan plan_;
   std::size_t read_bytes_;
+  FormatUpgrader upgrader_;
+  std::string upgraded_data_;
   std::optional<CheckpointReader> checkpoint_reader_;
   std::optional<SegmentReader> segment_reader_;
   Buffer records_;

@@ -54,13 +54,17 @@ class SegmentReader {
  public:
   static Result<SegmentReader> open(FileSystem& files, std::uint64_t segment);
 
-  Result<SegmentHeader> read_header() { return read_file_header<SegmentHeader>(chunks_); }
+  Result<SegmentHeader> read_header() {
+    return read_file_header<SegmentHeader>(chunks_, 0, &format_version_);
+  }
   // The first entry is at kDiskBlockSize. The records are valid until the next call.
   Result<LocatedEntry> read_entry(std::uint64_t offset, std::size_t read_ahead_bytes);
   // Returns the entries before `end_offset`, without their records, from the index at that offset.
   Result<std::vector<LocatedEntry>> read_index(std::uint64_t end_offset);
 
   [[nodiscard]] std::uint64_t get_segment() const { return segment_; }
+  // Precondition: read_header has succeeded.
+  [[nodiscard]] std::uint32_t get_format_version() const { return format_version_; }
 
  private:
   SegmentReader(ChunkReader chunks, std::uint64_t segment)
@@ -70,6 +74,7 @@ class SegmentReader {
 
   ChunkReader chunks_;
   std::uint64_t segment_;
+  std::uint32_t format_version_ = 0;
 };
 
 // Writes the blocks from `start_offset` to `end` again, and syncs them. Data that an earlier

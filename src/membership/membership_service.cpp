@@ -146,7 +146,7 @@ void MembershipService::handle_chosen_view(Proposal chosen, TimePoint now) {
       (current && (view.cluster_id != current->cluster_id || view.number <= current->number))) {
     return;
   }
-  if (Status status = check_topology(view, context_.config.topology); !status.is_ok()) {
+  if (Status status = check_compatibility(view, context_.config.topology); !status.is_ok()) {
     context_.process.request_exit(std::move(status));
     return;
   }
@@ -247,7 +247,8 @@ TimePoint MembershipService::update_report(TimePoint now) {
                     .is_empty = !get_view() && !has_data_files_,
                     .has_bad_disk = !acceptor_.get_disk_status().is_ok(),
                     .is_draining = intent_.is_draining,
-                    .declared_stopped = intent_.declared_stopped};
+                    .declared_stopped = intent_.declared_stopped,
+                    .requested_version = intent_.requested_version};
   TimePoint deadline = kNever;
   if (get_view()) {
     report.view = get_view()->number;

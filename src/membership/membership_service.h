@@ -10,6 +10,7 @@ struct OperatorIntent {
   bool is_draining = false;
   bool is_terminating = false;  // The process refuses requests, because it is about to exit.
   std::vector<Member> declared_stopped;
+  ProtocolVersion requested_version;
 };
 
 // The membership part of the control thread of a data node or the arbitrator. It learns, votes on

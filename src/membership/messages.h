@@ -36,6 +36,7 @@ struct Heartbeat {
 };
 
 struct Proposal {
+  static constexpr bool kIsExtensible = true;
   View view;
   std::string cause;
 };
@@ -139,6 +140,7 @@ struct WorkerFence {
 // Between the control thread and the voter store.
 
 struct VoterState {
+  static constexpr bool kIsExtensible = true;
   // The processes that have used this state, oldest first.
   std::vector<Incarnation> incarnations;
   std::optional<Proposal> chosen;  // The latest known view.

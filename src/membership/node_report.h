@@ -38,6 +38,7 @@ struct Blocker {
 
 // Everything that a proposer needs to know about one process.
 struct NodeReport {
+  static constexpr bool kIsExtensible = true;
   ViewNumber view;        // The latest view that the process knows; 0 if it has none.
   bool is_voter = false;  // It has the voter state of the incarnation that `view` lists.
   bool is_empty = false;  // Its disk belongs to no cluster.
@@ -51,6 +52,8 @@ struct NodeReport {
   // The arbitrator sets only the watermark.
   std::optional<DiskSummary> fenced_disk;
   std::vector<Member> declared_stopped;  // By a running command of the operator.
+  VersionRange supported_versions = get_supported_versions();
+  ProtocolVersion requested_version;  // By a running `cluster finalize`.
   // The remaining fields are set only by nodes that probe every process.
   bool is_proposer = false;  // It reaches a quorum.
   bool requests_fence = false;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "membership/connected_set.h"
+#include "membership/version_planner.h"
 
 namespace tessdb {
 namespace {
@@ -48,7 +49,7 @@ class ViewPlanner {
       causes_.emplace_back("completed an interrupted view change");
     }
     if (causes_.empty()) {
-      return std::nullopt;
+      return plan_finalization(facts_);
     }
     return Proposal{std::move(next_), fmt::format("{}", fmt::join(causes_, "; "))};
   }

@@ -10,7 +10,6 @@ namespace tessdb {
 namespace {
 
 constexpr std::uint32_t kMagic = 0x544F5654;  // "TVOT"
-constexpr std::uint32_t kFormatVersion = 1;
 
 struct VoterFileHeader {
   std::uint32_t magic = 0;
@@ -33,14 +32,14 @@ bool has_well_formed_views(const VoterState& state) {
 
 std::string encode_voter_file(const VoterRecord& record) {
   const std::string body = encode_to_string(record);
-  const VoterFileHeader header{kMagic, kFormatVersion, static_cast<std::uint32_t>(body.size()),
-                               compute_checksum(body, kFormatVersion)};
+  const VoterFileHeader header{kMagic, kFileFormatVersion, static_cast<std::uint32_t>(body.size()),
+                               compute_checksum(body, kFileFormatVersion)};
   std::string contents = encode_to_string(header) + body;
   contents.resize((contents.size() + kDiskBlockSize - 1) / kDiskBlockSize * kDiskBlockSize);
   return contents;
 }
 
-Result<VoterRecord> decode_voter_file(ByteView contents) {
+Result<VoterRecord> decode_voter_file(ByteView contents, FormatUpgrader upgrader) {
   Decoder decoder(contents);
   const auto header = decoder.read<VoterFileHeader>();
   const ByteView body = decoder.read_bytes(header.body_size);
@@ -48,12 +47,12 @@ Result<VoterRecord> decode_voter_file(ByteView contents) {
       header.checksum != compute_checksum(body, header.version)) {
     return make_error(ErrorCode::kCorruption, "the header or the checksum is invalid");
   }
-  if (header.version != kFormatVersion) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the voter state has format version {}; expected {}", header.version,
-                      kFormatVersion);
-  }
-  std::optional<VoterRecord> record = decode<VoterRecord>(body);
+  TESSDB_RETURN_IF_ERROR(check_format_version("the voter state", header.version));
+  TESSDB_ASSIGN_OR_RETURN(current_body,
+                          header.version == kFileFormatVersion
+                              ? std::string(body)
+                              : upgrader(StoredData::kVoterRecord, header.version, body));
+  std::optional<VoterRecord> record = decode<VoterRecord>(current_body);
   if (!record || !has_well_formed_views(record->state)) {
     return make_error(ErrorCode::kCorruption, "the record is malformed");
   }

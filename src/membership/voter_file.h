@@ -4,6 +4,7 @@
 // (8), body, padding. The body is an encoded VoterRecord.
 
 #include "membership/messages.h"
+#include "protocol/format_upgrade.h"
 
 namespace tessdb {
 
@@ -18,6 +19,7 @@ std::string encode_voter_file(const VoterRecord& record);
 
 // Returns kCorruption for damaged `contents`, and kFailedPrecondition for an intact file of an
 // unknown format version.
-Result<VoterRecord> decode_voter_file(ByteView contents);
+Result<VoterRecord> decode_voter_file(ByteView contents,
+                                      FormatUpgrader upgrader = refuse_format_upgrade);
 
 }  // namespace tessdb

@@ -11,8 +11,9 @@ std::string get_file_name(std::size_t index) { return fmt::format("voter.{}", in
 
 }  // namespace
 
-VoterStore::VoterStore(const ActorContext& context, FileSystem& file_system)
-    : context_(context), file_system_(file_system) {}
+VoterStore::VoterStore(const ActorContext& context, FileSystem& file_system,
+                       FormatUpgrader upgrader)
+    : context_(context), file_system_(file_system), upgrader_(upgrader) {}
 
 void VoterStore::handle_message(const Message& message, TimePoint /*now*/) {
   dispatch_message<LoadVoterState>(message, [&](const LoadVoterState&) {
@@ -58,7 +59,7 @@ Result<VoterRecord> VoterStore::read_record(const std::string& file_name) {
   TESSDB_ASSIGN_OR_RETURN(size, file->get_size());
   std::string contents(std::min<std::uint64_t>(size, kMaxNodePayloadSize), '\0');
   TESSDB_ASSIGN_OR_RETURN(read_size, file->read_at(0, contents));
-  return decode_voter_file(ByteView(contents).substr(0, read_size));
+  return decode_voter_file(ByteView(contents).substr(0, read_size), upgrader_);
 }
 
 Status VoterStore::check_identity(const VoterRecord& record) const {
@@ -68,8 +69,9 @@ Status VoterStore::check_identity(const VoterRecord& record) const {
                       "data_directory {} belongs to node {}; expected node {}", directory,
                       record.node, context_.self.node);
   }
-  return record.state.chosen ? check_topology(record.state.chosen->view, context_.config.topology)
-                             : Status();
+  return record.state.chosen
+             ? check_compatibility(record.state.chosen->view, context_.config.topology)
+             : Status();
 }
 
 // After a failure the next call rewrites the same file completely, so a retry never relies on pages

@@ -13,14 +13,15 @@ namespace tessdb {
 class VoterStore final : public Actor {
  public:
   // `file_system` must outlive the store.
-  VoterStore(const ActorContext& context, FileSystem& file_system);
+  VoterStore(const ActorContext& context, FileSystem& file_system,
+             FormatUpgrader upgrader = refuse_format_upgrade);
 
   void handle_message(const Message& message, TimePoint now) override;
   TimePoint poll(TimePoint /*now*/) override { return kNever; }
 
  private:
   // Returns an empty state if no file is intact, and kFailedPrecondition if the files belong to
-  // another node or topology.
+  // another node, topology or version.
   Result<VoterState> load_state();
   Result<VoterRecord> read_record(const std::string& file_name);
   [[nodiscard]] Status check_identity(const VoterRecord& record) const;
@@ -28,6 +29,7 @@ class VoterStore final : public Actor {
 
   ActorContext context_;
   FileSystem& file_system_;
+  FormatUpgrader upgrader_;
   std::uint64_t sequence_ = 0;
   std::array<std::unique_ptr<File>, 2> files_;  // Set once the directory entry is durable.
 };

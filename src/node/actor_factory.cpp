@@ -2,6 +2,7 @@
 
 #include "durability/disk_actors.h"
 #include "membership/voter_store.h"
+#include "migration/upgrade_format.h"
 #include "node/controller.h"
 #include "node/worker.h"
 
@@ -27,9 +28,9 @@ std::unique_ptr<Actor> create_actor(const ActorContext& context, FileSystem& fil
     return std::make_unique<Worker>(context);
   }
   if (context.self.lane == kVoterStoreLane) {
-    return std::make_unique<VoterStore>(context, file_system);
+    return std::make_unique<VoterStore>(context, file_system, upgrade_format);
   }
-  return create_durability_actor(context, file_system);
+  return create_durability_actor(context, file_system, upgrade_format);
 }
 
 }  // namespace tessdb

@@ -18,12 +18,37 @@ class OperationBase : public AdminOperation {
         start_time_(now) {}
 
  protected:
+  // Returns whether every configured process has answered since the start of the command, or
+  // kUnavailable after quorum_timeout.
+  Result<bool> probe_all_processes(TimePoint now) {
+    std::vector<NodeId> silent_nodes;
+    for (NodeId node; node.value <= context_.config.topology.get_node_count(); ++node.value) {
+      if (!membership_.is_ready() ||
+          membership_.get_peers().get_peer(node).answered_at < start_time_) {
+        silent_nodes.push_back(node);
+      }
+    }
+    if (silent_nodes.empty()) {
+      return true;
+    }
+    if (now >= start_time_ + settings_.quorum_timeout) {
+      return make_error(ErrorCode::kUnavailable, "no answer from {}",
+                        describe_processes(silent_nodes));
+    }
+    if (membership_.is_ready() && now >= next_probe_time_) {
+      next_probe_time_ = now + settings_.control_heartbeat_interval / 2;
+      membership_.probe_all(now);
+    }
+    return false;
+  }
+
   const ActorContext& context_;
   const MembershipSettings& settings_;
   MembershipService& membership_;
   ControlDurability* durability_;
   Command command_;
   TimePoint start_time_;
+  TimePoint next_probe_time_ = TimePoint::min();
 };
 
 template <typename Command>
@@ -55,27 +80,18 @@ class Operation<InitCommand> final : public OperationBase<InitCommand> {
  private:
   Progress collect_processes(TimePoint now) {
     std::vector<Member> processes;
-    std::vector<NodeId> silent_nodes;
     for (NodeId node; node.value <= context_.config.topology.get_node_count(); ++node.value) {
       const PeerTable::Peer& peer = membership_.get_peers().get_peer(node);
-      if (!membership_.is_ready() || peer.answered_at < start_time_) {
-        silent_nodes.push_back(node);
-      } else if (peer.report.is_empty) {
-        processes.push_back({node, peer.incarnation});
-      } else {
+      if (membership_.is_ready() && peer.answered_at >= start_time_ && !peer.report.is_empty) {
         return make_error(ErrorCode::kAlreadyExists,
                           "the data directory of {} belongs to a cluster; expected it to be empty",
                           describe_processes({node}));
       }
+      processes.push_back({node, peer.incarnation});
     }
-    if (silent_nodes.empty()) {
+    TESSDB_ASSIGN_OR_RETURN(have_all_answered, probe_all_processes(now));
+    if (have_all_answered) {
       publish_first_view(processes, now);
-    } else if (now >= start_time_ + settings_.quorum_timeout) {
-      return make_error(ErrorCode::kUnavailable, "no answer from {}",
-                        describe_processes(silent_nodes));
-    } else if (membership_.is_ready() && now >= next_probe_time_) {
-      next_probe_time_ = now + settings_.control_heartbeat_interval / 2;
-      membership_.probe_all(now);
     }
     return std::nullopt;
   }
@@ -88,7 +104,6 @@ class Operation<InitCommand> final : public OperationBase<InitCommand> {
     is_published_ = true;
   }
 
-  TimePoint next_probe_time_ = TimePoint::min();
   bool is_published_ = false;
 };
 
@@ -199,6 +214,55 @@ class Operation<StopClusterCommand> final : public OperationBase<StopClusterComm
 
  private:
   bool is_requested_ = false;
+};
+
+// The request is part of this node's report, and holds only while the command runs.
+template <>
+class Operation<FinalizeCommand> final : public OperationBase<FinalizeCommand> {
+ public:
+  using OperationBase::OperationBase;
+
+  [[nodiscard]] std::string get_description() const override { return "cluster finalize"; }
+
+  Progress poll(TimePoint now) override {
+    ProtocolVersion& requested_version = membership_.get_intent().requested_version;
+    requested_version = {};
+    if (durability_ == nullptr || !membership_.is_serving()) {
+      return make_error(ErrorCode::kUnavailable, "{} does not serve; expected a serving data node",
+                        describe_processes({context_.self.node}));
+    }
+    TESSDB_ASSIGN_OR_RETURN(have_all_answered, probe_all_processes(now));
+    if (!have_all_answered) {
+      return std::nullopt;
+    }
+    TESSDB_ASSIGN_OR_RETURN(version, find_common_version());
+    if (membership_.get_view()->active_version >= version) {
+      return fmt::format("the active version is {}", membership_.get_view()->active_version);
+    }
+    if (now >= start_time_ + settings_.command_timeout) {
+      return make_error(ErrorCode::kUnavailable,
+                        "no view activated version {} within command_timeout ({} ms)", version,
+                        settings_.command_timeout / 1ms);
+    }
+    requested_version = version;
+    return std::nullopt;
+  }
+
+ private:
+  [[nodiscard]] Result<ProtocolVersion> find_common_version() const {
+    std::map<ProtocolVersion, std::vector<NodeId>> nodes_by_version;
+    for (NodeId node; node.value <= context_.config.topology.get_node_count(); ++node.value) {
+      nodes_by_version[membership_.get_peers().get_peer(node).report.supported_versions.max]
+          .push_back(node);
+    }
+    const auto& [version, nodes] = *nodes_by_version.begin();
+    if (nodes_by_version.size() > 1) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the highest version of {} is {}; expected {}, as on the other processes",
+                        describe_processes(nodes), version, nodes_by_version.rbegin()->first);
+    }
+    return version;
+  }
 };
 
 // The declaration is part of this node's report, and holds only while the command runs.

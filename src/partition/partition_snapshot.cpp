@@ -1,28 +1,10 @@
-// The snapshot format of PartitionState. A piece is a PieceKind and its content. One header comes
-// first, then the sessions, then the rows.
+// Writes and installs the snapshots of PartitionState.
 
 #include "common/errors.h"
-#include "partition/partition_state.h"
+#include "partition/snapshot_format.h"
 
 namespace tessdb {
 namespace {
-
-enum class PieceKind : std::uint8_t { kHeader = 1, kSessions, kRows };
-
-struct StoredPrepare {
-  LogPosition position;
-  Epoch vote_epoch;
-  ByteView payload;
-};
-
-struct SnapshotHeader {
-  Epoch epoch;
-  Epoch closed_epoch;
-  Epoch expiry_epoch;
-  Catalog catalog;
-  std::vector<StoredPrepare> prepares;
-  DecisionMap decisions;
-};
 
 class PartitionSnapshotCursor final : public SnapshotCursor {
  public:

@@ -56,6 +56,7 @@ struct NodeStatus {
   Epoch announced_epoch;
   Epoch durable_epoch;
   std::map<std::string, std::int64_t> metrics;  // Summed over the threads of the process.
+  VersionRange supported_versions = get_supported_versions();
 };
 
 // To a data node. It answers with a ViewNotification, if its view is newer than `known_view`, and
@@ -113,8 +114,13 @@ struct DeclareStoppedCommand {
   bool is_dry_run = false;
 };
 
-using AdminCommand =
-    std::variant<InitCommand, DrainCommand, StopClusterCommand, DeclareStoppedCommand>;
+// To a serving data node. Raises the active version to the highest one that every configured
+// process supports. Fails with kUnavailable if one does not answer, and with kFailedPrecondition if
+// they support different versions.
+struct FinalizeCommand {};
+
+using AdminCommand = std::variant<InitCommand, DrainCommand, StopClusterCommand,
+                                  DeclareStoppedCommand, FinalizeCommand>;
 
 // Requires Role::kAdmin. The AdminReply is sent when the command has completed or failed.
 struct AdminRequest {

@@ -9,6 +9,7 @@
 //   std::optional                     bool, then the value if present
 //   std::variant                      one-byte index, then the alternative
 //   Status                            code, then the message if it is an error
+//   ExtensibleStruct                  size of the fields (4), then the fields
 // Specialize Codec for any other type.
 
 #include <array>
@@ -18,6 +19,7 @@
 #include <optional>
 #include <string>
 #include <type_traits>
+#include <utility>
 #include <variant>
 
 #include "common/buffer.h"
@@ -83,6 +85,15 @@ class Decoder {
     }
     set_failed();
     return 0;
+  }
+
+  // Calls `read_contents`, which sees only the next `size` bytes, and skips those that it leaves.
+  template <typename Reader>
+  void read_section(std::size_t size, Reader&& read_contents) {
+    const ByteView section = read_bytes(size);
+    const ByteView following = std::exchange(remainder_, section);
+    read_contents();
+    remainder_ = is_ok_ ? following : ByteView();
   }
 
   // Makes reading fail once the elements of all containers need more than `byte_count` bytes.
@@ -160,6 +171,37 @@ struct FlatAggregateCodec {
 template <typename T>
 struct Codec : std::conditional_t<std::is_trivially_copyable_v<T>, FlatAggregateCodec<T>,
                                   AggregateCodec<T>> {};
+
+// A later version may append fields to a struct that has `static constexpr bool kIsExtensible`.
+// A reader skips the fields that it does not know, and gives absent ones their default values.
+template <typename T>
+inline constexpr bool kHasExtensionArea = requires {
+  T::kIsExtensible;
+};
+
+template <typename T>
+concept ExtensibleStruct = kHasExtensionArea<T>;
+
+template <ExtensibleStruct T>
+struct Codec<T> {
+  static void write(Buffer& output, const T& value) {
+    encode(output, std::uint32_t{0});
+    const std::size_t start = output.size();
+    AggregateCodec<T>::write(output, value);
+    store_unaligned(output.data() + start - sizeof(std::uint32_t),
+                    static_cast<std::uint32_t>(output.size() - start));
+  }
+  static void read(Decoder& input, T& value) {
+    value = T{};
+    input.read_section(input.read<std::uint32_t>(), [&] {
+      boost::pfr::for_each_field(value, [&](auto& field) {
+        if (!input.get_remainder().empty()) {
+          input.read_into(field);
+        }
+      });
+    });
+  }
+};
 
 template <typename T>
 concept FixedWidthValue = std::is_arithmetic_v<T> || std::is_enum_v<T>;

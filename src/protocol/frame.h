@@ -31,7 +31,13 @@ constexpr MessageFamily get_family(MessageType type) {
   return static_cast<MessageFamily>(static_cast<unsigned>(type) >> 8);
 }
 
-inline constexpr std::uint16_t kProtocolVersion = 1;
+// Control messages can grow. Those on the request path stay positional.
+template <typename M>
+requires(std::is_same_v<decltype(M::kType), const MessageType>) &&
+    (get_family(M::kType) == MessageFamily::kAdmin ||
+     get_family(M::kType) ==
+         MessageFamily::kMembership) inline constexpr bool kHasExtensionArea<M> = true;
+
 inline constexpr std::size_t kFrameHeaderSize = 6;
 // The largest payload that a node accepts from a client, and that anyone accepts from a node.
 inline constexpr std::size_t kMaxClientPayloadSize = 20 * kMiB;

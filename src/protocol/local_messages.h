@@ -36,6 +36,7 @@ struct EpochUpdate {
 // Worker to control: the replication state of the worker's partitions in its own group. Sent when a
 // field changes; changes of the progress fields alone are rate-limited.
 struct WorkerReport {
+  static constexpr bool kIsExtensible = true;
   static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 3);
 
   struct ReadyLearner {

@@ -120,9 +120,9 @@ bool is_well_formed(const View& view) {
   return true;
 }
 
-Status check_topology(const View& view, const Topology& configured) {
+Status check_compatibility(const View& view, const Topology& configured) {
   if (view.topology == configured) {
-    return {};
+    return check_active_version(view.active_version);
   }
   return make_error(
       ErrorCode::kFailedPrecondition,

@@ -5,6 +5,7 @@
 
 #include "common/ids.h"
 #include "common/topology.h"
+#include "protocol/version.h"
 
 namespace tessdb {
 
@@ -23,6 +24,7 @@ const Member* find_member(const std::vector<Member>& members, NodeId node);
 
 // The live and suspended nodes of one group, as witnesses of another group since the view `term`.
 struct WitnessSet {
+  static constexpr bool kIsExtensible = true;
   Term term;
   std::vector<Member> members;
 
@@ -30,6 +32,7 @@ struct WitnessSet {
 };
 
 struct GroupView {
+  static constexpr bool kIsExtensible = true;
   Term term;  // Changes whenever another field changes, and on request.
   std::vector<Member> live;
   std::vector<Member> suspended;
@@ -55,6 +58,7 @@ struct GroupView {
 };
 
 struct View {
+  static constexpr bool kIsExtensible = true;
   ClusterId cluster_id;
   ViewNumber number;
   Topology topology;
@@ -67,6 +71,8 @@ struct View {
   // Indexed by NodeId: the view that last made the node live, or 0 if that view started the
   // generation.
   std::vector<Term> live_since;
+  // Processes write only the messages, records and files of this version. It never decreases.
+  ProtocolVersion active_version = get_supported_versions().max;
 
   friend bool operator==(const View&, const View&) = default;
 
@@ -100,8 +106,9 @@ std::string format_groups(const View& view);
 // are safe. Check it for each view that is read from a connection or a file.
 bool is_well_formed(const View& view);
 
-// Returns kFailedPrecondition if the cluster of `view` does not have the topology `configured`.
-Status check_topology(const View& view, const Topology& configured);
+// Returns kFailedPrecondition if the cluster of `view` does not have the topology `configured`, or
+// if this build does not support its active version.
+Status check_compatibility(const View& view, const Topology& configured);
 
 // Returns the other configured nodes of the group of the data node `node`.
 std::vector<NodeId> list_group_peers(const Topology& topology, NodeId node);

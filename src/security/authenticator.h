@@ -17,6 +17,7 @@ struct AuthenticatedPeer {
   User user;  // For a node, only the role is meaningful.
   // Of two connections with one incarnation of a peer, the peer uses the one with the higher value.
   std::uint64_t sequence = 0;
+  ProtocolVersion version;  // Of the connection.
 };
 
 // Returns "node N", "the arbitrator" or "the client".

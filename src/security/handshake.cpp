@@ -9,6 +9,7 @@ namespace {
 
 using Progress = std::optional<AuthenticatedPeer>;
 
+constexpr ProtocolVersion kFirstNegotiatingVersion{2};
 constexpr const char* kBindingType = "tessdb-identities";
 
 // Keeps text from a peer from forging log lines.
@@ -19,8 +20,10 @@ std::string make_printable(std::string_view text) {
   return result;
 }
 
-std::string bind_identities(const SessionIdentity& initiator, const SessionIdentity& acceptor) {
-  return compute_sha256(encode_to_string(kProtocolVersion, initiator, acceptor));
+// Includes the versions, so that a third party cannot force an older one.
+std::string bind_identities(VersionRange offered_versions, ProtocolVersion version,
+                            const SessionIdentity& initiator, const SessionIdentity& acceptor) {
+  return compute_sha256(encode_to_string(offered_versions, version, initiator, acceptor));
 }
 
 template <typename M>
@@ -45,8 +48,8 @@ class InitiatorHandshake final : public Handshake {
       : authenticator_(authenticator),
         identity_(authenticator.get_identity(lane)),
         expected_peer_(expected_peer) {
-    append_frame(output,
-                 SessionHello{kProtocolVersion, identity_, sequence, exchange_.get_client_first()});
+    append_frame(output, SessionHello{get_supported_versions(), identity_, sequence,
+                                      exchange_.get_client_first()});
   }
 
   Result<Progress> handle_frame(const Frame& frame, std::uint64_t /*sequence*/,
@@ -57,6 +60,9 @@ class InitiatorHandshake final : public Handshake {
  private:
   Result<Progress> handle_challenge(const Frame& frame, Buffer& output) {
     TESSDB_ASSIGN_OR_RETURN(challenge, decode_expected<SessionChallenge>(frame));
+    version_ = challenge.version;
+    TESSDB_RETURN_IF_ERROR(
+        negotiate_version(get_supported_versions(), {version_, version_}).get_status());
     peer_ = challenge.identity;
     const Endpoint actual = peer_->endpoint;
     const Endpoint expected = expected_peer_.value_or(actual);
@@ -70,8 +76,9 @@ class InitiatorHandshake final : public Handshake {
                         describe_process(expected.node));
     }
     TESSDB_ASSIGN_OR_RETURN(
-        proof, exchange_.handle_server_first(challenge.server_first, authenticator_.get_password(),
-                                             bind_identities(identity_, *peer_)));
+        proof, exchange_.handle_server_first(
+                   challenge.server_first, authenticator_.get_password(),
+                   bind_identities(get_supported_versions(), version_, identity_, *peer_)));
     append_frame(output, SessionProof{proof});
     return Progress();
   }
@@ -83,7 +90,7 @@ class InitiatorHandshake final : public Handshake {
     if (identity_.endpoint.is_client() && peer_->cluster_id.value != 0) {
       authenticator_.set_cluster_id(peer_->cluster_id);
     }
-    return Progress({*peer_, {Role::kNode}, welcome.sequence});
+    return Progress({*peer_, {Role::kNode}, welcome.sequence, version_});
   }
 
   Authenticator& authenticator_;
@@ -91,6 +98,7 @@ class InitiatorHandshake final : public Handshake {
   std::optional<Endpoint> expected_peer_;
   ScramClient exchange_{kBindingType};
   std::optional<SessionIdentity> peer_;
+  ProtocolVersion version_;
 };
 
 class AcceptorHandshake final : public Handshake {
@@ -105,18 +113,20 @@ class AcceptorHandshake final : public Handshake {
 
  private:
   Result<Progress> handle_hello(const Frame& frame, Buffer& output) {
-    const auto version = Decoder(frame.payload).read<std::uint16_t>();
-    if (frame.type == SessionHello::kType && version != kProtocolVersion) {
-      return make_error(ErrorCode::kFailedPrecondition, "protocol version is {}; expected {}",
-                        version, kProtocolVersion);
+    // The lowest version is the first field of the Hello of every release.
+    const auto min_version = Decoder(frame.payload).read<ProtocolVersion>();
+    if (frame.type == SessionHello::kType && min_version < kFirstNegotiatingVersion) {
+      return negotiate_version(get_supported_versions(), {min_version, min_version}).get_status();
     }
     TESSDB_ASSIGN_OR_RETURN(hello, decode_expected<SessionHello>(frame));
+    TESSDB_ASSIGN_OR_RETURN(version, negotiate_version(get_supported_versions(), hello.versions));
     const SessionIdentity identity = authenticator_.get_identity(lane_);
-    peer_ = {hello.identity, authenticator_.get_user(hello.identity), hello.sequence};
+    peer_ = {hello.identity, authenticator_.get_user(hello.identity), hello.sequence, version};
     exchange_.emplace(peer_.user.verifier,
-                      ChannelBinding{kBindingType, bind_identities(hello.identity, identity)});
+                      ChannelBinding{kBindingType, bind_identities(hello.versions, version,
+                                                                   hello.identity, identity)});
     TESSDB_ASSIGN_OR_RETURN(server_first, exchange_->handle_client_first(hello.client_first));
-    append_frame(output, SessionChallenge{identity, server_first});
+    append_frame(output, SessionChallenge{version, identity, server_first});
     return Progress();
   }
 

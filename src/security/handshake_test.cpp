@@ -96,9 +96,22 @@ TEST_F(HandshakeTest, RejectsDifferentClusterKey) {
             "node 2 and node 1 have different cluster keys");
 }
 
-TEST_F(HandshakeTest, RejectsDifferentProtocolVersion) {
-  EXPECT_THAT(run_handshake(admin_, [](SessionHello& hello) { hello.protocol_version = 99; }),
-              HasSubstr("protocol version is 99; expected"));
+TEST_F(HandshakeTest, RejectsPeerWithoutACommonVersion) {
+  EXPECT_THAT(run_handshake(admin_,
+                            [](SessionHello& hello) {
+                              hello.versions = {{98}, {99}};
+                            }),
+              HasSubstr("supports protocol versions 98 to 99; expected"));
+  EXPECT_THAT(run_handshake(admin_,
+                            [](SessionHello& hello) {
+                              hello.versions = {{1}, {7}};
+                            }),
+              HasSubstr("supports protocol versions 1 to 1; expected"));
+}
+
+TEST_F(HandshakeTest, DetectsAChangedVersionRange) {
+  EXPECT_THAT(run_handshake(admin_, [](SessionHello& hello) { ++hello.versions.max.value; }),
+              HasSubstr("authentication failed"));
 }
 
 TEST_F(HandshakeTest, RejectsDifferentClusterIdButNotAnEmptyNode) {

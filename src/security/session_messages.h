@@ -1,9 +1,11 @@
 #pragma once
 
 // The kSession family. The initiator sends Hello and Proof; the acceptor answers with Challenge and
-// Welcome. Either side may send Rejection at any time, and then closes the connection.
+// Welcome. Either side may send Rejection at any time, and then closes the connection. These
+// messages precede the choice of a version, so their encodings are the same in every later one.
 
 #include "protocol/actor.h"
+#include "protocol/version.h"
 
 namespace tessdb {
 
@@ -21,7 +23,7 @@ struct SessionIdentity {
 
 struct SessionHello {
   static constexpr MessageType kType = make_message_type(MessageFamily::kSession, 0);
-  std::uint16_t protocol_version = kProtocolVersion;  // The first field in every version.
+  VersionRange versions;
   SessionIdentity identity;
   std::uint64_t sequence = 0;  // Increases with each Hello and Welcome that an actor sends.
   std::string client_first;
@@ -29,6 +31,7 @@ struct SessionHello {
 
 struct SessionChallenge {
   static constexpr MessageType kType = make_message_type(MessageFamily::kSession, 1);
+  ProtocolVersion version;  // The highest one that both sides support.
   SessionIdentity identity;
   std::string server_first;
 };
@@ -44,7 +47,6 @@ struct SessionWelcome {
   std::string server_final;
 };
 
-// Has the same encoding in every protocol version.
 struct SessionRejection {
   static constexpr MessageType kType = make_message_type(MessageFamily::kSession, 4);
   Status status;

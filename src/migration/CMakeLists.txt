@@ -1,0 +1,1 @@
+tessdb_add_component(migration DEPENDS tessdb_membership tessdb_partition)

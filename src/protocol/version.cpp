@@ -1,0 +1,32 @@
+#include "protocol/version.h"
+
+#include <algorithm>
+
+#include "common/errors.h"
+
+namespace tessdb {
+
+Result<ProtocolVersion> negotiate_version(VersionRange own, VersionRange peer) {
+  const ProtocolVersion version = std::min(own.max, peer.max);
+  if (!own.contains(version) || !peer.contains(version)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the peer supports protocol versions {} to {}; expected one of {} to {}",
+                      peer.min, peer.max, own.min, own.max);
+  }
+  return version;
+}
+
+Status check_active_version(ProtocolVersion active_version) {
+  const VersionRange supported = get_supported_versions();
+  if (supported.contains(active_version)) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the cluster's active version is {}; this build supports {} to {}. {}",
+                    active_version, supported.min, supported.max,
+                    active_version > supported.max
+                        ? "The upgrade was finalized: install the newer release"
+                        : "Run `tessdb cluster finalize` with the previous release first");
+}
+
+}  // namespace tessdb
