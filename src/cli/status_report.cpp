@@ -115,6 +115,8 @@ Json make_status_report(const ClusterConfig& config, const ClusterStatus& status
 
 void add_request_statistics(const ClusterStatus& previous, const ClusterStatus& current,
                             Duration elapsed, Json& report) {
+  // A new key of `report` would invalidate the references to its nodes.
+  report["request_rate"] = 0;
   for (Json& node : report["nodes"]) {
     const NodeId id{node["id"]};
     const Result<NodeStatus>& before = previous.get_reply(id);
@@ -128,7 +130,7 @@ void add_request_statistics(const ClusterStatus& previous, const ClusterStatus& 
       request_count += count;
     }
     node["request_rate"] = std::llround(request_count / (elapsed / 1.0s));
-    report["request_rate"] = report.value("request_rate", 0) + node["request_rate"].get<int>();
+    report["request_rate"] = report["request_rate"].get<int>() + node["request_rate"].get<int>();
     if (request_count > 0) {
       node["latency_ms"] = {{"p50", find_latency_bound(count_by_bound, 0.5 * request_count)},
                             {"p99", find_latency_bound(count_by_bound, 0.99 * request_count)}};
