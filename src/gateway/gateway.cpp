@@ -8,7 +8,7 @@
 #include <csignal>
 
 #include "config/config_file.h"
-#include "gateway/gateway_worker.h"
+#include "gateway/runtime/gateway_worker.h"
 #include "security/credentials.h"
 
 namespace tessdb::gateway {

@@ -1,0 +1,225 @@
+#include "gateway/catalog/table_definition.h"
+
+#include <absl/strings/str_split.h>
+
+#include <set>
+
+#include "gateway/planner/expression_translator.h"
+#include "gateway/sql_error.h"
+#include "gateway/types/value_format.h"
+
+namespace tessdb::gateway {
+namespace {
+
+bool is_computed(const Expression& expression) {
+  const std::vector<ExpressionNode>& nodes = expression.get_nodes();
+  return std::any_of(nodes.begin(), nodes.end(),
+                     [](const ExpressionNode& node) { return node.opcode == Opcode::kParameter; });
+}
+
+// A key or check, with the column in whose definition it stands, if any.
+struct PendingConstraint {
+  ParseNode node;
+  std::vector<std::string> columns;
+};
+
+ColumnSchema translate_column(const ParseNode& definition,
+                              std::vector<PendingConstraint>& pending) {
+  if (definition.get_type() != "ColumnDef") {
+    definition.reject_node();
+  }
+  definition.allow_fields({"colname", "typeName", "is_local", "constraints"});
+  const SqlType type = resolve_type(definition["typeName"]);
+  if (type == SqlTypeId::kNumeric || type == SqlTypeId::kInterval) {
+    throw_unsupported("a column of type " + to_string(type),
+                      "Store whole units, such as cents, in a bigint.");
+  }
+  ColumnSchema column{.name = std::string(definition.get_text("colname")),
+                      .type = type.get_info().value_type,
+                      .annotation = make_column_annotation(type, {})};
+  if (column.name == kHiddenKeyColumn) {
+    throw SqlError(sqlstate::kDuplicateColumn, "column name \"{}\" is reserved", column.name);
+  }
+  for (const ParseNode& constraint : definition.get_list("constraints")) {
+    const std::string_view kind = constraint.get_text("contype");
+    if (kind == "CONSTR_NOTNULL") {
+      column.is_nullable = false;
+    } else if (kind == "CONSTR_DEFAULT") {
+      const Expression value =
+          ExpressionTranslator(nullptr)
+              .translate_assignment(constraint["raw_expr"], {column.name, type})
+              .expression;
+      if (is_computed(value)) {
+        column.annotation = make_column_annotation(type, value);
+      } else {
+        column.default_value = evaluate_constant(value);
+      }
+    } else if (kind != "CONSTR_NULL") {
+      pending.push_back({constraint, {column.name}});
+    }
+  }
+  return column;
+}
+
+class TableBuilder {
+ public:
+  explicit TableBuilder(const ParseNode& statement) : statement_(statement) {}
+
+  TableSchema build_schema() {
+    statement_.allow_fields({"relation", "tableElts", "options", "oncommit", "if_not_exists"});
+    schema_.name = get_relation_name(statement_["relation"]);
+    if (statement_.get_text("oncommit") != "ONCOMMIT_NOOP") {
+      throw_unsupported("ON COMMIT");
+    }
+    add_elements();
+    for (const PendingConstraint& constraint : constraints_) {
+      add_key(constraint);
+    }
+    if (schema_.primary_key.empty()) {
+      schema_.columns.push_back({std::string(kHiddenKeyColumn), ValueType::kBytes});
+      schema_.primary_key = {schema_.columns.back().name};
+    }
+    for (const ParseNode& option : statement_.get_list("options")) {
+      set_option(option);
+    }
+    const SqlTable table(schema_);
+    for (const PendingConstraint& constraint : constraints_) {
+      if (constraint.node["raw_expr"]) {
+        add_check(constraint.node, table);
+      }
+    }
+    return schema_;
+  }
+
+ private:
+  void add_elements() {
+    std::set<std::string> column_names;
+    for (const ParseNode& element : statement_.get_list("tableElts")) {
+      if (element.get_type() == "Constraint") {
+        constraints_.push_back({element, element.get_names("keys")});
+        continue;
+      }
+      schema_.columns.push_back(translate_column(element, constraints_));
+      if (const std::string& name = schema_.columns.back().name;
+          !column_names.insert(name).second) {
+        throw SqlError(sqlstate::kDuplicateColumn, "column \"{}\" is defined more than once", name);
+      }
+    }
+  }
+
+  void add_key(const PendingConstraint& constraint) {
+    const std::string_view kind =
+        constraint.node.get_text("contype").substr(std::strlen("CONSTR_"));
+    if (kind == "PRIMARY") {
+      if (!schema_.primary_key.empty()) {
+        throw SqlError(sqlstate::kInvalidTableDefinition,
+                       "multiple primary keys for table \"{}\" are not allowed", schema_.name);
+      }
+      schema_.primary_key = constraint.columns;
+      schema_.annotation = constraint.node.get_text("conname");
+    } else if (kind == "UNIQUE") {
+      schema_.unique_keys.push_back({choose_name(constraint, "key"), constraint.columns});
+    } else if (kind != "CHECK") {
+      throw_unsupported(kind == "FOREIGN"
+                            ? "FOREIGN KEY"
+                            : kind.substr(kind.starts_with("ATTR_") ? std::strlen("ATTR_") : 0));
+    }
+    constraint.node.allow_fields({"contype", "conname", "keys", "raw_expr", "initially_valid"});
+  }
+
+  void add_check(const ParseNode& node, const SqlTable& table) {
+    ExpressionTranslator translator(nullptr);
+    translator.set_table(table, statement_["relation"]);
+    const Expression condition =
+        translator.translate_predicate(node["raw_expr"], "CHECK").expression;
+    if (is_computed(condition)) {
+      throw_unsupported("the current time in CHECK");
+    }
+    std::set<std::string> columns;
+    for (const ExpressionNode& operand : condition.get_nodes()) {
+      if (operand.opcode == Opcode::kColumn) {
+        columns.emplace(operand.value.get_string());
+      }
+    }
+    const auto named_end = columns.size() == 1 ? columns.end() : columns.begin();
+    schema_.checks.push_back(
+        {choose_name({node, {columns.begin(), named_end}}, "check"), condition});
+  }
+
+  // Follows PostgreSQL's pattern TABLE_COLUMNS_SUFFIX, with a number if that is taken.
+  std::string choose_name(const PendingConstraint& constraint, std::string_view suffix) {
+    if (constraint.node["conname"]) {
+      return std::string(constraint.node.get_text("conname"));
+    }
+    const std::string columns = fmt::format("_{}", fmt::join(constraint.columns, "_"));
+    const std::string name =
+        fmt::format("{}{:.50}_{}", schema_.name, constraint.columns.empty() ? "" : columns, suffix);
+    const int number = name_counts_[name]++;
+    return number == 0 ? name : name + std::to_string(number);
+  }
+
+  void set_option(const ParseNode& option) {
+    option.allow_fields({"defname", "arg", "defaction"});
+    const std::string_view name = option.get_text("defname");
+    const std::string value = option["arg"].get_constant_text();
+    if (name == "partition_key") {
+      schema_.partition_key = absl::StrSplit(value, absl::ByAnyChar(", "), absl::SkipEmpty());
+    } else if (name == "expiry_column") {
+      schema_.expiry_column = value;
+    } else if (name == "reference") {
+      schema_.is_reference = parse_text_value(SqlTypeId::kBool, value).get_bool();
+    } else {
+      throw_unsupported(fmt::format("the table option {}", name),
+                        "The options are partition_key, expiry_column and reference.");
+    }
+  }
+
+  ParseNode statement_;
+  TableSchema schema_;
+  std::vector<PendingConstraint> constraints_;
+  std::map<std::string, int> name_counts_;
+};
+
+AddColumn translate_alteration(const ParseNode& statement) {
+  const std::vector<ParseNode> commands = statement.get_list("cmds");
+  if (statement.get_text("objtype") != "OBJECT_TABLE" || commands.size() != 1 ||
+      commands[0].get_text("subtype") != "AT_AddColumn") {
+    throw_unsupported("ALTER other than ALTER TABLE with one ADD COLUMN");
+  }
+  std::vector<PendingConstraint> constraints;
+  const ColumnSchema column = translate_column(commands[0]["def"], constraints);
+  if (!constraints.empty() || column.annotation.find(';') != std::string::npos ||
+      (!column.is_nullable && column.default_value.is_null())) {
+    throw_unsupported(
+        "ADD COLUMN with a key, a CHECK, a default that is not constant, or NOT NULL without a "
+        "default");
+  }
+  return {get_relation_name(statement["relation"]), column};
+}
+
+DropTable translate_removal(const ParseNode& statement) {
+  if (const std::string_view kind = statement.get_text("removeType"); kind != "OBJECT_TABLE") {
+    throw_unsupported(fmt::format("DROP {}", kind.substr(std::strlen("OBJECT_"))));
+  }
+  const std::vector<ParseNode> objects = statement.get_list("objects");
+  if (objects.size() > 1) {
+    throw_unsupported("DROP TABLE with several tables");
+  }
+  const std::vector<std::string> names = objects[0].get_names("items");
+  if (names.size() > 2 || (names.size() == 2 && names[0] != "public")) {
+    throw_unsupported("a schema other than public");
+  }
+  return {names.back()};
+}
+
+}  // namespace
+
+CatalogChange translate_definition(const ParseNode& statement) {
+  if (statement.get_type() == "CreateStmt") {
+    return CreateTable{TableBuilder(statement).build_schema()};
+  }
+  return statement.get_type() == "DropStmt" ? CatalogChange(translate_removal(statement))
+                                            : translate_alteration(statement);
+}
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "gateway/parser/parse_tree.h"
+#include "storage/catalog.h"
+
+namespace tessdb::gateway {
+
+// Translates CREATE TABLE, ALTER TABLE or DROP TABLE. Errors throw SqlError.
+CatalogChange translate_definition(const ParseNode& statement);
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "gateway/executor/step_list.h"
+#include "gateway/runtime/cluster_context.h"
+#include "tessdb/read_snapshot.h"
+
+namespace tessdb::gateway {
+
+// An optimistic transaction that validates by value. The cluster evaluates each statement in a dry
+// run, after the earlier writes on which it depends and atomically with a check that all earlier
+// results are unchanged. The commit runs all steps again and requires the same results. So a write
+// conflicts only if something that the client has seen changes: for an UPDATE without RETURNING,
+// that is just its row count. A long transaction skips that check for a statement whose rows have
+// not changed since the last one.
+//
+// Errors throw SqlError; the transaction must then be discarded.
+class SqlTransaction {
+ public:
+  enum class Mode : bool { kDryRun, kCommit };
+  using ResultVisitor = absl::FunctionRef<void(const OperationResult&)>;
+
+  SqlTransaction(ClusterContext& cluster, SessionTask& task);
+
+  // Visits the result of each of `steps` in order. With kCommit, commits the whole transaction.
+  void execute_steps(std::vector<Step> steps, Mode mode, ResultVisitor visit);
+  // Does nothing if the transaction has committed or has nothing to write.
+  void commit();
+  // Forgets the steps, but keeps the ID and the start time.
+  void discard_steps();
+
+  [[nodiscard]] bool is_empty() const { return steps_.size() == 0; }
+  [[nodiscard]] bool has_id() const { return id_.has_value(); }
+  TransactionId get_or_create_id();
+  [[nodiscard]] Timestamp get_start_time() const { return start_time_; }
+  [[nodiscard]] std::optional<Epoch> get_commit_epoch() const { return commit_epoch_; }
+  void set_waits_for_durability(bool is_enabled) { waits_for_durability_ = is_enabled; }
+  [[nodiscard]] const StepList& get_steps() const { return steps_; }
+
+  // Throws 54000 if these counts exceed the limits of a transaction.
+  static void check_size(std::size_t step_count, std::size_t byte_count);
+
+ private:
+  struct Evaluation {
+    Selection selection;
+    TransactionResult result;
+  };
+
+  Evaluation evaluate_new_steps(bool has_observation);
+  std::uint32_t choose_home(const Selection& selection, Mode mode);
+  PreparedTransaction prepare_program(const Selection& selection, std::uint32_t home);
+  Evaluation submit_steps(Selection selection, Mode mode, TransactionOptions options = {});
+  static void check_result(const Evaluation& evaluation);
+
+  ClusterContext& cluster_;
+  SessionTask& task_;
+  Timestamp start_time_;
+  StepList steps_;
+  ReadSnapshot snapshot_;  // A state in which all observations hold.
+  std::size_t byte_count_ = 0;
+  std::optional<TransactionId> id_;
+  std::optional<Epoch> commit_epoch_;
+  bool waits_for_durability_ = false;
+};
+
+// Like throw_if_error, but an unknown outcome names the transaction ID.
+void throw_if_failed(const Status& status, const std::optional<TransactionId>& id);
+
+}  // namespace tessdb::gateway

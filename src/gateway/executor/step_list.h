@@ -1,0 +1,57 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <set>
+
+#include "gateway/executor/step.h"
+
+namespace tessdb::gateway {
+
+struct SelectedStep {
+  Step* step;
+  bool uses_probe = false;
+
+  [[nodiscard]] bool is_new() const { return step->fingerprint.empty(); }
+  [[nodiscard]] const OperationTemplate& get_template() const {
+    return uses_probe ? *step->probe : *step->operation;
+  }
+};
+
+// The steps of one request, in execution order. Valid until its StepList changes.
+using Selection = std::vector<SelectedStep>;
+
+// The steps of a transaction, indexed by the footprints that they provide.
+class StepList {
+ public:
+  void add_step(Step step);
+
+  [[nodiscard]] std::size_t size() const { return steps_.size(); }
+  [[nodiscard]] std::size_t get_observation_count() const { return observation_count_; }
+  [[nodiscard]] bool has_write() const { return !providers_.empty(); }
+  [[nodiscard]] bool has_added_unique_entries(const SqlTable& table) const {
+    return tables_with_added_entries_.contains(table.get_name());
+  }
+  // Returns the rows that got unique key entries from the steps that provide one of `footprints`.
+  [[nodiscard]] std::vector<PrimaryKey> list_written_keys(const Footprints& footprints) const;
+
+  // Selects the steps that have not been executed, and those on which they depend.
+  Selection select_new_steps() { return select_with_dependencies({}); }
+  // Also selects every observation.
+  Selection select_observations();
+  Selection select_all_steps();
+
+ private:
+  // Maps the index of a step, highest first, to whether it is needed for more than its result.
+  using Candidates = std::map<std::uint32_t, bool, std::greater<>>;
+
+  Selection select_with_dependencies(Candidates candidates);
+  [[nodiscard]] std::span<const std::uint32_t> get_providers(Footprint footprint) const;
+
+  std::vector<Step> steps_;
+  std::size_t observation_count_ = 0;
+  boost::unordered_flat_map<Footprint, boost::container::small_vector<std::uint32_t, 2>> providers_;
+  std::set<std::string, std::less<>> tables_with_added_entries_;
+};
+
+}  // namespace tessdb::gateway

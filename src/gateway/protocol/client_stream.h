@@ -1,0 +1,73 @@
+#pragma once
+
+#include "common/file_descriptor.h"
+#include "gateway/runtime/session_task.h"
+#include "security/tls.h"
+
+namespace tessdb::gateway {
+
+// Ends a session. If `code` is not empty, the client is told the reason first.
+struct ConnectionEnd : std::exception {
+  explicit ConnectionEnd(std::string_view code = {}, std::string reason = {})
+      : code(code), reason(std::move(reason)) {}
+
+  std::string_view code;
+  std::string reason;
+};
+
+struct FrontendMessage {
+  char type = 0;
+  ByteView payload;  // Valid until the next read from the stream.
+};
+
+// A buffered, optionally encrypted socket whose calls block their SessionTask. A disconnection, an
+// oversized message, the deadline and a shutdown throw ConnectionEnd.
+class ClientStream {
+ public:
+  ClientStream(FileDescriptor socket, SessionTask& task)
+      : socket_(std::move(socket)), task_(task) {}
+
+  // For the event loop, which watches the socket in edge-triggered mode.
+  [[nodiscard]] const FileDescriptor& get_socket() const { return socket_; }
+  void handle_events(std::uint32_t events);
+  void request_shutdown(std::string reason);
+
+  void set_deadline(TimePoint deadline) { deadline_ = deadline; }
+  void set_max_message_size(std::size_t size) { max_message_size_ = size; }
+  // Flushes, and encrypts everything after that.
+  void start_tls(const TlsContext& context);
+  [[nodiscard]] bool is_encrypted() const { return tls_.has_value(); }
+
+  // Reads a message without a type byte, such as the startup message.
+  ByteView read_startup_packet();
+  FrontendMessage peek_message();
+  FrontendMessage read_message();
+
+  [[nodiscard]] Buffer& get_output() { return output_; }
+  void flush_output();
+  void flush_if_full();
+
+ private:
+  // Returns the first `size` unread bytes, waiting for them if necessary.
+  ByteView peek_bytes(std::size_t size);
+  ByteView peek_payload(std::size_t length_offset);
+  void receive_input();
+  void send_bytes(Buffer& bytes);
+  void wait_for_event();
+  void check_shutdown() const;
+
+  FileDescriptor socket_;
+  SessionTask& task_;
+  std::optional<TlsSession> tls_;
+  Buffer input_;
+  std::size_t input_offset_ = 0;
+  Buffer output_;
+  Buffer encrypted_output_;
+  std::size_t max_message_size_ = 10'000;
+  TimePoint deadline_ = kNever;
+  bool is_readable_ = true;
+  bool has_hung_up_ = false;
+  std::optional<std::string> shutdown_reason_;
+};
+
+}  // namespace tessdb::gateway

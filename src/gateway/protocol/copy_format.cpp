@@ -1,0 +1,143 @@
+#include "gateway/protocol/copy_format.h"
+
+#include <charconv>
+
+#include "gateway/sql_error.h"
+#include "gateway/types/value_format.h"
+#include "tessdb/limits.h"
+
+namespace tessdb::gateway {
+namespace {
+
+constexpr std::string_view kEscapedCharacters = "\b\f\n\r\t\v\\";
+constexpr std::string_view kEscapeLetters = "bfnrtv\\";
+constexpr std::string_view kEndMarker = "\\.";
+
+bool consume_character(std::string_view& input, char character) {
+  const bool is_present = input.starts_with(character);
+  input.remove_prefix(is_present);
+  return is_present;
+}
+
+// `input` follows a backslash and is not empty.
+char consume_escape(std::string_view& input) {
+  const bool is_hexadecimal = input[0] == 'x';
+  const std::string_view digits = input.substr(is_hexadecimal, is_hexadecimal ? 2 : 3);
+  unsigned code = 0;
+  if (const auto [end, error] =
+          std::from_chars(digits.begin(), digits.end(), code, is_hexadecimal ? 16 : 8);
+      error == std::errc()) {
+    input.remove_prefix(end - input.begin());
+    return static_cast<char>(code);
+  }
+  const char letter = input[0];
+  input.remove_prefix(1);
+  const std::size_t index = kEscapeLetters.find(letter);
+  return index == std::string_view::npos ? letter : kEscapedCharacters[index];
+}
+
+}  // namespace
+
+CopyFormat::CopyFormat(const std::vector<ParseNode>& options) {
+  std::optional<std::string> delimiter;
+  std::optional<std::string> null_text;
+  for (const ParseNode& option : options) {
+    const std::string_view name = option.get_text("defname");
+    if (name != "format" && name != "header" && name != "delimiter" && name != "null") {
+      throw_unsupported(fmt::format("the COPY option {}", name));
+    }
+    const std::string value = option["arg"].get_constant_text();
+    if (name == "format" && (value == "csv" || value == "text")) {
+      is_csv_ = value == "csv";
+    } else if (name == "header" && value != "match") {
+      has_header_ = parse_text_value(SqlTypeId::kBool, value).get_bool();
+    } else if (name == "delimiter" || name == "null") {
+      (name == "null" ? null_text : delimiter) = value;
+    } else {
+      throw_unsupported(fmt::format("COPY with {} {}", name, value));
+    }
+  }
+  const std::string_view reserved =
+      is_csv_ ? "\r\n\"" : "\r\n\\.abcdefghijklmnopqrstuvwxyz0123456789";
+  if (delimiter &&
+      (delimiter->size() != 1 || reserved.find(*delimiter) != std::string_view::npos)) {
+    throw SqlError(sqlstate::kInvalidParameterValue,
+                   "COPY delimiter must be one byte that has no other meaning");
+  }
+  delimiter_ = delimiter.value_or(is_csv_ ? "," : "\t")[0];
+  null_text_ = null_text.value_or(is_csv_ ? "" : "\\N");
+}
+
+std::optional<CopyFormat::Fields> CopyFormat::consume_record(std::string_view& input) const {
+  if (input.empty() || (input.starts_with(kEndMarker) &&
+                        input.substr(0, input.find_first_of("\r\n")) == kEndMarker)) {
+    return std::nullopt;
+  }
+  Fields fields;
+  do {
+    fields.push_back(consume_field(input));
+    if (fields.size() > kMaxColumnCount) {
+      throw SqlError(sqlstate::kBadCopyFileFormat, "extra data after last expected column");
+    }
+  } while (consume_character(input, delimiter_));
+  consume_character(input, '\r');
+  consume_character(input, '\n');
+  return fields;
+}
+
+std::optional<std::string> CopyFormat::consume_field(std::string_view& input) const {
+  const std::string_view start = input;
+  std::string field;
+  bool is_quoted = false;
+  while (!input.empty() &&
+         (is_quoted || (input[0] != delimiter_ && input[0] != '\n' && input[0] != '\r'))) {
+    const char character = input[0];
+    input.remove_prefix(1);
+    if (is_csv_ && character == '"' && !(is_quoted && consume_character(input, '"'))) {
+      is_quoted = !is_quoted;
+    } else {
+      field += !is_csv_ && character == '\\' && !input.empty() ? consume_escape(input) : character;
+    }
+  }
+  if (is_quoted) {
+    throw SqlError(sqlstate::kBadCopyFileFormat, "unterminated CSV quoted field");
+  }
+  return start.substr(0, start.size() - input.size()) == null_text_
+             ? std::nullopt
+             : std::optional(std::move(field));
+}
+
+void CopyFormat::append_record(Buffer& output, const std::vector<OutputColumn>& columns,
+                               std::span<const ValueView> values) const {
+  Buffer text;
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    output.append({&delimiter_, index > 0});
+    if (values[index].is_null()) {
+      output.append(null_text_);
+    } else {
+      text.clear();
+      append_text_value(text, columns[index].type, values[index]);
+      append_field(output, text.get_view());
+    }
+  }
+  output.append("\n");
+}
+
+void CopyFormat::append_field(Buffer& output, std::string_view text) const {
+  const bool is_quoted =
+      is_csv_ && (text == null_text_ || text == kEndMarker ||
+                  text.find_first_of(std::string("\"\r\n") + delimiter_) != std::string_view::npos);
+  const std::string_view quote = is_quoted ? "\"" : "";
+  output.append(quote);
+  for (char character : text) {
+    const std::size_t index = kEscapedCharacters.find(character);
+    if (is_csv_ ? character == '"' : index != std::string_view::npos || character == delimiter_) {
+      output.append(is_csv_ ? "\"" : "\\");
+      character = index != std::string_view::npos ? kEscapeLetters[index] : character;
+    }
+    *output.extend(1) = character;
+  }
+  output.append(quote);
+}
+
+}  // namespace tessdb::gateway

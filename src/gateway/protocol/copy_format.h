@@ -1,0 +1,34 @@
+#pragma once
+
+#include <span>
+
+#include "gateway/planner/plan.h"
+
+namespace tessdb::gateway {
+
+// The text and CSV formats of COPY. Errors throw SqlError.
+class CopyFormat {
+ public:
+  using Fields = std::vector<std::optional<std::string>>;
+
+  // `options` are the DefElem nodes of a COPY statement.
+  explicit CopyFormat(const std::vector<ParseNode>& options);
+
+  [[nodiscard]] bool has_header() const { return has_header_; }
+
+  // Removes the first record from `input`. Returns std::nullopt at the end of the data.
+  std::optional<Fields> consume_record(std::string_view& input) const;
+  void append_record(Buffer& output, const std::vector<OutputColumn>& columns,
+                     std::span<const ValueView> values) const;
+
+ private:
+  std::optional<std::string> consume_field(std::string_view& input) const;
+  void append_field(Buffer& output, std::string_view text) const;
+
+  bool is_csv_ = false;
+  bool has_header_ = false;
+  char delimiter_ = '\t';
+  std::string null_text_;
+};
+
+}  // namespace tessdb::gateway

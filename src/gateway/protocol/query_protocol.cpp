@@ -1,0 +1,337 @@
+#include "gateway/protocol/query_protocol.h"
+
+#include "gateway/protocol/query_messages.h"
+
+namespace tessdb::gateway {
+namespace {
+
+// Text formats can be twice as large as the 16 MiB of values that a transaction holds.
+constexpr std::size_t kMaxMessageSize = 40 * kMiB;
+// The assumed memory of a statement or portal, beyond its text or values.
+constexpr std::size_t kObjectOverhead = 4 * kKiB;
+
+}  // namespace
+
+void QueryProtocol::serve_messages() {
+  stream_.set_max_message_size(kMaxMessageSize);
+  send_ready();
+  for (bool skips_until_sync = false;; stream_.flush_if_full()) {
+    const FrontendMessage message = stream_.read_message();
+    if (message.type == frontend::kTerminate) {
+      throw ConnectionEnd();
+    }
+    if (skips_until_sync && message.type != frontend::kSync) {
+      continue;
+    }
+    try {
+      handle_message(message);
+    } catch (const SqlError& error) {
+      append_report(output_, "ERROR", error);
+      session_.fail_transaction();
+      portals_.clear();
+      skips_until_sync = true;
+    }
+    if (message.type == frontend::kSync || message.type == frontend::kQuery ||
+        message.type == frontend::kFunctionCall) {
+      skips_until_sync = false;
+      send_ready();
+    } else if (skips_until_sync) {
+      stream_.flush_output();
+    }
+  }
+}
+
+void QueryProtocol::handle_message(const FrontendMessage& message) {
+  const WireReader reader(message.payload);
+  switch (message.type) {
+    case frontend::kQuery:
+      return handle_query(reader);
+    case frontend::kParse:
+      return handle_parse(reader);
+    case frontend::kBind:
+      return handle_bind(message.payload);
+    case frontend::kDescribe:
+      return handle_describe(reader);
+    case frontend::kExecute:
+      return handle_execute(reader);
+    case frontend::kClose:
+      return handle_close(reader);
+    case frontend::kSync:
+      return session_.finish_batch();
+    case frontend::kFlush:
+      return stream_.flush_output();
+    case frontend::kFunctionCall:
+      throw_unsupported("the fast-path function call protocol");
+    case frontend::kCopyData:
+    case frontend::kCopyDone:
+    case frontend::kCopyFail:
+      return;  // The rest of a failed COPY.
+    default:
+      throw ConnectionEnd(sqlstate::kProtocolViolation,
+                          fmt::format("invalid frontend message type {:d}", message.type));
+  }
+}
+
+void QueryProtocol::handle_query(WireReader reader) {
+  statements_.erase("");
+  const auto tree = std::make_shared<const ParseTree>(reader.read_string());
+  reader.expect_end();
+  if (tree->get_statements().empty()) {
+    session_.finish_batch();
+    append_empty_message(output_, backend::kEmptyQueryResponse);
+  }
+  for (const ParseNode& node : tree->get_statements()) {
+    Portal portal{std::make_shared<SqlStatement>(SqlStatement{tree, node})};
+    portal.owes_description = true;
+    const bool is_last = &node == &tree->get_statements().back();
+    session_.prepare_statement(*portal.statement);
+    run_portal(portal, is_last);
+    if (is_last) {
+      session_.finish_batch();
+    }
+    WireMessage(output_, backend::kCommandComplete).add_string(*portal.command_tag);
+    stream_.flush_if_full();
+  }
+}
+
+void QueryProtocol::handle_parse(WireReader reader) {
+  const std::string name(reader.read_string());
+  if (!name.empty() && statements_.contains(name)) {
+    throw SqlError(sqlstate::kDuplicatePreparedStatement,
+                   "prepared statement \"{}\" already exists", name);
+  }
+  statements_.erase(name);
+  auto statement = std::make_shared<SqlStatement>();
+  statement->tree = std::make_shared<const ParseTree>(reader.read_string());
+  if (!name.empty()) {
+    check_session_size(name.size());
+  }
+  const std::vector<ParseNode>& nodes = statement->tree->get_statements();
+  if (nodes.size() > 1) {
+    throw SqlError(sqlstate::kSyntaxError,
+                   "cannot insert multiple commands into a prepared statement");
+  }
+  statement->node = nodes.empty() ? ParseNode() : nodes[0];
+  for (auto count = reader.read_integer<std::uint16_t>(); count > 0; --count) {
+    const auto oid = reader.read_integer<std::uint32_t>();
+    const std::optional<SqlType> type = find_type_by_oid(oid);
+    if (!type) {
+      throw_unsupported(fmt::format("a parameter of the type with OID {}", oid));
+    }
+    statement->parameter_types.push_back(*type);
+  }
+  reader.expect_end();
+  session_.prepare_statement(*statement);
+  statements_.emplace(name, std::move(statement));
+  append_empty_message(output_, backend::kParseComplete);
+}
+
+void QueryProtocol::handle_bind(ByteView payload) {
+  WireReader reader(payload);
+  const std::string name(reader.read_string());
+  Portal portal{get_statement(reader.read_string())};
+  portal.parameters = read_parameters(reader, portal.statement->parameter_types);
+  portal.result_formats = read_formats(reader);
+  portal.byte_count = payload.size() + portal.parameters.size() * sizeof(Value);
+  reader.expect_end();
+  if (portal.statement->columns) {
+    check_format_count(portal.result_formats, portal.statement->columns->size());
+  }
+  if (!name.empty()) {
+    if (portals_.contains(name)) {
+      throw SqlError(sqlstate::kDuplicateCursor, "portal \"{}\" already exists", name);
+    }
+    check_session_size(portal.byte_count);
+  }
+  portals_.insert_or_assign(name, std::move(portal));
+  append_empty_message(output_, backend::kBindComplete);
+}
+
+void QueryProtocol::handle_describe(WireReader reader) {
+  const auto [is_statement, name] = read_target(reader);
+  if (is_statement) {
+    Portal portal{get_statement(name)};
+    {
+      WireMessage message(output_, backend::kParameterDescription);
+      message.add_integer<std::uint16_t>(portal.statement->parameter_types.size());
+      for (const SqlType type : portal.statement->parameter_types) {
+        message.add_integer<std::uint32_t>(type.get_info().oid);
+      }
+    }
+    return send_description(portal);
+  }
+  Portal& portal = get_portal(name);
+  const FrontendMessage next = stream_.peek_message();
+  portal.owes_description = next.type == frontend::kExecute &&
+                            WireReader(next.payload).read_string() == name &&
+                            portal.statement->columns && !portal.command_tag;
+  if (!portal.owes_description) {
+    send_description(portal);
+  }
+}
+
+void QueryProtocol::handle_execute(WireReader reader) {
+  Portal& portal = get_portal(reader.read_string());
+  const auto row_limit = reader.read_integer<std::int32_t>();
+  if (!portal.statement->node) {
+    return append_empty_message(output_, backend::kEmptyQueryResponse);
+  }
+  portal.row_quota = row_limit > 0 ? row_limit : UINT64_MAX;
+  if (!portal.command_tag) {
+    // A client must send Sync or Flush before it can expect an answer, so this wait ends.
+    run_portal(portal, stream_.peek_message().type == frontend::kSync);
+  }
+  for (; portal.row_quota > 0 && !portal.waiting_rows.empty(); --portal.row_quota) {
+    output_.append(portal.waiting_rows.front());
+    portal.waiting_rows.pop_front();
+    stream_.flush_if_full();
+  }
+  if (portal.waiting_rows.empty()) {
+    WireMessage(output_, backend::kCommandComplete).add_string(*portal.command_tag);
+  } else {
+    append_empty_message(output_, backend::kPortalSuspended);
+  }
+}
+
+void QueryProtocol::handle_close(WireReader reader) {
+  const auto [is_statement, name] = read_target(reader);
+  is_statement ? statements_.erase(name) : portals_.erase(name);
+  append_empty_message(output_, backend::kCloseComplete);
+}
+
+void QueryProtocol::send_ready() {
+  if (session_.get_state() == SqlSession::State::kIdle) {
+    portals_.clear();
+  }
+  session_.get_settings().append_changes(output_);
+  WireMessage(output_, backend::kReadyForQuery)
+      .add_integer<char>(static_cast<char>(session_.get_state()));
+  stream_.flush_output();
+}
+
+std::shared_ptr<SqlStatement> QueryProtocol::get_statement(std::string_view name) const {
+  const auto entry = statements_.find(name);
+  if (entry == statements_.end()) {
+    throw SqlError(sqlstate::kInvalidStatementName, "prepared statement \"{}\" does not exist",
+                   name);
+  }
+  return entry->second;
+}
+
+QueryProtocol::Portal& QueryProtocol::get_portal(std::string_view name) {
+  const auto entry = portals_.find(name);
+  if (entry == portals_.end()) {
+    throw SqlError(sqlstate::kInvalidCursorName, "portal \"{}\" does not exist", name);
+  }
+  return entry->second;
+}
+
+void QueryProtocol::check_session_size(std::size_t added_bytes) const {
+  std::size_t byte_count = added_bytes;
+  for (const auto& [name, statement] : statements_) {
+    // A parse tree and its plan are far larger than their text.
+    byte_count += kObjectOverhead + name.size() +
+                  16 * (statement->tree->get_sql().size() + statement->parameter_types.size());
+  }
+  for (const auto& [name, portal] : portals_) {
+    byte_count +=
+        kObjectOverhead + portal.byte_count + 16 * portal.statement->tree->get_sql().size();
+  }
+  if (byte_count > kMaxBufferedRowBytes) {
+    throw SqlError(sqlstate::kProgramLimitExceeded,
+                   "the session's prepared statements and portals exceed {} bytes",
+                   kMaxBufferedRowBytes);
+  }
+}
+
+void QueryProtocol::run_portal(Portal& portal, bool ends_batch) {
+  running_portal_ = &portal;
+  portal.command_tag =
+      session_.execute_statement(*portal.statement, portal.parameters, ends_batch, *this);
+  if (portal.owes_description && portal.statement->columns) {
+    send_description(portal);
+  }
+}
+
+void QueryProtocol::send_description(Portal& portal) {
+  portal.owes_description = false;
+  portal.statement->is_described = true;
+  if (!portal.statement->columns) {
+    return append_empty_message(output_, backend::kNoData);
+  }
+  append_row_description(output_, *portal.statement->columns, portal.result_formats);
+}
+
+void QueryProtocol::send_row(std::span<const ValueView> row) {
+  Portal& portal = *running_portal_;
+  if (portal.owes_description) {
+    send_description(portal);
+  }
+  const std::size_t row_offset = output_.size();
+  append_data_row(output_, *portal.statement->columns, portal.result_formats, row);
+  if (portal.row_quota > 0) {
+    --portal.row_quota;
+    return stream_.flush_if_full();
+  }
+  portal.byte_count +=
+      sizeof(std::string) +
+      portal.waiting_rows.emplace_back(output_.get_view().substr(row_offset)).size();
+  output_.truncate(row_offset);
+  // The results of a write are bounded by the cluster, and it may have committed already.
+  if (portal.statement->node.get_type() == "SelectStmt") {
+    check_session_size(0);
+  }
+}
+
+void QueryProtocol::send_notice(std::string_view severity, const SqlError& notice) {
+  append_report(output_, severity, notice);
+}
+
+void QueryProtocol::send_copy_response(char type, std::size_t column_count) {
+  // The overall format and the format of each column are 0, for text.
+  WireMessage(output_, type)
+      .add_integer<std::uint8_t>(0)
+      .add_integer<std::uint16_t>(column_count)
+      .add_bytes(std::string(2 * column_count, '\0'));
+}
+
+std::string QueryProtocol::receive_copy_data(std::size_t column_count) {
+  send_copy_response(backend::kCopyInResponse, column_count);
+  stream_.flush_output();
+  std::string data;
+  for (FrontendMessage message = stream_.read_message(); message.type != frontend::kCopyDone;
+       message = stream_.read_message()) {
+    if (message.type == frontend::kCopyData) {
+      if (data.append(message.payload).size() > kMaxMessageSize) {
+        SqlTransaction::check_size(0, data.size());
+      }
+    } else if (message.type == frontend::kCopyFail) {
+      throw SqlError(sqlstate::kQueryCanceled, "COPY from stdin failed: {}",
+                     WireReader(message.payload).read_string());
+    } else if (message.type != frontend::kFlush && message.type != frontend::kSync) {
+      throw SqlError(sqlstate::kProtocolViolation,
+                     "unexpected message type {:d} during COPY from stdin", message.type);
+    }
+  }
+  return data;
+}
+
+void QueryProtocol::begin_copy_out(std::size_t column_count) {
+  send_copy_response(backend::kCopyOutResponse, column_count);
+}
+
+void QueryProtocol::send_copy_data(ByteView record) {
+  WireMessage(output_, backend::kCopyData).add_bytes(record);
+  stream_.flush_if_full();
+}
+
+void QueryProtocol::finish_copy_out() { append_empty_message(output_, backend::kCopyDone); }
+
+void QueryProtocol::close_statements(std::string_view name) {
+  const std::shared_ptr<SqlStatement> target = name.empty() ? nullptr : get_statement(name);
+  std::erase_if(statements_, [&](const auto& entry) {
+    return target ? entry.second == target : !entry.first.empty();
+  });
+}
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <list>
+
+#include "gateway/protocol/client_stream.h"
+#include "gateway/protocol/wire.h"
+#include "gateway/session/sql_session.h"
+
+namespace tessdb::gateway {
+
+// The simple and extended query protocols, and COPY, for an authenticated connection.
+class QueryProtocol final : private StatementChannel {
+ public:
+  QueryProtocol(ClientStream& stream, SqlSession& session)
+      : stream_(stream), output_(stream.get_output()), session_(session) {}
+
+  // Ends by throwing ConnectionEnd.
+  [[noreturn]] void serve_messages();
+
+ private:
+  struct Portal {
+    std::shared_ptr<SqlStatement> statement;
+    std::vector<Value> parameters{};
+    std::vector<bool> result_formats{};
+    // A Describe that precedes an Execute is answered with the first row, so that it can reflect
+    // a schema change which the execution discovers.
+    bool owes_description = false;
+    std::uint64_t row_quota = UINT64_MAX;      // Of the current Execute.
+    std::list<std::string> waiting_rows{};     // DataRow messages beyond the quota.
+    std::optional<std::string> command_tag{};  // Set once the statement has run.
+    std::size_t byte_count = 0;
+  };
+
+  void handle_message(const FrontendMessage& message);
+  void handle_query(WireReader reader);
+  void handle_parse(WireReader reader);
+  void handle_bind(ByteView payload);
+  void handle_describe(WireReader reader);
+  void handle_execute(WireReader reader);
+  void handle_close(WireReader reader);
+  void send_ready();
+
+  std::shared_ptr<SqlStatement> get_statement(std::string_view name) const;
+  Portal& get_portal(std::string_view name);
+  void check_session_size(std::size_t added_bytes) const;
+  void run_portal(Portal& portal, bool ends_batch);
+  void send_description(Portal& portal);
+  void send_copy_response(char type, std::size_t column_count);
+
+  void send_row(std::span<const ValueView> row) override;
+  void send_notice(std::string_view severity, const SqlError& notice) override;
+  std::string receive_copy_data(std::size_t column_count) override;
+  void begin_copy_out(std::size_t column_count) override;
+  void send_copy_data(ByteView record) override;
+  void finish_copy_out() override;
+  void close_statements(std::string_view name) override;
+
+  ClientStream& stream_;
+  Buffer& output_;
+  SqlSession& session_;
+  std::map<std::string, std::shared_ptr<SqlStatement>, std::less<>> statements_;
+  std::map<std::string, Portal, std::less<>> portals_;
+  Portal* running_portal_ = nullptr;
+};
+
+}  // namespace tessdb::gateway

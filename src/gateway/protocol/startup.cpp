@@ -1,0 +1,137 @@
+#include "gateway/protocol/startup.h"
+
+#include <absl/strings/str_split.h>
+
+#include "gateway/protocol/wire.h"
+
+namespace tessdb::gateway {
+namespace {
+
+constexpr std::uint32_t kCancelRequestCode = 80877102;
+constexpr std::uint32_t kSslRequestCode = 80877103;
+constexpr std::uint32_t kGssRequestCode = 80877104;
+constexpr std::uint32_t kSupportedVersion = 3 << 16;
+
+enum class AuthenticationStep : std::uint32_t { kOk = 0, kSasl = 10, kSaslContinue, kSaslFinal };
+
+void append_authentication(ClientStream& stream, AuthenticationStep step, ByteView data = {}) {
+  WireMessage(stream.get_output(), backend::kAuthentication)
+      .add_integer<std::uint32_t>(static_cast<std::uint32_t>(step))
+      .add_bytes(data);
+}
+
+ByteView exchange_sasl(ClientStream& stream, AuthenticationStep step, ByteView data) {
+  append_authentication(stream, step, data);
+  stream.flush_output();
+  const FrontendMessage response = stream.read_message();
+  if (response.type != frontend::kSaslResponse) {
+    throw ConnectionEnd(sqlstate::kProtocolViolation, "expected a SASL response");
+  }
+  return response.payload;
+}
+
+User authenticate_user(ClientStream& stream, GatewayState& gateway, const std::string& name) {
+  using namespace std::string_view_literals;
+  const auto get_reply = [&](const Result<std::string>& reply) {
+    if (!reply.is_ok()) {
+      throw SqlError(sqlstate::kInvalidPassword, "password authentication failed for user {:?}",
+                     name);
+    }
+    return *reply;
+  };
+  User user = gateway.users.get_user(name);
+  ScramServer scram(user.verifier,
+                    stream.is_encrypted() ? gateway.channel_binding : ChannelBinding());
+  WireReader initial(exchange_sasl(
+      stream, AuthenticationStep::kSasl,
+      stream.is_encrypted() ? "SCRAM-SHA-256-PLUS\0SCRAM-SHA-256\0\0"sv : "SCRAM-SHA-256\0\0"sv));
+  const std::string_view mechanism = initial.read_string();
+  const std::string client_first(initial.read_bytes(initial.read_integer<std::uint32_t>()));
+  if (mechanism != (client_first.starts_with("p=") ? "SCRAM-SHA-256-PLUS" : "SCRAM-SHA-256")) {
+    throw SqlError(sqlstate::kProtocolViolation, "the client selected an invalid SASL mechanism");
+  }
+  const std::string client_final(exchange_sasl(stream, AuthenticationStep::kSaslContinue,
+                                               get_reply(scram.handle_client_first(client_first))));
+  append_authentication(stream, AuthenticationStep::kSaslFinal,
+                        get_reply(scram.handle_client_final(client_final)));
+  append_authentication(stream, AuthenticationStep::kOk);
+  return user;
+}
+
+// Returns the startup message, after any requests for encryption.
+ByteView negotiate_encryption(ClientStream& stream, GatewayState& gateway) {
+  while (true) {
+    const ByteView packet = stream.read_startup_packet();
+    WireReader reader(packet);
+    const auto code = reader.read_integer<std::uint32_t>();
+    if (code == kCancelRequestCode) {
+      gateway.cancel_registry.cancel_statement(
+          {reader.read_integer<std::int32_t>(), reader.read_integer<std::int32_t>()});
+      throw ConnectionEnd();
+    }
+    if ((code != kSslRequestCode && code != kGssRequestCode) || stream.is_encrypted()) {
+      return packet;
+    }
+    const bool starts_tls = code == kSslRequestCode && gateway.tls;
+    stream.get_output().append(starts_tls ? "S" : "N");
+    starts_tls ? stream.start_tls(*gateway.tls) : stream.flush_output();
+  }
+}
+
+// Accepts "-c NAME=VALUE" and "--NAME=VALUE".
+void add_command_line_settings(const std::string& options, StartupRequest& request) {
+  for (const std::string& word :
+       std::vector<std::string>(absl::StrSplit(options, ' ', absl::SkipEmpty()))) {
+    const std::string setting =
+        word.starts_with("-c") || word.starts_with("--") ? word.substr(2) : word;
+    if (!setting.empty()) {
+      request.settings.push_back(absl::StrSplit(setting, absl::MaxSplits('=', 1)));
+    }
+  }
+}
+
+StartupRequest parse_startup_message(WireReader reader, Buffer& output) {
+  const auto version = reader.read_integer<std::uint32_t>();
+  if (version >> 16 != kSupportedVersion >> 16) {
+    throw_unsupported(fmt::format("frontend protocol {}.{}", version >> 16, version & 0xFFFF));
+  }
+  StartupRequest request;
+  std::vector<std::string_view> extensions;
+  for (std::string_view name = reader.read_string(); !name.empty(); name = reader.read_string()) {
+    const std::string value(reader.read_string());
+    if (name == "user" || name == "database") {
+      (name == "user" ? request.identity.user : request.identity.database) = value;
+    } else if (name == "options") {
+      add_command_line_settings(value, request);
+    } else if (name.starts_with("_pq_.")) {
+      extensions.push_back(name);
+    } else if (name != "TimeZone") {  // JDBC always proposes its own, and accepts the reported one.
+      request.settings.emplace_back(name, value);
+    }
+  }
+  if (version != kSupportedVersion || !extensions.empty()) {
+    WireMessage message(output, backend::kNegotiateProtocolVersion);
+    message.add_integer<std::uint32_t>(kSupportedVersion)
+        .add_integer<std::uint32_t>(extensions.size());
+    for (const std::string_view extension : extensions) {
+      message.add_string(extension);
+    }
+  }
+  return request;
+}
+
+}  // namespace
+
+StartupRequest run_startup(ClientStream& stream, GatewayState& gateway, bool is_loopback) {
+  StartupRequest request =
+      parse_startup_message(WireReader(negotiate_encryption(stream, gateway)), stream.get_output());
+  if (!stream.is_encrypted() && gateway.config.security.tls.requires_tls(is_loopback)) {
+    throw SqlError(sqlstate::kInvalidAuthorization, "the connection must use TLS")
+        .with_hint("Set sslmode=verify-full.");
+  }
+  request.user = authenticate_user(stream, gateway, request.identity.user);
+  request.identity.role = request.user.role;
+  return request;
+}
+
+}  // namespace tessdb::gateway

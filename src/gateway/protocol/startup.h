@@ -1,0 +1,19 @@
+#pragma once
+
+#include "gateway/protocol/client_stream.h"
+#include "gateway/runtime/gateway_state.h"
+#include "gateway/session/sql_session.h"
+
+namespace tessdb::gateway {
+
+struct StartupRequest {
+  SessionIdentity identity;
+  User user;
+  std::vector<std::pair<std::string, std::string>> settings;
+};
+
+// Negotiates TLS, reads the startup message and authenticates the user with SCRAM-SHA-256.
+// Throws SqlError, or ConnectionEnd, as it does after serving a CancelRequest.
+StartupRequest run_startup(ClientStream& stream, GatewayState& gateway, bool is_loopback);
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "gateway/catalog/sql_table.h"
+#include "gateway/runtime/session_task.h"
+#include "gateway/sql_error.h"
+#include "tessdb/async_client.h"
+
+namespace tessdb::gateway {
+
+// Estimates how often keys were written recently.
+class WriteFrequencySketch {
+ public:
+  // Counts one write and returns the key's estimate.
+  std::uint16_t record_write(std::uint64_t key_hash);
+
+ private:
+  std::array<std::uint16_t, 4096> counts_{};
+  std::size_t write_count_ = 0;
+};
+
+// What the sessions of one thread share.
+struct ClusterContext {
+  explicit ClusterContext(AsyncClient& client) : client(client) {}
+
+  // Calls an AsyncClient method whose last parameter is a ResultCallback<T>. Throws its error.
+  template <typename T, typename Method, typename... Arguments>
+  T call_client(SessionTask& task, Method method, const Arguments&... arguments) {
+    return get_or_throw(task.wait_for_callback<Result<T>>(
+        [&](auto callback) { (client.*method)(arguments..., std::move(callback)); }));
+  }
+
+  // Afterwards `schema` reflects every schema change that was acknowledged before the call.
+  void refresh_schema(SessionTask& task);
+
+  AsyncClient& client;
+  SchemaCache schema;
+  WriteFrequencySketch write_frequencies;
+  boost::unordered_flat_map<std::string, PreparedTransaction> program_cache;
+};
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,25 @@
+#include "gateway/runtime/gateway_state.h"
+
+namespace tessdb::gateway {
+
+CancelRegistry::Registration::Registration(CancelRegistry& registry, SessionTask& task)
+    : registry_(registry) {
+  key_.secret = load_unaligned<std::int32_t>(generate_random_bytes(sizeof(key_.secret)).data());
+  const std::lock_guard lock(registry.mutex_);
+  key_.process_id = static_cast<std::int32_t>(++registry.session_count_ % INT32_MAX);
+  registry.tasks_[key_] = &task;
+}
+
+CancelRegistry::Registration::~Registration() {
+  const std::lock_guard lock(registry_.mutex_);
+  registry_.tasks_.erase(key_);
+}
+
+void CancelRegistry::cancel_statement(CancelKey key) {
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = tasks_.find(key); entry != tasks_.end()) {
+    entry->second->request_cancel();
+  }
+}
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "common/config.h"
+#include "gateway/runtime/session_task.h"
+#include "security/tls.h"
+#include "security/user_store.h"
+
+namespace tessdb::gateway {
+
+struct CancelKey {
+  friend auto operator<=>(const CancelKey&, const CancelKey&) = default;
+
+  std::int32_t process_id = 0;
+  std::int32_t secret = 0;
+};
+
+// Finds the session that a CancelRequest names. Thread-safe.
+class CancelRegistry {
+ public:
+  // Keeps a session cancellable for its lifetime.
+  class Registration {
+   public:
+    Registration(CancelRegistry& registry, SessionTask& task);
+    Registration(const Registration&) = delete;
+    ~Registration();
+
+    [[nodiscard]] CancelKey get_key() const { return key_; }
+
+   private:
+    CancelRegistry& registry_;
+    CancelKey key_;
+  };
+
+  void cancel_statement(CancelKey key);
+
+ private:
+  std::mutex mutex_;
+  std::map<CancelKey, SessionTask*> tasks_;
+  std::uint32_t session_count_ = 0;
+};
+
+// What all threads of a gateway share.
+struct GatewayState {
+  explicit GatewayState(const ClusterConfig& config) : config(config), users(config.security) {}
+
+  const ClusterConfig& config;
+  UserStore users;
+  std::atomic<std::uint64_t> users_revision = 0;  // Counts the changes of `users`.
+  std::optional<TlsContext> tls;
+  ChannelBinding channel_binding;  // Of `tls`.
+  CancelRegistry cancel_registry;
+  std::atomic<std::uint32_t> connection_count = 0;
+  std::atomic<std::uint32_t> unauthenticated_count = 0;
+};
+
+}  // namespace tessdb::gateway

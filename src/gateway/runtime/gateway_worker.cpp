@@ -1,0 +1,199 @@
+#include "gateway/runtime/gateway_worker.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+
+#include "gateway/protocol/query_protocol.h"
+#include "gateway/protocol/startup.h"
+
+namespace tessdb::gateway {
+namespace {
+
+// The resolution of timeouts, cancellation and shutdown.
+constexpr Duration kTimerInterval = 20ms;
+// PostgreSQL's default. A JVM that starts on a busy host needs more than network.handshake_timeout.
+constexpr Duration kAuthenticationTimeout = 60s;
+
+// Counts itself in `count` for its lifetime.
+class ConnectionSlot {
+ public:
+  explicit ConnectionSlot(std::atomic<std::uint32_t>& count) : count_(count), number_(++count) {}
+  ConnectionSlot(const ConnectionSlot&) = delete;
+  ~ConnectionSlot() { --count_; }
+
+  void check_limit(std::uint32_t limit) const {
+    if (number_ > limit) {
+      throw ConnectionEnd(sqlstate::kTooManyConnections,
+                          fmt::format("too many connections; the limit is {}", limit));
+    }
+  }
+
+ private:
+  std::atomic<std::uint32_t>& count_;
+  std::uint32_t number_;
+};
+
+}  // namespace
+
+class GatewayWorker::Session {
+ public:
+  Session(GatewayWorker& worker, FileDescriptor socket, const SocketAddress& peer)
+      : task(worker.ready_tasks_, [this] { run_session(); }),
+        stream(std::move(socket), task),
+        gateway_(worker.gateway_),
+        cluster_(worker.cluster_),
+        peer_(peer) {}
+
+  // Ends the session if its user was changed or removed since the login.
+  void revalidate_user() {
+    const std::uint64_t revision = gateway_.users_revision;
+    if (startup_ && std::exchange(users_revision_, revision) != revision &&
+        gateway_.users.get_user(startup_->identity.user) != startup_->user) {
+      stream.request_shutdown("the session's user was changed or removed");
+    }
+  }
+
+  SessionTask task;
+  ClientStream stream;
+
+ private:
+  void run_session() {
+    try {
+      serve_connection();
+    } catch (const ConnectionEnd& end) {
+      if (end.code.empty()) {
+        return;
+      }
+      append_report(stream.get_output(), "FATAL", SqlError(end.code, "{}", end.reason));
+    } catch (const SqlError& error) {
+      spdlog::warn("rejected the connection from {}: {}", tessdb::to_string(peer_), error.what());
+      append_report(stream.get_output(), "FATAL", error);
+    } catch (const std::exception& error) {
+      spdlog::error("session of {} failed: {}", tessdb::to_string(peer_), error.what());
+      append_report(stream.get_output(), "FATAL",
+                    SqlError(sqlstate::kInternalError, "{}", error.what()));
+    }
+    try {
+      stream.set_deadline(read_clock());
+      stream.flush_output();
+    } catch (const ConnectionEnd&) {
+      // The client is gone or does not read.
+    }
+  }
+
+  void serve_connection() {
+    const ConnectionSlot slot(gateway_.connection_count);
+    StartupRequest& request = startup_.emplace(authenticate_client());
+    slot.check_limit(gateway_.config.network.max_client_connections);
+    const CancelRegistry::Registration registration(gateway_.cancel_registry, task);
+    const CancelKey key = registration.get_key();
+    request.identity.process_id = key.process_id;
+    SqlSession session(cluster_, task, request.identity);
+    for (const auto& [name, value] : request.settings) {
+      session.get_settings().set_value(SessionSettings::resolve_name(name), value,
+                                       SessionSettings::Scope::kStartup);
+    }
+    session.finish_batch();
+    WireMessage(stream.get_output(), backend::kBackendKeyData)
+        .add_integer<std::int32_t>(key.process_id)
+        .add_integer<std::int32_t>(key.secret);
+    QueryProtocol(stream, session).serve_messages();
+  }
+
+  StartupRequest authenticate_client() {
+    const NetworkSettings& settings = gateway_.config.network;
+    const ConnectionSlot slot(gateway_.unauthenticated_count);
+    slot.check_limit(settings.max_unauthenticated_connections);
+    stream.set_deadline(read_clock() + kAuthenticationTimeout);
+    StartupRequest request = run_startup(stream, gateway_, peer_.is_loopback());
+    stream.set_deadline(kNever);
+    return request;
+  }
+
+  GatewayState& gateway_;
+  ClusterContext& cluster_;
+  SocketAddress peer_;
+  std::optional<StartupRequest> startup_;  // Set after the authentication.
+  std::uint64_t users_revision_ = 0;
+};
+
+GatewayWorker::GatewayWorker(GatewayState& gateway, std::unique_ptr<Client> client, Poller poller)
+    : gateway_(gateway),
+      client_(std::move(client)),
+      cluster_(*client_),
+      poller_(std::move(poller)),
+      wake_event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)),
+      thread_([this](const std::stop_token& stop) { run_loop(stop); }) {}
+
+GatewayWorker::~GatewayWorker() = default;
+
+void GatewayWorker::add_connection(FileDescriptor socket, const SocketAddress& peer) {
+  const std::lock_guard lock(mutex_);
+  new_connections_.emplace_back(std::move(socket), peer);
+  eventfd_write(wake_event_.get(), 1);
+}
+
+void GatewayWorker::run_loop(const std::stop_token& stop) {
+  const FileDescriptor client_descriptor(dup(client_->get_descriptor()));
+  TESSDB_CHECK(poller_.add_descriptor(client_descriptor, EPOLLIN, nullptr).is_ok());
+  TESSDB_CHECK(poller_.add_descriptor(wake_event_, EPOLLIN | EPOLLET, this).is_ok());
+  TimePoint timer_time = read_clock();
+  while (!stop.stop_requested() || !sessions_.empty()) {
+    const TimePoint now = read_clock();
+    if (now >= timer_time) {
+      timer_time = now + kTimerInterval;
+      for (const auto& [task, session] : sessions_) {
+        session->revalidate_user();
+        stop.stop_requested() ? session->stream.request_shutdown("the gateway is shutting down")
+                              : task->wake_if_due(now);
+      }
+    }
+    const TimePoint wake_time =
+        ready_tasks_.empty() ? std::clamp(client_->get_next_poll_time(), now, timer_time) : now;
+    bool has_replies = false;
+    for (const epoll_event& event : poller_.wait_for_events(wake_time - now)) {
+      if (event.data.ptr == nullptr) {
+        has_replies = true;
+      } else if (event.data.ptr == this) {
+        start_new_sessions();
+      } else {
+        static_cast<ClientStream*>(event.data.ptr)->handle_events(event.events);
+      }
+    }
+    run_ready_sessions();
+    if (has_replies || client_->get_next_poll_time() <= read_clock()) {
+      client_->poll();
+      run_ready_sessions();
+    }
+  }
+}
+
+void GatewayWorker::start_new_sessions() {
+  const std::lock_guard lock(mutex_);
+  for (auto& [socket, peer] : std::exchange(new_connections_, {})) {
+    auto session = std::make_unique<Session>(*this, std::move(socket), peer);
+    ClientStream& stream = session->stream;
+    if (!poller_
+             .add_descriptor(stream.get_socket(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
+                             &stream)
+             .is_ok()) {
+      stream.request_shutdown("the gateway cannot poll the connection");
+    }
+    SessionTask* task = &session->task;
+    sessions_.emplace(task, std::move(session));
+    task->wake();
+  }
+}
+
+void GatewayWorker::run_ready_sessions() {
+  running_tasks_.swap(ready_tasks_);
+  for (SessionTask* task : running_tasks_) {
+    task->run();
+    if (task->is_finished()) {
+      sessions_.erase(task);
+    }
+  }
+  running_tasks_.clear();
+}
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <thread>
+#include <unordered_map>
+
+#include "gateway/runtime/cluster_context.h"
+#include "gateway/runtime/gateway_state.h"
+#include "io/poller.h"
+#include "io/socket.h"
+#include "tessdb/client.h"
+
+namespace tessdb::gateway {
+
+// A thread that serves sessions, each on its own fiber, through one cluster client. So the requests
+// of its sessions share batches, and no request changes threads.
+class GatewayWorker {
+ public:
+  // `client` is caller-driven.
+  GatewayWorker(GatewayState& gateway, std::unique_ptr<Client> client, Poller poller);
+  // Cancels running statements, waits for commits in flight, and closes all connections.
+  ~GatewayWorker();
+
+  // Thread-safe.
+  void add_connection(FileDescriptor socket, const SocketAddress& peer);
+
+ private:
+  class Session;
+
+  void run_loop(const std::stop_token& stop);
+  void start_new_sessions();
+  void run_ready_sessions();
+
+  GatewayState& gateway_;
+  std::unique_ptr<Client> client_;
+  ClusterContext cluster_;
+  Poller poller_;
+  FileDescriptor wake_event_;
+  std::vector<SessionTask*> ready_tasks_;
+  std::vector<SessionTask*> running_tasks_;
+  std::unordered_map<SessionTask*, std::unique_ptr<Session>> sessions_;
+  std::mutex mutex_;
+  std::vector<std::pair<FileDescriptor, SocketAddress>> new_connections_;  // Guarded by `mutex_`.
+  std::jthread thread_;
+};
+
+}  // namespace tessdb::gateway

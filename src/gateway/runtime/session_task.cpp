@@ -1,0 +1,60 @@
+#include "gateway/runtime/session_task.h"
+
+#include "gateway/parser/parse_tree.h"
+#include "gateway/sql_error.h"
+#include "io/poller.h"
+
+namespace tessdb::gateway {
+
+SessionTask::SessionTask(std::vector<SessionTask*>& ready_queue, std::function<void()> body)
+    : ready_queue_(ready_queue), fiber_(2 * ParseTree::kParserStackSize, std::move(body)) {}
+
+void SessionTask::wake() {
+  if (!std::exchange(is_ready_, true)) {
+    ready_queue_.push_back(this);
+  }
+}
+
+void SessionTask::wake_if_due(TimePoint now) {
+  if (now >= wake_time_ || is_cancel_requested_) {
+    wake();
+  }
+}
+
+void SessionTask::run() {
+  is_ready_ = false;
+  fiber_.resume();
+}
+
+void SessionTask::wait_for_wake(TimePoint wake_time) {
+  wake_time_ = wake_time;
+  fiber_.suspend();
+}
+
+void SessionTask::begin_statement(Duration timeout) {
+  is_cancel_requested_ = false;
+  statement_deadline_ = timeout == Duration::zero() ? kNever : read_clock() + timeout;
+}
+
+Duration SessionTask::get_remaining_time() const {
+  return statement_deadline_ == kNever
+             ? Duration::zero()
+             : std::max<Duration>(statement_deadline_ - read_clock(), 1ms);
+}
+
+void SessionTask::check_interrupts() {
+  if (is_cancel_requested_.exchange(false)) {
+    throw SqlError(sqlstate::kQueryCanceled, "canceling statement due to user request");
+  }
+  if (statement_deadline_ != kNever && read_clock() >= statement_deadline_) {
+    throw SqlError(sqlstate::kQueryCanceled, "canceling statement due to statement timeout");
+  }
+}
+
+void SessionTask::sleep_for(Duration duration) {
+  for (const TimePoint end = read_clock() + duration; read_clock() < end; check_interrupts()) {
+    wait_for_wake(std::min(end, statement_deadline_));
+  }
+}
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "common/time.h"
+#include "gateway/runtime/fiber.h"
+
+namespace tessdb::gateway {
+
+// The fiber of one connection. Its code blocks by waiting here, while the thread serves others.
+// Only request_cancel is thread-safe.
+class SessionTask {
+ public:
+  // `wake` appends the task to `ready_queue`, whose owner then calls `run`.
+  SessionTask(std::vector<SessionTask*>& ready_queue, std::function<void()> body);
+
+  void wake();
+  // Wakes the task if a wait may have ended by a cancellation or by the passing of time.
+  void wake_if_due(TimePoint now);
+  void run();
+  [[nodiscard]] bool is_finished() const { return fiber_.is_finished(); }
+  void request_cancel() { is_cancel_requested_ = true; }
+
+  // The remaining methods are for the task's own code.
+
+  // Returns after the next `wake`, which may have any cause, or soon after `wake_time`.
+  void wait_for_wake(TimePoint wake_time = kNever);
+  // Discards earlier cancel requests. A `timeout` of zero is none.
+  void begin_statement(Duration timeout);
+  // Returns zero if the statement has no timeout.
+  [[nodiscard]] Duration get_remaining_time() const;
+  // These throw 57014 once the statement is cancelled or its timeout has passed.
+  void check_interrupts();
+  void sleep_for(Duration duration);
+
+  enum class Interruptible : bool { kNo, kYes };
+
+  // Passes a callback to `start`, and returns the argument with which it is later called.
+  template <typename T, typename Start>
+  T wait_for_callback(Start&& start, Interruptible interruptible = Interruptible::kYes) {
+    const auto result = std::make_shared<std::optional<T>>();
+    start([this, receiver = std::weak_ptr(result)](auto&& value) {
+      if (const auto target = receiver.lock()) {
+        target->emplace(std::forward<decltype(value)>(value));
+        wake();
+      }
+    });
+    while (!*result) {
+      if (interruptible == Interruptible::kYes) {
+        check_interrupts();
+      }
+      wait_for_wake(interruptible == Interruptible::kYes ? statement_deadline_ : kNever);
+    }
+    return std::move(**result);
+  }
+
+ private:
+  std::vector<SessionTask*>& ready_queue_;
+  Fiber fiber_;
+  bool is_ready_ = false;
+  std::atomic<bool> is_cancel_requested_ = false;
+  TimePoint wake_time_ = kNever;
+  TimePoint statement_deadline_ = kNever;
+};
+
+}  // namespace tessdb::gateway

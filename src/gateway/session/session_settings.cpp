@@ -1,0 +1,160 @@
+#include "gateway/session/session_settings.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
+#include <absl/time/time.h>
+
+#include "gateway/protocol/wire.h"
+#include "gateway/types/value_format.h"
+
+namespace tessdb::gateway {
+namespace {
+
+enum class SettingKind : std::uint8_t {
+  kAnyText,
+  kFlag,
+  kDuration,
+  kChoice,  // One of the accepted values.
+  kFixed,   // Every accepted value is satisfied by the initial one.
+};
+
+struct SettingInfo {
+  std::string_view name;
+  std::string_view initial_value;
+  SettingKind kind;
+  bool is_reported = false;
+  std::string_view accepted_values{};  // In lower case and without spaces, each between bars.
+};
+
+using enum SettingKind;
+
+constexpr std::string_view kIsolationLevels =
+    "|serializable|repeatableread|readcommitted|readuncommitted|";
+
+// In the order of Setting.
+constexpr SettingInfo kSettings[] = {
+    {"application_name", "", kAnyText, true},
+    {"client_encoding", "UTF8", kFixed, true, "|utf8|utf-8|'utf-8'|unicode|sql_ascii|"},
+    {"client_min_messages", "notice", kChoice, false, "|notice|warning|error|"},
+    {"DateStyle", "ISO, MDY", kFixed, true, "|iso|iso,mdy|iso,dmy|iso,ymd|"},
+    {"default_transaction_isolation", "serializable", kFixed, false, kIsolationLevels},
+    {"default_transaction_read_only", "off", kFlag, true},
+    {"extra_float_digits", "1", kChoice, false, "|1|2|3|"},
+    {"integer_datetimes", "on", kFixed, true},
+    {"search_path", "public", kFixed, false, "|public|$user,public|"},
+    {"server_encoding", "UTF8", kFixed, true},
+    {"server_version", "15.0 (tessdb)", kFixed, true},
+    {"server_version_num", "150000", kFixed},
+    {"standard_conforming_strings", "on", kFixed, true, "|on|true|"},
+    {"statement_timeout", "0", kDuration},
+    {"TimeZone", "UTC", kFixed, true, "|utc|etc/utc|gmt|0|"},
+    {"transaction_isolation", "serializable", kFixed, false, kIsolationLevels},
+    {"transaction_read_only", "off", kFlag},
+    {"tessdb.wait_for_durability", "off", kFlag},
+};
+
+std::string normalize_duration(const SettingInfo& info, const std::string& word) {
+  const bool has_unit = !word.empty() && absl::ascii_isalpha(word.back());
+  absl::Duration duration;
+  if (!absl::ParseDuration(has_unit ? absl::StrReplaceAll(word, {{"min", "m"}}) : word + "ms",
+                           &duration) ||
+      duration < absl::ZeroDuration() || duration > absl::Milliseconds(INT32_MAX)) {
+    throw SqlError(sqlstate::kInvalidParameterValue, R"(invalid value for parameter "{}": "{}")",
+                   info.name, word);
+  }
+  return std::to_string(absl::ToInt64Milliseconds(duration));
+}
+
+std::string normalize_value(const SettingInfo& info, const std::string& value) {
+  std::string word = absl::AsciiStrToLower(value);
+  std::erase(word, ' ');
+  switch (info.kind) {
+    case kAnyText:
+      return value;
+    case kFlag:
+      return parse_text_value(SqlTypeId::kBool, value).get_bool() ? "on" : "off";
+    case kDuration:
+      return normalize_duration(info, word);
+    default:
+      if (value != info.initial_value &&
+          info.accepted_values.find("|" + word + "|") == std::string_view::npos) {
+        throw_unsupported(fmt::format("{} = '{}'", info.name, value));
+      }
+      return info.kind == kFixed ? std::string(info.initial_value) : word;
+  }
+}
+
+}  // namespace
+
+SessionSettings::SessionSettings() {
+  static_assert(std::size(kSettings) == std::tuple_size_v<decltype(values_)>);
+  for (std::size_t index = 0; index < values_.size(); ++index) {
+    set_value(static_cast<Setting>(index), std::string(kSettings[index].initial_value),
+              Scope::kStartup);
+  }
+}
+
+Setting SessionSettings::resolve_name(std::string_view name) {
+  for (std::size_t index = 0; index < std::size(kSettings); ++index) {
+    if (absl::EqualsIgnoreCase(std::string(kSettings[index].name), std::string(name))) {
+      return static_cast<Setting>(index);
+    }
+  }
+  throw_unsupported(fmt::format("the configuration parameter \"{}\"", name));
+}
+
+std::string_view SessionSettings::get_name(Setting setting) {
+  return kSettings[static_cast<std::size_t>(setting)].name;
+}
+
+void SessionSettings::set_value(Setting setting, const std::string& value, Scope scope) {
+  const auto index = static_cast<std::size_t>(setting);
+  SettingValues& values = values_[index];
+  values.current = normalize_value(kSettings[index], value);
+  if (scope >= Scope::kSession) {
+    values.after_commit = values.current;
+  }
+  if (scope == Scope::kStartup) {
+    values.after_rollback = values.after_reset = values.current;
+  }
+  is_changed_in_transaction_ = has_unreported_changes_ = true;
+}
+
+void SessionSettings::reset_value(Setting setting, Scope scope) {
+  set_value(setting, values_[static_cast<std::size_t>(setting)].after_reset, scope);
+}
+
+void SessionSettings::reset_all() {
+  for (std::size_t index = 0; index < values_.size(); ++index) {
+    reset_value(static_cast<Setting>(index), Scope::kSession);
+  }
+}
+
+void SessionSettings::end_transaction(bool is_committed) {
+  if (!std::exchange(is_changed_in_transaction_, false)) {
+    return;
+  }
+  for (SettingValues& values : values_) {
+    values.current = is_committed ? values.after_commit : values.after_rollback;
+    values.after_commit = values.after_rollback = values.current;
+  }
+  values_[static_cast<std::size_t>(Setting::kReadOnly)].current =
+      get_value(Setting::kDefaultReadOnly);
+  has_unreported_changes_ = true;
+}
+
+void SessionSettings::append_changes(Buffer& output) {
+  for (std::size_t index = 0; has_unreported_changes_ && index < values_.size(); ++index) {
+    SettingValues& values = values_[index];
+    if (kSettings[index].is_reported && values.reported != values.current) {
+      values.reported = values.current;
+      WireMessage(output, backend::kParameterStatus)
+          .add_string(kSettings[index].name)
+          .add_string(values.current);
+    }
+  }
+  has_unreported_changes_ = false;
+}
+
+}  // namespace tessdb::gateway

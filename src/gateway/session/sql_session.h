@@ -1,0 +1,110 @@
+#pragma once
+
+#include "gateway/executor/plan_executor.h"
+#include "gateway/session/session_settings.h"
+#include "protocol/actor.h"
+
+namespace tessdb::gateway {
+
+struct SqlStatement {
+  std::shared_ptr<const ParseTree> tree;
+  ParseNode node;  // Absent for an empty query.
+  std::vector<SqlType> parameter_types{};
+  std::optional<std::vector<OutputColumn>> columns{};  // Absent if it returns no rows.
+  bool is_described = false;  // The client knows `columns`, so they must not change.
+  std::shared_ptr<const Plan> plan{};
+};
+
+// The connection, as the execution of one statement sees it.
+class StatementChannel {
+ public:
+  virtual ~StatementChannel() = default;
+
+  // `row` has the statement's `columns`.
+  virtual void send_row(std::span<const ValueView> row) = 0;
+  virtual void send_notice(std::string_view severity, const SqlError& notice) = 0;
+  virtual std::string receive_copy_data(std::size_t column_count) = 0;
+  virtual void begin_copy_out(std::size_t column_count) = 0;
+  virtual void send_copy_data(ByteView record) = 0;
+  virtual void finish_copy_out() = 0;
+  // An empty `name` closes all named statements.
+  virtual void close_statements(std::string_view name) = 0;
+};
+
+struct SessionIdentity {
+  std::string user;
+  std::string database;
+  Role role = Role::kRead;
+  std::int32_t process_id = 0;
+};
+
+// Runs the statements of one connection and tracks its transaction. Statements outside BEGIN and
+// COMMIT form an implicit transaction that lasts until finish_batch. Errors throw SqlError, and
+// the caller then calls fail_transaction.
+class SqlSession {
+ public:
+  // The values are those of ReadyForQuery.
+  enum class State : char { kIdle = 'I', kInBlock = 'T', kFailed = 'E' };
+
+  SqlSession(ClusterContext& cluster, SessionTask& task, SessionIdentity identity)
+      : cluster_(cluster), task_(task), identity_(std::move(identity)) {}
+
+  // Determines the parameter types and columns of `statement`.
+  void prepare_statement(SqlStatement& statement);
+  // Returns the command tag. `ends_batch` promises that finish_batch is the next call, which lets
+  // an autocommit statement commit in its only round trip.
+  std::string execute_statement(SqlStatement& statement, const std::vector<Value>& parameters,
+                                bool ends_batch, StatementChannel& channel);
+  void finish_batch();
+  void fail_transaction();
+
+  [[nodiscard]] State get_state() const { return state_; }
+  [[nodiscard]] SessionSettings& get_settings() { return settings_; }
+
+ private:
+  struct Invocation {
+    SqlStatement& statement;
+    const std::vector<Value>& parameters;
+    bool ends_transaction;
+    StatementChannel& channel;
+  };
+
+  // sql_session.cpp
+  void begin_statement(const SqlStatement& statement);
+  void update_plan(SqlStatement& statement);
+  SqlTransaction& get_transaction();
+  void end_transaction(bool commits);
+  void require_role(Role role) const;
+  void require_write_access(Role role) const;
+  std::uint64_t run_with_retries(const Invocation& invocation, RowSink sink,
+                                 absl::FunctionRef<std::uint64_t(const PlanExecution&)> run);
+  SlotValues compute_slots(const Plan& plan, const std::vector<Value>& parameters);
+  Value call_function(SessionFunction function, const Value& argument);
+  Value call_function_with_argument(SessionFunction function, const Value& argument);
+  std::string execute_query(const Invocation& invocation);
+
+  // utility_statements.cpp
+  std::string execute_utility(const Invocation& invocation);
+  std::string execute_transaction_control(const Invocation& invocation);
+  std::string execute_definition(const Invocation& invocation);
+  std::string execute_set(const Invocation& invocation);
+  std::string execute_show(const Invocation& invocation);
+  std::string execute_deallocate(const Invocation& invocation);
+  std::string execute_discard(const Invocation& invocation);
+  std::string execute_catalog_query(const Invocation& invocation);
+  std::string execute_copy(const Invocation& invocation);
+  std::uint64_t copy_from_client(const Invocation& invocation);
+  std::uint64_t copy_to_client(const Invocation& invocation);
+  void set_transaction_modes(const std::vector<ParseNode>& modes, bool sets_defaults);
+  void send_notice(const Invocation& invocation, bool is_warning, const SqlError& notice) const;
+
+  ClusterContext& cluster_;
+  SessionTask& task_;
+  SessionIdentity identity_;
+  SessionSettings settings_;
+  State state_ = State::kIdle;
+  std::optional<SqlTransaction> transaction_;
+  std::optional<Epoch> last_commit_epoch_;
+};
+
+}  // namespace tessdb::gateway
