@@ -5,7 +5,7 @@ include(CMakePackageConfigHelpers)
 # The client library is shared, so that applications need none of its dependencies' headers.
 # It has every object of the components that implement public headers, and what those use.
 add_library(tessdb_shared_client SHARED
-  $<TARGET_OBJECTS:tessdb_client> $<TARGET_OBJECTS:tessdb_storage> $<TARGET_OBJECTS:tessdb_common>)
+  $<TARGET_OBJECTS:tessdb_client> $<TARGET_OBJECTS:tessdb_program> $<TARGET_OBJECTS:tessdb_common>)
 target_link_libraries(tessdb_shared_client PRIVATE tessdb_client)
 target_link_options(tessdb_shared_client PRIVATE LINKER:-Bsymbolic-functions LINKER:--as-needed)
 target_compile_features(tessdb_shared_client INTERFACE cxx_std_20)

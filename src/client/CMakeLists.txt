@@ -1,2 +1,2 @@
-tessdb_add_component(client DEPENDS tessdb_storage tessdb_io tessdb_config)
+tessdb_add_component(client DEPENDS tessdb_program tessdb_io tessdb_config)
 add_library(tessdb::client ALIAS tessdb_client)

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "client/dispatcher.h"
-#include "storage/catalog.h"
+#include "program/catalog.h"
 
 namespace tessdb {
 

@@ -5,7 +5,7 @@
 #include "client/client_components.h"
 #include "client/client_driver.h"
 #include "common/errors.h"
-#include "storage/key_encoding.h"
+#include "program/key_encoding.h"
 
 namespace tessdb {
 namespace {

@@ -3,7 +3,7 @@
 #include <array>
 #include <cstdint>
 
-#include "storage/bound_program.h"
+#include "program/bound_program.h"
 
 namespace tessdb {
 

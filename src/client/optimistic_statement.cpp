@@ -4,7 +4,7 @@
 
 #include "client/prepared_program.h"
 #include "common/errors.h"
-#include "storage/expression_rewriting.h"
+#include "program/expression_rewriting.h"
 
 namespace tessdb {
 namespace {

@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "storage/catalog.h"
+#include "program/catalog.h"
 #include "tessdb/transaction.h"
 
 namespace tessdb {

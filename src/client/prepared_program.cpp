@@ -1,7 +1,7 @@
 #include "client/prepared_program.h"
 
-#include "storage/codecs.h"
-#include "storage/expression_rewriting.h"
+#include "program/codecs.h"
+#include "program/expression_rewriting.h"
 
 namespace tessdb {
 namespace {

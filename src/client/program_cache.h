@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "client/catalog_cache.h"
-#include "storage/compiled_program.h"
+#include "program/compiled_program.h"
 
 namespace tessdb {
 

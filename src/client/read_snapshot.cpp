@@ -1,7 +1,7 @@
 #include "tessdb/read_snapshot.h"
 
+#include "program/read_set.h"
 #include "protocol/encoded_sequence.h"
-#include "storage/read_set.h"
 
 namespace tessdb {
 

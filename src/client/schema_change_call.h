@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/transaction_call.h"
-#include "storage/catalog.h"
+#include "program/catalog.h"
 
 namespace tessdb {
 

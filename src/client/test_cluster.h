@@ -8,9 +8,9 @@
 #include "client/client_core.h"
 #include "client/view_tracker.h"
 #include "common/errors.h"
+#include "program/catalog.h"
+#include "program/result_codec.h"
 #include "protocol/client_messages.h"
-#include "storage/catalog.h"
-#include "storage/result_codec.h"
 
 namespace tessdb {
 

@@ -11,7 +11,7 @@ tessdb_add_component(gateway DEPENDS
   tessdb_client
   tessdb_config
   tessdb_io
+  tessdb_program
   tessdb_security
-  tessdb_storage
   TEST_DEPENDS tessdb_sim
 )

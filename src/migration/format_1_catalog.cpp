@@ -1,5 +1,5 @@
 #include "migration/format_1.h"
-#include "storage/catalog.h"
+#include "program/catalog.h"
 
 namespace tessdb::format_1 {
 

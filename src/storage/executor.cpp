@@ -2,9 +2,9 @@
 
 #include <tuple>
 
+#include "program/program_errors.h"
+#include "program/result_codec.h"
 #include "storage/operation_runner.h"
-#include "storage/result_codec.h"
-#include "storage/storage_errors.h"
 
 namespace tessdb {
 

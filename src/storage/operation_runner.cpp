@@ -1,8 +1,8 @@
 #include "storage/operation_runner.h"
 
-#include "storage/key_encoding.h"
-#include "storage/result_codec.h"
-#include "storage/storage_errors.h"
+#include "program/key_encoding.h"
+#include "program/program_errors.h"
+#include "program/result_codec.h"
 
 namespace tessdb {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "storage/evaluator.h"
+#include "program/evaluator.h"
 #include "storage/table_store.h"
 
 namespace tessdb {

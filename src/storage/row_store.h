@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "storage/bound_program.h"
+#include "program/bound_program.h"
 #include "storage/row_index.h"
 #include "storage/write_set.h"
 

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "storage/result_codec.h"
-#include "storage/storage_errors.h"
+#include "program/program_errors.h"
+#include "program/result_codec.h"
 #include "storage/table_store.h"
 
 namespace tessdb {

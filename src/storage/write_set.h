@@ -4,14 +4,10 @@
 // concatenated.
 
 #include "common/ids.h"
+#include "program/read_set.h"
 #include "protocol/log_record.h"
-#include "storage/compiled_program.h"
 
 namespace tessdb {
-
-// Increases with each record of a partition, also across failover and recovery, because a new term
-// outweighs any discarded log suffix. 0 precedes all writes.
-using RowVersion = std::uint64_t;
 
 constexpr RowVersion make_row_version(LogPosition position) {
   return (RowVersion{position.term.value} << 40) + position.lsn;
@@ -33,17 +29,6 @@ struct RowWrite {
 struct ColumnWrite {
   std::uint8_t column_index = 0;
   ValueView value;
-};
-
-// A row, an absent row or a prefix on which the output of an execution depends.
-struct RowRead {
-  TableId table;
-  bool is_prefix = false;
-  bool reads_version = false;
-  ColumnMask columns = 0;
-  std::uint64_t key_hash = 0;  // As in OperationRoute.
-  RowVersion version = 0;
-  ByteView key;
 };
 
 // Returns true if `write_set` may change the existence, a column or the version that `read` reads.

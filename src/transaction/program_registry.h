@@ -4,9 +4,9 @@
 #include <memory>
 #include <vector>
 
+#include "program/compiled_program.h"
 #include "protocol/actor.h"
 #include "protocol/client_messages.h"
-#include "storage/compiled_program.h"
 
 namespace tessdb {
 

@@ -2,7 +2,7 @@
 
 // A client of TestCluster that builds requests and never retries, and a table of accounts.
 
-#include "storage/bound_program.h"
+#include "program/bound_program.h"
 #include "tessdb/result_set.h"
 #include "transaction/test_cluster.h"
 

@@ -3,8 +3,8 @@
 #include <optional>
 #include <span>
 
+#include "program/read_set.h"
 #include "storage/executor.h"
-#include "storage/read_set.h"
 #include "transaction/transaction_messages.h"
 
 namespace tessdb {

@@ -4,7 +4,7 @@
 #include <xxhash.h>
 
 #include "common/errors.h"
-#include "storage/catalog.h"
+#include "program/catalog.h"
 
 namespace tessdb::transfer {
 namespace {

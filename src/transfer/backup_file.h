@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "storage/codecs.h"
+#include "program/codecs.h"
 #include "tessdb/ids.h"
 #include "transfer/stream_file.h"
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "storage/codecs.h"
+#include "program/codecs.h"
 
 namespace tessdb::transfer {
 

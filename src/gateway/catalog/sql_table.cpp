@@ -4,7 +4,7 @@
 
 #include "gateway/sql_error.h"
 #include "gateway/types/value_format.h"
-#include "storage/codecs.h"
+#include "program/codecs.h"
 #include "tessdb/limits.h"
 
 namespace tessdb::gateway {

@@ -5,7 +5,7 @@
 
 #include "gateway/parser/parse_tree.h"
 #include "gateway/types/sql_type.h"
-#include "storage/table.h"
+#include "program/table.h"
 
 namespace tessdb::gateway {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "gateway/parser/parse_tree.h"
-#include "storage/catalog.h"
+#include "program/catalog.h"
 
 namespace tessdb::gateway {
 

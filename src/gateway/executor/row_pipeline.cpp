@@ -1,7 +1,7 @@
 #include "gateway/executor/row_pipeline.h"
 
 #include "gateway/sql_error.h"
-#include "storage/operators.h"
+#include "program/operators.h"
 
 namespace tessdb::gateway {
 namespace {

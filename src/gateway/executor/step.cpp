@@ -2,7 +2,7 @@
 
 #include <boost/container_hash/hash.hpp>
 
-#include "storage/key_encoding.h"
+#include "program/key_encoding.h"
 
 namespace tessdb::gateway {
 namespace {

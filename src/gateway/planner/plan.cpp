@@ -2,8 +2,8 @@
 
 #include "gateway/planner/planner.h"
 #include "gateway/sql_error.h"
-#include "storage/codecs.h"
-#include "storage/expression_rewriting.h"
+#include "program/codecs.h"
+#include "program/expression_rewriting.h"
 
 namespace tessdb::gateway {
 namespace {

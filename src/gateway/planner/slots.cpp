@@ -1,7 +1,7 @@
 #include "gateway/planner/slots.h"
 
 #include "gateway/sql_error.h"
-#include "storage/evaluator.h"
+#include "program/evaluator.h"
 
 namespace tessdb::gateway {
 namespace {

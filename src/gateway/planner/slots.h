@@ -3,7 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "gateway/types/sql_type.h"
-#include "storage/compiled_expression.h"
+#include "program/compiled_expression.h"
 
 namespace tessdb::gateway {
 

@@ -1,6 +1,6 @@
 #include "gateway/planner/planner.h"
 #include "gateway/sql_error.h"
-#include "storage/expression_rewriting.h"
+#include "program/expression_rewriting.h"
 
 namespace tessdb::gateway {
 namespace {

@@ -1,5 +1,5 @@
+#include "program/codecs.h"
 #include "sim/scenarios/scenario_fixture.h"
-#include "storage/codecs.h"
 #include "transaction/transaction_messages.h"
 
 namespace tessdb::sim {

@@ -1,6 +1,6 @@
-#include "storage/result_codec.h"
+#include "program/result_codec.h"
 
-#include "storage/codecs.h"
+#include "program/codecs.h"
 #include "tessdb/limits.h"
 
 namespace tessdb {

@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "storage/catalog.h"
+#include "program/catalog.h"
 
 namespace tessdb {
 

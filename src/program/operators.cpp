@@ -1,9 +1,9 @@
-#include "storage/operators.h"
+#include "program/operators.h"
 
 #include <cmath>
 
-#include "storage/compiled_expression.h"
-#include "storage/storage_errors.h"
+#include "program/compiled_expression.h"
+#include "program/program_errors.h"
 
 namespace tessdb {
 namespace {

@@ -1,10 +1,10 @@
-#include "storage/table.h"
+#include "program/table.h"
 
 #include <set>
 
 #include "common/errors.h"
 #include "common/topology.h"
-#include "storage/key_encoding.h"
+#include "program/key_encoding.h"
 #include "tessdb/limits.h"
 
 namespace tessdb {

@@ -1,7 +1,7 @@
-#include "storage/compiled_expression.h"
+#include "program/compiled_expression.h"
 
 #include "common/errors.h"
-#include "storage/table.h"
+#include "program/table.h"
 #include "tessdb/limits.h"
 
 namespace tessdb {

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "common/ids.h"
-#include "storage/compiled_expression.h"
-#include "storage/row_format.h"
+#include "program/compiled_expression.h"
+#include "program/row_format.h"
 #include "tessdb/schema.h"
 
 namespace tessdb {

@@ -1,11 +1,11 @@
-#include "storage/compiled_program.h"
+#include "program/compiled_program.h"
 
 #include <bitset>
 #include <set>
 
 #include "common/errors.h"
-#include "storage/key_encoding.h"
-#include "storage/storage_errors.h"
+#include "program/key_encoding.h"
+#include "program/program_errors.h"
 #include "tessdb/limits.h"
 
 namespace tessdb {

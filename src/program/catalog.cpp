@@ -1,4 +1,4 @@
-#include "storage/catalog.h"
+#include "program/catalog.h"
 
 #include <set>
 

@@ -1,4 +1,4 @@
-#include "storage/expression_rewriting.h"
+#include "program/expression_rewriting.h"
 
 #include <algorithm>
 

@@ -1,8 +1,8 @@
-#include "storage/evaluator.h"
+#include "program/evaluator.h"
 
-#include "storage/key_encoding.h"
-#include "storage/operators.h"
-#include "storage/storage_errors.h"
+#include "program/key_encoding.h"
+#include "program/operators.h"
+#include "program/program_errors.h"
 
 namespace tessdb {
 namespace {

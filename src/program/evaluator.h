@@ -2,8 +2,8 @@
 
 #include <span>
 
-#include "storage/compiled_program.h"
-#include "storage/scratch_arena.h"
+#include "program/compiled_program.h"
+#include "program/scratch_arena.h"
 #include "tessdb/limits.h"
 #include "tessdb/result_set.h"
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "common/topology.h"
-#include "storage/evaluator.h"
+#include "program/evaluator.h"
 
 namespace tessdb {
 

@@ -1,4 +1,4 @@
-#include "storage/codecs.h"
+#include "program/codecs.h"
 
 namespace tessdb {
 namespace {

@@ -1,4 +1,4 @@
-#include "storage/row_format.h"
+#include "program/row_format.h"
 
 namespace tessdb {
 namespace {

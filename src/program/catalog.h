@@ -5,8 +5,8 @@
 #include <string>
 #include <variant>
 
-#include "storage/codecs.h"
-#include "storage/table.h"
+#include "program/codecs.h"
+#include "program/table.h"
 
 namespace tessdb {
 

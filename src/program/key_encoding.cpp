@@ -1,4 +1,4 @@
-#include "storage/key_encoding.h"
+#include "program/key_encoding.h"
 
 #include <cmath>
 

@@ -1,6 +1,6 @@
-#include "storage/bound_program.h"
+#include "program/bound_program.h"
 
-#include "storage/storage_errors.h"
+#include "program/program_errors.h"
 
 namespace tessdb {
 

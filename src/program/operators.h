@@ -3,7 +3,7 @@
 // The operators of expressions that evaluate all of their operands. On failure, each function sets
 // `error` and returns null.
 
-#include "storage/scratch_arena.h"
+#include "program/scratch_arena.h"
 #include "tessdb/expression.h"
 #include "tessdb/status.h"
 
