@@ -3,8 +3,26 @@
 #include <algorithm>
 
 #include "common/errors.h"
+#include "transaction/planned_read.h"
+#include "transaction/planned_write.h"
+#include "transaction/schema_change.h"
 
 namespace tessdb {
+namespace {
+
+std::unique_ptr<RunningTransaction> create_transaction(const HomeServices& home,
+                                                       std::uint64_t number,
+                                                       TransactionRequest request) {
+  if (request.changes_catalog()) {
+    return std::make_unique<SchemaChange>(home, number, std::move(request));
+  }
+  if (request.get_fields().identity) {
+    return std::make_unique<PlannedWrite>(home, number, std::move(request));
+  }
+  return std::make_unique<PlannedRead>(home, number, std::move(request));
+}
+
+}  // namespace
 
 Coordinator::Coordinator(const HomeServices& home)
     : home_(home), next_number_(home.primary.environment.random() / 2) {}
@@ -23,10 +41,10 @@ void Coordinator::update_transaction(std::uint64_t number, Update&& update) {
     timers_.emplace(entry.timer_time, number);
     return;
   }
-  if (const auto& identity = transaction.get_plan().get_request().identity) {
+  if (const auto& identity = transaction.get_request().get_fields().identity) {
     numbers_by_id_.erase(get_id(*identity));
   }
-  request_bytes_ -= transaction.get_plan().get_size();
+  request_bytes_ -= transaction.get_request().get_payload().size();
   entries_.erase(number);
 }
 
@@ -43,8 +61,8 @@ void Coordinator::update_all_transactions(Update&& update) {
   }
 }
 
-void Coordinator::start_transaction(const Requester* requester, TransactionPlan plan) {
-  const ExecuteRequest& request = plan.get_request();
+void Coordinator::start_transaction(const Requester* requester, TransactionRequest stored_request) {
+  const ExecuteRequest& request = stored_request.get_fields();
   if (requester != nullptr && request.identity && is_running(*request.identity)) {
     home_.primary.environment.count_event("joined_resends_total",
                                           "Resent writes that joined their running transaction");
@@ -66,9 +84,8 @@ void Coordinator::start_transaction(const Requester* requester, TransactionPlan 
   if (request.identity) {
     numbers_by_id_.emplace(get_id(*request.identity), number);
   }
-  request_bytes_ += plan.get_size();
-  entries_[number].transaction =
-      std::make_unique<RunningTransaction>(home_, number, std::move(plan));
+  request_bytes_ += stored_request.get_payload().size();
+  entries_[number].transaction = create_transaction(home_, number, std::move(stored_request));
   update_transaction(number, [&](RunningTransaction& transaction) {
     if (requester != nullptr) {
       transaction.add_requester(*requester);

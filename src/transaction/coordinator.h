@@ -14,9 +14,9 @@ class Coordinator {
  public:
   explicit Coordinator(const HomeServices& home);
 
-  // Runs `plan`, or joins `requester` to the running transaction that has the same ID.
+  // Runs the request, or joins `requester` to the running transaction that has the same ID.
   // `requester` is null for a transaction that the server starts.
-  void start_transaction(const Requester* requester, TransactionPlan plan);
+  void start_transaction(const Requester* requester, TransactionRequest stored_request);
 
   void handle_vote(const Vote& vote);
   void handle_resolution_request(const ResolutionRequest& request);

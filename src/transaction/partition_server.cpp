@@ -132,7 +132,7 @@ void PartitionServer::start_schema_change(const Requester& requester,
                      : fmt::format("a client of node {}", requester.endpoint.node),
                  describe_change(*change));
   }
-  coordinator_.start_transaction(&requester, TransactionPlan(request));
+  coordinator_.start_transaction(&requester, TransactionRequest(request));
 }
 
 void PartitionServer::answer_catalog_requests() {

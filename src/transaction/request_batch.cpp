@@ -2,6 +2,7 @@
 
 #include "common/errors.h"
 #include "storage/row_prefetcher.h"
+#include "transaction/transaction_plan.h"
 
 namespace tessdb {
 

@@ -23,21 +23,10 @@ bool imports_results(const BoundProgram& program) {
 
 }  // namespace
 
-TransactionPlan::TransactionPlan(ByteView payload, InternedProgram& program)
-    : program_(program.shared_from_this()) {
-  payload_.append(payload);
-  Decoder(payload_.get_view()).read_into(request_);
-}
-
-TransactionPlan::TransactionPlan(const SchemaChangeRequest& request)
-    : request_{request.header, ExecuteMode::kWrite, 0, request.identity} {
-  payload_.append(request.change.bytes);
-}
-
 Status TransactionPlan::bind_request(const PrimaryPartition& home) {
   home_ = home.id;
   participants_.clear();
-  TESSDB_RETURN_IF_ERROR(changes_catalog() ? bind_catalog_change(home) : bind_program(home));
+  TESSDB_RETURN_IF_ERROR(bind_program(home));
 
   const bool is_well_formed = visit_encoded<ReadSetEntry>(
       request_.read_set,
@@ -70,39 +59,20 @@ LocalWork TransactionPlan::get_local_work() const {
 }
 
 void TransactionPlan::describe_step(StepRequest& step) const {
-  step.catalog_change = get_catalog_change();
   step.read_set = request_.read_set;
   if (has_operations(step.partition)) {
-    step.program = program_->encoded;
+    step.program = program_.encoded;
     step.hints = request_.hints;
     step.parameters = request_.parameters.bytes;
   }
 }
 
-Status TransactionPlan::bind_catalog_change(const PrimaryPartition& home) {
-  const std::optional<CatalogChange> change = decode<CatalogChange>(payload_.get_view());
-  if (!change) {
-    return make_error(ErrorCode::kInvalidArgument, "the schema change of {} bytes is malformed",
-                      payload_.size());
-  }
-  const Catalog& catalog = home.state.get_catalog();
-  request_.schema_version = catalog.get_version();
-  catalog_status_ = catalog.apply_change(*change).get_status();
-  if (catalog_status_.is_ok()) {
-    for (std::uint32_t index = 0; index < home.environment.topology.get_partition_count();
-         ++index) {
-      participants_.push_back({static_cast<std::uint16_t>(index)});
-    }
-  }
-  return {};
-}
-
 Status TransactionPlan::bind_program(const PrimaryPartition& home) {
-  if (program_->encoded.empty()) {
+  if (program_.encoded.empty()) {
     return {};  // The request only validates its read set.
   }
-  TESSDB_RETURN_IF_ERROR(home.environment.programs.compile(*program_, home.state.get_catalog()));
-  compiled_program_ = program_->compiled;
+  TESSDB_RETURN_IF_ERROR(home.environment.programs.compile(program_, home.state.get_catalog()));
+  compiled_program_ = program_.compiled;
   TESSDB_RETURN_IF_ERROR(bind_execute_request(request_, *compiled_program_,
                                               home.environment.topology, bound_program_));
   const std::span<const PartitionId> partitions = bound_program_.get_partitions();

@@ -3,28 +3,20 @@
 #include <absl/container/inlined_vector.h>
 
 #include "transaction/primary_partition.h"
+#include "transaction/transaction_request.h"
 
 namespace tessdb {
 
-// A copy of a request, and the partitions that evaluate it under the home's current catalog.
+// The partitions that evaluate a request under the home's current catalog.
 class TransactionPlan {
  public:
-  // `payload` is a well-formed ExecuteRequest, and `program` is the program that it names.
-  TransactionPlan(ByteView payload, InternedProgram& program);
-  explicit TransactionPlan(const SchemaChangeRequest& request);
+  // `request` has a program, and outlives the plan.
+  explicit TransactionPlan(const TransactionRequest& request)
+      : request_(request.get_fields()), program_(request.get_program()) {}
 
-  // Validates the request and finds its partitions. Only the next four functions may precede it.
+  // Validates the request and finds its partitions. It precedes all other functions.
   Status bind_request(const PrimaryPartition& home);
 
-  [[nodiscard]] const ExecuteRequest& get_request() const { return request_; }
-  [[nodiscard]] std::size_t get_size() const { return payload_.size(); }
-  [[nodiscard]] bool changes_catalog() const { return program_ == nullptr; }
-  [[nodiscard]] ByteView get_catalog_change() const {
-    return changes_catalog() ? payload_.get_view() : ByteView();
-  }
-
-  // Returns why the catalog change does not apply, which aborts the transaction.
-  [[nodiscard]] const Status& get_catalog_status() const { return catalog_status_; }
   // Returns true if the coordinator evaluates the work of `partition` itself, without locks.
   [[nodiscard]] bool is_local(PartitionId partition) const {
     return partition == home_ && !last_participant_;
@@ -50,18 +42,15 @@ class TransactionPlan {
   void describe_step(StepRequest& step) const;
 
  private:
-  Status bind_catalog_change(const PrimaryPartition& home);
   Status bind_program(const PrimaryPartition& home);
   [[nodiscard]] bool has_operations(PartitionId partition) const;
 
-  Buffer payload_;
-  ExecuteRequest request_;                    // Points into `payload_`.
-  std::shared_ptr<InternedProgram> program_;  // Null for a catalog change.
+  const ExecuteRequest& request_;
+  InternedProgram& program_;
 
   PartitionId home_;
   std::shared_ptr<const CompiledProgram> compiled_program_;  // Null if there is no operation.
   BoundProgram bound_program_;
-  Status catalog_status_;
   absl::InlinedVector<PartitionId, 4> participants_;
   std::optional<PartitionId> last_participant_;
 };

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "transaction/running_transaction.h"
+
+namespace tessdb {
+
+// Prepares a catalog change in every partition, and commits it once the home has no prepare left.
+class SchemaChange final : public RunningTransaction {
+ public:
+  using RunningTransaction::RunningTransaction;
+
+ private:
+  bool begin_attempt() override;
+  bool run_stage() override;
+  void send_next_prepares();
+
+  SchemaVersion schema_version_;  // To which the attempt applies the change.
+  std::vector<PartitionId> unsent_partitions_;
+};
+
+}  // namespace tessdb

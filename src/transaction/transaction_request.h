@@ -1,0 +1,35 @@
+#pragma once
+
+#include "protocol/client_messages.h"
+#include "transaction/program_registry.h"
+
+namespace tessdb {
+
+// A copy of the request of a transaction that outlives the poll in which it arrived.
+class TransactionRequest {
+ public:
+  // `payload` is a well-formed ExecuteRequest, and `program` is the program that it names.
+  TransactionRequest(ByteView payload, InternedProgram& program)
+      : program_(program.shared_from_this()) {
+    payload_.append(payload);
+    Decoder(payload_.get_view()).read_into(fields_);
+  }
+  explicit TransactionRequest(const SchemaChangeRequest& request)
+      : fields_{request.header, ExecuteMode::kWrite, 0, request.identity} {
+    payload_.append(request.change.bytes);
+  }
+
+  [[nodiscard]] const ExecuteRequest& get_fields() const { return fields_; }
+  // Returns the encoded ExecuteRequest or CatalogChange.
+  [[nodiscard]] ByteView get_payload() const { return payload_.get_view(); }
+  [[nodiscard]] bool changes_catalog() const { return program_ == nullptr; }
+  // Precondition: !changes_catalog().
+  [[nodiscard]] InternedProgram& get_program() const { return *program_; }
+
+ private:
+  Buffer payload_;
+  ExecuteRequest fields_;  // Points into `payload_`.
+  std::shared_ptr<InternedProgram> program_;
+};
+
+}  // namespace tessdb
