@@ -46,6 +46,7 @@ class Cluster:
         self._ports_per_process = options.worker_count + 2
         self._base_port = cleanup.enter_context(
             reserve_ports(len(self.process_ids) * self._ports_per_process))
+        self.programs: dict[int, Path] = {}  # By node ID; the others run TESSDB.
         self._processes: dict[int, subprocess.Popen[str]] = {}
         cleanup.callback(self.erase_disks, *self.process_ids)
 
@@ -102,8 +103,9 @@ class Cluster:
         """Start the processes without waiting for them."""
         for node_id in node_ids:
             role = ["arbitrator"] if node_id == ARBITRATOR else ["node", "--node", str(node_id)]
-            process = start_program(self.make_command(*role, host=node_id),
-                                    self.get_log_path(node_id))
+            command = self.make_command(*role, host=node_id,
+                                        program=self.programs.get(node_id, TESSDB))
+            process = start_program(command, self.get_log_path(node_id))
             self.cleanup.callback(kill_program, process)
             self._processes[node_id] = process
 

@@ -16,6 +16,6 @@ target_link_libraries(tessdb PRIVATE tessdb_cli)
 target_compile_definitions(tessdb PRIVATE TESSDB_VERSION="${PROJECT_VERSION}")
 # A sanitizer replaces the allocator itself.
 if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize=")
-  pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+  pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET GLOBAL jemalloc)
   target_link_libraries(tessdb PRIVATE PkgConfig::jemalloc)
 endif()

@@ -65,5 +65,38 @@ TEST(LogRecordTest, HasTheDocumentedHeaderSize) {
   EXPECT_TRUE(input.empty());
 }
 
+struct OldSettings {
+  static constexpr bool kIsExtensible = true;
+  std::string name;
+};
+
+struct NewSettings {
+  static constexpr bool kIsExtensible = true;
+  std::string name;
+  std::uint32_t limit = 7;
+};
+
+TEST(CodecTest, ExtensibleStructSkipsUnknownFieldsAndDefaultsAbsentOnes) {
+  const auto old_pair =
+      decode<std::pair<OldSettings, int>>(encode_to_string(NewSettings{"a", 9}, 5));
+  ASSERT_TRUE(old_pair);
+  EXPECT_EQ(old_pair->first.name, "a");
+  EXPECT_EQ(old_pair->second, 5);
+
+  const auto new_pair = decode<std::pair<NewSettings, int>>(encode_to_string(OldSettings{"b"}, 6));
+  ASSERT_TRUE(new_pair);
+  EXPECT_EQ(new_pair->first.name, "b");
+  EXPECT_EQ(new_pair->first.limit, 7);
+  EXPECT_EQ(new_pair->second, 6);
+}
+
+TEST(CodecTest, ExtensibleStructRejectsATruncatedSectionOrField) {
+  std::string encoded = encode_to_string(NewSettings{"a", 9});
+  encoded.pop_back();
+  EXPECT_FALSE(decode<NewSettings>(encoded));
+  --encoded[0];
+  EXPECT_FALSE(decode<NewSettings>(encoded));
+}
+
 }  // namespace
 }  // namespace tessdb

@@ -4,6 +4,6 @@
 
 namespace tessdb {
 
-VersionRange get_supported_versions() { return {{2}, {2}}; }
+VersionRange get_supported_versions() { return {kCurrentVersion, kCurrentVersion}; }
 
 }  // namespace tessdb

@@ -10,6 +10,9 @@ namespace tessdb {
 
 using ProtocolVersion = StrongId<struct ProtocolVersionTag, std::uint16_t>;
 
+// The highest version that this source tree implements.
+inline constexpr ProtocolVersion kCurrentVersion{2};
+
 // Both bounds are inclusive.
 struct VersionRange {
   ProtocolVersion min;
