@@ -19,7 +19,6 @@ BUILD_PACKAGES=(
   libjemalloc-dev
   liblz4-dev
   libpg-query-dev
-  libroaring-dev
   libspdlog-dev
   libssl-dev
   libtomlplusplus-dev

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "durability/damage_report.h"
+
 namespace tessdb {
 
 CheckpointActor::CheckpointActor(const ActorContext& context, FileSystem& files,
@@ -86,9 +88,7 @@ void CheckpointActor::finish_checkpoint(CheckpointHeader checkpoint) {
 }
 
 void CheckpointActor::fail_checkpoint(PartitionId partition, CheckpointId id, const Status& error) {
-  spdlog::error("the checkpoint of partition {} failed: {}", partition, error);
-  context_.metrics.get_counter("checkpoint_errors_total", "Checkpoints ended by a disk error")
-      .add();
+  report_checkpoint_error(context_, partition, error);
   cancel_work(partition);
   send_to_partition_worker(context_, CheckpointWritten{partition, {.id = id}, error});
 }

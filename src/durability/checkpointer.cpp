@@ -1,5 +1,7 @@
 #include "durability/checkpointer.h"
 
+#include "durability/damage_report.h"
+
 namespace tessdb {
 
 Checkpointer::Checkpointer(DiskChannel& channel, ReplicatedState& state)
@@ -81,6 +83,13 @@ void Checkpointer::scan_piece(Lsn applied_lsn, TimePoint now) {
   piece_.clear();
   if (!cursor_->read_piece(piece_, settings.checkpoint_piece_bytes)) {
     end_pieces(applied_lsn);
+    return;
+  }
+  // A complete checkpoint makes the older files obsolete, so it must be one that a restore accepts.
+  if (const Status status = state_.verify_piece(piece_.get_view()); !status.is_ok()) {
+    report_checkpoint_error(channel_.get_context(), header_.partition, status);
+    channel_.send_to_checkpoint_lane(CancelDiskWork{header_.partition});
+    report_end(std::nullopt);
     return;
   }
   channel_.send_piece(piece_.get_view(), Urgency::kDeferred);

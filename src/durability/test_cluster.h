@@ -17,6 +17,7 @@ namespace tessdb {
 class TestState final : public ReplicatedState {
  public:
   using Rows = std::map<int, std::string>;
+  static constexpr ByteView kUndecodableValue = "undecodable";
 
   void apply_record(const LogRecord& record, bool /*is_revocable*/) override {
     EXPECT_TRUE(replay_record(record, {}).is_ok());
@@ -38,6 +39,10 @@ class TestState final : public ReplicatedState {
     const auto [key, value] = Decoder(piece).read<std::pair<int, std::string>>();
     rows_[key] = value;
     return {};
+  }
+  Status verify_piece(ByteView piece) const override {
+    return piece.ends_with(kUndecodableValue) ? Status(ErrorCode::kCorruption, "undecodable piece")
+                                              : Status();
   }
   void clear() override { *this = {}; }
   [[nodiscard]] Epoch get_epoch() const override { return epoch_; }

@@ -223,6 +223,28 @@ TEST_F(WorkerDurabilityTest, ADamagedOnlyCheckpointFailsTheRestoreAndIsKept) {
   EXPECT_TRUE(get_disk().get_image().contains(damaged_names.at(0)));
 }
 
+TEST_F(WorkerDurabilityTest, ACheckpointThatDoesNotDecodeReplacesNoFile) {
+  write_rows(0, 20);
+  wait_for_metric("checkpoints_total", 1);
+  const auto list_checkpoints = [&] {
+    std::vector<std::string> names;
+    for (const auto& [name, content] : get_disk().get_image()) {
+      if (name.starts_with("checkpoint-0-")) {
+        names.push_back(name);
+      }
+    }
+    return names;
+  };
+  const std::vector<std::string> expected_names = list_checkpoints();
+  ASSERT_EQ(expected_names.size(), 1);
+  get_partition().write_row(5, TestState::kUndecodableValue);
+  write_rows(20, 200);
+  wait_for_metric("checkpoint_errors_total", 3);
+  run_for(1s);
+  EXPECT_EQ(list_checkpoints(), expected_names);
+  expect_rows_to_survive_recovery();
+}
+
 TEST_F(WorkerDurabilityTest, ADamagedEntryOfAnIndexedSegmentFailsTheRestore) {
   write_rows(0, 50);
   run_for(280ms);  // Less than checkpoint_interval.

@@ -6,6 +6,11 @@
 namespace tessdb {
 namespace {
 
+Status make_unknown_kind_error(PieceKind kind) {
+  return make_error(ErrorCode::kCorruption, "snapshot piece has the unknown kind {}",
+                    static_cast<int>(kind));
+}
+
 class PartitionSnapshotCursor final : public SnapshotCursor {
  public:
   PartitionSnapshotCursor(const PartitionState& state, Buffer header)
@@ -58,14 +63,25 @@ Status PartitionState::install_piece(ByteView piece) {
     case PieceKind::kRows:
       return store_.install_piece(decoder.get_remainder());
   }
-  return make_error(ErrorCode::kCorruption, "snapshot piece has the unknown kind {}",
-                    static_cast<int>(kind));
+  return make_unknown_kind_error(kind);
+}
+
+Status PartitionState::verify_piece(ByteView piece) const {
+  Decoder decoder(piece);
+  const auto kind = decoder.read<PieceKind>();
+  switch (kind) {
+    case PieceKind::kHeader:
+      return PartitionState(0, 0).install_header(decoder.get_remainder());
+    case PieceKind::kSessions:
+      return OutcomeTable::verify_sessions(decoder.get_remainder());
+    case PieceKind::kRows:
+      return store_.verify_piece(decoder.get_remainder());
+  }
+  return make_unknown_kind_error(kind);
 }
 
 std::uint64_t PartitionState::estimate_snapshot_bytes() const {
-  constexpr std::uint64_t kTypicalSessionBytes = 64;
-  return store_.get_logical_bytes() + outcomes_.get_reply_bytes() +
-         outcomes_.get_session_count() * kTypicalSessionBytes;
+  return store_.get_logical_bytes() + outcomes_.get_reply_bytes() + outcomes_.get_archive_bytes();
 }
 
 void PartitionState::write_header(Buffer& output) const {

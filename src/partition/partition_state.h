@@ -43,6 +43,7 @@ class PartitionState final : public ReplicatedState {
   Status replay_record(const LogRecord& record, const std::vector<Epoch>& restart_epochs) override;
   std::unique_ptr<SnapshotCursor> start_snapshot() override;
   Status install_piece(ByteView piece) override;
+  Status verify_piece(ByteView piece) const override;
   void clear() override;
   // After a replay it may be a lost epoch, until the next generation's first advance.
   [[nodiscard]] Epoch get_epoch() const override { return epoch_; }

@@ -141,6 +141,7 @@ struct RandomLogTest : ::testing::TestWithParam<int>, LogBuilder {
     };
     const auto cursor = state.start_snapshot();
     for (Buffer piece; cursor->read_piece(piece, 200); piece.clear()) {
+      ASSERT_TRUE(state.verify_piece(piece.get_view()).is_ok());
       ASSERT_TRUE(replica.install_piece(piece.get_view()).is_ok());
       append_random_records(15);
       state.confirm_records(records.size());
@@ -173,6 +174,31 @@ TEST_P(RandomLogTest, FuzzyCheckpointAndLogRestoreTheState) {
 TEST_P(RandomLogTest, CopyInterleavedWithTheLogRestoresTheState) {
   restore_replica(true);
   EXPECT_EQ(compute_digest(replica), compute_digest(state));
+}
+
+// The counts exceed one-byte varints, inlined vectors, B-tree nodes and hash index segments.
+TEST(PartitionStateTest, LargeStateSurvivesEncodingAndVerificationDetectsTruncation) {
+  LogBuilder log;
+  log.varies_writes = false;
+  for (std::int64_t key = 0; key < 5000; ++key) {
+    log.commit_write(key);
+  }
+  for (std::int64_t key = 0; key < 300; ++key) {
+    log.prepare_write(key);
+    log.append_record(DecisionRecord{{.transaction_number = log.records.size()},
+                                     PrepareLocations(key),
+                                     {{{{1, 1}, static_cast<std::uint64_t>(key)}, 70'000}, true}});
+  }
+  for (const std::size_t piece_bytes : {std::size_t{1}, 16 * kKiB, 64 * kMiB}) {
+    PartitionState replica(2, kMiB);
+    const auto cursor = log.state.start_snapshot();
+    for (Buffer piece; cursor->read_piece(piece, piece_bytes); piece.clear()) {
+      ASSERT_TRUE(log.state.verify_piece(piece.get_view()).is_ok());
+      ASSERT_FALSE(log.state.verify_piece(piece.get_view().substr(0, piece.size() - 1)).is_ok());
+      ASSERT_TRUE(replica.install_piece(piece.get_view()).is_ok());
+    }
+    EXPECT_EQ(compute_digest(replica), compute_digest(log.state));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomLogTest, ::testing::Range(0, 20));
@@ -224,7 +250,8 @@ TEST(PartitionStateTest, RejectsMalformedRecordsAndPieces) {
             ErrorCode::kCorruption);
   EXPECT_EQ(state.replay_record({make_state_record_type(99), {}, {}}, {}).get_code(),
             ErrorCode::kCorruption);
-  for (const ByteView piece : {"", "\x01truncated", "\x02truncated"}) {
+  for (const ByteView piece : {"", "\x01truncated", "\x02truncated", "\x03truncated"}) {
+    EXPECT_EQ(state.verify_piece(piece).get_code(), ErrorCode::kCorruption);
     EXPECT_EQ(state.install_piece(piece).get_code(), ErrorCode::kCorruption);
   }
 }

@@ -52,6 +52,8 @@ class ReplicatedState {
   virtual std::unique_ptr<SnapshotCursor> start_snapshot() = 0;
   // Precondition: the state was empty before the first piece, and pieces arrive in order.
   virtual Status install_piece(ByteView piece) = 0;
+  // Returns an error if a restore would reject `piece`, which a cursor has just read.
+  virtual Status verify_piece(ByteView /*piece*/) const { return {}; }
   // Returns to the state of an empty log.
   virtual void clear() = 0;
 

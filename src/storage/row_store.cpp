@@ -5,6 +5,13 @@
 #include "storage/table_store.h"
 
 namespace tessdb {
+namespace {
+
+Status make_malformed_piece_error(TableId table) {
+  return make_error(ErrorCode::kCorruption, "snapshot piece of table {} is malformed", table);
+}
+
+}  // namespace
 
 RowStore::RowStore(std::uint64_t hash_seed) : hash_seed_(hash_seed) {}
 
@@ -186,9 +193,16 @@ Status RowStore::install_piece(ByteView piece) {
     logical_bytes_ += table->get_logical_bytes();
     compensate_growth(initial_bytes);
   }
-  return is_valid ? Status()
-                  : make_error(ErrorCode::kCorruption, "snapshot piece of table {} is malformed",
-                               header.table);
+  return is_valid ? Status() : make_malformed_piece_error(header.table);
+}
+
+Status RowStore::verify_piece(ByteView piece) const {
+  Decoder decoder(piece);
+  const auto header = decoder.read<PieceHeader>();
+  const TableStore* table = find_next_table(header.table);
+  const bool is_valid = decoder.is_ok() && table != nullptr && table->get_id() == header.table &&
+                        verify_piece_rows(header, decoder.get_remainder(), *table);
+  return is_valid ? Status() : make_malformed_piece_error(header.table);
 }
 
 }  // namespace tessdb

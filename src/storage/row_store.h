@@ -61,6 +61,8 @@ class RowStore {
   // Installs a piece from RowSnapshotCursor. Rows of unknown tables and values of unknown columns
   // are skipped: the log that follows the snapshot's start recreates them.
   Status install_piece(ByteView piece);
+  // Returns an error unless `piece` is a well-formed piece of one of this store's tables.
+  Status verify_piece(ByteView piece) const;
 
  private:
   [[nodiscard]] std::size_t find_table_index(TableId id) const;

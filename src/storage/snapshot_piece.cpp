@@ -1,5 +1,6 @@
 #include "storage/snapshot_piece.h"
 
+#include "protocol/encoded_sequence.h"
 #include "storage/row_prefetcher.h"
 #include "tessdb/limits.h"
 
@@ -64,6 +65,17 @@ void append_piece(const TableStore& table, TableCursor& cursor, std::size_t targ
     encode(output, PieceRow{row.version, row.get_key(), row.get_body()});
     return std::max(output.size() - initial_size, ++row_count * kMinRowCostBytes) < target_bytes;
   });
+}
+
+bool verify_piece_rows(const PieceHeader& header, ByteView rows, const TableStore& table) {
+  const std::optional<RowLayout> layout =
+      build_piece_layout(header.column_types, table.get_table().layout);
+  bool are_bodies_valid = true;
+  return layout &&
+         visit_encoded<PieceRow>(
+             rows,
+             [&](const PieceRow& row) { are_bodies_valid &= layout->is_valid_body(row.body); }) &&
+         are_bodies_valid;
 }
 
 bool install_piece_rows(const PieceHeader& header, Decoder& rows, TableStore& table) {

@@ -23,6 +23,9 @@ struct PieceRow {
 void append_piece(const TableStore& table, TableCursor& cursor, std::size_t target_bytes,
                   Buffer& output);
 
+// Returns true if install_piece_rows accepts `rows`.
+bool verify_piece_rows(const PieceHeader& header, ByteView rows, const TableStore& table);
+
 // Installs the header's stripe versions and all of `rows`. Returns false if one is malformed.
 bool install_piece_rows(const PieceHeader& header, Decoder& rows, TableStore& table);
 

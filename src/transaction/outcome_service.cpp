@@ -22,12 +22,12 @@ ByteView get_results(const ReplyContent& result) {
 bool OutcomeService::admit_write(Requesters requesters, const WriteIdentity& identity,
                                  Epoch last_seen_epoch) {
   WorkerEnvironment& environment = primary_.environment;
-  const OutcomeTable& outcomes = primary_.state.get_outcomes();
-  const SessionOutcomes* session =
-      outcomes.is_expired(identity.session) ? nullptr : outcomes.find_session(identity.session);
-  if (session != nullptr && session->has_outcome(identity.sequence)) [[unlikely]] {
-    repeat_reply(requesters, *session, identity.sequence);
-    return false;
+  const SequenceOutcomes* session = primary_.state.get_outcomes().find_session(identity.session);
+  if (session != nullptr) [[likely]] {
+    if (const std::optional<bool> is_committed = session->find_outcome(identity.sequence)) {
+      repeat_reply(requesters, identity, *is_committed);
+      return false;
+    }
   }
   if (is_session_closed(identity.session, identity.sequence)) [[unlikely]] {
     environment.refuse_requests(
@@ -104,11 +104,11 @@ void OutcomeService::handle_outcome_request(const Requester& requester,
   const OutcomeTable& outcomes = primary_.state.get_outcomes();
   ErrorCode outcome = ErrorCode::kExpired;
   if (!outcomes.is_expired(request.session)) {
-    const SessionOutcomes* session = outcomes.find_session(request.session);
-    const bool has_outcome = session != nullptr && session->has_outcome(request.sequence);
-    outcome = has_outcome && session->is_committed(request.sequence) ? ErrorCode::kOk
-                                                                     : ErrorCode::kAborted;
-    if (!has_outcome && !is_session_closed(request.session, request.sequence)) {
+    const SequenceOutcomes* session = outcomes.find_session(request.session);
+    const std::optional<bool> is_committed =
+        session != nullptr ? session->find_outcome(request.sequence) : std::nullopt;
+    outcome = is_committed.value_or(false) ? ErrorCode::kOk : ErrorCode::kAborted;
+    if (!is_committed.has_value() && !is_session_closed(request.session, request.sequence)) {
       if (session == nullptr && !admit_session({&requester, 1}, request.session)) {
         return;
       }
@@ -146,28 +146,44 @@ bool OutcomeService::admit_session(Requesters requesters, const SessionId& sessi
     environment.refuse_requests(requesters, RefusalReason::kNotServing, status);
     return false;
   }
-  if (primary_.state.get_outcomes().get_session_count() >= environment.settings.max_session_count) {
-    environment.refuse_requests(
-        requesters, RefusalReason::kOverloaded,
-        make_error(ErrorCode::kOverloaded, "partition {} has max_session_count ({}) sessions",
-                   primary_.id, environment.settings.max_session_count));
-    return false;
+  const Status status = check_session_capacity();
+  if (!status.is_ok()) {
+    environment.refuse_requests(requesters, RefusalReason::kOverloaded, status);
   }
-  return true;
+  return status.is_ok();
 }
 
-void OutcomeService::repeat_reply(Requesters requesters, const SessionOutcomes& session,
-                                  std::uint32_t sequence) {
+Status OutcomeService::check_session_capacity() const {
+  const OutcomeTable& outcomes = primary_.state.get_outcomes();
+  const WorkerEnvironment& environment = primary_.environment;
+  if (outcomes.get_active_session_count() >= environment.settings.max_session_count) {
+    return make_error(ErrorCode::kOverloaded,
+                      "partition {} has transaction.max_session_count ({}) sessions with "
+                      "unacknowledged results",
+                      primary_.id, environment.settings.max_session_count);
+  }
+  if (outcomes.get_archive_bytes() >= environment.get_partition_memory_limit() / 2) {
+    return make_error(
+        ErrorCode::kOverloaded,
+        "the outcomes of {} sessions take {} bytes in partition {}, half of its share "
+        "of transaction.memory_limit_bytes",
+        outcomes.get_session_count(), outcomes.get_archive_bytes(), primary_.id);
+  }
+  return {};
+}
+
+void OutcomeService::repeat_reply(Requesters requesters, const WriteIdentity& identity,
+                                  bool is_committed) {
   primary_.environment.metrics.resent_writes.add();
-  if (const std::optional<RetainedReply> retained = session.find_reply(sequence)) {
+  if (const std::optional<RetainedReply> retained =
+          primary_.state.get_outcomes().find_reply(identity.session, identity.sequence)) {
     queue_write_replies(requesters, retained->epoch, retained->reply);
     return;
   }
   const Failure discarded{
-      session.is_committed(sequence)
-          ? Status(ErrorCode::kResultsDiscarded,
-                   "the transaction committed; its results were freed")
-          : Status(ErrorCode::kAborted, "the transaction aborted; its error was freed")};
+      is_committed ? Status(ErrorCode::kResultsDiscarded,
+                            "the transaction committed; its results were freed")
+                   : Status(ErrorCode::kAborted, "the transaction aborted; its error was freed")};
   queue_write_replies(requesters, primary_.state.get_epoch(), encode_reply_body({discarded}));
 }
 

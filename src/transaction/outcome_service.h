@@ -41,7 +41,8 @@ class OutcomeService {
   Status check_epoch_announced(Epoch epoch) const;
   // Returns true if the table may grow by one session. Otherwise refuses `requesters`.
   bool admit_session(Requesters requesters, const SessionId& session);
-  void repeat_reply(Requesters requesters, const SessionOutcomes& session, std::uint32_t sequence);
+  Status check_session_capacity() const;
+  void repeat_reply(Requesters requesters, const WriteIdentity& identity, bool is_committed);
   // Returns the encoding of the fields of an ExecuteReply from `status` on.
   ByteView encode_reply_body(const ReplyContent& result);
   void queue_write_replies(Requesters requesters, Epoch epoch, ByteView body);

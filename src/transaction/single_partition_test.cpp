@@ -54,6 +54,25 @@ TEST_F(SinglePartitionTest, AcknowledgedResultsAreFreedButTheOutcomeStays) {
   EXPECT_EQ(read_balances()[0], 80);
 }
 
+TEST(SessionLimitTest, ClosedSessionsDoNotCountAndStillExecuteAnIdOnlyOnce) {
+  AccountCluster cluster({.max_session_count = 2});
+  std::vector<TestRequest> debits;
+  for (std::uint64_t nonce = 1000; nonce < 1050; ++nonce) {
+    cluster.session.nonce = nonce;
+    const TestRequest& debit =
+        debits.emplace_back(cluster.build_request(make_debit(cluster.ids[0], 1)));
+    ASSERT_EQ(cluster.find_code(cluster.send_request(debit)), ErrorCode::kOk);
+    cluster.deliver_frame(
+        {kClient, cluster.get_primary({0}).endpoint, AcknowledgeResults::kType,
+         encode_to_string(AcknowledgeResults{{0}, cluster.session, kMaxSequence})},
+        Role::kWrite);
+  }
+  for (const TestRequest& debit : debits) {
+    EXPECT_EQ(cluster.find_code(cluster.send_request(debit)), ErrorCode::kResultsDiscarded);
+  }
+  EXPECT_EQ(cluster.read_balances()[0], 50);
+}
+
 TEST_F(SinglePartitionTest, ForwardsARegisteredProgram) {
   const TestRequest debit = build_request(make_debit(parameter(0), 10), {ids[0]});
   ExecuteRequest message = debit.get_message();

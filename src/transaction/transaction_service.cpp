@@ -311,6 +311,8 @@ void TransactionService::update_gauges() {
             sum_states([](auto& state) { return state.get_decisions().size(); }));
   set_gauge("sessions", "Client sessions whose outcomes are retained, counted for each partition",
             sum_states([](auto& state) { return state.get_outcomes().get_session_count(); }));
+  set_gauge("archived_outcome_bytes", "Memory for the outcomes of idle and closed sessions",
+            sum_states([](auto& state) { return state.get_outcomes().get_archive_bytes(); }));
   set_gauge("retained_result_bytes", "Results kept for resent transactions",
             sum_states([](auto& state) { return state.get_outcomes().get_reply_bytes(); }));
 

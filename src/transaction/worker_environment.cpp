@@ -9,7 +9,7 @@ WorkerEnvironment::WorkerEnvironment(const ActorContext& actor_context)
       settings(context.config.transaction),
       topology(context.config.topology),
       metrics(context.metrics),
-      evaluator(settings.memory_limit_bytes / topology.get_partitions_per_group()),
+      evaluator(get_partition_memory_limit()),
       random(context.random_seed),
       serving_status(make_error(ErrorCode::kUnavailable, "node {} has not joined a cluster yet",
                                 context.self.node)) {}

@@ -38,6 +38,9 @@ struct WorkerEnvironment {
   }
   [[nodiscard]] bool has_view() const { return view.number != ViewNumber(); }
   [[nodiscard]] Timestamp get_wall_time() const;
+  [[nodiscard]] std::size_t get_partition_memory_limit() const {
+    return settings.memory_limit_bytes / topology.get_partitions_per_group();
+  }
   // Extends `timeout` by the pacing of a prepare, its vote and its decision.
   [[nodiscard]] Duration add_pacing_delay(Duration timeout) const {
     return timeout + 3 * context.transport.get_pacing_delay();

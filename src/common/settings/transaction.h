@@ -47,7 +47,8 @@ struct TransactionSettings {
           "Time for which unacknowledged results are kept for a resent transaction");
     visit("retained_result_bytes", retained_result_bytes,
           "Unacknowledged results kept by a partition; one session may use a quarter");
-    visit("max_session_count", max_session_count, "Unexpired client sessions of a partition");
+    visit("max_session_count", max_session_count,
+          "Client sessions for which a partition retains unacknowledged results");
     visit("max_batch_requests", max_batch_requests,
           "Requests queued for a partition; low priority is refused at half of each queue limit");
     visit("max_running_transactions", max_running_transactions,
