@@ -10,7 +10,7 @@ BUILD_PACKAGES=(
   libbenchmark-dev
   libboost-context1.81-dev
   libboost1.81-dev
-  libcivetweb-dev
+  libc-ares-dev
   libcli11-dev
   libcsv-dev
   libfmt-dev
@@ -18,6 +18,7 @@ BUILD_PACKAGES=(
   libgtest-dev
   libjemalloc-dev
   liblz4-dev
+  libmicrohttpd-dev
   libpg-query-dev
   libspdlog-dev
   libssl-dev
@@ -50,6 +51,7 @@ TEST_PACKAGES=(
   e2fsprogs
   "${PACKAGING_PACKAGES[@]}"
   libpostgresql-jdbc-java
+  lintian
   openjdk-17-jdk-headless
   mount
   prometheus

@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "server/descriptor_limit.h"
+#include "server/logging.h"
 
 // Options of jemalloc: freed memory is reused for a second without page faults, and then a thread
 // that serves no requests returns it to the kernel. See journal/memory_allocation.md.
@@ -12,6 +13,7 @@ const char* malloc_conf =
 }
 
 int main(int argc, char** argv) {
+  tessdb::reserve_standard_descriptors();
   tessdb::reserve_descriptors();
   // Standard output is reserved for results.
   spdlog::set_default_logger(spdlog::stderr_color_mt("tessdb"));

@@ -95,6 +95,16 @@ std::string_view format_complete_copies(const Json& node) {
   return node["complete_disk"] ? "disk" : "-";
 }
 
+// The processes may be serving although this command cannot log in or reach them.
+std::string_view describe_service(const Json& report) {
+  if (report["serving"]) {
+    return "serving";
+  }
+  const bool has_answer = std::any_of(report["nodes"].begin(), report["nodes"].end(),
+                                      [](const Json& node) { return !node["pid"].is_null(); });
+  return has_answer ? "NOT SERVING" : "UNKNOWN: no data node answers";
+}
+
 }  // namespace
 
 Json make_status_report(const ClusterConfig& config, const ClusterStatus& status) {
@@ -143,9 +153,9 @@ std::string format_status_report(const Json& report) {
       "{:>5} {:>4}  {:<9} {:>8} {:>9}  {:<11} {:>7} {:>10} {:>7} {:>7}  {}\n";
   std::string text = fmt::format(
       "{}   view {}   leader {}   durable epoch {}   arbitrator {}   requests/s {}\n\n",
-      report["serving"] ? "serving" : "NOT SERVING", format_cell(report, "/view", 0),
-      format_cell(report, "/leader", 0), report["durable_epoch"].get<std::string>(),
-      report["arbitrator"]["state"].get<std::string>(), format_cell(report, "/request_rate", 0));
+      describe_service(report), format_cell(report, "/view", 0), format_cell(report, "/leader", 0),
+      report["durable_epoch"].get<std::string>(), report["arbitrator"]["state"].get<std::string>(),
+      format_cell(report, "/request_rate", 0));
   text += fmt::format(kRow, "GROUP", "NODE", "STATE", "PID", "PRIMARIES", "COMPLETE", "MiB",
                       "REQUESTS/s", "P50 ms", "P99 ms", "NOTE");
   for (const Json& node : report["nodes"]) {

@@ -1,6 +1,7 @@
 #include "client/client_core.h"
 
 #include "client/client_components.h"
+#include "common/errors.h"
 
 namespace tessdb {
 
@@ -81,9 +82,14 @@ void ClientCore::handle_link_failure(Endpoint peer, LinkFailure failure, std::st
   components_->context.now = now;
   if (peer.lane == kControlLane) {
     components_->views.handle_link_failure(peer.node, failure, reason);
-  } else {
-    components_->router.handle_link_failure(peer);
+    return;
   }
+  if (failure == LinkFailure::kOverloaded) {
+    components_->context.transport.close_link(peer);  // Discards frames queued since the failure.
+    components_->dispatcher.handle_connection_refusal(
+        peer, make_error(ErrorCode::kOverloaded, "node {}: {}", peer.node, reason));
+  }
+  components_->router.handle_link_failure(peer);
 }
 
 TimePoint ClientCore::poll(TimePoint now) {

@@ -79,7 +79,7 @@ bool Dispatcher::exceeds_limits(const Request& request, const Load& load) const 
   const std::size_t weight = request.target.admission == Admission::kHalfLimit ? 2 : 1;
   return (load.request_count * weight >= context_.options.max_pending_per_partition ||
           load.byte_count * weight >= context_.options.max_pending_bytes_per_partition) &&
-         request.target.admission != Admission::kUnlimited && !request.has_open_send;
+         request.target.admission < Admission::kUnlimited && !request.has_open_send;
 }
 
 Dispatcher::Slot* Dispatcher::allocate_slot(Request& request) {
@@ -91,8 +91,10 @@ Dispatcher::Slot* Dispatcher::allocate_slot(Request& request) {
   if (exceeds_limits(request, load)) [[unlikely]] {
     request.handle_failure(
         make_error(ErrorCode::kOverloaded,
-                   "the client's queue for the partition is full: {} requests of {} bytes",
-                   load.request_count, load.byte_count));
+                   "the client's queue for the partition is full: {} requests of {} bytes; "
+                   "max_pending_per_partition is {} and max_pending_bytes_per_partition is {}",
+                   load.request_count, load.byte_count, context_.options.max_pending_per_partition,
+                   context_.options.max_pending_bytes_per_partition));
     return nullptr;
   }
   ++load.request_count;
@@ -268,6 +270,9 @@ void Dispatcher::handle_refusal(Slot& slot, Refusal& refusal) {
       views_.verify_subscriptions();
       return schedule_retry(slot, refusal);
     case RefusalReason::kOverloaded:
+      if (slot.request->target.admission == Admission::kUntilDeadline) {
+        return schedule_retry(slot, refusal);
+      }
       if (retry_budget_ >= kRetryCost) {
         retry_budget_ -= kRetryCost;
         return schedule_retry(slot, refusal);
@@ -281,6 +286,27 @@ void Dispatcher::handle_refusal(Slot& slot, Refusal& refusal) {
     default:
       const std::unique_ptr<Request> owned_request = std::move(slot.owned_request);
       release_answered_slot(slot).handle_refusal(refusal);
+  }
+}
+
+void Dispatcher::handle_connection_refusal(Endpoint worker, const Status& status) {
+  for (std::size_t index = 0; index < slots_.size(); ++index) {
+    Slot& slot = slots_[index];
+    if (slot.request == nullptr || slot.state == State::kHeld) {
+      continue;
+    }
+    const WorkerLink* link = slot.route.link;
+    if (link == nullptr) {
+      link = &router_.get_primary_link(slot.partition);
+      if (link->endpoint == worker && link->state == WorkerLink::State::kUnreachable &&
+          !may_have_executed(slot)) {
+        fail_request(slot, status);  // No other node forwards it either.
+      }
+    } else if (slot.state == State::kSent && link->endpoint == worker &&
+               link->connection_number == slot.route.connection_number) {
+      --slot.open_send_count;
+      mark_waiting(slot);
+    }
   }
 }
 

@@ -33,6 +33,8 @@ class Dispatcher {
 
   // The next poll handles the answer, as part of a batch whose state it prefetches.
   void handle_message(const Message& message) { answers_.push_back(message); }
+  // `worker` did not admit the connection. Call before the router learns of the failure.
+  void handle_connection_refusal(Endpoint worker, const Status& status);
   void poll();
   [[nodiscard]] TimePoint get_next_poll_time() const;
   void cancel_requests();

@@ -11,7 +11,12 @@ using TargetPartition = std::optional<PartitionId>;
 inline constexpr TargetPartition kAnyPartition;
 
 // The share of a partition's limits up to which a request is accepted.
-enum class Admission : std::uint8_t { kHalfLimit, kFullLimit, kUnlimited };
+enum class Admission : std::uint8_t {
+  kHalfLimit,
+  kFullLimit,
+  kUnlimited,
+  kUntilDeadline,  // Unlimited, and an overloaded server is retried regardless of the retry budget.
+};
 
 struct RequestTarget {
   TargetPartition partition;

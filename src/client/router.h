@@ -59,6 +59,7 @@ class Router {
   [[nodiscard]] const Route& get_route(PartitionId partition) const {
     return routes_[partition.value];
   }
+  WorkerLink& get_primary_link(PartitionId partition);
   // Returns true if a route has changed since the last call.
   bool consume_route_change() { return std::exchange(has_route_change_, false); }
 
@@ -93,7 +94,6 @@ class Router {
   void update_routes();
   WorkerLink* choose_link(PartitionId partition);
   [[nodiscard]] Member get_primary(PartitionId partition) const;
-  WorkerLink& get_primary_link(PartitionId partition);
 
   ClientContext& context_;
   ViewTracker& views_;

@@ -129,7 +129,7 @@ void ScanManager::open_partitions(const ScanPointer& scan) {
       request.targets.push_back({scan->queries[0].program, scan->queries[0].parameters});
     }
     dispatcher_.submit_query<OpenScanReply>(
-        {partition, scan->open_deadline, Admission::kUnlimited}, std::move(request),
+        {partition, scan->open_deadline, Admission::kUntilDeadline}, std::move(request),
         [this, scan](const Result<OpenScanReply>& reply) { handle_open_reply(scan, reply); });
   }
 }

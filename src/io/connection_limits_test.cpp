@@ -135,7 +135,7 @@ TEST_F(ConnectionLimitsTest, ClientLimitDoesNotApplyToNodes) {
   TestProcess& rejected = start_client();
   deliver_message(admitted, kFirst, server);
   rejected.send_text(kFirst, "request");
-  expect_failure(rejected, LinkFailure::kClosed, "max_client_connections (1)");
+  expect_failure(rejected, LinkFailure::kOverloaded, "max_client_connections (1)");
   deliver_message(start_node(kSecond), kFirst, server);
 
   admitted.loop.reset();

@@ -83,6 +83,7 @@ Status Connector::open_outgoing_connection(Endpoint peer, Dial& dial) {
   TESSDB_ASSIGN_OR_RETURN(socket, start_connect(address));
   TESSDB_ASSIGN_OR_RETURN(attempt, add_attempt(std::move(socket), address, peer));
   dial.attempt = attempt;
+  attempt->claimant = claims_[peer].incarnation;
   return {};
 }
 
@@ -100,14 +101,23 @@ void Connector::fail_dial(Endpoint peer, const Status& status, Stage stage) {
     schedule_dial(dial, context_.now + interval);
     return;
   }
-  const bool is_refused = stage == Stage::kOpening && status.get_code() == ErrorCode::kNotFound;
-  const LinkFailure failure = is_refused ? LinkFailure::kRefused : classify_failure(status);
+  LinkFailure failure = classify_failure(status);
+  if (stage == Stage::kOpening && status.get_code() == ErrorCode::kNotFound) {
+    failure = LinkFailure::kRefused;
+  } else if (context_.self.is_client() && status.get_code() == ErrorCode::kOverloaded) {
+    failure = LinkFailure::kOverloaded;
+  }
   dial.backoff = std::min(std::max(2 * dial.backoff, kMinBackoff), interval);
   if (failure == LinkFailure::kRejected) {
     dial.backoff = kRejectionBackoffFactor * interval;
+  }
+  if (stage != Stage::kOpening && status.get_code() != ErrorCode::kIoError) {
     context_.log_warning("handshake with " + describe_process(peer.node) + " failed", status);
   }
   dial.earliest_time = context_.now + dial.backoff;
+  claims_[peer].refutation = make_error(
+      ErrorCode::kUnavailable, "{} cannot reach {} at its configured address: {}",
+      describe_process(context_.self.node), describe_process(peer.node), status.get_message());
   observer_.handle_dial_failure(peer, failure, status);
 }
 
@@ -185,6 +195,10 @@ Status Connector::advance_attempt(Attempt& attempt) {
     if (peer) {
       return complete_attempt(attempt, std::move(*peer), frames);
     }
+    if (attempt.dialed_peer && !handle_challenge(attempt)) {
+      cancel_dial(*attempt.dialed_peer);
+      return {};
+    }
     attempt.stage = Stage::kAwaitingFinal;
   }
   // Frames that follow the Welcome may be large, so finish_read cannot apply this limit.
@@ -226,7 +240,37 @@ Status Connector::start_incoming_handshake(Attempt& attempt) {
   return {};
 }
 
+Status Connector::verify_claim(const SessionIdentity& peer) {
+  Claim& claim = claims_[peer.endpoint];
+  if (claim.incarnation != peer.incarnation) {
+    claim = {peer.incarnation};
+    cancel_dial(peer.endpoint);  // An earlier attempt may reach the previous process.
+  }
+  const Status refutation = claim.refutation;
+  start_dial(peer.endpoint);
+  return refutation.is_ok() ? Status(ErrorCode::kAlreadyExists, "the peer dials back") : refutation;
+}
+
+bool Connector::handle_challenge(const Attempt& attempt) {
+  const Endpoint peer = *attempt.dialed_peer;
+  const Incarnation listener = context_.authenticator->get_listening_incarnation(peer.node);
+  if (Claim& claim = claims_[peer]; claim.incarnation == attempt.claimant) {
+    claim.refutation =
+        listener == claim.incarnation
+            ? Status()
+            : make_error(ErrorCode::kFailedPrecondition, "{} is already running at {}",
+                         describe_process(peer.node), to_string(attempt.address));
+  }
+  return !observer_.is_connected(peer, listener);
+}
+
 Status Connector::check_admission(const AuthenticatedPeer& peer) {
+  const SessionIdentity& identity = peer.identity;
+  if (!identity.endpoint.is_client() &&
+      identity.incarnation !=
+          context_.authenticator->get_listening_incarnation(identity.endpoint.node)) {
+    return verify_claim(identity);
+  }
   const auto dial = dials_.find(peer.identity.endpoint);
   if (dial != dials_.end() && context_.self < dial->first && dial->second.attempt != nullptr &&
       dial->second.attempt->stage == Stage::kAwaitingFinal) {

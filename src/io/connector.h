@@ -12,7 +12,11 @@
 namespace tessdb {
 
 // Dials, accepts and authenticates the connections of one event loop. If two nodes dial each other
-// at once, both keep the connection that the lower endpoint initiated. Not thread-safe.
+// at once, both keep the connection that the lower endpoint initiated.
+//
+// A node's connection is admitted only if its incarnation is the one that answers at that node's
+// configured address, so a clone cannot displace the original. An unknown incarnation is dialed
+// back, and that connection replaces its own. Not thread-safe.
 class Connector {
  public:
   class Observer {
@@ -25,6 +29,7 @@ class Connector {
     // together with the end of the handshake.
     virtual void handle_connected(Endpoint endpoint, AuthenticatedPeer peer,
                                   std::unique_ptr<Connection> connection, ByteView frames) = 0;
+    [[nodiscard]] virtual bool is_connected(Endpoint peer, Incarnation incarnation) const = 0;
     virtual void handle_dial_failure(Endpoint peer, LinkFailure failure, const Status& status) = 0;
   };
 
@@ -60,6 +65,7 @@ class Connector {
     TimePoint deadline;
     Stage stage = Stage::kOpening;
     std::unique_ptr<Handshake> handshake;
+    Incarnation claimant;  // Of the dialed peer's Claim when the attempt began.
   };
 
   struct Dial {
@@ -67,6 +73,12 @@ class Connector {
     bool is_waiting = false;
     TimePoint earliest_time;
     Duration backoff{};
+  };
+
+  // An incarnation that has connected without being known at its node's address.
+  struct Claim {
+    Incarnation incarnation;
+    Status refutation;  // Why the last dial did not find it there.
   };
 
   struct HostPort {
@@ -85,6 +97,10 @@ class Connector {
   Status start_incoming_handshake(Attempt& attempt);
   Status complete_attempt(Attempt& attempt, AuthenticatedPeer peer, ByteView frames);
   Status check_admission(const AuthenticatedPeer& peer);
+  // Starts a dial to the configured address of `peer`, and returns the error for its connection.
+  Status verify_claim(const SessionIdentity& peer);
+  // Returns false if the outgoing `attempt` has reached a process that is already connected.
+  bool handle_challenge(const Attempt& attempt);
   void fail_attempt(Attempt& attempt, const Status& status);
   std::unique_ptr<Connection> remove_attempt(Attempt& attempt);
   void close_attempt(Attempt& attempt);
@@ -97,6 +113,7 @@ class Connector {
   Resolver resolver_;
   std::map<NodeId, HostPort> addresses_;
   std::map<Endpoint, Dial> dials_;
+  std::map<Endpoint, Claim> claims_;
   std::map<std::uint64_t, Attempt> attempts_;  // By connection ID, so the oldest is first.
   std::vector<std::unique_ptr<Connection>> closed_connections_;
   std::uint64_t sequence_ = 0;  // Source of connection IDs and handshake sequence numbers.

@@ -96,6 +96,28 @@ TEST_P(TransportTest, ReportsCrashThenRefusalThenReachesNewIncarnation) {
   EXPECT_NE(first.messages[0].incarnation, first.messages[1].incarnation);
 }
 
+TEST_P(TransportTest, CloneAtAnotherAddressNeverDisplacesTheOriginal) {
+  TestProcess& first = start_node(kFirst);
+  TestProcess& second = start_node(kSecond);
+  TestProcess& clone = start_node(kSecond, *parse_numeric_address("127.0.0.1"));
+  for (int round = 0; round < 2; ++round) {  // Before and after the original's first message.
+    clone.send_text(kFirst, "from the clone");
+    expect_failure(clone, LinkFailure::kRejected, "node 2 is already running at 127.0.0.1");
+    deliver_message(second, kFirst, first);
+    deliver_message(first, kSecond, second);
+  }
+  EXPECT_THAT(first.texts, testing::Not(testing::Contains("from the clone")));
+  EXPECT_EQ(first.failures.size() + second.failures.size() + clone.texts.size(), 0);
+}
+
+TEST_P(TransportTest, NodeThatIsAbsentFromItsAddressIsNotAdmitted) {
+  TestProcess& first = start_node(kFirst);
+  TestProcess& clone = start_node(kSecond, *parse_numeric_address("127.0.0.1"));
+  clone.send_text(kFirst, "from the clone");
+  expect_failure(clone, LinkFailure::kClosed, "cannot reach node 2 at its configured address");
+  EXPECT_EQ(first.texts.size() + first.failures.size(), 0);
+}
+
 TEST_P(TransportTest, CloseLinkDiscardsFramesWithoutAReport) {
   TestProcess& first = start_node(kFirst);
   TestProcess& second = start_node(kSecond);
@@ -143,7 +165,7 @@ TEST_F(NetworkTest, TlsRejectsPlaintextUnknownAuthorityAndWrongHost) {
   config.processes[1].host = "localhost";
   TestProcess& named_client = start_client();
   named_client.send_text(kFirst, "request");
-  expect_failure(named_client, LinkFailure::kRejected, "hostname mismatch");
+  expect_failure(named_client, LinkFailure::kClosed, "hostname mismatch");
   EXPECT_TRUE(server.messages.empty());
 }
 

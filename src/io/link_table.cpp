@@ -169,9 +169,17 @@ void LinkTable::handle_connected(Endpoint endpoint, AuthenticatedPeer peer,
   deliver_frames(*link, frames);
 }
 
+bool LinkTable::is_connected(Endpoint peer, Incarnation incarnation) const {
+  const Link* link = find_link(peer);
+  return link != nullptr && link->connection && link->peer.identity.incarnation == incarnation;
+}
+
 void LinkTable::handle_dial_failure(Endpoint peer, LinkFailure failure, const Status& status) {
-  failures_.push_back({peer, failure, status.get_message()});
-  links_.at(peer)->pending_frames = Buffer();
+  // The connector also dials on its own, to verify an incoming connection.
+  if (Link* link = find_link(peer); link != nullptr && !link->connection) {
+    failures_.push_back({peer, failure, status.get_message()});
+    link->pending_frames = Buffer();
+  }
 }
 
 void LinkTable::handle_event(Link& link, std::uint32_t events) {

@@ -71,6 +71,7 @@ class LinkTable final : private Connector::Observer {
   Status check_admission(const AuthenticatedPeer& peer) override;
   void handle_connected(Endpoint endpoint, AuthenticatedPeer peer,
                         std::unique_ptr<Connection> connection, ByteView frames) override;
+  [[nodiscard]] bool is_connected(Endpoint peer, Incarnation incarnation) const override;
   void handle_dial_failure(Endpoint peer, LinkFailure failure, const Status& status) override;
 
   [[nodiscard]] Link* find_link(Endpoint endpoint) const;

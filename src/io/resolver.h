@@ -1,7 +1,7 @@
 #pragma once
 
-#include <future>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -10,21 +10,33 @@
 
 namespace tessdb {
 
-// Resolves host names on background threads and caches the results. Not thread-safe.
+// Resolves host names with c-ares, from /etc/hosts and DNS. Not thread-safe.
 class Resolver {
  public:
-  // Returns the last known address of `host` without blocking, or std::nullopt until its first
-  // lookup ends. A result that is older than a second is refreshed for later calls, so a name can
-  // move to another machine. A failed refresh keeps the known address.
+  // A name can move to another machine, so an older result is looked up again before its use.
+  static constexpr Duration kMaxResultAge = 200ms;
+  // After this wait for a slow name server, the last known address is used.
+  static constexpr Duration kMaxRefreshWait = 20ms;
+
+  // `name_servers` is a list such as "192.0.2.1:53"; empty selects those of /etc/resolv.conf.
+  explicit Resolver(std::string name_servers = {});
+  ~Resolver();
+
+  // Returns the address of `host`, or std::nullopt if the caller must ask again shortly. Never
+  // waits for the network. A failed lookup keeps the last known address.
   std::optional<Result<SocketAddress>> find_address(const std::string& host, TimePoint now);
 
  private:
+  class Lookup;
+
   struct Entry {
     std::optional<Result<SocketAddress>> result;
-    std::future<Result<SocketAddress>> lookup;
-    TimePoint refresh_time;
+    std::unique_ptr<Lookup> lookup;
+    TimePoint lookup_time = TimePoint::min();  // The start of the last lookup.
+    TimePoint request_time = TimePoint::min();
   };
 
+  std::string name_servers_;
   std::map<std::string, Entry> entries_;
 };
 

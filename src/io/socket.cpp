@@ -77,13 +77,7 @@ Result<SocketAddress> resolve_address(const std::string& host, std::uint16_t por
     return make_error(ErrorCode::kIoError, "cannot resolve host \"{}\": {}", host,
                       gai_strerror(error));
   }
-  const addrinfo* entry = entries;
-  while (entry != nullptr && entry->ai_family != AF_INET) {
-    entry = entry->ai_next;
-  }
-  entry = entry != nullptr ? entry : entries;
-  SocketAddress address;
-  std::memcpy(&address.ipv6, entry->ai_addr, entry->ai_addrlen);
+  SocketAddress address = choose_address(entries);
   freeaddrinfo(entries);
   address.set_port(port);
   return address;

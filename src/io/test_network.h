@@ -79,14 +79,15 @@ class NetworkTest : public testing::Test, protected TestCredentials {
     return *resolve_address("127.0.0.1", config.processes[endpoint.node.value].port);
   }
 
-  TestProcess& start_node(Endpoint endpoint) {
+  TestProcess& start_node(Endpoint endpoint) { return start_node(endpoint, get_address(endpoint)); }
+  TestProcess& start_node(Endpoint endpoint, const SocketAddress& listen_address) {
     const auto authenticator = create_authenticator(endpoint.node);
     TestProcess& process =
         add_process(*EpollEventLoop::create({kControlLane,
                                              config.network,
                                              authenticator,
                                              {{kControlLane, *Mailbox::create()}},
-                                             *open_listener(get_address(endpoint))}));
+                                             *open_listener(listen_address)}));
     process.authenticator = authenticator;
     return process;
   }

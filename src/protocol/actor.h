@@ -52,9 +52,10 @@ struct Message {
 };
 
 enum class LinkFailure : std::uint8_t {
-  kClosed,    // The connection broke or could not be established in time.
-  kRefused,   // The host answered that no process listens on the port.
-  kRejected,  // The handshake failed: wrong credential, identity or protocol version.
+  kClosed,      // The connection broke or could not be established in time.
+  kRefused,     // The host answered that no process listens on the port.
+  kRejected,    // The handshake failed: wrong credential, identity or protocol version.
+  kOverloaded,  // A client was not admitted, so none of the frames for that connection was sent.
 };
 
 enum class Urgency : std::uint8_t {

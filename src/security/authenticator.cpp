@@ -106,8 +106,6 @@ Status Authenticator::validate_identity(const SessionIdentity& peer) const {
   return config_ == nullptr || peer.endpoint.is_client() ? Status() : validate_node(peer);
 }
 
-// Only one process can listen at an address, so the address check excludes a second process that
-// claims the ID of a running node.
 Status Authenticator::validate_node(const SessionIdentity& peer) const {
   const NodeId node = peer.endpoint.node;
   const auto make_mismatch_error = [&](std::string_view actual, std::string_view expected) {
@@ -137,6 +135,17 @@ Status Authenticator::revalidate_peer(const AuthenticatedPeer& peer) const {
                       peer.identity.name);
   }
   return validate_identity(peer.identity);
+}
+
+Incarnation Authenticator::get_listening_incarnation(NodeId node) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = listening_incarnations_.find(node);
+  return entry == listening_incarnations_.end() ? Incarnation{} : entry->second;
+}
+
+void Authenticator::set_listening_incarnation(NodeId node, Incarnation incarnation) {
+  const std::lock_guard lock(mutex_);
+  listening_incarnations_[node] = incarnation;
 }
 
 Status Authenticator::load_client_context() {

@@ -52,6 +52,10 @@ class Authenticator {
   Status revalidate_peer(const AuthenticatedPeer& peer) const;
   [[nodiscard]] std::uint64_t get_revision() const { return revision_; }
 
+  // The incarnation that last answered a connection to the configured address of `node`; 0 if none.
+  [[nodiscard]] Incarnation get_listening_incarnation(NodeId node) const;
+  void set_listening_incarnation(NodeId node, Incarnation incarnation);
+
   [[nodiscard]] const TlsPolicy& get_tls_policy() const { return tls_policy_; }
   Result<std::unique_ptr<TlsSession>> create_tls_client(const std::string& host);
   Result<std::unique_ptr<TlsSession>> create_tls_server() const;
@@ -67,6 +71,8 @@ class Authenticator {
   TlsPolicy tls_policy_;
   std::string ca_file_;
   std::optional<TlsContext> client_context_;
+  mutable std::mutex mutex_;
+  std::map<NodeId, Incarnation> listening_incarnations_;  // Guarded by `mutex_`.
 
   // Only a node has these.
   const ClusterConfig* config_ = nullptr;

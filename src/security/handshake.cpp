@@ -70,11 +70,15 @@ class InitiatorHandshake final : public Handshake {
       return Status(ErrorCode::kCorruption, "the server claims to be a client");
     }
     if (actual != expected) {
-      return make_error(ErrorCode::kFailedPrecondition,
+      // Not a rejection: the address may be outdated.
+      return make_error(ErrorCode::kUnavailable,
                         "the address belongs to lane {} of {}; expected lane {} of {}", actual.lane,
                         describe_process(actual.node), expected.lane,
                         describe_process(expected.node));
     }
+    // Two new processes could not admit each other if this waited for the Welcome. A false claim
+    // admits nobody who lacks the cluster key.
+    authenticator_.set_listening_incarnation(actual.node, peer_->incarnation);
     TESSDB_ASSIGN_OR_RETURN(
         proof, exchange_.handle_server_first(
                    challenge.server_first, authenticator_.get_password(),

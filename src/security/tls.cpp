@@ -107,7 +107,10 @@ int TlsSession::write_wire(BIO* bio, const char* source, int size) {
 Status TlsSession::make_tls_error() const {
   const std::string reason = take_openssl_error();
   if (const long result = SSL_get_verify_result(ssl_.get()); result != X509_V_OK) {
-    return make_error(ErrorCode::kUnauthenticated, "TLS certificate verification failed: {}",
+    // Another host of the cluster answers at an outdated address until its name is resolved again.
+    return make_error(result == X509_V_ERR_HOSTNAME_MISMATCH ? ErrorCode::kUnavailable
+                                                             : ErrorCode::kUnauthenticated,
+                      "TLS certificate verification failed: {}",
                       X509_verify_cert_error_string(result));
   }
   return make_error(is_established() ? ErrorCode::kIoError : ErrorCode::kUnauthenticated,

@@ -6,7 +6,7 @@
 
 #include "io/socket.h"
 
-struct mg_context;
+struct MHD_Daemon;
 
 namespace tessdb {
 
@@ -19,13 +19,12 @@ class HttpServer {
   explicit HttpServer(std::map<std::string, Handler> handler_by_path);
   HttpServer(const HttpServer&) = delete;
   HttpServer& operator=(const HttpServer&) = delete;
-  ~HttpServer();
 
   Status start(const SocketAddress& address);
 
  private:
   std::map<std::string, Handler> handler_by_path_;
-  mg_context* context_ = nullptr;
+  std::unique_ptr<MHD_Daemon, void (*)(MHD_Daemon*)> daemon_;
 };
 
 }  // namespace tessdb

@@ -1,8 +1,5 @@
 #include "server/server.h"
 
-#include <spdlog/async.h>
-#include <spdlog/cfg/env.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -16,6 +13,7 @@
 #include "server/cpu_assignment.h"
 #include "server/descriptor_limit.h"
 #include "server/http_server.h"
+#include "server/logging.h"
 #include "server/prometheus_format.h"
 
 namespace tessdb {
@@ -27,7 +25,6 @@ constexpr Duration kStopTimeout = 2s;
 
 // Blocks the handled signals in this thread and in those that it starts, and returns them.
 sigset_t block_signals() {
-  std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
   sigset_t signals;
   sigemptyset(&signals);
@@ -36,16 +33,6 @@ sigset_t block_signals() {
   }
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return signals;
-}
-
-// If standard error blocks, the oldest queued messages are dropped and no actor waits.
-void start_logging(NodeId node) {
-  constexpr std::size_t kQueueCapacity = 2048;
-  spdlog::init_thread_pool(kQueueCapacity, 1);
-  spdlog::set_default_logger(
-      spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(describe_process(node)));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l [%n] %v", spdlog::pattern_time_type::utc);
-  spdlog::cfg::load_env_levels();
 }
 
 std::string report_metrics(const ActorHost& host, const Topology& topology, NodeId node) {
@@ -120,20 +107,13 @@ Status wait_for_exit_request(ActorHost& host, const sigset_t& signals) {
   }
 }
 
-// Runs no destructor: a disk thread may be blocked, and the kernel frees the rows faster.
 [[noreturn]] void exit_process(const Status& status) {
   if (status.is_ok()) {
     spdlog::info("stopped");
   } else {
     spdlog::error("stopped: {}", status);
   }
-  // The queue is ordered, so the messages are written once this flush request has left it.
-  spdlog::default_logger()->flush();
-  const TimePoint deadline = read_clock() + kStopTimeout;
-  while (spdlog::thread_pool()->queue_size() != 0 && read_clock() < deadline) {
-    std::this_thread::sleep_for(1ms);
-  }
-  std::_Exit(status.is_ok() ? EXIT_SUCCESS : EXIT_FAILURE);
+  exit_after_logging(status.is_ok() ? EXIT_SUCCESS : EXIT_FAILURE);
 }
 
 }  // namespace
@@ -143,7 +123,7 @@ Status run_server(const ClusterConfig& config, NodeId node) {
   const sigset_t signals = block_signals();
   TESSDB_ASSIGN_OR_RETURN(file_system,
                           open_posix_file_system(config.processes.at(node.value).data_directory));
-  start_logging(node);
+  start_logging(describe_process(node));
   if (node != kArbitratorId) {
     start_prefault_threads();
   }

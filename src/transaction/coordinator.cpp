@@ -157,12 +157,15 @@ bool Coordinator::has_capacity(const ExecuteRequest& request) const {
 }
 
 void Coordinator::refuse_as_overloaded(const Requester* requester) {
+  const TransactionSettings& settings = home_.primary.environment.settings;
   if (requester != nullptr) {
     home_.primary.environment.refuse_request(
         *requester, RefusalReason::kOverloaded,
         make_error(ErrorCode::kOverloaded,
-                   "partition {} has {} transactions of {} bytes that wait for locks or votes",
-                   home_.primary.id, entries_.size(), request_bytes_));
+                   "partition {} has {} transactions of {} bytes that wait for locks or votes; "
+                   "max_running_transactions is {} and running_transaction_bytes is {}",
+                   home_.primary.id, entries_.size(), request_bytes_,
+                   settings.max_running_transactions, settings.running_transaction_bytes));
   }
 }
 

@@ -8,7 +8,8 @@ void DigestService::add_request(const Requester& requester) {
   if (requesters_.size() >= primary_.environment.settings.max_running_transactions) {
     primary_.environment.refuse_request(
         requester, RefusalReason::kOverloaded,
-        make_error(ErrorCode::kOverloaded, "partition {} has {} waiting digest requests",
+        make_error(ErrorCode::kOverloaded,
+                   "partition {} has max_running_transactions ({}) waiting digest requests",
                    primary_.id, requesters_.size()));
     return;
   }

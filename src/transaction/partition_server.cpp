@@ -35,8 +35,10 @@ bool PartitionServer::handle_request(const Requester& requester, const Message& 
       catalog_requesters_.size() >= settings.max_lock_waiters) {
     primary_.environment.refuse_request(
         requester, RefusalReason::kOverloaded,
-        make_error(ErrorCode::kOverloaded, "partition {} has too many pending replies",
-                   primary_.id));
+        make_error(ErrorCode::kOverloaded,
+                   "partition {} has reached pending_reply_bytes ({}), or max_lock_waiters ({}) "
+                   "for the catalog",
+                   primary_.id, settings.pending_reply_bytes, settings.max_lock_waiters));
     return true;
   }
   return dispatch_message<CatalogRequest>(

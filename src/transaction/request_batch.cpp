@@ -12,8 +12,9 @@ void RequestBatch::add_request(const QueuedRequest& queued) {
                       queued.request)) [[unlikely]] {
     primary_.environment.refuse_request(
         queued.requester, RefusalReason::kOverloaded,
-        make_error(ErrorCode::kOverloaded, "partition {} has {} queued requests", primary_.id,
-                   queued_count));
+        make_error(ErrorCode::kOverloaded,
+                   "partition {} has {} queued requests; max_batch_requests is {}", primary_.id,
+                   queued_count, primary_.environment.settings.max_batch_requests));
     return;
   }
   queues_[(queued.request.flags & kLowPriorityFlag) != 0 ? 1 : 0].push_back(queued);
@@ -82,8 +83,10 @@ bool RequestBatch::check_backlog(const QueuedRequest& queued) {
     primary_.environment.refuse_request(
         queued.requester, RefusalReason::kOverloaded,
         make_error(ErrorCode::kOverloaded,
-                   "partition {} waits for its replicas with {} bytes of replies", primary_.id,
-                   reply_bytes));
+                   "partition {} waits for its replicas with {} bytes of replies; "
+                   "pending_reply_bytes is {} and uncommitted_log_bytes is {}",
+                   primary_.id, reply_bytes, primary_.environment.settings.pending_reply_bytes,
+                   primary_.environment.context.config.replication.uncommitted_log_bytes));
   }
   return is_admitted;
 }

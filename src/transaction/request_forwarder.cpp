@@ -33,8 +33,11 @@ void RequestForwarder::forward_request(const Requester& requester, const Request
     // The primary may be unreachable and about to be replaced, so the client must keep trying.
     environment_.refuse_request(
         requester, RefusalReason::kNotPrimary,
-        make_error(ErrorCode::kOverloaded, "node {} is forwarding {} requests",
-                   environment_.context.self.node, requests_.size()));
+        make_error(ErrorCode::kOverloaded,
+                   "node {} is forwarding {} requests; max_running_transactions is {} and "
+                   "running_transaction_bytes is {}",
+                   environment_.context.self.node, requests_.size(),
+                   settings.max_running_transactions, settings.running_transaction_bytes));
     return;
   }
   environment_.metrics.forwarded_requests.add();

@@ -44,7 +44,8 @@ void ScanService::request_page(const Requester& requester, const ScanPageRequest
         ScanPageReply{
             requester.request_id,
             make_error(ErrorCode::kAborted,
-                       "partition {} has no scan {:x}: it was idle or the primary changed",
+                       "partition {} has no scan {:x}: the primary changed, or the scan was idle "
+                       "for scan_idle_timeout or while max_scan_count was reached",
                        primary_.id, request.scan_id)});
     return;
   }
@@ -143,6 +144,17 @@ bool ScanService::reserve_scan_slot() {
   const std::size_t limit = primary_.environment.settings.max_scan_count;
   if (scans_.size() >= limit) {
     std::erase_if(scans_, [](const auto& entry) { return entry.second.is_finished(); });
+  }
+  if (scans_.size() >= limit) {
+    // A reader that merely handles its other pages does not lose its scan.
+    constexpr Duration kMinEvictionIdleTime = 3s;
+    const auto oldest = std::ranges::min_element(
+        scans_, {}, [](const auto& entry) { return entry.second.idle_start_time; });
+    if (primary_.environment.now >= oldest->second.idle_start_time + kMinEvictionIdleTime) {
+      close_scan(oldest->first);
+      primary_.environment.count_event("evicted_scans_total",
+                                       "Idle scans that ended because max_scan_count was reached");
+    }
   }
   return scans_.size() < limit;
 }

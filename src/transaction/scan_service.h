@@ -45,7 +45,7 @@ class ScanService final : public WriteObserver {
   };
 
   Status create_table_scans(const OpenScanRequest& request, Scan& scan);
-  // Returns false if `max_scan_count` scans are unfinished.
+  // At `max_scan_count`, ends the scan that has been idle longest. Returns false if all are in use.
   bool reserve_scan_slot();
   void read_page(Scan& scan);
   void send_last_page(const Requester& requester, Scan& scan);

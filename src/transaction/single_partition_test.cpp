@@ -133,6 +133,8 @@ TEST_F(SinglePartitionTest, EnforcesRoles) {
   role = Role::kWrite;
   EXPECT_EQ(get_answer<Refusal>(send_schema_change(DropTable{"account"})).status.get_code(),
             ErrorCode::kPermissionDenied);
+  EXPECT_EQ(get_answer<Refusal>(send_request(DigestRequest{make_header({0})})).status.get_code(),
+            ErrorCode::kPermissionDenied);
   role = Role::kRead;
   TestRequest debit = build_request(make_debit(ids[0], 10));
   EXPECT_EQ(

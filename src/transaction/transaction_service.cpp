@@ -11,15 +11,14 @@ constexpr Duration kGaugeInterval = 100ms;
 
 // Returns std::nullopt unless `type` is a request, other than ExecuteRequest, that has a reply.
 std::optional<Role> find_required_role(MessageType type) {
-  if (type == SchemaChangeRequest::kType) {
+  if (type == SchemaChangeRequest::kType || type == DigestRequest::kType) {
     return Role::kAdmin;
   }
   if (type == OutcomeRequest::kType) {
     return Role::kWrite;
   }
   const bool is_read = type == HintRequest::kType || type == CatalogRequest::kType ||
-                       type == OpenScanRequest::kType || type == ScanPageRequest::kType ||
-                       type == DigestRequest::kType;
+                       type == OpenScanRequest::kType || type == ScanPageRequest::kType;
   return is_read ? std::optional(Role::kRead) : std::nullopt;
 }
 

@@ -25,7 +25,7 @@ def run_cluster_tests(cluster, test_filter):
 def test_library(start_cluster, node_count, replica_count, worker_count):
     cluster = start_cluster(node_count=node_count, replica_count=replica_count,
                             worker_count=worker_count, settings=LONG_TIMEOUTS)
-    run_cluster_tests(cluster, "-MemoryLimitTest.*")
+    run_cluster_tests(cluster, "-MemoryLimitTest.*:ServerLimitTest.*")
 
 
 def test_largest_transactions_with_default_timeouts(cluster):
@@ -37,6 +37,12 @@ def test_memory_limit(start_cluster, worker_count):
     cluster = start_cluster(node_count=2, worker_count=worker_count,
                             settings={"transaction.memory_limit_bytes": "64MiB"})
     run_cluster_tests(cluster, "MemoryLimitTest.*")
+
+
+def test_server_limits(start_cluster):
+    cluster = start_cluster(node_count=2,
+                            settings={**LONG_TIMEOUTS, "network.max_client_connections": 4})
+    run_cluster_tests(cluster, "ServerLimitTest.*")
 
 
 def test_reserve_credit_example(cluster):

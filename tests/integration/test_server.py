@@ -41,6 +41,16 @@ def test_second_process_for_a_live_node_is_rejected(cluster, free_port):
     assert (node["state"], node["pid"]) == ("live", cluster.get_pid(1))
 
 
+def test_clone_with_the_same_configuration_is_rejected(cluster):
+    shutil.copytree(cluster.get_data_directory(1), cluster.directory / "clone")
+    clone_config_path = cluster.directory / "clone.toml"
+    clone_config_path.write_text('network.listen_address = "127.0.0.2"\n'
+                                 + cluster.config_path.read_text().replace('"node1"', '"clone"'))
+    assert "node 1 is already running at 127.0.0.1" in get_start_error(clone_config_path)
+    cluster.wait_until_live()
+    assert cluster.get_status()["nodes"][0]["pid"] == cluster.get_pid(1)
+
+
 def test_node_with_wrong_cluster_key_is_rejected(cluster):
     cluster.kill_nodes(1)
     (cluster.directory / "cluster_key").write_text("x" * 64)

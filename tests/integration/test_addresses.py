@@ -1,0 +1,93 @@
+"""Host names that move, and IPv6."""
+
+import contextlib
+import signal
+import socket
+import urllib.request
+
+import psutil
+import pytest
+
+from harness.cluster import Cluster, ClusterOptions
+from harness.network import Network, can_create_namespaces
+from harness.sql_servers import open_gateway
+
+
+class NamedNetwork(Network):
+    """Gives each process a name, and all commands their own /etc/hosts."""
+
+    def __init__(self, hosts_path):
+        self._hosts_path = hosts_path
+
+    def get_address(self, host):
+        return f"db{host}.test"
+
+    def get_command_prefix(self, host):
+        return ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"',
+                str(self._hosts_path)]
+
+    def assign_addresses(self, process_ids):
+        self._hosts_path.write_text("".join(f"127.0.1.{index + 1} {self.get_address(node_id)}\n"
+                                            for index, node_id in enumerate(process_ids)))
+
+
+class Ipv6Network(Network):
+    def get_address(self, host):
+        return "::1"
+
+
+@pytest.fixture
+def create_cluster(tmp_path):
+    """Return a function that creates a cluster on a network, without its files and processes."""
+    with contextlib.ExitStack() as cleanup:
+        def create(network, **options):
+            (tmp_path / "cluster").mkdir()
+            cluster = Cluster(tmp_path / "cluster", ClusterOptions(**options), cleanup)
+            cluster.network = network
+            return cluster
+
+        yield create
+
+
+def initialize_cluster(cluster):
+    cluster.write_config()
+    cluster.run_command("credentials", "--host", "127.0.0.1")
+    cluster.initialize()
+
+
+def test_client_follows_nodes_that_exchange_their_addresses(create_cluster, tmp_path):
+    if not can_create_namespaces():
+        pytest.skip("mount namespaces require root")
+    network = NamedNetwork(tmp_path / "hosts")
+    network.assign_addresses([0, 1, 2])
+    cluster = create_cluster(network, node_count=2, settings={"security.tls_on_loopback": True})
+    port = cluster.get_port(0)
+    cluster.get_port = lambda node_id: port  # An outdated address then reaches another node.
+    cluster.get_metrics_port = lambda node_id: port + 2
+    initialize_cluster(cluster)
+    with open_gateway(cluster) as gateway:
+        connection_string = gateway.get_connection_string().replace("=disable", "=require")
+        gateway.get_connection_string = lambda: connection_string
+        gateway.run_psql("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)")
+        [process] = [child for child in psutil.Process().children() if "gateway" in child.cmdline()]
+        process.send_signal(signal.SIGSTOP)
+        cluster.run_command("cluster", "stop")
+        network.assign_addresses([1, 2, 0])
+        cluster.start_nodes(*cluster.process_ids)
+        cluster.wait_until_live()
+        process.send_signal(signal.SIGCONT)
+        for _ in range(20):
+            assert gateway.run_psql("SELECT id FROM t WHERE id = 1") == "1"
+
+
+def test_cluster_and_metrics_on_ipv6(create_cluster):
+    try:
+        socket.create_server(("::1", 0), family=socket.AF_INET6).close()
+    except OSError:
+        pytest.skip("this machine has no IPv6 loopback address")
+    cluster = create_cluster(Ipv6Network(), node_count=2,
+                             settings={"security.tls_on_loopback": True})
+    initialize_cluster(cluster)
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://[::1]:{cluster.get_metrics_port(1)}/metrics") as response:
+        assert 'tessdb_serving{thread="control"} 1' in response.read().decode()
