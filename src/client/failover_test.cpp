@@ -17,11 +17,12 @@ class FailoverTest : public ClientCoreFixture {
     return take_send(1ms);
   }
 
-  void answer_outcome_request(const TransactionId& expected_id, ErrorCode outcome) {
+  void answer_outcome_request(const TransactionId& expected_id, ErrorCode outcome,
+                              Epoch epoch = {}) {
     const auto request = take_send<OutcomeRequest>();
     EXPECT_EQ((TransactionId{request->session, request->header.partition, request->sequence}),
               expected_id);
-    deliver(request.receiver, OutcomeReply{request->header.request_id, outcome});
+    deliver(request.receiver, OutcomeReply{request->header.request_id, outcome, epoch});
   }
 };
 
@@ -201,6 +202,14 @@ TEST_F(FailoverTest, CompilationErrorAfterAnOpenSendIsResolvedByTheOutcome) {
   refuse(send, RefusalReason::kSchemaChanged, kSchemaChanged);
   answer_outcome_request(get_id(send), kOk);
   EXPECT_THAT(get_codes(), ElementsAre(kResultsDiscarded));
+}
+
+TEST_F(FailoverTest, WriteThatAClusterRecoveryMayHaveDiscardedIsNotReportedAsAborted) {
+  const Send interrupted = start_interrupted_debit();
+  const TransactionId id = get_id(interrupted);
+  refuse(interrupted, RefusalReason::kSessionClosed, kAborted);
+  answer_outcome_request(id, kAborted, {id.session.opening_epoch.generation + 1, 1});
+  EXPECT_THAT(get_codes(), ElementsAre(kOutcomeUnknown));
 }
 
 TEST_F(FailoverTest, ClosedSessionYieldsANewIdOnlyWithoutAnOpenSend) {

@@ -122,6 +122,11 @@ void TransactionCall::handle_outcome_reply(const OutcomeReply& reply) {
   if (reply.outcome == ErrorCode::kOk) {
     complete(make_error(ErrorCode::kResultsDiscarded,
                         "transaction {} committed, but its results are unavailable", *id_));
+  } else if (reply.outcome == ErrorCode::kAborted && session_ &&
+             reply.epoch.generation > id_->session.opening_epoch.generation) {
+    // An abort would promise that nobody has read the write. A later call with the same ID, which
+    // has no `session_`, reports the final outcome as get_outcome does.
+    handle_failure({ErrorCode::kAborted, "if it did, a cluster recovery has discarded its epoch"});
   } else if (reply.outcome == ErrorCode::kAborted) {
     complete(std::move(*abandon_cause_));
   } else {

@@ -118,8 +118,9 @@ void OutcomeService::handle_outcome_request(const Requester& requester,
                                        "IDs without an outcome that get_outcome aborted");
     }
   }
-  primary_.replies.queue_durable_reply(requester, OutcomeReply{requester.request_id, outcome},
-                                       primary_.state.get_epoch());
+  primary_.replies.queue_durable_reply(
+      requester, OutcomeReply{requester.request_id, outcome, primary_.state.get_epoch()},
+      primary_.state.get_epoch());
 }
 
 bool OutcomeService::is_session_closed(const SessionId& session, std::uint32_t sequence) const {

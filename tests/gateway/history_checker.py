@@ -31,7 +31,7 @@ class HistoryChecker:
             return violations
         for record in self._records.values():
             names = itertools.chain(self._check_result(record), self._check_durability(record),
-                                    self._check_reads(record), self._check_retried_writes(record))
+                                    self._check_reads(record))
             violations += [(name, record) for name in names]
         return [*violations, *self._check_splits(), *self._check_order()]
 
@@ -75,8 +75,7 @@ class HistoryChecker:
             yield "own write not read"
         for key, tokens in self._list_foreign_reads(record):
             surviving = self._find_surviving_prefix(key, tokens)
-            if any(token in self._applied_keys and not self._may_be_retried(record, token)
-                   for token in tokens[len(surviving):]):
+            if any(token in self._applied_keys for token in tokens[len(surviving):]):
                 yield "read of a state that never existed"
             elif not all(self._may_read_lost_write(record, self._records[token])
                          for token in tokens[len(surviving):]):
@@ -85,33 +84,13 @@ class HistoryChecker:
                      for token in self._lists[key][len(surviving):]):
                 yield "stale read"
 
-    def _check_retried_writes(self, reader):
-        """A write that may be retried has no edge to `reader`, so check its atomicity directly."""
-        reads = list(self._list_foreign_reads(reader)) if self._power_cut_times else []
-        for token in {token for _, tokens in reads for token in tokens}:
-            if self._may_be_retried(reader, token) and any(
-                    tokens.count(token) != self._records[token]["writes"].count(key)
-                    for key, tokens in reads):
-                yield "read of a partial or repeated write"
-
     def _find_surviving_prefix(self, key, tokens):
         pairs = zip(tokens, self._lists[key])
         return [token for token, _ in itertools.takewhile(lambda pair: pair[0] == pair[1], pairs)]
 
-    def _may_be_retried(self, reader, token):
-        """Return whether `reader` may have seen a lost execution of a statement that ran again.
-
-        The gateway retries an autocommit statement that a power loss aborts before its reply.
-        """
-        writer = self._records[token]
-        start_time = max(reader["start_time"], writer["start_time"])
-        return not writer.get("is_block") and not self._is_applied(reader) and any(
-            start_time < time < writer["end_time"] for time in self._power_cut_times)
-
     def _may_read_lost_write(self, reader, writer):
         earlier_cuts = [time for time in self._power_cut_times if time < reader["start_time"]]
-        return ((self._is_lost(writer) or writer["result"] == "unknown"
-                 or self._may_be_retried(reader, writer["token"]))
+        return ((self._is_lost(writer) or writer["result"] == "unknown")
                 and not self._is_applied(reader)
                 and len(earlier_cuts) < len(self._power_cut_times)
                 and all(time < writer["end_time"] for time in earlier_cuts))
@@ -133,9 +112,7 @@ class HistoryChecker:
         for token, record in self._records.items():
             for key, tokens in self._list_foreign_reads(record):
                 surviving = self._find_surviving_prefix(key, tokens)
-                certain_writers = (writer for writer in reversed(surviving)
-                                   if not self._may_be_retried(record, writer))
-                yield from ((writer, token) for writer in itertools.islice(certain_writers, 1))
+                yield from ((writer, token) for writer in surviving[-1:])
                 yield from ((token, writer) for writer in self._lists[key][len(surviving):][:1]
                             if writer != token)
 

@@ -117,7 +117,6 @@ class RecordedTransaction:
             "SELECT id, items FROM list WHERE id >= %s", [self._keys.start]))
 
     def _run_block(self):
-        self.record["is_block"] = True
         self._connection.execute("BEGIN")
         if random.random() < 0.5:
             self._connection.execute(READ_UNUSED_KEYS)

@@ -58,19 +58,11 @@ def test_first_violation(expected, records, lists, options):
     assert (violations[0][0] if violations else None) == expected
 
 
-@pytest.mark.parametrize("end_time, is_block, is_valid", [
-    (20, False, True), (9, False, False), (20, True, False)])
-def test_only_autocommit_across_a_power_cut_may_run_again(end_time, is_block, is_valid):
-    records = [make_record("a", [1], times=(1, end_time), is_block=is_block),
-               make_record("b", [1], times=(1, 15)),
-               make_record("c", [], times=(2, 3)) | {"reads": [[1, ["a"], False]]}]
-    checker = HistoryChecker(records, {1: ["b", "a"]}, **POWER_LOSS)
-    assert (checker.find_violations() == []) == is_valid
-
-
-@pytest.mark.parametrize("reads, is_valid", [
-    ({1: "a", 2: "a"}, True), ({1: "a", 2: ""}, False), ({1: "aa"}, False), ({3: "a"}, False)])
-def test_write_that_spans_a_power_cut_is_read_atomically(reads, is_valid):
-    records = [make_record("a", [1, 2], times=(1, 20)), make_record("b", [], reads)]
-    checker = HistoryChecker(records, {1: ["a"], 2: ["a"]}, **POWER_LOSS)
-    assert (checker.find_violations() == []) == is_valid
+@pytest.mark.parametrize("result, lists, is_valid", [
+    ("unknown", {}, True), ("aborted", {}, False), ("committed", {1: ["b", "a"]}, False)])
+def test_write_that_was_read_before_a_power_cut_is_neither_aborted_nor_run_again(result, lists,
+                                                                                 is_valid):
+    records = [make_record("a", [1], result=result, times=(1, 20)),
+               make_record("b", [1], result="unknown", times=(1, 15)),
+               make_record("c", [], {1: "a"}, times=(2, 3))]
+    assert (HistoryChecker(records, lists, **POWER_LOSS).find_violations() == []) == is_valid
