@@ -20,6 +20,7 @@ BUILD_PACKAGES=(
   liblz4-dev
   libmicrohttpd-dev
   libpg-query-dev
+  libprotobuf-c-dev
   libspdlog-dev
   libssl-dev
   libtomlplusplus-dev

@@ -73,3 +73,52 @@ def test_random_statements_match_postgres(connect, postgres, seed):
         with connection.cursor().copy(f"COPY item FROM STDIN {options}") as copy:
             copy.write(data)
         assert copy_table_out(connection, options) == data
+
+
+@pytest.fixture
+def compare(connect, postgres):
+    """Return a function that runs statements on both servers, which start without tables."""
+    connection = connect()
+    postgres.execute("ROLLBACK; RESET ALL; DROP SCHEMA public CASCADE; CREATE SCHEMA public")
+
+    def compare_statements(*statements):
+        for statement in statements:
+            sql, *parameters = [statement] if isinstance(statement, str) else statement
+            expected = execute_statement(postgres, sql, parameters)
+            actual = execute_statement(connection, sql, parameters)
+            assert actual == expected, f"{statement} {connection.pgconn.error_message}"
+
+    compare_statements.connections = (postgres, connection)
+    return compare_statements
+
+
+@pytest.mark.parametrize("statement", [
+    "RESET ALL", "DISCARD ALL", "SET TRANSACTION READ WRITE", "SET transaction_read_only = off",
+    "BEGIN READ WRITE", "SET default_transaction_read_only = off"])
+def test_read_only_transaction_stays_read_only(compare, statement):
+    compare("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1), (2)")
+    for first_query in (["SELECT 1"], []):
+        compare("BEGIN READ ONLY", *first_query, statement, "DELETE FROM t WHERE id = 1", "COMMIT",
+                "SELECT * FROM t")
+
+
+def test_durations_are_rounded_to_milliseconds(compare):
+    for value in ("600.6", "'1.5s'", "'2 min'", "'900500us'", "'1d'", "0.4", "-1", "'1 week'"):
+        compare(f"SET statement_timeout = {value}", "SHOW statement_timeout")
+    compare("SET statement_timeout = 0.6; SELECT pg_sleep(10)")
+
+
+@pytest.mark.parametrize("options", ["", "CSV"])
+def test_copy_line_endings(compare, options):
+    compare("CREATE TABLE t (a text)")
+    for data in ("a\nb\rc\n", "a\r\nb\nc", "a\rb\n", "a\r\nb\r\n", "a\rb", "a\n\\.\nb", "a\\.b\n"):
+        sqlstates = []
+        for connection in compare.connections:
+            try:
+                with connection.cursor().copy(f"COPY t FROM STDIN {options}") as copy:
+                    copy.write(data)
+                sqlstates.append(None)
+            except psycopg.Error as error:
+                sqlstates.append(error.sqlstate)
+        assert sqlstates[0] == sqlstates[1], data
+        compare("SELECT * FROM t")

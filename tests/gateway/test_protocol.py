@@ -1,3 +1,4 @@
+import contextlib
 import datetime
 import decimal
 import random
@@ -9,6 +10,7 @@ import psycopg
 import pytest
 from psycopg import errors
 
+from harness.sql_servers import open_gateway
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.sanitizer
@@ -69,6 +71,35 @@ def test_tls_with_certificate_verification_and_channel_binding(connect, shared_c
                          sslrootcert=str(shared_cluster.directory / "ca.crt"))
     text = "x" * 3_000_000
     assert connection.execute("SELECT %s", [text]).fetchall() == [(text,)]
+
+
+def test_tls_without_channel_binding(connect):
+    assert connect(sslmode="require", channel_binding="disable").pgconn.ssl_in_use
+
+
+def test_silent_connections_block_no_login(start_cluster):
+    cluster = start_cluster(node_count=2, settings={"network.max_unauthenticated_connections": 64})
+    with open_gateway(cluster) as gateway, contextlib.ExitStack() as sockets:
+        for _ in range(200):
+            sockets.enter_context(socket.create_connection(("127.0.0.1", gateway.port)))
+        assert gateway.run_psql("SELECT 1") == "1"
+
+
+def test_startup_option_cannot_forge_a_log_line(connect, shared_cluster):
+    with pytest.raises(psycopg.OperationalError):
+        connect(options="-c a\nforged=1")
+    log_path = shared_cluster.directory / "gateway.log"
+    wait_until(lambda: "forged" in log_path.read_text(), "the log line")
+    assert "\nforged" not in log_path.read_text()
+
+
+def test_deeply_nested_statement_is_refused(connection):
+    for prefix, repeated in [("SELECT 1", "+1"), ("SELECT 1, 2", " UNION SELECT 1, 2"),
+                             ("SELECT 1", "::int"), ("SELECT t.or", "+t.or")]:
+        for count in (900, 100_000):
+            with pytest.raises((errors.StatementTooComplex, errors.FeatureNotSupported)) as failure:
+                connection.execute(prefix + repeated * count)
+        assert "tokens deep" in str(failure.value)
 
 
 def wait_for_disconnection(session):

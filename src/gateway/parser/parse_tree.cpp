@@ -1,18 +1,34 @@
 #include "gateway/parser/parse_tree.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 #include <pg_query.h>
+#include <pg_query/pg_query.pb-c.h>
 
-#include <nlohmann/json.hpp>
+#include <span>
 
-#include "gateway/runtime/fiber.h"
+#include "common/errors.h"
+#include "gateway/parser/protobuf_arena.h"
+#include "gateway/parser/statement_depth.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/value_format.h"
 
 namespace tessdb::gateway {
 namespace {
 
-// libpg_query recurses without a depth limit, and a statement can nest once per byte.
-constexpr std::size_t kStackBytesPerSqlByte = 256;
+// The protobuf schema spells PostgreSQL's "targetList" as "target_list", and "A_Star" as "AStar".
+bool is_same_name(std::string_view left, std::string_view right) {
+  while (true) {
+    left.remove_prefix(left.starts_with('_') ? 1 : 0);
+    right.remove_prefix(right.starts_with('_') ? 1 : 0);
+    if (left.empty() || right.empty() ||
+        absl::ascii_tolower(left[0]) != absl::ascii_tolower(right[0])) {
+      return left.empty() && right.empty();
+    }
+    left.remove_prefix(1);
+    right.remove_prefix(1);
+  }
+}
 
 constexpr std::pair<std::string_view, std::string_view> kConstructNames[] = {
     {"A_ArrayExpr", "an array"},
@@ -43,69 +59,126 @@ constexpr std::pair<std::string_view, std::string_view> kConstructNames[] = {
     {"sortClause", "ORDER BY"},
     {"valuesLists", "VALUES as a query"}};
 
-// Without an entry above, turns a name such as "withClause" or "TruncateStmt" into keywords.
+// Without an entry above, turns a name such as "with_clause" or "TruncateStmt" into keywords.
 std::string get_construct_name(std::string_view identifier) {
   for (const auto& [candidate, name] : kConstructNames) {
-    if (candidate == identifier) {
+    if (is_same_name(candidate, identifier)) {
       return std::string(name);
     }
   }
   std::string name;
-  for (const char character :
-       identifier.substr(0, std::min(identifier.find("Stmt"), identifier.find("Clause")))) {
+  for (const char character : identifier.substr(
+           0, std::min(identifier.find("Stmt"),
+                       std::min(identifier.find("Clause"), identifier.find("_clause"))))) {
     name += std::isupper(character) && !name.empty() ? " " : "";
     name += character == '_' ? ' ' : static_cast<char>(std::toupper(character));
   }
   return name;
 }
 
-PgQueryParseResult run_parser(const std::string& sql) {
-  const std::size_t stack_size = sql.size() * kStackBytesPerSqlByte;
-  if (stack_size <= ParseTree::kParserStackSize) {
-    return pg_query_parse(sql.c_str());
+std::string_view get_type_name(const ProtobufCMessageDescriptor& descriptor) {
+  const std::string_view name = descriptor.short_name;
+  if (name[0] == 'A') {
+    for (const std::string_view spelling :
+         {"A_ArrayExpr", "A_Const", "A_Expr", "A_Indirection", "A_Star"}) {
+      if (is_same_name(name, spelling)) {
+        return spelling;
+      }
+    }
   }
-  PgQueryParseResult result{};
-  Fiber(stack_size + ParseTree::kParserStackSize, [&] {
-    result = pg_query_parse(sql.c_str());
-  }).resume();
-  return result;
+  return name;
+}
+
+template <typename T>
+T load_member(const ProtobufCMessage* message, unsigned offset) {
+  return load_unaligned<T>(reinterpret_cast<const char*>(message) + offset);
+}
+
+std::span<const ProtobufCFieldDescriptor> get_fields(const ProtobufCMessage* message) {
+  return message == nullptr ? std::span<const ProtobufCFieldDescriptor>()
+                            : std::span(message->descriptor->fields, message->descriptor->n_fields);
+}
+
+bool has_field(const ProtobufCMessage* message, const ProtobufCFieldDescriptor& field) {
+  if (field.label == PROTOBUF_C_LABEL_REPEATED) {
+    return load_member<std::size_t>(message, field.quantifier_offset) > 0;
+  }
+  if ((field.flags & PROTOBUF_C_FIELD_FLAG_ONEOF) != 0) {
+    return load_member<std::uint32_t>(message, field.quantifier_offset) == field.id;
+  }
+  if (field.type == PROTOBUF_C_TYPE_STRING) {
+    return *load_member<const char*>(message, field.offset) != '\0';
+  }
+  if (field.type == PROTOBUF_C_TYPE_MESSAGE) {
+    return load_member<const void*>(message, field.offset) != nullptr;
+  }
+  // Every other field starts with a 32-bit integer.
+  return load_member<std::int32_t>(message, field.offset) != 0;
 }
 
 }  // namespace
 
-ParseNode::ParseNode(const nlohmann::json& json, std::string_view sql) : json_(&json), sql_(sql) {
-  if (json.is_object() && json.size() == 1 && std::isupper(json.begin().key()[0])) {
-    type_ = json.begin().key();
-    json_ = &json.front();
+ParseNode::ParseNode(const ProtobufCMessage* message) : message_(message), is_present_(true) {
+  if (message != nullptr && message->descriptor == &pg_query__node__descriptor) {
+    // A Node is a union of pointers to all node types. An empty one stands for null in a list.
+    const auto* node = reinterpret_cast<const PgQuery__Node*>(message);
+    is_present_ = node->node_case != PG_QUERY__NODE__NODE__NOT_SET;
+    message_ = is_present_ ? reinterpret_cast<const ProtobufCMessage*>(node->alias) : nullptr;
   }
+  if (message_ != nullptr) {
+    type_ = get_type_name(*message_->descriptor);
+  }
+}
+
+const ProtobufCFieldDescriptor* ParseNode::find_field(std::string_view field) const {
+  for (const ProtobufCFieldDescriptor& candidate : get_fields(message_)) {
+    if (candidate.name[0] == field[0] && is_same_name(candidate.name, field)) {
+      return has_field(message_, candidate) ? &candidate : nullptr;
+    }
+  }
+  return nullptr;
 }
 
 ParseNode ParseNode::operator[](std::string_view field) const {
-  if (json_ == nullptr) {
+  const ProtobufCFieldDescriptor* descriptor = find_field(field);
+  if (descriptor == nullptr) {
     return {};
   }
-  const auto entry = json_->find(field);
-  return entry == json_->end() ? ParseNode() : ParseNode(*entry, sql_);
+  const bool is_node =
+      descriptor->type == PROTOBUF_C_TYPE_MESSAGE && descriptor->label != PROTOBUF_C_LABEL_REPEATED;
+  return ParseNode(is_node ? load_member<const ProtobufCMessage*>(message_, descriptor->offset)
+                           : nullptr);
 }
 
 std::string_view ParseNode::get_text(std::string_view field) const {
-  const ParseNode node = (*this)[field];
-  return node ? node.json_->get_ref<const std::string&>() : std::string_view();
+  const ProtobufCFieldDescriptor* descriptor = find_field(field);
+  if (descriptor == nullptr) {
+    return {};
+  }
+  if (descriptor->type == PROTOBUF_C_TYPE_ENUM) {
+    return protobuf_c_enum_descriptor_get_value(
+               static_cast<const ProtobufCEnumDescriptor*>(descriptor->descriptor),
+               load_member<int>(message_, descriptor->offset))
+        ->name;
+  }
+  TESSDB_CHECK(descriptor->type == PROTOBUF_C_TYPE_STRING);
+  return load_member<const char*>(message_, descriptor->offset);
 }
 
 std::int64_t ParseNode::get_integer(std::string_view field) const {
-  const ParseNode node = (*this)[field];
-  return node ? node.json_->get<std::int64_t>() : 0;
+  const ProtobufCFieldDescriptor* descriptor = find_field(field);
+  return descriptor == nullptr ? 0 : load_member<std::int32_t>(message_, descriptor->offset);
 }
 
 std::vector<ParseNode> ParseNode::get_list(std::string_view field) const {
-  std::vector<ParseNode> elements;
-  if (const ParseNode list = (*this)[field]) {
-    for (const nlohmann::json& element : *list.json_) {
-      elements.emplace_back(element, sql_);
-    }
+  const ProtobufCFieldDescriptor* descriptor = find_field(field);
+  if (descriptor == nullptr) {
+    return {};
   }
-  return elements;
+  TESSDB_CHECK(descriptor->label == PROTOBUF_C_LABEL_REPEATED);
+  const std::span elements(load_member<const ProtobufCMessage**>(message_, descriptor->offset),
+                           load_member<std::size_t>(message_, descriptor->quantifier_offset));
+  return std::vector<ParseNode>(elements.begin(), elements.end());
 }
 
 std::vector<std::string> ParseNode::get_names(std::string_view field) const {
@@ -123,46 +196,33 @@ std::string ParseNode::get_builtin_name(std::string_view field) const {
 }
 
 std::string ParseNode::get_constant_text() const {
-  if (json_ == nullptr || type_ == "TypeName") {
-    return json_ == nullptr ? "true" : get_builtin_name("names");
+  if (!is_present_ || type_ == "TypeName") {
+    return is_present_ ? get_builtin_name("names") : "true";
   }
-  const bool is_wrapped = type_ == "A_Const";
-  if ((*this)["ival"] || type_ == "Integer") {
-    return is_wrapped ? get_integer_literal() : std::to_string(get_integer("ival"));
+  if (type_ == "A_Const") {
+    allow_fields({"ival", "fval", "boolval", "sval"});
+    for (const std::string_view field : {"ival", "sval", "fval", "boolval"}) {
+      if (const ParseNode value = (*this)[field]) {
+        return value.get_constant_text();
+      }
+    }
   }
-  if ((*this)["boolval"] || type_ == "Boolean") {
-    return (is_wrapped ? (*this)["boolval"] : *this)["boolval"] ? "true" : "false";
+  if (type_ == "Integer") {
+    return std::to_string(get_integer("ival"));
+  }
+  if (type_ == "Boolean") {
+    return (*this)["boolval"] ? "true" : "false";
   }
   allow_fields({"sval", "fval"});
-  const std::string_view field = (*this)["fval"] ? "fval" : "sval";
-  return std::string((is_wrapped ? (*this)[field] : *this).get_text(field));
-}
-
-// The JSON of libpg_query 15-4.0.0 omits negative integers like zero, so they are read from the
-// SQL.
-std::string ParseNode::get_integer_literal() const {
-  const std::int64_t value = (*this)["ival"].get_integer("ival");
-  const std::int64_t location = get_integer("location");
-  if (value != 0 || location < 0 || sql_[location] != '-') {
-    return std::to_string(value);
-  }
-  const std::size_t begin = sql_.find_first_not_of("-( \t\r\n", location);
-  const std::size_t end = sql_.find_first_not_of("0123456789", begin);
-  if (begin == end ||
-      sql_.substr(location, begin - location).find("--") != std::string_view::npos) {
-    throw_unsupported("a comment between a minus sign and its number");
-  }
-  return "-" + std::string(sql_.substr(begin, end - begin));
+  return std::string(get_text(type_ == "Float" ? "fval" : "sval"));
 }
 
 void ParseNode::allow_fields(std::initializer_list<std::string_view> fields) const {
-  if (json_ == nullptr) {
-    return;
-  }
-  for (auto entry = json_->begin(); entry != json_->end(); ++entry) {
-    if (entry.key() != "location" &&
-        std::find(fields.begin(), fields.end(), entry.key()) == fields.end()) {
-      throw_unsupported(get_construct_name(entry.key()));
+  for (const ProtobufCFieldDescriptor& field : get_fields(message_)) {
+    const auto is_match = [&](std::string_view name) { return is_same_name(name, field.name); };
+    if (has_field(message_, field) && !is_match("location") &&
+        std::none_of(fields.begin(), fields.end(), is_match)) {
+      throw_unsupported(get_construct_name(field.name));
     }
   }
 }
@@ -176,20 +236,19 @@ ParseTree::ParseTree(std::string_view sql) : sql_(sql) {
          fmt::format("the query has {} bytes; expected at most {}", sql.size(), kMaxSqlSize)});
   }
   check_text_encoding(sql);
-  PgQueryParseResult result = run_parser(sql_);
-  const std::unique_ptr<PgQueryParseResult, void (*)(PgQueryParseResult*)> owner(
-      &result, [](PgQueryParseResult* owned) { pg_query_free_parse_result(*owned); });
+  check_statement_depth(sql_);
+  const PgQueryProtobufParseResult result = pg_query_parse_protobuf(sql_.c_str());
+  const absl::Cleanup free_result = [&] { pg_query_free_protobuf_parse_result(result); };
   if (result.error != nullptr) {
     SqlError error(sqlstate::kSyntaxError, "{}", result.error->message);
     error.position = result.error->cursorpos;
     throw std::move(error);
   }
-  json_ = std::make_unique<nlohmann::json>(nlohmann::json::parse(result.parse_tree));
-  for (const ParseNode& statement : ParseNode(*json_, sql_).get_list("stmts")) {
+  const ParseNode root(
+      unpack_message(pg_query__parse_result__descriptor, result.parse_tree, arena_));
+  for (const ParseNode& statement : root.get_list("stmts")) {
     statements_.push_back(statement["stmt"]);
   }
 }
-
-ParseTree::~ParseTree() = default;
 
 }  // namespace tessdb::gateway

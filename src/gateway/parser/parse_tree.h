@@ -1,10 +1,13 @@
 #pragma once
 
 #include <memory>
-#include <nlohmann/json_fwd.hpp>
+#include <memory_resource>
 #include <string>
 #include <string_view>
 #include <vector>
+
+struct ProtobufCMessage;
+struct ProtobufCFieldDescriptor;
 
 namespace tessdb::gateway {
 
@@ -13,10 +16,10 @@ namespace tessdb::gateway {
 class ParseNode {
  public:
   ParseNode() = default;
-  ParseNode(const nlohmann::json& json, std::string_view sql);
+  explicit ParseNode(const ProtobufCMessage* message);
 
-  explicit operator bool() const { return json_ != nullptr; }
-  // Returns a name such as "SelectStmt"; empty for a field whose type is fixed.
+  explicit operator bool() const { return is_present_; }
+  // Returns a name such as "SelectStmt"; empty for a field that is not a node.
   [[nodiscard]] std::string_view get_type() const { return type_; }
 
   ParseNode operator[](std::string_view field) const;
@@ -37,11 +40,12 @@ class ParseNode {
   [[noreturn]] void reject_node() const;
 
  private:
-  [[nodiscard]] std::string get_integer_literal() const;
+  // Returns null if the field is absent.
+  [[nodiscard]] const ProtobufCFieldDescriptor* find_field(std::string_view field) const;
 
-  const nlohmann::json* json_ = nullptr;
+  const ProtobufCMessage* message_ = nullptr;  // Null for a list or scalar.
   std::string_view type_;
-  std::string_view sql_;
+  bool is_present_ = false;
 };
 
 inline constexpr std::size_t kMaxSqlSize = 2 << 20;
@@ -52,16 +56,15 @@ class ParseTree {
   // Throws SqlError. Needs kParserStackSize bytes of stack.
   explicit ParseTree(std::string_view sql);
   ParseTree(const ParseTree&) = delete;
-  ~ParseTree();
 
-  static constexpr std::size_t kParserStackSize = 1 << 20;
+  static constexpr std::size_t kParserStackSize = 6 << 20;
 
   [[nodiscard]] std::string_view get_sql() const { return sql_; }
   [[nodiscard]] const std::vector<ParseNode>& get_statements() const { return statements_; }
 
  private:
   std::string sql_;
-  std::unique_ptr<nlohmann::json> json_;
+  std::pmr::monotonic_buffer_resource arena_;
   std::vector<ParseNode> statements_;
 };
 

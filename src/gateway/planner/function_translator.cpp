@@ -29,6 +29,7 @@ constexpr SessionFunctionInfo kSessionFunctions[] = {
     {"current_setting", SessionFunction::kCurrentSetting, kText, kText},
     {"version", SessionFunction::kVersion},
     {"pg_backend_pid", SessionFunction::kBackendPid, kInt4},
+    {"pg_advisory_unlock_all", SessionFunction::kUnlockAll},
     {"pg_sleep", SessionFunction::kSleep, kText, kFloat8},
     {"tessdb_transaction_id", SessionFunction::kTransactionId},
     {"tessdb_outcome", SessionFunction::kOutcome, kText, kText},

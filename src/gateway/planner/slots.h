@@ -17,6 +17,7 @@ enum class SessionFunction : std::uint8_t {
   kCurrentSetting,
   kBackendPid,
   kSleep,
+  kUnlockAll,
   kTransactionId,
   kOutcome,
   kLastCommitEpoch,

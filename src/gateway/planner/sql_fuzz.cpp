@@ -46,7 +46,7 @@ void translate_sql(std::string_view input) {
 
 void read_copy_data(bool is_csv, std::string_view input) {
   const ParseTree tree(is_csv ? "COPY t FROM STDIN CSV" : "COPY t FROM STDIN");
-  const CopyFormat format(tree.get_statements()[0].get_list("options"));
+  CopyFormat format(tree.get_statements()[0].get_list("options"));
   while (format.consume_record(input)) {
   }
 }

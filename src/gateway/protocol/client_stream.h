@@ -31,6 +31,7 @@ class ClientStream {
   [[nodiscard]] const FileDescriptor& get_socket() const { return socket_; }
   void handle_events(std::uint32_t events);
   void request_shutdown(std::string reason);
+  [[nodiscard]] bool is_shutting_down() const { return shutdown_reason_.has_value(); }
 
   void set_deadline(TimePoint deadline) { deadline_ = deadline; }
   void set_max_message_size(std::size_t size) { max_message_size_ = size; }

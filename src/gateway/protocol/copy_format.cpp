@@ -31,6 +31,9 @@ char consume_escape(std::string_view& input) {
     return static_cast<char>(code);
   }
   const char letter = input[0];
+  if (letter == '.') {
+    throw SqlError(sqlstate::kBadCopyFileFormat, "end-of-copy marker corrupt");
+  }
   input.remove_prefix(1);
   const std::size_t index = kEscapeLetters.find(letter);
   return index == std::string_view::npos ? letter : kEscapedCharacters[index];
@@ -68,7 +71,7 @@ CopyFormat::CopyFormat(const std::vector<ParseNode>& options) {
   null_text_ = null_text.value_or(is_csv_ ? "" : "\\N");
 }
 
-std::optional<CopyFormat::Fields> CopyFormat::consume_record(std::string_view& input) const {
+std::optional<CopyFormat::Fields> CopyFormat::consume_record(std::string_view& input) {
   if (input.empty() || (input.starts_with(kEndMarker) &&
                         input.substr(0, input.find_first_of("\r\n")) == kEndMarker)) {
     return std::nullopt;
@@ -80,9 +83,22 @@ std::optional<CopyFormat::Fields> CopyFormat::consume_record(std::string_view& i
       throw SqlError(sqlstate::kBadCopyFileFormat, "extra data after last expected column");
     }
   } while (consume_character(input, delimiter_));
-  consume_character(input, '\r');
-  consume_character(input, '\n');
+  consume_line_ending(input);
   return fields;
+}
+
+void CopyFormat::consume_line_ending(std::string_view& input) {
+  const std::string_view ending =
+      input.substr(0, input.starts_with("\r\n") && line_ending_ != "\r" ? 2 : 1);
+  if (line_ending_.empty()) {
+    line_ending_ = ending;
+  }
+  if (!ending.empty() && ending != line_ending_) {
+    throw SqlError(sqlstate::kBadCopyFileFormat, "{} {} found in data",
+                   is_csv_ ? "unquoted" : "literal", ending == "\n" ? "newline" : "carriage return")
+        .with_hint("Every record must have the line ending of the first.");
+  }
+  input.remove_prefix(ending.size());
 }
 
 std::optional<std::string> CopyFormat::consume_field(std::string_view& input) const {

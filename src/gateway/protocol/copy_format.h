@@ -17,11 +17,12 @@ class CopyFormat {
   [[nodiscard]] bool has_header() const { return has_header_; }
 
   // Removes the first record from `input`. Returns std::nullopt at the end of the data.
-  std::optional<Fields> consume_record(std::string_view& input) const;
+  std::optional<Fields> consume_record(std::string_view& input);
   void append_record(Buffer& output, const std::vector<OutputColumn>& columns,
                      std::span<const ValueView> values) const;
 
  private:
+  void consume_line_ending(std::string_view& input);
   std::optional<std::string> consume_field(std::string_view& input) const;
   void append_field(Buffer& output, std::string_view text) const;
 
@@ -29,6 +30,7 @@ class CopyFormat {
   bool has_header_ = false;
   char delimiter_ = '\t';
   std::string null_text_;
+  std::string line_ending_;  // Of the first record.
 };
 
 }  // namespace tessdb::gateway

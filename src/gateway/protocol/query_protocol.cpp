@@ -327,6 +327,10 @@ void QueryProtocol::send_copy_data(ByteView record) {
 
 void QueryProtocol::finish_copy_out() { append_empty_message(output_, backend::kCopyDone); }
 
+void QueryProtocol::close_portals() {
+  std::erase_if(portals_, [&](const auto& entry) { return &entry.second != running_portal_; });
+}
+
 void QueryProtocol::close_statements(std::string_view name) {
   const std::shared_ptr<SqlStatement> target = name.empty() ? nullptr : get_statement(name);
   std::erase_if(statements_, [&](const auto& entry) {

@@ -54,6 +54,7 @@ class QueryProtocol final : private StatementChannel {
   void send_copy_data(ByteView record) override;
   void finish_copy_out() override;
   void close_statements(std::string_view name) override;
+  void close_portals() override;
 
   ClientStream& stream_;
   Buffer& output_;

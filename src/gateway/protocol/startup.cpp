@@ -40,16 +40,21 @@ User authenticate_user(ClientStream& stream, GatewayState& gateway, const std::s
     return *reply;
   };
   User user = gateway.users.get_user(name);
-  ScramServer scram(user.verifier,
-                    stream.is_encrypted() ? gateway.channel_binding : ChannelBinding());
   WireReader initial(exchange_sasl(
       stream, AuthenticationStep::kSasl,
       stream.is_encrypted() ? "SCRAM-SHA-256-PLUS\0SCRAM-SHA-256\0\0"sv : "SCRAM-SHA-256\0\0"sv));
   const std::string_view mechanism = initial.read_string();
   const std::string client_first(initial.read_bytes(initial.read_integer<std::uint32_t>()));
-  if (mechanism != (client_first.starts_with("p=") ? "SCRAM-SHA-256-PLUS" : "SCRAM-SHA-256")) {
+  const bool binds_channel = client_first.starts_with("p=");
+  if (mechanism != (binds_channel ? "SCRAM-SHA-256-PLUS" : "SCRAM-SHA-256")) {
     throw SqlError(sqlstate::kProtocolViolation, "the client selected an invalid SASL mechanism");
   }
+  // "n" declines channel binding. "y" claims that it was not offered, which reveals a downgrade.
+  if (stream.is_encrypted() && client_first.starts_with('y')) {
+    throw SqlError(sqlstate::kInvalidAuthorization, "SCRAM channel binding negotiation error");
+  }
+  ScramServer scram(user.verifier, stream.is_encrypted() && binds_channel ? gateway.channel_binding
+                                                                          : ChannelBinding());
   const std::string client_final(exchange_sasl(stream, AuthenticationStep::kSaslContinue,
                                                get_reply(scram.handle_client_first(client_first))));
   append_authentication(stream, AuthenticationStep::kSaslFinal,

@@ -1,5 +1,6 @@
 #include "gateway/runtime/gateway_worker.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 
@@ -21,10 +22,12 @@ class ConnectionSlot {
   ConnectionSlot(const ConnectionSlot&) = delete;
   ~ConnectionSlot() { --count_; }
 
+  [[nodiscard]] bool exceeds_limit(std::uint32_t limit) const { return number_ > limit; }
+
   void check_limit(std::uint32_t limit) const {
-    if (number_ > limit) {
+    if (exceeds_limit(limit)) {
       throw ConnectionEnd(sqlstate::kTooManyConnections,
-                          fmt::format("too many connections; the limit is {}", limit));
+                          fmt::format("too many connections; max_client_connections is {}", limit));
     }
   }
 
@@ -42,6 +45,7 @@ class GatewayWorker::Session {
         stream(std::move(socket), task),
         gateway_(worker.gateway_),
         cluster_(worker.cluster_),
+        pending_logins_(worker.pending_logins_),
         peer_(peer) {}
 
   // Ends the session if its user was changed or removed since the login.
@@ -66,10 +70,12 @@ class GatewayWorker::Session {
       }
       append_report(stream.get_output(), "FATAL", SqlError(end.code, "{}", end.reason));
     } catch (const SqlError& error) {
-      spdlog::warn("rejected the connection from {}: {}", tessdb::to_string(peer_), error.what());
+      spdlog::warn("rejected the connection from {}: {:?}", tessdb::to_string(peer_),
+                   std::string_view(error.what()));
       append_report(stream.get_output(), "FATAL", error);
     } catch (const std::exception& error) {
-      spdlog::error("session of {} failed: {}", tessdb::to_string(peer_), error.what());
+      spdlog::error("session of {} failed: {:?}", tessdb::to_string(peer_),
+                    std::string_view(error.what()));
       append_report(stream.get_output(), "FATAL",
                     SqlError(sqlstate::kInternalError, "{}", error.what()));
     }
@@ -103,15 +109,31 @@ class GatewayWorker::Session {
   StartupRequest authenticate_client() {
     const NetworkSettings& settings = gateway_.config.network;
     const ConnectionSlot slot(gateway_.unauthenticated_count);
-    slot.check_limit(settings.max_unauthenticated_connections);
+    if (slot.exceeds_limit(settings.max_unauthenticated_connections)) {
+      evict_oldest_login();
+    }
+    const auto position = pending_logins_.insert(pending_logins_.end(), &stream);
+    const absl::Cleanup remove_login = [&] { pending_logins_.erase(position); };
     stream.set_deadline(read_clock() + kAuthenticationTimeout);
     StartupRequest request = run_startup(stream, gateway_, peer_.is_loopback());
     stream.set_deadline(kNever);
     return request;
   }
 
+  // Refusing the new connection instead would let silent ones lock every client out.
+  void evict_oldest_login() {
+    const auto oldest = std::find_if_not(pending_logins_.begin(), pending_logins_.end(),
+                                         std::mem_fn(&ClientStream::is_shutting_down));
+    if (oldest != pending_logins_.end()) {
+      (*oldest)->request_shutdown(
+          fmt::format("the login is the oldest of max_unauthenticated_connections ({})",
+                      gateway_.config.network.max_unauthenticated_connections));
+    }
+  }
+
   GatewayState& gateway_;
   ClusterContext& cluster_;
+  std::list<ClientStream*>& pending_logins_;
   SocketAddress peer_;
   std::optional<StartupRequest> startup_;  // Set after the authentication.
   std::uint64_t users_revision_ = 0;

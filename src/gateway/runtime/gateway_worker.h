@@ -1,8 +1,10 @@
 #pragma once
 
+#include <list>
 #include <thread>
 #include <unordered_map>
 
+#include "gateway/protocol/client_stream.h"
 #include "gateway/runtime/cluster_context.h"
 #include "gateway/runtime/gateway_state.h"
 #include "io/poller.h"
@@ -37,6 +39,7 @@ class GatewayWorker {
   FileDescriptor wake_event_;
   std::vector<SessionTask*> ready_tasks_;
   std::vector<SessionTask*> running_tasks_;
+  std::list<ClientStream*> pending_logins_;  // The oldest first.
   std::unordered_map<SessionTask*, std::unique_ptr<Session>> sessions_;
   std::mutex mutex_;
   std::vector<std::pair<FileDescriptor, SocketAddress>> new_connections_;  // Guarded by `mutex_`.

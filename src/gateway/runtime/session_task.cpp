@@ -7,7 +7,7 @@
 namespace tessdb::gateway {
 
 SessionTask::SessionTask(std::vector<SessionTask*>& ready_queue, std::function<void()> body)
-    : ready_queue_(ready_queue), fiber_(2 * ParseTree::kParserStackSize, std::move(body)) {}
+    : ready_queue_(ready_queue), fiber_(ParseTree::kParserStackSize + (2 << 20), std::move(body)) {}
 
 void SessionTask::wake() {
   if (!std::exchange(is_ready_, true)) {

@@ -2,8 +2,9 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
-#include <absl/strings/str_replace.h>
-#include <absl/time/time.h>
+
+#include <charconv>
+#include <cmath>
 
 #include "gateway/protocol/wire.h"
 #include "gateway/types/value_format.h"
@@ -54,16 +55,35 @@ constexpr SettingInfo kSettings[] = {
     {"tessdb.wait_for_durability", "off", kFlag},
 };
 
+// In milliseconds, the largest first.
+constexpr std::pair<std::string_view, double> kDurationUnits[] = {
+    {"d", 86'400'000}, {"h", 3'600'000}, {"min", 60'000}, {"s", 1000},
+    {"ms", 1},         {"", 1},          {"us", 0.001}};
+
+std::optional<std::int64_t> parse_milliseconds(std::string_view word) {
+  double number = 0;
+  const auto [end, error] = std::from_chars(word.begin(), word.end(), number);
+  for (const auto& [unit, size] : kDurationUnits) {
+    const double count = std::nearbyint(number * size);
+    if (error == std::errc() && unit == std::string_view(end, word.end()) && count >= 0 &&
+        count <= INT32_MAX) {
+      return count;
+    }
+  }
+  return std::nullopt;
+}
+
+// Uses the largest unit that divides the duration.
 std::string normalize_duration(const SettingInfo& info, const std::string& word) {
-  const bool has_unit = !word.empty() && absl::ascii_isalpha(word.back());
-  absl::Duration duration;
-  if (!absl::ParseDuration(has_unit ? absl::StrReplaceAll(word, {{"min", "m"}}) : word + "ms",
-                           &duration) ||
-      duration < absl::ZeroDuration() || duration > absl::Milliseconds(INT32_MAX)) {
+  const std::optional<std::int64_t> count = parse_milliseconds(word);
+  if (!count) {
     throw SqlError(sqlstate::kInvalidParameterValue, R"(invalid value for parameter "{}": "{}")",
                    info.name, word);
   }
-  return std::to_string(absl::ToInt64Milliseconds(duration));
+  const auto& [unit, size] =
+      *std::find_if(std::begin(kDurationUnits), std::end(kDurationUnits),
+                    [&](const auto& entry) { return std::fmod(*count, entry.second) == 0; });
+  return *count == 0 ? "0" : fmt::format("{}{}", *count / static_cast<std::int64_t>(size), unit);
 }
 
 std::string normalize_value(const SettingInfo& info, const std::string& value) {
@@ -108,10 +128,20 @@ std::string_view SessionSettings::get_name(Setting setting) {
   return kSettings[static_cast<std::size_t>(setting)].name;
 }
 
+Duration SessionSettings::get_duration(Setting setting) const {
+  return std::chrono::milliseconds(parse_milliseconds(get_value(setting)).value());
+}
+
 void SessionSettings::set_value(Setting setting, const std::string& value, Scope scope) {
   const auto index = static_cast<std::size_t>(setting);
   SettingValues& values = values_[index];
-  values.current = normalize_value(kSettings[index], value);
+  std::string normalized = normalize_value(kSettings[index], value);
+  if (setting == Setting::kReadOnly && has_run_query_ && is_enabled(setting) &&
+      normalized != values.current) {
+    throw SqlError(sqlstate::kActiveTransaction,
+                   "transaction read-write mode must be set before any query");
+  }
+  values.current = std::move(normalized);
   if (scope >= Scope::kSession) {
     values.after_commit = values.current;
   }
@@ -127,11 +157,14 @@ void SessionSettings::reset_value(Setting setting, Scope scope) {
 
 void SessionSettings::reset_all() {
   for (std::size_t index = 0; index < values_.size(); ++index) {
-    reset_value(static_cast<Setting>(index), Scope::kSession);
+    if (const auto setting = static_cast<Setting>(index); setting != Setting::kReadOnly) {
+      reset_value(setting, Scope::kSession);
+    }
   }
 }
 
 void SessionSettings::end_transaction(bool is_committed) {
+  has_run_query_ = false;
   if (!std::exchange(is_changed_in_transaction_, false)) {
     return;
   }

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/buffer.h"
+#include "common/time.h"
 
 namespace tessdb::gateway {
 
@@ -21,7 +22,7 @@ enum class Setting : std::uint8_t {
   kServerVersion,
   kServerVersionNumber,
   kStandardConformingStrings,
-  kStatementTimeout,  // Milliseconds.
+  kStatementTimeout,
   kTimeZone,
   kIsolation,
   kReadOnly,
@@ -42,10 +43,14 @@ class SessionSettings {
     return values_[static_cast<std::size_t>(setting)].current;
   }
   [[nodiscard]] bool is_enabled(Setting setting) const { return get_value(setting) == "on"; }
+  [[nodiscard]] Duration get_duration(Setting setting) const;
 
   void set_value(Setting setting, const std::string& value, Scope scope);
   void reset_value(Setting setting, Scope scope);
+  // Leaves the mode of the current transaction as it is.
   void reset_all();
+  // From now on, a read-only transaction stays read-only.
+  void begin_query() { has_run_query_ = true; }
   void end_transaction(bool is_committed);
 
   // Appends a ParameterStatus message for each reported setting that changed since the last call.
@@ -61,6 +66,7 @@ class SessionSettings {
   };
 
   std::array<SettingValues, static_cast<std::size_t>(Setting::kWaitForDurability) + 1> values_;
+  bool has_run_query_ = false;
   bool is_changed_in_transaction_ = false;
   bool has_unreported_changes_ = true;
 };

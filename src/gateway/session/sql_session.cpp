@@ -59,8 +59,10 @@ void SqlSession::begin_statement(const SqlStatement& statement) {
         sqlstate::kInFailedTransaction,
         "current transaction is aborted, commands ignored until end of transaction block");
   }
-  task_.begin_statement(
-      std::chrono::milliseconds(std::stoi(settings_.get_value(Setting::kStatementTimeout))));
+  task_.begin_statement(settings_.get_duration(Setting::kStatementTimeout));
+  if (is_plannable(statement.node) || statement.node.get_type() == "CopyStmt") {
+    settings_.begin_query();
+  }
 }
 
 void SqlSession::update_plan(SqlStatement& statement) {
@@ -184,6 +186,8 @@ Value SqlSession::call_function(SessionFunction function, const Value& argument)
       return identity_.database;
     case SessionFunction::kCurrentSchema:
       return "public";
+    case SessionFunction::kUnlockAll:
+      return "";
     case SessionFunction::kBackendPid:
       return identity_.process_id;
     case SessionFunction::kTransactionId:

@@ -29,6 +29,8 @@ class StatementChannel {
   virtual void finish_copy_out() = 0;
   // An empty `name` closes all named statements.
   virtual void close_statements(std::string_view name) = 0;
+  // Closes all portals other than the running one.
+  virtual void close_portals() = 0;
 };
 
 struct SessionIdentity {
@@ -91,6 +93,8 @@ class SqlSession {
   std::string execute_show(const Invocation& invocation);
   std::string execute_deallocate(const Invocation& invocation);
   std::string execute_discard(const Invocation& invocation);
+  std::string execute_close(const Invocation& invocation);
+  std::string execute_unlisten(const Invocation& invocation);
   std::string execute_catalog_query(const Invocation& invocation);
   std::string execute_copy(const Invocation& invocation);
   std::uint64_t copy_from_client(const Invocation& invocation);

@@ -56,6 +56,8 @@ std::string SqlSession::execute_utility(const Invocation& invocation) {
                      {"VariableShowStmt", &SqlSession::execute_show},
                      {"DeallocateStmt", &SqlSession::execute_deallocate},
                      {"DiscardStmt", &SqlSession::execute_discard},
+                     {"ClosePortalStmt", &SqlSession::execute_close},
+                     {"UnlistenStmt", &SqlSession::execute_unlisten},
                      {"SelectStmt", &SqlSession::execute_catalog_query},
                      {"CopyStmt", &SqlSession::execute_copy}};
   for (const auto& [type, handler] : kHandlers) {
@@ -134,9 +136,9 @@ std::string SqlSession::execute_definition(const Invocation& invocation) {
           cluster_.client.wait_until_durable_async(result.get_epoch(), std::move(callback));
         },
         SessionTask::Interruptible::kNo);
-    const bool is_known = status.is_ok() || status.get_code() == ErrorCode::kAborted;
-    throw_if_failed(is_known ? status : Status(ErrorCode::kOutcomeUnknown, status.get_message()),
-                    result.get_id());
+    throw_if_failed(
+        status.is_ok() ? status : Status(ErrorCode::kOutcomeUnknown, status.get_message()),
+        result.get_id());
   }
   return tag;
 }
@@ -182,10 +184,27 @@ std::string SqlSession::execute_discard(const Invocation& invocation) {
   if (invocation.statement.node.get_text("target") != "DISCARD_ALL") {
     throw_unsupported("DISCARD other than DISCARD ALL");
   }
+  if (state_ != State::kIdle || !get_transaction().is_empty() ||
+      invocation.statement.tree->get_statements().size() > 1) {
+    throw SqlError(sqlstate::kActiveTransaction,
+                   "DISCARD ALL cannot run inside a transaction block");
+  }
   invocation.channel.close_statements("");
   settings_.reset_all();
   return "DISCARD ALL";
 }
+
+std::string SqlSession::execute_close(const Invocation& invocation) {
+  if (invocation.statement.node["portalname"]) {
+    throw_unsupported("CLOSE other than CLOSE ALL");
+  }
+  invocation.channel.close_portals();
+  return "CLOSE CURSOR ALL";
+}
+
+// Connection pools send it to reset a session. No session can be listening.
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static)
+std::string SqlSession::execute_unlisten(const Invocation& /*invocation*/) { return "UNLISTEN"; }
 
 std::string SqlSession::execute_catalog_query(const Invocation& invocation) {
   if (invocation.statement.is_described || invocation.statement.tree->get_statements().size() > 1) {
@@ -209,7 +228,7 @@ std::string SqlSession::execute_copy(const Invocation& invocation) {
 }
 
 std::uint64_t SqlSession::copy_from_client(const Invocation& invocation) {
-  const CopyFormat format(invocation.statement.node.get_list("options"));
+  CopyFormat format(invocation.statement.node.get_list("options"));
   require_write_access(Role::kWrite);
   const std::string data =
       invocation.channel.receive_copy_data(invocation.statement.plan->slots.parameter_types.size());
