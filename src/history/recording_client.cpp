@@ -223,6 +223,10 @@ void RecordingClient::prepare_call(const std::shared_ptr<Call>& call, const Requ
     send(transaction_options);
     return;
   }
+  for (std::uint32_t count = options.unused_id_count; count > 0; --count) {
+    client_.create_transaction_id_async(call->statement.get_transaction(),
+                                        call->statement.get_parameters(), [](const auto&) {});
+  }
   client_.create_transaction_id_async(
       call->statement.get_transaction(), call->statement.get_parameters(),
       [=, this](const Result<TransactionId>& id) mutable {

@@ -17,6 +17,8 @@ struct RequestOptions {
   bool is_durable = false;
   // Otherwise the library assigns the ID, which is recorded only when the write completes.
   bool creates_id_first = true;
+  // IDs that a write creates before its own and never uses, as rolled-back SQL transactions do.
+  std::uint32_t unused_id_count = 0;
 };
 
 // Makes calls on a client and records each as an Operation. Not thread-safe: use it on the thread

@@ -124,7 +124,8 @@ RequestOptions Workload::draw_request_options() {
       .timeout = random_.draw_bool(0.05) ? random_.draw_duration({200us, 20ms}) : options_.timeout,
       .priority = random_.draw_bool(0.1) ? Priority::kLow : Priority::kNormal,
       .is_durable = random_.draw_bool(0.03),
-      .creates_id_first = options_.always_creates_id_first || random_.draw_bool()};
+      .creates_id_first = options_.always_creates_id_first || random_.draw_bool(),
+      .unused_id_count = random_.draw_bool(0.01) ? 300U : random_.draw_element({0U, 0U, 1U, 2U})};
 }
 
 Key Workload::draw_key() {

@@ -8,10 +8,12 @@ namespace tessdb::bench {
 void Statistics::record_transaction(Duration transaction_latency, Verdict verdict,
                                     std::optional<TouchedGroups> groups) {
   if (verdict == Verdict::kError || verdict == Verdict::kUnknownOutcome) {
+    max_error_latency = std::max(max_error_latency, transaction_latency);
     transaction_latency = std::max(transaction_latency, kLateThreshold + 1us);
     ++error_count;
     unknown_count += verdict == Verdict::kUnknownOutcome;
   } else {
+    max_completed_latency = std::max(max_completed_latency, transaction_latency);
     ++completed_count;
     wrong_answer_count += verdict == Verdict::kWrongAnswer;
   }
@@ -35,6 +37,8 @@ void Statistics::merge_statistics(const Statistics& other) {
   unknown_count += other.unknown_count;
   wrong_answer_count += other.wrong_answer_count;
   late_count += other.late_count;
+  max_completed_latency = std::max(max_completed_latency, other.max_completed_latency);
+  max_error_latency = std::max(max_error_latency, other.max_error_latency);
   for (const auto& [group, counts] : other.by_group) {
     by_group[group].count += counts.count;
     by_group[group].late_count += counts.late_count;

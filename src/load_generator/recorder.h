@@ -35,6 +35,8 @@ struct Statistics {
   std::uint64_t unknown_count = 0;
   std::uint64_t wrong_answer_count = 0;
   std::uint64_t late_count = 0;
+  Duration max_completed_latency{};
+  Duration max_error_latency{};
   std::map<std::uint16_t, GroupCounts> by_group;  // Of the transactions that name their groups.
 
   void record_transaction(Duration transaction_latency, Verdict verdict,

@@ -39,6 +39,10 @@ Json describe_statistics(const Statistics& statistics) {
                  {"wrong_answer_count", statistics.wrong_answer_count},
                  {"late_count", statistics.late_count},
                  {"latency_ms", describe_latency(statistics.latency)}};
+  if (statistics.error_count > 0) {
+    fields["max_completed_latency_ms"] = to_milliseconds(statistics.max_completed_latency);
+    fields["max_error_latency_ms"] = to_milliseconds(statistics.max_error_latency);
+  }
   for (const auto& [group, counts] : statistics.by_group) {
     fields["groups"][fmt::format("{}", group)] = {{"count", counts.count},
                                                   {"late_count", counts.late_count}};
