@@ -22,9 +22,12 @@ from harness.network import CLIENT_HOSTS, can_create_namespaces
 from harness.network_scenarios import NETWORK_SCENARIOS
 from harness.process_scenarios import PROCESS_SCENARIOS
 from harness.programs import Json
+from harness.survivor_scenarios import SURVIVOR_SCENARIOS, kill_peers_after_split
 from harness.trial import Trial
 
-SCENARIOS = {scenario.__name__: scenario for scenario in PROCESS_SCENARIOS + NETWORK_SCENARIOS}
+SCENARIOS = {scenario.__name__: scenario
+             for scenario in PROCESS_SCENARIOS + NETWORK_SCENARIOS + SURVIVOR_SCENARIOS}
+PARTITIONING_SCENARIOS = [*NETWORK_SCENARIOS, kill_peers_after_split]
 MARGIN_SECONDS = 0.2  # Load before the first event and after the cluster is healthy again.
 INTERVAL_MS = 20
 
@@ -83,7 +86,8 @@ def run_trials(name: str, cluster: Cluster, load: BackgroundLoad,
         node_id = 7 * index % options.nodes + 1 if index % 5 else cluster.get_status()["leader"]
         pause_seconds = options.pause_ms[index % len(options.pause_ms)] / 1000
         excess_rate = options.excess_rate[index % len(options.excess_rate)]
-        trial = Trial(cluster, node_id, options.hold, pause_seconds, excess_rate)
+        trial = Trial(cluster, node_id, options.hold, pause_seconds, options.absence,
+                      destroys_disks=index % 2 == 1, excess_rate=excess_rate)
         results.append(run_trial(name, trial, load))
     return results
 
@@ -108,10 +112,12 @@ def parse_options() -> argparse.Namespace:
                         help="length of a pause; the trials use several values in turn")
     parser.add_argument("--hold", type=float, default=Trial.hold_seconds,
                         help="seconds for which any other fault lasts after the cluster reacts")
+    parser.add_argument("--absence", type=float, default=Trial.absence_seconds,
+                        help="seconds for which a node is paused or stopped before its peers die")
     parser.add_argument("--excess-rate", type=int, nargs="+", default=[Trial.excess_rate],
                         help="additional transactions per second of overload_cluster, in turn")
     options = parser.parse_args()
-    options.partitionable = any(SCENARIOS[name.partition(":")[0]] in NETWORK_SCENARIOS
+    options.partitionable = any(SCENARIOS[name.partition(":")[0]] in PARTITIONING_SCENARIOS
                                 for name in options.scenario)
     if options.partitionable and not can_create_namespaces():
         parser.error("the network scenarios require root")

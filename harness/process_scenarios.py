@@ -1,13 +1,9 @@
 """Scenarios that kill, pause or overload processes. Each starts and ends with all of them live."""
 
-import contextlib
-import ctypes
-import os
 import signal
 import statistics
 import time
-from collections.abc import Callable, Iterator
-from pathlib import Path
+from collections.abc import Callable
 
 from harness.bench import BackgroundLoad
 from harness.cluster import ARBITRATOR
@@ -83,31 +79,15 @@ def pause_all_processes(trial: Trial) -> None:
     _pause_nodes(trial, *trial.cluster.process_ids)
 
 
-@contextlib.contextmanager
-def _pause_thread(thread_id: int) -> Iterator[None]:
-    """Stop one thread of a child process with ptrace, since SIGSTOP stops all threads."""
-    seize, interrupt, detach, wait_for_threads = 0x4206, 0x4207, 17, 0x40000000
-
-    def call_ptrace(request: int) -> None:
-        if ctypes.CDLL(None, use_errno=True).ptrace(request, thread_id, None, None) != 0:
-            raise OSError(ctypes.get_errno(), f"ptrace request {request:#x} failed")
-
-    call_ptrace(seize)
-    call_ptrace(interrupt)
-    os.waitpid(thread_id, wait_for_threads)
-    try:
-        yield
-    finally:
-        call_ptrace(detach)
+def pause_rack(trial: Trial) -> None:
+    """To its peers, a paused rack is indistinguishable from one that has lost its power."""
+    with trial.pause_nodes(*trial.list_rack()):
+        trial.hold_fault()
 
 
 def pause_worker_thread(trial: Trial) -> None:
-    threads = Path(f"/proc/{trial.cluster.get_pid(trial.node_id)}/task").iterdir()
-    worker = next(thread for thread in threads if (thread / "comm").read_text() == "worker-0\n")
-    trial.record_event("pause")
-    with _pause_thread(int(worker.name)):
+    with trial.pause_threads(trial.node_id, "worker-0"):
         time.sleep(trial.pause_seconds)
-        trial.record_event("resume")
     trial.wait_for_rejoin()
 
 
@@ -134,14 +114,8 @@ def kill_peers_of_paused_node_and_witness(trial: Trial) -> None:
 
 
 def _throttle_process(trial: Trial, node_id: int) -> None:
-    """Let the node run for a tenth of the time. The event `throttled` is 5 s after the start."""
-    for event_name, duration_seconds in (("throttle", 5.0), ("throttled", trial.hold_seconds)):
-        trial.record_event(event_name)
-        deadline = time.monotonic() + duration_seconds
-        while time.monotonic() < deadline:
-            for signal_number, seconds in ((signal.SIGSTOP, 0.018), (signal.SIGCONT, 0.002)):
-                trial.cluster.send_signal(signal_number, node_id)
-                time.sleep(seconds)
+    trial.throttle_node(node_id, "throttle", 5)
+    trial.throttle_node(node_id, "throttled", trial.hold_seconds)
     trial.record_event("resume")
 
 
@@ -176,7 +150,7 @@ def overload_cluster(trial: Trial) -> None:
 
 PROCESS_SCENARIOS: list[Callable[[Trial], None]] = [
     inject_no_fault, kill_node, replace_node, kill_all_but_one_per_group,
-    kill_arbitrator_then_node, restart_nodes_in_turn, pause_node, pause_group,
+    kill_arbitrator_then_node, restart_nodes_in_turn, pause_node, pause_group, pause_rack,
     pause_all_processes, pause_worker_thread, kill_peers_of_paused_node, throttle_node,
     throttle_nodes_in_turn, overload_cluster,
 ]
