@@ -5,6 +5,7 @@
 #include <array>
 
 #include "common/errors.h"
+#include "common/unreadable_blocks.h"
 
 namespace tessdb {
 namespace {
@@ -77,7 +78,7 @@ Result<ChunkReader> ChunkReader::open(FileSystem& files, const std::string& name
   }
   TESSDB_RETURN_IF_ERROR(file.get_status());
   TESSDB_ASSIGN_OR_RETURN(file_size, (*file)->get_size());
-  return ChunkReader(std::move(*file), name, file_size, file_id);
+  return ChunkReader(files, std::move(*file), name, file_size, file_id);
 }
 
 Result<Chunk> ChunkReader::read_chunk(std::uint64_t offset, std::size_t read_ahead_bytes) {
@@ -104,11 +105,17 @@ Result<ByteView> ChunkReader::read_range(std::uint64_t offset, std::size_t size,
     buffer_offset_ = round_down_to_block(offset);
     buffered_bytes_ = 0;
     const std::uint64_t end_offset =
-        std::clamp(offset + read_ahead_bytes, offset + size, file_size_);
+        std::clamp(offset + (can_read_ahead_ ? read_ahead_bytes : 0), offset + size, file_size_);
     const std::size_t read_size = round_up_to_block(end_offset) - buffer_offset_;
     buffer_.reserve(read_size, 0);
-    TESSDB_ASSIGN_OR_RETURN(count, file_->read_at(buffer_offset_, {buffer_.data(), read_size}));
-    buffered_bytes_ = count;
+    const Result<std::size_t> count =
+        read_or_detect_damage(*files_, *file_, buffer_offset_, {buffer_.data(), read_size});
+    if (count.get_code() == ErrorCode::kCorruption && end_offset > offset + size) {
+      can_read_ahead_ = false;  // The unreadable block may lie beyond the requested range.
+      return read_range(offset, size, 0);
+    }
+    TESSDB_RETURN_IF_ERROR(count.get_status());
+    buffered_bytes_ = *count;
   }
   if (!is_in_file || !is_buffered()) {
     return make_error(ErrorCode::kCorruption, "{}: {} bytes at offset {} exceed the file size {}",

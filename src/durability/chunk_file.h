@@ -70,20 +70,25 @@ class ChunkReader {
   static Result<ChunkReader> open(FileSystem& files, const std::string& name,
                                   std::uint64_t file_id);
 
-  // Returns kCorruption unless a valid chunk starts at `offset`. The payload is valid until the
-  // next call. A disk read covers at least `read_ahead_bytes`.
+  // Returns kCorruption unless a valid, readable chunk starts at `offset`. The payload is valid
+  // until the next call. A disk read covers at least `read_ahead_bytes`.
   Result<Chunk> read_chunk(std::uint64_t offset, std::size_t read_ahead_bytes = 0);
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] std::uint64_t get_file_size() const { return file_size_; }
 
  private:
-  ChunkReader(std::unique_ptr<File> file, std::string name, std::uint64_t file_size,
-              std::uint64_t file_id)
-      : file_(std::move(file)), name_(std::move(name)), file_size_(file_size), file_id_(file_id) {}
+  ChunkReader(FileSystem& files, std::unique_ptr<File> file, std::string name,
+              std::uint64_t file_size, std::uint64_t file_id)
+      : files_(&files),
+        file_(std::move(file)),
+        name_(std::move(name)),
+        file_size_(file_size),
+        file_id_(file_id) {}
 
   Result<ByteView> read_range(std::uint64_t offset, std::size_t size, std::size_t read_ahead_bytes);
 
+  FileSystem* files_;
   std::unique_ptr<File> file_;
   std::string name_;
   std::uint64_t file_size_;
@@ -91,6 +96,7 @@ class ChunkReader {
   BlockBuffer buffer_;
   std::uint64_t buffer_offset_ = 0;
   std::size_t buffered_bytes_ = 0;
+  bool can_read_ahead_ = true;
 };
 
 }  // namespace tessdb

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/errors.h"
+#include "common/unreadable_blocks.h"
 
 namespace tessdb {
 namespace {
@@ -58,7 +59,7 @@ Result<VoterRecord> VoterStore::read_record(const std::string& file_name) {
   TESSDB_ASSIGN_OR_RETURN(file, file_system_.open_file(file_name, {}));
   TESSDB_ASSIGN_OR_RETURN(size, file->get_size());
   std::string contents(std::min<std::uint64_t>(size, kMaxNodePayloadSize), '\0');
-  TESSDB_ASSIGN_OR_RETURN(read_size, file->read_at(0, contents));
+  TESSDB_ASSIGN_OR_RETURN(read_size, read_or_detect_damage(file_system_, *file, 0, contents));
   return decode_voter_file(ByteView(contents).substr(0, read_size), upgrader_);
 }
 

@@ -140,6 +140,20 @@ void FaultInjector::restore_current_disk() {
   }
 }
 
+bool FaultInjector::make_block_unreadable(NodeId target) {
+  if (!reserve_disk_damage(target)) {
+    return false;
+  }
+  simulation_.crash_process(target);
+  Disk& disk = simulation_.get_disk(target);
+  const auto [name, content] = random_.draw_element(disk.get_image());
+  const std::size_t offset = random_.draw_below(content.size() + 1);
+  spdlog::info("make byte {} of {} unreadable", offset, name);
+  disk.make_byte_unreadable(name, offset);
+  schedule_restart(target);
+  return true;
+}
+
 bool FaultInjector::corrupt_file(NodeId target) {
   if (!reserve_disk_damage(target)) {
     return false;

@@ -39,6 +39,7 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::list_fault_types() {
       {"damage", "roll_back_disk", 3, &FaultInjector::roll_back_disk},
       {"damage", "roll_back_last_disk", 2, &FaultInjector::roll_back_last_disk},
       {"damage", "corrupt_file", 3, &FaultInjector::corrupt_file},
+      {"damage", "make_block_unreadable", 2, &FaultInjector::make_block_unreadable},
   };
   return types;
 }

@@ -104,6 +104,7 @@ class FaultInjector {
   bool roll_back_last_disk(NodeId target);
   void restore_current_disk();
   bool corrupt_file(NodeId target);
+  bool make_block_unreadable(NodeId target);
 
   Cluster& cluster_;
   Simulation& simulation_;

@@ -1,5 +1,7 @@
 #include "sim_kernel/disk.h"
 
+#include <optional>
+
 #include "common/errors.h"
 
 namespace tessdb::sim {
@@ -38,8 +40,15 @@ struct Disk::Inode {
     }
   };
 
+  [[nodiscard]] bool is_unreadable(std::uint64_t offset, std::size_t size) const {
+    return unreadable_offset >= offset && unreadable_offset < offset + size;
+  }
+
   void add_change(Change change) {
     change.apply_to(content);
+    if (unreadable_offset >= content.size() || is_unreadable(change.offset, change.bytes.size())) {
+      unreadable_offset.reset();
+    }
     unsynced_changes.push_back(std::move(change));
   }
 
@@ -67,6 +76,7 @@ struct Disk::Inode {
   std::string content;
   std::string durable_content;
   std::vector<Change> unsynced_changes;
+  std::optional<std::uint64_t> unreadable_offset;
 };
 
 class Disk::MountedFile final : public File {
@@ -81,6 +91,9 @@ class Disk::MountedFile final : public File {
   Result<std::size_t> read_at(std::uint64_t offset, std::span<char> destination) override {
     check_alignment(offset, {destination.data(), destination.size()});
     TESSDB_RETURN_IF_ERROR(disk_.begin_operation(mount_number_, DiskOperation::kRead, name_));
+    if (inode_->is_unreadable(offset, destination.size())) {
+      return make_error(ErrorCode::kIoError, "{}: read failed: input/output error", name_);
+    }
     const std::string& content = inode_->content;
     return content.copy(destination.data(), destination.size(),
                         std::min<std::size_t>(offset, content.size()));
@@ -194,6 +207,10 @@ class Disk::MountedFileSystem final : public FileSystem {
   Disk& disk_;
   std::uint64_t mount_number_;
 };
+
+void Disk::make_byte_unreadable(const std::string& file_name, std::uint64_t offset) {
+  directory_.at(file_name)->unreadable_offset = offset;
+}
 
 void Disk::DirectoryChange::apply_to(Directory& directory) const {
   directory.erase(removed_name);

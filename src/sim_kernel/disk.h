@@ -64,6 +64,8 @@ class Disk {
   [[nodiscard]] DiskImage get_durable_image() const;
   // Unmounts and replaces all files, which models an empty, old or damaged disk.
   void set_image(const DiskImage& image);
+  // Makes every read of that byte fail until it is overwritten. Precondition: the file exists.
+  void make_byte_unreadable(const std::string& file_name, std::uint64_t offset);
 
   DiskConditions& get_conditions() { return conditions_; }
   void set_observer(Observer observer) { observer_ = std::move(observer); }
