@@ -49,6 +49,15 @@ def free_port():
         yield port
 
 
+def pytest_unconfigure(config):
+    """Say after the summary line, so that it is the last output, which tests needed root."""
+    reporter = config.pluginmanager.get_plugin("terminalreporter")
+    skipped = reporter.stats.get("skipped", []) if reporter else []
+    if count := sum("require root" in str(report.longrepr) for report in skipped):
+        reporter.write_line(f"INCOMPLETE: {count} tests of power loss, disk faults and network "
+                            "partitions were skipped, because they require root", yellow=True)
+
+
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item):
     """Add the end of each process log to the report of a failed test."""

@@ -3,6 +3,7 @@
 import pytest
 
 from harness import process_scenarios as scenarios
+from harness.bench import load_workload, run_workload
 from harness.logs import read_view_changes
 
 
@@ -75,3 +76,15 @@ def test_overload_breaks_no_guarantee(cluster, under_load):
         trial.excess_rate = 1_200_000
         scenarios.overload_cluster(trial)
     assert trial.measurements["excess_completed_rate"] > 0
+
+
+def test_overload_is_refused_and_the_refused_requests_change_nothing(start_cluster):
+    """With the low limit, the excess load is an overload on any machine."""
+    cluster = start_cluster(settings={"transaction.max_batch_requests": 16})
+    load_workload(cluster, 2000)
+    report = run_workload(cluster, 1_200_000, 1, "--timeout-ms", 500)
+    assert "overloaded" in report["failure_examples"]
+    assert report["count"] > 0
+    assert report["wrong_answer_count"] == 0
+    assert report["ledger_check"] == "passed"
+    assert run_workload(cluster, 200, 1)["error_count"] == 0
