@@ -129,6 +129,11 @@ class Cluster:
         for node_id in node_ids:
             self.wait_for_exit(node_id)
 
+    def pause_and_kill_nodes(self, *node_ids: int) -> None:
+        """Kill the processes at one instant: none of them can react to the end of another."""
+        self.send_signal(signal.SIGSTOP, *node_ids)
+        self.kill_nodes(*node_ids)
+
     def erase_disks(self, *node_ids: int) -> None:
         for node_id in node_ids:
             shutil.rmtree(self.get_data_directory(node_id), ignore_errors=True)

@@ -112,7 +112,8 @@ class Trial:
 
     @contextlib.contextmanager
     def split_network(self, first_side: Sequence[int], second_side: Sequence[int],
-                      isolated: Sequence[int] = (), waits_for_rejoin: bool = True) -> Iterator[None]:
+                      isolated: Sequence[int] = (),
+                      waits_for_rejoin: bool = True) -> Iterator[None]:
         """Split the processes, with CLIENT_HOSTS[0] on the first side and [1] on the second."""
         self.record_event("partition")
         self.cluster.network.split([*first_side, CLIENT_HOSTS[0]], [*second_side, CLIENT_HOSTS[1]],

@@ -58,6 +58,18 @@ Epoch ClusterStatus::get_durable_epoch() const {
   return durable_epoch;
 }
 
+const NodeStatus* ClusterStatus::find_blocked_process() const {
+  const View* view = find_view();
+  for (const NodeStatus* answer : list_answers()) {
+    // The side of a split that cannot serve waits for the other one, which needs no operator.
+    if (!answer->awaited_nodes.empty() && view != nullptr && answer->view &&
+        answer->view->number == view->number && (answer->is_serving || !find_serving_node())) {
+      return answer;
+    }
+  }
+  return nullptr;
+}
+
 std::string ClusterStatus::get_reason(NodeId node) const {
   const Result<NodeStatus>& reply = get_reply(node);
   if (!reply.is_ok()) {

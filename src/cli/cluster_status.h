@@ -28,6 +28,8 @@ class ClusterStatus {
   [[nodiscard]] Epoch get_durable_epoch() const;
   // Returns why `node` did not answer or does not serve; may be empty.
   [[nodiscard]] std::string get_reason(NodeId node) const;
+  // Returns the reply of a process that has the newest view and knows what blocks it, or null.
+  [[nodiscard]] const NodeStatus* find_blocked_process() const;
 
  private:
   std::vector<Result<NodeStatus>> replies_;

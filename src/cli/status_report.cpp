@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string.hpp>
 #include <cmath>
 #include <span>
+
+#include "membership/diagnostics.h"
 
 namespace tessdb {
 namespace {
@@ -41,6 +44,46 @@ Json describe_node(const ProcessConfig& process, GroupId group, const ClusterSta
         {"remaining_seconds", static_cast<double>(reply->copy_time_remaining / 1.0s)}};
   }
   return node;
+}
+
+std::string quote_shell_argument(const std::string& text) {
+  return boost::all(text, boost::is_alnum() || boost::is_any_of("/._-"))
+             ? text
+             : "'" + boost::replace_all_copy(text, "'", R"('\'')") + "'";
+}
+
+Json describe_wait(const std::string& config_path, const ClusterStatus& status) {
+  const NodeStatus* blocked = status.find_blocked_process();
+  if (blocked == nullptr) {
+    return {};
+  }
+  std::vector<Member> running_processes;
+  for (const NodeStatus* answer : status.list_answers()) {
+    running_processes.push_back(answer->process);
+  }
+  const std::vector<NodeId> nodes = list_nodes_to_declare(*blocked, running_processes);
+  return {{"reason", status.get_reason(blocked->process.node)},
+          {"command",
+           nodes.empty()
+               ? Json()
+               : Json(fmt::format("tessdb cluster declare-stopped --config {} --node {}",
+                                  quote_shell_argument(config_path), fmt::join(nodes, ",")))}};
+}
+
+std::string format_wait(const Json& wait) {
+  if (wait.is_null()) {
+    return "";
+  }
+  std::string text = fmt::format("\nBlocked: {}.\n", wait["reason"].get<std::string>());
+  if (!wait["command"].is_null()) {
+    text += fmt::format(
+        "Service resumes by itself when they return with their data directories. If they will "
+        "not,\n"
+        "make sure that they are stopped and run this command, which first says what may be lost:\n"
+        "  {}\n",
+        wait["command"].get<std::string>());
+  }
+  return text;
 }
 
 // Returns the requests between two replies of a process, by upper bound in milliseconds.
@@ -107,7 +150,8 @@ std::string_view describe_service(const Json& report) {
 
 }  // namespace
 
-Json make_status_report(const ClusterConfig& config, const ClusterStatus& status) {
+Json make_status_report(const ClusterConfig& config, const std::string& config_path,
+                        const ClusterStatus& status) {
   const View* view = status.find_view();
   Json nodes = Json::array();
   for (const ProcessConfig& process : std::span(config.processes).subspan(1)) {
@@ -119,6 +163,7 @@ Json make_status_report(const ClusterConfig& config, const ClusterStatus& status
           {"generation", view != nullptr ? Json(view->get_generation()) : Json()},
           {"active_version", view != nullptr ? Json(view->active_version.value) : Json()},
           {"durable_epoch", to_string(status.get_durable_epoch())},
+          {"blocked", describe_wait(config_path, status)},
           {"arbitrator", describe_process(config.processes.front(), status)},
           {"nodes", nodes}};
 }
@@ -167,7 +212,7 @@ std::string format_status_report(const Json& report) {
                     format_cell(node, "/request_rate", 0), format_cell(node, "/latency_ms/p50", 2),
                     format_cell(node, "/latency_ms/p99", 2), format_note(node));
   }
-  return text;
+  return text + format_wait(report["blocked"]);
 }
 
 }  // namespace tessdb

@@ -8,7 +8,9 @@
 namespace tessdb {
 
 // Returns the object that docs/commands.md describes for `status --json --metrics`.
-nlohmann::ordered_json make_status_report(const ClusterConfig& config, const ClusterStatus& status);
+nlohmann::ordered_json make_status_report(const ClusterConfig& config,
+                                          const std::string& config_path,
+                                          const ClusterStatus& status);
 
 // Adds to `report` the request rate and latency of each node between two samples of its metrics.
 void add_request_statistics(const ClusterStatus& previous, const ClusterStatus& current,

@@ -14,6 +14,9 @@ ClusterFacts::ClusterFacts(const View& view, NodeId proposer, std::vector<NodeFa
       continue;
     }
     processes_.push_back({NodeId{static_cast<std::uint16_t>(index)}, nodes_[index].incarnation});
+    if (!report->is_voter && nodes_[index].is_replaced) {
+      evidence_.nodes_without_voter_state.push_back(processes_.back().node);
+    }
     for (const Member declared : report->declared_stopped) {
       const Member* listed = find_member(view, declared.node);
       // A listed process that answers disproves the declaration.

@@ -2,7 +2,23 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 namespace tessdb {
+namespace {
+
+// A declaration cannot replace the last disk of a group.
+bool has_process_of_each_group(const ClusterFacts& facts) {
+  std::set<GroupId> groups;
+  for (const Member process : facts.get_processes()) {
+    if (process.node != kArbitratorId) {
+      groups.insert(facts.get_view().topology.get_group(process.node));
+    }
+  }
+  return groups.size() == facts.get_view().groups.size();
+}
+
+}  // namespace
 
 std::string describe_processes(const std::vector<NodeId>& nodes) {
   std::vector<std::string> names(nodes.size());
@@ -13,6 +29,7 @@ std::string describe_processes(const std::vector<NodeId>& nodes) {
 Blocker describe_missing_quorum(const ClusterFacts& facts) {
   const Responders responders = facts.get_responders();
   Blocker blocker{fmt::format("no quorum of view {} is reachable", facts.get_view().number)};
+  blocker.allows_declaration = has_process_of_each_group(facts);
   for (const Member voter : list_voters(facts.get_view())) {
     if (responders.contains(voter.node)) {
       continue;
@@ -22,8 +39,9 @@ Blocker describe_missing_quorum(const ClusterFacts& facts) {
       blocker.reason += fmt::format("; node {} restarted without its voter state", voter.node);
     }
   }
-  if (blocker.awaited_nodes.empty()) {
-    // The only live node of a one-group cluster has restarted: see is_recovery_quorum.
+  if (std::ranges::all_of(blocker.awaited_nodes,
+                          [&](NodeId node) { return facts.get_node(node).report != nullptr; })) {
+    // Every voter runs. Only an absent process can know a later view: see is_recovery_quorum.
     for (NodeId node{1}; node.value <= facts.get_view().topology.get_node_count(); ++node.value) {
       if (facts.get_node(node).report == nullptr) {
         blocker.awaited_nodes.push_back(node);
@@ -55,8 +73,29 @@ Blocker describe_unavailable_groups(const ClusterFacts& facts) {
   }
   if (!groups.empty()) {
     blocker.reason = fmt::format("no replica of group {} is reachable", fmt::join(groups, ", "));
+    blocker.allows_declaration = has_process_of_each_group(facts);
   }
   return blocker;
+}
+
+std::vector<NodeId> list_nodes_to_declare(const NodeStatus& status,
+                                          const std::vector<Member>& running_processes) {
+  if (!status.allows_declaration || !status.view) {
+    return {};
+  }
+  std::vector<NodeId> nodes;
+  for (NodeId node; node.value <= status.view->topology.get_node_count(); ++node.value) {
+    const Member* listed = find_member(*status.view, node);
+    const bool is_awaited = std::ranges::count(status.awaited_nodes, node) > 0;
+    if (is_awaited && listed != nullptr && contains_member(running_processes, *listed)) {
+      return {};
+    }
+    // The next step of the recovery would wait for another listed node that does not answer.
+    if (is_awaited || (listed != nullptr && find_member(running_processes, node) == nullptr)) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
 }
 
 std::string describe_declaration(const View& view, const std::vector<Member>& declared) {
@@ -75,8 +114,7 @@ std::string describe_declaration(const View& view, const std::vector<Member>& de
   std::string text = fmt::format(
       "The votes of {} no longer count in view {}.\n"
       "A later view that only these processes know is lost, with every commit made in it. If any "
-      "of "
-      "them still runs, two clusters may serve at once.",
+      "of them still runs, two clusters may serve at once.",
       describe_processes(nodes), view.number);
   for (std::size_t index = 0; index < view.groups.size(); ++index) {
     const std::vector<Member> replicas = view.groups[index].get_replicas();

@@ -3,6 +3,7 @@
 // Explanations for the operator.
 
 #include "membership/cluster_facts.h"
+#include "protocol/admin_messages.h"
 
 namespace tessdb {
 
@@ -14,6 +15,11 @@ Blocker describe_missing_quorum(const ClusterFacts& facts);
 
 // Names the nodes that may still hold the rows of a group of which no replica answers.
 Blocker describe_unavailable_groups(const ClusterFacts& facts);
+
+// Returns the arguments of the declaration that ends the wait of `status`, or nothing if none does
+// or if an awaited process is among `running_processes`.
+std::vector<NodeId> list_nodes_to_declare(const NodeStatus& status,
+                                          const std::vector<Member>& running_processes);
 
 // Says what may be lost if `declared`, which `view` lists, are declared permanently stopped.
 std::string describe_declaration(const View& view, const std::vector<Member>& declared);

@@ -108,6 +108,7 @@ NodeStatus MembershipService::get_status(TimePoint now) const {
   } else if (const Blocker* blocker = find_blocker(now)) {
     status.reason = blocker->reason;
     status.awaited_nodes = blocker->awaited_nodes;
+    status.allows_declaration = blocker->allows_declaration;
   }
   return status;
 }

@@ -32,6 +32,7 @@ struct Suspicion {
 struct Blocker {
   std::string reason;
   std::vector<NodeId> awaited_nodes;
+  bool allows_declaration = false;  // `cluster declare-stopped` can end the wait.
 
   friend bool operator==(const Blocker&, const Blocker&) = default;
 };

@@ -57,9 +57,14 @@ bool is_recovery_quorum(const View& view, const Responders& responders,
            std::ranges::all_of(
                voters, [&](Member voter) { return has_responded(voter) || is_declared(voter); });
   }
-  // The only live node of a one-group cluster is a quorum by itself, so no set tolerates its
-  // rollback. A view that it chose and forgot has had no effect if no process knows that view.
-  return evidence.is_every_process_present && std::ranges::all_of(voters, has_responded);
+  // A view that was chosen and forgotten has had no effect if no process knows it. Some data node
+  // must have its voter state, or nodes whose disks are not mounted would start an empty database.
+  const auto is_accounted_for = [&](Member voter) {
+    return has_responded(voter) ||
+           std::ranges::count(evidence.nodes_without_voter_state, voter.node) > 0;
+  };
+  return evidence.is_every_process_present && std::ranges::all_of(voters, is_accounted_for) &&
+         std::any_of(voters.begin() + 1, voters.end(), has_responded);
 }
 
 bool is_visible_to_every_recovery(const View& view, const NodeSet& accepted,

@@ -62,6 +62,8 @@ struct RecoveryEvidence {
   NodeSet declared_stopped;
   // Every configured process answered, and none knows a later view.
   bool is_every_process_present = false;
+  // The nodes whose running process does not have the voter state of the listed one.
+  std::vector<NodeId> nodes_without_voter_state;
 };
 
 // Returns true if `responders` may decide although the verified voters alone are no quorum.

@@ -130,7 +130,7 @@ std::variant<Epoch, Blocker> find_restart_epoch(const ClusterFacts& facts,
   const View& view = facts.get_view();
   if (!is_durable_epoch_known(facts, summaries)) {
     return Blocker{"cluster recovery waits for a disk that knows the last durable epoch",
-                   list_missing_watermarks(view.topology, summaries)};
+                   list_missing_watermarks(view.topology, summaries), /*allows_declaration=*/true};
   }
   const Epoch restart_epoch = choose_restart_epoch(view, summaries);
   const NodeReport* report = facts.get_node(kArbitratorId).report;
@@ -148,13 +148,11 @@ std::variant<Epoch, Blocker> find_restart_epoch(const ClusterFacts& facts,
                           [&](const auto& entry) { return entry.second.can_restore(watermark); })) {
     return watermark;
   }
-  Blocker blocker{
-      fmt::format("a data directory is an old copy or damaged: the arbitrator has synced epoch {}, "
-                  "and the data "
-                  "nodes only epoch {}; put the current directory back, or accept the loss with "
-                  "`tessdb cluster "
-                  "declare-stopped`",
-                  watermark, restart_epoch)};
+  Blocker blocker{.reason = fmt::format(
+                      "a data directory is an old copy or damaged: the arbitrator has synced epoch "
+                      "{}, and the data nodes only epoch {}; put the current directory back",
+                      watermark, restart_epoch),
+                  .allows_declaration = true};
   for (const Member member : view.groups.front().live) {
     blocker.awaited_nodes.push_back(member.node);
   }
@@ -193,7 +191,7 @@ std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts, GroupId
   const DiskSummaries summaries = collect_fenced_disks(facts);
   if (!is_generation_fenced(facts, summaries)) {
     return Blocker{"cluster recovery waits for a node of each group to stop serving",
-                   list_missing_disks(view.topology, summaries)};
+                   list_missing_disks(view.topology, summaries), /*allows_declaration=*/true};
   }
   const std::variant<Epoch, Blocker> result = find_restart_epoch(facts, summaries);
   if (const Blocker* blocker = std::get_if<Blocker>(&result)) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "membership/diagnostics.h"
 #include "node/test_cluster.h"
 
 namespace tessdb {
@@ -188,6 +189,74 @@ TEST_P(RestartTest, DeclarationEndsTheWaitForADestroyedNode) {
   EXPECT_THAT(cluster.get_status(2).awaited_nodes, ElementsAre(NodeId{1}));
   EXPECT_EQ(to_string(cluster.run_command(2, DeclareStoppedCommand{{{1}}}).status), "ok");
   EXPECT_TRUE(cluster.wait_until_serving({2}, 1s));
+}
+
+TEST_P(RestartTest, ClusterStartsByItselfWithAnyOneEmptyDisk) {
+  for (const std::uint16_t group_count : {1, 2, 3}) {
+    for (const std::uint16_t emptied_node : {0, 1, 3}) {
+      for (const bool has_suspension : {false, true}) {
+        if (emptied_node > 2 * group_count || (has_suspension && emptied_node == 1)) {
+          continue;
+        }
+        SCOPED_TRACE(
+            fmt::format("{} groups, node {}, {}", group_count, emptied_node, has_suspension));
+        TestCluster cluster(group_count, 2, GetParam());
+        cluster.form_cluster();
+        cluster.pause_node(2, has_suspension ? 1h : 0h);
+        cluster.run_for(300ms);
+        const Epoch durable = cluster.get_status(1).durable_epoch;
+        cluster.cut_power(cluster.list_processes());
+        cluster.get_disk(emptied_node).set_image({});
+        cluster.start_nodes(cluster.list_processes());
+        ASSERT_TRUE(cluster.wait_until_serving(cluster.list_processes(), 4s));
+        EXPECT_GE(cluster.get_view(1).restart_epochs.at(0), durable);
+      }
+    }
+  }
+}
+
+TEST_P(RestartTest, DataNodesWithoutTheirDisksStartNoEmptyDatabase) {
+  TestCluster cluster(2, 2, GetParam());
+  cluster.form_cluster();
+  cluster.cut_power(cluster.list_processes());
+  for (const std::uint16_t node : {1, 2, 3, 4}) {
+    cluster.get_disk(node).set_image({});
+  }
+  cluster.start_nodes(cluster.list_processes());
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.list_serving({1, 2, 3, 4}), IsEmpty());
+}
+
+TEST_P(RestartTest, AdvisedDeclarationEndsEachWait) {
+  struct Case {
+    TestCluster::Nodes stopped;
+    TestCluster::Nodes restarted;
+    std::vector<NodeId> expected;
+  };
+  for (const Case& test_case :
+       std::vector<Case>{{{3, 4}, {3}, {{4}}},
+                         {{0, 1, 2, 3, 4, 5, 6}, {0, 1, 3, 5}, {{2}, {4}, {6}}},
+                         {{0, 1, 2, 3, 4, 5, 6}, {1, 3, 5}, {{0}, {2}, {4}, {6}}},
+                         {{3, 4}, {}, {}}}) {
+    TestCluster cluster(3, 2, GetParam());
+    cluster.form_cluster();
+    cluster.cut_power(test_case.stopped);
+    cluster.start_nodes(test_case.restarted);
+    cluster.run_for(4s);
+    std::vector<Member> running_processes;
+    for (const std::uint16_t node : cluster.list_processes()) {
+      if (cluster.get_simulation().is_running({node})) {
+        running_processes.push_back(cluster.get_status(node).process);
+      }
+    }
+    const std::vector<NodeId> nodes =
+        list_nodes_to_declare(cluster.get_status(1), running_processes);
+    ASSERT_EQ(nodes, test_case.expected);
+    if (!nodes.empty()) {
+      EXPECT_EQ(to_string(cluster.run_command(1, DeclareStoppedCommand{nodes}).status), "ok");
+      EXPECT_TRUE(cluster.wait_until_serving({1, 3, 5}, 1s));
+    }
+  }
 }
 
 TEST_P(RestartTest, DrainHandsOverAndRefusesTheLastReplica) {

@@ -44,6 +44,7 @@ struct NodeStatus {
   bool is_serving = false;   // For the arbitrator: it votes and has evidence of a quorum.
   std::string reason;        // Why the process does not serve, or why a view change is blocked.
   std::vector<NodeId> awaited_nodes;  // The processes whose return would end the wait.
+  bool allows_declaration = false;    // `cluster declare-stopped` can end the wait.
   // P1: the node is live and holds every acknowledged commit of its group in memory.
   bool has_complete_memory = false;
   // P2: the node's own disk can restore it.
