@@ -1,6 +1,7 @@
 """Computes the figures of a fault trial from the generator's intervals and the cluster's logs."""
 
 import bisect
+import statistics
 from collections.abc import Iterable
 
 from harness.logs import LogEvent
@@ -21,7 +22,18 @@ def summarize_intervals(intervals: list[Json], group_id: int) -> Figures:
         sum(interval.get("groups", {}).get(str(group_id), {}).get(name, 0)
             for interval in intervals) for name in ("count", "late_count"))
     request_count = totals.pop("count") + totals["error_count"]
+    completed_count = request_count - totals["error_count"]
     return {"stall_ms": max(interval["latency_ms"]["max"] for interval in intervals), **totals,
+            "median_p99_ms": statistics.median(interval["latency_ms"]["p99"]
+                                               for interval in intervals),
+            "completed_stall_ms": max(
+                interval.get("max_completed_latency_ms", interval["latency_ms"]["max"])
+                for interval in intervals),
+            "error_latency_ms": max(interval.get("max_error_latency_ms", 0)
+                                    for interval in intervals),
+            "error_percent": compute_percent(totals["error_count"], request_count),
+            "completed_late_percent": compute_percent(totals["late_count"] - totals["error_count"],
+                                                      completed_count),
             "late_percent": compute_percent(totals["late_count"], request_count),
             "other_groups_late_percent": compute_percent(totals["late_count"] - group_late_count,
                                                          request_count - group_count)}

@@ -20,14 +20,15 @@ from harness.cluster import Cluster
 from harness.logs import read_suspicions, read_view_changes
 from harness.network import CLIENT_HOSTS, can_create_namespaces
 from harness.network_scenarios import NETWORK_SCENARIOS
+from harness.offline_scenarios import OFFLINE_SCENARIOS, isolate_last_replica
 from harness.process_scenarios import PROCESS_SCENARIOS
 from harness.programs import Json
 from harness.survivor_scenarios import SURVIVOR_SCENARIOS, kill_peers_after_split
 from harness.trial import Trial
 
-SCENARIOS = {scenario.__name__: scenario
-             for scenario in PROCESS_SCENARIOS + NETWORK_SCENARIOS + SURVIVOR_SCENARIOS}
-PARTITIONING_SCENARIOS = [*NETWORK_SCENARIOS, kill_peers_after_split]
+SCENARIOS = {scenario.__name__: scenario for scenario in
+             PROCESS_SCENARIOS + NETWORK_SCENARIOS + SURVIVOR_SCENARIOS + OFFLINE_SCENARIOS}
+PARTITIONING_SCENARIOS = [*NETWORK_SCENARIOS, kill_peers_after_split, isolate_last_replica]
 MARGIN_SECONDS = 0.2  # Load before the first event and after the cluster is healthy again.
 INTERVAL_MS = 20
 
@@ -77,18 +78,26 @@ def run_trial(name: str, trial: Trial, load: BackgroundLoad) -> Json:
             "views": [event.text for event in view_changes], "intervals": intervals}
 
 
+def get_in_turn(values: list[float], trial_index: int) -> float:
+    return values[trial_index % len(values)]
+
+
 def run_trials(name: str, cluster: Cluster, load: BackgroundLoad,
                options: argparse.Namespace) -> list[Json]:
     """Aim the first and every fifth trial at the leader, and spread the others over the nodes."""
     name, _, trial_count = name.partition(":")
     results = []
+    history = None
     for index in range(int(trial_count or options.trials)):
         node_id = 7 * index % options.nodes + 1 if index % 5 else cluster.get_status()["leader"]
-        pause_seconds = options.pause_ms[index % len(options.pause_ms)] / 1000
-        excess_rate = options.excess_rate[index % len(options.excess_rate)]
-        trial = Trial(cluster, node_id, options.hold, pause_seconds, options.absence,
-                      destroys_disks=index % 2 == 1, excess_rate=excess_rate)
+        trial = Trial(cluster, node_id, options.hold, history=history,
+                      pause_seconds=get_in_turn(options.pause_ms, index) / 1000,
+                      absence_seconds=get_in_turn(options.absence, index),
+                      destroys_disks=index % 2 == 1,
+                      loss_percent=get_in_turn(options.loss_percent, index),
+                      excess_rate=round(get_in_turn(options.excess_rate, index)))
         results.append(run_trial(name, trial, load))
+        history = trial.history
     return results
 
 
@@ -112,8 +121,10 @@ def parse_options() -> argparse.Namespace:
                         help="length of a pause; the trials use several values in turn")
     parser.add_argument("--hold", type=float, default=Trial.hold_seconds,
                         help="seconds for which any other fault lasts after the cluster reacts")
-    parser.add_argument("--absence", type=float, default=Trial.absence_seconds,
-                        help="seconds for which a node is paused or stopped before its peers die")
+    parser.add_argument("--absence", type=float, nargs="+", default=[Trial.absence_seconds],
+                        help="seconds for which a node is absent before its peers die, in turn")
+    parser.add_argument("--loss-percent", type=float, nargs="+", default=[Trial.loss_percent],
+                        help="share of the packets that drop_random_packets drops, in turn")
     parser.add_argument("--excess-rate", type=int, nargs="+", default=[Trial.excess_rate],
                         help="additional transactions per second of overload_cluster, in turn")
     options = parser.parse_args()

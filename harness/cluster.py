@@ -19,6 +19,12 @@ from harness.waiting import wait_until
 ARBITRATOR = 0  # The arbitrator's ID wherever a node ID is expected.
 
 
+def parse_epoch(text: str) -> tuple[int, int]:
+    """Return the generation and the number."""
+    generation, number = text.split(".")
+    return int(generation), int(number)
+
+
 @dataclasses.dataclass(frozen=True)
 class ClusterOptions:
     node_count: int = 4
@@ -181,9 +187,7 @@ class Cluster:
         self.wait_for_status(are_all_live, "all started processes to be live")
 
     def get_durable_epoch(self) -> tuple[int, int]:
-        """Return the generation and the number."""
-        generation, number = self.get_status()["durable_epoch"].split(".")
-        return int(generation), int(number)
+        return parse_epoch(self.get_status()["durable_epoch"])
 
     def wait_for_durable_epochs(self, count: int = 10) -> None:
         """Wait until `count` more epochs are durable, all of them in the current generation."""

@@ -4,7 +4,7 @@ import dataclasses
 import datetime
 import re
 
-from harness.cluster import Cluster
+from harness.cluster import Cluster, parse_epoch
 
 
 @dataclasses.dataclass(frozen=True, order=True)
@@ -31,3 +31,9 @@ def read_view_changes(cluster: Cluster) -> list[LogEvent]:
     for event in _read_events(cluster, r"provisional view \d+|view \d+: .*(?= \[)"):
         first_events.setdefault(event.text, event)
     return list(first_events.values())
+
+
+def read_restart_epochs(cluster: Cluster) -> list[tuple[int, int]]:
+    """Return the epoch from which each cluster recovery started."""
+    return [parse_epoch(match[1]) for event in read_view_changes(cluster)
+            if (match := re.search(r"cluster recovery to epoch (\d+\.\d+)", event.text))]

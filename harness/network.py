@@ -26,6 +26,10 @@ class Network:
         """Atomically drop the packets of exactly these (sender, receiver) pairs."""
         raise ValueError("blocking links requires a cluster with partitionable=True")
 
+    def drop_packets(self, host: Host, percent: float) -> None:
+        """Drop a random share of the packets from and to `host`, until heal is called."""
+        raise ValueError("dropping packets requires a cluster with partitionable=True")
+
     def split(self, *sides: Sequence[Host]) -> None:
         """Separate `sides`. A host that is on no side reaches all hosts."""
         self.block_links(link for senders, receivers in itertools.permutations(sides, 2)
@@ -65,16 +69,22 @@ class NamespaceNetwork(Network):
     def block_links(self, links: Iterable[tuple[Host, Host]]) -> None:
         pairs = ", ".join(f"{self.get_address(sender)} . {self.get_address(receiver)}"
                           for sender, receiver in links)
-        rule = f"ip saddr . ip daddr {{ {pairs} }} drop" if pairs else "accept"
-        self._run_on_host(None, ["nft", "--file", "-"], f"""
-            add table ip faults
-            add chain ip faults links {{ type filter hook forward priority 0; }}
-            flush chain ip faults links
-            add rule ip faults links {rule}""")
+        self._set_rules([f"ip saddr . ip daddr {{ {pairs} }} drop"] if pairs else [])
+
+    def drop_packets(self, host: Host, percent: float) -> None:
+        self._set_rules([f"ip {field} {self.get_address(host)} numgen random mod 10000 "
+                         f"< {round(100 * percent)} drop" for field in ("saddr", "daddr")])
 
     def close(self) -> None:
         for holder in self._holders.values():
             holder.communicate()
+
+    def _set_rules(self, rules: list[str]) -> None:
+        self._run_on_host(None, ["nft", "--file", "-"], "\n".join([
+            "add table ip faults",
+            "add chain ip faults links { type filter hook forward priority 0; }",
+            "flush chain ip faults links",
+            *(f"add rule ip faults links {rule}" for rule in rules)]))
 
     @staticmethod
     def _create_namespace() -> "subprocess.Popen[bytes]":

@@ -3,6 +3,7 @@
 They need a partitionable cluster with at least two groups.
 """
 
+import time
 from collections.abc import Callable
 
 from harness.cluster import ARBITRATOR
@@ -90,8 +91,20 @@ def drop_incoming_packets(trial: Trial) -> None:
         trial.hold_fault()
 
 
+def drop_random_packets(trial: Trial) -> None:
+    """The phase `lossy` starts when the node has been no primary for 2 s, or after 30 s."""
+    with trial.drop_packets(trial.node_id, trial.loss_percent):
+        start_time = last_live_time = time.monotonic()
+        while time.monotonic() < min(last_live_time + 2, start_time + 30):
+            if trial.cluster.get_status()["nodes"][trial.node_id - 1]["primary_count"]:
+                last_live_time = time.monotonic()
+            time.sleep(0.05)
+        trial.record_event("lossy")
+        trial.hold_fault()
+
+
 NETWORK_SCENARIOS: list[Callable[[Trial], None]] = [
     isolate_node, split_replicas, restart_losing_side, split_with_shared_arbitrator,
     split_without_arbitrator, split_between_groups, disconnect_peers, drop_outgoing_packets,
-    drop_incoming_packets,
+    drop_incoming_packets, drop_random_packets,
 ]

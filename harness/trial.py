@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence
 
 from harness import threads
 from harness.cluster import Cluster
-from harness.history import Split
+from harness.history import History, Split
 from harness.network import CLIENT_HOSTS, Host
 from harness.programs import Json
 
@@ -22,7 +22,9 @@ class Trial:
     pause_seconds: float = 0.3
     absence_seconds: float = 6  # How long the target is absent before its peers die.
     destroys_disks: bool = False  # Whether those peers return with empty disks.
+    loss_percent: float = 5  # Of the packets from and to a lossy node.
     excess_rate: int = 5_000_000  # The additional load of the overload scenario.
+    history: History | None = None  # Present once the cluster has the history tables.
     events: list[Json] = dataclasses.field(default_factory=list)
     measurements: dict[str, float] = dataclasses.field(default_factory=dict)
     splits: list[Split] = dataclasses.field(default_factory=list)
@@ -106,6 +108,14 @@ class Trial:
     def block_links(self, links: Sequence[tuple[Host, Host]]) -> Iterator[None]:
         self.record_event("partition")
         self.cluster.network.block_links(links)
+        yield
+        self._heal_network()
+        self.wait_for_rejoin()
+
+    @contextlib.contextmanager
+    def drop_packets(self, node_id: int, percent: float) -> Iterator[None]:
+        self.record_event("loss")
+        self.cluster.network.drop_packets(node_id, percent)
         yield
         self._heal_network()
         self.wait_for_rejoin()
