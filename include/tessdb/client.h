@@ -16,6 +16,7 @@
 namespace tessdb {
 
 class ClientDriver;
+class DriverHandle;
 struct Topology;
 
 struct KeyLocation {
@@ -23,7 +24,8 @@ struct KeyLocation {
   GroupId group;
 };
 
-// A connection to a cluster. ClientOptions::threading determines its thread safety.
+// A connection to a cluster. ClientOptions::threading determines its thread safety. In the child of
+// a fork, every call on an inherited client fails with kFailedPrecondition.
 class Client final : public AsyncClient {
  public:
   // Connects to the cluster that `config_file` describes. The user is $TESSDB_USER, or "admin". The
@@ -97,7 +99,9 @@ class Client final : public AsyncClient {
   void submit(const Submission& submission, TransactionCallback&& callback) override;
   void post(std::function<void(ClientComponents&)> task) override;
 
-  std::unique_ptr<ClientDriver> driver_;
+  [[nodiscard]] ClientDriver& get_driver() const;
+
+  std::unique_ptr<DriverHandle> driver_;
   std::unique_ptr<const Topology> topology_;
 };
 

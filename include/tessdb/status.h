@@ -41,7 +41,8 @@ enum class ErrorCode : std::uint8_t {
   kOutcomeUnknown,
   // The transaction ID is older than the outcome retention.
   kExpired,
-  // The transaction committed, but its results are no longer stored.
+  // In a server's reply: the transaction committed, but its results are no longer stored. The
+  // library reports it as a success; see TransactionResult::has_results.
   kResultsDiscarded,
   // A message or file is malformed.
   kCorruption,

@@ -97,10 +97,13 @@ class [[nodiscard]] TransactionResult {
   TransactionResult(TransactionResult&&) noexcept = default;
   TransactionResult& operator=(TransactionResult&&) noexcept = default;
 
-  // Every error means that nothing changed, except kOutcomeUnknown and kResultsDiscarded.
+  // Every error means that nothing changed, except kOutcomeUnknown. A commit is always ok.
   [[nodiscard]] const Status& get_status() const { return summary_.status; }
   [[nodiscard]] ErrorCode get_code() const { return summary_.status.get_code(); }
   [[nodiscard]] bool is_ok() const { return summary_.status.is_ok(); }
+  // Returns false after an error, and for a commit whose results the server no longer has, as when
+  // an ID is executed again long after its first use.
+  [[nodiscard]] bool has_results() const { return is_ok() && !summary_.are_results_discarded; }
   // Returns the index of the operation that aborted the transaction.
   [[nodiscard]] std::optional<std::uint32_t> get_failed_operation() const {
     return summary_.failed_operation;
@@ -111,13 +114,13 @@ class [[nodiscard]] TransactionResult {
   // Epoch{} if no server reported one.
   [[nodiscard]] Epoch get_epoch() const { return summary_.epoch; }
 
-  // Returns the number of operation results, which is 0 after an error.
+  // Returns the number of operation results, which is 0 unless has_results().
   [[nodiscard]] std::size_t size() const {
-    return is_ok() ? results_.size() - summary_.first_operation : 0;
+    return has_results() ? results_.size() - summary_.first_operation : 0;
   }
   // Both throw std::out_of_range if the index is not below size().
   const OperationResult& operator[](std::size_t operation_index) const {
-    return results_[is_ok() ? summary_.first_operation + operation_index : results_.size()];
+    return results_[has_results() ? summary_.first_operation + operation_index : results_.size()];
   }
   const OperationResult& operator[](const OperationBuilder& operation) const {
     return (*this)[operation.get_index()];
@@ -135,6 +138,7 @@ class [[nodiscard]] TransactionResult {
     Epoch epoch;
     SchemaVersion schema_version;     // For which the program was compiled.
     std::size_t first_operation = 0;  // Earlier elements of `results_` are hidden.
+    bool are_results_discarded = false;
   };
 
   // Returns a copy in which `first_operation` has the index 0.

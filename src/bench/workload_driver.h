@@ -67,7 +67,6 @@ class WorkloadDriver : public Driver {
   static Verdict judge_error(ErrorCode code) {
     switch (code) {
       case ErrorCode::kOutcomeUnknown:
-      case ErrorCode::kResultsDiscarded:
         return Verdict::kUnknownOutcome;
       case ErrorCode::kConditionFailed:
       case ErrorCode::kDuplicateKey:
@@ -97,7 +96,9 @@ class WorkloadDriver : public Driver {
     }
     const Request request = requests_[index];
     free_indexes_.push_back(index);
-    const std::optional<Verdict> verdict = check_result(request, result);
+    const std::optional<Verdict> verdict = result.is_ok() && !result.has_results()
+                                               ? Verdict::kUnknownOutcome
+                                               : check_result(request, result);
     if (!verdict) {
       return;
     }

@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "client/client_components.h"
-#include "client/client_driver.h"
+#include "client/driver_handle.h"
 #include "common/errors.h"
 #include "program/key_encoding.h"
 
@@ -31,9 +31,12 @@ T call_and_wait(ClientDriver& driver, Object* object, Method method, Arguments&&
 
 }  // namespace
 
-Client::Client(std::unique_ptr<ClientDriver> driver) : driver_(std::move(driver)) {}
+Client::Client(std::unique_ptr<ClientDriver> driver)
+    : driver_(std::make_unique<DriverHandle>(std::move(driver))) {}
 
 Client::~Client() { driver_->shut_down(); }
+
+ClientDriver& Client::get_driver() const { return driver_->get_driver(); }
 
 Result<std::unique_ptr<Client>> Client::finish_connecting(std::unique_ptr<ClientDriver> driver) {
   std::unique_ptr<Client> client(new Client(std::move(driver)));
@@ -47,89 +50,94 @@ Result<std::unique_ptr<Client>> Client::finish_connecting(std::unique_ptr<Client
       });
     });
   };
-  TESSDB_RETURN_IF_ERROR(call_and_wait<Status>(*client->driver_, client.get(), fetch_topology));
+  TESSDB_RETURN_IF_ERROR(call_and_wait<Status>(client->get_driver(), client.get(), fetch_topology));
   return client;
 }
 
 void Client::submit(const Submission& submission, TransactionCallback&& callback) {
-  driver_->submit(submission, std::move(callback));
+  get_driver().submit(submission, std::move(callback));
 }
 
-void Client::post(std::function<void(ClientComponents&)> task) { driver_->post(std::move(task)); }
+void Client::post(std::function<void(ClientComponents&)> task) {
+  get_driver().post(std::move(task));
+}
 
-Status Client::warm_up() { return call_and_wait<Status>(*driver_, this, &Client::warm_up_async); }
+Status Client::warm_up() {
+  return call_and_wait<Status>(get_driver(), this, &Client::warm_up_async);
+}
 
 TransactionResult Client::execute(const PreparedTransaction& transaction, Parameters parameters,
                                   const TransactionOptions& options) {
-  return call_and_wait<TransactionResult>(*driver_, this, &Client::execute_async, transaction,
+  return call_and_wait<TransactionResult>(get_driver(), this, &Client::execute_async, transaction,
                                           parameters, options);
 }
 
 Result<TransactionId> Client::create_transaction_id(const PreparedTransaction& transaction,
                                                     Parameters parameters) {
-  return call_and_wait<Result<TransactionId>>(*driver_, this, &Client::create_transaction_id_async,
-                                              transaction, parameters);
+  return call_and_wait<Result<TransactionId>>(
+      get_driver(), this, &Client::create_transaction_id_async, transaction, parameters);
 }
 
 Result<Outcome> Client::get_outcome(const TransactionId& id) {
-  return call_and_wait<Result<Outcome>>(*driver_, this, &Client::get_outcome_async, id);
+  return call_and_wait<Result<Outcome>>(get_driver(), this, &Client::get_outcome_async, id);
 }
 
 Result<Epoch> Client::get_durable_epoch() {
-  return call_and_wait<Result<Epoch>>(*driver_, this, &Client::get_durable_epoch_async);
+  return call_and_wait<Result<Epoch>>(get_driver(), this, &Client::get_durable_epoch_async);
 }
 
 Result<EpochStatus> Client::get_epoch_status(Epoch epoch) {
-  return call_and_wait<Result<EpochStatus>>(*driver_, this, &Client::get_epoch_status_async, epoch);
+  return call_and_wait<Result<EpochStatus>>(get_driver(), this, &Client::get_epoch_status_async,
+                                            epoch);
 }
 
 Status Client::wait_until_durable(Epoch epoch) {
-  return call_and_wait<Status>(*driver_, this, &Client::wait_until_durable_async, epoch);
+  return call_and_wait<Status>(get_driver(), this, &Client::wait_until_durable_async, epoch);
 }
 
 Status Client::create_table(TableSchema schema) {
-  return call_and_wait<TransactionResult>(*driver_, this, &Client::create_table_async,
+  return call_and_wait<TransactionResult>(get_driver(), this, &Client::create_table_async,
                                           std::move(schema))
       .get_status();
 }
 
 Status Client::drop_table(std::string table) {
-  return call_and_wait<TransactionResult>(*driver_, this, &Client::drop_table_async,
+  return call_and_wait<TransactionResult>(get_driver(), this, &Client::drop_table_async,
                                           std::move(table))
       .get_status();
 }
 
 Status Client::add_column(std::string table, ColumnSchema column) {
-  return call_and_wait<TransactionResult>(*driver_, this, &Client::add_column_async,
+  return call_and_wait<TransactionResult>(get_driver(), this, &Client::add_column_async,
                                           std::move(table), std::move(column))
       .get_status();
 }
 
 Result<SchemaSnapshot> Client::get_schema() {
-  return call_and_wait<Result<SchemaSnapshot>>(*driver_, this, &Client::get_schema_async);
+  return call_and_wait<Result<SchemaSnapshot>>(get_driver(), this, &Client::get_schema_async);
 }
 
 Result<std::vector<TableSchema>> Client::list_tables() {
-  return call_and_wait<Result<std::vector<TableSchema>>>(*driver_, this,
+  return call_and_wait<Result<std::vector<TableSchema>>>(get_driver(), this,
                                                          &Client::list_tables_async);
 }
 
 Result<TableSchema> Client::describe_table(std::string table) {
-  return call_and_wait<Result<TableSchema>>(*driver_, this, &Client::describe_table_async,
+  return call_and_wait<Result<TableSchema>>(get_driver(), this, &Client::describe_table_async,
                                             std::move(table));
 }
 
 Result<ScanCursor> Client::open_scan(std::vector<ScanQuery> queries) {
-  return call_and_wait<Result<ScanCursor>>(*driver_, this, &Client::open_scan_async,
+  return call_and_wait<Result<ScanCursor>>(get_driver(), this, &Client::open_scan_async,
                                            std::move(queries));
 }
 
 Result<ScanPage> Client::read_scan_page(const ScanCursor& cursor) {
-  return call_and_wait<Result<ScanPage>>(*driver_, this, &Client::read_scan_page_async, cursor);
+  return call_and_wait<Result<ScanPage>>(get_driver(), this, &Client::read_scan_page_async, cursor);
 }
 
 Result<std::vector<ReplicaComparison>> Client::compare_replicas() {
-  return call_and_wait<Result<std::vector<ReplicaComparison>>>(*driver_, this,
+  return call_and_wait<Result<std::vector<ReplicaComparison>>>(get_driver(), this,
                                                                &Client::compare_replicas_async);
 }
 
@@ -152,7 +160,7 @@ TransactionResult Client::run_optimistic(const std::function<Status(OptimisticTr
         {ErrorCode::kInvalidArgument, "options.id is set, but each attempt needs its own ID"});
   }
   TransactionOptions attempt_options = options;
-  attempt_options.timeout = resolve_timeout(options.timeout, driver_->get_options());
+  attempt_options.timeout = resolve_timeout(options.timeout, get_driver().get_options());
   const TimePoint deadline = Clock::now() + attempt_options.timeout;
   std::minstd_rand random(deadline.time_since_epoch().count());
   for (std::uint32_t retry_count = 0;; ++retry_count) {
@@ -182,19 +190,19 @@ KeyLocation Client::locate_key(Parameters partition_key) const {
 std::size_t Client::get_partition_count() const { return topology_->get_partition_count(); }
 
 void Client::poll(std::chrono::nanoseconds max_wait) {
-  TESSDB_CHECK(driver_->get_options().threading == Threading::kCallerDriven);
-  driver_->poll(max_wait);
+  TESSDB_CHECK(get_driver().get_options().threading == Threading::kCallerDriven);
+  get_driver().poll(max_wait);
 }
 
 void Client::flush() {
-  TESSDB_CHECK(driver_->get_options().threading == Threading::kCallerDriven);
-  driver_->flush();
+  TESSDB_CHECK(get_driver().get_options().threading == Threading::kCallerDriven);
+  get_driver().flush();
 }
 
-int Client::get_descriptor() const { return driver_->get_descriptor(); }
+int Client::get_descriptor() const { return get_driver().get_descriptor(); }
 
 std::chrono::steady_clock::time_point Client::get_next_poll_time() const {
-  return driver_->get_next_poll_time();
+  return get_driver().get_next_poll_time();
 }
 
 OptimisticTransaction::OptimisticTransaction(Client& client, const TransactionOptions& options)
@@ -202,13 +210,13 @@ OptimisticTransaction::OptimisticTransaction(Client& client, const TransactionOp
 
 TransactionResult OptimisticTransaction::execute(const PreparedTransaction& statement,
                                                  Parameters parameters) {
-  return call_and_wait<TransactionResult>(*blocking_client_->driver_, this,
+  return call_and_wait<TransactionResult>(blocking_client_->get_driver(), this,
                                           &OptimisticTransaction::execute_async, statement,
                                           parameters);
 }
 
 TransactionResult OptimisticTransaction::commit() {
-  return call_and_wait<TransactionResult>(*blocking_client_->driver_, this,
+  return call_and_wait<TransactionResult>(blocking_client_->get_driver(), this,
                                           &OptimisticTransaction::commit_async);
 }
 

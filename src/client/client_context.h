@@ -28,6 +28,8 @@ struct ClientContext {
     return now + resolve_timeout(timeout, options);
   }
 
+  [[nodiscard]] bool is_closing() const { return !closing_error.is_ok(); }
+
   void observe_epoch(Epoch epoch) { latest_epoch = std::max(latest_epoch, epoch); }
 
   // For rare events only: it looks the counter up by name.
@@ -43,14 +45,12 @@ struct ClientContext {
   Epoch latest_epoch{};     // The highest that any node has reported.
   Epoch last_seen_epoch{};  // The highest of any transaction's result.
   Epoch durable_epoch{};    // The highest that any node has reported durable.
-  bool is_closing = false;
+  Status closing_error{};   // If it is an error, every call fails with it.
 };
 
 inline Status make_link_error(LinkFailure failure, std::string reason) {
   return {failure == LinkFailure::kRejected ? ErrorCode::kUnauthenticated : ErrorCode::kUnavailable,
           std::move(reason)};
 }
-
-inline Status make_cancelled_error() { return {ErrorCode::kCancelled, "the client was destroyed"}; }
 
 }  // namespace tessdb

@@ -7,7 +7,9 @@ namespace tessdb {
 
 ClientCore::ClientCore(ClientEnvironment environment, const ClientOptions& options)
     : components_(std::make_unique<ClientComponents>(environment, options)),
-      set_address_(std::move(environment.set_address)) {}
+      set_address_(std::move(environment.set_address)) {
+  components_->context.closing_error = std::move(environment.refusal);
+}
 
 ClientCore::~ClientCore() = default;
 
@@ -102,14 +104,14 @@ TimePoint ClientCore::poll(TimePoint now) {
     client.scheduler.run_batch();
   }
   // A braced list is evaluated in order, and each of these can bring the later times forward.
-  next_timer_time_ = std::min(
-      {client.scans.poll(), client.sessions.poll(), client.epochs.poll(), client.views.poll()});
+  next_timer_time_ = std::min({client.scans.poll(), client.sessions.poll(), client.epochs.poll(),
+                               client.context.is_closing() ? kNever : client.views.poll()});
   return get_next_poll_time();
 }
 
 void ClientCore::cancel_calls() {
   ClientComponents& client = *components_;
-  client.context.is_closing = true;
+  client.context.closing_error = {ErrorCode::kCancelled, "the client was destroyed"};
   run_tasks();
   client.scheduler.run_batch();
   client.dispatcher.cancel_requests();

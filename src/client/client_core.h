@@ -21,6 +21,8 @@ struct ClientEnvironment {
   std::vector<NodeId> seed_nodes;  // The nodes to ask for the first view. Not empty.
   // Null creates a private cache of ClientOptions::hint_cache_bytes.
   std::shared_ptr<HintCache> hint_cache{};
+  // If it is an error, every call fails with it and the client contacts no node.
+  Status refusal{};
   // If set, it receives the address of each process with the first view.
   std::function<void(NodeId, const std::string& host, std::uint16_t port)> set_address{};
 };

@@ -1,5 +1,7 @@
 #include "client/client_driver.h"
 
+#include <pthread.h>
+
 #include <random>
 
 #include "client/hint_cache.h"
@@ -33,13 +35,25 @@ class CallbackScope {
   const CallbackScope* outer_;
 };
 
+// Only the single thread of a new child process changes it.
+std::uint32_t process_fork_depth = 0;
+
+std::uint32_t start_counting_forks() {
+  static const int error = pthread_atfork(nullptr, nullptr, [] { ++process_fork_depth; });
+  TESSDB_CHECK(error == 0, "pthread_atfork failed with error {}", error);
+  return process_fork_depth;
+}
+
 ClientEnvironment make_environment(EventLoop& loop, MetricRegistry& metrics,
                                    const std::vector<NodeId>& seed_nodes,
-                                   const ClientOptions& options) {
+                                   const ClientOptions& options, const Status& refusal) {
   std::random_device entropy;
-  ClientEnvironment environment{loop, metrics, std::uint64_t{entropy()} << 32 | entropy(),
+  ClientEnvironment environment{loop,
+                                metrics,
+                                std::uint64_t{entropy()} << 32 | entropy(),
                                 seed_nodes,
-                                HintCache::get_shared_instance(options.hint_cache_bytes)};
+                                HintCache::get_shared_instance(options.hint_cache_bytes),
+                                refusal};
   if (seed_nodes.front() >= kFirstSeedNodeId) {
     environment.set_address = std::bind_front(&EventLoop::set_address, &loop);
   }
@@ -58,10 +72,13 @@ Result<std::unique_ptr<EventLoop>> create_configured_event_loop(const ClusterCon
 }
 
 ClientDriver::ClientDriver(std::unique_ptr<EventLoop> loop, const std::vector<NodeId>& seed_nodes,
-                           const ClientOptions& options)
+                           const ClientOptions& options, const Status& refusal)
     : options_(options),
       loop_(std::move(loop)),
-      core_(make_environment(*loop_, metrics_, seed_nodes, options), options) {}
+      core_(make_environment(*loop_, metrics_, seed_nodes, options, refusal), options),
+      fork_depth_(start_counting_forks()) {}
+
+bool ClientDriver::is_inherited() const { return fork_depth_ != process_fork_depth; }
 
 void ClientDriver::submit(const AsyncClient::Submission& submission,
                           TransactionCallback&& callback) {

@@ -42,10 +42,14 @@ class ClientDriver {
  public:
   using Task = std::function<void(ClientComponents&)>;
 
-  // If `seed_nodes` are seed IDs, the addresses of the nodes come from the first view.
+  // If `seed_nodes` are seed IDs, the addresses of the nodes come from the first view. See
+  // ClientEnvironment for `refusal`.
   ClientDriver(std::unique_ptr<EventLoop> loop, const std::vector<NodeId>& seed_nodes,
-               const ClientOptions& options);
+               const ClientOptions& options, const Status& refusal);
   virtual ~ClientDriver() = default;
+
+  // Returns true if another process created this driver, whose sockets that process still uses.
+  [[nodiscard]] bool is_inherited() const;
 
   virtual void submit(const AsyncClient::Submission& submission, TransactionCallback&& callback);
   virtual void post(Task task);
@@ -66,6 +70,9 @@ class ClientDriver {
   const std::unique_ptr<EventLoop> loop_;
   MetricRegistry metrics_;
   ClientCore core_;
+
+ private:
+  const std::uint32_t fork_depth_;
 };
 
 }  // namespace tessdb

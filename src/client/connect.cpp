@@ -1,6 +1,6 @@
 #include <charconv>
 
-#include "client/threaded_driver.h"
+#include "client/driver_handle.h"
 #include "client/view_tracker.h"
 #include "common/errors.h"
 #include "config/config_file.h"
@@ -23,16 +23,6 @@ Status validate_options(const ClientOptions& options) {
     }
   }
   return {};
-}
-
-Result<std::unique_ptr<ClientDriver>> create_driver(std::unique_ptr<EventLoop> loop,
-                                                    const std::vector<NodeId>& seed_nodes,
-                                                    const ClientOptions& options) {
-  TESSDB_RETURN_IF_ERROR(validate_options(options));
-  if (options.threading == Threading::kCallerDriven) {
-    return std::make_unique<ClientDriver>(std::move(loop), seed_nodes, options);
-  }
-  return {std::make_unique<ThreadedDriver>(std::move(loop), seed_nodes, options)};
 }
 
 // Accepts "HOST:PORT" and "[IPV6_ADDRESS]:PORT".
@@ -59,9 +49,9 @@ Result<std::unique_ptr<Client>> Client::connect(const std::filesystem::path& con
                                                 const ClientOptions& options) {
   TESSDB_ASSIGN_OR_RETURN(config, load_config(config_file));
   TESSDB_ASSIGN_OR_RETURN(loop, create_configured_event_loop(config));
-  TESSDB_ASSIGN_OR_RETURN(
-      driver, create_driver(std::move(loop), list_data_nodes(config.topology), options));
-  return finish_connecting(std::move(driver));
+  TESSDB_RETURN_IF_ERROR(validate_options(options));
+  return finish_connecting(
+      create_driver(std::move(loop), list_data_nodes(config.topology), options));
 }
 
 Result<std::unique_ptr<Client>> Client::connect(const std::vector<std::string>& addresses,
@@ -80,8 +70,8 @@ Result<std::unique_ptr<Client>> Client::connect(const std::vector<std::string>& 
     TESSDB_RETURN_IF_ERROR(set_seed_address(*loop, seed, address));
     seed_nodes.push_back({seed.value++});
   }
-  TESSDB_ASSIGN_OR_RETURN(driver, create_driver(std::move(loop), seed_nodes, options));
-  return finish_connecting(std::move(driver));
+  TESSDB_RETURN_IF_ERROR(validate_options(options));
+  return finish_connecting(create_driver(std::move(loop), seed_nodes, options));
 }
 
 }  // namespace tessdb

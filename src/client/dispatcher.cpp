@@ -83,8 +83,8 @@ bool Dispatcher::exceeds_limits(const Request& request, const Load& load) const 
 }
 
 Dispatcher::Slot* Dispatcher::allocate_slot(Request& request) {
-  if (context_.is_closing) [[unlikely]] {
-    request.handle_failure(make_cancelled_error());
+  if (context_.is_closing()) [[unlikely]] {
+    request.handle_failure(context_.closing_error);
     return nullptr;
   }
   Load& load = get_load(request.target.partition);
@@ -435,7 +435,7 @@ Status Dispatcher::describe_timeout(const Slot& slot) {
 void Dispatcher::cancel_requests() {
   for (Slot& slot : slots_) {
     if (slot.request != nullptr) {
-      fail_request(slot, make_cancelled_error());
+      fail_request(slot, context_.closing_error);
     }
   }
 }

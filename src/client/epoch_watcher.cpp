@@ -39,8 +39,8 @@ void EpochWatcher::handle_notification(const EpochNotification& notification) {
 }
 
 Status EpochWatcher::check_waiter(const Waiter& waiter) const {
-  if (context_.is_closing) {
-    return make_cancelled_error();
+  if (context_.is_closing()) {
+    return context_.closing_error;
   }
   if (context_.now >= waiter.deadline) {
     return waiter.waits_while_pending
@@ -54,7 +54,7 @@ Status EpochWatcher::check_waiter(const Waiter& waiter) const {
 }
 
 TimePoint EpochWatcher::poll() {
-  if (context_.now < next_poll_time_ && !context_.is_closing) {
+  if (context_.now < next_poll_time_ && !context_.is_closing()) {
     return next_poll_time_;
   }
   for (Waiter& waiter : std::exchange(waiters_, {})) {

@@ -193,7 +193,8 @@ TEST_F(FailoverTest, FinalRefusalAfterAnOpenSendIsResolvedByTheOutcome) {
     refuse(send, RefusalReason::kInvalid, kUnknownTable);
     answer_outcome_request(get_id(send), outcome);
   }
-  EXPECT_THAT(get_codes(), ElementsAre(kResultsDiscarded, kUnknownTable, kOutcomeUnknown));
+  EXPECT_THAT(get_codes(), ElementsAre(kOk, kUnknownTable, kOutcomeUnknown));
+  EXPECT_FALSE(results_[0].has_results());
 }
 
 TEST_F(FailoverTest, CompilationErrorAfterAnOpenSendIsResolvedByTheOutcome) {
@@ -201,7 +202,7 @@ TEST_F(FailoverTest, CompilationErrorAfterAnOpenSendIsResolvedByTheOutcome) {
   change_schema(DropTable{"account"});
   refuse(send, RefusalReason::kSchemaChanged, kSchemaChanged);
   answer_outcome_request(get_id(send), kOk);
-  EXPECT_THAT(get_codes(), ElementsAre(kResultsDiscarded));
+  EXPECT_THAT(get_codes(), ElementsAre(kOk));
 }
 
 TEST_F(FailoverTest, WriteThatAClusterRecoveryMayHaveDiscardedIsNotReportedAsAborted) {

@@ -237,12 +237,12 @@ void ScanManager::close_scan(Scan& scan) {
 }
 
 TimePoint ScanManager::poll() {
-  if (context_.now < next_poll_time_ && !context_.is_closing) {
+  if (context_.now < next_poll_time_ && !context_.is_closing()) {
     return next_poll_time_;
   }
   for (auto entry = open_scans_.begin(); entry != open_scans_.end();) {
     const ScanPointer scan = (entry++)->second;
-    if (context_.is_closing || (scan->cursor.expired() && !scan->page_callback)) {
+    if (context_.is_closing() || (scan->cursor.expired() && !scan->page_callback)) {
       close_scan(*scan);
     }
   }

@@ -80,7 +80,7 @@ void SessionManager::finish_transaction(WriteSession& session, const Transaction
 }
 
 TimePoint SessionManager::poll() {
-  if (context_.now >= next_poll_time_ || context_.is_closing) {
+  if (context_.now >= next_poll_time_ || context_.is_closing()) {
     next_poll_time_ = kNever;
     for (const std::shared_ptr<WriteSession>& session : sessions_) {
       send_acknowledgements(*session);
@@ -97,11 +97,11 @@ void SessionManager::send_acknowledgements(WriteSession& session) {
       continue;
     }
     // A write carries the acknowledgement, so only a home without writes needs a packet for it.
-    if (session.mark_idle(home) || context_.is_closing) {
+    if (session.mark_idle(home) || context_.is_closing()) {
       context_.transport.send(
           link->endpoint,
           AcknowledgeResults{home, session.get_id(), session.take_acknowledgement(home)},
-          context_.is_closing ? Urgency::kImmediate : Urgency::kDeferred);
+          context_.is_closing() ? Urgency::kImmediate : Urgency::kDeferred);
     } else {
       next_poll_time_ = context_.now + kAcknowledgementInterval;
     }

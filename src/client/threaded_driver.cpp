@@ -21,8 +21,10 @@ bool ThreadedDriver::Queue::is_full() const {
 }
 
 ThreadedDriver::ThreadedDriver(std::unique_ptr<EventLoop> loop,
-                               const std::vector<NodeId>& seed_nodes, const ClientOptions& options)
-    : ClientDriver(std::move(loop), seed_nodes, options), thread_([this] { run_thread(); }) {}
+                               const std::vector<NodeId>& seed_nodes, const ClientOptions& options,
+                               const Status& refusal)
+    : ClientDriver(std::move(loop), seed_nodes, options, refusal),
+      thread_([this] { run_thread(); }) {}
 
 void ThreadedDriver::submit(const AsyncClient::Submission& submission,
                             TransactionCallback&& callback) {

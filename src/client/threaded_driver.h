@@ -11,7 +11,7 @@ namespace tessdb {
 class ThreadedDriver final : public ClientDriver {
  public:
   ThreadedDriver(std::unique_ptr<EventLoop> loop, const std::vector<NodeId>& seed_nodes,
-                 const ClientOptions& options);
+                 const ClientOptions& options, const Status& refusal);
 
   void submit(const AsyncClient::Submission& submission, TransactionCallback&& callback) override;
   void post(Task task) override;

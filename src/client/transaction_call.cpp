@@ -65,6 +65,7 @@ void TransactionCall::handle_reply(const Message& message) {
           : dispatch_message<ExecuteReply>(
                 message, [this](ExecuteReply& reply) { handle_execute_reply(reply); });
   if (!is_valid) {
+    has_open_send = target.is_write;  // The reply may have been that of a commit.
     handle_failure(make_malformed_reply_error(message));
   }
 }
@@ -73,9 +74,13 @@ void TransactionCall::handle_execute_reply(ExecuteReply& reply) {
   TransactionResult& result = client_.reply_result;
   result.encoded_results_ = {};
   result.summary_.failed_operation.reset();
-  if (reply.status.is_ok()) {
+  result.summary_.are_results_discarded = reply.status.get_code() == ErrorCode::kResultsDiscarded;
+  if (result.summary_.are_results_discarded) [[unlikely]] {
+    reply.status = {};
+  } else if (reply.status.is_ok()) {
     if (Status status = result.results_.parse(reply.results.bytes); !status.is_ok()) {
-      return handle_failure(std::move(status));
+      return target.is_write ? complete_without_results(reply.epoch)
+                             : handle_failure(std::move(status));
     }
     result.encoded_results_ = reply.results.bytes;
     handle_success(reply.epoch);
@@ -120,8 +125,7 @@ void TransactionCall::abandon(Status cause) {
 
 void TransactionCall::handle_outcome_reply(const OutcomeReply& reply) {
   if (reply.outcome == ErrorCode::kOk) {
-    complete(make_error(ErrorCode::kResultsDiscarded,
-                        "transaction {} committed, but its results are unavailable", *id_));
+    complete_without_results(reply.epoch);
   } else if (reply.outcome == ErrorCode::kAborted && session_ &&
              reply.epoch.generation > id_->session.opening_epoch.generation) {
     // An abort would promise that nobody has read the write. A later call with the same ID, which
@@ -143,6 +147,13 @@ void TransactionCall::handle_failure(Status status) {
                ? make_error(ErrorCode::kOutcomeUnknown, "transaction {} may have committed: {}",
                             *id_, status.get_message())
                : std::move(status));
+}
+
+void TransactionCall::complete_without_results(Epoch epoch) {
+  TransactionResult result;
+  result.summary_.epoch = epoch;
+  result.summary_.are_results_discarded = true;
+  complete(result);
 }
 
 void TransactionCall::complete(Status status) {

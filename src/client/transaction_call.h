@@ -42,6 +42,7 @@ class TransactionCall : public Request {
   void handle_execute_reply(ExecuteReply& reply);
   void handle_outcome_reply(const OutcomeReply& reply);
   void release_id();
+  void complete_without_results(Epoch epoch);
   void complete(Status status);
   // `result` holds everything but the ID.
   void complete(TransactionResult& result);

@@ -9,7 +9,6 @@ namespace {
 Completion classify_status(const Status& status) {
   switch (status.get_code()) {
     case ErrorCode::kOk:
-    case ErrorCode::kResultsDiscarded:
       return Completion::kSucceeded;
     case ErrorCode::kOutcomeUnknown:
       return Completion::kUnknown;
@@ -245,14 +244,16 @@ TransactionCallback RecordingClient::make_result_handler(const std::shared_ptr<C
     Operation& operation = call->operation;
     set_status(operation, result.get_status());
     operation.transaction_id = result.get_id().value_or(operation.transaction_id);
-    if (result.is_ok()) {
+    if (result.has_results()) {
       call->statement.describe_success(result, operation);
+    } else if (result.is_ok()) {
+      operation.error = "the results were discarded";
     } else if (call->statement.describe_rejection(result, operation)) {
       operation.completion = Completion::kRejected;
     } else if (call->is_optimistic && result.get_code() == ErrorCode::kConflict) {
       operation.completion = Completion::kFailed;
     }
-    if (result.is_ok() || operation.completion == Completion::kRejected) {
+    if (result.has_results() || operation.completion == Completion::kRejected) {
       operation.epoch = result.get_epoch();
       if (operation.epoch == Epoch{}) {
         set_status(operation, {ErrorCode::kCorruption, "the reply has no epoch"});

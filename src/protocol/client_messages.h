@@ -198,7 +198,7 @@ struct OutcomeReply {
   static constexpr MessageType kType = make_message_type(MessageFamily::kClient, 11);
   RequestId request_id = 0;
   ErrorCode outcome{};  // kOk if the transaction committed, kAborted or kExpired.
-  Epoch epoch{};        // The partition's current one.
+  Epoch epoch{};        // The partition's current one, which is durable.
 };
 
 // Each partition holds all rows of a reference table.

@@ -147,7 +147,7 @@ void BulkLoader::handle_result(Queue& queue, const TransactionResult& result) {
   const RowList batch = std::move(queue.sealed_batches.front());
   queue.sealed_batches.pop_front();
   --sealed_batch_count_;
-  if (result.is_ok() || code == ErrorCode::kResultsDiscarded) {
+  if (result.is_ok()) {
     record_commit(batch.size(), result);
   } else if (error_.is_ok() && is_caused_by_a_row(code)) {
     isolate_rejected_row(queue, batch, result.get_status());
@@ -159,8 +159,8 @@ void BulkLoader::handle_result(Queue& queue, const TransactionResult& result) {
 
 void BulkLoader::record_commit(std::size_t row_count, const TransactionResult& result) {
   for (std::size_t index = 0; index < row_count; ++index) {
-    ++(result.is_ok() && result[index].is_skipped() ? counts_.skipped_count
-                                                    : counts_.written_count);
+    ++(result.has_results() && result[index].is_skipped() ? counts_.skipped_count
+                                                          : counts_.written_count);
   }
   Epoch& last_epoch = last_epoch_by_generation_[result.get_epoch().generation];
   last_epoch = std::max(last_epoch, result.get_epoch());

@@ -1,4 +1,6 @@
 #include <poll.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <future>
@@ -31,6 +33,47 @@ TEST_F(ConnectionTest, ConnectsThroughOneAddress) {
               HasError(kInvalidArgument, "probe_delay"));
   EXPECT_THAT(Client::connect("absent.toml").get_status().get_message(),
               testing::HasSubstr("absent.toml"));
+}
+
+// Returns 0 if every kind of call on `client` fails as it must in a forked process.
+int check_inherited_client(std::unique_ptr<Client> client, Threading threading,
+                           const PreparedTransaction& credit) {
+  std::atomic<ErrorCode> async_code = kOk;
+  client->execute_async(credit, {}, {},
+                        [&](const TransactionResult& result) { async_code = result.get_code(); });
+  while (async_code == kOk) {
+    threading == Threading::kCallerDriven ? client->poll() : std::this_thread::yield();
+  }
+  const std::array codes{async_code.load(),
+                         client->execute(credit).get_code(),
+                         client->create_transaction_id().get_code(),
+                         client->get_durable_epoch().get_code(),
+                         client->list_tables().get_code(),
+                         client->open_scan({ScanQuery::for_table("account")}).get_code()};
+  return static_cast<int>(codes.size() - std::ranges::count(codes, kFailedPrecondition));
+}
+
+TEST_F(ConnectionTest, AForkedProcessGetsErrorsAndLeavesTheParentsClientIntact) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "ThreadSanitizer does not support new threads after a fork";
+#endif
+  insert_accounts(1);
+  const PreparedTransaction credit = make_update({0}, "balance", column("balance") + 1);
+  for (const Threading threading : {Threading::kCallerDriven, Threading::kInternalThread}) {
+    std::unique_ptr<Client> client = connect({.threading = threading});
+    ASSERT_THAT(client->execute(credit), IsOk());
+    const pid_t child = fork();
+    if (child == 0) {
+      alarm(60);
+      _exit(check_inherited_client(std::move(client), threading, credit) +
+            (connect()->execute(credit).is_ok() ? 0 : 100));
+    }
+    int status = -1;
+    waitpid(child, &status, 0);
+    EXPECT_EQ(status, 0);
+    EXPECT_THAT(client->execute(credit), IsOk());
+  }
+  EXPECT_EQ(read_value({0}), 106);
 }
 
 TEST_F(ConnectionTest, ThreadsShareAClientWhileScansSeeExactSums) {

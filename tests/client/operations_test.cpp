@@ -152,6 +152,23 @@ TEST_F(OperationsTest, AbandonedScansDoNotExhaustTheServersLimit) {
   EXPECT_EQ(sum_balances(), 10000);
 }
 
+TEST_F(OperationsTest, ACommitWhoseResultsWereFreedIsASuccess) {
+  insert_accounts(1);
+  const PreparedTransaction credit = make_update({0}, "balance", column("balance") + 1);
+  const auto execute_with_new_id = [&] {
+    return client_->execute(credit, {}, {.id = *client_->create_transaction_id(credit)});
+  };
+  const TransactionResult first = execute_with_new_id();
+  EXPECT_TRUE(first.has_results());
+  EXPECT_THAT(execute_with_new_id(), IsOk());  // It acknowledges the first result.
+  const TransactionResult repeated = client_->execute(credit, {}, {.id = first.get_id()});
+  EXPECT_THAT(repeated, IsOk());
+  EXPECT_FALSE(repeated.has_results());
+  EXPECT_EQ(repeated.size(), 0);
+  EXPECT_GE(repeated.get_epoch(), first.get_epoch());
+  EXPECT_EQ(read_value({0}), 102);
+}
+
 TEST_F(OperationsTest, AnotherClientQueriesAndFencesOutcomes) {
   insert_accounts(1);
   const PreparedTransaction credit = make_update({0}, "balance", column("balance") + 1);
@@ -160,8 +177,7 @@ TEST_F(OperationsTest, AnotherClientQueriesAndFencesOutcomes) {
     const TransactionId id = *client_->create_transaction_id(routed_by);
     EXPECT_EQ(client_->execute(credit, {}, {.id = id}).get_id(), id);
     EXPECT_EQ(*other->get_outcome(*parse_transaction_id(to_string(id))), Outcome::kCommitted);
-    EXPECT_THAT(other->execute(credit, {}, {.id = id}).get_code(),
-                testing::AnyOf(kOk, kResultsDiscarded));
+    EXPECT_THAT(other->execute(credit, {}, {.id = id}), IsOk());
   }
   const TransactionId fenced_id = *client_->create_transaction_id(credit);
   EXPECT_EQ(*other->get_outcome(fenced_id), Outcome::kAborted);

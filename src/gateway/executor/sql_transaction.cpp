@@ -45,6 +45,10 @@ void SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
                                     : evaluate_new_steps(has_observation);
   check_result(evaluation);
   const auto& [selection, result] = evaluation;
+  if (!result.has_results()) {
+    throw_if_failed({ErrorCode::kResultsDiscarded, "its results are no longer stored"},
+                    result.get_id());
+  }
   for (std::size_t index = 0; index < selection.size(); ++index) {
     if (selection[index].is_new()) {
       if (mode == Mode::kDryRun) {
@@ -61,10 +65,7 @@ void SqlTransaction::commit() {
   if (commit_epoch_ || (!id_ && !steps_.has_write())) {
     return;
   }
-  const Evaluation evaluation = submit_steps(steps_.select_all_steps(), Mode::kCommit);
-  if (evaluation.result.get_code() != ErrorCode::kResultsDiscarded) {
-    check_result(evaluation);
-  }
+  check_result(submit_steps(steps_.select_all_steps(), Mode::kCommit));
 }
 
 void SqlTransaction::discard_steps() {
@@ -189,7 +190,7 @@ SqlTransaction::Evaluation SqlTransaction::submit_steps(Selection selection, Mod
           cluster_.client.execute_async(program, parameters, options, std::move(callback));
         },
         SessionTask::Interruptible{!is_commit});
-    if (is_commit && (result.is_ok() || result.get_code() == ErrorCode::kResultsDiscarded)) {
+    if (is_commit && result.is_ok()) {
       commit_epoch_ = result.get_epoch();
     }
     if (result.get_code() != ErrorCode::kSchemaChanged) {
