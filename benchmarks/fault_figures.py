@@ -4,6 +4,7 @@ import bisect
 import statistics
 from collections.abc import Iterable
 
+from harness.cluster import parse_epoch
 from harness.logs import LogEvent
 from harness.programs import Json
 
@@ -62,6 +63,13 @@ def summarize_reaction(fault_time: float, suspicions: list[LogEvent],
         if times := [event.unix_time for event in events if event.unix_time > fault_time]:
             figures[name] = round((times[0] - fault_time) * 1000, 1)
     return figures
+
+
+def count_discarded_intervals(intervals: list[Json], generation: int,
+                              restart_epoch: tuple[int, int]) -> int:
+    """Count the intervals with an acknowledged write that the recovery of `generation` lost."""
+    return sum(max(restart_epoch, (generation, 0)) < parse_epoch(interval["commit_epoch"])
+               < (generation + 1, 0) for interval in intervals if "commit_epoch" in interval)
 
 
 def find_worst_figures(trials: Iterable[Json]) -> Figures:

@@ -17,7 +17,7 @@ import psutil
 from benchmarks import common, fault_figures
 from harness.bench import BackgroundLoad
 from harness.cluster import Cluster
-from harness.logs import read_suspicions, read_view_changes
+from harness.logs import read_restart_epochs, read_suspicions, read_view_changes
 from harness.network import CLIENT_HOSTS, can_create_namespaces
 from harness.network_scenarios import NETWORK_SCENARIOS
 from harness.offline_scenarios import OFFLINE_SCENARIOS, isolate_last_replica
@@ -70,6 +70,9 @@ def run_trial(name: str, trial: Trial, load: BackgroundLoad) -> Json:
                | {"recovery_count": cluster.get_status()["generation"] - generation}
                | fault_figures.summarize_reaction(trial.events[0]["unix_time"], suspicions,
                                                   view_changes))
+    if figures["recovery_count"]:
+        figures["discarded_period_ms"] = INTERVAL_MS * fault_figures.count_discarded_intervals(
+            intervals, generation, read_restart_epochs(cluster)[-1])
     phases = fault_figures.summarize_phases(intervals, trial.events, group_id)
     printed_figures = figures | {key: phases[key] for key in phases if key.endswith(".stall_ms")}
     print(f"{name} node {trial.node_id}:",
@@ -87,17 +90,15 @@ def run_trials(name: str, cluster: Cluster, load: BackgroundLoad,
     """Aim the first and every fifth trial at the leader, and spread the others over the nodes."""
     name, _, trial_count = name.partition(":")
     results = []
-    history = None
     for index in range(int(trial_count or options.trials)):
         node_id = 7 * index % options.nodes + 1 if index % 5 else cluster.get_status()["leader"]
-        trial = Trial(cluster, node_id, options.hold, history=history,
+        trial = Trial(cluster, node_id, options.hold,
                       pause_seconds=get_in_turn(options.pause_ms, index) / 1000,
                       absence_seconds=get_in_turn(options.absence, index),
                       destroys_disks=index % 2 == 1,
                       loss_percent=get_in_turn(options.loss_percent, index),
                       excess_rate=round(get_in_turn(options.excess_rate, index)))
         results.append(run_trial(name, trial, load))
-        history = trial.history
     return results
 
 

@@ -6,7 +6,7 @@ import subprocess
 from collections.abc import Sequence
 from pathlib import Path
 
-from harness.cluster import Cluster, parse_epoch
+from harness.cluster import Cluster
 from harness.network import CLIENT_HOSTS, Host
 from harness.programs import (BUILD_DIRECTORY, CommandError, Json, kill_program, read_log_tail,
                               run_program, start_program)
@@ -43,27 +43,15 @@ class History:
         self._cluster.cleanup.callback(kill_program, self._recorders[path])
         wait_until(lambda: path.exists() and path.stat().st_size > 0, f"the first line of {path}")
 
-    def stop_recorders(self) -> None:
+    def check_guarantees(self, splits: Sequence[Split] = (),
+                         allow_lost_epochs: bool = False) -> Json:
+        """Stop the recorders and return the checker's report. Raise CommandError on a violation."""
         for recorder in self._recorders.values():
             recorder.terminate()
         for path, recorder in self._recorders.items():
             if recorder.wait(timeout=120) != 0:
                 raise CommandError(f"the recorder of {path} exited with code {recorder.returncode}"
                                    f"\n{read_log_tail(path.with_suffix('.log'))}")
-
-    def list_commit_times(self, generation: int, after_epoch: tuple[int, int]) -> list[int]:
-        """Return the Unix nanoseconds at which those writes of `generation` were acknowledged."""
-        operations = (json.loads(line) for path in self._recorders
-                      for line in path.read_text().splitlines())
-        return [operation["end_time"] for operation in operations
-                if operation.get("completion") == "succeeded" and operation.get("writes")
-                and max(after_epoch, (generation, 0)) < parse_epoch(operation["epoch"])
-                < (generation + 1, 0)]
-
-    def check_guarantees(self, splits: Sequence[Split] = (),
-                         allow_lost_epochs: bool = False) -> Json:
-        """Stop the recorders and return the checker's report. Raise CommandError on a violation."""
-        self.stop_recorders()
         sides = ":".join(",".join(str(number) for number, host in self._hosts.items()
                                   if host == side_host) for side_host in CLIENT_HOSTS)
         options = [f"--split={split.start_time}:{split.end_time}:{sides}" for split in splits]

@@ -6,8 +6,6 @@ They need at least three groups. The phase `offline` starts half a second after 
 import time
 from collections.abc import Callable
 
-from harness.history import History
-from harness.logs import read_restart_epochs
 from harness.trial import Trial
 
 SETTLING_SECONDS = 0.5
@@ -91,10 +89,8 @@ def kill_three_groups_of_stopped_rack(trial: Trial) -> None:
 
 
 def kill_group_at_once(trial: Trial) -> None:
-    """Causes a cluster recovery. A recorder shows for how long discarded writes were confirmed."""
+    """Causes a cluster recovery."""
     cluster = trial.cluster
-    history = trial.history = trial.history or History(cluster)
-    history.start_recorder(rate=2000)
     cluster.wait_for_durable_epochs()
     generation = cluster.get_status()["generation"]
     group = cluster.groups[cluster.get_group_id(trial.node_id)]
@@ -106,10 +102,6 @@ def kill_group_at_once(trial: Trial) -> None:
     cluster.wait_for_status(lambda status: status["generation"] > generation, "the recovery")
     trial.wait_for_failover([])
     trial.wait_for_rejoin()
-    history.stop_recorders()
-    times = history.list_commit_times(generation, after_epoch=read_restart_epochs(cluster)[-1])
-    trial.measurements["discarded_period_ms"] = round(
-        (max(times, default=0) - min(times, default=0)) / 1e6)
 
 
 OFFLINE_SCENARIOS: list[Callable[[Trial], None]] = [

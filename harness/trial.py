@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence
 
 from harness import threads
 from harness.cluster import Cluster
-from harness.history import History, Split
+from harness.history import Split
 from harness.network import CLIENT_HOSTS, Host
 from harness.programs import Json
 
@@ -24,7 +24,6 @@ class Trial:
     destroys_disks: bool = False  # Whether those peers return with empty disks.
     loss_percent: float = 5  # Of the packets from and to a lossy node.
     excess_rate: int = 5_000_000  # The additional load of the overload scenario.
-    history: History | None = None  # Present once the cluster has the history tables.
     events: list[Json] = dataclasses.field(default_factory=list)
     measurements: dict[str, float] = dataclasses.field(default_factory=dict)
     splits: list[Split] = dataclasses.field(default_factory=list)

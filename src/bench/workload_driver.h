@@ -113,8 +113,11 @@ class WorkloadDriver : public Driver {
     } else if (*verdict != Verdict::kRightAnswer) {
       context_.recorder.record_failure_example(to_string(result.get_code()),
                                                result.get_status().get_message());
-    } else if (last_result_time_ >= next_sample_time_ && result.is_ok() && result.get_id()) {
-      sample_durable_latency(result.get_epoch());
+    } else if (result.is_ok() && result.get_id()) {
+      context_.recorder.record_commit_epoch(result.get_epoch());
+      if (last_result_time_ >= next_sample_time_) {
+        sample_durable_latency(result.get_epoch());
+      }
     }
   }
 

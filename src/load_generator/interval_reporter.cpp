@@ -35,6 +35,9 @@ void IntervalReporter::write_interval(TimePoint end_time, const Statistics& stat
   Json line = {{"time", to_seconds(end_time - measurement_start_time_)},
                {"unix_time", to_seconds(end_time.time_since_epoch() + unix_time_offset_)}};
   line.update(describe_statistics(statistics));
+  if (statistics.commit_epoch != Epoch{}) {
+    line["commit_epoch"] = to_string(statistics.commit_epoch);
+  }
   file_ << line << std::endl;
 }
 

@@ -38,6 +38,7 @@ void Statistics::merge_statistics(const Statistics& other) {
   wrong_answer_count += other.wrong_answer_count;
   late_count += other.late_count;
   max_completed_latency = std::max(max_completed_latency, other.max_completed_latency);
+  commit_epoch = std::max(commit_epoch, other.commit_epoch);
   max_error_latency = std::max(max_error_latency, other.max_error_latency);
   for (const auto& [group, counts] : other.by_group) {
     by_group[group].count += counts.count;

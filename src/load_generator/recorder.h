@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/ids.h"
 #include "load_generator/latency_histogram.h"
 
 namespace tessdb::bench {
@@ -37,6 +38,7 @@ struct Statistics {
   std::uint64_t late_count = 0;
   Duration max_completed_latency{};
   Duration max_error_latency{};
+  Epoch commit_epoch;  // The highest of the acknowledged writes. Set only for intervals.
   std::map<std::uint16_t, GroupCounts> by_group;  // Of the transactions that name their groups.
 
   void record_transaction(Duration transaction_latency, Verdict verdict,
@@ -94,6 +96,9 @@ class Recorder {
                           Verdict verdict, std::optional<TouchedGroups> groups = {});
   void record_dropped_transaction(Duration age, Verdict verdict);
   void record_durable_latency(Duration latency) { run_.durable_latency.record_latency(latency); }
+  void record_commit_epoch(Epoch epoch) {
+    interval_.commit_epoch = std::max(interval_.commit_epoch, epoch);
+  }
   void record_send_delay(TimePoint scheduled_time, TimePoint now);
   void record_failure_example(std::string_view kind, std::string_view message);
 

@@ -28,8 +28,7 @@ def check_guarantees_under_load(cluster, node_id=None, *, subscriber_count=2000,
         history.start_recorder(host, 300 * LOAD_FACTOR)
     load = BackgroundLoad(cluster, 1000 * LOAD_FACTOR, "--warm-up", 0.2, host=CLIENT_HOSTS[0])
     cluster.wait_until_healthy()
-    trial = Trial(cluster, node_id or cluster.get_status()["leader"], hold_seconds=0.5,
-                  history=history)
+    trial = Trial(cluster, node_id or cluster.get_status()["leader"], hold_seconds=0.5)
 
     yield trial
 
