@@ -83,3 +83,48 @@ covers `unknown_program`; the history checker checks the resent requests like al
 - **Short fuzzer runs with one corpus add up.** `protocol_fuzz` runs about 27 inputs a second, so a process spent
   115 s of a 165 s run on reloading 3,100 inputs, and coverage stayed at 24,746 edges. With 200 random inputs for each
   process and `-len_control=0 -max_len=256`, it reached 25,530.
+
+## Sweeps of release 0.1.0
+
+The sweeps ran with all faults on AMD EPYC virtual machines, from random first seeds.
+
+| Command | Commit | Seeds | Failed | CPU time for each seed |
+|---|---|---|---|---|
+| `tessdb_sim --count N --counters` | f0afc25 | 1,000,500 | 0 | 99 ms |
+| `tessdb_sim --count N --nodes 144 --workers 1` | f0afc25 | 1,160 | 0 | 8.0 s |
+| `tessdb_sim --count N --counters` | 28b8c1a | 100,000 | 0 | 104 ms |
+| `tessdb_sim --count N` | 4ae9cfd | 10,000 | 0 | 127 ms, on a busy machine |
+
+Commit f0afc25 has no expiring rows, late failure reports or duplicate prepares. The 100,000 seeds
+of 28b8c1a ran these paths:
+
+| Path | Times | Seeds |
+|---|---|---|
+| Deletion of an expired row (started) | 1,582,915 | 24,795 |
+| Refusal `unknown_program` | 24,079 | 7,377 |
+| Ignored duplicate prepare | 283,607 | 12,162 |
+
+The 1,000,500 seeds ran these recovery paths:
+
+| Path | Times | Seeds |
+|---|---|---|
+| View change | 9,545,868 | 988,551 |
+| Adoption of an earlier proposal | 563,158 | 296,731 |
+| Use of a provisional view by a node | 9,900,419 | 651,027 |
+| Suspension | 2,063,683 | 665,591 |
+| Resumption | 527,833 | 297,660 |
+| Replacement of witnesses | 167,142 | 105,080 |
+| Promotion from a witness | 180,967 | 123,829 |
+| Fetch from a former witness | 313,457 | 26,441 |
+| Takeover of a decision | 4,913,126 | 804,224 |
+| Abort by an outcome query | 6,838,648 | 563,994 |
+| Revocation of uncommitted records | 2,541,636 | 686,542 |
+| Log truncation | 1,499,757 | 492,803 |
+| Copy of a partition | 2,434,966 | 518,112 |
+| Stalled learner | 144,353 | 57,874 |
+| Recovery round | 941,600 | 542,696 |
+| Cluster recovery | 674,504 | 534,878 |
+| Damaged data file | 77,728 | 61,047 |
+| Damaged voter file | 45,864 | 43,581 |
+| Wait for the current disk of a last replica | 52,186 | 52,186 |
+| Declaration by the operator | 5,635 | 5,627 |
