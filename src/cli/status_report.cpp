@@ -30,7 +30,8 @@ Json describe_node(const ProcessConfig& process, GroupId group, const ClusterSta
   Json node = {{"id", process.id.value}, {"group", group.value}};
   node.update(describe_process(process, status));
   node["primary_count"] = 0;
-  if (const View* view = status.find_view()) {
+  if (const View* view = status.find_view();
+      view != nullptr && !view->get_group(process.id).is_offline()) {
     const std::vector<NodeId>& primaries = view->get_group(process.id).primaries;
     node["primary_count"] = std::count(primaries.begin(), primaries.end(), process.id);
   }
@@ -148,6 +149,23 @@ std::string_view describe_service(const Json& report) {
   return has_answer ? "NOT SERVING" : "UNKNOWN: no data node answers";
 }
 
+std::string format_offline_groups(const Json& report) {
+  std::string text;
+  for (const Json& group : report["offline_groups"]) {
+    std::vector<int> nodes;
+    for (const Json& node : report["nodes"]) {
+      if (node["group"] == group) {
+        nodes.push_back(node["id"]);
+      }
+    }
+    text += fmt::format(
+        "\nGroup {} is offline, and requests that need it fail. It serves again when node {}\n"
+        "returns with its data directory. Do not erase their disks.\n",
+        group.get<int>(), fmt::join(nodes, " or "));
+  }
+  return text;
+}
+
 }  // namespace
 
 Json make_status_report(const ClusterConfig& config, const std::string& config_path,
@@ -157,12 +175,18 @@ Json make_status_report(const ClusterConfig& config, const std::string& config_p
   for (const ProcessConfig& process : std::span(config.processes).subspan(1)) {
     nodes.push_back(describe_node(process, config.topology.get_group(process.id), status));
   }
+  Json offline_groups = Json::array();
+  for (const GroupId group :
+       view != nullptr ? list_offline_groups(*view) : std::vector<GroupId>()) {
+    offline_groups.push_back(group.value);
+  }
   return {{"serving", status.find_serving_node().has_value()},
           {"view", view != nullptr ? Json(view->number.value) : Json()},
           {"leader", view != nullptr ? Json(view->leader.value) : Json()},
           {"generation", view != nullptr ? Json(view->get_generation()) : Json()},
           {"active_version", view != nullptr ? Json(view->active_version.value) : Json()},
           {"durable_epoch", to_string(status.get_durable_epoch())},
+          {"offline_groups", offline_groups},
           {"blocked", describe_wait(config_path, status)},
           {"arbitrator", describe_process(config.processes.front(), status)},
           {"nodes", nodes}};
@@ -212,7 +236,7 @@ std::string format_status_report(const Json& report) {
                     format_cell(node, "/request_rate", 0), format_cell(node, "/latency_ms/p50", 2),
                     format_cell(node, "/latency_ms/p99", 2), format_note(node));
   }
-  return text + format_wait(report["blocked"]);
+  return text + format_offline_groups(report) + format_wait(report["blocked"]);
 }
 
 }  // namespace tessdb

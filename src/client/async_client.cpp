@@ -14,7 +14,7 @@ Result<PartitionId> predict_home(ClientComponents& client, const PreparedTransac
   const std::shared_ptr<CachedProgram> program = client.programs.find_or_add(transaction);
   TESSDB_RETURN_IF_ERROR(program->compile(client.catalog));
   if (!program->compiled) {
-    return client.choose_random_partition();
+    return client.router.choose_online_partition();
   }
   BoundProgram& bound = client.bound_program;
   TESSDB_RETURN_IF_ERROR(bound.set_parameters(*program->compiled, parameters));
@@ -105,14 +105,15 @@ void contact_partitions(ClientComponents& client, const StatusCallback& callback
   const std::size_t partition_count = client.router.get_partition_count();
   const auto progress = std::make_shared<Progress>(Progress{partition_count});
   for (PartitionId partition; partition.value < partition_count; ++partition.value) {
-    client.catalog.fetch_catalog(partition, [progress, callback](const Status& status) {
-      if (progress->status.is_ok()) {
-        progress->status = status;
-      }
-      if (--progress->unanswered_count == 0) {
-        callback(progress->status);
-      }
-    });
+    client.catalog.fetch_catalog(
+        partition, [progress, callback, partition, &client](const Status& status) {
+          if (progress->status.is_ok() && !client.router.get_route(partition).is_offline) {
+            progress->status = status;
+          }
+          if (--progress->unanswered_count == 0) {
+            callback(progress->status);
+          }
+        });
   }
 }
 
@@ -147,7 +148,7 @@ void AsyncClient::create_transaction_id_async(const PreparedTransaction& transac
         // Any home is correct, and the execution will report what is wrong with the arguments.
         const Result<PartitionId> home = predict_home(client, transaction, encoded_parameters);
         WriteSession& session = *client.sessions.get_open_session(SessionKind::kApplication);
-        complete(session.create_id(home.is_ok() ? *home : client.choose_random_partition()));
+        complete(session.create_id(home.is_ok() ? *home : client.router.choose_online_partition()));
       }));
 }
 

@@ -21,9 +21,8 @@ struct ClientComponents {
                                           : std::make_shared<HintCache>(options.hint_cache_bytes)) {
   }
 
-  // Both require a view, which a valid catalog implies.
+  // Requires a view, which a valid catalog implies.
   [[nodiscard]] const Topology& get_topology() const { return views.get_view()->topology; }
-  PartitionId choose_random_partition() { return get_topology().get_partition(context.random()); }
 
   ClientContext context;
   ViewTracker views;

@@ -183,7 +183,7 @@ void Dispatcher::send_request(Slot& slot) {
     return;
   }
   const TargetPartition target = slot.request->target.partition;
-  slot.partition.value = target ? target->value : context_.random() % partition_count;
+  slot.partition = target ? *target : router_.choose_online_partition();
   if (slot.partition.value >= partition_count) [[unlikely]] {
     slot.request->has_open_send = false;
     fail_request(slot, make_error(ErrorCode::kInvalidArgument,
@@ -194,6 +194,10 @@ void Dispatcher::send_request(Slot& slot) {
   slot.route = router_.get_route(slot.partition);
   WorkerLink* link = slot.route.link;
   if (link == nullptr) [[unlikely]] {
+    if (slot.route.is_offline) {
+      views_.verify_subscriptions();  // The group may have returned.
+      fail_request(slot, make_offline_error(*views_.get_view(), slot.partition));
+    }
     return;
   }
   if (!link->window.is_open()) [[unlikely]] {
@@ -264,6 +268,13 @@ void Dispatcher::handle_refusal(Slot& slot, Refusal& refusal) {
     refusal.status = {ErrorCode::kUnavailable, "the request was refused"};
   }
   switch (refusal.reason) {
+    case RefusalReason::kGroupOffline:
+      // The refusing worker's view may be older than this client's, in which the group has
+      // returned.
+      if (slot.request->target.partition && refusal.view >= views_.get_view()->number) {
+        break;
+      }
+      [[fallthrough]];
     case RefusalReason::kNotPrimary:
     case RefusalReason::kNotServing:
     case RefusalReason::kInterrupted:
@@ -282,11 +293,12 @@ void Dispatcher::handle_refusal(Slot& slot, Refusal& refusal) {
       if (may_have_executed(slot)) {
         return schedule_retry(slot, refusal);
       }
-      [[fallthrough]];
+      break;
     default:
-      const std::unique_ptr<Request> owned_request = std::move(slot.owned_request);
-      release_answered_slot(slot).handle_refusal(refusal);
+      break;
   }
+  const std::unique_ptr<Request> owned_request = std::move(slot.owned_request);
+  release_answered_slot(slot).handle_refusal(refusal);
 }
 
 void Dispatcher::handle_connection_refusal(Endpoint worker, const Status& status) {

@@ -51,6 +51,30 @@ TEST_F(FailoverTest, ResendsTheSameIdToTheNewPrimaryWithoutDelayWhicheverNodePau
   }
 }
 
+TEST_F(FailoverTest, FailsRequestsOfAnOfflineGroupAtOnceAndNamesIt) {
+  start(debit_);
+  const GroupId group = view.topology.get_group(take_send()->header.partition);
+  view.groups[group.value].seal =
+      Seal{.partitions = std::vector<PartitionSeal>(view.topology.get_partitions_per_group())};
+  ++view.number.value;
+  notify_subscribers();
+  start(debit_);
+  start(read_);
+  ASSERT_THAT(get_codes(), ElementsAre(kOutcomeUnknown, kUnavailable, kUnavailable));
+  for (const TransactionResult& result : results_) {
+    EXPECT_THAT(result.get_status().get_message(),
+                testing::HasSubstr(fmt::format("group {} is offline", group)));
+  }
+  EXPECT_THAT(take_messages<ExecuteRequest>(), IsEmpty());
+
+  view.groups[group.value].seal.reset();
+  ++view.number.value;
+  notify_subscribers();
+  start(debit_);
+  commit(take_send());
+  EXPECT_EQ(results_.back().get_code(), kOk);
+}
+
 TEST_F(FailoverTest, ReplacesSubscriptionsThatAreSilentWhileARequestStalls) {
   start(read_);
   pause_node(take_send().receiver.node);

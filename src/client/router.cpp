@@ -177,7 +177,16 @@ bool Router::check_failed_link(WorkerLink& link) {
 
 Member Router::get_primary(PartitionId partition) const {
   const View& view = *views_.get_view();
-  return *find_member(view.get_group(partition).live, view.get_primary(partition));
+  const GroupView& group = view.get_group(partition);
+  return group.is_offline() ? Member() : *find_member(group.live, view.get_primary(partition));
+}
+
+PartitionId Router::choose_online_partition() {
+  const std::size_t start = context_.random() % routes_.size();
+  std::size_t index = start;
+  while (routes_[index].is_offline && (index = (index + 1) % routes_.size()) != start) {
+  }
+  return {static_cast<std::uint16_t>(index)};
 }
 
 WorkerLink& Router::get_primary_link(PartitionId partition) {
@@ -188,8 +197,10 @@ WorkerLink& Router::get_primary_link(PartitionId partition) {
 
 void Router::update_routes() {
   for (PartitionId partition; partition.value < routes_.size(); ++partition.value) {
-    WorkerLink* link = choose_link(partition);
-    const Route route{link, link != nullptr ? link->connection_number : 0, get_primary(partition)};
+    const bool is_offline = views_.get_view()->get_group(partition).is_offline();
+    WorkerLink* link = is_offline ? nullptr : choose_link(partition);
+    const Route route{link, link != nullptr ? link->connection_number : 0, get_primary(partition),
+                      is_offline};
     has_route_change_ |= std::exchange(routes_[partition.value], route) != route;
   }
 }

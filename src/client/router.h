@@ -32,7 +32,8 @@ struct WorkerLink {
 struct Route {
   WorkerLink* link = nullptr;  // Null if there is no path at present.
   std::uint32_t connection_number = 0;
-  Member primary;
+  Member primary;  // Empty while the group is offline.
+  bool is_offline = false;
 
   friend bool operator==(const Route&, const Route&) = default;
 };
@@ -60,6 +61,8 @@ class Router {
     return routes_[partition.value];
   }
   WorkerLink& get_primary_link(PartitionId partition);
+  // Returns a random partition of a group that is not offline. Requires a view.
+  PartitionId choose_online_partition();
   // Returns true if a route has changed since the last call.
   bool consume_route_change() { return std::exchange(has_route_change_, false); }
 

@@ -20,7 +20,7 @@ void SchemaChangeCall::start(const CatalogChange& change, TransactionCallback ca
 }
 
 void SchemaChangeCall::handle_catalog_refresh() {
-  create_id(client_.choose_random_partition());
+  create_id(client_.router.choose_online_partition());
   client_.dispatcher.submit(*this);
 }
 

@@ -73,11 +73,12 @@ TimePoint ControlDurability::poll(TimePoint now) {
   }
   sync_watermark(now);
   send_report(now);
-  update_workers();
+  update_workers(now);
   lag_meter_.record_epochs(known_.announced, known_.durable, now);
   is_exiting_ = now >= exit_time_;
-  return std::min(leader_ ? get_next_announcement_time() : kNever,
-                  is_exiting_ ? kNever : exit_time_);
+  return std::min({leader_ ? get_next_announcement_time() : kNever,
+                   is_exiting_ ? kNever : exit_time_,
+                   now < announcement_deadline_ ? announcement_deadline_ : kNever});
 }
 
 void ControlDurability::install_view(const View& view, TimePoint now) {
@@ -102,6 +103,7 @@ void ControlDurability::start_generation() {
             .watermark = restart_epoch,
             .durable = restart_epoch};
   leader_.reset();
+  announcement_deadline_ = kNever;
   is_frozen_ = false;
   fenced_worker_count_ = 0;
   exit_time_ = kNever;
@@ -126,12 +128,14 @@ void ControlDurability::handle_announcement(EpochAnnouncement announcement, Time
     known_.view_number = announcement.view_number;
     known_.non_durable_replicas = std::move(announcement.non_durable_replicas);
     known_.unhealthy_disks = std::move(announcement.unhealthy_disks);
+    known_.silent_group = announcement.silent_group;
     disk_unhealthy_.set(has_unhealthy_disk(context_.self.node) ? 1 : 0);
   }
   known_.announced = std::max(known_.announced, announcement.announced);
   known_.watermark = std::max(known_.watermark, announcement.watermark);
   known_.durable = std::max(known_.durable, announcement.durable);
   enter_stop_phase(announcement.stop_phase, now);
+  announcement_deadline_ = now + kMaxSilentEpochCount * settings_.epoch_interval;
   needs_watermark_sync_ = true;
   closed_at_announcement_ = disk_.closed_epoch;
   ++unanswered_announcement_count_;
@@ -201,9 +205,13 @@ void ControlDurability::sync_watermark(TimePoint now) {
   }
   needs_watermark_sync_ = false;
   watermark_request_time_ = now;
-  context_.transport.send({context_.self.node, kLogLane},
-                          SyncWatermark{++watermark_request_number_, view_.cluster_id,
-                                        known_.watermark, known_.durable, view_.restart_epochs});
+  // An epoch that became durable without this node's group makes none of its files obsolete.
+  const bool may_be_left_out =
+      view_.get_group(context_.self.node).seal || known_.view_number > view_.number;
+  context_.transport.send(
+      {context_.self.node, kLogLane},
+      SyncWatermark{++watermark_request_number_, view_.cluster_id, known_.watermark,
+                    may_be_left_out ? Epoch{} : known_.durable, view_.restart_epochs});
 }
 
 // An announcement causes a watermark sync and a log sync, and one report follows both. If they take
@@ -233,7 +241,7 @@ void ControlDurability::send_report(TimePoint now) {
   }
 }
 
-void ControlDurability::update_workers() {
+void ControlDurability::update_workers(TimePoint now) {
   const Epoch durable = std::max(known_.durable, Epoch{view_.get_generation(), 0});
   const Duration lag = settings_.epoch_interval *
                        static_cast<std::int64_t>(known_.announced.number - durable.number);
@@ -246,13 +254,18 @@ void ControlDurability::update_workers() {
         ErrorCode::kUnavailable,
         "the durable epoch {} is {} ms old; expected at most durability.max_durable_lag ({} ms)",
         known_.durable, lag / 1ms, settings_.max_durable_lag / 1ms);
+  } else if (known_.silent_group || now >= announcement_deadline_) {
+    update.write_refusal = make_error(
+        ErrorCode::kUnavailable, "{} is silent, and a cluster recovery would discard new writes",
+        known_.silent_group ? fmt::format("group {}", *known_.silent_group) : "the leader");
   }
   const bool is_refusal_changed =
       update.write_refusal.is_ok() != worker_update_.write_refusal.is_ok();
   if (is_refusal_changed && !update.write_refusal.is_ok()) {
     spdlog::warn("refusing writes: {}", update.write_refusal.get_message());
     context_.metrics
-        .get_counter("write_refusal_periods_total", "Write refusals for a stop or a lagging disk")
+        .get_counter("write_refusal_periods_total",
+                     "Write refusals for a stop, a lagging disk or a silent group")
         .add();
   }
   if (is_refusal_changed ||

@@ -59,7 +59,7 @@ class ControlDurability final : public Actor {
   [[nodiscard]] bool is_syncing_watermark() const;
   void sync_watermark(TimePoint now);
   void send_report(TimePoint now);
-  void update_workers();
+  void update_workers(TimePoint now);
   template <typename M>
   void send_to_workers(const M& message);
   template <typename M>
@@ -72,7 +72,8 @@ class ControlDurability final : public Actor {
   TimePoint announcement_time_;
   Epoch last_write_epoch_;  // The highest one reported to this node.
 
-  EpochAnnouncement known_;  // The newest of everything that this node has heard.
+  EpochAnnouncement known_;                   // The newest of everything that this node has heard.
+  TimePoint announcement_deadline_ = kNever;  // The leader counts as silent from this time on.
   EpochUpdate worker_update_;
 
   DiskReport disk_;

@@ -150,6 +150,7 @@ struct PlanRestore {
   RestoreId restore_id = 0;
   RestoreTarget target{};
   std::vector<Epoch> restart_epochs;
+  std::optional<SealedLogEnd> sealed_end;
   std::optional<DamagedSource> damaged_source;  // Found by the previous attempt.
 };
 

@@ -5,7 +5,8 @@
 namespace tessdb {
 namespace {
 
-// Some node of every group synced each durable epoch as its watermark.
+// Some node of every group without a seal synced each durable epoch, or a later one, as its
+// watermark.
 bool has_all_watermarks(const Topology& topology, GroupId group, const DiskSummaries& summaries) {
   for (std::uint32_t index = 0; index < topology.replica_count; ++index) {
     const auto entry = summaries.find(topology.get_node(group, index));
@@ -52,7 +53,8 @@ bool covers_durable_epoch(const View& latest_view, const DiskSummaries& summarie
   return precedes_first_watermark(topology, summaries) ||
          std::any_of(summaries.begin(), summaries.end(), [&](const auto& entry) {
            return has_authoritative_watermark(latest_view, entry.first, entry.second) ||
-                  has_all_watermarks(topology, topology.get_group(entry.first), summaries);
+                  (!latest_view.get_group(entry.first).seal &&
+                   has_all_watermarks(topology, topology.get_group(entry.first), summaries));
          });
 }
 

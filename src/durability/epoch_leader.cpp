@@ -8,6 +8,7 @@ EpochLeader::EpochLeader(const View& view, Duration disk_timeout)
     : view_(view), disk_timeout_(disk_timeout), nodes_(view.topology.get_node_count() + 1) {}
 
 void EpochLeader::record_report(Member sender, EpochReport report) {
+  nodes_[sender.node.value].unanswered_count = 0;
   // A later term may have live replicas that this leader does not know and would not wait for.
   if (report.term <= view_.get_group(sender.node).term) {
     NodeProgress& progress = nodes_[sender.node.value];
@@ -21,6 +22,8 @@ EpochAnnouncement EpochLeader::make_announcement(const EpochAnnouncement& previo
   EpochAnnouncement next{view_.number, Epoch{generation, previous.announced.number + 1},
                          previous.watermark, previous.durable, previous.stop_phase};
   for (std::size_t node = 1; node < nodes_.size(); ++node) {
+    nodes_[node].unanswered_count =
+        std::min(nodes_[node].unanswered_count + 1, kMaxSilentEpochCount);
     update_disk_health({static_cast<std::uint16_t>(node)}, next.announced, now);
   }
   // Until a disk has synced an epoch of this generation, it reports epochs that may be lost.
@@ -32,6 +35,7 @@ EpochAnnouncement EpochLeader::make_announcement(const EpochAnnouncement& previo
     next.durable = std::max(next.durable, durable);
   }
   list_exceptional_nodes(next);
+  next.silent_group = find_silent_group();
   advance_stop_phase(next);
   return next;
 }
@@ -100,6 +104,9 @@ bool EpochLeader::can_skip_disk(Member member, Epoch watermark) const {
 std::optional<Epoch> EpochLeader::find_watermark(Epoch announced, Epoch watermark) const {
   Epoch candidate = announced;
   for (const GroupView& group : view_.groups) {
+    if (group.is_sealed()) {
+      continue;
+    }
     Epoch last_restorable;
     for (const Member& member : group.live) {
       const EpochReport& report = get_report(member);
@@ -115,6 +122,12 @@ std::optional<Epoch> EpochLeader::find_watermark(Epoch announced, Epoch watermar
   // A report from before the removal of a peer may describe a disk that was lost before the
   // removal.
   const auto is_restorable = [&](const GroupView& group) {
+    // Nothing restores the epochs between the group's last close and its seal. During a return, the
+    // resume epoch is being chosen above the watermark.
+    if (group.is_sealed()) {
+      const Seal& seal = group.seal.value();
+      return seal.state == SealState::kSealed && candidate >= seal.epoch;
+    }
     return std::any_of(group.live.begin(), group.live.end(), [&](const Member& member) {
       const EpochReport& report = get_report(member);
       return report.term == group.term && report.disk.can_restore(candidate);
@@ -137,6 +150,25 @@ Epoch EpochLeader::find_durable_epoch(Epoch watermark) const {
     }
   }
   return durable;
+}
+
+// A record that was committed in the witnesses' term shows that they hold the group's log, so the
+// group can go offline without a loss. If that takes as long as this silence, it may never succeed.
+std::optional<GroupId> EpochLeader::find_silent_group() const {
+  const auto is_silent = [&](Member member) {
+    return nodes_[member.node.value].unanswered_count == kMaxSilentEpochCount;
+  };
+  for (GroupId group_id; group_id.value < view_.groups.size(); ++group_id.value) {
+    const GroupView& group = view_.groups[group_id.value];
+    const bool is_covered = !group.seal && !group.witnesses.empty() &&
+                            std::ranges::any_of(group.live, [&](Member member) {
+                              return get_report(member).disk.covered_term >= group.witness_term;
+                            });
+    if (!group.is_sealed() && !is_covered && std::ranges::all_of(group.live, is_silent)) {
+      return group_id;
+    }
+  }
+  return std::nullopt;
 }
 
 void EpochLeader::list_exceptional_nodes(EpochAnnouncement& announcement) const {

@@ -28,6 +28,7 @@ class EpochLeader {
   struct NodeProgress {
     Incarnation incarnation;  // Of the report; 0 without one.
     EpochReport report;
+    int unanswered_count = 0;  // Announcements since the report.
     // A peer had synced `lag_target` at `lag_start_time`, and this node has not synced it yet.
     std::optional<Epoch> lag_target;
     TimePoint lag_start_time;
@@ -44,6 +45,7 @@ class EpochLeader {
   [[nodiscard]] bool can_skip_disk(Member member, Epoch watermark) const;
   [[nodiscard]] std::optional<Epoch> find_watermark(Epoch announced, Epoch watermark) const;
   [[nodiscard]] Epoch find_durable_epoch(Epoch watermark) const;
+  [[nodiscard]] std::optional<GroupId> find_silent_group() const;
   void list_exceptional_nodes(EpochAnnouncement& announcement) const;
   void advance_stop_phase(EpochAnnouncement& announcement);
 

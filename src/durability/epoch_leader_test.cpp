@@ -47,6 +47,36 @@ TEST_F(EpochLeaderTest, WaitsForEveryLiveReplicaInBothSteps) {
   EXPECT_THAT(known_.non_durable_replicas, IsEmpty());
 }
 
+TEST_F(EpochLeaderTest, SkipsToTheSealOfAnOfflineGroupAndWaitsDuringItsReturn) {
+  send_reports({1, 2, 3, 4}, make_report(7, 0));
+  announce_epoch();
+  GroupView& group = view_.groups[0];
+  group.live.clear();
+  Seal& seal = group.seal.emplace(Seal{.state = SealState::kSealed, .epoch = {1, 10}});
+  send_reports({3, 4}, make_report(9, 7));
+  EXPECT_EQ(announce_epoch().watermark, (Epoch{1, 7}));
+  send_reports({3, 4}, make_report(11, 7));
+  EXPECT_EQ(announce_epoch().watermark, (Epoch{1, 11}));
+  seal.state = SealState::kReturning;
+  send_reports({3, 4}, make_report(13, 11));
+  EXPECT_EQ(announce_epoch().watermark, (Epoch{1, 11}));
+  EXPECT_EQ(known_.durable, (Epoch{1, 11}));
+}
+
+TEST_F(EpochLeaderTest, NamesASilentGroupUnlessWitnessesHoldItsLog) {
+  send_reports({1, 2}, make_report(7, 0));
+  for (int count = 1; count <= kMaxSilentEpochCount; ++count) {
+    send_reports({3}, make_report(7, 0));
+    EXPECT_EQ(announce_epoch().silent_group.has_value(), count == kMaxSilentEpochCount);
+  }
+  GroupView& group = view_.groups[0];
+  group.witnesses = view_.groups[1].live;
+  group.witness_term = {2};
+  EXPECT_EQ(announce_epoch().silent_group, GroupId{0});
+  group.witness_term = {1};
+  EXPECT_EQ(announce_epoch().silent_group, std::nullopt);
+}
+
 TEST_F(EpochLeaderTest, IgnoresReportsOfAnotherIncarnationOrALaterTerm) {
   EpochReport report = make_report(9, 0);
   send_reports({1, 2, 3}, report);

@@ -20,6 +20,10 @@ enum class StopPhase : std::uint8_t {
   kExiting,  // The other nodes had time to learn of the stop. The controller ends the process.
 };
 
+// Writes stop after this many epochs without a report of a group, or without an announcement. That
+// bounds the commits that a cluster recovery discards.
+inline constexpr int kMaxSilentEpochCount = 5;
+
 // Leader to every data node, and to the arbitrator while only one data node is live.
 struct EpochAnnouncement {
   static constexpr bool kIsExtensible = true;
@@ -32,6 +36,8 @@ struct EpochAnnouncement {
   // Both lists are normally empty, which keeps the message size independent of the node count.
   std::vector<NodeId> non_durable_replicas;  // Live nodes that do not count for P2.
   std::vector<NodeId> unhealthy_disks;
+  // A group whose loss would discard the other groups' commits, and that no longer reports.
+  std::optional<GroupId> silent_group;
 };
 
 // Data node to leader.

@@ -88,7 +88,7 @@ Result<ByteView> ImageReader::select_records(ByteView records, Lsn last_lsn) {
     }
     position_ = record->position;
     has_reached_stop_epoch_ = plan_.stop_epoch && record->type == RecordType::kEpochClose &&
-                              decode<Epoch>(record->payload) >= plan_.stop_epoch;
+                              Decoder(record->payload).read<Epoch>() >= plan_.stop_epoch;
   }
   records.remove_suffix(remainder.size());
   return records;

@@ -92,7 +92,8 @@ void LogActor::answer_worker_requests(TimePoint now) {
     if (request.damaged_source) {
       images.discard_source(request.damaged_source->image, request.damaged_source->checkpoint);
     }
-    const Result<RestorePlan> plan = images.plan_restore(request.target, request.restart_epochs);
+    const Result<RestorePlan> plan =
+        images.plan_restore(request.target, request.restart_epochs, request.sealed_end);
     send_to_partition_worker(
         context_, RestorePlanned{request.partition, request.restore_id, plan.get_status(),
                                  plan.is_ok() ? *plan : RestorePlan{}});

@@ -67,6 +67,16 @@ std::optional<RestorePlan> PartitionImages::Image::make_plan(
   return plan;
 }
 
+PartitionImages::Image PartitionImages::Image::copy_prefix(Lsn lsn) const {
+  Image prefix = *this;
+  std::erase_if(prefix.extents,
+                [&](const LogExtent& extent) { return extent.first_lsn - 1 > lsn; });
+  for (LogExtent& extent : prefix.extents) {
+    extent.last_lsn = std::min(extent.last_lsn, lsn);
+  }
+  return prefix;
+}
+
 template <typename Predicate>
 void PartitionImages::discard_checkpoints(Image& image, Predicate predicate) {
   std::copy_if(image.checkpoints.begin(), image.checkpoints.end(),
@@ -120,7 +130,8 @@ void PartitionImages::add_checkpoint(const CheckpointHeader& checkpoint) {
 }
 
 Result<RestorePlan> PartitionImages::plan_restore(RestoreTarget target,
-                                                  const std::vector<Epoch>& restart_epochs) {
+                                                  const std::vector<Epoch>& restart_epochs,
+                                                  std::optional<SealedLogEnd> sealed_end) {
   discard_lost_checkpoints(restart_epochs);
   const bool is_recovery = target == RestoreTarget::kRestartEpoch;
   const Epoch restart_epoch = restart_epochs.empty() ? Epoch{} : restart_epochs.back();
@@ -130,7 +141,10 @@ Result<RestorePlan> PartitionImages::plan_restore(RestoreTarget target,
   for (auto image = images_.rbegin(); image != images_.rend(); ++image) {
     const std::optional<Epoch> stop_epoch =
         is_recovery ? restart_epoch : find_generation_end(restart_epochs, image->generation);
-    std::optional<RestorePlan> plan = image->make_plan(stop_epoch);
+    const bool is_sealed =
+        !is_recovery && stop_epoch && sealed_end && image->generation >= sealed_end->generation;
+    std::optional<RestorePlan> plan = is_sealed ? image->copy_prefix(sealed_end->lsn).make_plan({})
+                                                : image->make_plan(stop_epoch);
     // An image of a later generation than the caller's view must not be rewound for that view.
     if (plan && image->generation <= restart_epochs.size() + (is_recovery ? 0 : 1)) {
       make_current(image->id);

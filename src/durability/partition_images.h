@@ -27,6 +27,12 @@ struct RestorePlan {
   std::optional<Epoch> stop_epoch;
 };
 
+// The seal of an offline group ends its log in `generation` and in each later one that has ended.
+struct SealedLogEnd {
+  std::uint32_t generation = 0;
+  Lsn lsn = 0;
+};
+
 // The index of one partition's synced files. It decides what they restore and which of them are
 // obsolete. Performs no I/O.
 class PartitionImages {
@@ -36,7 +42,8 @@ class PartitionImages {
   void add_checkpoint(const CheckpointHeader& checkpoint);
 
   // Returns kNotFound if no image restores `target`. The chosen image becomes the current one.
-  Result<RestorePlan> plan_restore(RestoreTarget target, const std::vector<Epoch>& restart_epochs);
+  Result<RestorePlan> plan_restore(RestoreTarget target, const std::vector<Epoch>& restart_epochs,
+                                   std::optional<SealedLogEnd> sealed_end = std::nullopt);
   // Removes a source that could not be read: `checkpoint` if it is given, or else all of `image`.
   void discard_source(ImageId image, std::optional<CheckpointId> checkpoint);
   // Removes what is needed neither for `durable_epoch` or a later epoch, nor for a rejoin.
@@ -71,6 +78,8 @@ class PartitionImages {
     [[nodiscard]] const CheckpointHeader* find_checkpoint(std::optional<Epoch> max_epoch) const;
     [[nodiscard]] std::optional<EpochRange> find_restorable_range() const;
     [[nodiscard]] std::optional<RestorePlan> make_plan(std::optional<Epoch> stop_epoch) const;
+    // Returns a copy without the records after `lsn`.
+    [[nodiscard]] Image copy_prefix(Lsn lsn) const;
   };
 
   std::vector<Image>::iterator find_or_add_image(ImageId id);

@@ -53,6 +53,18 @@ TEST_F(PartitionImagesTest, KeepsOlderFilesUntilTheCheckpointEpochIsDurable) {
   EXPECT_THAT(images_.take_discarded_checkpoints(), IsEmpty());
 }
 
+TEST_F(PartitionImagesTest, SealEndsTheLogOfAnEarlierGenerationOnly) {
+  add_checkpoint(kOriginal, 15, {1, 2});
+  add_checkpoint(kOriginal, 34, {1, 4});
+  const SealedLogEnd seal{.generation = 1, .lsn = 35};
+  const RestorePlan plan = *images_.plan_restore(RestoreTarget::kEndOfLog, {{1, 9}}, seal);
+  EXPECT_EQ(plan.checkpoint.value().start.lsn, 15);
+  EXPECT_EQ(plan.extents.back().last_lsn, 35);
+  EXPECT_EQ(plan.stop_epoch, std::nullopt);
+  // The view may be older than this disk.
+  EXPECT_EQ(images_.plan_restore(RestoreTarget::kEndOfLog, {}, seal)->extents.back().last_lsn, 40);
+}
+
 TEST_F(PartitionImagesTest, NeverUsesACheckpointOfALostEpoch) {
   add_entry(kOriginal, 16, 50, {2, 9});
   add_checkpoint(kOriginal, 25, {1, 3});  // A power loss undid its removal.

@@ -24,7 +24,7 @@ void PartitionStore::reset(const View& view) {
 
 void PartitionStore::start_restore(const View& view, RestoreTarget target) {
   reset(view);
-  restorer_.start(target, view.restart_epochs);
+  restorer_.start(target, view);
 }
 
 void PartitionStore::finish_restore(const Result<RestoredImage>& outcome) {

@@ -9,10 +9,14 @@ constexpr std::uint32_t kMaxIoErrorCount = 10;
 
 }  // namespace
 
-void Restorer::start(RestoreTarget target, const std::vector<Epoch>& restart_epochs) {
+void Restorer::start(RestoreTarget target, const View& view) {
   cancel();
   io_error_count_ = 0;
-  request_ = {channel_.get_partition(), request_.restore_id, target, restart_epochs};
+  request_ = {channel_.get_partition(), request_.restore_id, target, view.restart_epochs};
+  const std::optional<Seal>& seal = view.get_group(request_.partition).seal;
+  if (seal && seal->state != SealState::kSealing) {
+    request_.sealed_end = {seal->epoch.generation, view.get_seal(request_.partition).end.lsn};
+  }
   channel_.send_to_log_lane(request_);
 }
 

@@ -19,7 +19,7 @@ class Restorer {
   Restorer(DiskChannel& channel, ReplicatedState& state) : channel_(channel), state_(state) {}
 
   // Precondition: the state is empty.
-  void start(RestoreTarget target, const std::vector<Epoch>& restart_epochs);
+  void start(RestoreTarget target, const View& view);
   void cancel();
   // Returns the outcome once, when the restore has ended. After an error the state is empty.
   std::optional<Result<RestoredImage>> take_outcome() { return std::exchange(outcome_, {}); }

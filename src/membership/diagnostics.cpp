@@ -10,6 +10,11 @@ namespace {
 // A declaration cannot replace the last disk of a group.
 bool has_process_of_each_group(const ClusterFacts& facts) {
   std::set<GroupId> groups;
+  for (const GroupId group : list_offline_groups(facts.get_view())) {
+    if (facts.get_view().groups[group.value].is_sealed()) {
+      groups.insert(group);
+    }
+  }
   for (const Member process : facts.get_processes()) {
     if (process.node != kArbitratorId) {
       groups.insert(facts.get_view().topology.get_group(process.node));
@@ -60,8 +65,9 @@ Blocker describe_unavailable_groups(const ClusterFacts& facts) {
   std::vector<GroupId> groups;
   for (const GroupView& group : facts.get_view().groups) {
     const std::vector<Member> replicas = group.get_replicas();
-    if (std::ranges::any_of(replicas,
-                            [&](Member member) { return facts.find_report(member) != nullptr; })) {
+    if (group.is_sealed() || std::ranges::any_of(replicas, [&](Member member) {
+          return facts.find_report(member) != nullptr;
+        })) {
       continue;
     }
     groups.push_back(facts.get_view().topology.get_group(replicas.front().node));
@@ -117,6 +123,9 @@ std::string describe_declaration(const View& view, const std::vector<Member>& de
       "of them still runs, two clusters may serve at once.",
       describe_processes(nodes), view.number);
   for (std::size_t index = 0; index < view.groups.size(); ++index) {
+    if (view.groups[index].is_sealed()) {
+      continue;
+    }
     const std::vector<Member> replicas = view.groups[index].get_replicas();
     const auto declared_count = std::ranges::count_if(
         replicas, [&](Member member) { return contains_member(declared, member); });

@@ -99,9 +99,10 @@ bool may_miss_provisional_view(const View& view, const Responders& responders) {
 bool can_be_provisional(const View& view, const View& next) {
   const auto is_fenced_with_view = [&](const GroupView& previous, const GroupView& group) {
     return group == previous ||
-           (contains_members(previous.live, group.live) &&
+           (group.seal == previous.seal && contains_members(previous.live, group.live) &&
             std::ranges::any_of(view.groups, [&](const GroupView& other) {
-              return contains_members(group.get_ack_set(), other.get_ack_set());
+              return !other.is_sealed() &&
+                     contains_members(group.get_ack_set(), other.get_ack_set());
             }));
   };
   return next.get_generation() == view.get_generation() && next.groups != view.groups &&

@@ -1,7 +1,7 @@
 #pragma once
 
 // The quorum rules of a view change. A quorum has a member of every ack set, and either the
-// arbitrator or all members of one ack set.
+// arbitrator or all members of one ack set. A sealed group has no ack set.
 
 #include <algorithm>
 #include <vector>
@@ -22,6 +22,9 @@ auto get_quorum_value(const View& view, Function get_value) {
   auto tie_breaker = get_value(view.arbitrator);
   std::optional<decltype(tie_breaker)> coverage;
   for (const GroupView& group : view.groups) {
+    if (group.is_sealed()) {
+      continue;
+    }
     auto lowest = get_value(group.live.front());
     auto highest = lowest;
     for (const std::vector<Member>* members : {&group.live, &group.witnesses}) {

@@ -7,16 +7,40 @@
 namespace tessdb {
 namespace {
 
-// Replaces all groups of `view`. Precondition: `replicas` is sorted and covers every group.
+// From the seal's epoch on, the holders restore the end of the group's log. Below it, and from the
+// resume epoch on, the watermark has waited for the group's own disks.
+bool stays_offline(const GroupView& group, Epoch restart_epoch) {
+  return group.seal && group.seal->state != SealState::kSealing &&
+         restart_epoch >= group.seal->epoch &&
+         (group.is_offline() || restart_epoch < group.seal->resume_epoch);
+}
+
+GroupView make_restarted_group(const GroupView& previous, Term term, Epoch restart_epoch) {
+  GroupView group{.term = term};
+  if (stays_offline(previous, restart_epoch)) {
+    const Seal& seal = previous.seal.value();
+    group.primaries = previous.primaries;
+    group.seal = {SealState::kSealed, seal.term, seal.partitions, seal.epoch};
+  }
+  return group;
+}
+
+// Replaces all groups of `view`. Precondition: `replicas` is sorted, and covers exactly the groups
+// that do not stay offline.
 void start_generation(View& view, const std::vector<Member>& replicas) {
   view.leader = replicas.front().node;
   view.live_since.assign(view.topology.get_node_count() + 1, Term{});
-  view.groups.assign(view.topology.group_count, GroupView{.term = view.number});
+  view.groups.resize(view.topology.group_count);
+  for (GroupView& group : view.groups) {
+    group = make_restarted_group(group, view.number, get_last_restart_epoch(view));
+  }
   for (const Member replica : replicas) {
     view.groups[view.topology.get_group(replica.node).value].live.push_back(replica);
   }
   for (std::uint16_t index = 0; index < view.topology.group_count; ++index) {
-    assign_primaries(view.topology, GroupId{index}, view.groups[index]);
+    if (!view.groups[index].is_sealed()) {
+      assign_primaries(view.topology, GroupId{index}, view.groups[index]);
+    }
   }
 }
 
@@ -35,11 +59,11 @@ DiskSummaries collect_fenced_disks(const ClusterFacts& facts) {
 // One member that no longer acknowledges is enough to keep an ack set from confirming anything.
 bool is_generation_fenced(const ClusterFacts& facts, const DiskSummaries& summaries) {
   return std::ranges::all_of(facts.get_view().groups, [&](const GroupView& group) {
-    return std::ranges::any_of(group.get_ack_set(), [&](Member member) {
-      const bool is_fenced =
-          facts.find_report(member) != nullptr && summaries.contains(member.node);
-      return is_fenced || facts.has_lost_memory(member);
-    });
+    return group.is_sealed() || std::ranges::any_of(group.get_ack_set(), [&](Member member) {
+             const bool is_fenced =
+                 facts.find_report(member) != nullptr && summaries.contains(member.node);
+             return is_fenced || facts.has_lost_memory(member);
+           });
   });
 }
 
@@ -63,11 +87,13 @@ std::vector<NodeId> list_missing_watermarks(const Topology& topology, DiskSummar
   return list_missing_disks(topology, summaries);
 }
 
-std::vector<GroupId> list_uncovered_groups(const Topology& topology,
+std::vector<GroupId> list_uncovered_groups(const View& view, Epoch restart_epoch,
                                            const std::vector<Member>& replicas) {
+  const Topology& topology = view.topology;
   std::vector<GroupId> groups;
   for (GroupId group{0}; group.value < topology.group_count; ++group.value) {
-    if (std::ranges::none_of(
+    if (!stays_offline(view.groups[group.value], restart_epoch) &&
+        std::ranges::none_of(
             replicas, [&](Member replica) { return topology.get_group(replica.node) == group; })) {
       groups.push_back(group);
     }
@@ -123,8 +149,8 @@ bool is_durable_epoch_known(const ClusterFacts& facts, const DiskSummaries& summ
           std::ranges::all_of(missing, is_declared));
 }
 
-// A one-group cluster has no recovery quorum without the arbitrator, unless the operator has
-// declared a process stopped.
+// A cluster with one unsealed group has no recovery quorum without the arbitrator, unless the
+// operator has declared a process stopped.
 std::variant<Epoch, Blocker> find_restart_epoch(const ClusterFacts& facts,
                                                 const DiskSummaries& summaries) {
   const View& view = facts.get_view();
@@ -134,7 +160,8 @@ std::variant<Epoch, Blocker> find_restart_epoch(const ClusterFacts& facts,
   }
   const Epoch restart_epoch = choose_restart_epoch(view, summaries);
   const NodeReport* report = facts.get_node(kArbitratorId).report;
-  if (view.groups.size() > 1 || report == nullptr || is_live_node_declared(facts)) {
+  const bool has_one_group = std::ranges::count(view.groups, false, &GroupView::is_sealed) == 1;
+  if (!has_one_group || report == nullptr || is_live_node_declared(facts)) {
     return restart_epoch;
   }
   if (report->view != view.number || !report->fenced_disk) {
@@ -153,7 +180,7 @@ std::variant<Epoch, Blocker> find_restart_epoch(const ClusterFacts& facts,
                       "{}, and the data nodes only epoch {}; put the current directory back",
                       watermark, restart_epoch),
                   .allows_declaration = true};
-  for (const Member member : view.groups.front().live) {
+  for (const Member member : view.get_group(view.leader).live) {
     blocker.awaited_nodes.push_back(member.node);
   }
   return blocker;
@@ -200,11 +227,11 @@ std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts, GroupId
   const Epoch restart_epoch = std::get<Epoch>(result);
   std::vector<Member> replicas;
   for (const auto& [node, summary] : summaries) {
-    if (summary.can_restore(restart_epoch)) {
+    if (summary.can_restore(restart_epoch) && !stays_offline(view.get_group(node), restart_epoch)) {
       replicas.push_back({node, facts.get_node(node).incarnation});
     }
   }
-  const std::vector<GroupId> uncovered = list_uncovered_groups(view.topology, replicas);
+  const std::vector<GroupId> uncovered = list_uncovered_groups(view, restart_epoch, replicas);
   if (!uncovered.empty()) {
     return Blocker{fmt::format("cluster recovery waits for a disk that restores epoch {} in group "
                                "{}; if none is left, restore a backup",

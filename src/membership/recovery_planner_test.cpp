@@ -42,6 +42,26 @@ TEST_F(RecoveryPlannerTest, RefusedConnectionDoesNotProveALoss) {
   EXPECT_EQ(find_lost_group(facts_.collect_facts()), GroupId{1});
 }
 
+TEST_F(RecoveryPlannerTest, GroupStaysOfflineFromItsSealUntilItsResumeEpoch) {
+  lose_second_group();
+  View view = facts_.get_view();
+  view.groups[0].seal =
+      Seal{.state = SealState::kResumed, .epoch = {1, 10}, .resume_epoch = {1, 20}};
+  facts_.install_view(view);
+  const auto stays_offline = [&](std::uint64_t watermark) {
+    for (const std::uint16_t node : {1, 2, 3, 4}) {
+      fence_node(node, watermark, 30);
+    }
+    const GroupView restarted = get_plan<Proposal>().view.groups[0];
+    EXPECT_EQ(restarted.live.empty(), restarted.is_sealed());
+    return restarted.seal.has_value();
+  };
+  EXPECT_FALSE(stays_offline(9));
+  EXPECT_TRUE(stays_offline(10));
+  EXPECT_TRUE(stays_offline(19));
+  EXPECT_FALSE(stays_offline(20));
+}
+
 TEST_F(RecoveryPlannerTest, DeclarationHoldsOnlyForASilentProcess) {
   facts_.restart_node(3);
   facts_.get_report(2).declared_stopped = {facts_.get_member(4)};

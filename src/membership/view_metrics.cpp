@@ -53,6 +53,14 @@ void set_view_gauges(MetricRegistry& metrics, const View& view, Member process) 
   metrics.get_gauge("view_number", "Number of the latest known view").set(view.number.value);
   metrics.get_gauge("node_live", "1 if the view lists the process as live")
       .set(get_node_state(view, process) == NodeState::kLive);
+  metrics.get_gauge("offline_groups", "Groups that have no primary, while the others serve")
+      .set(std::ssize(list_offline_groups(view)));
+  for (std::size_t index = 0; index < view.groups.size(); ++index) {
+    metrics
+        .get_gauge(fmt::format("group_offline{{offline_group=\"{}\"}}", index),
+                   "1 while the group is offline")
+        .set(view.groups[index].is_offline());
+  }
   if (process.node != kArbitratorId) {
     metrics.get_gauge("group_live_replicas", "Live replicas of the node's group")
         .set(std::ssize(view.get_group(process.node).live));

@@ -11,15 +11,29 @@ Status make_unknown_kind_error(PieceKind kind) {
                     static_cast<int>(kind));
 }
 
+Result<SealedPieceRecord> decode_sealed_piece(ByteView encoded) {
+  if (const std::optional<SealedPieceRecord> record = decode<SealedPieceRecord>(encoded)) {
+    return *record;
+  }
+  return make_error(ErrorCode::kCorruption, "malformed piece of a sealed log of {} bytes",
+                    encoded.size());
+}
+
 class PartitionSnapshotCursor final : public SnapshotCursor {
  public:
   PartitionSnapshotCursor(const PartitionState& state, Buffer header)
-      : outcomes_(state.get_outcomes()), header_(std::move(header)), rows_(state.get_store()) {}
+      : sealed_logs_(state.get_sealed_logs()),
+        outcomes_(state.get_outcomes()),
+        header_(std::move(header)),
+        rows_(state.get_store()) {}
 
   bool read_piece(Buffer& output, std::size_t target_bytes) override {
     if (!header_.empty()) {
       encode(output, PieceKind::kHeader, TrailingBytes{header_.get_view()});
       header_ = Buffer();
+      return true;
+    }
+    if (read_sealed_piece(output)) {
       return true;
     }
     if (next_session_) {
@@ -37,8 +51,23 @@ class PartitionSnapshotCursor final : public SnapshotCursor {
   }
 
  private:
+  bool read_sealed_piece(Buffer& output) {
+    const SealedLogTable::PieceMap& pieces = sealed_logs_.get_pieces();
+    const auto piece = last_sealed_key_ ? pieces.upper_bound(*last_sealed_key_) : pieces.end();
+    if (piece == pieces.end()) {
+      last_sealed_key_.reset();
+      return false;
+    }
+    last_sealed_key_ = piece->first;
+    encode(output, PieceKind::kSealedPiece,
+           SealedPieceRecord{piece->first.log, piece->first.base, {piece->second}});
+    return true;
+  }
+
+  const SealedLogTable& sealed_logs_;
   const OutcomeTable& outcomes_;
   Buffer header_;  // Empty once it is read.
+  std::optional<SealedLogTable::Key> last_sealed_key_ = SealedLogTable::Key();
   std::optional<SessionId> next_session_ = SessionId();
   RowSnapshotCursor rows_;
 };
@@ -62,6 +91,11 @@ Status PartitionState::install_piece(ByteView piece) {
       return outcomes_.install_sessions(decoder.get_remainder());
     case PieceKind::kRows:
       return store_.install_piece(decoder.get_remainder());
+    case PieceKind::kSealedPiece: {
+      TESSDB_ASSIGN_OR_RETURN(record, decode_sealed_piece(decoder.get_remainder()));
+      sealed_logs_.add_piece(record);
+      return {};
+    }
   }
   return make_unknown_kind_error(kind);
 }
@@ -76,6 +110,8 @@ Status PartitionState::verify_piece(ByteView piece) const {
       return OutcomeTable::verify_sessions(decoder.get_remainder());
     case PieceKind::kRows:
       return store_.verify_piece(decoder.get_remainder());
+    case PieceKind::kSealedPiece:
+      return decode_sealed_piece(decoder.get_remainder()).get_status();
   }
   return make_unknown_kind_error(kind);
 }

@@ -114,6 +114,7 @@ void PartitionState::clear() {
   store_.clear();
   prepares_ = PrepareTable();
   decisions_.clear();
+  sealed_logs_ = {};
   outcomes_ = OutcomeTable(retained_result_bytes_);
   epoch_ = closed_epoch_ = Epoch();
 }
@@ -163,6 +164,12 @@ bool PartitionState::dispatch_record(const LogRecord& record, bool is_revocable)
   if (type == RecordType::kEpochAdvance || type == RecordType::kEpochClose) {
     return apply_epoch(record.payload, type == RecordType::kEpochAdvance ? epoch_ : closed_epoch_);
   }
+  if (type == SealedPieceRecord::kType) {
+    return apply_payload<SealedPieceRecord>(record.payload);
+  }
+  if (type == DropSealedLogRecord::kType) {
+    return apply_payload<DropSealedLogRecord>(record.payload);
+  }
   if (type == kDigestRecordType) {
     start_digest();
     return true;
@@ -199,7 +206,7 @@ bool PartitionState::apply_change(const ResolveRecord& record) {
 }
 
 bool PartitionState::apply_change(const DecisionRecord& record) {
-  if (!decisions_.emplace(record.attempt, Decision{epoch_, record.prepares}).second) {
+  if (!decisions_.emplace(record.attempt, make_decision(record, epoch_)).second) {
     return false;
   }
   add_undo_action([this, attempt = record.attempt] { decisions_.erase(attempt); });
@@ -231,13 +238,28 @@ bool PartitionState::apply_change(const ExpireOutcomesRecord& record) {
   return true;
 }
 
+bool PartitionState::apply_change(const SealedPieceRecord& record) {
+  sealed_logs_.add_piece(record);
+  add_undo_action([this, key = SealedLogTable::Key{record.log, record.base}] {
+    sealed_logs_.remove_piece(key);
+  });
+  return true;
+}
+
+bool PartitionState::apply_change(const DropSealedLogRecord& record) {
+  add_undo_action(
+      [this, removed = sealed_logs_.remove_log(record.log)] { sealed_logs_.add_pieces(removed); });
+  return true;
+}
+
 bool PartitionState::apply_epoch(ByteView payload, Epoch& field) {
-  const std::optional<Epoch> epoch = decode<Epoch>(payload);
-  if (epoch) {
+  Decoder decoder(payload);
+  const auto epoch = decoder.read<Epoch>();
+  if (decoder.is_ok()) {
     add_undo_action([&field, previous = field] { field = previous; });
-    field = *epoch;
+    field = epoch;
   }
-  return epoch.has_value();
+  return decoder.is_ok();
 }
 
 bool PartitionState::apply_effects(const Effects& effects, Epoch commit_epoch) {
@@ -286,6 +308,7 @@ void PartitionState::start_digest() {
   Buffer metadata;
   write_header(metadata);
   outcomes_.write_summary(metadata);
+  encode(metadata, sealed_logs_.get_pieces());
   digest_ = DigestJob{position_.lsn,
                       {.metadata_hash = hash_partition_key(metadata.get_view())},
                       std::make_unique<DigestCursor>(store_)};

@@ -7,6 +7,7 @@
 #include "partition/outcome_table.h"
 #include "partition/prepare_table.h"
 #include "partition/replicated_state.h"
+#include "partition/sealed_log_table.h"
 #include "partition/undo_log.h"
 #include "storage/row_cursors.h"
 #include "storage/row_store.h"
@@ -19,7 +20,21 @@ struct Decision {
   PrepareLocations prepares;
 };
 
+// `epoch` is the partition's when it applies `record`.
+inline Decision make_decision(const DecisionRecord& record, Epoch epoch) {
+  return {epoch, record.prepares};
+}
+
 using DecisionMap = absl::btree_map<AttemptId, Decision>;
+
+// Only `closed_epoch` changes the state. With the other fields, the log from this record on tells
+// which attempts have committed, and in which epochs, to a reader that has no state.
+struct EpochCloseRecord {
+  static constexpr RecordType kType = RecordType::kEpochClose;
+  Epoch closed_epoch;
+  Epoch partition_epoch;
+  DecisionMap undelivered_decisions;  // Some participant has not acknowledged them.
+};
 
 // Sees each write set before it is applied.
 class WriteObserver {
@@ -57,6 +72,7 @@ class PartitionState final : public ReplicatedState {
   [[nodiscard]] const PrepareTable& get_prepare_table() const { return prepares_; }
   [[nodiscard]] const DecisionMap& get_decisions() const { return decisions_; }
   [[nodiscard]] const OutcomeTable& get_outcomes() const { return outcomes_; }
+  [[nodiscard]] const SealedLogTable& get_sealed_logs() const { return sealed_logs_; }
 
   // Needs no record, because retained replies are a cache.
   void free_acknowledged_replies(const SessionId& session, std::uint32_t acknowledged_below) {
@@ -91,6 +107,8 @@ class PartitionState final : public ReplicatedState {
   bool apply_change(const DecisionRecord& record);
   bool apply_change(const ForgetDecisionsRecord& record);
   bool apply_change(const ExpireOutcomesRecord& record);
+  bool apply_change(const SealedPieceRecord& record);
+  bool apply_change(const DropSealedLogRecord& record);
   bool apply_prepare(ByteView payload);
   bool apply_epoch(ByteView payload, Epoch& field);
   bool apply_effects(const Effects& effects, Epoch commit_epoch);
@@ -110,6 +128,7 @@ class PartitionState final : public ReplicatedState {
   PrepareTable prepares_;
   DecisionMap decisions_;
   OutcomeTable outcomes_;
+  SealedLogTable sealed_logs_;
   Epoch epoch_;
   Epoch closed_epoch_;
 

@@ -82,6 +82,10 @@ class LogBuilder {
       change_catalog(AddColumn{"kept", {fmt::format("column_{}", records.size())}});
     } else if (choice < 44 && key < 100 && state.get_catalog().find_table("dropped").is_ok()) {
       change_catalog(DropTable{"dropped"});
+    } else if (choice < 49) {
+      const SealedLogId log{{1}, {2}, random() % 3};
+      choice < 48 ? append_record(SealedPieceRecord{log, {{1}, records.size()}, {"records"}})
+                  : append_record(DropSealedLogRecord{log});
     } else {
       commit_write(key);
     }

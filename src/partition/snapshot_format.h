@@ -1,13 +1,13 @@
 #pragma once
 
 // The snapshot format of PartitionState. A piece is a PieceKind and its content. One header comes
-// first, then the sessions, then the rows.
+// first, then the sealed logs, the sessions and the rows.
 
 #include "partition/partition_state.h"
 
 namespace tessdb {
 
-enum class PieceKind : std::uint8_t { kHeader = 1, kSessions, kRows };
+enum class PieceKind : std::uint8_t { kHeader = 1, kSessions, kRows, kSealedPiece };
 
 struct StoredPrepare {
   LogPosition position;

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "protocol/client_messages.h"
-#include "protocol/log_record.h"
+#include "protocol/seal.h"
 
 namespace tessdb {
 
@@ -112,6 +112,20 @@ struct ExpireOutcomesRecord {
   static constexpr RecordType kType = make_state_record_type(5);
   Epoch expiry_epoch;        // Sessions that opened earlier are expired.
   Epoch reply_expiry_epoch;  // Retained replies of earlier epochs are freed.
+};
+
+// Records of a partition of an offline group, which this partition holds for it.
+struct SealedPieceRecord {
+  static constexpr RecordType kType = make_state_record_type(14);
+  SealedLogId log;
+  LogPosition base;  // The position before the first record.
+  TrailingBytes records;
+};
+
+// Removes all pieces of `log`.
+struct DropSealedLogRecord {
+  static constexpr RecordType kType = make_state_record_type(15);
+  SealedLogId log;
 };
 
 // Has no payload. Makes each replica compute the digest of its state at this record.

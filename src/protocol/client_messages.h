@@ -62,6 +62,8 @@ enum class RefusalReason : std::uint8_t {
   // The primary was deposed or stopped serving, or the forwarding link failed. This send may have
   // executed, or may still execute.
   kInterrupted,
+  // The request needs a group that is offline. Resending it is useless until a later view.
+  kGroupOffline,
 };
 
 struct Refusal {

@@ -30,7 +30,8 @@ struct EpochUpdate {
   Epoch announced;
   Epoch watermark;
   Epoch durable;
-  Status write_refusal;  // An error refuses new writes: a clean stop, or the durable epoch lags.
+  // An error refuses new writes: a clean stop, the durable epoch lags, or a group is silent.
+  Status write_refusal;
 };
 
 // Worker to control: the replication state of the worker's partitions in its own group. Sent when a

@@ -21,7 +21,7 @@ struct LogPosition {
 enum class RecordType : std::uint8_t {
   kTermStart = 1,     // No payload and no effect on the state.
   kEpochAdvance = 2,  // The payload is the partition's new Epoch.
-  kEpochClose = 3,    // The payload is an Epoch. No later record commits in it or an earlier one.
+  kEpochClose = 3,    // Starts with an Epoch. No later record commits in it or an earlier one.
   kFirstStateRecord = 16,
 };
 

@@ -11,6 +11,15 @@ bool is_data_node(const Topology& topology, NodeId node) {
   return node != kArbitratorId && node.value <= topology.get_node_count();
 }
 
+bool is_well_formed(const Seal& seal, const Topology& topology) {
+  return seal.state <= SealState::kResumed &&
+         seal.partitions.size() == topology.get_partitions_per_group() &&
+         std::ranges::all_of(seal.partitions, [&](const PartitionSeal& partition) {
+           return std::max(partition.holder, partition.log.partition).value <
+                  topology.get_partition_count();
+         });
+}
+
 bool is_well_formed(const GroupView& group, GroupId group_id, const Topology& topology) {
   const auto is_replica = [&](Member member) {
     return is_data_node(topology, member.node) && topology.get_group(member.node) == group_id;
@@ -21,12 +30,16 @@ bool is_well_formed(const GroupView& group, GroupId group_id, const Topology& to
   const auto is_foreign_set = [&](const WitnessSet& set) {
     return !set.members.empty() && std::ranges::all_of(set.members, is_foreign);
   };
+  const auto is_in_group = [&](NodeId node) { return is_replica({node}); };
   const auto is_live = [&](NodeId node) { return find_member(group.live, node) != nullptr; };
   return std::all_of(group.live.begin(), group.live.end(), is_replica) &&
          std::all_of(group.suspended.begin(), group.suspended.end(), is_replica) &&
          std::ranges::all_of(group.list_witness_sets(), is_foreign_set) &&
          group.primaries.size() == topology.get_partitions_per_group() &&
-         std::all_of(group.primaries.begin(), group.primaries.end(), is_live);
+         (!group.seal || is_well_formed(*group.seal, topology)) &&
+         (group.is_sealed()
+              ? group.live.empty() && std::ranges::all_of(group.primaries, is_in_group)
+              : std::ranges::all_of(group.primaries, is_live));
 }
 
 }  // namespace
@@ -47,6 +60,9 @@ const Member* find_member(const std::vector<Member>& members, NodeId node) {
 }
 
 std::vector<Member> GroupView::get_ack_set() const {
+  if (is_sealed()) {
+    return {};
+  }
   std::vector<Member> ack_set = live;
   ack_set.insert(ack_set.end(), witnesses.begin(), witnesses.end());
   return ack_set;
@@ -83,8 +99,29 @@ bool holds_witness_log(const View& view, GroupId group_id) {
   });
 }
 
+std::vector<GroupId> list_offline_groups(const View& view) {
+  std::vector<GroupId> groups;
+  for (GroupId group; group.value < view.groups.size(); ++group.value) {
+    if (view.groups[group.value].is_offline()) {
+      groups.push_back(group);
+    }
+  }
+  return groups;
+}
+
+Status make_offline_error(const View& view, PartitionId partition) {
+  return make_error(ErrorCode::kUnavailable,
+                    "group {} is offline; partition {} is unavailable until a node of that group "
+                    "returns",
+                    view.topology.get_group(partition), partition);
+}
+
 bool has_single_live_node(const View& view) {
-  return view.groups.size() == 1 && view.groups.front().live.size() == 1;
+  std::size_t live_count = 0;
+  for (const GroupView& group : view.groups) {
+    live_count += group.live.size();
+  }
+  return live_count == 1;
 }
 
 std::string format_groups(const View& view) {
@@ -97,6 +134,9 @@ std::string format_groups(const View& view) {
   for (const GroupView& group : view.groups) {
     if (!words.empty()) {
       words.emplace_back("|");
+    }
+    if (group.is_offline()) {
+      words.emplace_back(group.is_sealed() ? "offline" : "sealing");
     }
     append_members("", group.live);
     append_members("s", group.suspended);

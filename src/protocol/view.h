@@ -5,6 +5,7 @@
 
 #include "common/ids.h"
 #include "common/topology.h"
+#include "protocol/seal.h"
 #include "protocol/version.h"
 
 namespace tessdb {
@@ -46,10 +47,19 @@ struct GroupView {
   // until that node reports WorkerReport::is_started from every worker.
   bool is_promoting = false;
   std::vector<NodeId> primaries;  // Live nodes, indexed by Topology::get_index_in_group.
+  // Present from the view that takes the group offline until its return is durable.
+  std::optional<Seal> seal;
 
   friend bool operator==(const GroupView&, const GroupView&) = default;
 
-  // Returns the live replicas followed by the witnesses.
+  // Returns true if the group has no primary. `primaries` then names the last ones.
+  [[nodiscard]] bool is_offline() const { return seal && seal->state != SealState::kResumed; }
+  // Returns true if the group is offline, has no live node, and its seal is complete.
+  [[nodiscard]] bool is_sealed() const {
+    return is_offline() && seal->state != SealState::kSealing;
+  }
+
+  // Returns the live replicas followed by the witnesses, or nothing if the group is sealed.
   [[nodiscard]] std::vector<Member> get_ack_set() const;
   // Returns the live replicas followed by the suspended ones.
   [[nodiscard]] std::vector<Member> get_replicas() const;
@@ -83,6 +93,10 @@ struct View {
   [[nodiscard]] const GroupView& get_group(NodeId node) const {
     return groups[topology.get_group(node).value];
   }
+  // Precondition: the group of `partition` has a seal.
+  [[nodiscard]] const PartitionSeal& get_seal(PartitionId partition) const {
+    return get_group(partition).seal.value().partitions[topology.get_index_in_group(partition)];
+  }
   [[nodiscard]] NodeId get_primary(PartitionId partition) const {
     return get_group(partition).primaries[topology.get_index_in_group(partition)];
   }
@@ -94,6 +108,11 @@ const Member* find_member(const View& view, NodeId node);
 
 // Returns true if the nodes of `group_id` are current or former witnesses of another group.
 bool holds_witness_log(const View& view, GroupId group_id);
+
+std::vector<GroupId> list_offline_groups(const View& view);
+
+// Returns the error of a request that needs `partition`, whose group is offline.
+Status make_offline_error(const View& view, PartitionId partition);
 
 // Returns true if the whole cluster has one live data node.
 bool has_single_live_node(const View& view);

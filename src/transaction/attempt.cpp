@@ -12,7 +12,9 @@ void Attempt::send_step(StepRequest request) {
   request.id = {id_, static_cast<std::uint32_t>(steps_.size())};
   request.coordinator = environment.context.self;
   Step step{request.partition, request.kind, environment.get_primary_endpoint(request.partition)};
-  environment.context.transport.send(step.receiver, request);
+  if (!environment.is_offline(step.partition)) [[likely]] {
+    environment.context.transport.send(step.receiver, request);
+  }
   if (request.kind == StepKind::kRead) {
     request.kind = StepKind::kValidate;
     append_frame(step.validation_frame, request);
@@ -38,7 +40,7 @@ void Attempt::send_validations() {
 void Attempt::send_aborts() {
   const WorkerEnvironment& environment = primary_.environment;
   for (const Step& step : steps_) {
-    if (takes_locks(step.kind) || step.is_pending) {
+    if ((takes_locks(step.kind) || step.is_pending) && !environment.is_offline(step.partition)) {
       environment.context.transport.send(environment.get_primary_endpoint(step.partition),
                                          Resolution{step.partition, id_});
     }
@@ -85,6 +87,13 @@ std::vector<PartitionId> Attempt::list_pending_partitions() const {
     }
   }
   return partitions;
+}
+
+std::optional<PartitionId> Attempt::find_offline_partition() const {
+  const auto step = std::ranges::find_if(steps_, [&](const Step& candidate) {
+    return candidate.is_pending && primary_.environment.is_offline(candidate.partition);
+  });
+  return step == steps_.end() ? std::nullopt : std::optional(step->partition);
 }
 
 bool Attempt::has_lost_step(std::optional<Endpoint> failed_peer) const {

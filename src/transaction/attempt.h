@@ -47,6 +47,8 @@ class Attempt {
     return unchanged_vote_count_ == steps_.size();
   }
   [[nodiscard]] std::vector<PartitionId> list_pending_partitions() const;
+  // Returns a partition of an offline group whose vote is pending.
+  [[nodiscard]] std::optional<PartitionId> find_offline_partition() const;
   // Returns true if a pending step went to `failed_peer`, or to a worker that is no longer the
   // primary of its partition.
   [[nodiscard]] bool has_lost_step(std::optional<Endpoint> failed_peer) const;

@@ -49,9 +49,11 @@ DecisionService::Delivery& DecisionService::add_delivery(const AttemptId& attemp
 
 void DecisionService::handle_acknowledgement(const CommitAcknowledgement& acknowledgement) {
   const auto delivery = deliveries_.find(acknowledgement.attempt);
-  if (delivery == deliveries_.end()) {
+  if (delivery == deliveries_.end() ||
+      acknowledgement.epoch.generation != primary_.state.get_epoch().generation) {
     return;
   }
+  primary_.advance_epoch(acknowledgement.epoch);
   auto& participants = delivery->second.participants;
   participants.erase(
       std::remove(participants.begin(), participants.end(), acknowledgement.participant),
@@ -84,6 +86,14 @@ void DecisionService::answer_participant(const ResolutionRequest& request) {
   } else {
     primary_.replies.queue_message(receiver, resolution);
   }
+}
+
+DecisionMap DecisionService::collect_undelivered_decisions() const {
+  DecisionMap decisions;
+  for (const auto& [attempt, delivery] : deliveries_) {
+    decisions.emplace(attempt, primary_.state.get_decisions().at(attempt));
+  }
+  return decisions;
 }
 
 void DecisionService::handle_view_change() {
@@ -123,6 +133,9 @@ void DecisionService::send_decision(const AttemptId& attempt, Delivery& delivery
   delivery.barrier = primary_.log.request_barrier();
   Resolution resolution{{}, attempt, primary_.state.get_decisions().at(attempt)};
   for (const PartitionId participant : delivery.participants) {
+    if (primary_.environment.is_offline(participant)) {
+      continue;
+    }
     resolution.partition = participant;
     primary_.replies.queue_message(primary_.environment.get_primary_endpoint(participant),
                                    resolution, urgency);

@@ -24,6 +24,9 @@ class DecisionService {
   // Precondition: this primary is not running request.attempt.
   void answer_participant(const ResolutionRequest& request);
 
+  // Returns the decisions that some participant has not acknowledged.
+  [[nodiscard]] DecisionMap collect_undelivered_decisions() const;
+
   // Resends all decisions, because a participant may have a new primary.
   void handle_view_change();
   // Resends overdue decisions and forgets acknowledged ones. Returns the time of the next call.

@@ -19,8 +19,12 @@ Epoch subtract_epochs(Epoch epoch, std::uint64_t count, const std::vector<Epoch>
   return {epoch.generation, epoch.number - count};
 }
 
-EpochLogger::EpochLogger(PrimaryPartition& primary) : primary_(primary) {
-  primary_.advance_epoch({primary_.environment.view.get_generation(), 1});
+EpochLogger::EpochLogger(PrimaryPartition& primary)
+    : primary_(primary), first_epoch_{primary.environment.view.get_generation(), 1} {
+  if (const std::optional<Seal>& seal = primary_.environment.view.get_group(primary_.id).seal) {
+    first_epoch_ = std::max(first_epoch_, seal->resume_epoch);
+  }
+  primary_.advance_epoch(first_epoch_);
   advance_to_announced_epoch();
 }
 
@@ -32,10 +36,10 @@ void EpochLogger::advance_to_announced_epoch() {
   }
 }
 
-void EpochLogger::close_epochs() {
+void EpochLogger::close_epochs(const DecisionService& decisions) {
   const PrepareTable::PrepareMap& prepares = primary_.state.get_prepare_table().get_prepares();
   const auto can_close_before = [&](Epoch epoch) {
-    return epoch.number > 1 &&
+    return epoch > first_epoch_ &&
            Epoch{epoch.generation, epoch.number - 1} > primary_.state.get_closed_epoch();
   };
   Epoch first_open_epoch = primary_.state.get_epoch();
@@ -51,9 +55,10 @@ void EpochLogger::close_epochs() {
     }
   }
   if (can_close_before(first_open_epoch)) {
-    primary_.log.append_record(
-        RecordType::kEpochClose,
-        encode_to_string(Epoch{first_open_epoch.generation, first_open_epoch.number - 1}));
+    primary_.append_record(
+        EpochCloseRecord{{first_open_epoch.generation, first_open_epoch.number - 1},
+                         primary_.state.get_epoch(),
+                         decisions.collect_undelivered_decisions()});
   }
 }
 

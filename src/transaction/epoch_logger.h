@@ -1,6 +1,6 @@
 #pragma once
 
-#include "transaction/primary_partition.h"
+#include "transaction/decision_service.h"
 
 namespace tessdb {
 
@@ -11,17 +11,18 @@ Epoch subtract_epochs(Epoch epoch, std::uint64_t count, const std::vector<Epoch>
 // Retention is counted in epochs, so it survives failovers and excludes the cluster's downtime.
 class EpochLogger {
  public:
-  // Advances the partition into the view's generation.
+  // Advances the partition into the view's generation, and to the resume epoch of its group.
   explicit EpochLogger(PrimaryPartition& primary);
 
   void advance_to_announced_epoch();
   // Closes the highest epoch that the partition has passed and that no unresolved prepare voted.
-  void close_epochs();
+  void close_epochs(const DecisionService& decisions);
 
  private:
   void expire_outcomes();
 
   PrimaryPartition& primary_;
+  Epoch first_epoch_;  // This primary logs nothing in an earlier epoch, and closes none.
   std::optional<PrepareId> blocking_prepare_;  // The one with the lowest vote, at the last search.
   Epoch next_expiry_check_;
 };

@@ -33,6 +33,8 @@ void Participant::handle_step(const StepRequest& step) {
   if (primary_.state.get_prepare_table().get_prepares().contains(step.id)) {
     primary_.environment.count_event("duplicate_prepares_total",
                                      "Ignored requests for a prepare that exists");
+  } else if (primary_.environment.is_offline(step.id.attempt.home)) {
+    decline_step(primary_.environment, step);
   } else if (step.kind == StepKind::kProbe) {
     primary_.replies.queue_message(step.coordinator, Vote{step.id, step.kind});
   } else if (must_wait_for_catalog(step)) {
@@ -55,10 +57,36 @@ void Participant::handle_resolution(const Resolution& resolution) {
     const std::shared_ptr<const Prepare> prepare = entry->second;
     resolve_prepare(*prepare, resolution.decision);
   }
-  if (resolution.decision) {
+  if (resolution.decision && !primary_.environment.is_offline(resolution.attempt.home)) {
     primary_.replies.queue_message(
         primary_.environment.get_primary_endpoint(resolution.attempt.home),
-        CommitAcknowledgement{resolution.attempt, primary_.id}, Urgency::kDeferred);
+        CommitAcknowledgement{resolution.attempt, primary_.id, primary_.state.get_epoch()},
+        Urgency::kDeferred);
+  }
+}
+
+// An attempt of a later term began after a return of which this worker does not know yet.
+void Participant::resolve_from_seals() {
+  const View& view = primary_.environment.view;
+  std::map<PartitionId, std::vector<AttemptId>> attempts_by_home;
+  for (const auto& entry : primary_.state.get_prepare_table().get_prepares()) {
+    const AttemptId& attempt = entry.first.attempt;
+    const GroupView& group = view.get_group(attempt.home);
+    if (group.is_sealed() && attempt.term < group.seal.value().term) {
+      attempts_by_home[attempt.home].push_back(attempt);
+    }
+  }
+  for (const auto& [home, attempts] : attempts_by_home) {
+    const DecisionMap decisions = decode<DecisionMap>(view.get_seal(home).decisions).value();
+    for (const AttemptId& attempt : attempts) {
+      const auto decision = decisions.find(attempt);
+      const bool is_committed = decision != decisions.end();
+      primary_.environment.count_event(
+          is_committed ? "sealed_commits_total" : "sealed_aborts_total",
+          "Prepares that the seal of their offline home resolved");
+      handle_resolution(
+          {primary_.id, attempt, is_committed ? std::optional(decision->second) : std::nullopt});
+    }
   }
 }
 
@@ -102,6 +130,9 @@ TimePoint Participant::poll() {
 }
 
 void Participant::request_resolution(const AttemptId& attempt, LockContention contention) const {
+  if (primary_.environment.is_offline(attempt.home)) {
+    return;
+  }
   primary_.environment.context.transport.send(
       primary_.environment.get_primary_endpoint(attempt.home),
       ResolutionRequest{attempt, primary_.id, contention});

@@ -8,7 +8,7 @@
 namespace tessdb {
 
 // The participant of two-phase commit at one primary. It never decides a prepare by itself: it
-// asks the home's current primary until it gets a Resolution.
+// asks the home's current primary until it gets a Resolution, or reads the seal of an offline home.
 class Participant {
  public:
   explicit Participant(PrimaryPartition& primary) : primary_(primary) {}
@@ -16,6 +16,9 @@ class Participant {
   // Votes, or queues the step as a lock waiter.
   void handle_step(const StepRequest& step);
   void handle_resolution(const Resolution& resolution);
+
+  // Resolves the prepares whose home is sealed: with its decision, or else by an abort.
+  void resolve_from_seals();
 
   // Makes the next poll ask about every prepare, because a home may have a new primary.
   void handle_view_change() { is_view_changed_ = true; }

@@ -22,7 +22,9 @@ std::string describe_change(const CatalogChange& change) {
 
 PartitionServer::PartitionServer(WorkerEnvironment& environment, PartitionId partition,
                                  PartitionState& state, PrimaryLog& log)
-    : primary_(environment, partition, state, log) {}
+    : primary_(environment, partition, state, log) {
+  participant_.resolve_from_seals();
+}
 
 bool PartitionServer::handle_request(const Requester& requester, const Message& message) {
   if (message.type == HintRequest::kType) {
@@ -79,6 +81,7 @@ void PartitionServer::handle_notification(const Message& message) {
       message, [&](const auto& reply) { digests_.handle_reply(message.sender.node, reply); });
   dispatch_message<CloseScan>(message,
                               [&](const auto& close) { scans_.close_scan(close.scan_id); });
+  seal_holder_.handle_message(message);
   resume_woken_waiters();
 }
 
@@ -86,6 +89,8 @@ void PartitionServer::handle_view_change() {
   coordinator_.handle_route_change(std::nullopt);
   decisions_.handle_view_change();
   participant_.handle_view_change();
+  participant_.resolve_from_seals();
+  seal_holder_.handle_view_change();
 }
 
 void PartitionServer::refuse_all(RefusalReason reason, const Status& status) {
@@ -104,9 +109,9 @@ TimePoint PartitionServer::poll() {
   batch_.execute_requests();
   const TimePoint wake_time =
       std::min({row_expirer_.poll(), poll_coordinator(), participant_.poll(), decisions_.poll()});
-  epoch_logger_.close_epochs();
+  epoch_logger_.close_epochs(decisions_);
   answer_catalog_requests();
-  return std::min({wake_time, scans_.poll(), digests_.poll()});
+  return std::min({wake_time, scans_.poll(), digests_.poll(), seal_holder_.poll()});
 }
 
 void PartitionServer::answer_hint_requests() {

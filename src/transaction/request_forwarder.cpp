@@ -69,7 +69,8 @@ void RequestForwarder::handle_view_change() {
   interrupt_requests_if(
       make_error(ErrorCode::kUnavailable, "view {} changed the primary", environment_.view.number),
       [&](const ForwardedRequest& request) {
-        return request.primary != environment_.get_primary_endpoint(request.partition);
+        return request.primary != environment_.get_primary_endpoint(request.partition) ||
+               environment_.is_offline(request.partition);
       });
 }
 

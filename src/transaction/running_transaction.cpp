@@ -89,6 +89,9 @@ void RunningTransaction::handle_blocking_report() {
 }
 
 void RunningTransaction::handle_route_change(std::optional<Endpoint> failed_peer) {
+  if (refuse_if_offline()) {
+    return;
+  }
   if (attempt_ && attempt_->has_lost_step(failed_peer)) {
     stalled_partitions_ = attempt_->list_pending_partitions();
     retry_attempt();
@@ -108,7 +111,7 @@ void RunningTransaction::advance_attempt() {
   wake_time_ = kNever;
   while (run_phase() && !attempt_->has_pending_votes()) {
   }
-  if (attempt_ && attempt_->has_pending_votes()) {
+  if (attempt_ && attempt_->has_pending_votes() && !refuse_if_offline()) {
     step_send_time_ = environment_.now;
     // A probe is small, so it is repeated at the base timeout however often it is lost.
     const std::uint32_t doublings = phase_ == Phase::kProbesSent ? 0 : timeout_count_;
@@ -215,6 +218,15 @@ void RunningTransaction::wait_for_key(std::uint64_t key_hash) {
       refuse_for_full_queue();
       break;
   }
+}
+
+bool RunningTransaction::refuse_if_offline() {
+  const std::optional<PartitionId> partition =
+      attempt_ ? attempt_->find_offline_partition() : std::nullopt;
+  if (partition) [[unlikely]] {
+    refuse(RefusalReason::kGroupOffline, make_offline_error(environment_.view, *partition));
+  }
+  return partition.has_value();
 }
 
 void RunningTransaction::refuse_for_full_queue() {

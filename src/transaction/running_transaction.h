@@ -88,6 +88,8 @@ class RunningTransaction {
   // Runs stages until the attempt waits or ends.
   void advance_attempt();
   bool run_phase();
+  // Returns true if the transaction waited for the vote of an offline group, and has now ended.
+  bool refuse_if_offline();
   void refuse_for_full_queue();
   void abandon_stalled_attempt();
   void abort_attempt();

@@ -6,9 +6,10 @@ namespace {
 constexpr std::string_view kLatencyHelp = "Time from the arrival of a request to its reply";
 
 // Indexed by RefusalReason.
-constexpr std::array kRefusalNames = {
-    "invalid",        "not_primary",     "not_serving", "overloaded",     "deadline_exceeded",
-    "schema_changed", "unknown_program", "stale_hint",  "session_closed", "interrupted"};
+constexpr std::array kRefusalNames = {"invalid",         "not_primary",       "not_serving",
+                                      "overloaded",      "deadline_exceeded", "schema_changed",
+                                      "unknown_program", "stale_hint",        "session_closed",
+                                      "interrupted",     "group_offline"};
 
 Metric& get_transaction_counter(MetricRegistry& registry, std::string_view result) {
   return registry.get_counter(fmt::format("transactions_total{{result=\"{}\"}}", result),

@@ -36,7 +36,7 @@ class TransactionMetrics {
  private:
   static constexpr std::uint64_t kFirstBucketMicroseconds = 64;  // Each further bound doubles.
 
-  std::array<Metric*, static_cast<std::size_t>(RefusalReason::kInterrupted) + 1> refusals_{};
+  std::array<Metric*, static_cast<std::size_t>(RefusalReason::kGroupOffline) + 1> refusals_{};
   std::array<Metric*, 16> latency_buckets_{};
   Metric& latency_sum_;
 };

@@ -212,6 +212,11 @@ bool TransactionService::admit_request(const Message& message, const Requester& 
 void TransactionService::forward_request(const Requester& requester, const RequestHeader& header,
                                          MessageType type, ByteView payload) {
   const Endpoint self = environment_->context.self;
+  if (environment_->has_view() && environment_->is_offline(header.partition)) {
+    environment_->refuse_request(requester, RefusalReason::kGroupOffline,
+                                 make_offline_error(environment_->view, header.partition));
+    return;
+  }
   if (requester.endpoint.is_client() && environment_->has_view() &&
       environment_->get_primary_endpoint(header.partition) != self) {
     forwarder_->forward_request(requester, header, type, payload);

@@ -36,6 +36,10 @@ struct WorkerEnvironment {
   [[nodiscard]] Endpoint get_primary_endpoint(PartitionId partition) const {
     return get_worker_endpoint(view.get_primary(partition), topology.get_worker_index(partition));
   }
+  // Precondition: has_view().
+  [[nodiscard]] bool is_offline(PartitionId partition) const {
+    return view.get_group(partition).is_offline();
+  }
   [[nodiscard]] bool has_view() const { return view.number != ViewNumber(); }
   [[nodiscard]] Timestamp get_wall_time() const;
   [[nodiscard]] std::size_t get_partition_memory_limit() const {

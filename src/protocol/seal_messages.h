@@ -1,0 +1,52 @@
+#pragma once
+
+// The messages that move the end of an offline group's log: from a witness to the holder, and from
+// the holder to a returning replica. Each starts with the partition whose worker handles it, and
+// belongs to that handler's family.
+
+#include "protocol/frame.h"
+#include "protocol/seal.h"
+
+namespace tessdb {
+
+// Holder to witness: asks for the records that end at `last_lsn`, or else at the witness's tail.
+// Only a witness that has installed the seal and has every committed record answers.
+struct WitnessTailRequest {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 32);
+  SealedLogId log;
+  PartitionId holder;
+  std::optional<Lsn> last_lsn;
+};
+
+// The records may continue after `last_lsn`. There are none if the witness lacks that record.
+struct WitnessTailResponse {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 32);
+  PartitionId holder;
+  SealedLogId log;
+  Lsn last_lsn = 0;
+  LogPosition base;
+  TrailingBytes records;
+};
+
+// Holder to its control thread, under the reply rule: the copy is complete.
+struct SealedLogReport {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 32);
+  PartitionSeal seal;
+};
+
+// Returning replica to holder: asks for the piece with the record after `lsn`.
+struct SealedLogRequest {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 33);
+  PartitionId holder;
+  SealedLogId log;
+  Lsn lsn = 0;
+};
+
+struct SealedLogResponse {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 33);
+  SealedLogId log;
+  LogPosition base;
+  TrailingBytes records;
+};
+
+}  // namespace tessdb
