@@ -76,7 +76,7 @@ def measure_sustained_load(cluster: Cluster, options: argparse.Namespace) -> Jso
 
 
 def measure_start_from_disk(cluster: Cluster, process_ids: Sequence[int],
-                            wait_for_start: Callable[[], None]) -> Json:
+                            wait_for_start: Callable[[], object]) -> Json:
     """Kill the processes, and compare their start with a sequential read of their files."""
     cluster.wait_for_durable_epochs()
     cluster.kill_nodes(*process_ids)
@@ -100,7 +100,7 @@ def measure_start_from_disk(cluster: Cluster, process_ids: Sequence[int],
 
 
 def measure_recovery(cluster: Cluster, _: argparse.Namespace) -> Json:
-    generation = cluster.get_status()["generation"]
+    generation = int(cluster.get_status()["generation"])
     return measure_start_from_disk(cluster, cluster.process_ids, lambda: wait_until(
         lambda: cluster.get_durable_epoch()[0] > generation, "a commit in every partition"))
 

@@ -77,10 +77,12 @@ def _run_server(command: Sequence[object], server: SqlServer, log_path: Path) ->
 
 
 @contextlib.contextmanager
-def open_gateway(cluster: Cluster, thread_count: int = 2) -> Iterator[SqlServer]:
+def open_gateway(cluster: Cluster, thread_count: int = 2,
+                 arguments: Sequence[object] = ()) -> Iterator[SqlServer]:
     with reserve_ports(1) as port:
         server = SqlServer(port, (cluster.directory / "admin_password").read_text().strip())
-        command = cluster.make_command("gateway", "--port", port, "--threads", thread_count)
+        command = cluster.make_command("gateway", "--port", port, "--threads", thread_count,
+                                       *arguments)
         with _run_server(command, server, cluster.directory / "gateway.log"):
             yield server
 

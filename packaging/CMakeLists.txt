@@ -32,17 +32,29 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tessdb-config-version.cmake
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(FILES prometheus/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/tessdb)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples TYPE DOC)
-install(FILES copyright TYPE DOC)
+install(FILES copyright ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
+install(FILES lintian-overrides DESTINATION ${CMAKE_INSTALL_DATADIR}/lintian/overrides
+        RENAME tessdb)
+
+# Debian requires these two files to be compressed, without a name or time in the header.
+set(CPACK_PACKAGE_CONTACT "The tessdb developers <maintainers@tessdb.invalid>")
+string(TIMESTAMP changelog_date "%a, %d %b %Y 00:00:00 +0000" UTC)
+configure_file(changelog.in changelog @ONLY)
+configure_file(tessdb.1 tessdb.1 COPYONLY)
+execute_process(COMMAND gzip -9 --no-name --keep --force changelog tessdb.1
+                WORKING_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR} COMMAND_ERROR_IS_FATAL ANY)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/changelog.gz TYPE DOC)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tessdb.1.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 
 set(CPACK_GENERATOR DEB)
-set(CPACK_PACKAGE_CONTACT "The tessdb developers")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "shared-nothing, in-memory database cluster")
 set(CPACK_PACKAGE_DESCRIPTION "Contains the server, its commands and the C++ client library.")
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION database)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, tzdata")
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
 file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/*)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 include(CPack)

@@ -55,6 +55,7 @@ TEST_PACKAGES=(
   lintian
   openjdk-17-jdk-headless
   mount
+  openssl
   prometheus
   python3-psycopg
   python3-pytest

@@ -1,12 +1,12 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
-#include <thread>
 
 #include "cli/client_command.h"
 #include "cli/commands.h"
 #include "common/errors.h"
 #include "common/ids.h"
+#include "common/resource_limits.h"
 #include "transfer/csv_export.h"
 #include "transfer/csv_import.h"
 
@@ -131,7 +131,8 @@ void add_import_options(CLI::App& command, CsvOptions& options) {
                        options.import_options.conventions.decimal_separator, {".", ","},
                        "Decimal separator of double columns");
   command.add_option("--time-zone", options.time_zone, "Time zone of timestamps without an offset");
-  options.import_options.thread_count = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
+  options.import_options.thread_count =
+      std::clamp(static_cast<unsigned>(read_resource_limits().cpu_count), 1U, 8U);
   command.add_option("--threads", options.import_options.thread_count, "Parser threads")
       ->check(CLI::Range(1, 256));
 }

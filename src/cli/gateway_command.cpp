@@ -1,18 +1,19 @@
-#include <thread>
-
 #include "cli/commands.h"
+#include "common/resource_limits.h"
 #include "gateway/gateway.h"
 
 namespace tessdb {
 
 void add_gateway_command(CLI::App& app) {
   const auto options = std::make_shared<gateway::GatewayOptions>();
-  options->thread_count = std::max(1U, std::thread::hardware_concurrency() / 4);
+  options->thread_count = std::max(1U, static_cast<unsigned>(read_resource_limits().cpu_count / 4));
   CLI::App& command = add_command(app, "gateway", "Serve PostgreSQL clients",
                                   [options] { return gateway::run_gateway(*options); });
   add_config_option(command, options->config_path);
   command.add_option("--host", options->host, "Address to listen on");
   command.add_option("--port", options->port, "Port to listen on");
+  command.add_option("--metrics-port", options->metrics_port,
+                     "Port of /metrics and /health; 0 disables them");
   command.add_option("--threads", options->thread_count, "Threads that serve sessions")
       ->check(CLI::Range(1, 256));
   command.add_option("--certificate", options->certificate_file,

@@ -117,4 +117,18 @@ Result<AdminReply> AdminClient::send_command(NodeId node, const AdminCommand& co
   return query_processes<AdminReply>(*loop_, {node}, request, timeout).front();
 }
 
+Result<UserListReply> AdminClient::list_users(NodeId node, const std::string& known_digest,
+                                              Duration timeout) {
+  TESSDB_RETURN_IF_ERROR(check_node(node, process_count_));
+  const UserListRequest request{++last_request_id_, known_digest};
+  return query_processes<UserListReply>(*loop_, {node}, request, timeout).front();
+}
+
+Result<AdminReply> AdminClient::change_user(NodeId node, UserChangeRequest request,
+                                            Duration timeout) {
+  TESSDB_RETURN_IF_ERROR(check_node(node, process_count_));
+  request.request_id = ++last_request_id_;
+  return query_processes<AdminReply>(*loop_, {node}, request, timeout).front();
+}
+
 }  // namespace tessdb

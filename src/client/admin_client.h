@@ -6,6 +6,7 @@
 #include "common/config.h"
 #include "common/time.h"
 #include "protocol/admin_messages.h"
+#include "protocol/user_messages.h"
 
 namespace tessdb {
 
@@ -28,6 +29,9 @@ class AdminClient {
 
   // The error of the command itself is AdminReply::status.
   Result<AdminReply> send_command(NodeId node, const AdminCommand& command, Duration timeout);
+  Result<UserListReply> list_users(NodeId node, const std::string& known_digest, Duration timeout);
+  // Sets the `request_id` of `request`.
+  Result<AdminReply> change_user(NodeId node, UserChangeRequest request, Duration timeout);
 
  private:
   AdminClient(std::unique_ptr<EventLoop> loop, std::size_t process_count);

@@ -10,6 +10,7 @@
 
 #include "common/cpu_affinity.h"
 #include "common/errors.h"
+#include "common/resource_limits.h"
 #include "common/time.h"
 
 namespace tessdb {
@@ -165,8 +166,8 @@ void release_huge_page(void* page) {
 
 void start_prefault_threads() {
   auto* reserve = new PageReserve();  // Never destroyed, because its threads never end.
-  const std::size_t thread_count =
-      std::clamp<std::size_t>(list_allowed_cpus().size() / 2, 1, kMaxPrefaultThreadCount);
+  const std::size_t thread_count = std::clamp<std::size_t>(
+      static_cast<std::size_t>(read_resource_limits().cpu_count / 2), 1, kMaxPrefaultThreadCount);
   for (std::size_t index = 0; index < thread_count; ++index) {
     std::thread(&PageReserve::run_thread, reserve).detach();
   }

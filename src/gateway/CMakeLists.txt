@@ -11,5 +11,6 @@ tessdb_add_component(gateway DEPENDS
   tessdb_io
   tessdb_program
   tessdb_security
+  tessdb_server
   TEST_DEPENDS tessdb_sim
 )

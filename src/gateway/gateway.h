@@ -11,6 +11,7 @@ struct GatewayOptions {
   std::string config_path;
   std::string host = "127.0.0.1";
   std::uint16_t port = 5432;
+  std::uint16_t metrics_port = 0;  // 0 disables the HTTP endpoints.
   unsigned thread_count = 1;
   // The private key and certificate chain. Empty selects the file of `host` in the cluster's
   // credentials directory.
@@ -18,7 +19,8 @@ struct GatewayOptions {
   Duration request_timeout = 10s;
 };
 
-// Serves PostgreSQL clients until SIGTERM or SIGINT. Precondition: the process has one thread.
+// Serves PostgreSQL clients until SIGTERM or SIGINT, and then ends the process. Returns only if
+// the gateway cannot start. Precondition: the process has one thread.
 Status run_gateway(const GatewayOptions& options);
 
 }  // namespace tessdb::gateway

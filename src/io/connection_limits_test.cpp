@@ -198,14 +198,13 @@ TEST_F(ConnectionLimitsTest, BoundsTheQueueOfAStalledPeer) {
 }
 
 TEST_F(ConnectionLimitsTest, ClosesTheConnectionsOfARemovedUser) {
-  ASSERT_TRUE(add_user(config.security, "billing", Role::kWrite, "secret").is_ok());
   TestProcess& server = start_node(kFirst);
+  server.authenticator->set_users(get_users_with_billing());
   TestProcess& admin = start_client();
   TestProcess& client = start_client({"billing", "secret"});
   deliver_message(admin, kFirst, server);
   deliver_message(client, kFirst, server);
-  ASSERT_TRUE(remove_user(config.security, "billing").is_ok());
-  ASSERT_TRUE(*server.authenticator->reload_users());
+  server.authenticator->set_users(get_users());
   expect_failure(client, LinkFailure::kClosed, "user \"billing\" was changed or removed");
   client.send_text(kFirst, "request");
   expect_failure(client, LinkFailure::kRejected, "password authentication failed");

@@ -30,7 +30,9 @@ EpollEventLoop::EpollEventLoop(const EventLoopOptions& options, const SessionIde
           "Time between writes to a remote connection; 0 unless saturated")),
       busy_nanoseconds_(
           context_.metrics.get_counter("loop_busy_nanoseconds_total",
-                                       "Time that the thread spent neither sleeping nor polling")) {
+                                       "Time that the thread spent neither sleeping nor polling")),
+      polling_nanoseconds_(context_.metrics.get_counter("loop_polling_nanoseconds_total",
+                                                        "Time that the thread polled for input")) {
   context_.now = actor_deadline_;
 }
 
@@ -70,6 +72,7 @@ void EpollEventLoop::run_once(Actor& actor, Duration max_wait) {
   const TimePoint end_time = read_clock();
   busy_nanoseconds_.add((end_time - start_time).count());
   if (is_worker_) {
+    polling_nanoseconds_.set(idle_strategy_.get_polling_time().count());
     pacer_.record_iteration(start_time, end_time);
     flush_interval_.set(pacer_.get_interval() / 1us);
   }

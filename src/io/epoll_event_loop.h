@@ -78,6 +78,7 @@ class EpollEventLoop final : public EventLoop {
   Metric& postponed_read_count_;
   Metric& flush_interval_;
   Metric& busy_nanoseconds_;
+  Metric& polling_nanoseconds_;
 };
 
 }  // namespace tessdb

@@ -16,6 +16,7 @@ std::span<const epoll_event> IdleStrategy::wait_for_events(Poller& poller, TimeP
     sched_yield();  // Any other runnable thread takes precedence over polling.
     wait = read_clock() - now;
   }
+  polling_time_ += wait;
   if (events.empty()) {
     events = poller.wait_for_events(timeout - wait);
     wait = read_clock() - now;

@@ -17,10 +17,12 @@ class IdleStrategy {
 
   [[nodiscard]] bool is_polling() const { return mean_wait_ < max_poll_duration_ / 2; }
   void record_wait(Duration wait);
+  [[nodiscard]] Duration get_polling_time() const { return polling_time_; }
 
  private:
   Duration max_poll_duration_;
   Duration mean_wait_;  // Exponentially weighted.
+  Duration polling_time_{};
 };
 
 }  // namespace tessdb

@@ -21,6 +21,7 @@ class Controller final : public Actor {
 
   // Returns the status as of the last poll, without metrics.
   [[nodiscard]] NodeStatus get_status() const { return membership_.get_status(last_poll_time_); }
+  [[nodiscard]] const MembershipService& get_membership() const { return membership_; }
 
  private:
   struct RunningCommand {

@@ -40,7 +40,7 @@ constexpr Endpoint get_worker_endpoint(NodeId node, std::uint32_t worker_index) 
 }
 
 // What an authenticated sender may do. Each role includes the ones before it.
-enum class Role : std::uint8_t { kRead, kWrite, kAdmin, kNode };
+enum class Role : std::uint8_t { kRead, kWrite, kGateway, kAdmin, kNode };
 
 struct Message {
   Endpoint sender;

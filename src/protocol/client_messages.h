@@ -178,7 +178,7 @@ struct CatalogReply {
   TrailingBytes catalog;
 };
 
-// Creates or drops a table or adds a column. It requires Role::kAdmin. The answer is an
+// Creates or drops a table or adds a column. It requires Role::kGateway. The answer is an
 // ExecuteReply without results.
 struct SchemaChangeRequest {
   static constexpr MessageType kType = make_message_type(MessageFamily::kClient, 9);

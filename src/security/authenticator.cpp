@@ -1,5 +1,6 @@
 #include "security/authenticator.h"
 
+#include "security/certificates.h"
 #include "security/secret_file.h"
 
 namespace tessdb {
@@ -7,7 +8,6 @@ namespace {
 
 // The cluster key is random, so a constant salt suffices and lets each node derive the keys once.
 constexpr const char* kClusterKeySalt = "tessdb cluster key";
-constexpr std::size_t kMinClusterKeySize = 32;
 
 std::string format_address(const ProcessConfig& process) {
   return fmt::format("{}:{}", process.host, process.port);
@@ -16,22 +16,6 @@ std::string format_address(const ProcessConfig& process) {
 std::string describe_topology(const Topology& topology) {
   return fmt::format("{} groups of {} nodes with {} workers", topology.group_count,
                      topology.replica_count, topology.worker_count);
-}
-
-Result<std::string> read_cluster_key(const SecuritySettings& settings) {
-  const std::string path = get_credential_path(settings, kClusterKeyFile);
-  Result<std::string> key = read_secret_file(path);
-  if (key.get_code() == ErrorCode::kNotFound) {
-    return make_error(ErrorCode::kNotFound,
-                      "{} does not exist; run `tessdb credentials` once for the cluster and copy "
-                      "its files to this host",
-                      path);
-  }
-  if (key.is_ok() && key->size() < kMinClusterKeySize) {
-    return make_error(ErrorCode::kInvalidArgument, "{} has {} characters; expected at least {}",
-                      path, key->size(), kMinClusterKeySize);
-  }
-  return key;
 }
 
 }  // namespace
@@ -59,12 +43,12 @@ Result<std::shared_ptr<Authenticator>> Authenticator::create_for_node(const Clus
   result->config_ = &config;
   result->cluster_verifier_ =
       result->password_->derive_keys(kClusterKeySalt, kScramIterationCount).verifier;
-  TESSDB_RETURN_IF_ERROR(result->users_.emplace(settings).reload().get_status());
+  result->salt_secret_ = compute_hmac_sha256(key, "salts of unknown users");
+  result->set_users({});
   if (needs_tls) {
-    const std::string path = get_credential_path(settings, get_host_certificate_file(process.host));
-    TESSDB_ASSIGN_OR_RETURN(context, TlsContext::create_server(path));
-    result->server_context_ = context;
-    TESSDB_RETURN_IF_ERROR(result->load_client_context());
+    result->certificate_file_ =
+        get_credential_path(settings, get_host_certificate_file(process.host));
+    TESSDB_RETURN_IF_ERROR(result->reload_certificates().get_status());
   }
   return result;
 }
@@ -82,17 +66,15 @@ void Authenticator::set_cluster_id(ClusterId cluster_id) {
   }
 }
 
-Result<bool> Authenticator::reload_users() {
-  TESSDB_ASSIGN_OR_RETURN(has_changed, users_->reload());
-  if (has_changed) {
-    ++revision_;
-  }
-  return has_changed;
+void Authenticator::set_users(UserMap users) {
+  users[kClusterKeyUser] = {Role::kAdmin, {cluster_verifier_}};
+  users_.set_users(std::move(users), salt_secret_);
+  ++revision_;
 }
 
 User Authenticator::get_user(const SessionIdentity& peer) const {
-  return peer.endpoint.is_client() ? users_->get_user(peer.name)
-                                   : User{Role::kNode, cluster_verifier_};
+  return peer.endpoint.is_client() ? users_.get_user(peer.name)
+                                   : User{Role::kNode, {cluster_verifier_}};
 }
 
 Status Authenticator::validate_identity(const SessionIdentity& peer) const {
@@ -129,7 +111,7 @@ Status Authenticator::validate_node(const SessionIdentity& peer) const {
 }
 
 Status Authenticator::revalidate_peer(const AuthenticatedPeer& peer) const {
-  if (peer.identity.endpoint.is_client() && get_user(peer.identity) != peer.user) {
+  if (peer.identity.endpoint.is_client() && !get_user(peer.identity).permits_login(peer.user)) {
     // Not a final error: the handshake of the next connection decides.
     return make_error(ErrorCode::kUnavailable, "user \"{}\" was changed or removed",
                       peer.identity.name);
@@ -148,24 +130,47 @@ void Authenticator::set_listening_incarnation(NodeId node, Incarnation incarnati
   listening_incarnations_[node] = incarnation;
 }
 
-Status Authenticator::load_client_context() {
-  TESSDB_ASSIGN_OR_RETURN(context, TlsContext::create_client(ca_file_));
-  client_context_ = context;
-  return {};
+Result<bool> Authenticator::reload_certificates() {
+  if (certificate_file_.empty()) {
+    return false;
+  }
+  TESSDB_ASSIGN_OR_RETURN(host_text, read_secret_file(certificate_file_));
+  TESSDB_ASSIGN_OR_RETURN(authority_text, read_secret_file(ca_file_));
+  const std::string text = host_text + "\n" + authority_text;
+  if (text == certificate_text_) {
+    return false;
+  }
+  TESSDB_ASSIGN_OR_RETURN(server_context, TlsContext::create_server(certificate_file_));
+  TESSDB_ASSIGN_OR_RETURN(client_context, TlsContext::create_client(ca_file_));
+  certificate_text_ = text;
+  const auto expiry_time = find_earliest_expiry(text);
+  const std::lock_guard lock(mutex_);
+  server_context_ = server_context;
+  client_context_ = client_context;
+  certificate_expiry_time_ = expiry_time;
+  return true;
+}
+
+std::optional<std::time_t> Authenticator::get_certificate_expiry_time() const {
+  const std::lock_guard lock(mutex_);
+  return certificate_expiry_time_;
 }
 
 Result<std::unique_ptr<TlsSession>> Authenticator::create_tls_client(const std::string& host) {
+  const std::lock_guard lock(mutex_);
   if (!client_context_ && config_ != nullptr) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} requires TLS, but this process started with loopback peers only", host);
   }
   if (!client_context_) {
-    TESSDB_RETURN_IF_ERROR(load_client_context());
+    TESSDB_ASSIGN_OR_RETURN(context, TlsContext::create_client(ca_file_));
+    client_context_ = context;
   }
   return std::make_unique<TlsSession>(*client_context_, host);
 }
 
 Result<std::unique_ptr<TlsSession>> Authenticator::create_tls_server() const {
+  const std::lock_guard lock(mutex_);
   if (!server_context_) {
     return make_error(ErrorCode::kFailedPrecondition, "{} is configured without TLS",
                       describe_process(identity_.endpoint.node));

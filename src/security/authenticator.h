@@ -14,7 +14,7 @@ namespace tessdb {
 // The result of a handshake.
 struct AuthenticatedPeer {
   SessionIdentity identity;
-  User user;  // For a node, only the role is meaningful.
+  User user;  // With the verifier of the password that it used. A node has only a role.
   // Of two connections with one incarnation of a peer, the peer uses the one with the higher value.
   std::uint64_t sequence = 0;
   ProtocolVersion version;  // Of the connection.
@@ -38,8 +38,15 @@ class Authenticator {
 
   [[nodiscard]] SessionIdentity get_identity(Lane lane) const;
   void set_cluster_id(ClusterId cluster_id);
-  // Rereads the users file and returns whether it changed. Precondition: this is a node.
-  Result<bool> reload_users();
+  // A node accepts no client until this is called. Precondition: this is a node.
+  void set_users(UserMap users);
+  [[nodiscard]] const std::string& get_salt_secret() const { return salt_secret_; }
+
+  // Uses changed certificate files for new connections, and returns whether they changed. After an
+  // error, the previous ones stay in use. One thread at a time may call this.
+  Result<bool> reload_certificates();
+  // Returns when the first of a node's certificate and its authorities expires.
+  [[nodiscard]] std::optional<std::time_t> get_certificate_expiry_time() const;
 
   ScramPassword& get_password() { return *password_; }
   // Returns the role and verifier that apply to `peer`. Precondition: this is a node.
@@ -61,7 +68,6 @@ class Authenticator {
   Result<std::unique_ptr<TlsSession>> create_tls_server() const;
 
  private:
-  Status load_client_context();
   Status validate_node(const SessionIdentity& peer) const;
 
   SessionIdentity identity_;
@@ -70,15 +76,20 @@ class Authenticator {
   std::shared_ptr<ScramPassword> password_;
   TlsPolicy tls_policy_;
   std::string ca_file_;
-  std::optional<TlsContext> client_context_;
-  mutable std::mutex mutex_;
-  std::map<NodeId, Incarnation> listening_incarnations_;  // Guarded by `mutex_`.
 
   // Only a node has these.
   const ClusterConfig* config_ = nullptr;
   ScramVerifier cluster_verifier_;
-  std::optional<UserStore> users_;
+  std::string salt_secret_;
+  UserStore users_;
+  std::string certificate_file_;  // Empty without TLS.
+  std::string certificate_text_;
+
+  mutable std::mutex mutex_;  // Guards the remaining members.
+  std::optional<TlsContext> client_context_;
   std::optional<TlsContext> server_context_;
+  std::optional<std::time_t> certificate_expiry_time_;
+  std::map<NodeId, Incarnation> listening_incarnations_;
 };
 
 }  // namespace tessdb

@@ -118,4 +118,18 @@ Result<CertifiedKey> issue_host_certificate(const CertifiedKey& authority,
                               &issuer);
 }
 
+std::optional<std::time_t> find_earliest_expiry(const std::string& pem_text) {
+  const OpenSslPointer<BIO> input = open_memory(pem_text);
+  std::optional<std::time_t> earliest;
+  while (const OpenSslPointer<X509> certificate{
+      PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr), X509_free}) {
+    std::tm fields{};
+    ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &fields);
+    const std::time_t time = timegm(&fields);
+    earliest = std::min(earliest.value_or(time), time);
+  }
+  take_openssl_error();  // The end of the input.
+  return earliest;
+}
+
 }  // namespace tessdb

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <ctime>
+#include <optional>
 #include <string>
 
 #include "tessdb/status.h"
@@ -16,5 +18,8 @@ Result<CertifiedKey> create_certificate_authority();
 
 // Returns a TLS server certificate for `host`, which is a DNS name or a numeric address.
 Result<CertifiedKey> issue_host_certificate(const CertifiedKey& authority, const std::string& host);
+
+// Returns the earliest end of validity among the certificates in `pem_text`, if it has any.
+std::optional<std::time_t> find_earliest_expiry(const std::string& pem_text);
 
 }  // namespace tessdb

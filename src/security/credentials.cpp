@@ -7,7 +7,6 @@
 #include "security/certificates.h"
 #include "security/crypto.h"
 #include "security/secret_file.h"
-#include "security/user_store.h"
 
 namespace tessdb {
 namespace {
@@ -45,16 +44,21 @@ class CredentialGenerator {
                                      : write_file(kClusterKeyFile, generate_secret() + "\n");
   }
 
-  Status create_admin_user() {
+  Status create_users() {
     if (has_file(kUsersFile)) {
       return {};
     }
-    if (!has_file(kAdminPasswordFile)) {
-      TESSDB_RETURN_IF_ERROR(write_file(kAdminPasswordFile, generate_secret() + "\n"));
+    UserMap users;
+    for (const Role role : {Role::kAdmin, Role::kGateway}) {
+      const std::string name(get_role_name(role));
+      if (!has_file(get_password_file(name))) {
+        TESSDB_RETURN_IF_ERROR(write_file(get_password_file(name), generate_secret() + "\n"));
+      }
+      TESSDB_ASSIGN_OR_RETURN(password, read_file(get_password_file(name)));
+      TESSDB_RETURN_IF_ERROR(validate_password(password));
+      users[name] = {role, {create_scram_verifier(password)}};
     }
-    TESSDB_ASSIGN_OR_RETURN(password, read_file(kAdminPasswordFile));
-    created_paths_.push_back(get_credential_path(settings_, kUsersFile));
-    return add_user(settings_, std::string(kAdminUser), Role::kAdmin, password);
+    return write_file(kUsersFile, format_users(users));
   }
 
   Status create_authority() {
@@ -104,8 +108,37 @@ std::string get_host_certificate_file(std::string_view host) {
   return fmt::format("host-{}.pem", host);
 }
 
+std::string get_password_file(std::string_view user) { return fmt::format("{}_password", user); }
+
 std::string get_credential_path(const SecuritySettings& settings, std::string_view file_name) {
   return (std::filesystem::path(settings.credentials_directory) / file_name).lexically_normal();
+}
+
+Result<std::string> read_cluster_key(const SecuritySettings& settings) {
+  constexpr std::size_t kMinClusterKeySize = 32;
+  const std::string path = get_credential_path(settings, kClusterKeyFile);
+  Result<std::string> key = read_secret_file(path);
+  if (key.get_code() == ErrorCode::kNotFound) {
+    return make_error(ErrorCode::kNotFound,
+                      "{} does not exist; run `tessdb credentials` once for the cluster and copy "
+                      "its files to this host",
+                      path);
+  }
+  if (key.is_ok() && key->size() < kMinClusterKeySize) {
+    return make_error(ErrorCode::kInvalidArgument, "{} has {} characters; expected at least {}",
+                      path, key->size(), kMinClusterKeySize);
+  }
+  return key;
+}
+
+Result<UserMap> read_users_file(const SecuritySettings& settings) {
+  const std::string path = get_credential_path(settings, kUsersFile);
+  TESSDB_ASSIGN_OR_RETURN(text, read_secret_file(path));
+  Result<UserMap> users = parse_users(text);
+  if (!users.is_ok()) {
+    return make_error(users.get_code(), "{}: {}", path, users.get_status().get_message());
+  }
+  return users;
 }
 
 Result<std::vector<std::string>> generate_credentials(const ClusterConfig& config,
@@ -113,7 +146,7 @@ Result<std::vector<std::string>> generate_credentials(const ClusterConfig& confi
   TESSDB_RETURN_IF_ERROR(create_private_directory(config.security.credentials_directory));
   CredentialGenerator generator(config.security);
   TESSDB_RETURN_IF_ERROR(generator.create_cluster_key());
-  TESSDB_RETURN_IF_ERROR(generator.create_admin_user());
+  TESSDB_RETURN_IF_ERROR(generator.create_users());
   TESSDB_RETURN_IF_ERROR(generator.create_authority());
   for (const ProcessConfig& process : config.processes) {
     TESSDB_RETURN_IF_ERROR(generator.create_host_certificate(process.host));
@@ -134,7 +167,7 @@ Result<ClientCredentials> load_client_credentials(const SecuritySettings& settin
     return credentials;
   }
   const Result<std::string> password =
-      read_secret_file(get_credential_path(settings, credentials.user + "_password"));
+      read_secret_file(get_credential_path(settings, get_password_file(credentials.user)));
   if (!password.is_ok()) {
     return make_error(ErrorCode::kUnauthenticated,
                       "no password for user \"{}\": TESSDB_PASSWORD is not set; {}",

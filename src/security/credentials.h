@@ -6,26 +6,34 @@
 #include <vector>
 
 #include "common/config.h"
+#include "security/user_directory.h"
 #include "tessdb/status.h"
 
 namespace tessdb {
 
 inline constexpr std::string_view kAdminUser = "admin";
+inline constexpr const char* kGatewayUser = "gateway";
+// An administrator whose password is the cluster key. No other user can have this name.
+inline constexpr const char* kClusterKeyUser = "$cluster_key";
 
 inline constexpr std::string_view kClusterKeyFile = "cluster_key";
 inline constexpr std::string_view kUsersFile = "users";
-inline constexpr std::string_view kAdminPasswordFile = "admin_password";
 inline constexpr std::string_view kCaCertificateFile = "ca.crt";
 inline constexpr std::string_view kCaKeyFile = "ca.key";
 
 // Returns the name of the file that holds the private key and certificate of `host`.
 std::string get_host_certificate_file(std::string_view host);
+std::string get_password_file(std::string_view user);
 
 std::string get_credential_path(const SecuritySettings& settings, std::string_view file_name);
 
-// Creates the directory and each missing file, with mode 0600: the cluster key, the user "admin"
-// and its password, a certificate authority, and a certificate for each configured host and each of
-// `extra_hosts`. Keeps existing files. Returns the paths of the created files.
+Result<std::string> read_cluster_key(const SecuritySettings& settings);
+// Returns the users with which a new cluster starts.
+Result<UserMap> read_users_file(const SecuritySettings& settings);
+
+// Creates the directory and each missing file, with mode 0600: the cluster key, the users "admin"
+// and "gateway" and their passwords, a certificate authority, and a certificate for each configured
+// host and each of `extra_hosts`. Keeps existing files. Returns the paths of the created files.
 Result<std::vector<std::string>> generate_credentials(
     const ClusterConfig& config, const std::vector<std::string>& extra_hosts = {});
 

@@ -1,3 +1,4 @@
+#include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
 #include "security/secret_file.h"
@@ -19,7 +20,7 @@ TEST_F(CredentialsTest, FilesAreReadableOnlyByTheirOwner) {
     EXPECT_EQ(entry.status().permissions(), perms::owner_read | perms::owner_write) << entry;
     ++file_count;
   }
-  EXPECT_EQ(file_count, 7);
+  EXPECT_EQ(file_count, 8);
 }
 
 TEST_F(CredentialsTest, SecondRunCreatesOnlyMissingFiles) {
@@ -40,36 +41,39 @@ TEST_F(CredentialsTest, UsersFileHoldsNoPassword) {
               Not(HasSubstr(get_admin_credentials().password)));
 }
 
-TEST_F(CredentialsTest, ValidatesUserChanges) {
-  const SecuritySettings& settings = config.security;
-  EXPECT_EQ(add_user(settings, "a b", Role::kRead, "x").get_code(), ErrorCode::kInvalidArgument);
-  EXPECT_EQ(add_user(settings, "a", Role::kRead, "").get_code(), ErrorCode::kInvalidArgument);
-  EXPECT_EQ(add_user(settings, "admin", Role::kAdmin, "x").get_code(), ErrorCode::kAlreadyExists);
-  EXPECT_EQ(remove_user(settings, "missing").get_code(), ErrorCode::kNotFound);
-  EXPECT_EQ(remove_user(settings, "admin").get_code(), ErrorCode::kFailedPrecondition);
-  EXPECT_EQ(read_users(settings)->size(), 1);
+TEST_F(CredentialsTest, UsersFileMayHaveAByteOrderMarkAndCarriageReturns) {
+  const UserMap users = get_users();
+  const std::string text = absl::StrReplaceAll(format_users(users), {{"\n", " \r\n\r\n"}});
+  EXPECT_EQ(*parse_users("\xEF\xBB\xBF" + text), users);
 }
 
-TEST_F(CredentialsTest, StoreKeepsUsersWhenFileIsMalformed) {
-  UserStore store(config.security);
-  EXPECT_TRUE(*store.reload());
-  EXPECT_FALSE(*store.reload());
-  ASSERT_TRUE(write_secret_file(get_path(kUsersFile), "\nbilling node x").is_ok());
-  EXPECT_THAT(store.reload().get_status().get_message(), HasSubstr("line 2: role is \"node\""));
-  EXPECT_EQ(store.get_user("admin").role, Role::kAdmin);
+TEST_F(CredentialsTest, RejectsMalformedAndEmptyUsersFile) {
+  EXPECT_THAT(parse_users("\nbilling node x").get_status().get_message(),
+              HasSubstr("line 2: role is \"node\""));
+  EXPECT_THAT(parse_users("").get_status().get_message(), HasSubstr("admin role"));
 }
 
-TEST_F(CredentialsTest, UnknownUserHasStableSalt) {
-  UserStore store(config.security);
-  ASSERT_TRUE(store.reload().is_ok());
-  EXPECT_EQ(store.get_user("first"), store.get_user("first"));
-  EXPECT_NE(store.get_user("first").verifier.salt, store.get_user("second").verifier.salt);
-  EXPECT_EQ(store.get_user("first").verifier.salt.size(),
-            store.get_user("admin").verifier.salt.size());
+TEST_F(CredentialsTest, DirectoriesConvergeAndARemovalWins) {
+  UserDirectory first;
+  first.set_users(get_users_with_billing());
+  UserDirectory second = *UserDirectory::parse(first.get_text());
+  const UserDirectory outdated = first;
+  UserMap changed = get_users_with_billing();
+  changed["monitor"] = {Role::kRead, {create_scram_verifier("x")}};
+  first.set_users(changed);
+  second.set_users(get_users());
+
+  first.merge_directory(second);
+  second.merge_directory(*UserDirectory::parse(first.get_text()));
+  second.merge_directory(outdated);
+  changed.erase("billing");
+  EXPECT_EQ(second.get_users(), changed);
+  EXPECT_EQ(first.get_digest(), second.get_digest());
+  EXPECT_EQ(UserDirectory::parse(first.get_text() + "x").get_code(), ErrorCode::kCorruption);
 }
 
 TEST_F(CredentialsTest, NodeReportsMissingFiles) {
-  for (const std::string_view name : {"ca.crt", "host-127.0.0.1.pem", "users", "cluster_key"}) {
+  for (const std::string_view name : {"ca.crt", "host-127.0.0.1.pem", "cluster_key"}) {
     std::filesystem::remove(get_path(name));
     const auto result = Authenticator::create_for_node(config, NodeId{1}, Incarnation{1}, true);
     EXPECT_THAT(result.get_status().get_message(), HasSubstr(get_path(name)));

@@ -126,7 +126,7 @@ class AcceptorHandshake final : public Handshake {
     TESSDB_ASSIGN_OR_RETURN(version, negotiate_version(get_supported_versions(), hello.versions));
     const SessionIdentity identity = authenticator_.get_identity(lane_);
     peer_ = {hello.identity, authenticator_.get_user(hello.identity), hello.sequence, version};
-    exchange_.emplace(peer_.user.verifier,
+    exchange_.emplace(peer_.user.verifiers.front(),
                       ChannelBinding{kBindingType, bind_identities(hello.versions, version,
                                                                    hello.identity, identity)});
     TESSDB_ASSIGN_OR_RETURN(server_first, exchange_->handle_client_first(hello.client_first));
@@ -136,7 +136,8 @@ class AcceptorHandshake final : public Handshake {
 
   Result<Progress> handle_proof(const Frame& frame, std::uint64_t sequence, Buffer& output) {
     TESSDB_ASSIGN_OR_RETURN(proof, decode_expected<SessionProof>(frame));
-    const Result<std::string> server_final = exchange_->handle_client_final(proof.client_final);
+    const Result<std::string> server_final =
+        finish_login(*exchange_, proof.client_final, peer_.user);
     if (!server_final.is_ok()) {
       return make_authentication_error();
     }

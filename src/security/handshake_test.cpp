@@ -55,16 +55,46 @@ TEST_F(HandshakeTest, NodesLearnEndpointsAndIncarnations) {
 }
 
 TEST_F(HandshakeTest, UserHasItsRoleUntilRemoved) {
-  ASSERT_TRUE(add_user(config.security, "billing", Role::kWrite, "secret").is_ok());
-  ASSERT_TRUE(*server_->reload_users());
+  server_->set_users(get_users_with_billing());
   Authenticator client({"billing", "secret"});
   ASSERT_EQ(run_handshake(client), "");
   EXPECT_EQ(accepted_peer_->user.role, Role::kWrite);
   EXPECT_TRUE(server_->revalidate_peer(*accepted_peer_).is_ok());
 
-  ASSERT_TRUE(remove_user(config.security, "billing").is_ok());
-  ASSERT_TRUE(*server_->reload_users());
+  server_->set_users(get_users());
   EXPECT_FALSE(server_->revalidate_peer(*accepted_peer_).is_ok());
+}
+
+TEST_F(HandshakeTest, PasswordsOverlapUntilTheOldOneIsRemoved) {
+  UserMap users = get_users_with_billing();
+  std::vector<ScramVerifier>& verifiers = users["billing"].verifiers;
+  verifiers.push_back(
+      ScramPassword("old").derive_keys(verifiers[0].salt, kScramIterationCount).verifier);
+  server_->set_users(users);
+  Authenticator old_client({"billing", "old"});
+  Authenticator new_client({"billing", "secret"});
+  ASSERT_EQ(run_handshake(old_client), "");
+  const AuthenticatedPeer old_peer = *accepted_peer_;
+  ASSERT_EQ(run_handshake(new_client), "");
+
+  verifiers.pop_back();
+  server_->set_users(users);
+  EXPECT_TRUE(server_->revalidate_peer(*accepted_peer_).is_ok());
+  EXPECT_FALSE(server_->revalidate_peer(old_peer).is_ok());
+}
+
+TEST_F(HandshakeTest, SaltOfAnUnknownUserDependsOnlyOnTheClusterKeyAndTheName) {
+  const auto get_salt = [](const Authenticator& node, const std::string& name) {
+    return node.get_user({.name = name}).verifiers.at(0).salt;
+  };
+  TestCredentials other;
+  const std::shared_ptr<Authenticator> other_node = other.create_authenticator(kServer);
+  other_node->set_users(get_users());
+  peer_->set_users({});
+  EXPECT_EQ(get_salt(*server_, "first"), get_salt(*peer_, "first"));
+  EXPECT_NE(get_salt(*server_, "first"), get_salt(*other_node, "first"));
+  EXPECT_NE(get_salt(*server_, "first"), get_salt(*server_, "second"));
+  EXPECT_EQ(get_salt(*server_, "first").size(), get_salt(*server_, "admin").size());
 }
 
 TEST_F(HandshakeTest, WrongPasswordAndUnknownUserGetTheSameError) {

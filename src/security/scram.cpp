@@ -180,17 +180,18 @@ Result<std::string> ScramServer::handle_client_first(const std::string& message)
   return reply;
 }
 
-Result<std::string> ScramServer::handle_client_final(const std::string& message) const {
+Result<std::string> ScramServer::handle_client_final(const std::string& message,
+                                                     const ScramVerifier& verifier) const {
   std::string proof;
   if (transcript_.empty() || !message.starts_with(expected_final_prefix_) ||
       !parse_digest(message.substr(expected_final_prefix_.size()), proof)) {
     return make_malformed_error("client-final");
   }
-  const std::string client_key = apply_client_signature(proof, verifier_, transcript_);
-  if (!is_equal_in_constant_time(compute_sha256(client_key), verifier_.stored_key)) {
+  const std::string client_key = apply_client_signature(proof, verifier, transcript_);
+  if (!is_equal_in_constant_time(compute_sha256(client_key), verifier.stored_key)) {
     return Status(ErrorCode::kUnauthenticated, "the client's SCRAM proof is wrong");
   }
-  return make_server_final(verifier_, transcript_);
+  return make_server_final(verifier, transcript_);
 }
 
 }  // namespace tessdb

@@ -90,7 +90,12 @@ class ScramServer {
   // Returns the server-first message.
   Result<std::string> handle_client_first(const std::string& message);
   // Returns the server-final message if the client has proved that it knows the password.
-  Result<std::string> handle_client_final(const std::string& message) const;
+  Result<std::string> handle_client_final(const std::string& message) const {
+    return handle_client_final(message, verifier_);
+  }
+  // The same for another password, whose `verifier` has the same salt and iteration count.
+  Result<std::string> handle_client_final(const std::string& message,
+                                          const ScramVerifier& verifier) const;
 
  private:
   ScramVerifier verifier_;

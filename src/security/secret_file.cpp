@@ -1,7 +1,6 @@
 #include "security/secret_file.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <array>
@@ -51,14 +50,6 @@ Status write_secret_file(const std::string& path, std::string_view content) {
     return status;
   }
   return {};
-}
-
-Result<FileDescriptor> lock_secret_directory(const std::string& directory) {
-  FileDescriptor descriptor = open_directory(directory);
-  if (!descriptor.is_open() || flock(descriptor.get(), LOCK_EX) != 0) {
-    return make_system_error("lock", directory);
-  }
-  return descriptor;
 }
 
 }  // namespace tessdb

@@ -13,7 +13,4 @@ Result<std::string> read_secret_file(const std::string& path);
 // owner of the directory owns the file, so that a service account can read it.
 Status write_secret_file(const std::string& path, std::string_view content);
 
-// Waits for the lock that serializes the writers of `directory`. Closing the result releases it.
-Result<FileDescriptor> lock_secret_directory(const std::string& directory);
-
 }  // namespace tessdb

@@ -34,8 +34,17 @@ class TestCredentials {
   // Each call uses a new incarnation.
   std::shared_ptr<Authenticator> create_authenticator(NodeId node) {
     ++incarnation_.value;
-    return *Authenticator::create_for_node(config, node, incarnation_,
-                                           config.security.tls.includes_loopback);
+    std::shared_ptr<Authenticator> authenticator = *Authenticator::create_for_node(
+        config, node, incarnation_, config.security.tls.includes_loopback);
+    authenticator->set_users(get_users());
+    return authenticator;
+  }
+  [[nodiscard]] UserMap get_users() const { return *read_users_file(config.security); }
+  // Also has the user "billing", with the password "secret".
+  [[nodiscard]] UserMap get_users_with_billing() const {
+    UserMap users = get_users();
+    users["billing"] = {Role::kWrite, {create_scram_verifier("secret")}};
+    return users;
   }
 
   ClusterConfig config;

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cmath>
+
+#include "common/resource_limits.h"
 #include "server/descriptor_limit.h"
 #include "server/thread_usage.h"
 
@@ -61,7 +64,14 @@ Status ActorHost::listen(const std::vector<Lane>& lanes) {
     mailboxes_[lane] = mailbox;
     thread_ids_[lane] = 0;
   }
-  const NetworkSettings settings = fit_connection_limits(config_, get_descriptor_limit());
+  NetworkSettings settings = fit_connection_limits(config_, get_descriptor_limit());
+  if (const double cpu_count = apply_cgroup_limits({.cpu_count = HUGE_VAL}, "/").cpu_count;
+      node_ != kArbitratorId && cpu_count < config_.topology.worker_count + 1) {
+    // Polling would use up the quota, and the kernel would then stop all threads until its next
+    // period.
+    spdlog::info("workers do not poll: the CPU quota is {} cores", cpu_count);
+    settings.busy_poll_duration = 0ns;
+  }
   const std::uint16_t port = config_.processes[node_.value].port;
   for (const Lane lane : lanes) {
     EventLoopOptions options{lane, settings, authenticator_, mailboxes_};

@@ -34,7 +34,7 @@ class ActorHost final : public ProcessControl {
 
   // Delivers `frames` to `lane`, with that lane as their sender.
   void post_frames(Lane lane, Buffer frames);
-  Result<bool> reload_users() { return authenticator_->reload_users(); }
+  [[nodiscard]] Authenticator& get_authenticator() const { return *authenticator_; }
   // Returns an error that names a network thread that completed no iteration within `timeout`.
   Status check_responsiveness(Duration timeout) const;
   // Returns the status of the first exit request.

@@ -97,4 +97,13 @@ std::string format_prometheus_metrics(
   return prometheus::TextSerializer().Serialize(output);
 }
 
+void report_certificate_expiry(std::optional<std::time_t> time, MetricRegistry& metrics) {
+  if (time) {
+    metrics
+        .get_gauge("certificate_expiry_timestamp_seconds",
+                   "When the first of the process's certificates expires")
+        .set(*time);
+  }
+}
+
 }  // namespace tessdb

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <ctime>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "common/metrics.h"
@@ -14,5 +16,8 @@ namespace tessdb {
 // of which each observation increments exactly one, and NAME_sum form the histogram NAME.
 std::string format_prometheus_metrics(
     const std::map<std::string, const MetricRegistry*>& registry_by_thread);
+
+// Adds the expiry time of a process's certificates to `metrics`, unless it uses none.
+void report_certificate_expiry(std::optional<std::time_t> time, MetricRegistry& metrics);
 
 }  // namespace tessdb

@@ -15,11 +15,12 @@
 #include "server/http_server.h"
 #include "server/logging.h"
 #include "server/prometheus_format.h"
+#include "server/user_service.h"
 
 namespace tessdb {
 namespace {
 
-constexpr timespec kUserReloadInterval{0, Duration(500ms).count()};
+constexpr timespec kCertificateReloadInterval{1, 0};
 constexpr Duration kHealthTimeout = 1s;
 constexpr Duration kStopTimeout = 2s;
 
@@ -43,6 +44,7 @@ std::string report_metrics(const ActorHost& host, const Topology& topology, Node
     constants.get_gauge("group_configured_replicas", "Data nodes in a complete group")
         .set(topology.replica_count);
   }
+  report_certificate_expiry(host.get_authenticator().get_certificate_expiry_time(), constants);
   std::map<std::string, const MetricRegistry*> registries = host.get_registries();
   registries["main"] = &constants;
   return format_prometheus_metrics(registries);
@@ -75,13 +77,13 @@ Status start_http_server(HttpServer& server, const ClusterConfig& config, NodeId
 }
 
 // Logs an error only if it differs from `last_error`, which it updates.
-void reload_users(ActorHost& host, std::string& last_error) {
-  const Result<bool> has_changed = host.reload_users();
+void reload_certificates(ActorHost& host, std::string& last_error) {
+  const Result<bool> has_changed = host.get_authenticator().reload_certificates();
   const std::string error = has_changed.get_status().get_message();
   if (has_changed.is_ok() && *has_changed) {
-    spdlog::info("applied the changed users file");
+    spdlog::info("applied the changed certificates");
   } else if (!has_changed.is_ok() && error != last_error) {
-    spdlog::error("keeping the previous users: {}", error);
+    spdlog::error("keeping the previous certificates: {}", error);
   }
   last_error = error;
 }
@@ -90,12 +92,12 @@ Status wait_for_exit_request(ActorHost& host, const sigset_t& signals) {
   bool is_draining = false;
   std::string last_reload_error;
   while (true) {
-    const int signal = sigtimedwait(&signals, nullptr, &kUserReloadInterval);
+    const int signal = sigtimedwait(&signals, nullptr, &kCertificateReloadInterval);
     if (const std::optional<Status> status = host.get_exit_status()) {
       return *status;
     }
     if (signal != SIGTERM && signal != SIGINT) {
-      reload_users(host, last_reload_error);
+      reload_certificates(host, last_reload_error);
     } else if (std::exchange(is_draining, true)) {
       return {ErrorCode::kCancelled, "a second signal interrupted the drain"};
     } else {
@@ -130,17 +132,22 @@ Status run_server(const ClusterConfig& config, NodeId node) {
 
   ActorHost host(config, node, [] { kill(getpid(), SIGHUP); });
   TESSDB_RETURN_IF_ERROR(host.listen(list_lanes(config, node)));
+  UserFile user_file(config.processes[node.value].data_directory);
+  TESSDB_ASSIGN_OR_RETURN(users, load_initial_users(user_file, config.security));
+  host.get_authenticator().set_users(users.get_users());
   HttpServer http_server({
       {"/metrics", [&] { return report_metrics(host, config.topology, node); }},
       {"/health", [&] { return report_health(host); }},
       {"/ready", [&] { return report_readiness(host); }},
   });
   TESSDB_RETURN_IF_ERROR(start_http_server(http_server, config, node));
-  host.start([&](const ActorContext& context) {
+  host.start([&](const ActorContext& context) -> std::unique_ptr<Actor> {
     const Lane lane = context.self.lane;
     if (lane == kControlLane) {
       set_allowed_cpus(cpus.control);
-    } else if (lane < kFirstWorkerLane + cpus.workers.size()) {
+      return std::make_unique<UserService>(context, host.get_authenticator(), user_file, users);
+    }
+    if (lane < kFirstWorkerLane + cpus.workers.size()) {
       set_allowed_cpus(std::span(cpus.workers).subspan(context.get_worker_index(), 1));
     }
     return create_actor(context, *file_system);

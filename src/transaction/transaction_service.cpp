@@ -11,8 +11,11 @@ constexpr Duration kGaugeInterval = 100ms;
 
 // Returns std::nullopt unless `type` is a request, other than ExecuteRequest, that has a reply.
 std::optional<Role> find_required_role(MessageType type) {
-  if (type == SchemaChangeRequest::kType || type == DigestRequest::kType) {
+  if (type == DigestRequest::kType) {
     return Role::kAdmin;
+  }
+  if (type == SchemaChangeRequest::kType) {
+    return Role::kGateway;
   }
   if (type == OutcomeRequest::kType) {
     return Role::kWrite;
@@ -194,7 +197,7 @@ bool TransactionService::admit_request(const Message& message, const Requester& 
     environment_->refuse_request(
         requester, RefusalReason::kInvalid,
         make_error(ErrorCode::kPermissionDenied, "user {} needs the role {} for this request",
-                   message.user, required_role == Role::kAdmin ? "admin" : "write"));
+                   message.user, required_role == Role::kWrite ? "write" : "admin"));
   } else if (header.partition.value >= partition_count) [[unlikely]] {
     environment_->refuse_request(
         requester, RefusalReason::kInvalid,

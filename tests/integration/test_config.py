@@ -41,3 +41,13 @@ def test_config_argument_overrides_the_environment(command):
 
     assert "cannot read default.toml" in read_error()
     assert "cannot read explicit.toml" in read_error("--config", "explicit.toml")
+
+
+def test_limits_page_names_every_limit_on_requests_and_connections(tmp_path):
+    output = run_with_config(tmp_path, EXAMPLE, "config").stdout
+    config = tomllib.loads(re.sub(r"^#(?=\w)", "", output, flags=re.MULTILINE))
+    page = (PROJECT_DIRECTORY / "docs/limits.md").read_text()
+    names = [f"{table}.{key}" for table in ("transaction", "network") for key in config[table]
+             if re.fullmatch(r"max_\w+(count|s)|\w+_buffer_bytes", key)]
+    assert "network.max_client_connections" in names
+    assert [name for name in names if f"`{name}`" not in page] == []

@@ -19,6 +19,7 @@ def extract_debian_package(directory):
     run_program(["cpack", "-B", directory], cwd=BUILD_DIRECTORY)
     [package] = directory.glob("tessdb_*.deb")
     assert "libssl3" in run_program(["dpkg-deb", "--field", package, "Depends"]).stdout
+    run_program(["lintian", "--fail-on", "error,warning", package])
     run_program(["dpkg-deb", "--extract", package, directory])
 
 
@@ -27,6 +28,7 @@ def test_installation_builds_the_example_and_runs_telco(install, tmp_path, free_
     install(tmp_path)
     prefix = tmp_path / "usr"
     assert (prefix / "lib/systemd/system/tessdb-node@.service").is_file()
+    assert (prefix / "lib/systemd/system/tessdb-gateway.service").is_file()
     assert (prefix / "share/tessdb/alerts.yml").is_file()
     assert (prefix / "share/doc/tessdb/copyright").is_file()
     run_program(["cmake", "-G", "Ninja", "-S", prefix / "share/doc/tessdb/examples", "-B", "build",

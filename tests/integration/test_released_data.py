@@ -17,6 +17,7 @@ FIXTURES = PROJECT_DIRECTORY / "tests/fixtures"
 
 def start_from_archive(start_cluster, name, **options):
     cluster = start_cluster(initialize=False, node_count=2, **options)
+    (cluster.directory / "gateway_password").unlink()  # Release 0.1.0 has no such user.
     shutil.unpack_archive(FIXTURES / f"{name}.tar.xz", cluster.directory)
     cluster.start_nodes(*cluster.process_ids)
     cluster.wait_until_healthy()

@@ -1,12 +1,16 @@
-"""Users, roles and TLS on a running cluster."""
+"""Roles and TLS on a running cluster."""
 
 import os
+import re
 import socket
 import ssl
+import time
+import urllib.request
 
 import pytest
 
 from harness.bench import load_workload, run_workload, verify_database
+from harness.programs import run_program
 from harness.waiting import wait_until
 
 
@@ -15,45 +19,15 @@ def run_as_user(cluster, user, password, *arguments):
     return cluster.run_command(*arguments, check=False, env=environment)
 
 
-def change_users(cluster, *arguments, **options):
-    """Run `tessdb user ARGUMENTS`, wait until all processes apply it and return its output."""
-    def count_reloads():
-        return min(cluster.get_log_path(node_id).read_text().count("changed users file")
-                   for node_id in cluster.process_ids)
-
-    reload_count = count_reloads()
-    output = cluster.run_command("user", *arguments, **options).stdout.strip()
-    wait_until(lambda: count_reloads() > reload_count, "the users file to be reloaded")
-    return output
-
-
 def assert_failure(result, expected_text):
     assert result.returncode != 0
     assert expected_text in result.stdout + result.stderr
 
 
-@pytest.mark.sanitizer
-def test_user_changes_apply_without_a_restart(cluster):
-    password = change_users(cluster, "add", "monitor", "--role", "read")
-    assert cluster.run_json_command("user", "list")["users"] == [
-        {"name": "admin", "role": "admin"}, {"name": "monitor", "role": "read"}]
-    assert run_as_user(cluster, "monitor", password, "epoch").returncode == 0
-
-    change_users(cluster, "add", "monitor", "--role", "read", "--replace", "--password-stdin",
-                 input="new password\n")
-    assert_failure(run_as_user(cluster, "monitor", password, "status"), "authentication failed")
-    assert run_as_user(cluster, "monitor", "new password", "epoch").returncode == 0
-
-    change_users(cluster, "remove", "monitor")
-    assert_failure(run_as_user(cluster, "monitor", "new password", "epoch"),
-                   "authentication failed")
-    for path in [cluster.directory / "users", *cluster.directory.glob("*.log")]:
-        assert password not in path.read_text()
-
-
 def test_roles_limit_requests(cluster):
-    reader, writer = ((role, change_users(cluster, "add", role, "--role", role))
-                      for role in ("read", "write"))
+    reader, writer = (
+        (role, cluster.run_command("user", "add", role, "--role", role).stdout.strip())
+        for role in ("read", "write"))
     load_workload(cluster, 1000)
     run_arguments = ("bench", "run", "--rate", 500, "--duration", 1, "--warm-up", 0)
 
@@ -82,6 +56,31 @@ def test_workload_and_rejoin_over_tls(start_cluster):
     with socket.create_connection(("127.0.0.1", cluster.get_port(1))) as connection:
         with context.wrap_socket(connection, server_hostname="127.0.0.1") as session:
             assert session.version() == "TLSv1.3"
+
+
+def test_expired_certificate_is_reported_and_replaced_without_a_restart(start_cluster):
+    cluster = start_cluster(node_count=2, settings={"security.tls_on_loopback": True})
+    path = cluster.directory / "host-127.0.0.1.pem"
+
+    def read_expiry_time():
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(f"http://127.0.0.1:{cluster.get_metrics_port(1)}/metrics") as response:
+            return float(re.findall(r"expiry_timestamp_seconds{.*} (.*)",
+                                    response.read().decode())[0])
+
+    assert read_expiry_time() > time.time() + 9 * 365 * 86400
+    request = run_program(["openssl", "req", "-new", "-key", path, "-subj", "/CN=expired",
+                           "-addext", "subjectAltName=IP:127.0.0.1"]).stdout
+    expired = run_program(["openssl", "x509", "-req", "-CA", "ca.crt", "-CAkey", "ca.key", "-days",
+                           0, "-copy_extensions", "copy"], input=request, cwd=path.parent).stdout
+    path.write_text(path.read_text().split("-----BEGIN CERTIFICATE")[0] + expired)
+    wait_until(lambda: "UNKNOWN" in cluster.run_command("status", check=False).stdout)
+    assert_failure(cluster.run_command("status", check=False), "certificate has expired")
+    assert read_expiry_time() <= time.time()
+
+    path.unlink()
+    cluster.run_command("credentials")
+    cluster.wait_until_live()
 
 
 def test_tls_is_required_on_other_addresses_than_loopback(start_cluster):

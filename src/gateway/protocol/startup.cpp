@@ -53,12 +53,13 @@ User authenticate_user(ClientStream& stream, GatewayState& gateway, const std::s
   if (stream.is_encrypted() && client_first.starts_with('y')) {
     throw SqlError(sqlstate::kInvalidAuthorization, "SCRAM channel binding negotiation error");
   }
-  ScramServer scram(user.verifier, stream.is_encrypted() && binds_channel ? gateway.channel_binding
-                                                                          : ChannelBinding());
+  ScramServer scram(user.verifiers.front(), stream.is_encrypted() && binds_channel
+                                                ? gateway.channel_binding
+                                                : ChannelBinding());
   const std::string client_final(exchange_sasl(stream, AuthenticationStep::kSaslContinue,
                                                get_reply(scram.handle_client_first(client_first))));
   append_authentication(stream, AuthenticationStep::kSaslFinal,
-                        get_reply(scram.handle_client_final(client_final)));
+                        get_reply(finish_login(scram, client_final, user)));
   append_authentication(stream, AuthenticationStep::kOk);
   return user;
 }

@@ -3,6 +3,7 @@
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "common/metrics.h"
 #include "gateway/catalog/sql_table.h"
 #include "gateway/runtime/session_task.h"
 #include "gateway/sql_error.h"
@@ -36,6 +37,11 @@ struct ClusterContext {
   void refresh_schema(SessionTask& task);
 
   AsyncClient& client;
+  MetricRegistry metrics;
+  Metric& statement_count =
+      metrics.get_counter("gateway_statements_total", "Executed SQL statements");
+  Metric& error_count =
+      metrics.get_counter("gateway_errors_total", "Errors reported to SQL sessions");
   SchemaCache schema;
   WriteFrequencySketch write_frequencies;
   boost::unordered_flat_map<std::string, PreparedTransaction> program_cache;

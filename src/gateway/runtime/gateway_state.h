@@ -44,7 +44,7 @@ class CancelRegistry {
 
 // What all threads of a gateway share.
 struct GatewayState {
-  explicit GatewayState(const ClusterConfig& config) : config(config), users(config.security) {}
+  explicit GatewayState(const ClusterConfig& config) : config(config) {}
 
   const ClusterConfig& config;
   UserStore users;
@@ -54,6 +54,8 @@ struct GatewayState {
   CancelRegistry cancel_registry;
   std::atomic<std::uint32_t> connection_count = 0;
   std::atomic<std::uint32_t> unauthenticated_count = 0;
+  std::atomic<std::int64_t> rejection_count = 0;
+  MetricRegistry metrics;
 };
 
 }  // namespace tessdb::gateway

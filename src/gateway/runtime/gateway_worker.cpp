@@ -52,7 +52,7 @@ class GatewayWorker::Session {
   void revalidate_user() {
     const std::uint64_t revision = gateway_.users_revision;
     if (startup_ && std::exchange(users_revision_, revision) != revision &&
-        gateway_.users.get_user(startup_->identity.user) != startup_->user) {
+        !gateway_.users.get_user(startup_->identity.user).permits_login(startup_->user)) {
       stream.request_shutdown("the session's user was changed or removed");
     }
   }
@@ -70,6 +70,7 @@ class GatewayWorker::Session {
       }
       append_report(stream.get_output(), "FATAL", SqlError(end.code, "{}", end.reason));
     } catch (const SqlError& error) {
+      ++gateway_.rejection_count;
       spdlog::warn("rejected the connection from {}: {:?}", tessdb::to_string(peer_),
                    std::string_view(error.what()));
       append_report(stream.get_output(), "FATAL", error);

@@ -24,6 +24,8 @@ class GatewayWorker {
 
   // Thread-safe.
   void add_connection(FileDescriptor socket, const SocketAddress& peer);
+  // Thread-safe.
+  [[nodiscard]] const MetricRegistry& get_metrics() const { return cluster_.metrics; }
 
  private:
   class Session;

@@ -34,6 +34,7 @@ void SqlSession::prepare_statement(SqlStatement& statement) {
 std::string SqlSession::execute_statement(SqlStatement& statement,
                                           const std::vector<Value>& parameters, bool ends_batch,
                                           StatementChannel& channel) {
+  cluster_.statement_count.add();
   begin_statement(statement);
   get_transaction();
   const Invocation invocation{statement, parameters, ends_batch && state_ == State::kIdle, channel};
@@ -48,6 +49,7 @@ void SqlSession::finish_batch() {
 }
 
 void SqlSession::fail_transaction() {
+  cluster_.error_count.add();
   const bool is_in_block = state_ != State::kIdle;
   end_transaction(false);
   state_ = is_in_block ? State::kFailed : State::kIdle;

@@ -1,0 +1,78 @@
+#include "gateway/runtime/user_watcher.h"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+namespace tessdb::gateway {
+namespace {
+
+constexpr Duration kReplyTimeout = 750ms;
+constexpr Duration kRetryDelay = 20ms;
+
+}  // namespace
+
+UserWatcher::UserWatcher(GatewayState& gateway, std::unique_ptr<AdminClient> client)
+    : gateway_(gateway), client_(std::move(client)), node_index_(std::random_device()()) {}
+
+Result<std::unique_ptr<UserWatcher>> UserWatcher::start(GatewayState& gateway, Duration timeout) {
+  TESSDB_ASSIGN_OR_RETURN(client, AdminClient::create(gateway.config));
+  std::unique_ptr<UserWatcher> watcher(new UserWatcher(gateway, std::move(client)));
+  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+  for (Status status; !(status = watcher->fetch_users()).is_ok();) {
+    if (status.get_code() == ErrorCode::kPermissionDenied ||
+        std::chrono::steady_clock::now() >= deadline) {
+      return status;
+    }
+  }
+  watcher->thread_ = std::jthread(std::bind_front(&UserWatcher::watch_users, watcher.get()));
+  return watcher;
+}
+
+void UserWatcher::watch_users(const std::stop_token& stop) {
+  Metric& update_time = gateway_.metrics.get_gauge("gateway_last_contact_timestamp_seconds",
+                                                   "When a serving node last confirmed the users");
+  TimePoint next_warning_time;
+  while (!stop.stop_requested()) {
+    const Status status = fetch_users();
+    const TimePoint now = std::chrono::steady_clock::now();
+    if (status.is_ok()) {
+      update_time.set(std::chrono::system_clock::now().time_since_epoch() / 1s);
+      next_warning_time = now + 5s;
+    } else if (now >= next_warning_time) {
+      spdlog::warn("keeping the previous users: {}", status);
+      next_warning_time = now + 1min;
+    }
+  }
+}
+
+Status UserWatcher::fetch_users() {
+  const std::vector<ProcessConfig>& processes = gateway_.config.processes;
+  Status status = fetch_users_from(processes[1 + node_index_ % (processes.size() - 1)].id);
+  if (!status.is_ok()) {
+    ++node_index_;
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+  return status;
+}
+
+Status UserWatcher::fetch_users_from(NodeId node) {
+  TESSDB_ASSIGN_OR_RETURN(reply, client_->list_users(node, directory_.get_digest(), kReplyTimeout));
+  TESSDB_RETURN_IF_ERROR(reply.status);
+  if (!reply.is_serving) {
+    return make_error(ErrorCode::kUnavailable, "node {} does not serve", node);
+  }
+  if (reply.directory.empty()) {
+    return {};
+  }
+  TESSDB_ASSIGN_OR_RETURN(directory, UserDirectory::parse(reply.directory));
+  directory_.merge_directory(directory);
+  gateway_.users.set_users(directory_.get_users(), reply.salt_secret);
+  ++gateway_.users_revision;
+  if (directory_.get_digest() != directory.get_digest()) {
+    return make_error(ErrorCode::kUnavailable, "node {} has outdated users", node);
+  }
+  return {};
+}
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,145 @@
+#include "server/user_replicator.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tessdb {
+namespace {
+
+constexpr Duration kRotationInterval = 1s;
+constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kRoundRetryInterval = 10ms;
+constexpr Duration kDiskTimeout = 1s;
+
+}  // namespace
+
+UserReplicator::UserReplicator(const ActorContext& context, UserFile& file, UserDirectory directory)
+    : context_(context),
+      file_(file),
+      directory_(std::move(directory)),
+      rotation_index_(context.self.node.value) {}
+
+void UserReplicator::set_users(const UserMap& users) {
+  directory_.set_users(users);
+  file_.start_saving(directory_);
+}
+
+void UserReplicator::start_round(TimePoint now) {
+  ++round_;
+  round_start_time_ = now;
+  next_retry_time_ = now + kRoundRetryInterval;
+  for (const ProcessConfig& process : context_.config.processes) {
+    send_request(process.id);
+  }
+}
+
+std::optional<bool> UserReplicator::find_saved_state(Member member) const {
+  if (member.node == context_.self.node) {
+    return file_.has_saved(directory_);
+  }
+  const auto peer = peers_.find(member.node);
+  if (peer == peers_.end() || peer->second.incarnation != member.incarnation ||
+      peer->second.round != round_ || peer->second.digest != directory_.get_digest()) {
+    return std::nullopt;
+  }
+  return peer->second.is_saved;
+}
+
+bool UserReplicator::is_replicated(const View& view) const {
+  return std::ranges::all_of(view.groups, [&](const GroupView& group) {
+    return std::ranges::all_of(group.live,
+                               [&](Member member) { return find_saved_state(member).has_value(); });
+  });
+}
+
+bool UserReplicator::is_durable(const View& view, TimePoint now) const {
+  const bool accepts_one_disk = now >= round_start_time_.value_or(now) + kDiskTimeout;
+  return is_replicated(view) && std::ranges::all_of(view.groups, [&](const GroupView& group) {
+           const auto saved_count = std::ranges::count_if(
+               group.live, [&](Member member) { return find_saved_state(member) == true; });
+           return saved_count == std::ssize(group.live) || (accepts_one_disk && saved_count > 0);
+         });
+}
+
+UserSync UserReplicator::make_sync(const std::string& receiver_digest) const {
+  return {.cluster_id = cluster_id_,
+          .requester = context_.incarnation,
+          .round = round_,
+          .digest = directory_.get_digest(),
+          .is_saved = file_.has_saved(directory_),
+          .directory = receiver_digest == directory_.get_digest() ? "" : directory_.get_text()};
+}
+
+void UserReplicator::send_request(NodeId node) {
+  const Endpoint receiver = get_control_endpoint(node);
+  if (receiver != context_.self) {
+    const auto peer = peers_.find(node);
+    // Nothing but a digest accumulates for a process that does not read.
+    const bool includes_directory =
+        peer != peers_.end() && context_.transport.get_queued_bytes(receiver) == 0;
+    context_.transport.send(
+        receiver, make_sync(includes_directory ? peer->second.digest : directory_.get_digest()));
+  }
+}
+
+void UserReplicator::handle_sync(Member sender, const UserSync& sync,
+                                 const std::optional<View>& view) {
+  cluster_id_ = view ? view->cluster_id : ClusterId{};
+  // A process without a view may be about to join any cluster, so it takes no part yet.
+  if (!view || sync.cluster_id != cluster_id_) {
+    return;
+  }
+  if (!sync.directory.empty()) {
+    const Result<UserDirectory> directory = UserDirectory::parse(sync.directory);
+    if (!directory.is_ok()) {
+      spdlog::warn("ignoring the users of node {}: {}", sender.node, directory.get_status());
+      return;
+    }
+    directory_.merge_directory(*directory);
+    file_.start_saving(directory_);
+  }
+  if (!sync.is_reply) {
+    UserSync reply = make_sync(sync.digest);
+    reply.is_reply = true;
+    reply.requester = sync.requester;
+    reply.round = sync.round;
+    context_.transport.send(get_control_endpoint(sender.node), reply);
+  } else if (sync.requester == context_.incarnation) {
+    peers_[sender.node] = {sender.incarnation, sync.round, sync.digest, sync.is_saved};
+    awaits_leader_ &= sender.node != view->leader;
+    if (sync.digest != directory_.get_digest()) {
+      send_request(sender.node);
+    }
+  }
+}
+
+TimePoint UserReplicator::poll(const std::optional<View>& view, TimePoint now) {
+  if (!view) {
+    return kNever;
+  }
+  cluster_id_ = view->cluster_id;
+  // A process that was absent during a change learns it together with its return.
+  if (std::exchange(view_number_, view->number) != view->number) {
+    awaits_leader_ = view->leader != context_.self.node;
+    next_retry_time_ = now;
+  }
+  const bool needs_retry = awaits_leader_ || round_start_time_;
+  if (needs_retry && now >= next_retry_time_) {
+    next_retry_time_ = now + (round_start_time_ ? kRoundRetryInterval : kRetryInterval);
+    for (const GroupView& group : view->groups) {
+      for (const Member member : group.live) {
+        if ((awaits_leader_ && member.node == view->leader) ||
+            (round_start_time_ && find_saved_state(member) != true)) {
+          send_request(member.node);
+        }
+      }
+    }
+  }
+  if (now >= next_rotation_time_) {
+    next_rotation_time_ = now + kRotationInterval;
+    const std::vector<ProcessConfig>& processes = context_.config.processes;
+    send_request(processes[++rotation_index_ % processes.size()].id);
+  }
+  return std::min(next_rotation_time_, needs_retry ? next_retry_time_ : kNever);
+}
+
+}  // namespace tessdb

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/user_messages.h"
+#include "protocol/view.h"
+#include "server/user_file.h"
+
+namespace tessdb {
+
+// Exchanges this process's UserDirectory with those of the others: with the leader after each view
+// change, with one more process each second, and with all live nodes during a round. Not
+// thread-safe.
+class UserReplicator {
+ public:
+  // `file` must outlive the replicator.
+  UserReplicator(const ActorContext& context, UserFile& file, UserDirectory directory);
+
+  [[nodiscard]] const UserDirectory& get_directory() const { return directory_; }
+  void set_users(const UserMap& users);
+
+  // Sends the directory to every process. Until end_round, it is resent to live nodes.
+  void start_round(TimePoint now);
+  void end_round() { round_start_time_.reset(); }
+  // Returns true if every live node has had the current directory since start_round.
+  [[nodiscard]] bool is_replicated(const View& view) const;
+  // Returns true if every live node has also saved it. After a second, one in each group suffices,
+  // so that a bad disk blocks no change.
+  [[nodiscard]] bool is_durable(const View& view, TimePoint now) const;
+
+  void handle_sync(Member sender, const UserSync& sync, const std::optional<View>& view);
+  TimePoint poll(const std::optional<View>& view, TimePoint now);
+
+ private:
+  // A process's last reply.
+  struct Peer {
+    Incarnation incarnation;
+    std::uint64_t round = 0;
+    std::string digest;
+    bool is_saved = false;
+  };
+
+  // Returns std::nullopt unless `member` has the current directory.
+  [[nodiscard]] std::optional<bool> find_saved_state(Member member) const;
+  [[nodiscard]] UserSync make_sync(const std::string& receiver_digest) const;
+  void send_request(NodeId node);
+
+  ActorContext context_;
+  UserFile& file_;
+  UserDirectory directory_;
+  ClusterId cluster_id_;
+  std::map<NodeId, Peer> peers_;
+  std::uint64_t round_ = 0;
+  std::optional<TimePoint> round_start_time_;
+  ViewNumber view_number_;
+  bool awaits_leader_ = false;
+  std::uint64_t rotation_index_;
+  TimePoint next_rotation_time_ = TimePoint::min();
+  TimePoint next_retry_time_ = TimePoint::min();
+};
+
+}  // namespace tessdb

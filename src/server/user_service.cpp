@@ -1,0 +1,208 @@
+#include "server/user_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/admin_messages.h"
+
+namespace tessdb {
+namespace {
+
+constexpr std::size_t kMaxQueuedChangeCount = 64;
+constexpr Duration kMaxListWait = 250ms;
+
+Status check_role(const Message& message, Role role) {
+  if (message.role < role) {
+    return make_error(ErrorCode::kPermissionDenied, "user \"{}\" does not have the {} role",
+                      message.user, get_role_name(role));
+  }
+  return {};
+}
+
+// Returns the users after `request`.
+Result<UserMap> change_users(UserMap users, const UserChangeRequest& request) {
+  const auto existing = users.find(request.name);
+  const std::string current = existing == users.end() ? "" : to_string(existing->second);
+  if (current != request.old_user && current != request.new_user) {
+    return make_error(ErrorCode::kConflict, "another command has changed user \"{}\"",
+                      request.name);
+  }
+  users.erase(request.name);
+  if (!request.new_user.empty()) {
+    TESSDB_ASSIGN_OR_RETURN(user, parse_user(request.new_user));
+    users[request.name] = user;
+  }
+  if (users.size() > kMaxUserCount) {
+    return make_error(ErrorCode::kLimitExceeded, "the cluster has the maximum of {} users",
+                      kMaxUserCount);
+  }
+  return parse_users(format_users(users));
+}
+
+}  // namespace
+
+Result<InitialUsers> load_initial_users(UserFile& file, const SecuritySettings& settings) {
+  InitialUsers users{file.load_directory()};
+  if (users.directory.is_empty()) {
+    TESSDB_ASSIGN_OR_RETURN(file_users, read_users_file(settings));
+    users.file_users = file_users;
+  }
+  return users;
+}
+
+UserService::UserService(const ActorContext& context, Authenticator& authenticator, UserFile& file,
+                         const InitialUsers& users)
+    : context_(context),
+      authenticator_(authenticator),
+      controller_(context),
+      membership_(controller_.get_membership()),
+      file_users_(users.file_users),
+      replicator_(context, file, users.directory),
+      published_digest_(users.directory.get_digest()) {}
+
+void UserService::handle_message(const Message& message, TimePoint now) {
+  const auto handle_list_request = [&](const UserListRequest& request) {
+    if (const Status status = check_role(message, Role::kGateway); !status.is_ok()) {
+      context_.transport.send(message.sender, UserListReply{request.request_id, status});
+    } else {
+      list_waiters_[message.sender] = {request, now + kMaxListWait};
+    }
+  };
+  const auto handle_sync = [&](const UserSync& sync) {
+    if (!message.sender.is_client()) {
+      replicator_.handle_sync({message.sender.node, message.incarnation}, sync,
+                              membership_.get_view());
+    }
+  };
+  if (!dispatch_message<UserSync>(message, handle_sync) &&
+      !dispatch_message<UserListRequest>(message, handle_list_request) &&
+      !dispatch_message<UserChangeRequest>(message, [&](const UserChangeRequest& request) {
+        queue_change(message, request, now);
+      })) {
+    controller_.handle_message(message, now);
+  }
+}
+
+void UserService::handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
+                                      TimePoint now) {
+  controller_.handle_link_failure(peer, failure, reason, now);
+}
+
+void UserService::queue_change(const Message& message, const UserChangeRequest& request,
+                               TimePoint now) {
+  Status status = check_role(message, Role::kAdmin);
+  status = status.is_ok() ? validate_user_name(request.name) : status;
+  if (status.is_ok() && changes_.size() >= kMaxQueuedChangeCount) {
+    status = make_error(ErrorCode::kOverloaded, "{} changes of users are already waiting",
+                        changes_.size());
+  }
+  if (!status.is_ok()) {
+    context_.transport.send(message.sender, AdminReply{request.request_id, status});
+    return;
+  }
+  spdlog::info("{} of user \"{}\" requested by user \"{}\"",
+               request.new_user.empty() ? "removal" : "change", request.name, message.user);
+  changes_.push_back({message.sender, request, now + context_.config.membership.command_timeout});
+}
+
+TimePoint UserService::poll(TimePoint now) {
+  const TimePoint deadline = controller_.poll(now);
+  const std::optional<View>& view = membership_.get_view();
+  if (changes_.empty() && replicator_.get_directory().is_empty() && membership_.is_serving() &&
+      view->leader == context_.self.node) {
+    changes_.push_back({.deadline = now + context_.config.membership.command_timeout});
+  }
+  while (!changes_.empty()) {
+    Change& change = changes_.front();
+    const std::optional<Status> result = advance_change(change, now);
+    if (!result) {
+      break;
+    }
+    if (change.client) {
+      context_.transport.send(*change.client, AdminReply{change.request.request_id, *result});
+    }
+    replicator_.end_round();
+    changes_.pop_front();
+  }
+  // A change may revoke the connection that requested it, so this process applies it last.
+  if (changes_.empty() || changes_.front().phase != Phase::kWriting) {
+    publish_users();
+  }
+  return std::min({deadline, replicator_.poll(view, now), answer_list_requests(now)});
+}
+
+std::optional<Status> UserService::advance_change(Change& change, TimePoint now) {
+  if (!membership_.is_serving() || now >= change.deadline) {
+    return make_error(
+        ErrorCode::kUnavailable, "{} {}; {}", get_process_name(context_.self.node),
+        membership_.is_serving() ? "has no confirmation from all live nodes within command_timeout"
+                                 : "does not serve",
+        change.phase == Phase::kWriting ? "the change may still take effect" : "nothing changed");
+  }
+  const View& view = *membership_.get_view();
+  switch (change.phase) {
+    case Phase::kQueued:
+      replicator_.start_round(now);
+      change.phase = Phase::kReading;
+      [[fallthrough]];
+    case Phase::kReading:
+      // Every completed change is on a live node, so the new version exceeds all of theirs.
+      if (!replicator_.is_replicated(view)) {
+        return std::nullopt;
+      }
+      TESSDB_RETURN_IF_ERROR(apply_change(change));
+      replicator_.start_round(now);
+      change.phase = Phase::kWriting;
+      [[fallthrough]];
+    case Phase::kWriting:
+      break;
+  }
+  return replicator_.is_durable(view, now) ? std::optional(Status()) : std::nullopt;
+}
+
+Status UserService::apply_change(const Change& change) {
+  if (replicator_.get_directory().is_empty()) {
+    spdlog::info("imported {} users from the users file", file_users_.size());
+    replicator_.set_users(file_users_);
+  }
+  if (change.client) {
+    TESSDB_ASSIGN_OR_RETURN(users,
+                            change_users(replicator_.get_directory().get_users(), change.request));
+    replicator_.set_users(users);
+  }
+  return {};
+}
+
+void UserService::publish_users() {
+  const UserDirectory& directory = replicator_.get_directory();
+  if (published_digest_ != directory.get_digest()) {
+    published_digest_ = directory.get_digest();
+    authenticator_.set_users(directory.get_users());
+  }
+}
+
+TimePoint UserService::answer_list_requests(TimePoint now) {
+  const UserDirectory& directory = replicator_.get_directory();
+  TimePoint deadline = kNever;
+  std::erase_if(list_waiters_, [&](const auto& entry) {
+    const auto& [request, reply_time] = entry.second;
+    const bool is_known = request.known_digest == directory.get_digest();
+    if (is_known && now < reply_time) {
+      deadline = std::min(deadline, reply_time);
+      return false;
+    }
+    UserListReply reply{request.request_id,
+                        {},
+                        membership_.is_serving(),
+                        is_known ? "" : directory.get_text(),
+                        authenticator_.get_salt_secret()};
+    if (directory.is_empty()) {
+      reply.status = make_error(ErrorCode::kUnavailable, "{} has not received the cluster's users",
+                                get_process_name(context_.self.node));
+    }
+    context_.transport.send(entry.first, reply);
+    return true;
+  });
+  return deadline;
+}
+
+}  // namespace tessdb

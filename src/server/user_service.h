@@ -1,0 +1,69 @@
+#pragma once
+
+#include <deque>
+
+#include "node/controller.h"
+#include "security/authenticator.h"
+#include "server/user_replicator.h"
+
+namespace tessdb {
+
+// The users with which a process starts.
+struct InitialUsers {
+  UserDirectory directory;  // From its data directory.
+  UserMap file_users;       // From the users file, if `directory` is empty.
+
+  [[nodiscard]] UserMap get_users() const {
+    return directory.is_empty() ? file_users : directory.get_users();
+  }
+};
+
+Result<InitialUsers> load_initial_users(UserFile& file, const SecuritySettings& settings);
+
+// The actor of a server's control thread: the Controller, and the requests about users. If no live
+// node has a directory, the leader creates it from its users file.
+class UserService final : public Actor {
+ public:
+  // `authenticator` and `file` must outlive the service.
+  UserService(const ActorContext& context, Authenticator& authenticator, UserFile& file,
+              const InitialUsers& users);
+
+  void handle_message(const Message& message, TimePoint now) override;
+  void handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
+                           TimePoint now) override;
+  TimePoint poll(TimePoint now) override;
+
+ private:
+  enum class Phase : std::uint8_t { kQueued, kReading, kWriting };
+
+  struct Change {
+    std::optional<Endpoint> client;  // Absent for the import of the users file.
+    UserChangeRequest request;
+    TimePoint deadline;
+    Phase phase = Phase::kQueued;
+  };
+
+  struct ListWaiter {
+    UserListRequest request;
+    TimePoint deadline;
+  };
+
+  void queue_change(const Message& message, const UserChangeRequest& request, TimePoint now);
+  // Returns the result once the change has ended.
+  std::optional<Status> advance_change(Change& change, TimePoint now);
+  Status apply_change(const Change& change);
+  void publish_users();
+  TimePoint answer_list_requests(TimePoint now);
+
+  ActorContext context_;
+  Authenticator& authenticator_;
+  Controller controller_;
+  const MembershipService& membership_;
+  UserMap file_users_;
+  UserReplicator replicator_;
+  std::string published_digest_;
+  std::deque<Change> changes_;
+  std::map<Endpoint, ListWaiter> list_waiters_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,137 @@
+"""Users belong to the cluster."""
+
+import json
+import os
+import shutil
+
+import psycopg
+import pytest
+
+from harness.sql_servers import open_gateway
+from harness.waiting import wait_until
+
+
+def run_as_user(cluster, user, password, *arguments):
+    environment = {**os.environ, "TESSDB_USER": user, "TESSDB_PASSWORD": password}
+    return cluster.run_command(*arguments, check=False, env=environment)
+
+
+def change_users(cluster, *arguments, **options):
+    return cluster.run_command("user", *arguments, **options).stdout.strip()
+
+
+def list_accepting_nodes(cluster, user, password):
+    status = json.loads(run_as_user(cluster, user, password, "status", "--json").stdout)
+    for node in status["nodes"]:
+        assert node["pid"] or "password authentication failed" in node["reason"]
+    return [node["id"] for node in status["nodes"] if node["pid"]]
+
+
+def connect(gateway, user, password):
+    """Return a connection, or None if the password is wrong."""
+    try:
+        return psycopg.connect(gateway.get_connection_string(), user=user, password=password,
+                               autocommit=True)
+    except psycopg.OperationalError as error:
+        assert "password authentication failed" in str(error)
+        return None
+
+
+def is_usable(connection):
+    try:
+        return connection.execute("SELECT id FROM t WHERE id = 1").fetchall() == [(1,)]
+    except psycopg.OperationalError:
+        return False
+
+
+@pytest.fixture
+def gateway(cluster):
+    with open_gateway(cluster) as server:
+        server.run_psql("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)")
+        yield server
+
+
+@pytest.mark.sanitizer
+def test_changes_from_another_host_reach_every_process(cluster, tmp_path):
+    (tmp_path / "host").mkdir()
+    for name in ("cluster.toml", "admin_password", "users"):
+        shutil.copy(cluster.directory / name, tmp_path / "host")
+    cluster.config_path = tmp_path / "host/cluster.toml"
+    password = change_users(cluster, "add", "monitor", "--role", "read")
+    assert list_accepting_nodes(cluster, "monitor", password) == cluster.node_ids
+    assert {user["name"]: user["role"]
+            for user in cluster.run_json_command("user", "list")["users"]} == {
+        "admin": "admin", "gateway": "gateway", "monitor": "read"}
+
+    change_users(cluster, "add", "monitor", "--role", "read", "--replace", "--password-stdin",
+                 input="new password\r\n")
+    assert list_accepting_nodes(cluster, "monitor", password) == []
+    assert list_accepting_nodes(cluster, "monitor", "new password") == cluster.node_ids
+    for arguments in (["list"], ["remove", "admin"]):
+        assert "permission_denied" in run_as_user(cluster, "monitor", "new password", "user",
+                                                  *arguments).stderr
+
+    change_users(cluster, "remove", "monitor")
+    assert list_accepting_nodes(cluster, "monitor", "new password") == []
+    assert "admin role" in cluster.run_command("user", "remove", "admin", check=False).stderr
+    for path in cluster.directory.glob("*.log"):
+        assert password not in path.read_text()
+
+
+def test_changes_survive_absent_nodes_an_empty_disk_and_a_crash(cluster):
+    removed_password = change_users(cluster, "add", "removed", "--role", "read")
+    (cluster.directory / "users").write_text(change_users(cluster, "export"))
+    cluster.wait_until_healthy()
+    cluster.kill_nodes(1, 3)
+    cluster.erase_disks(3)
+    cluster.wait_until_live()
+    change_users(cluster, "remove", "removed")
+    password = change_users(cluster, "add", "added", "--role", "read")
+    cluster.start_nodes(1, 3)
+    for _ in range(2):
+        cluster.wait_until_healthy()
+        assert list_accepting_nodes(cluster, "added", password) == cluster.node_ids
+        assert list_accepting_nodes(cluster, "removed", removed_password) == []
+        cluster.kill_nodes(*cluster.process_ids)
+        (cluster.directory / "users").write_text("")
+        cluster.start_nodes(*cluster.process_ids)
+
+
+def test_sql_continues_through_a_new_admin_password_and_an_empty_users_file(cluster, gateway):
+    password = change_users(cluster, "add", "billing", "--role", "write")
+    session = wait_until(lambda: connect(gateway, "billing", password), "the new user")
+    (cluster.directory / "users").write_text("")
+    admin_password = change_users(cluster, "add", "admin", "--role", "admin", "--replace")
+    wait_until(lambda: connect(gateway, "admin", admin_password), "the new password").close()
+    assert connect(gateway, "admin", gateway.password) is None
+    assert is_usable(session)
+    assert cluster.get_status()["serving"]  # The command has updated admin_password.
+
+
+def test_passwords_overlap(cluster, gateway):
+    old_password = change_users(cluster, "add", "billing", "--role", "write")
+    old_session = wait_until(lambda: connect(gateway, "billing", old_password), "the new user")
+    new_password = change_users(cluster, "add-password", "billing")
+    new_session = wait_until(lambda: connect(gateway, "billing", new_password), "the password")
+    assert is_usable(old_session) and is_usable(connect(gateway, "billing", old_password))
+    assert list_accepting_nodes(cluster, "billing", old_password) == cluster.node_ids
+    assert "has 2 passwords" in cluster.run_command("user", "add-password", "billing",
+                                                    check=False).stderr
+
+    change_users(cluster, "remove-old-password", "billing")
+    wait_until(lambda: not is_usable(old_session), "the end of the old password's session")
+    assert is_usable(new_session)
+    assert list_accepting_nodes(cluster, "billing", old_password) == []
+
+
+def test_gateway_credential_cannot_administer_the_cluster(cluster):
+    password = (cluster.directory / "gateway_password").read_text().strip()
+    for arguments in (["cluster", "stop"], ["user", "add", "other", "--role", "admin"]):
+        assert "permission_denied" in run_as_user(cluster, "gateway", password, *arguments).stderr
+
+
+def test_cluster_key_replaces_a_lost_admin_password(cluster):
+    (cluster.directory / "admin_password").write_text("lost")
+    assert "authentication failed" in cluster.run_command("user", "list", check=False).stderr
+    change_users(cluster, "add", "admin", "--role", "admin", "--replace", "--use-cluster-key")
+    assert "admin" in change_users(cluster, "list")
