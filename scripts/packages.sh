@@ -12,7 +12,6 @@ BUILD_PACKAGES=(
   libboost1.81-dev
   libc-ares-dev
   libcli11-dev
-  libcsv-dev
   libfmt-dev
   libgmock-dev
   libgtest-dev

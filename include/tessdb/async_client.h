@@ -66,6 +66,16 @@ class AsyncClient {
   void create_table_async(TableSchema schema, TransactionCallback callback);
   void drop_table_async(std::string table, TransactionCallback callback);
   void add_column_async(std::string table, ColumnSchema column, TransactionCallback callback);
+  void truncate_table_async(std::string table, bool restarts_sequences,
+                            TransactionCallback callback);
+  // Opens every table with this TableSchema::restore_id to programs.
+  void finish_restore_async(std::uint64_t restore_id, TransactionCallback callback);
+
+  // Returns the first of `count` consecutive values of the sequence of a column whose default uses
+  // next_value(). An insert that omits the column needs no such call.
+  void allocate_sequence_values_async(std::string table, std::string column, std::uint32_t count,
+                                      ResultCallback<std::int64_t> callback);
+
   // These reflect every acknowledged schema change. Tables are listed in name order.
   void get_schema_async(ResultCallback<SchemaSnapshot> callback);
   void list_tables_async(ResultCallback<std::vector<TableSchema>> callback);

@@ -55,6 +55,10 @@ class Client final : public AsyncClient {
   Status create_table(TableSchema schema);
   Status drop_table(std::string table);
   Status add_column(std::string table, ColumnSchema column);
+  Status truncate_table(std::string table, bool restarts_sequences = false);
+  Status finish_restore(std::uint64_t restore_id);
+  Result<std::int64_t> allocate_sequence_values(std::string table, std::string column,
+                                                std::uint32_t count = 1);
   Result<SchemaSnapshot> get_schema();
   Result<std::vector<TableSchema>> list_tables();
   Result<TableSchema> describe_table(std::string table);

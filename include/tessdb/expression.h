@@ -1,8 +1,9 @@
 #pragma once
 
 // Expressions that the server evaluates. They follow SQL: an operator with a null operand yields
-// null, && and || use three-valued logic, and int64 combined with double yields double. Overflow,
-// division by zero and operands of the wrong type abort the transaction.
+// null, && and || use three-valued logic, and two numbers of different types yield the later of
+// int64, decimal and double. Overflow, division by zero and operands of the wrong type abort the
+// transaction.
 
 #include <cstdint>
 #include <string_view>
@@ -52,6 +53,11 @@ enum class Opcode : std::uint8_t {
   kCheckRange,
   kTrimSpaces,
   kFitText,
+  kCast,
+  kCurrentTime,
+  kNextValue,
+  kRandomId,
+  kAssign,  // Like kCast, with only the conversions of an assignment.
 };
 
 struct ExpressionNode {
@@ -92,7 +98,8 @@ class Expression {
     return apply_operator(Opcode::opcode, std::move(left), right);              \
   }
   // A timestamp plus or minus an int64 of microseconds is a timestamp. The difference of two
-  // timestamps is an int64 of microseconds. Integer division truncates toward zero.
+  // timestamps is an int64 of microseconds. Dates do the same with days. Integer division truncates
+  // toward zero.
   TESSDB_BINARY_OPERATOR(+, kAdd)
   TESSDB_BINARY_OPERATOR(-, kSubtract)
   TESSDB_BINARY_OPERATOR(*, kMultiply)
@@ -144,12 +151,26 @@ Expression trim_trailing_spaces(Expression text);
 // longer, aborts with kOverflow and a message that contains kTextTooLongMessage.
 Expression fit_text(Expression text, const Expression& max_length);
 inline constexpr std::string_view kTextTooLongMessage = "value too long";
-// Converts a bool, a timestamp or a double (rounded half to even).
+// Converts a bool, a timestamp, a date, a double (rounded half to even) or a decimal (half away
+// from zero).
 Expression cast_to_int64(Expression operand);
 Expression cast_to_double(Expression operand);
 // Converts as to_string(ValueView) does, but null stays null.
 Expression cast_to_text(Expression operand);
 // `value`, but aborts with kOverflow if it is below `lowest` or above `highest`.
 Expression check_range(Expression value, const Expression& lowest, const Expression& highest);
+
+// Converts between numbers, between date and timestamp (in UTC), from text to decimal or inet, or
+// as the cast functions above do. It then checks and rounds the value as a column of `type` does.
+Expression cast_to_type(Expression operand, const ColumnType& type);
+
+// These are allowed only in ColumnSchema::computed_default.
+// The client's time when it starts the program, a timestamp.
+Expression current_time();
+// The next int64 of the column's sequence, from 1. Values are unique, but have gaps, and they
+// increase only within one client.
+Expression next_value();
+// 16 random bytes.
+Expression random_id();
 
 }  // namespace tessdb

@@ -9,11 +9,14 @@ namespace tessdb {
 inline constexpr std::size_t kMaxTableCount = 1024;
 inline constexpr std::size_t kMaxColumnCount = 256;
 inline constexpr std::size_t kMaxUniqueKeyCount = 16;
+inline constexpr std::size_t kMaxIndexCount = 32;
 inline constexpr std::size_t kMaxNameSize = 128;
 inline constexpr std::size_t kMaxCatalogSize = 4 << 20;
 
 inline constexpr std::size_t kMaxKeySize = 4096;
 inline constexpr std::size_t kMaxRowSize = 256 << 10;
+// Before and after the period, each. Exceeding it fails with kOverflow.
+inline constexpr std::size_t kMaxDecimalDigitCount = 1000;
 
 inline constexpr std::size_t kMaxOperationCount = 32768;
 inline constexpr std::size_t kMaxParameterCount = 1 << 20;

@@ -8,25 +8,96 @@
 #include <string>
 #include <string_view>
 
+#include "tessdb/status.h"
+
 namespace tessdb {
 
 // The numeric values are part of the wire and log formats: append only.
-enum class ValueType : std::uint8_t { kNull, kBool, kInt64, kDouble, kTimestamp, kText, kBytes };
+enum class ValueType : std::uint8_t {
+  kNull,
+  kBool,
+  kInt64,
+  kDouble,
+  kTimestamp,
+  kText,
+  kBytes,
+  kDecimal,  // An exact number. See parse_decimal.
+  kInet,     // An IP address. See parse_inet.
+  kDate,
+};
 
-// Returns "null", "bool", "int64", "double", "timestamp", "text" or "bytes".
+// Returns the lower-case name, such as "int64".
 std::string_view to_string(ValueType type);
 std::optional<ValueType> parse_value_type(std::string_view name);
 
-constexpr bool is_string_type(ValueType type) { return type >= ValueType::kText; }
+// Returns true if values of `type` are read with get_string.
+constexpr bool is_string_type(ValueType type) {
+  switch (type) {
+    case ValueType::kText:
+    case ValueType::kBytes:
+    case ValueType::kDecimal:
+    case ValueType::kInet:
+      return true;
+    case ValueType::kNull:
+    case ValueType::kBool:
+    case ValueType::kInt64:
+    case ValueType::kDouble:
+    case ValueType::kTimestamp:
+    case ValueType::kDate:
+      break;
+  }
+  return false;
+}
 
+// The numeric values are part of the stored format: append only.
+enum class TypeVariant : std::uint8_t {
+  kDefault,
+  kInt16,           // Of int64.
+  kInt32,           // Of int64.
+  kFloat32,         // Of double. Values are rounded to single precision.
+  kVarchar,         // Of text. Spaces beyond the precision are removed.
+  kChar,            // Of text. Trailing spaces are removed; SQL pads its output.
+  kLocalTimestamp,  // Of timestamp: a time without a zone, stored as if it were UTC.
+};
+
+// Narrows the values of a ValueType.
+struct TypeModifier {
+  friend bool operator==(const TypeModifier&, const TypeModifier&) = default;
+
+  TypeVariant variant = TypeVariant::kDefault;
+  // The most characters of varchar and char, digits of decimal, or fractional digits of timestamp.
+  std::optional<std::uint32_t> precision{};
+  std::uint32_t scale = 0;  // The fractional digits of a decimal that has a precision.
+};
+
+struct ColumnType {
+  friend bool operator==(const ColumnType&, const ColumnType&) = default;
+
+  ValueType type = ValueType::kNull;
+  TypeModifier modifier{};
+};
+
+// The names are those of ValueType, and int16, int32, real, varchar, char and local_timestamp. A
+// precision and a scale follow in parentheses, as in "decimal(12,2)".
+std::string to_string(const ColumnType& type);
+Result<ColumnType> parse_column_type(std::string_view text);
+
+// Timestamp::min() and Timestamp::max() stand for infinity.
 using Timestamp = std::chrono::sys_time<std::chrono::microseconds>;
+
+// INT64_MIN and INT64_MAX stand for infinity.
+struct Date {
+  friend auto operator<=>(const Date&, const Date&) = default;
+
+  std::int64_t days_since_1970 = 0;
+};
 
 // Marks a string as a value of type bytes instead of text.
 struct Bytes {
   std::string_view data;
 };
 
-// A typed value or null. It does not own the characters of text and bytes.
+// A typed value or null. It does not own the result of get_string.
 // A getter for another type than get_type() throws std::bad_variant_access.
 class ValueView {
  public:
@@ -40,6 +111,7 @@ class ValueView {
       : type_(ValueType::kDouble), bits_(std::bit_cast<std::int64_t>(number)) {}
   ValueView(Timestamp time)
       : type_(ValueType::kTimestamp), bits_(time.time_since_epoch().count()) {}
+  ValueView(Date date) : type_(ValueType::kDate), bits_(date.days_since_1970) {}
   ValueView(std::string_view text) : ValueView(ValueType::kText, text) {}
   ValueView(const std::string& text) : ValueView(ValueType::kText, text) {}
   ValueView(const char* text) : ValueView(ValueType::kText, text) {}
@@ -62,7 +134,8 @@ class ValueView {
   [[nodiscard]] Timestamp get_timestamp() const {
     return Timestamp(std::chrono::microseconds(get_checked_bits(ValueType::kTimestamp)));
   }
-  // Returns the contents of a text or bytes value.
+  [[nodiscard]] Date get_date() const { return {get_checked_bits(ValueType::kDate)}; }
+  // Returns the contents of a text or bytes value, or the canonical text of a decimal or inet.
   [[nodiscard]] std::string_view get_string() const {
     if (!is_string_type(type_)) {
       throw_type_error();
@@ -71,7 +144,7 @@ class ValueView {
   }
   // Returns the 64-bit representation; 0 for null. Precondition: !is_string_type(get_type()).
   [[nodiscard]] std::int64_t get_bits() const { return bits_; }
-  // Returns the size of a text or bytes value, and 0 for any other.
+  // Returns the size of get_string(), or 0 unless is_string_type(get_type()).
   [[nodiscard]] std::size_t get_string_size() const { return size_; }
 
  private:
@@ -94,7 +167,8 @@ class ValueView {
 // Compares type and representation, so null equals null and 1 differs from 1.0.
 bool operator==(const ValueView& left, const ValueView& right);
 
-// Returns "null", "true", a number, a timestamp's microseconds, the text, or "\x" and hex digits.
+// Returns "null", "true", a number, a timestamp's microseconds, a date's days, "\x" and the
+// hexadecimal digits of bytes, or get_string().
 std::string to_string(const ValueView& value);
 
 // A value that owns its contents. It is constructible from everything that ValueView is.
@@ -119,6 +193,7 @@ class Value {
   [[nodiscard]] std::int64_t get_int64() const { return get_view().get_int64(); }
   [[nodiscard]] double get_double() const { return get_view().get_double(); }
   [[nodiscard]] Timestamp get_timestamp() const { return get_view().get_timestamp(); }
+  [[nodiscard]] Date get_date() const { return get_view().get_date(); }
   [[nodiscard]] std::string_view get_string() const { return get_view().get_string(); }
 
  private:
@@ -126,5 +201,10 @@ class Value {
   std::int64_t bits_ = 0;
   std::string string_;
 };
+
+// Accepts "-12.50" or "1.25e1". The value keeps the number of its fractional digits.
+Result<Value> parse_decimal(std::string_view text);
+// Accepts an IPv4 or IPv6 address with an optional prefix length, such as "10.0.0.0/8".
+Result<Value> parse_inet(std::string_view text);
 
 }  // namespace tessdb

@@ -5,6 +5,7 @@
 #include "common/errors.h"
 #include "common/ids.h"
 #include "transfer/backup.h"
+#include "transfer/restore.h"
 
 namespace tessdb {
 namespace {

@@ -50,16 +50,13 @@ Status run_import(Client& client, const CsvOptions& options) {
   return status;
 }
 
-// A sum beyond 64 bits becomes a string, which JSON readers do not round.
-nlohmann::ordered_json convert_sum(const std::variant<absl::int128, double>& sum) {
-  if (const auto* number = std::get_if<double>(&sum)) {
-    return *number;
+// A decimal becomes a string, which JSON readers do not round.
+nlohmann::ordered_json convert_sum(const Value& sum) {
+  if (sum.get_type() == ValueType::kDecimal) {
+    return sum.get_string();
   }
-  const absl::int128 integer = std::get<absl::int128>(sum);
-  if (const auto narrowed = static_cast<std::int64_t>(integer); narrowed == integer) {
-    return narrowed;
-  }
-  return (std::ostringstream() << integer).str();
+  return sum.get_type() == ValueType::kDouble ? nlohmann::ordered_json(sum.get_double())
+                                              : nlohmann::ordered_json(sum.get_int64());
 }
 
 Status print_summary(const Result<transfer::ScanSummary>& summary, const CsvOptions& options) {
@@ -129,7 +126,7 @@ void add_import_options(CLI::App& command, CsvOptions& options) {
                      "Rejected rows above which the import stops");
   add_character_option(command, "--decimal-separator",
                        options.import_options.conventions.decimal_separator, {".", ","},
-                       "Decimal separator of double columns");
+                       "Decimal separator of numbers");
   command.add_option("--time-zone", options.time_zone, "Time zone of timestamps without an offset");
   options.import_options.thread_count =
       std::clamp(static_cast<unsigned>(read_resource_limits().cpu_count), 1U, 8U);

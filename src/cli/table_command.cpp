@@ -6,7 +6,6 @@
 #include "cli/commands.h"
 #include "common/errors.h"
 #include "transfer/schema_text.h"
-#include "transfer/value_text.h"
 
 namespace tessdb {
 namespace {
@@ -42,13 +41,11 @@ Status drop_table(Client& client, const TableOptions& options) {
 
 nlohmann::ordered_json convert_to_json(const ColumnSchema& column) {
   nlohmann::ordered_json json{{"name", column.name},
-                              {"type", to_string(column.type)},
+                              {"type", to_string(column.get_type())},
                               {"nullable", column.is_nullable},
                               {"default", nullptr}};
-  if (!column.default_value.is_null()) {
-    Buffer text;
-    transfer::append_value_text(text, column.default_value);
-    json["default"] = text.get_view();
+  if (const std::optional<std::string> text = transfer::format_default(column)) {
+    json["default"] = *text;
   }
   return json;
 }
@@ -122,12 +119,11 @@ void add_create_options(CLI::App& command, TableOptions& options) {
   command
       .add_option(
           "--column", options.columns,
-          "NAME:TYPE[:not-null][=DEFAULT]; TYPE is int64, double, bool, timestamp, text or bytes")
+          "NAME:TYPE[:not-null][=DEFAULT]; TYPE is a name such as int64, text or decimal(12,2)")
       ->required()
       ->allow_extra_args(false);
   add_list_option(command, "--primary-key", options.schema.primary_key,
-                  "Columns of the primary key")
-      ->required();
+                  "Columns of the primary key; by default a random ID is added");
   add_list_option(command, "--partition-key", options.schema.partition_key,
                   "Leading primary key columns that determine the partition; by default all");
   command.add_option("--unique-key", options.unique_keys, "[NAME=]COLUMN[,COLUMN...]")

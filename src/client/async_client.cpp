@@ -2,6 +2,7 @@
 
 #include "client/client_components.h"
 #include "common/errors.h"
+#include "program/sequences.h"
 
 namespace tessdb {
 namespace {
@@ -196,6 +197,31 @@ void AsyncClient::add_column_async(std::string table, ColumnSchema column,
                                    TransactionCallback callback) {
   post(
       make_schema_change_task(AddColumn{std::move(table), std::move(column)}, std::move(callback)));
+}
+
+void AsyncClient::truncate_table_async(std::string table, bool restarts_sequences,
+                                       TransactionCallback callback) {
+  post(make_schema_change_task(TruncateTable{std::move(table), restarts_sequences},
+                               std::move(callback)));
+}
+
+void AsyncClient::finish_restore_async(std::uint64_t restore_id, TransactionCallback callback) {
+  post(make_schema_change_task(FinishRestore{restore_id}, std::move(callback)));
+}
+
+void AsyncClient::allocate_sequence_values_async(std::string table, std::string column,
+                                                 std::uint32_t count,
+                                                 ResultCallback<std::int64_t> callback) {
+  post([=, callback = std::move(callback)](ClientComponents& client) {
+    const auto allocate_values = [=, &client](const Status& status) {
+      status.is_ok() ? client.value_generator.allocate_sequence_values(
+                           table, column, count, client.context.compute_deadline(), callback)
+                     : callback(status);
+    };
+    find_sequence(client.catalog.get_catalog(), table, column).is_ok()
+        ? allocate_values({})
+        : client.catalog.fetch_catalog(kAnyPartition, allocate_values);
+  });
 }
 
 void AsyncClient::get_schema_async(ResultCallback<SchemaSnapshot> callback) {

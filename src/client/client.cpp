@@ -113,6 +113,25 @@ Status Client::add_column(std::string table, ColumnSchema column) {
       .get_status();
 }
 
+Status Client::truncate_table(std::string table, bool restarts_sequences) {
+  return call_and_wait<TransactionResult>(get_driver(), this, &Client::truncate_table_async,
+                                          std::move(table), restarts_sequences)
+      .get_status();
+}
+
+Status Client::finish_restore(std::uint64_t restore_id) {
+  return call_and_wait<TransactionResult>(get_driver(), this, &Client::finish_restore_async,
+                                          restore_id)
+      .get_status();
+}
+
+Result<std::int64_t> Client::allocate_sequence_values(std::string table, std::string column,
+                                                      std::uint32_t count) {
+  return call_and_wait<Result<std::int64_t>>(get_driver(), this,
+                                             &Client::allocate_sequence_values_async,
+                                             std::move(table), std::move(column), count);
+}
+
 Result<SchemaSnapshot> Client::get_schema() {
   return call_and_wait<Result<SchemaSnapshot>>(get_driver(), this, &Client::get_schema_async);
 }

@@ -8,6 +8,7 @@
 #include "client/home_selector.h"
 #include "client/scan_manager.h"
 #include "client/schema_change_call.h"
+#include "client/value_generator.h"
 
 namespace tessdb {
 
@@ -41,6 +42,7 @@ struct ClientComponents {
   TransactionResult reply_result;
   HintResolverPool hint_resolvers{dispatcher, *hint_cache};
   CallScheduler scheduler{*this};
+  ValueGenerator value_generator{*this};
   std::list<SchemaChangeCall> schema_changes;
 };
 

@@ -4,6 +4,7 @@
 
 #include "client/prepared_program.h"
 #include "common/errors.h"
+#include "program/conversion.h"
 #include "program/expression_rewriting.h"
 
 namespace tessdb {
@@ -38,26 +39,33 @@ RowRange get_row_range(const Operation& operation, const OptimisticStatement& st
 bool can_overlap(const RowRange& left, const RowRange& right) {
   for (std::size_t index = 0; index < std::min(left.key_prefix.size(), right.key_prefix.size());
        ++index) {
-    // Values of different types, and doubles with different bits, can denote the same key.
+    // Values of different types, doubles and decimals can differ and denote the same key.
     const ValueType type = left.key_prefix[index].get_type();
     if (type == right.key_prefix[index].get_type() && type != ValueType::kDouble &&
-        left.key_prefix[index] != right.key_prefix[index]) {
+        type != ValueType::kDecimal && left.key_prefix[index] != right.key_prefix[index]) {
       return false;
     }
   }
   return left.table == right.table;
 }
 
+// Returns true if different values can be rounded or trimmed to the same key.
+bool has_normalized_key(const Table& table) {
+  return std::ranges::any_of(table.key_columns, [&](std::uint16_t column_index) {
+    return can_change_values(table.schema.columns[column_index].get_type());
+  });
+}
+
 void add_read_ranges(const OptimisticStatement& statement, const Catalog& catalog,
                      std::vector<RowRange>& ranges) {
   for (const Operation& operation : statement.get_program().operations) {
     ranges.push_back(get_row_range(operation, statement));
-    if (operation.kind == OperationKind::kRead || operation.kind == OperationKind::kErase) {
-      continue;
-    }
-    // Whether a write violates a unique key depends on all rows.
     const Result<const Table*> table = catalog.find_table(operation.table);
-    if (!table.is_ok() || !(*table)->unique_keys.empty()) {
+    // Whether a write violates a unique key depends on all rows.
+    const bool can_add_entries =
+        operation.kind != OperationKind::kRead && operation.kind != OperationKind::kErase;
+    if (!table.is_ok() || (can_add_entries && !(*table)->unique_keys.empty()) ||
+        has_normalized_key(**table)) {
       ranges.back().key_prefix.clear();
     }
   }
@@ -113,6 +121,13 @@ bool OptimisticStatement::has_write() const {
 bool OptimisticStatement::has_only_known_tables(const Catalog& catalog) const {
   return std::ranges::all_of(get_program().operations, [&](const Operation& operation) {
     return catalog.get_tables().contains(operation.table);
+  });
+}
+
+bool OptimisticStatement::omits_computed_defaults(const Catalog& catalog) const {
+  return std::ranges::any_of(get_program().operations, [&](const Operation& operation) {
+    const Result<const Table*> table = catalog.resolve_table(operation.table);
+    return table.is_ok() && omits_computed_default(operation, **table);
   });
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "program/catalog.h"
+#include "program/computed_defaults.h"
 #include "tessdb/transaction.h"
 
 namespace tessdb {
@@ -29,6 +30,14 @@ class OptimisticStatement {
 
   [[nodiscard]] bool has_write() const;
   [[nodiscard]] bool has_only_known_tables(const Catalog& catalog) const;
+  [[nodiscard]] bool omits_computed_defaults(const Catalog& catalog) const;
+  // The caller passes the values of the result to add_parameters.
+  std::vector<GeneratedValue> assign_computed_defaults(const Catalog& catalog) {
+    return tessdb::assign_computed_defaults(edit_program(), parameters_.size(), catalog);
+  }
+  void add_parameters(std::span<const Value> values) {
+    parameters_.insert(parameters_.end(), values.begin(), values.end());
+  }
   // Appends the operations and parameters of `other`, and renumbers its references to them.
   void append(const OptimisticStatement& other);
   void replace_parameters_with_literals();

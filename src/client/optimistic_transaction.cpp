@@ -18,7 +18,7 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
     final_step_ = final_step;
     callback_ = std::move(callback);
     client.post([self = shared_from_this()](ClientComponents& components) {
-      self->load_catalog(components.catalog);
+      self->load_catalog(components);
     });
   }
 
@@ -55,17 +55,47 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
   Status error;                                 // Fails all later calls.
 
  private:
-  void load_catalog(CatalogCache& cache) {
-    catalog_ = cache.get_catalog();
+  // A computed default needs a current catalog, because a sequence may have been replaced.
+  void load_catalog(ClientComponents& components) {
+    catalog_ = components.catalog.get_catalog();
     if (std::ranges::all_of(statements, [this](const OptimisticStatement& statement) {
-          return statement.has_only_known_tables(catalog_);
+          return statement.has_only_known_tables(catalog_) &&
+                 !statement.omits_computed_defaults(catalog_);
         })) {
       return resolve_unique_keys(error);
     }
-    cache.fetch_catalog(kAnyPartition, [self = shared_from_this(), &cache](const Status& status) {
-      self->catalog_ = cache.get_catalog();
-      self->resolve_unique_keys(status.is_ok() ? self->error : status);
-    });
+    components.catalog.fetch_catalog(
+        kAnyPartition, [self = shared_from_this(), &components](const Status& status) {
+          self->catalog_ = components.catalog.get_catalog();
+          status.is_ok() ? self->generate_defaults(components) : self->resolve_unique_keys(status);
+        });
+  }
+
+  // The values become parameters, so that the commit writes what earlier evaluations returned.
+  void generate_defaults(ClientComponents& components) {
+    std::vector<GeneratedValue> sources;
+    std::vector<std::size_t> value_counts;
+    for (OptimisticStatement& statement : statements) {
+      const std::size_t first_index = sources.size();
+      if (statement.omits_computed_defaults(catalog_)) {
+        std::ranges::move(statement.assign_computed_defaults(catalog_),
+                          std::back_inserter(sources));
+      }
+      value_counts.push_back(sources.size() - first_index);
+    }
+    components.value_generator.generate_values(
+        std::move(sources), components.context.compute_deadline(options_.timeout),
+        [self = shared_from_this(), value_counts](const Result<std::vector<Value>>& values) {
+          if (!values.is_ok()) {
+            self->error = values.get_status();
+          }
+          for (std::size_t index = 0, offset = 0; values.is_ok() && index < value_counts.size();
+               offset += value_counts[index++]) {
+            self->statements[index].add_parameters(
+                std::span(*values).subspan(offset, value_counts[index]));
+          }
+          self->resolve_unique_keys(self->error);
+        });
   }
 
   void resolve_unique_keys(const Status& status) {

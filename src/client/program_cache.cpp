@@ -10,6 +10,12 @@ Status CachedProgram::recompile(const CatalogCache& catalog) {
   if (source.get_operation_count() > 0) {
     TESSDB_ASSIGN_OR_RETURN(program, compile_program(source.get_encoding(), catalog.get_catalog()));
     compiled = std::move(program);
+    if (compiled->omits_computed_defaults) {
+      auto completed = Decoder(source.get_encoding()).read<Program>();
+      generated_values =
+          assign_computed_defaults(completed, compiled->parameter_count, catalog.get_catalog());
+      completed_source = completed;
+    }
   }
   catalog_revision = catalog.get_revision();
   return {};

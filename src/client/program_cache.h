@@ -6,6 +6,7 @@
 
 #include "client/catalog_cache.h"
 #include "program/compiled_program.h"
+#include "program/computed_defaults.h"
 
 namespace tessdb {
 
@@ -20,6 +21,9 @@ struct CachedProgram {
   PreparedTransaction source;
   std::shared_ptr<const CompiledProgram> compiled{};
   std::uint32_t catalog_revision = 0;
+  // If compiled->omits_computed_defaults: the program to send, and its further parameters.
+  std::optional<PreparedTransaction> completed_source{};
+  std::vector<GeneratedValue> generated_values{};
   std::uint32_t registration_number = 0;  // 0 if the program is sent inline.
 };
 

@@ -88,6 +88,9 @@ void ProgramCall::prepare_and_submit() {
   if (!client_.catalog.is_valid()) [[unlikely]] {
     return client_.catalog.wait_for_refresh(*this);
   }
+  if (original_) [[unlikely]] {
+    discard_outdated_defaults();
+  }
   const Result<bool> is_bound = bind_parameters();
   if (!is_bound.is_ok()) [[unlikely]] {
     // Another client may have changed the schema since the catalog was fetched.
@@ -95,6 +98,9 @@ void ProgramCall::prepare_and_submit() {
                                   : client_.catalog.wait_for_refresh(*this);
   }
   if (!*is_bound) {
+    if (program_->compiled->omits_computed_defaults) {
+      return generate_defaults();
+    }
     has_requested_hints_ = true;
     return hint_resolver_->request_missing_hints(target, client_.get_topology(), *this);
   }
@@ -105,6 +111,33 @@ void ProgramCall::prepare_and_submit() {
   }
   choose_home();
   client_.dispatcher.submit(*this);
+}
+
+void ProgramCall::generate_defaults() {
+  original_ = std::make_unique<OriginalRequest>(
+      OriginalRequest{program_, arguments_.size(), catalog_revision_});
+  program_ = client_.programs.find_or_add(*program_->completed_source);
+  client_.value_generator.generate_values(original_->program->generated_values, target.deadline,
+                                          [this](const Result<std::vector<Value>>& values) {
+                                            if (!values.is_ok()) {
+                                              return abandon(values.get_status());
+                                            }
+                                            Buffer encoded;
+                                            encoded.append(arguments_);
+                                            append_parameters(encoded, *values);
+                                            target.size += encoded.size() - arguments_.size();
+                                            store_arguments(encoded);
+                                            prepare_and_submit();
+                                          });
+}
+
+void ProgramCall::discard_outdated_defaults() {
+  if (original_->catalog_revision != client_.catalog.get_revision()) {
+    program_ = original_->program;
+    target.size -= arguments_.size() - original_->arguments_size;
+    arguments_ = arguments_.substr(0, original_->arguments_size);
+    original_.reset();
+  }
 }
 
 Result<bool> ProgramCall::bind_parameters() {
@@ -126,6 +159,9 @@ Result<bool> ProgramCall::bind_parameters() {
   }
   BoundProgram& bound = client_.bound_program;
   TESSDB_RETURN_IF_ERROR(bound.set_parameters(*compiled, arguments_.substr(read_set_size_)));
+  if (compiled->omits_computed_defaults) [[unlikely]] {
+    return false;
+  }
   if (!compiled->unique_key_operations.empty()) {
     if (Result<bool> is_complete = collect_hints(has_hints);
         !is_complete.is_ok() || !*is_complete) {
@@ -225,6 +261,7 @@ void ProgramCall::handle_success(Epoch epoch) {
 
 void ProgramCall::release() {
   program_.reset();
+  original_.reset();
   client_.scheduler.recycle(*this);
 }
 

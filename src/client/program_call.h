@@ -35,17 +35,30 @@ class ProgramCall final : public TransactionCall,
   void release() override;
 
   void prepare_and_submit();
-  // Both return false if the call must wait for hints.
+  // Continues with a program that has parameters for the computed defaults.
+  void generate_defaults();
+  // Returns to the caller's program if the catalog has changed since generate_defaults.
+  void discard_outdated_defaults();
+  // Both return false if the call must wait for hints or computed defaults.
   Result<bool> bind_parameters();
   Result<bool> collect_hints(bool has_requested_hints);
   void choose_home();
   void prefetch_hint();
   void store_arguments(Buffer& encoded);
 
+  // What generate_defaults has replaced.
+  struct OriginalRequest {
+    std::shared_ptr<CachedProgram> program;
+    std::size_t arguments_size = 0;
+    std::uint32_t catalog_revision = 0;
+  };
+
   std::shared_ptr<CachedProgram> program_;
+  std::unique_ptr<OriginalRequest> original_;
   Duration timeout_{};
   std::uint32_t catalog_revision_ = 0;  // With which the call was last bound.
-  std::uint8_t flags_ = 0;              // ExecuteRequest::flags.
+  std::uint32_t read_set_size_ = 0;
+  std::uint8_t flags_ = 0;  // ExecuteRequest::flags.
   bool is_dry_run_ = false;
   bool is_schema_version_fixed_ = false;
   bool is_started_ = false;
@@ -54,7 +67,6 @@ class ProgramCall final : public TransactionCall,
   bool has_stale_hint_ = false;
   std::unique_ptr<HintResolver> hint_resolver_;
   std::string hints_;
-  std::size_t read_set_size_ = 0;
   ByteView arguments_;  // The read set and the parameters, in one of the next two members.
   Buffer large_arguments_;
   std::array<char, 64> small_arguments_{};

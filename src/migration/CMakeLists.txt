@@ -1,1 +1,2 @@
-tessdb_add_component(migration DEPENDS tessdb_membership tessdb_partition)
+find_package(absl REQUIRED)
+tessdb_add_component(migration DEPENDS absl::strings tessdb_membership tessdb_partition)

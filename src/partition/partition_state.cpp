@@ -289,7 +289,7 @@ bool PartitionState::apply_catalog_change(ByteView encoded_change) {
   if (!change) {
     return false;
   }
-  Result<Catalog> catalog = get_catalog().apply_change(*change);
+  Result<Catalog> catalog = get_catalog().replay_change(*change);
   if (!catalog.is_ok()) {
     return false;
   }

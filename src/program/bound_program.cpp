@@ -42,6 +42,9 @@ Status BoundProgram::route_operations(ByteView hints, const Topology& topology) 
   if (program_->is_scan) {
     return {ErrorCode::kInvalidArgument, "a scan cannot be executed as a transaction"};
   }
+  if (program_->omits_computed_defaults) [[unlikely]] {
+    return {ErrorCode::kInvalidArgument, "an insert has no value for a computed default"};
+  }
   Decoder hint_decoder(hints);
   routes_.resize(program_->operations.size());
   retained_keys_.clear();

@@ -1,68 +1,45 @@
 #include "program/catalog.h"
 
+#include <algorithm>
 #include <set>
 
 #include "common/errors.h"
+#include "program/catalog_editor.h"
+#include "program/computed_defaults.h"
 #include "tessdb/limits.h"
 
 namespace tessdb {
 namespace {
 
-// Applies a CatalogChange to a copy of the tables.
-struct CatalogEditor {
-  Status operator()(const CreateTable& change) {
-    if (tables.contains(change.schema.name)) {
-      return make_error(ErrorCode::kAlreadyExists, "table '{}' already exists", change.schema.name);
-    }
-    if (tables.size() >= kMaxTableCount) {
-      return make_error(ErrorCode::kLimitExceeded, "the catalog has the maximum of {} tables",
-                        kMaxTableCount);
-    }
-    const TableId id = next_table_id;
-    next_table_id.value += 1 + change.schema.unique_keys.size();
-    return put_table(id, change.schema);
-  }
-
-  Status operator()(const DropTable& change) {
-    tables.erase(change.table);
-    return catalog.find_table(change.table).get_status();
-  }
-
-  Status operator()(const AddColumn& change) {
-    TESSDB_ASSIGN_OR_RETURN(table, catalog.find_table(change.table));
-    TableSchema schema = table->schema;
-    schema.columns.push_back(change.column);
-    TESSDB_RETURN_IF_ERROR(put_table(table->id, std::move(schema)));
-    if (!change.column.is_nullable && change.column.default_value.is_null()) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "added column '{}' is not nullable, so it requires a default",
-                        change.column.name);
-    }
-    return {};
-  }
-
-  Status put_table(TableId id, TableSchema schema) {
-    TESSDB_ASSIGN_OR_RETURN(table, build_table(id, std::move(schema)));
-    tables[table->schema.name] = table;
-    return {};
-  }
-
-  const Catalog& catalog;
-  Catalog::TableMap tables;
-  TableId next_table_id;
-};
-
-// Returns true if the IDs of `table` and its hidden tables are new and below `next_table_id`.
+// Returns true if all IDs of `table` are new and below `next_table_id`.
 bool reserve_table_ids(const Table& table, TableId next_table_id, std::set<TableId>& used_ids) {
   const auto reserve_id = [&](TableId id) {
     return id < next_table_id && used_ids.insert(id).second;
   };
-  return reserve_id(table.id) &&
-         std::all_of(table.unique_keys.begin(), table.unique_keys.end(),
-                     [&](const UniqueKey& key) { return reserve_id(key.index->id); });
+  const TableIds ids = table.list_ids();
+  return reserve_id(ids.table) && std::ranges::all_of(ids.unique_keys, reserve_id) &&
+         std::ranges::all_of(ids.indexes, reserve_id) &&
+         (table.sequences == nullptr || reserve_id(ids.sequences));
+}
+
+// A restored table keeps whatever defaults an earlier version allowed.
+Status check_new_defaults(const CatalogChange& change) {
+  if (const auto* create = std::get_if<CreateTable>(&change);
+      create != nullptr && create->schema.restore_id == 0) {
+    for (const ColumnSchema& column : create->schema.columns) {
+      TESSDB_RETURN_IF_ERROR(check_default(column));
+    }
+  }
+  const auto* addition = std::get_if<AddColumn>(&change);
+  return addition != nullptr ? check_default(addition->column) : Status();
 }
 
 }  // namespace
+
+Status make_unknown_table_error(std::string_view name) {
+  return make_error(ErrorCode::kUnknownTable, "table '{}' does not exist",
+                    name.substr(0, kMaxNameSize));
+}
 
 const Catalog::TableMap& Catalog::get_tables() const {
   static const TableMap kNoTables;
@@ -72,24 +49,48 @@ const Catalog::TableMap& Catalog::get_tables() const {
 Result<const Table*> Catalog::find_table(std::string_view name) const {
   const auto entry = get_tables().find(name);
   if (entry == get_tables().end()) {
-    return make_error(ErrorCode::kUnknownTable, "table '{}' does not exist",
-                      name.substr(0, kMaxNameSize));
+    return make_unknown_table_error(name);
   }
   return entry->second.get();
 }
 
+Result<const Table*> Catalog::resolve_table(std::string_view name) const {
+  const std::string_view suffix = name.substr(std::min(name.find('.'), name.size()));
+  TESSDB_ASSIGN_OR_RETURN(table, find_table(name.substr(0, name.size() - suffix.size())));
+  const bool is_restoring = table->schema.restore_id != 0;
+  if (suffix == kSequencesSuffix && table->sequences != nullptr) {
+    return table->sequences.get();
+  }
+  if (suffix == (is_restoring ? kRestoringSuffix : "")) {
+    return table;
+  }
+  if (suffix.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "table '{}' is being restored; if the restore was interrupted, run `tessdb "
+                      "restore --resume` or drop the table",
+                      name);
+  }
+  return make_unknown_table_error(name);
+}
+
 Result<Catalog> Catalog::apply_change(const CatalogChange& change) const {
-  CatalogEditor editor{*this, get_tables(), next_table_id_};
-  TESSDB_RETURN_IF_ERROR(std::visit(editor, change));
-  Catalog next;
-  next.version_.value = version_.value + 1;
-  next.next_table_id_ = editor.next_table_id;
-  next.tables_ = std::make_shared<const TableMap>(std::move(editor.tables));
-  if (const std::size_t size = encode_to_string(next).size(); size > kMaxCatalogSize) {
+  TESSDB_ASSIGN_OR_RETURN(next, replay_change(change));
+  TESSDB_RETURN_IF_ERROR(check_new_defaults(change));
+  if (const std::size_t size = encode_to_string(next).size();
+      size > kMaxCatalogSize && size > encode_to_string(*this).size()) {
     return make_error(ErrorCode::kLimitExceeded,
                       "the catalog would have {} bytes; expected at most {}", size,
                       kMaxCatalogSize);
   }
+  return std::move(next);
+}
+
+Result<Catalog> Catalog::replay_change(const CatalogChange& change) const {
+  Catalog next = *this;
+  TableMap tables = get_tables();
+  TESSDB_RETURN_IF_ERROR(edit_tables(change, tables, next.next_table_id_));
+  ++next.version_.value;
+  next.tables_ = std::make_shared<const TableMap>(std::move(tables));
   next.update_fingerprint();
   return next;
 }
@@ -99,25 +100,27 @@ void Catalog::update_fingerprint() {
 }
 
 void Codec<Catalog>::write(Buffer& output, const Catalog& catalog) {
-  encode(output, catalog.version_, catalog.next_table_id_);
-  encode_varint(output, catalog.get_tables().size());
+  StoredCatalog stored{catalog.version_, catalog.next_table_id_};
   for (const auto& [name, table] : catalog.get_tables()) {
-    encode(output, table->id, table->schema);
+    stored.tables.emplace_back(table->list_ids(), table->schema);
   }
+  encode(output, stored);
 }
 
 void Codec<Catalog>::read(Decoder& input, Catalog& catalog) {
-  input.read_into(catalog.version_, catalog.next_table_id_);
+  auto stored = input.read<StoredCatalog>();
   Catalog::TableMap tables;
   std::set<TableId> used_ids;
-  for (std::uint64_t count = input.read_varint(); count > 0 && input.is_ok(); --count) {
-    const auto id = input.read<TableId>();
-    const auto table = build_table(id, input.read<TableSchema>());
-    if (!table.is_ok() || !reserve_table_ids(**table, catalog.next_table_id_, used_ids) ||
+  for (auto& [ids, schema] : stored.tables) {
+    const auto table = build_table(ids, std::move(schema));
+    if (!table.is_ok() || !reserve_table_ids(**table, stored.next_table_id, used_ids) ||
         !tables.emplace((*table)->schema.name, *table).second) {
       input.set_failed();
+      break;
     }
   }
+  catalog.version_ = stored.version;
+  catalog.next_table_id_ = stored.next_table_id;
   catalog.tables_ = std::make_shared<const Catalog::TableMap>(std::move(tables));
   catalog.update_fingerprint();
 }

@@ -3,28 +3,27 @@
 #include <map>
 #include <memory>
 #include <string>
-#include <variant>
+#include <vector>
 
-#include "program/codecs.h"
+#include "program/catalog_change.h"
 #include "program/table.h"
 
 namespace tessdb {
 
-struct CreateTable {
-  TableSchema schema;
+// A program names the hidden table of a table's sequences "TABLE.$sequences", and a table that is
+// being restored "TABLE.$restoring".
+inline constexpr std::string_view kSequencesSuffix = ".$sequences";
+inline constexpr std::string_view kRestoringSuffix = ".$restoring";
+
+// The encoding of a Catalog.
+struct StoredCatalog {
+  static constexpr bool kIsExtensible = true;
+  SchemaVersion version;
+  TableId next_table_id;
+  std::vector<std::pair<TableIds, TableSchema>> tables;
 };
 
-struct DropTable {
-  std::string table;
-};
-
-// Existing rows are not rewritten: they read as the column's default.
-struct AddColumn {
-  std::string table;
-  ColumnSchema column;
-};
-
-using CatalogChange = std::variant<CreateTable, DropTable, AddColumn>;
+Status make_unknown_table_error(std::string_view name);
 
 // The tables at one schema version. Immutable, thread-safe and cheap to copy (one shared_ptr).
 // The default value is the empty catalog, at version 0.
@@ -41,9 +40,13 @@ class Catalog {
   [[nodiscard]] const TableMap& get_tables() const;
   // Fails with kUnknownTable. The table lives as long as any copy of this catalog.
   [[nodiscard]] Result<const Table*> find_table(std::string_view name) const;
+  // Like find_table, for the name in an operation.
+  [[nodiscard]] Result<const Table*> resolve_table(std::string_view name) const;
 
   // Returns the catalog of the next version, or the reason why `change` is invalid. Deterministic.
   [[nodiscard]] Result<Catalog> apply_change(const CatalogChange& change) const;
+  // Like apply_change, for a committed change. It omits the checks that an earlier version lacked.
+  [[nodiscard]] Result<Catalog> replay_change(const CatalogChange& change) const;
 
  private:
   friend struct Codec<Catalog>;

@@ -6,6 +6,7 @@
 
 #include <span>
 
+#include "program/column_type.h"
 #include "protocol/codec.h"
 #include "tessdb/program.h"
 #include "tessdb/schema.h"
@@ -28,10 +29,15 @@ struct Codec<ValueView> {
   static void read(Decoder& input, ValueView& value) {
     const auto type = input.read<ValueType>();
     value = {};
-    if (type > ValueType::kBytes) {
+    if (type > kLastValueType) {
       input.set_failed();
     } else if (is_string_type(type)) {
       value = {type, input.read<ByteView>()};
+      if (type != ValueType::kText && type != ValueType::kBytes && !is_canonical_value(value))
+          [[unlikely]] {
+        value = {};
+        input.set_failed();
+      }
     } else if (type == ValueType::kBool) {
       value = input.read<bool>();
     } else if (type != ValueType::kNull) {
@@ -51,6 +57,20 @@ struct Codec<Expression> {
   static void write(Buffer& output, const Expression& expression);
   static void read(Decoder& input, Expression& expression);
 };
+
+// The stored forms of these types are in schema_codec.cpp.
+#define TESSDB_DECLARE_CODEC(Type)                        \
+  template <>                                             \
+  struct Codec<Type> {                                    \
+    static void write(Buffer& output, const Type& value); \
+    static void read(Decoder& input, Type& value);        \
+  }
+TESSDB_DECLARE_CODEC(ColumnSchema);
+TESSDB_DECLARE_CODEC(UniqueKeySchema);
+TESSDB_DECLARE_CODEC(IndexSchema);
+TESSDB_DECLARE_CODEC(CheckSchema);
+TESSDB_DECLARE_CODEC(TableSchema);
+#undef TESSDB_DECLARE_CODEC
 
 template <>
 struct Codec<Program> {

@@ -7,42 +7,32 @@
 namespace tessdb {
 namespace {
 
-// clang-format off
-constexpr auto kOpcodeNames = std::to_array<std::string_view>({
-    "literal", "parameter", "column", "new_column", "row_exists", "row_version", "get_result",
-    "get_row_count",
-    "!", "-", "is_null", "cast_to_int64", "cast_to_double", "cast_to_text", "get_length",
-    "+", "-", "*", "/", "%", "==", "!=", "<", "<=", ">", ">=", "is_distinct", "minimum", "maximum",
-    "concatenate", "&&", "||", "coalesce",
-    "if_else", "check_range", "trim_trailing_spaces", "fit_text"});
-// clang-format on
-static_assert(kOpcodeNames.size() == static_cast<std::size_t>(Opcode::kFitText) + 1);
-
 bool is_in_scope(Opcode opcode, ExpressionScope scope) {
-  if (opcode == Opcode::kLiteral || get_operand_count(opcode) > 0) {
-    return true;
-  }
-  if (scope == ExpressionScope::kCheck) {
-    return opcode == Opcode::kColumn;
-  }
-  switch (opcode) {
-    case Opcode::kParameter:
+  const bool is_in_program = scope != ExpressionScope::kCheck && scope != ExpressionScope::kDefault;
+  switch (get_opcode_info(opcode).input) {
+    case OpcodeInput::kNone:
       return true;
-    case Opcode::kResult:
-    case Opcode::kResultRowCount:
-      return scope >= ExpressionScope::kResults;
-    case Opcode::kNewColumn:
-      return scope >= ExpressionScope::kNewRow;
-    default:
-      return scope >= ExpressionScope::kRow;
+    case OpcodeInput::kParameter:
+      return is_in_program;
+    case OpcodeInput::kResult:
+      return is_in_program && scope >= ExpressionScope::kResults;
+    case OpcodeInput::kRow:
+      return is_in_program ? scope >= ExpressionScope::kRow
+                           : scope == ExpressionScope::kCheck && opcode == Opcode::kColumn;
+    case OpcodeInput::kNewRow:
+      return scope == ExpressionScope::kNewRow;
+    case OpcodeInput::kGenerated:
+      return scope == ExpressionScope::kDefault;
   }
+  return false;
 }
 
 Status check_opcode(Opcode opcode, ExpressionScope scope) {
   constexpr auto kScopeNames = std::to_array<std::string_view>(
       {"a partition key or unique key", "a key, a limit or an expected value",
-       "this condition or assignment", "this expression", "a check constraint"});
-  if (opcode > Opcode::kFitText) {
+       "this condition or assignment", "this expression", "a check or an index predicate",
+       "a computed default"});
+  if (!is_known_opcode(opcode)) {
     return make_error(ErrorCode::kInvalidArgument, "expression has the unknown opcode {}",
                       static_cast<int>(opcode));
   }
@@ -54,8 +44,6 @@ Status check_opcode(Opcode opcode, ExpressionScope scope) {
 }
 
 }  // namespace
-
-std::string_view to_string(Opcode opcode) { return kOpcodeNames[static_cast<std::size_t>(opcode)]; }
 
 Result<ExpressionId> ExpressionPool::add_expression(const Expression& expression,
                                                     const Table& table, ExpressionScope scope) {

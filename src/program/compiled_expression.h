@@ -3,6 +3,7 @@
 #include <array>
 #include <vector>
 
+#include "program/opcode_table.h"
 #include "tessdb/expression.h"
 #include "tessdb/status.h"
 
@@ -21,18 +22,16 @@ struct CompiledNode {
   std::array<std::uint32_t, 3> operands{};
 };
 
-// What an expression may refer to. Each scope includes the previous ones, except for kCheck.
-enum class ExpressionScope : std::uint8_t { kParameters, kResults, kRow, kNewRow, kCheck };
-
-// Returns the operator's symbol or function name.
-std::string_view to_string(Opcode opcode);
-
-constexpr std::size_t get_operand_count(Opcode opcode) {
-  if (opcode > Opcode::kCheckRange) {
-    return opcode == Opcode::kTrimSpaces ? 1 : 2;
-  }
-  return (opcode >= Opcode::kNot) + (opcode >= Opcode::kAdd) + (opcode >= Opcode::kIfElse);
-}
+// What an expression may refer to. Each of the first four scopes includes the previous ones. A
+// check or an index predicate has only columns, and a computed default only generated values.
+enum class ExpressionScope : std::uint8_t {
+  kParameters,
+  kResults,
+  kRow,
+  kNewRow,
+  kCheck,
+  kDefault
+};
 
 // The expressions of a program or a table, with column names resolved and depth checked.
 class ExpressionPool {

@@ -4,6 +4,8 @@
 #include <set>
 
 #include "common/errors.h"
+#include "program/computed_defaults.h"
+#include "program/conversion.h"
 #include "program/key_encoding.h"
 #include "program/program_errors.h"
 #include "tessdb/limits.h"
@@ -46,9 +48,13 @@ Status check_structure(const Operation& operation) {
 
 Result<const UniqueKey*> find_unique_key(const Table& table, std::string_view name) {
   for (std::size_t index = 0; index < table.unique_keys.size(); ++index) {
-    if (table.schema.unique_keys[index].name == name) {
-      return &table.unique_keys[index];
+    if (table.schema.unique_keys[index].name != name) {
+      continue;
     }
+    if (!table.unique_keys[index].is_ready) {
+      return make_error(ErrorCode::kFailedPrecondition, "unique key '{}' is being built", name);
+    }
+    return &table.unique_keys[index];
   }
   return make_error(ErrorCode::kUnknownColumn, "table '{}' has no unique key '{}'",
                     table.schema.name, name.substr(0, kMaxNameSize));
@@ -57,8 +63,9 @@ Result<const UniqueKey*> find_unique_key(const Table& table, std::string_view na
 Result<const Table*> resolve_table(const Catalog& catalog, const Operation& operation) {
   const std::string_view name = operation.table;
   const std::size_t period = name.find('.');
-  if (operation.key.kind != KeyKind::kScan || period == std::string_view::npos) {
-    return catalog.find_table(name);
+  if (operation.key.kind != KeyKind::kScan || period == std::string_view::npos ||
+      name.ends_with(kSequencesSuffix) || name.ends_with(kRestoringSuffix)) {
+    return catalog.resolve_table(name);
   }
   TESSDB_ASSIGN_OR_RETURN(table, catalog.find_table(name.substr(0, period)));
   TESSDB_ASSIGN_OR_RETURN(unique_key, find_unique_key(*table, name.substr(period + 1)));
@@ -148,7 +155,26 @@ class OperationCompiler {
     return {};
   }
 
-  Status add_key_value(const Expression& value) {
+  // Returns `value` as `column_index` stores it in a key. Only an insertion rounds or cuts it: a
+  // lookup of a value that the column cannot hold must find no row.
+  [[nodiscard]] Expression normalize_key_value(const Expression& value,
+                                               std::uint16_t column_index) const {
+    const ColumnType type = table_.schema.columns[column_index].get_type();
+    if (!table_.fitted_columns[column_index] || !can_change_values(type) || value.is_empty()) {
+      return value;
+    }
+    if (operation_.can_insert()) {
+      return Expression::apply_operator(Opcode::kAssign, value, Expression(pack_column_type(type)));
+    }
+    return type.modifier.variant == TypeVariant::kChar ? trim_trailing_spaces(value) : value;
+  }
+
+  [[nodiscard]] const std::vector<std::uint16_t>& get_key_columns() const {
+    return operation_.unique_key != nullptr ? operation_.unique_key->columns : table_.key_columns;
+  }
+
+  Status add_key_value(const Expression& source) {
+    const Expression value = normalize_key_value(source, get_key_columns()[operation_.key.size()]);
     const bool is_routed = operation_.key_kind == KeyKind::kUnique ||
                            operation_.key.size() < table_.partition_key_length;
     return compile_list({&value, 1},
@@ -259,9 +285,9 @@ class OperationCompiler {
   // The types of other expressions depend on the parameters, so the executor checks them.
   Status check_literal_type(const Expression& expression, std::uint16_t column_index) const {
     const ExpressionNode& root = expression.get_nodes().back();
-    ValueView value = root.value;
+    const ValueView value = root.value;
     const ColumnSchema& column = table_.schema.columns[column_index];
-    return root.opcode != Opcode::kLiteral || coerce_value(value, column.type)
+    return root.opcode != Opcode::kLiteral || is_assignable(value.get_type(), column.type)
                ? Status()
                : make_column_type_error(column, value);
   }
@@ -318,8 +344,10 @@ Status add_operation(const Operation& source, CompiledProgram& program,
     if (can_extend) {
       extended_indexes.insert(unique_key.index->id);
     }
-    program.can_change_unique_keys |= can_extend || operation.kind == OperationKind::kErase;
+    program.can_change_unique_keys |= can_extend || operation.kind == OperationKind::kErase ||
+                                      (!unique_key.is_ready && operation.is_write());
   }
+  program.omits_computed_defaults |= omits_computed_default(source, *table);
   program.is_read_only &= !operation.is_write();
   program.is_scan |= operation.key_kind == KeyKind::kScan;
   program.writes_reference_table |= operation.is_write() && table->schema.is_reference;

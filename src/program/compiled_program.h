@@ -69,7 +69,8 @@ struct CompiledProgram {
   bool is_read_only = true;
   bool is_scan = false;
   bool writes_reference_table = false;
-  bool can_change_unique_keys = false;  // If false, no execution outputs an IndexChange.
+  bool omits_computed_defaults = false;  // It cannot execute before assign_computed_defaults.
+  bool can_change_unique_keys = false;   // If false, no execution outputs an IndexChange.
 };
 
 // Takes time and memory linear in the size of the untrusted program. An error names the operation.

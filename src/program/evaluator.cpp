@@ -1,5 +1,6 @@
 #include "program/evaluator.h"
 
+#include "program/conversion.h"
 #include "program/key_encoding.h"
 #include "program/operators.h"
 #include "program/program_errors.h"
@@ -23,12 +24,22 @@ void Evaluator::reset(const ExpressionPool* expressions, std::span<const ValueVi
   }
 }
 
-ValueView Evaluator::convert_value(ValueView value, ValueType type, std::string_view subject) {
-  if (!coerce_value(value, type)) {
+ValueView Evaluator::convert_operand(ValueView value, ValueType type, std::string_view subject) {
+  if (!is_assignable(value.get_type(), type)) {
     set_error(make_type_error(subject, value, type));
     return {};
   }
-  return value;
+  return has_failed() ? ValueView() : convert_value(value, type, arena_, error_);
+}
+
+ValueView Evaluator::assign_to_column(ValueView value, const ColumnSchema& column) {
+  Status error;
+  const ValueView assigned = assign_value(value, column.get_type(), arena_, error);
+  if (!error.is_ok()) [[unlikely]] {
+    set_error(is_assignable(value.get_type(), column.type) ? add_column_context(error, column)
+                                                           : make_column_type_error(column, value));
+  }
+  return assigned;
 }
 
 bool Evaluator::evaluate_key(std::span<const ExpressionId> values, std::span<const ValueType> types,
@@ -155,7 +166,7 @@ ValueView Evaluator::evaluate_range_check(const CompiledNode& node) {
   const ValueView value = evaluate_expression(node.operands[0]);
   const ValueView lowest = evaluate_expression(node.operands[1]);
   const ValueView highest = evaluate_expression(node.operands[2]);
-  if (is_string_type(value.get_type())) {
+  if (value.get_type() == ValueType::kText || value.get_type() == ValueType::kBytes) {
     set_error(make_type_error("operand of check_range", value, ValueType::kInt64));
   }
   const bool is_below = is_true(apply_operator(Opcode::kLess, value, lowest));
@@ -171,9 +182,7 @@ ValueView Evaluator::apply_operator(Opcode opcode, ValueView left, ValueView rig
   if (!consume_steps(1 + (left.get_string_size() + right.get_string_size()) / kBytesPerStep)) {
     return {};
   }
-  return get_operand_count(opcode) == 1
-             ? apply_unary_operator(opcode, left, arena_, error_)
-             : apply_binary_operator(opcode, left, right, arena_, error_);
+  return tessdb::apply_operator(opcode, left, right, arena_, error_);
 }
 
 }  // namespace tessdb

@@ -55,8 +55,10 @@ class Evaluator {
   // Returns null, or a value of `type`. `subject` names the expression in a type error.
   ValueView evaluate_as_type(ExpressionId root, ValueType type, std::string_view subject) {
     const ValueView value = evaluate_expression(root);
-    return value.get_type() == type ? value : convert_value(value, type, subject);
+    return value.get_type() == type ? value : convert_operand(value, type, subject);
   }
+  // Returns what `column` stores for `value`.
+  ValueView assign_to_column(ValueView value, const ColumnSchema& column);
 
   // Appends the encoding of `values`, which have the first of `types`, to `key`, and stores them in
   // `decoded` unless that is null. Returns false if it stops at a null value or an error.
@@ -84,7 +86,7 @@ class Evaluator {
 
  private:
   [[gnu::cold]] void fail_step_limit();
-  ValueView convert_value(ValueView value, ValueType type, std::string_view subject);
+  ValueView convert_operand(ValueView value, ValueType type, std::string_view subject);
   ValueView evaluate_node(const CompiledNode& node);
   ValueView evaluate_operator(const CompiledNode& node);
   ValueView evaluate_logical(const CompiledNode& node);

@@ -1,5 +1,7 @@
 #include "tessdb/expression.h"
 
+#include "program/column_type.h"
+
 namespace tessdb {
 namespace {
 
@@ -66,6 +68,15 @@ Expression cast_to_double(Expression operand) {
 Expression cast_to_text(Expression operand) {
   return Expression::apply_operator(Opcode::kToText, std::move(operand));
 }
+
+Expression cast_to_type(Expression operand, const ColumnType& type) {
+  return Expression::apply_operator(Opcode::kCast, std::move(operand),
+                                    Expression(pack_column_type(type)));
+}
+
+Expression current_time() { return make_leaf(Opcode::kCurrentTime); }
+Expression next_value() { return make_leaf(Opcode::kNextValue); }
+Expression random_id() { return make_leaf(Opcode::kRandomId); }
 
 Expression check_range(Expression value, const Expression& lowest, const Expression& highest) {
   return Expression::apply_operator(Opcode::kCheckRange, std::move(value), lowest, highest);

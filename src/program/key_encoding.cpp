@@ -2,6 +2,9 @@
 
 #include <cmath>
 
+#include "program/decimal.h"
+#include "program/inet.h"
+
 namespace tessdb {
 namespace {
 
@@ -28,11 +31,21 @@ void append_string(Buffer& key, ByteView string) {
   key.append(kStringTerminator);
 }
 
+void append_string_value(Buffer& key, ValueView value) {
+  if (value.get_type() == ValueType::kDecimal) {
+    append_string(key, get_decimal_sort_key(value.get_string()));
+  } else if (value.get_type() == ValueType::kInet) {
+    append_string(key, get_inet_sort_key(value.get_string()));
+  } else {
+    append_string(key, value.get_string());
+  }
+}
+
 }  // namespace
 
 void append_key_value(Buffer& key, ValueView value) {
   if (is_string_type(value.get_type())) {
-    append_string(key, value.get_string());
+    append_string_value(key, value);
   } else if (value.get_type() == ValueType::kBool) {
     *key.extend(1) = static_cast<char>(value.get_bits());
   } else {

@@ -20,16 +20,4 @@ ByteView get_key_prefix(ByteView key, std::span<const ValueType> types);
 // Returns the lowest string above all that start with `prefix`; empty if there is none.
 std::string get_prefix_successor(ByteView prefix);
 
-// Converts an int64 if `type` is double. Returns true if `value` is then null or has `type`.
-inline bool coerce_value(ValueView& value, ValueType type) {
-  if (value.get_type() == type || value.is_null()) [[likely]] {
-    return true;
-  }
-  if (type == ValueType::kDouble && value.get_type() == ValueType::kInt64) {
-    value = static_cast<double>(value.get_int64());
-    return true;
-  }
-  return false;
-}
-
 }  // namespace tessdb

@@ -2,7 +2,11 @@
 
 #include <cmath>
 
-#include "program/compiled_expression.h"
+#include "program/column_type.h"
+#include "program/conversion.h"
+#include "program/decimal.h"
+#include "program/inet.h"
+#include "program/opcode_table.h"
 #include "program/program_errors.h"
 
 namespace tessdb {
@@ -12,8 +16,12 @@ using enum ValueType;
 
 [[gnu::cold]] ValueView fail_operand_types(Opcode opcode, ValueView left, ValueView right,
                                            Status& error) {
-  error = make_error(ErrorCode::kTypeMismatch, "operator {} is not defined for {} and {}",
-                     to_string(opcode), to_string(left.get_type()), to_string(right.get_type()));
+  error =
+      get_operand_count(opcode) == 1
+          ? make_error(ErrorCode::kTypeMismatch, "operator {} is not defined for {}",
+                       to_string(opcode), to_string(left.get_type()))
+          : make_error(ErrorCode::kTypeMismatch, "operator {} is not defined for {} and {}",
+                       to_string(opcode), to_string(left.get_type()), to_string(right.get_type()));
   return {};
 }
 
@@ -29,12 +37,20 @@ using enum ValueType;
 }
 
 bool is_number(ValueView value) {
-  return value.get_type() == kInt64 || value.get_type() == kDouble;
+  return value.get_type() == kInt64 || value.get_type() == kDouble || value.get_type() == kDecimal;
 }
 
-double convert_to_double(ValueView number) {
-  return number.get_type() == kDouble ? number.get_double()
-                                      : static_cast<double>(number.get_bits());
+bool is_time(ValueView value) {
+  return value.get_type() == kTimestamp || value.get_type() == kDate;
+}
+
+bool is_text_or_bytes(ValueView value) {
+  return value.get_type() == kText || value.get_type() == kBytes;
+}
+
+// Precondition: both are numbers of different types, or of the same type.
+ValueType get_common_type(ValueView left, ValueView right) {
+  return is_assignable(left.get_type(), right.get_type()) ? right.get_type() : left.get_type();
 }
 
 ValueView compute_integers(Opcode opcode, std::int64_t left, std::int64_t right,
@@ -57,44 +73,87 @@ ValueView compute_integers(Opcode opcode, std::int64_t left, std::int64_t right,
 
 ValueView compute_doubles(Opcode opcode, double left, double right, Status& error) {
   double result = 0;
+  bool has_underflow = false;
   if (opcode == Opcode::kAdd) {
     result = left + right;
   } else if (opcode == Opcode::kSubtract) {
     result = left - right;
   } else if (opcode == Opcode::kMultiply) {
     result = left * right;
+    has_underflow = result == 0 && left != 0 && right != 0;
   } else if (right == 0 && !std::isnan(left)) {
     return fail_division(error);
+  } else if (opcode == Opcode::kDivide) {
+    result = left / right;
+    has_underflow = result == 0 && left != 0 && !std::isinf(right);
   } else {
-    result = opcode == Opcode::kDivide ? left / right : std::fmod(left, right);
+    result = std::fmod(left, right);
   }
   const bool has_overflow = std::isinf(result) && !std::isinf(left) && !std::isinf(right);
-  return has_overflow ? fail_overflow(opcode, kDouble, error) : ValueView(result);
+  return has_overflow || has_underflow ? fail_overflow(opcode, kDouble, error) : ValueView(result);
 }
 
-// Returns the type of an operation on 64-bit integer representations, or kNull if there is none.
-ValueType get_integer_result_type(Opcode opcode, ValueType left, ValueType right) {
-  if (left == kInt64 && right == kInt64) {
-    return kInt64;
+ValueView compute_decimals(Opcode opcode, std::string_view left, std::string_view right,
+                           ScratchArena& arena, Status& error) {
+  const Result<std::string> result =
+      opcode == Opcode::kAdd        ? add_decimals(left, right)
+      : opcode == Opcode::kSubtract ? add_decimals(left, negate_decimal(right))
+      : opcode == Opcode::kMultiply ? multiply_decimals(left, right)
+      : opcode == Opcode::kDivide   ? divide_decimals(left, right)
+                                    : compute_decimal_remainder(left, right);
+  if (!result.is_ok()) {
+    error = result.get_status();
+    return {};
   }
-  const bool is_sum = opcode == Opcode::kAdd;
-  const bool is_difference = opcode == Opcode::kSubtract;
-  if ((left == kTimestamp && right == kInt64 && (is_sum || is_difference)) ||
-      (left == kInt64 && right == kTimestamp && is_sum)) {
-    return kTimestamp;
-  }
-  return left == kTimestamp && right == kTimestamp && is_difference ? kInt64 : kNull;
+  return {kDecimal, arena.copy_bytes(*result)};
 }
 
-ValueView apply_arithmetic(Opcode opcode, ValueView left, ValueView right, Status& error) {
-  const ValueType result_type = get_integer_result_type(opcode, left.get_type(), right.get_type());
-  if (result_type != kNull) {
-    return compute_integers(opcode, left.get_bits(), right.get_bits(), result_type, error);
+// Infinity stays infinite, and no finite time becomes infinite.
+ValueView shift_time(Opcode opcode, ValueView time, std::int64_t offset, Status& error) {
+  if (is_infinite_time(time.get_bits())) {
+    return time;
   }
-  if (is_number(left) && is_number(right)) {
-    return compute_doubles(opcode, convert_to_double(left), convert_to_double(right), error);
+  const ValueView result =
+      compute_integers(opcode, time.get_bits(), offset, time.get_type(), error);
+  return is_infinite_time(result.get_bits()) ? fail_overflow(opcode, time.get_type(), error)
+                                             : result;
+}
+
+ValueView compute_times(Opcode opcode, ValueView left, ValueView right, Status& error) {
+  if (right.get_type() == kInt64 && (opcode == Opcode::kAdd || opcode == Opcode::kSubtract)) {
+    return shift_time(opcode, left, right.get_bits(), error);
   }
-  return fail_operand_types(opcode, left, right, error);
+  if (left.get_type() == kInt64 && opcode == Opcode::kAdd) {
+    return shift_time(opcode, right, left.get_bits(), error);
+  }
+  if (left.get_type() != right.get_type() || opcode != Opcode::kSubtract) {
+    return fail_operand_types(opcode, left, right, error);
+  }
+  return is_infinite_time(left.get_bits()) || is_infinite_time(right.get_bits())
+             ? fail_overflow(opcode, kInt64, error)
+             : compute_integers(opcode, left.get_bits(), right.get_bits(), kInt64, error);
+}
+
+ValueView apply_arithmetic(Opcode opcode, ValueView left, ValueView right, ScratchArena& arena,
+                           Status& error) {
+  if (left.get_type() == kInt64 && right.get_type() == kInt64) [[likely]] {
+    return compute_integers(opcode, left.get_bits(), right.get_bits(), kInt64, error);
+  }
+  if (is_time(left) || is_time(right)) {
+    return compute_times(opcode, left, right, error);
+  }
+  if (!is_number(left) || !is_number(right)) {
+    return fail_operand_types(opcode, left, right, error);
+  }
+  const ValueType type = get_common_type(left, right);
+  left = convert_value(left, type, arena, error);
+  right = convert_value(right, type, arena, error);
+  if (left.is_null() || right.is_null()) {
+    return {};
+  }
+  return type == kDouble
+             ? compute_doubles(opcode, left.get_double(), right.get_double(), error)
+             : compute_decimals(opcode, left.get_string(), right.get_string(), arena, error);
 }
 
 template <typename T>
@@ -102,49 +161,43 @@ int compare_numbers(T left, T right) {
   return (left > right) - (left < right);
 }
 
-// NaN equals itself and is above all other numbers, so that the order is total.
-std::optional<int> compare_values(ValueView left, ValueView right) {
-  if (left.get_type() == right.get_type() && left.get_type() != kDouble) {
-    return is_string_type(left.get_type()) ? left.get_string().compare(right.get_string())
-                                           : compare_numbers(left.get_bits(), right.get_bits());
+// A decimal beyond the range of double becomes infinite or zero.
+double approximate_number(ValueView number) {
+  if (number.get_type() == kDecimal) {
+    return std::strtod(to_string(number).c_str(), nullptr);
   }
-  if (!is_number(left) || !is_number(right)) {
-    return std::nullopt;
-  }
-  const double first = convert_to_double(left);
-  const double second = convert_to_double(right);
-  return std::isunordered(first, second) ? compare_numbers(std::isnan(first), std::isnan(second))
-                                         : compare_numbers(first, second);
+  return number.get_type() == kDouble ? number.get_double()
+                                      : static_cast<double>(number.get_bits());
 }
 
-ValueView apply_comparison(Opcode opcode, ValueView left, ValueView right, Status& error) {
+int compare_doubles(double left, double right) {
+  return std::isunordered(left, right) ? compare_numbers(std::isnan(left), std::isnan(right))
+                                       : compare_numbers(left, right);
+}
+
+// `is_satisfied` receives the result of compare_values.
+template <typename Predicate>
+ValueView test_order(Opcode opcode, ValueView left, ValueView right, Status& error,
+                     Predicate is_satisfied) {
+  const std::optional<int> order = compare_values(left, right);
+  return order ? ValueView(is_satisfied(*order, 0))
+               : fail_operand_types(opcode, left, right, error);
+}
+
+ValueView choose_extremum(Opcode opcode, ValueView left, ValueView right, ScratchArena& arena,
+                          Status& error) {
   const std::optional<int> order = compare_values(left, right);
   if (!order) {
     return fail_operand_types(opcode, left, right, error);
   }
-  switch (opcode) {
-    case Opcode::kEqual:
-      return *order == 0;
-    case Opcode::kLess:
-      return *order < 0;
-    case Opcode::kLessOrEqual:
-      return *order <= 0;
-    case Opcode::kGreater:
-      return *order > 0;
-    case Opcode::kGreaterOrEqual:
-      return *order >= 0;
-    case Opcode::kNotEqual:
-    case Opcode::kIsDistinct:
-      return *order != 0;
-    default: {
-      const ValueView extremum = (*order < 0) == (opcode == Opcode::kMinimum) ? left : right;
-      return left.get_type() == right.get_type() ? extremum : convert_to_double(extremum);
-    }
-  }
+  const ValueView extremum = (*order < 0) == (opcode == Opcode::kMinimum) ? left : right;
+  return left.get_type() == right.get_type()
+             ? extremum
+             : convert_value(extremum, get_common_type(left, right), arena, error);
 }
 
 ValueView concatenate_strings(ValueView left, ValueView right, ScratchArena& arena, Status& error) {
-  if (left.get_type() != right.get_type() || !is_string_type(left.get_type())) {
+  if (left.get_type() != right.get_type() || !is_text_or_bytes(left)) {
     return fail_operand_types(Opcode::kConcatenate, left, right, error);
   }
   const std::size_t size = left.get_string_size() + right.get_string_size();
@@ -158,88 +211,147 @@ ValueView concatenate_strings(ValueView left, ValueView right, ScratchArena& are
   return {left.get_type(), ByteView(result, size)};
 }
 
-ValueView round_to_int64(double number, Status& error) {
-  const double rounded = std::nearbyint(number);
-  return rounded >= -0x1p63 && rounded < 0x1p63 ? ValueView(static_cast<std::int64_t>(rounded))
-                                                : fail_overflow(Opcode::kToInt64, kInt64, error);
-}
-
-std::size_t count_characters(std::string_view text) {
-  return std::count_if(text.begin(), text.end(), [](char byte) { return (byte & 0xC0) != 0x80; });
-}
-
-std::string_view trim_spaces(std::string_view text) {
-  return text.substr(0, text.find_last_not_of(' ') + 1);
-}
-
-ValueView fit_to_length(ValueView value, ValueView max_length, Status& error) {
-  if (value.get_type() != kText || max_length.get_type() != kInt64) {
-    return fail_operand_types(Opcode::kFitText, value, max_length, error);
+ValueView negate_number(ValueView number, ScratchArena& arena, Status& error) {
+  if (number.get_type() == kDecimal) {
+    return {kDecimal, arena.copy_bytes(negate_decimal(number.get_string()))};
   }
-  const std::string_view text = value.get_string();
-  const auto length = static_cast<std::int64_t>(count_characters(text));
-  const std::size_t excess = length - std::clamp<std::int64_t>(max_length.get_int64(), 0, length);
-  if (excess > text.size() - trim_spaces(text).size()) {
-    error = make_error(ErrorCode::kOverflow, "{}: it has {} characters; expected at most {}",
-                       kTextTooLongMessage, length, max_length.get_int64());
+  return number.get_type() == kDouble
+             ? ValueView(-number.get_double())
+             : compute_integers(Opcode::kSubtract, 0, number.get_bits(), kInt64, error);
+}
+
+ValueView cast_value(Opcode opcode, ValueView value, std::int64_t packed_type, ScratchArena& arena,
+                     Status& error) {
+  const Result<ColumnType> type = unpack_column_type(packed_type);
+  if (!type.is_ok()) {
+    error = type.get_status();
     return {};
   }
-  return text.substr(0, text.size() - excess);
+  if (opcode == Opcode::kCast) {
+    value = convert_value(value, type->type, arena, error);
+  }
+  return assign_value(value, *type, arena, error);
+}
+
+ValueView apply_to_null(Opcode opcode, ValueView left, ValueView right) {
+  if (opcode == Opcode::kMinimum || opcode == Opcode::kMaximum) {
+    return left.is_null() ? right : left;
+  }
+  if (opcode == Opcode::kIsDistinct) {
+    return left.is_null() != right.is_null();
+  }
+  return opcode == Opcode::kIsNull ? ValueView(true) : ValueView();
 }
 
 }  // namespace
 
-ValueView apply_unary_operator(Opcode opcode, ValueView operand, ScratchArena& arena,
-                               Status& error) {
-  const ValueType type = operand.get_type();
-  if (opcode == Opcode::kIsNull || type == kNull) {
-    return opcode == Opcode::kIsNull ? ValueView(type == kNull) : operand;
+std::optional<int> compare_values(ValueView left, ValueView right) {
+  if (left.get_type() != right.get_type()) {
+    if (!is_number(left) || !is_number(right)) {
+      return std::nullopt;
+    }
+    return get_common_type(left, right) == kDecimal
+               ? compare_decimals(to_string(left), to_string(right))
+               : compare_doubles(approximate_number(left), approximate_number(right));
   }
-  if (opcode == Opcode::kNot && type == kBool) {
-    return !operand.get_bool();
+  switch (left.get_type()) {
+    case kDouble:
+      return compare_doubles(left.get_double(), right.get_double());
+    case kDecimal:
+      return compare_decimals(left.get_string(), right.get_string());
+    case kInet:
+      return get_inet_sort_key(left.get_string()).compare(get_inet_sort_key(right.get_string()));
+    case kText:
+    case kBytes:
+      return left.get_string().compare(right.get_string());
+    case kNull:
+    case kBool:
+    case kInt64:
+    case kTimestamp:
+    case kDate:
+      break;
   }
-  if (opcode == Opcode::kNegate && is_number(operand)) {
-    return type == kDouble
-               ? ValueView(-operand.get_double())
-               : compute_integers(Opcode::kSubtract, 0, operand.get_bits(), type, error);
-  }
-  if (opcode == Opcode::kToInt64 && !is_string_type(type)) {
-    return type == kDouble ? round_to_int64(operand.get_double(), error) : operand.get_bits();
-  }
-  if (opcode == Opcode::kToDouble && is_number(operand)) {
-    return convert_to_double(operand);
-  }
-  if (opcode == Opcode::kToText) {
-    return type == kText ? operand : arena.copy_bytes(to_string(operand));
-  }
-  if (opcode == Opcode::kTrimSpaces && type == kText) {
-    return trim_spaces(operand.get_string());
-  }
-  if (opcode == Opcode::kLength && is_string_type(type)) {
-    return type == kText ? count_characters(operand.get_string()) : operand.get_string_size();
-  }
-  error = make_error(ErrorCode::kTypeMismatch, "operator {} is not defined for {}",
-                     to_string(opcode), to_string(type));
-  return {};
+  return compare_numbers(left.get_bits(), right.get_bits());
 }
 
-ValueView apply_binary_operator(Opcode opcode, ValueView left, ValueView right, ScratchArena& arena,
-                                Status& error) {
-  if (left.is_null() || right.is_null()) {
-    if (opcode == Opcode::kMinimum || opcode == Opcode::kMaximum) {
-      return left.is_null() ? right : left;
-    }
-    return opcode == Opcode::kIsDistinct ? ValueView(left.is_null() != right.is_null())
-                                         : ValueView();
+ValueView apply_operator(Opcode opcode, ValueView left, ValueView right, ScratchArena& arena,
+                         Status& error) {
+  if (left.is_null() || (right.is_null() && get_operand_count(opcode) == 2)) {
+    return apply_to_null(opcode, left, right);
   }
-  if (opcode <= Opcode::kModulo) {
-    return apply_arithmetic(opcode, left, right, error);
+  const ValueType type = left.get_type();
+  const auto fail_types = [&] { return fail_operand_types(opcode, left, right, error); };
+  switch (opcode) {
+    case Opcode::kIsNull:
+      return false;
+    case Opcode::kNot:
+      return type == kBool ? !left.get_bool() : fail_types();
+    case Opcode::kNegate:
+      return is_number(left) ? negate_number(left, arena, error) : fail_types();
+    case Opcode::kToInt64:
+      return convert_value(left, kInt64, arena, error);
+    case Opcode::kToDouble:
+      return convert_value(left, kDouble, arena, error);
+    case Opcode::kToText:
+      return convert_value(left, kText, arena, error);
+    case Opcode::kCast:
+    case Opcode::kAssign:
+      return right.get_type() == kInt64 ? cast_value(opcode, left, right.get_bits(), arena, error)
+                                        : fail_types();
+    case Opcode::kTrimSpaces:
+      return type == kText ? trim_spaces(left.get_string()) : fail_types();
+    case Opcode::kLength:
+      return type == kText    ? count_characters(left.get_string())
+             : type == kBytes ? left.get_string_size()
+                              : fail_types();
+    case Opcode::kFitText:
+      return type == kText && right.get_type() == kInt64
+                 ? fit_to_length(left.get_string(), right.get_bits(), error)
+                 : fail_types();
+    case Opcode::kConcatenate:
+      return concatenate_strings(left, right, arena, error);
+    case Opcode::kAdd:
+    case Opcode::kSubtract:
+    case Opcode::kMultiply:
+    case Opcode::kDivide:
+    case Opcode::kModulo:
+      return apply_arithmetic(opcode, left, right, arena, error);
+    case Opcode::kEqual:
+      return test_order(opcode, left, right, error, std::equal_to());
+    case Opcode::kNotEqual:
+    case Opcode::kIsDistinct:
+      return test_order(opcode, left, right, error, std::not_equal_to());
+    case Opcode::kLess:
+      return test_order(opcode, left, right, error, std::less());
+    case Opcode::kLessOrEqual:
+      return test_order(opcode, left, right, error, std::less_equal());
+    case Opcode::kGreater:
+      return test_order(opcode, left, right, error, std::greater());
+    case Opcode::kGreaterOrEqual:
+      return test_order(opcode, left, right, error, std::greater_equal());
+    case Opcode::kMinimum:
+    case Opcode::kMaximum:
+      return choose_extremum(opcode, left, right, arena, error);
+    // The Evaluator handles leaves and the operators that may skip an operand.
+    case Opcode::kLiteral:
+    case Opcode::kParameter:
+    case Opcode::kColumn:
+    case Opcode::kNewColumn:
+    case Opcode::kRowExists:
+    case Opcode::kRowVersion:
+    case Opcode::kResult:
+    case Opcode::kResultRowCount:
+    case Opcode::kCurrentTime:
+    case Opcode::kNextValue:
+    case Opcode::kRandomId:
+    case Opcode::kAnd:
+    case Opcode::kOr:
+    case Opcode::kCoalesce:
+    case Opcode::kIfElse:
+    case Opcode::kCheckRange:
+      break;
   }
-  if (opcode == Opcode::kFitText) {
-    return fit_to_length(left, right, error);
-  }
-  return opcode == Opcode::kConcatenate ? concatenate_strings(left, right, arena, error)
-                                        : apply_comparison(opcode, left, right, error);
+  fail_check(__FILE__, __LINE__, "opcode is an operator", to_string(opcode));
 }
 
 }  // namespace tessdb

@@ -1,7 +1,6 @@
 #pragma once
 
-// The operators of expressions that evaluate all of their operands. On failure, each function sets
-// `error` and returns null.
+#include <optional>
 
 #include "program/scratch_arena.h"
 #include "tessdb/expression.h"
@@ -9,9 +8,13 @@
 
 namespace tessdb {
 
-ValueView apply_unary_operator(Opcode opcode, ValueView operand, ScratchArena& arena,
-                               Status& error);
-ValueView apply_binary_operator(Opcode opcode, ValueView left, ValueView right, ScratchArena& arena,
-                                Status& error);
+// Applies an operator that evaluates all of its operands; `right` is null for a unary one. On
+// failure it sets `error` and returns null.
+ValueView apply_operator(Opcode opcode, ValueView left, ValueView right, ScratchArena& arena,
+                         Status& error);
+
+// Returns a negative number, zero or a positive number, or std::nullopt if the types are not
+// comparable. NaN equals itself and is above all other numbers. Precondition: neither is null.
+std::optional<int> compare_values(ValueView left, ValueView right);
 
 }  // namespace tessdb

@@ -24,6 +24,10 @@ namespace tessdb {
   return make_type_error(fmt::format("value for column '{}'", column.name), value, column.type);
 }
 
+[[gnu::cold]] inline Status add_column_context(const Status& error, const ColumnSchema& column) {
+  return make_error(error.get_code(), "column '{}': {}", column.name, error.get_message());
+}
+
 [[gnu::cold]] inline Status add_operation_context(const Status& error, std::size_t operation_index,
                                                   std::string_view table_name) {
   return make_error(error.get_code(), "operation {} on '{}': {}", operation_index,

@@ -57,6 +57,13 @@ std::size_t RowLayout::compute_body_size(std::span<const ValueView> values) cons
   return size;
 }
 
+std::span<const ValueView> RowLayout::omit_defaults(std::span<const ValueView> values) const {
+  while (values.size() > 1 && values.back() == defaults_[values.size() - 1].get_view()) {
+    values = values.first(values.size() - 1);
+  }
+  return values;
+}
+
 void RowLayout::write_body(std::span<const ValueView> values, char* body) const {
   StringOffset string_end = slots_[values.size() - 1].end_offset;
   std::memset(body, 0, string_end);

@@ -39,6 +39,9 @@ class RowLayout {
 
   // `values` are the first columns, at least one. Each is null or has the type of its column.
   [[nodiscard]] std::size_t compute_body_size(std::span<const ValueView> values) const;
+  // Returns `values` without the trailing ones that equal their defaults, which a row need not
+  // store.
+  [[nodiscard]] std::span<const ValueView> omit_defaults(std::span<const ValueView> values) const;
   void write_body(std::span<const ValueView> values, char* body) const;
 
   // Precondition: `body` stores the column, and its string size equals that of `value`.

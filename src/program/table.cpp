@@ -4,7 +4,11 @@
 
 #include "common/errors.h"
 #include "common/topology.h"
+#include "program/catalog.h"
+#include "program/column_type.h"
+#include "program/conversion.h"
 #include "program/key_encoding.h"
+#include "program/program_errors.h"
 #include "tessdb/limits.h"
 
 namespace tessdb {
@@ -25,8 +29,8 @@ template <typename Element>
 Status check_names(std::string_view kind, const std::vector<Element>& elements,
                    std::size_t max_count) {
   if (elements.size() > max_count) {
-    return make_error(ErrorCode::kLimitExceeded, "table has {} {}s; expected at most {}",
-                      elements.size(), kind, max_count);
+    return make_error(ErrorCode::kLimitExceeded, "{} count is {}; expected at most {}", kind,
+                      elements.size(), max_count);
   }
   std::set<std::string_view> names;
   for (const Element& element : elements) {
@@ -55,19 +59,40 @@ Result<std::vector<std::uint16_t>> resolve_key(const Table& table, std::string_v
   return columns;
 }
 
+// A default that does not fit its column stays, because an earlier version may have stored it.
+Status build_default(ColumnSchema& column) {
+  if (!is_assignable(column.default_value.get_type(), column.type)) {
+    return make_type_error("the default", column.default_value, column.type);
+  }
+  Result<Value> fitted = assign_value(column.default_value, column.get_type());
+  if (fitted.is_ok() || column.default_value.get_type() != column.type) {
+    TESSDB_RETURN_IF_ERROR(fitted.get_status());
+    column.default_value = *std::move(fitted);
+  }
+  if (column.computed_default.is_empty()) {
+    return {};
+  }
+  if (!column.default_value.is_null()) {
+    return {ErrorCode::kInvalidArgument, "default_value and computed_default are both set"};
+  }
+  return ExpressionPool()
+      .add_expression(column.computed_default, {}, ExpressionScope::kDefault)
+      .get_status();
+}
+
 Status build_layout(Table& table) {
   for (ColumnSchema& column : table.schema.columns) {
-    if (column.type == ValueType::kNull || column.type > ValueType::kBytes) {
-      return make_error(ErrorCode::kInvalidArgument, "column '{}' cannot have the type {}",
-                        column.name, to_string(column.type));
+    Status status = check_column_type(column.get_type());
+    if (status = status.is_ok() ? build_default(column) : status; !status.is_ok()) {
+      return add_column_context(status, column);
     }
-    ValueView default_value = column.default_value;
-    if (!coerce_value(default_value, column.type)) {
-      return make_error(ErrorCode::kTypeMismatch, "default of column '{}' has type {}; expected {}",
-                        column.name, to_string(default_value.get_type()), to_string(column.type));
+    const std::uint16_t column_index = table.layout.get_column_count();
+    if (!column.computed_default.is_empty()) {
+      table.computed_columns.push_back(column_index);
     }
-    column.default_value = default_value;
-    table.column_indexes.emplace(column.name, table.layout.get_column_count());
+    table.fitted_columns[column_index] =
+        has_value_rules(column.get_type()) && table.schema.restore_id == 0;
+    table.column_indexes.emplace(column.name, column_index);
     table.layout.add_column(column.type, column.default_value);
   }
   return {};
@@ -101,11 +126,11 @@ Status build_primary_key(Table& table) {
   return {};
 }
 
-Status build_unique_keys(Table& table) {
+Status build_unique_keys(Table& table, const TableIds& ids) {
   for (const UniqueKeySchema& key : table.schema.unique_keys) {
     TESSDB_ASSIGN_OR_RETURN(columns, resolve_key(table, "unique key", key.columns));
     auto index = std::make_shared<Table>();
-    index->id.value = table.id.value + 1 + table.unique_keys.size();
+    index->id = ids.unique_keys[table.unique_keys.size()];
     index->schema.name = table.schema.name + "." + key.name;
     index->schema.columns = {{"primary_key", ValueType::kBytes, false}};
     TESSDB_RETURN_IF_ERROR(build_layout(*index));
@@ -113,8 +138,80 @@ Status build_unique_keys(Table& table) {
       index->key_types.push_back(table.layout.get_type(column_index));
     }
     index->partition_key_length = columns.size();
-    table.unique_keys.push_back({columns, std::move(index)});
+    table.unique_keys.push_back({columns, std::move(index), key.is_ready});
   }
+  return {};
+}
+
+// The columns of a declared primary key become not nullable once all rows are known to comply.
+Status build_required_columns(Table& table) {
+  TableSchema& schema = table.schema;
+  bool has_primary_key = schema.primary_key != std::vector{std::string(kRowIdColumn)};
+  std::set<std::uint16_t> required_columns;
+  for (std::size_t index = 0; index < schema.unique_keys.size(); ++index) {
+    if (!schema.unique_keys[index].is_primary) {
+      continue;
+    }
+    if (std::exchange(has_primary_key, true)) {
+      return make_error(ErrorCode::kAlreadyExists, "table '{}' already has a primary key",
+                        schema.name);
+    }
+    for (const std::uint16_t column_index : table.unique_keys[index].columns) {
+      required_columns.insert(column_index);
+      schema.columns[column_index].is_nullable &= !schema.unique_keys[index].is_ready;
+    }
+  }
+  for (std::size_t index = 0; index < schema.columns.size(); ++index) {
+    if (!schema.columns[index].is_nullable || required_columns.contains(index)) {
+      table.required_columns.push_back(index);
+    }
+  }
+  return {};
+}
+
+Status build_indexes(Table& table, const TableIds& ids) {
+  for (const IndexSchema& schema : table.schema.indexes) {
+    if (std::ranges::count(table.schema.unique_keys, schema.name, &UniqueKeySchema::name) > 0) {
+      return make_error(ErrorCode::kAlreadyExists, "an index and a unique key are both named '{}'",
+                        schema.name);
+    }
+    TESSDB_ASSIGN_OR_RETURN(columns, resolve_key(table, "index", schema.columns));
+    Index index{
+        .id = ids.indexes[table.indexes.size()], .columns = columns, .is_ready = schema.is_ready};
+    for (const std::uint16_t column_index : columns) {
+      index.types.push_back(table.layout.get_type(column_index));
+      index.used_columns.set(column_index);
+    }
+    if (!schema.predicate.is_empty()) {
+      const std::size_t first_node = table.expressions.get_nodes().size();
+      TESSDB_ASSIGN_OR_RETURN(
+          root, table.expressions.add_expression(schema.predicate, table, ExpressionScope::kCheck));
+      index.predicate = root;
+      for (const CompiledNode& node :
+           std::span(table.expressions.get_nodes()).subspan(first_node)) {
+        if (node.opcode == Opcode::kColumn) {
+          index.used_columns.set(node.operands[0]);
+        }
+      }
+    }
+    table.indexes.push_back(std::move(index));
+  }
+  return {};
+}
+
+Status build_sequences(Table& table, TableId id) {
+  if (std::ranges::none_of(table.schema.columns, has_sequence)) {
+    return {};
+  }
+  auto sequences = std::make_shared<Table>();
+  sequences->id = id;
+  sequences->schema = {.name = table.schema.name + std::string(kSequencesSuffix),
+                       .columns = {{std::string(kSequenceNameColumn), ValueType::kText},
+                                   {std::string(kSequenceValueColumn)}},
+                       .primary_key = {std::string(kSequenceNameColumn)}};
+  TESSDB_RETURN_IF_ERROR(build_layout(*sequences));
+  TESSDB_RETURN_IF_ERROR(build_primary_key(*sequences));
+  table.sequences = std::move(sequences);
   return {};
 }
 
@@ -138,7 +235,9 @@ Status build_expiry(Table& table) {
                       "expiry column '{}' has type {}; expected timestamp", schema.expiry_column,
                       to_string(table.layout.get_type(column_index)));
   }
-  table.expiry_column = column_index;
+  if (schema.restore_id == 0) {
+    table.expiry_column = column_index;
+  }
   return {};
 }
 
@@ -162,7 +261,32 @@ std::uint64_t Table::hash_key(ByteView key) const {
       is_ordered() ? get_key_prefix(key, std::span(key_types).first(partition_key_length)) : key);
 }
 
-Result<std::shared_ptr<const Table>> build_table(TableId id, TableSchema schema) {
+const Index* Table::find_index(TableId index_id) const {
+  const auto index = std::ranges::find(indexes, index_id, &Index::id);
+  return index == indexes.end() ? nullptr : &*index;
+}
+
+TableIds Table::list_ids() const {
+  TableIds ids{.table = id, .sequences = sequences != nullptr ? sequences->id : TableId()};
+  for (const UniqueKey& key : unique_keys) {
+    ids.unique_keys.push_back(key.index->id);
+  }
+  std::ranges::transform(indexes, std::back_inserter(ids.indexes), &Index::id);
+  return ids;
+}
+
+bool has_sequence(const ColumnSchema& column) {
+  return std::ranges::count(column.computed_default.get_nodes(), Opcode::kNextValue,
+                            &ExpressionNode::opcode) > 0;
+}
+
+Result<std::shared_ptr<const Table>> build_table(TableIds ids, TableSchema schema) {
+  if (schema.primary_key.empty()) {
+    schema.primary_key.emplace_back(kRowIdColumn);
+    schema.columns.push_back({.name = std::string(kRowIdColumn),
+                              .type = ValueType::kBytes,
+                              .computed_default = random_id()});
+  }
   TESSDB_RETURN_IF_ERROR(check_name("table", schema.name));
   if (schema.name.find('.') != std::string::npos) {
     return make_error(ErrorCode::kInvalidArgument, "table name '{}' contains a period",
@@ -171,13 +295,20 @@ Result<std::shared_ptr<const Table>> build_table(TableId id, TableSchema schema)
   TESSDB_RETURN_IF_ERROR(check_names("column", schema.columns, kMaxColumnCount));
   TESSDB_RETURN_IF_ERROR(check_names("unique key", schema.unique_keys, kMaxUniqueKeyCount));
   TESSDB_RETURN_IF_ERROR(check_names("check", schema.checks, kMaxColumnCount));
+  TESSDB_RETURN_IF_ERROR(check_names("index", schema.indexes, kMaxIndexCount));
+  ids.unique_keys.resize(schema.unique_keys.size());
+  ids.indexes.resize(schema.indexes.size());
   auto table = std::make_shared<Table>();
-  table->id = id;
+  table->id = ids.table;
   table->schema = std::move(schema);
-  for (const auto build_part :
-       {build_layout, build_primary_key, build_unique_keys, build_checks, build_expiry}) {
-    TESSDB_RETURN_IF_ERROR(build_part(*table));
-  }
+  TESSDB_RETURN_IF_ERROR(build_layout(*table));
+  TESSDB_RETURN_IF_ERROR(build_primary_key(*table));
+  TESSDB_RETURN_IF_ERROR(build_unique_keys(*table, ids));
+  TESSDB_RETURN_IF_ERROR(build_required_columns(*table));
+  TESSDB_RETURN_IF_ERROR(build_indexes(*table, ids));
+  TESSDB_RETURN_IF_ERROR(build_sequences(*table, ids.sequences));
+  TESSDB_RETURN_IF_ERROR(build_checks(*table));
+  TESSDB_RETURN_IF_ERROR(build_expiry(*table));
   return std::shared_ptr<const Table>(std::move(table));
 }
 

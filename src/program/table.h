@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <memory>
 #include <optional>
@@ -8,6 +9,7 @@
 #include "common/ids.h"
 #include "program/compiled_expression.h"
 #include "program/row_format.h"
+#include "tessdb/limits.h"
 #include "tessdb/schema.h"
 
 namespace tessdb {
@@ -19,7 +21,31 @@ struct Table;
 struct UniqueKey {
   std::vector<std::uint16_t> columns;
   std::shared_ptr<const Table> index;
+  bool is_ready = true;  // Otherwise rows that are older than the key may lack their entries.
 };
+
+// An IndexSchema with its names resolved. Each partition indexes its own rows.
+struct Index {
+  TableId id;
+  std::vector<std::uint16_t> columns;
+  std::vector<ValueType> types;               // Of `columns`.
+  ExpressionId predicate = kNoExpression;     // In Table::expressions.
+  std::bitset<kMaxColumnCount> used_columns;  // By `columns` and `predicate`.
+  bool is_ready = true;
+};
+
+// The IDs of a table and of its parts, all from one counter.
+struct TableIds {
+  static constexpr bool kIsExtensible = true;
+  TableId table;
+  std::vector<TableId> unique_keys;  // Parallel to TableSchema::unique_keys.
+  std::vector<TableId> indexes;      // Parallel to TableSchema::indexes.
+  TableId sequences;                 // 0 if no column has a sequence.
+};
+
+// The hidden table of a table's sequences has a row for each one that was used.
+inline constexpr std::string_view kSequenceNameColumn = "column";
+inline constexpr std::string_view kSequenceValueColumn = "last_value";
 
 // A validated TableSchema with its names resolved. Immutable. A ColumnId is the column's index.
 struct Table {
@@ -30,21 +56,32 @@ struct Table {
   [[nodiscard]] std::uint64_t hash_key(ByteView key) const;
   // Returns true if several rows can have the same partition key.
   [[nodiscard]] bool is_ordered() const { return partition_key_length < key_types.size(); }
+  // Returns null if the table has no such index.
+  [[nodiscard]] const Index* find_index(TableId index_id) const;
+  [[nodiscard]] TableIds list_ids() const;
 
   TableId id;
   TableSchema schema;  // For a hidden table, schema.name is "TABLE.UNIQUE_KEY".
   std::map<std::string, std::uint16_t, std::less<>> column_indexes;  // By name.
   RowLayout layout;
-  std::vector<std::uint16_t> key_columns;  // Empty for a hidden table.
+  std::vector<std::uint16_t> key_columns;  // Empty for the hidden table of a unique key.
   std::vector<ValueType> key_types;
   std::size_t partition_key_length = 0;  // 0 for a reference table.
   std::vector<UniqueKey> unique_keys;    // Parallel to schema.unique_keys.
   ExpressionPool expressions;
-  std::vector<ExpressionId> checks;  // Parallel to schema.checks.
-  std::optional<std::uint16_t> expiry_column;
+  std::vector<ExpressionId> checks;             // Parallel to schema.checks.
+  std::optional<std::uint16_t> expiry_column;   // Absent while the table is being restored.
+  std::vector<Index> indexes;                   // Parallel to schema.indexes.
+  std::shared_ptr<const Table> sequences;       // Null if no column has a sequence.
+  std::vector<std::uint16_t> computed_columns;  // Those with a computed default.
+  std::vector<std::uint16_t> required_columns;  // Those that cannot be null.
+  // The columns whose values need fit_value. None while the table is being restored.
+  std::bitset<kMaxColumnCount> fitted_columns;
 };
 
-// Validates `schema`. The hidden tables get the IDs that follow `id`.
-Result<std::shared_ptr<const Table>> build_table(TableId id, TableSchema schema);
+bool has_sequence(const ColumnSchema& column);
+
+// Validates `schema`. IDs that `ids` lacks are 0.
+Result<std::shared_ptr<const Table>> build_table(TableIds ids, TableSchema schema);
 
 }  // namespace tessdb

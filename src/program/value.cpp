@@ -6,26 +6,11 @@
 #include <array>
 #include <variant>
 
+#include "common/errors.h"
+#include "program/decimal.h"
+#include "program/inet.h"
+
 namespace tessdb {
-namespace {
-
-constexpr std::array<std::string_view, 7> kTypeNames = {"null",      "bool", "int64", "double",
-                                                        "timestamp", "text", "bytes"};
-
-}  // namespace
-
-std::string_view to_string(ValueType type) {
-  const auto index = static_cast<std::size_t>(type);
-  return index < kTypeNames.size() ? kTypeNames[index] : "invalid";
-}
-
-std::optional<ValueType> parse_value_type(std::string_view name) {
-  const auto* match = std::find(kTypeNames.begin(), kTypeNames.end(), name);
-  if (match == kTypeNames.end()) {
-    return std::nullopt;
-  }
-  return static_cast<ValueType>(match - kTypeNames.begin());
-}
 
 void ValueView::throw_type_error() { throw std::bad_variant_access(); }
 
@@ -51,14 +36,19 @@ std::string to_string(const ValueView& value) {
     case ValueType::kDouble:
       return fmt::to_string(value.get_double());
     case ValueType::kText:
+    case ValueType::kDecimal:
+    case ValueType::kInet:
       return std::string(value.get_string());
     case ValueType::kBytes: {
       const auto* bytes = reinterpret_cast<const std::uint8_t*>(value.get_string().data());
       return fmt::format("\\x{:02x}", fmt::join(bytes, bytes + value.get_string_size(), ""));
     }
-    default:
-      return fmt::to_string(value.get_bits());
+    case ValueType::kInt64:
+    case ValueType::kTimestamp:
+    case ValueType::kDate:
+      break;
   }
+  return fmt::to_string(value.get_bits());
 }
 
 Value::Value(ValueView view) : type_(view.get_type()) {
@@ -67,6 +57,20 @@ Value::Value(ValueView view) : type_(view.get_type()) {
   } else {
     bits_ = view.get_bits();
   }
+}
+
+Result<Value> parse_decimal(std::string_view text) {
+  TESSDB_ASSIGN_OR_RETURN(decimal, normalize_decimal(text));
+  return Value(ValueView(ValueType::kDecimal, decimal));
+}
+
+Result<Value> parse_inet(std::string_view text) {
+  const std::optional<std::string> inet = normalize_inet(text);
+  if (!inet) {
+    return Status(ErrorCode::kInvalidArgument,
+                  "the text is not an IP address such as 192.0.2.1 or 2001:db8::/32");
+  }
+  return Value(ValueView(ValueType::kInet, *inet));
 }
 
 }  // namespace tessdb

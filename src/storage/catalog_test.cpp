@@ -14,7 +14,7 @@ TEST(CatalogTest, RejectsInvalidSchemas) {
       {[](TableSchema& schema) { schema.columns.push_back({"id"}); }, kAlreadyExists},
       {[](TableSchema& schema) { schema.columns[1].default_value = 1; }, kTypeMismatch},
       {[](TableSchema& schema) { schema.columns[1].type = ValueType::kNull; }, kInvalidArgument},
-      {[](TableSchema& schema) { schema.primary_key.clear(); }, kInvalidArgument},
+      {[](TableSchema& schema) { schema.columns[0].modifier.precision = 3; }, kInvalidArgument},
       {[](TableSchema& schema) { schema.primary_key = {"x"}; }, kUnknownColumn},
       {[](TableSchema& schema) { schema.partition_key = {"phone"}; }, kInvalidArgument},
       {[](TableSchema& schema) { schema.is_reference = true; }, kInvalidArgument},

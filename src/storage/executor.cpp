@@ -20,7 +20,12 @@ constexpr std::size_t kCopiedBytesPerStep = 16;
 // Encodes a kPut RowWrite with its body in place. Returns the row's logical size.
 std::int64_t append_put(const Table& table, ByteView key, std::span<const ValueView> values,
                         Buffer& write_set) {
-  const std::size_t body_size = table.layout.compute_body_size(values);
+  std::size_t body_size = table.layout.compute_body_size(values);
+  // A restored row takes no more memory than its original, which may predate some columns.
+  if (table.schema.restore_id != 0 || body_size > kMaxRowSize) [[unlikely]] {
+    values = table.layout.omit_defaults(values);
+    body_size = table.layout.compute_body_size(values);
+  }
   encode(write_set, WriteKind::kPut, table.id, key);
   encode_varint(write_set, body_size);
   table.layout.write_body(values, write_set.extend(body_size));
@@ -78,7 +83,9 @@ void add_index_changes(const RowState& row, ExecutionState& state, ExecutionOutp
   const RowImage old_image = row.get_stored_image();
   const RowImage new_image = row.get_image();
   for (const UniqueKey& unique_key : row.table->unique_keys) {
-    if (std::all_of(unique_key.columns.begin(), unique_key.columns.end(), [&](std::uint16_t index) {
+    // An update without assignments rewrites the entry, which is how a key is built.
+    const bool is_backfill = !unique_key.is_ready && row.assigned_columns == 0;
+    if (!is_backfill && std::ranges::all_of(unique_key.columns, [&](std::uint16_t index) {
           return old_image.get_column(index) == new_image.get_column(index);
         })) {
       continue;
@@ -117,17 +124,19 @@ Status change_index_entry(const RowStore& store, std::span<const IndexChange> ch
   const RowVersion version =
       row.stored != nullptr ? row.stored->version : index->get_stripe_version(key_hash);
   add_read(output, {entry.index, false, false, ~ColumnMask{0}, key_hash, version, row.key});
-  bool is_present = row.stored != nullptr;
+  ValueView primary_key = row.get_stored_image().get_column(0);
   for (const IndexChange& change : changes) {
-    if (std::exchange(is_present, change.is_insert) && change.is_insert) {
+    if (!change.is_insert) {
+      // While a key is being built, the entry may belong to another row with the same values.
+      primary_key = primary_key == Bytes{change.primary_key} ? ValueView() : primary_key;
+    } else if (!std::exchange(primary_key, Bytes{change.primary_key}).is_null()) {
       output.failed_operation = change.operation_index;
       return add_operation_context(
           {ErrorCode::kDuplicateKey, "a row with this unique key already exists"},
           change.operation_index, row.table->schema.name);
     }
   }
-  const ValueView primary_key = Bytes{changes.back().primary_key};
-  row.values = is_present ? &primary_key : nullptr;
+  row.values = primary_key.is_null() ? nullptr : &primary_key;
   row.assigned_columns = get_column_bit(0);
   add_write(row, state, output);
   return state.evaluator.get_error();

@@ -228,7 +228,9 @@ class OperationRunner {
       values[index] = table_.layout.get_default(index);
     }
     for (std::size_t index = 0; index < table_.key_columns.size(); ++index) {
-      values[table_.key_columns[index]] = key_values_[index];
+      values[table_.key_columns[index]] =
+          inputs_.row.is_present() ? key_values_[index]
+                                   : fit_to_column(key_values_[index], table_.key_columns[index]);
     }
     assign_columns(operation_.assignments, values);
     if (is_insertion_attempted()) {
@@ -253,25 +255,34 @@ class OperationRunner {
   void assign_columns(const std::vector<CompiledAssignment>& assignments,
                       std::span<ValueView> values) {
     for (const auto& [column_index, root] : assignments) {
-      ValueView value = evaluator_.evaluate_expression(root);
-      if (!coerce_value(value, table_.layout.get_type(column_index))) {
-        evaluator_.set_error(make_column_type_error(table_.schema.columns[column_index], value));
-      }
-      values[column_index] = value;
+      values[column_index] = fit_to_column(evaluator_.evaluate_expression(root), column_index);
       assigned_columns_ |= get_column_bit(column_index);
     }
   }
 
+  ValueView fit_to_column(ValueView value, std::uint16_t column_index) {
+    const bool is_unchanged = (value.get_type() == table_.layout.get_type(column_index) &&
+                               !table_.fitted_columns[column_index]) ||
+                              value.is_null();
+    return is_unchanged ? value
+                        : evaluator_.assign_to_column(value, table_.schema.columns[column_index]);
+  }
+
   void check_constraints(std::span<const ValueView> values) {
-    for (std::size_t index = 0; index < values.size(); ++index) {
-      if (values[index].is_null() && !table_.schema.columns[index].is_nullable) {
+    for (const std::uint16_t column_index : table_.required_columns) {
+      if (values[column_index].is_null()) {
         evaluator_.set_error(make_error(ErrorCode::kNullViolation, "column '{}' cannot be null",
-                                        table_.schema.columns[index].name));
+                                        table_.schema.columns[column_index].name));
         return;
       }
     }
-    if (const std::size_t size = table_.layout.compute_body_size(values); size > kMaxRowSize) {
-      evaluator_.set_error(make_limit_error("row size", size, kMaxRowSize));
+    // The defaults of added columns must not make an existing row too large.
+    const RowLayout& layout = table_.layout;
+    if (layout.compute_body_size(values) > kMaxRowSize) [[unlikely]] {
+      if (const std::size_t size = layout.compute_body_size(layout.omit_defaults(values));
+          size > kMaxRowSize) {
+        evaluator_.set_error(make_limit_error("row size", size, kMaxRowSize));
+      }
     }
     if (!table_.checks.empty()) {
       evaluate_checks(values);

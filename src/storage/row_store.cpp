@@ -33,6 +33,9 @@ void RowStore::set_catalog(Catalog catalog) {
     for (const UniqueKey& unique_key : table->unique_keys) {
       attach_table(unique_key.index);
     }
+    if (table->sequences != nullptr) {
+      attach_table(table->sequences);
+    }
   }
   table_cache_ = {};
   for (const auto& table : tables_) {

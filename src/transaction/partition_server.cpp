@@ -6,19 +6,6 @@
 #include "storage/row_prefetcher.h"
 
 namespace tessdb {
-namespace {
-
-std::string describe_change(const CatalogChange& change) {
-  if (const auto* create = std::get_if<CreateTable>(&change)) {
-    return fmt::format("create table {:.200?}", create->schema.name);
-  }
-  if (const auto* add = std::get_if<AddColumn>(&change)) {
-    return fmt::format("add column {:.200?} to table {:.200?}", add->column.name, add->table);
-  }
-  return fmt::format("drop table {:.200?}", std::get<DropTable>(change).table);
-}
-
-}  // namespace
 
 PartitionServer::PartitionServer(WorkerEnvironment& environment, PartitionId partition,
                                  PartitionState& state, PrimaryLog& log)

@@ -1,13 +1,11 @@
 #include "transfer/backup.h"
 
 #include <algorithm>
-#include <filesystem>
 #include <thread>
 
 #include "common/errors.h"
-#include "transfer/bulk_loader.h"
+#include "program/sequences.h"
 #include "transfer/progress.h"
-#include "transfer/schema_text.h"
 #include "transfer/snapshot_reader.h"
 
 namespace tessdb::transfer {
@@ -24,17 +22,29 @@ Result<std::vector<TableSchema>> select_tables(Client& client,
   std::erase_if(tables, [&](const TableSchema& table) {
     return !names.empty() && std::ranges::count(names, table.name) == 0;
   });
+  // The rows may still violate a unique key that is being built.
+  for (TableSchema& table : tables) {
+    std::erase_if(table.unique_keys, std::not_fn(&UniqueKeySchema::is_ready));
+    std::erase_if(table.indexes, std::not_fn(&IndexSchema::is_ready));
+  }
   return std::move(tables);
 }
 
-std::vector<ScanQuery> build_queries(const std::vector<TableSchema>& tables) {
-  std::vector<ScanQuery> queries(tables.size());
-  for (std::size_t index = 0; index < tables.size(); ++index) {
-    queries[index]
-        .program.scan(tables[index].name)
-        .returning_columns(list_column_names(tables[index]));
+// A sequence only grows, so a value that is read after the snapshot covers all of its rows.
+Result<std::vector<SequenceValue>> read_sequences(Client& client,
+                                                  const std::vector<TableSchema>& tables) {
+  std::vector<SequenceValue> sequences;
+  for (const TableSchema& table : tables) {
+    for (const ColumnSchema& column : table.columns) {
+      if (has_sequence(column)) {
+        const TransactionResult result =
+            client.execute(build_sequence_read(table.name, column.name));
+        TESSDB_RETURN_IF_ERROR(result.get_status());
+        sequences.push_back({table.name, column.name, result[0].get_value(0).get_bits()});
+      }
+    }
   }
-  return queries;
+  return sequences;
 }
 
 // Returns a function that writes to `file` and sleeps as needed to stay within the rate.
@@ -57,92 +67,27 @@ Status write_snapshot(Client& client, const std::vector<std::string>& table_name
   if (tables.empty()) {
     return {ErrorCode::kFailedPrecondition, "the cluster has no table"};
   }
-  TESSDB_ASSIGN_OR_RETURN(cursor, client.open_scan(build_queries(tables)));
+  TESSDB_ASSIGN_OR_RETURN(cursor, client.open_scan(build_table_queries(tables)));
   // The first page proves that the epoch has ended, so the later schema includes all its changes.
   Result<ScanPage> page = client.read_scan_page(cursor);
+  TESSDB_ASSIGN_OR_RETURN(sequences, read_sequences(client, tables));
   TESSDB_ASSIGN_OR_RETURN(later_tables, select_tables(client, table_names));
   if (encode_to_string(later_tables) != encode_to_string(tables)) {
     return {ErrorCode::kSchemaChanged, "the schema changed while the snapshot was opened"};
   }
-  TESSDB_RETURN_IF_ERROR(writer.write_header(cursor.get_epoch(), tables));
+  TESSDB_RETURN_IF_ERROR(writer.write_header(cursor.get_epoch(), tables, sequences));
   ProgressPrinter progress("writing the backup");
   for (std::vector<ValueView> values; page.is_ok(); page = client.read_scan_page(cursor)) {
     page->rows.read_values(values);
     TESSDB_RETURN_IF_ERROR(writer.write_rows(page->query_index, values));
     progress.add_rows(page->rows.get_row_count());
     if (page->is_last) {
+      // Without its trailer, a snapshot of commits that the cluster has lost is not a backup.
+      TESSDB_RETURN_IF_ERROR(client.wait_until_durable(cursor.get_epoch()));
       return writer.write_trailer();
     }
   }
   return page.get_status();
-}
-
-Status create_tables(Client& client, const std::vector<TableSchema>& tables, bool is_resuming) {
-  TESSDB_ASSIGN_OR_RETURN(existing_tables, client.list_tables());
-  std::vector<TableSchema> missing_tables;
-  for (const TableSchema& table : tables) {
-    const auto existing = std::ranges::find(existing_tables, table.name, &TableSchema::name);
-    if (existing == existing_tables.end()) {
-      missing_tables.push_back(table);
-    } else if (encode_to_string(*existing) != encode_to_string(table)) {
-      return make_error(ErrorCode::kAlreadyExists,
-                        "table '{}' exists with another schema; drop it first", table.name);
-    } else if (!is_resuming) {
-      return make_error(ErrorCode::kAlreadyExists,
-                        "table '{}' exists; drop it first, or pass --resume to continue an "
-                        "interrupted restore",
-                        table.name);
-    }
-  }
-  for (const TableSchema& table : missing_tables) {
-    TESSDB_RETURN_IF_ERROR(client.create_table(table));
-  }
-  return {};
-}
-
-Status load_rows(Client& client, const std::string& path, const std::vector<TableSchema>& tables) {
-  std::deque<BulkLoader> loaders;
-  for (const TableSchema& table : tables) {
-    loaders.emplace_back(client, table);
-  }
-  ProgressPrinter progress("restoring");
-  const auto load_row = [&](std::uint32_t table_index, ByteView row) {
-    progress.add_rows(1);
-    return loaders.at(table_index).add_row(row, 0);
-  };
-  TESSDB_ASSIGN_OR_RETURN(file, InputFile::open(path));
-  TESSDB_RETURN_IF_ERROR(read_backup(file, load_row).get_status());
-  for (BulkLoader& loader : loaders) {
-    TESSDB_RETURN_IF_ERROR(loader.finish());
-  }
-  return {};
-}
-
-Status compare_with_cluster(Client& client, const BackupManifest& manifest) {
-  std::vector<TableDigest> digests(manifest.tables.size());
-  ProgressPrinter progress("comparing");
-  Buffer encoded_row;
-  const auto digest_page = [&](const ScanPage& page) {
-    visit_rows(page, [&](std::span<const ValueView> row) {
-      encoded_row.clear();
-      encode_parameters(encoded_row, row);
-      digests[page.query_index].add_row(encoded_row.get_view());
-    });
-    progress.add_rows(page.rows.get_row_count());
-    return Status();
-  };
-  TESSDB_ASSIGN_OR_RETURN(epoch, client.scan(build_queries(manifest.tables), digest_page));
-  for (std::size_t index = 0; index < digests.size(); ++index) {
-    // The servers delete expired rows by themselves.
-    if (digests[index] != manifest.digests[index] && manifest.tables[index].expiry_column.empty()) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "the {} rows of table '{}' differ from the {} rows of the backup; no other "
-                        "client may write to it before the restore has ended",
-                        digests[index].row_count, manifest.tables[index].name,
-                        manifest.digests[index].row_count);
-    }
-  }
-  return client.wait_until_durable(epoch);
 }
 
 }  // namespace
@@ -167,20 +112,6 @@ Result<BackupManifest> verify_backup(const std::string& path) {
     progress.add_rows(1);
     return Status();
   });
-}
-
-Result<BackupManifest> restore_backup(Client& client, const std::string& path, bool is_resuming) {
-  if (std::error_code error;
-      path == kStandardStreamPath || std::filesystem::is_other(path, error)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "{} is a stream; expected a file, because it is read twice", path);
-  }
-  TESSDB_ASSIGN_OR_RETURN(manifest, verify_backup(path));
-  TESSDB_RETURN_IF_ERROR(create_tables(client, manifest.tables, is_resuming));
-  TESSDB_RETURN_IF_ERROR(load_rows(client, path, manifest.tables));
-  TESSDB_RETURN_IF_ERROR(
-      retry_interrupted_scan([&] { return compare_with_cluster(client, manifest); }));
-  return std::move(manifest);
 }
 
 }  // namespace tessdb::transfer

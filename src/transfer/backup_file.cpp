@@ -4,19 +4,22 @@
 #include <xxhash.h>
 
 #include "common/errors.h"
+#include "migration/format_1_backup.h"
 #include "program/catalog.h"
 
 namespace tessdb::transfer {
 namespace {
 
 constexpr std::string_view kMagic = "TESSDBBK";
-constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::uint32_t kFormatVersion = 2;
 constexpr std::size_t kBlockHeaderSize = sizeof(std::uint32_t) + sizeof(std::uint64_t);
 constexpr std::size_t kMaxBlockSize = 128 * kMiB;
 
 struct HeaderBlock {
+  static constexpr bool kIsExtensible = true;
   Epoch epoch;
   std::vector<TableSchema> tables;
+  std::vector<SequenceValue> sequences;
 };
 
 struct RowBlock {
@@ -57,6 +60,7 @@ class BackupReader {
       if (excess_count > 0) {
         return make_corruption_error("data follows the trailer");
       }
+      manifest_.id = last_checksum_ | 1;
       return std::move(manifest_);
     }
   }
@@ -84,9 +88,9 @@ class BackupReader {
     if (decoder.read_bytes(kMagic.size()) != kMagic) {
       return make_corruption_error("the signature is missing");
     }
-    if (const auto version = decoder.read<std::uint32_t>(); version != kFormatVersion) {
+    if (decoder.read_into(version_); version_ == 0 || version_ > kFormatVersion) {
       return make_corruption_error(
-          fmt::format("the format version is {}; expected {}", version, kFormatVersion));
+          fmt::format("the format version is {}; expected 1 to {}", version_, kFormatVersion));
     }
     return {};
   }
@@ -101,6 +105,9 @@ class BackupReader {
     TESSDB_ASSIGN_OR_RETURN(payload, read_bytes(size));
     if (checksum != compute_checksum(payload, std::exchange(last_checksum_, checksum))) {
       return make_corruption_error("the block's checksum is wrong");
+    }
+    if (auto old_header = version_ == 1 ? format_1::upgrade_backup_header(payload) : std::nullopt) {
+      return AnyBlock(HeaderBlock{old_header->epoch, std::move(old_header->tables)});
     }
     std::optional<AnyBlock> block = decode<AnyBlock>(payload);
     if (!block) {
@@ -117,11 +124,15 @@ class BackupReader {
     }
     Result<Catalog> catalog = Catalog();
     for (const TableSchema& table : header->tables) {
-      if (catalog = catalog->apply_change(CreateTable{table}); !catalog.is_ok()) {
+      if (table.primary_key.empty()) {
+        return make_corruption_error("a table has no primary key");
+      }
+      if (catalog = catalog->replay_change(CreateTable{table}); !catalog.is_ok()) {
         return make_corruption_error(catalog.get_status().get_message());
       }
     }
-    manifest_ = {header->epoch, header->tables, std::vector<TableDigest>(header->tables.size())};
+    manifest_ = {header->epoch, header->tables, header->sequences,
+                 std::vector<TableDigest>(header->tables.size())};
     return {};
   }
 
@@ -148,6 +159,7 @@ class BackupReader {
   const BackupRowVisitor& visit_row_;
   BackupManifest manifest_;
   Buffer bytes_;
+  std::uint32_t version_ = 0;
   std::uint64_t offset_ = 0;
   std::uint64_t block_offset_ = 0;
   std::uint64_t last_checksum_ = 0;
@@ -170,9 +182,10 @@ Status BackupWriter::write_payload(ByteView payload) {
   return write_(payload);
 }
 
-Status BackupWriter::write_header(Epoch epoch, const std::vector<TableSchema>& tables) {
-  manifest_ = {epoch, tables, std::vector<TableDigest>(tables.size())};
-  return write_payload(encode_to_string(AnyBlock(HeaderBlock{epoch, tables})));
+Status BackupWriter::write_header(Epoch epoch, const std::vector<TableSchema>& tables,
+                                  const std::vector<SequenceValue>& sequences) {
+  manifest_ = {epoch, tables, sequences, std::vector<TableDigest>(tables.size())};
+  return write_payload(encode_to_string(AnyBlock(HeaderBlock{epoch, tables, sequences})));
 }
 
 Status BackupWriter::write_rows(std::uint32_t table_index, std::span<const ValueView> values) {

@@ -21,10 +21,19 @@ struct TableDigest {
   std::uint64_t hash_sum = 0;
 };
 
+struct SequenceValue {
+  static constexpr bool kIsExtensible = true;
+  std::string table;
+  std::string column;
+  std::int64_t last_value = 0;
+};
+
 struct BackupManifest {
   Epoch epoch;
   std::vector<TableSchema> tables;
+  std::vector<SequenceValue> sequences;
   std::vector<TableDigest> digests;  // Parallel to `tables`.
+  std::uint64_t id = 0;              // Not 0 once the file is read. It depends on all contents.
 };
 
 class BackupWriter {
@@ -32,7 +41,8 @@ class BackupWriter {
   explicit BackupWriter(std::function<Status(ByteView)> write) : write_(std::move(write)) {}
 
   // The calls come in this order. `values` holds whole rows, with all columns in schema order.
-  Status write_header(Epoch epoch, const std::vector<TableSchema>& tables);
+  Status write_header(Epoch epoch, const std::vector<TableSchema>& tables,
+                      const std::vector<SequenceValue>& sequences = {});
   Status write_rows(std::uint32_t table_index, std::span<const ValueView> values);
   Status write_trailer();
 

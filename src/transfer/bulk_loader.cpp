@@ -47,7 +47,6 @@ BulkLoader::BulkLoader(Client& client, TableSchema table, std::vector<std::strin
       queues_(table_.is_reference ? 1 : client.get_partition_count() * kQueuesPerPartition) {
   for (const std::string& name : table_.primary_key) {
     key_indexes_.push_back(std::ranges::find(columns_, name) - columns_.begin());
-    TESSDB_CHECK(key_indexes_.back() < columns_.size());
   }
 }
 
@@ -103,6 +102,9 @@ Status BulkLoader::finish() {
 BulkLoader::Queue& BulkLoader::choose_queue(ByteView row) {
   if (table_.is_reference) {
     return queues_.front();
+  }
+  if (has_generated_key()) {
+    return queues_[added_row_count_++ / kMaxBatchRowCount % queues_.size()];
   }
   decode_values(row, values_);
   key_values_.resize(get_partition_key(table_).size());
@@ -217,7 +219,8 @@ const PreparedTransaction& BulkLoader::get_transaction(std::size_t row_count) {
 
 void BulkLoader::add_operation(Program& program) const {
   std::uint32_t parameter_index = program.operations.size() * columns_.size();
-  OperationBuilder upsert = program.upsert(table_.name);
+  OperationBuilder upsert =
+      has_generated_key() ? program.insert(table_.name) : program.upsert(table_.name);
   std::vector<Expression> differences;
   for (const std::string& name : columns_) {
     const Expression value = parameter(parameter_index++);
@@ -225,6 +228,9 @@ void BulkLoader::add_operation(Program& program) const {
     if (std::ranges::count(table_.primary_key, name) == 0) {
       differences.push_back(is_distinct(column(name), value));
     }
+  }
+  if (has_generated_key()) {
+    return;
   }
   if (policy_ == ConflictPolicy::kError) {
     upsert.abort_unless(!(row_exists() && combine_with_or(differences)));

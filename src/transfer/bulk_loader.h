@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <map>
@@ -29,7 +30,8 @@ class BulkLoader {
   // Receives the number of a rejected row and the reason. Returning an error ends the load.
   using RejectionHandler = std::function<Status(std::uint64_t number, const Status& reason)>;
 
-  // Each row has values for `columns`, which include the primary key.
+  // Each row has values for `columns`, which include the primary key unless it has a computed
+  // default. With such a key, every row is inserted and `policy` has no effect.
   // Precondition: `client` is caller-driven.
   BulkLoader(Client& client, TableSchema table, std::vector<std::string> columns,
              ConflictPolicy policy, RejectionHandler handle_rejection);
@@ -48,6 +50,9 @@ class BulkLoader {
   Status finish();
 
   [[nodiscard]] const LoadCounts& get_counts() const { return counts_; }
+  [[nodiscard]] bool has_generated_key() const {
+    return std::ranges::count(key_indexes_, columns_.size()) > 0;
+  }
   [[nodiscard]] const Status& get_error() const { return error_; }
 
  private:
@@ -74,12 +79,13 @@ class BulkLoader {
   const std::vector<std::string> columns_;
   const ConflictPolicy policy_;
   const RejectionHandler handle_rejection_;
-  std::vector<std::size_t> key_indexes_;  // In `columns_`, of the primary key.
+  std::vector<std::size_t> key_indexes_;  // In `columns_`, of the primary key; its size if absent.
   std::vector<Queue> queues_;
   std::deque<std::pair<TimePoint, Queue*>> retries_;
   std::map<std::size_t, PreparedTransaction> transaction_by_row_count_;
   std::size_t sealed_batch_count_ = 0;
   std::size_t sent_batch_count_ = 0;
+  std::uint64_t added_row_count_ = 0;
   LoadCounts counts_;
   // A cluster recovery during the load can lose the last epochs of a generation.
   std::map<std::uint32_t, Epoch> last_epoch_by_generation_;

@@ -7,6 +7,9 @@
 #include <algorithm>
 
 #include "common/errors.h"
+#include "program/conversion.h"
+#include "program/table.h"
+#include "transfer/formula_guard.h"
 #include "transfer/schema_text.h"
 
 namespace tessdb::transfer {
@@ -47,19 +50,23 @@ Result<CsvConverter> CsvConverter::create(const TableSchema& table,
     converter.is_ignored_.push_back(
         std::ranges::count(ignored_names, normalize_name(name), normalize_name) > 0);
     if (!name.empty() && !converter.is_ignored_.back()) {
-      TESSDB_ASSIGN_OR_RETURN(column, match_column(table, name));
+      TESSDB_ASSIGN_OR_RETURN(column, match_column(table, std::string(remove_formula_guard(name))));
       converter.columns_.back() = std::move(column);
     }
   }
   const std::vector<std::string> names = converter.list_column_names();
   for (const ColumnSchema& column : table.columns) {
-    const bool is_required = (!column.is_nullable && column.default_value.is_null()) ||
-                             std::ranges::count(table.primary_key, column.name) > 0;
+    const bool is_required = column.computed_default.is_empty() &&
+                             ((!column.is_nullable && column.default_value.is_null()) ||
+                              std::ranges::count(table.primary_key, column.name) > 0);
     const auto count = std::ranges::count(names, column.name);
     if (count > 1 || (count == 0 && is_required)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the header has the column {} {} times; expected once", column.name, count);
     }
+  }
+  if (names.empty()) {
+    return Status(ErrorCode::kInvalidArgument, "the header names no column of the table");
   }
   return converter;
 }
@@ -79,21 +86,52 @@ ConvertedChunk CsvConverter::convert_chunk(const CsvChunk& chunk) const {
   converted.rows.reserve_bytes(chunk.text.size());
   Buffer row;
   Buffer scratch;
+  ScratchArena arena;
   converted.file_error = parse_csv_records(
       chunk.text.get_view(), chunk.first_line, dialect_,
       [&](std::uint64_t line, std::span<const CsvField> fields) {
         row.clear();
-        if (const Status status = convert_record(fields, row, scratch); status.is_ok()) {
+        arena.clear();
+        if (const Status status = convert_record(fields, row, scratch, arena); status.is_ok()) {
           converted.rows.add_row(row.get_view(), line);
         } else {
           converted.row_errors.push_back(fmt::format("line {}, {}", line, status.get_message()));
         }
       });
+  find_max_sequence_values(converted);
   return converted;
 }
 
-Status CsvConverter::convert_record(std::span<const CsvField> fields, Buffer& row,
-                                    Buffer& scratch) const {
+void CsvConverter::find_max_sequence_values(ConvertedChunk& chunk) const {
+  std::vector<ValueView> values;
+  std::size_t value_index = 0;
+  for (const std::optional<ColumnSchema>& column : columns_) {
+    const bool has_own_values =
+        column && column->type == ValueType::kInt64 && has_sequence(*column);
+    for (std::size_t index = 0; has_own_values && index < chunk.rows.size(); ++index) {
+      decode_values(chunk.rows.get_row(index), values);
+      std::int64_t& max_value = chunk.max_sequence_values[column->name];
+      max_value = std::max(max_value, values[value_index].get_bits());
+    }
+    value_index += column ? 1 : 0;
+  }
+}
+
+// Fitting the value here gives an error its line and column, and a row its final key.
+Result<ValueView> CsvConverter::convert_field(const ColumnSchema& column, std::string_view text,
+                                              Buffer& scratch, ScratchArena& arena) const {
+  TESSDB_ASSIGN_OR_RETURN(
+      value, parse_value(column.get_type(),
+                         column.type == ValueType::kText ? remove_formula_guard(text) : text,
+                         conventions_, scratch));
+  Status error;
+  const ValueView fitted = fit_value(value, column.modifier, arena, error);
+  TESSDB_RETURN_IF_ERROR(error);
+  return fitted;
+}
+
+Status CsvConverter::convert_record(std::span<const CsvField> fields, Buffer& row, Buffer& scratch,
+                                    ScratchArena& arena) const {
   // Even an empty extra field can mean that an unquoted delimiter has shifted the values.
   if (fields.size() != columns_.size()) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -106,7 +144,7 @@ Status CsvConverter::convert_record(std::span<const CsvField> fields, Buffer& ro
     // Programs that quote every field write null as a pair of quotes.
     const bool is_text = column && column->type == ValueType::kText;
     if (fields[index] && (is_text || !fields[index]->empty()) && !is_ignored_[index]) {
-      value = column ? parse_value(column->type, *fields[index], conventions_, scratch)
+      value = column ? convert_field(*column, *fields[index], scratch, arena)
                      : Status(ErrorCode::kInvalidArgument, "the field is not empty");
     } else if (column && !column->is_nullable) {
       value =

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+
+#include "program/scratch_arena.h"
 #include "tessdb/schema.h"
 #include "transfer/csv_reader.h"
 #include "transfer/row_list.h"
@@ -8,9 +11,10 @@
 namespace tessdb::transfer {
 
 struct ConvertedChunk {
-  RowList rows;                         // Each row's number is its line.
-  std::vector<std::string> row_errors;  // Each starts with "line N".
-  Status file_error;                    // Ends the import after `rows`.
+  RowList rows;                                             // Each row's number is its line.
+  std::vector<std::string> row_errors;                      // Each starts with "line N".
+  Status file_error;                                        // Ends the import after `rows`.
+  std::map<std::string, std::int64_t> max_sequence_values;  // By column.
 };
 
 // Converts CSV records to rows of a table. Immutable and thread-safe.
@@ -31,7 +35,11 @@ class CsvConverter {
   CsvConverter(CsvDialect dialect, const TextConventions& conventions)
       : dialect_(dialect), conventions_(conventions) {}
 
-  Status convert_record(std::span<const CsvField> fields, Buffer& row, Buffer& scratch) const;
+  Status convert_record(std::span<const CsvField> fields, Buffer& row, Buffer& scratch,
+                        ScratchArena& arena) const;
+  Result<ValueView> convert_field(const ColumnSchema& column, std::string_view text,
+                                  Buffer& scratch, ScratchArena& arena) const;
+  void find_max_sequence_values(ConvertedChunk& chunk) const;
 
   CsvDialect dialect_;
   TextConventions conventions_;

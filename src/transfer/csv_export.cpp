@@ -1,9 +1,10 @@
 #include "transfer/csv_export.h"
 
-#include <absl/strings/ascii.h>
-#include <csv.h>
-
 #include "common/errors.h"
+#include "program/conversion.h"
+#include "program/operators.h"
+#include "text/csv_field.h"
+#include "transfer/formula_guard.h"
 #include "transfer/progress.h"
 #include "transfer/schema_text.h"
 #include "transfer/snapshot_reader.h"
@@ -12,16 +13,15 @@
 namespace tessdb::transfer {
 namespace {
 
-bool needs_quotes(std::string_view text, char delimiter) {
-  return text.empty() || absl::ascii_isspace(text.front()) || absl::ascii_isspace(text.back()) ||
-         text.find_first_of(std::string{delimiter, '"', '\r', '\n'}) != std::string_view::npos;
-}
-
-void append_quoted(Buffer& output, std::string_view text) {
-  // libcsv writes nothing for a null pointer.
-  const char* data = text.empty() ? "" : text.data();
-  const std::size_t size = csv_write(nullptr, 0, data, text.size());
-  csv_write(output.extend(size), size, data, text.size());
+void append_text_field(Buffer& output, std::string_view text, char delimiter) {
+  std::string guarded;
+  if (needs_formula_guard(text)) {
+    text = guarded = kFormulaGuard + std::string(text);
+  }
+  // A spreadsheet may split the line at another delimiter, and find a formula after it.
+  const bool has_delimiter = std::ranges::any_of(
+      text, [](char byte) { return byte == ',' || byte == ';' || byte == '\t'; });
+  text::append_csv_field(output, text, {delimiter}, text.empty() || has_delimiter);
 }
 
 Result<ScanQuery> build_query(const TableSchema& table, const RowSelection& selection) {
@@ -34,24 +34,27 @@ Result<ScanQuery> build_query(const TableSchema& table, const RowSelection& sele
   return query;
 }
 
-void add_to_sums(ScanSummary& summary, std::span<const ValueView> row) {
-  ++summary.row_count;
-  for (std::size_t index = 0; index < std::min(row.size(), summary.sums.size()); ++index) {
-    const ValueType type = row[index].get_type();
-    if (auto* sum = std::get_if<double>(&summary.sums[index])) {
-      *sum += type == ValueType::kDouble ? row[index].get_double() : 0;
-    } else if (type == ValueType::kInt64) {
-      std::get<absl::int128>(summary.sums[index]) += row[index].get_int64();
-    }
+// Integers are added as decimals only when their sum leaves the range of int64.
+Status add_to_sum(Value& sum, ValueView value, ScratchArena& arena) {
+  Status error;
+  ValueView result =
+      value.is_null() ? sum.get_view() : apply_operator(Opcode::kAdd, sum, value, arena, error);
+  if (error.get_code() == ErrorCode::kOverflow && sum.get_type() == ValueType::kInt64) {
+    error = {};
+    result = apply_operator(Opcode::kAdd, convert_value(sum, ValueType::kDecimal, arena, error),
+                            value, arena, error);
   }
+  sum = result;
+  arena.clear();
+  return error;
 }
 
 }  // namespace
 
 void append_csv_record(Buffer& output, std::span<const ValueView> values, char delimiter) {
   for (const ValueView& value : values) {
-    if (value.get_type() == ValueType::kText && needs_quotes(value.get_string(), delimiter)) {
-      append_quoted(output, value.get_string());
+    if (value.get_type() == ValueType::kText) {
+      append_text_field(output, value.get_string(), delimiter);
     } else {
       append_value_text(output, value);
     }
@@ -64,6 +67,7 @@ Result<ScanSummary> export_csv(Client& client, RowSelection selection, const std
   TESSDB_ASSIGN_OR_RETURN(table, client.describe_table(selection.table));
   if (selection.columns.empty()) {
     selection.columns = list_column_names(table);
+    std::erase(selection.columns, kRowIdColumn);
   }
   TESSDB_ASSIGN_OR_RETURN(query, build_query(table, selection));
   ScanSummary summary;
@@ -98,19 +102,23 @@ Result<ScanSummary> summarize_rows(Client& client, const RowSelection& selection
   ScanSummary empty_summary;
   for (const std::string& name : selection.columns) {
     TESSDB_ASSIGN_OR_RETURN(column, find_column(table, name));
-    if (column->type == ValueType::kInt64) {
-      empty_summary.sums.emplace_back(absl::int128(0));
-    } else if (column->type == ValueType::kDouble) {
-      empty_summary.sums.emplace_back(0.0);
-    } else {
-      return make_error(ErrorCode::kTypeMismatch, "column {} is {}; a sum needs int64 or double",
-                        name, to_string(column->type));
+    if (!is_assignable(ValueType::kInt64, column->type)) {
+      return make_error(ErrorCode::kTypeMismatch, "column {} is {}; a sum needs a number", name,
+                        to_string(column->type));
     }
+    empty_summary.sums.push_back(*assign_value(0, {column->type}));
   }
   ScanSummary summary;
-  const auto add_page = [&summary](const ScanPage& page) {
-    visit_rows(page, std::bind_front(add_to_sums, std::ref(summary)));
-    return Status();
+  const auto add_page = [&summary](const ScanPage& page) -> Status {
+    std::vector<ValueView> values;
+    page.rows.read_values(values);
+    summary.row_count += page.rows.get_row_count();
+    ScratchArena arena;
+    for (std::size_t index = 0; index < values.size(); ++index) {
+      TESSDB_RETURN_IF_ERROR(
+          add_to_sum(summary.sums.at(index % page.rows.get_value_count()), values[index], arena));
+    }
+    return {};
   };
   const auto scan_table = [&]() -> Status {
     summary = empty_summary;

@@ -1,9 +1,5 @@
 #pragma once
 
-#include <absl/numeric/int128.h>
-
-#include <variant>
-
 #include "tessdb/client.h"
 #include "transfer/stream_file.h"
 
@@ -18,13 +14,15 @@ struct RowSelection {
 struct ScanSummary {
   Epoch epoch;
   std::uint64_t row_count = 0;
-  std::vector<std::variant<absl::int128, double>> sums;
+  std::vector<Value> sums;  // Of the type of their columns, or decimal beyond the range of int64.
 };
 
-// Appends one line. Null is an empty field, and empty text is a pair of quotes.
+// Appends one line. Null is an empty field, and empty text is a pair of quotes. Text that
+// looks like a formula gets kFormulaGuard.
 void append_csv_record(Buffer& output, std::span<const ValueView> values, char delimiter);
 
-// Writes a header and the selected rows of one snapshot. Without columns, it writes all of them.
+// Writes a header and the selected rows of one snapshot. Without columns, it writes all
+// but kRowIdColumn.
 Result<ScanSummary> export_csv(Client& client, RowSelection selection, const std::string& path,
                                char delimiter, std::uint64_t row_limit = UINT64_MAX);
 

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "common/errors.h"
+#include "program/sequences.h"
 #include "transfer/csv_converter.h"
 #include "transfer/progress.h"
 
@@ -30,7 +31,7 @@ class CsvImport {
                         return reject_row(fmt::format("line {}: {}", line, reason.get_message()));
                       });
     // The rows before an error in the file are still written.
-    const Status input_status = load_chunks(converter, loader);
+    const Status input_status = load_chunks(client, converter, loader);
     const Status load_status = loader.finish();
     report_.counts = loader.get_counts();
     TESSDB_RETURN_IF_ERROR(input_status);
@@ -38,29 +39,34 @@ class CsvImport {
     return report_.rejected_count == 0
                ? Status()
                : make_error(ErrorCode::kInvalidArgument,
-                            "{} rows were rejected; correct them and import the file again",
-                            report_.rejected_count);
+                            "{} rows were rejected; correct them and import {} again",
+                            report_.rejected_count,
+                            loader.has_generated_key() ? "only those rows" : "the file");
   }
 
  private:
   Result<CsvConverter> create_converter(const TableSchema& table) {
-    TESSDB_ASSIGN_OR_RETURN(header, reader_.read_header(options_.delimiter));
-    TextConventions conventions = options_.conventions;
-    // Spreadsheets write semicolons in the locales that group digits with periods.
-    if (!conventions.decimal_separator && reader_.get_dialect().delimiter != ';') {
-      conventions.decimal_separator = '.';
+    std::optional<CsvConverter> converter;
+    const auto accept_header = [&](const std::vector<std::string>& names, CsvDialect dialect) {
+      TextConventions conventions = options_.conventions;
+      // Spreadsheets write semicolons in the locales that group digits with periods.
+      if (!conventions.decimal_separator && dialect.delimiter != ';') {
+        conventions.decimal_separator = '.';
+      }
+      TESSDB_ASSIGN_OR_RETURN(created, CsvConverter::create(table, names, dialect, conventions,
+                                                            options_.ignored_columns));
+      converter = std::move(created);
+      return Status();
+    };
+    TESSDB_RETURN_IF_ERROR(reader_.read_header(options_.delimiter, accept_header));
+    if (const std::size_t count = reader_.get_title_line_count(); count > 0) {
+      fmt::print(stderr, "{}: skipped {} title lines above the header\n", path_, count);
     }
-    Result<CsvConverter> converter = CsvConverter::create(table, header, reader_.get_dialect(),
-                                                          conventions, options_.ignored_columns);
-    if (!converter.is_ok()) {
-      return make_error(converter.get_code(), "line {}: {}", reader_.get_header_line(),
-                        converter.get_status().get_message());
-    }
-    return converter;
+    return *std::move(converter);
   }
 
   // Reads and converts chunks on other threads, and loads them in the order of the file.
-  Status load_chunks(const CsvConverter& converter, BulkLoader& loader) {
+  Status load_chunks(Client& client, const CsvConverter& converter, BulkLoader& loader) {
     std::deque<std::future<std::optional<ConvertedChunk>>> conversions;
     while (true) {
       while (conversions.size() < options_.thread_count) {
@@ -70,6 +76,11 @@ class CsvImport {
       conversions.pop_front();
       if (!chunk) {
         return {};
+      }
+      // Later inserts must not generate the values that the file has.
+      for (const auto& [column, value] : chunk->max_sequence_values) {
+        TESSDB_RETURN_IF_ERROR(
+            client.execute(build_sequence_advance(options_.table, column), {value}).get_status());
       }
       TESSDB_RETURN_IF_ERROR(load_chunk(*chunk, loader));
     }

@@ -1,20 +1,20 @@
 #include "transfer/csv_reader.h"
 
-#include <csv.h>
-
 #include <algorithm>
+#include <deque>
 
 #include "common/errors.h"
+#include "text/csv_field.h"
 
 namespace tessdb::transfer {
 namespace {
 
 constexpr std::size_t kMaxHeaderSize = 128 * kKiB;
+constexpr std::size_t kMaxTitleLineCount = 20;
 // Far above the text of any valid row. It bounds the memory that an unclosed quote can take.
 constexpr std::size_t kMaxRecordSize = 8 * kMiB;
 constexpr std::string_view kUtf8ByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::string_view kDelimiterDeclaration = "sep=";
-constexpr std::string_view kSpaces = " \t";
 constexpr std::string_view kCommonDelimiters = ",;\t|";
 
 // Removes and returns the prefix of `text` up to and including `terminator`, or all of `text`.
@@ -23,102 +23,6 @@ ByteView consume_through(ByteView& text, char terminator) {
   text.remove_prefix(prefix.size());
   return prefix;
 }
-
-ByteView remove_trailing(ByteView text, std::string_view characters) {
-  return text.substr(0, text.find_last_not_of(characters) + 1);
-}
-
-// Adapts the callbacks of libcsv to a CsvRecordVisitor.
-class RecordParser {
- public:
-  RecordParser(CsvDialect dialect, const CsvRecordVisitor& visit_record)
-      : delimiter_(dialect.delimiter), line_end_(dialect.line_end), visit_record_(visit_record) {
-    csv_init(&parser_, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL | CSV_EMPTY_IS_NULL);
-    csv_set_delim(&parser_, dialect.delimiter);
-    csv_set_blk_size(&parser_, 64 * kKiB);
-  }
-  RecordParser(const RecordParser&) = delete;
-  RecordParser& operator=(const RecordParser&) = delete;
-  ~RecordParser() { csv_free(&parser_); }
-
-  Status parse(ByteView text, std::uint64_t first_line) {
-    const bool has_quotes = text.find('"') != ByteView::npos;
-    for (line_ = record_line_ = first_line; !text.empty(); ++line_) {
-      const ByteView line = consume_through(text, line_end_);
-      if (!has_quotes && split_unquoted_line(line)) {
-        continue;
-      }
-      if (csv_parse(&parser_, line.data(), line.size(), add_field, end_record, this) <
-          line.size()) {
-        return make_syntax_error("a quote is misplaced; quote the field and double its quotes");
-      }
-    }
-    return csv_fini(&parser_, add_field, end_record, this) == 0
-               ? Status()
-               : make_syntax_error("the field's opening quote is never closed");
-  }
-
- private:
-  // Has the effect of csv_parse, which costs 4 ns for each byte (journal/bulk_transfer.md). Returns
-  // false if `line` has another kind of line end within it.
-  bool split_unquoted_line(ByteView line) {
-    line = remove_trailing(line, "\r\n");
-    if (line.find(line_end_ == '\n' ? '\r' : '\n') != ByteView::npos) {
-      return false;
-    }
-    for (std::size_t begin = 0, end = 0; begin <= line.size(); begin = end + 1) {
-      end = std::min(line.find(delimiter_, begin), line.size());
-      const ByteView field = remove_trailing(line.substr(begin, end - begin), kSpaces);
-      fields_.push_back(field.empty() ? CsvField()
-                                      : field.substr(field.find_first_not_of(kSpaces)));
-    }
-    finish_record();
-    return true;
-  }
-
-  void finish_record() {
-    if (std::ranges::any_of(fields_, [](const CsvField& field) { return field.has_value(); })) {
-      visit_record_(std::min(record_line_, line_), fields_);
-    }
-    fields_.clear();
-    record_text_.clear();
-    record_line_ = line_ + 1;
-  }
-
-  static void add_field(void* data, std::size_t size, void* context) {
-    auto& self = *static_cast<RecordParser*>(context);
-    self.fields_.emplace_back();
-    if (data != nullptr) {
-      // Only the size stays valid, because libcsv reuses its buffer.
-      self.record_text_.append(self.fields_.back().emplace(static_cast<const char*>(data), size));
-    }
-  }
-
-  static void end_record(int /*terminator*/, void* context) {
-    auto& self = *static_cast<RecordParser*>(context);
-    for (std::size_t offset = 0; CsvField & field : self.fields_) {
-      if (field) {
-        field = self.record_text_.get_view().substr(offset, field->size());
-        offset += field->size();
-      }
-    }
-    self.finish_record();
-  }
-
-  [[nodiscard]] Status make_syntax_error(std::string_view problem) const {
-    return make_error(ErrorCode::kInvalidArgument, "line {}, column {}: {}", record_line_,
-                      fields_.size() + 1, problem);
-  }
-
-  csv_parser parser_{};
-  char delimiter_;
-  char line_end_;
-  const CsvRecordVisitor& visit_record_;
-  std::uint64_t line_ = 0;
-  std::uint64_t record_line_ = 0;
-  std::vector<CsvField> fields_;
-  Buffer record_text_;
-};
 
 Result<char> detect_delimiter(ByteView header, std::uint64_t line) {
   std::string found;
@@ -132,14 +36,60 @@ Result<char> detect_delimiter(ByteView header, std::uint64_t line) {
   return found.empty() ? CsvDialect().delimiter : found[0];
 }
 
+std::optional<char> parse_delimiter_declaration(ByteView line) {
+  line.remove_prefix(line.starts_with('"') ? 1 : 0);
+  return line.starts_with(kDelimiterDeclaration) && line != kDelimiterDeclaration
+             ? std::optional(line[kDelimiterDeclaration.size()])
+             : std::nullopt;
+}
+
+// Sets `dialect.delimiter`. The result is empty for a blank line.
+Result<std::vector<std::string>> split_header(ByteView line, std::uint64_t line_number,
+                                              std::optional<char> delimiter, CsvDialect& dialect) {
+  TESSDB_ASSIGN_OR_RETURN(chosen, delimiter ? *delimiter : detect_delimiter(line, line_number));
+  dialect.delimiter = chosen;
+  std::vector<std::string> names;
+  TESSDB_RETURN_IF_ERROR(parse_csv_records(
+      line, line_number, dialect, [&](std::uint64_t /*line*/, std::span<const CsvField> fields) {
+        for (const CsvField& field : fields) {
+          names.emplace_back(field.value_or(""));
+        }
+      }));
+  return names;
+}
+
 }  // namespace
 
 Status parse_csv_records(ByteView text, std::uint64_t first_line, CsvDialect dialect,
                          const CsvRecordVisitor& visit_record) {
-  return RecordParser(dialect, visit_record).parse(text, first_line);
+  std::vector<CsvField> fields;
+  std::deque<std::string> storage;  // One element for each field.
+  for (std::uint64_t line = first_line, record_line = line; !text.empty() || !fields.empty();) {
+    storage.resize(std::max(storage.size(), fields.size() + 1));
+    const Result<text::CsvFieldText> field =
+        text::consume_csv_field(text, {dialect.delimiter}, storage[fields.size()]);
+    if (!field.is_ok()) {
+      return make_error(field.get_code(), "line {}, column {}: {}", record_line, fields.size() + 1,
+                        field.get_status().get_message());
+    }
+    fields.push_back(field->has_quotes || !field->text.empty() ? field->text : CsvField());
+    line += field->has_quotes ? std::ranges::count(field->text, dialect.line_end) : 0;
+    const char terminator = text.empty() ? dialect.line_end : text.front();
+    text.remove_prefix(text.empty() ? 0 : 1);
+    if (terminator == dialect.delimiter) {
+      continue;
+    }
+    if (std::ranges::any_of(fields, &CsvField::has_value)) {
+      visit_record(record_line, fields);
+    }
+    fields.clear();
+    line += terminator == dialect.line_end ? 1 : 0;
+    record_line = line;
+  }
+  return {};
 }
 
-Result<std::vector<std::string>> CsvReader::read_header(std::optional<char> delimiter) {
+Result<ByteView> CsvReader::read_start() {
   TESSDB_RETURN_IF_ERROR(file_.read(kMaxHeaderSize, buffered_.text).get_status());
   ByteView text = buffered_.text.get_view();
   if (text.substr(0, 4).find('\0') != ByteView::npos) {
@@ -151,36 +101,56 @@ Result<std::vector<std::string>> CsvReader::read_header(std::optional<char> deli
   if (line_break.starts_with('\r') && line_break.find_first_not_of('\r') != line_break.find('\n')) {
     dialect_.line_end = '\r';
   }
+  // The last line of a full buffer may be incomplete.
+  return buffered_.text.size() < kMaxHeaderSize ? text
+                                                : text.substr(0, text.rfind(dialect_.line_end) + 1);
+}
 
-  std::vector<std::string> names;
-  const auto store_names = [&names](std::uint64_t /*line*/, std::span<const CsvField> fields) {
-    for (const CsvField& field : fields) {
-      names.emplace_back(field.value_or(""));
-    }
-  };
-  while (names.empty() && !text.empty()) {
-    ++header_line_;
+Status CsvReader::read_header(std::optional<char> delimiter, const HeaderHandler& accept_header) {
+  TESSDB_ASSIGN_OR_RETURN(text, read_start());
+  // Of the line with the most names, which was most likely meant as the header.
+  Status error = make_error(ErrorCode::kInvalidArgument,
+                            "no header line ends within the first {} bytes", buffered_.text.size());
+  std::size_t max_name_count = 0;
+  for (std::uint64_t line_number = 1; !text.empty() && title_line_count_ <= kMaxTitleLineCount;
+       ++line_number) {
     const ByteView line = consume_through(text, dialect_.line_end);
-    if (line.starts_with(kDelimiterDeclaration) && line != kDelimiterDeclaration) {
-      delimiter = delimiter.value_or(line[kDelimiterDeclaration.size()]);
+    if (const std::optional<char> declared = parse_delimiter_declaration(line)) {
+      delimiter = delimiter.value_or(*declared);
       continue;
     }
-    TESSDB_ASSIGN_OR_RETURN(chosen, delimiter ? *delimiter : detect_delimiter(line, header_line_));
-    dialect_.delimiter = chosen;
-    TESSDB_RETURN_IF_ERROR(parse_csv_records(line, header_line_, dialect_, store_names));
+    const auto names = split_header(line, line_number, delimiter, dialect_);
+    const std::size_t name_count =
+        names.is_ok() ? names->size() - std::ranges::count(*names, "") : 1;
+    if (name_count == 0) {
+      continue;
+    }
+    // An earlier line with as many fields could be a row, which must not be dropped.
+    if (name_count > max_name_count || max_name_count == 1) {
+      const Status status = names.is_ok() ? accept_header(*names, dialect_) : names.get_status();
+      if (status.is_ok()) {
+        take_prefix(text.data() - buffered_.text.data());
+        return {};
+      }
+      if (name_count > max_name_count) {
+        error = names.is_ok() ? make_error(status.get_code(), "line {}: {}", line_number,
+                                           status.get_message())
+                              : status;
+        max_name_count = name_count;
+      }
+    }
+    ++title_line_count_;
   }
-  if (names.empty() || (text.empty() && buffered_.text.size() == kMaxHeaderSize)) {
-    return make_error(ErrorCode::kInvalidArgument, "no header line ends within the first {} bytes",
-                      buffered_.text.size());
-  }
-  take_prefix(buffered_.text.size() - text.size());
-  return names;
+  return error;
 }
 
 Result<CsvChunk> CsvReader::read_chunk() {
   while (true) {
     TESSDB_ASSIGN_OR_RETURN(read_count, file_.read(chunk_size_, buffered_.text));
-    const std::size_t size = read_count == 0 ? buffered_.text.size() : find_whole_records().size();
+    const std::size_t size =
+        read_count == 0 ? buffered_.text.size()
+                        : text::measure_whole_records(buffered_.text.get_view(),
+                                                      {dialect_.delimiter}, dialect_.line_end);
     if (read_count == 0 || size > 0) {
       return take_prefix(size);
     }
@@ -190,20 +160,6 @@ Result<CsvChunk> CsvReader::read_chunk() {
                         buffered_.first_line, kMaxRecordSize);
     }
   }
-}
-
-// A line end separates records if an even number of quotes precedes it.
-ByteView CsvReader::find_whole_records() const {
-  const ByteView text = buffered_.text.get_view();
-  ByteView records;
-  for (ByteView remainder = text; !remainder.empty();) {
-    const ByteView unquoted = consume_through(remainder, '"');
-    if (const std::size_t end = unquoted.rfind(dialect_.line_end); end != ByteView::npos) {
-      records = {text.begin(), unquoted.begin() + end + 1};
-    }
-    consume_through(remainder, '"');
-  }
-  return records;
 }
 
 CsvChunk CsvReader::take_prefix(std::size_t size) {

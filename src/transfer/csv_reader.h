@@ -26,7 +26,8 @@ using CsvField = std::optional<std::string_view>;
 using CsvRecordVisitor = std::function<void(std::uint64_t line, std::span<const CsvField>)>;
 
 // Visits each record that has a field other than std::nullopt, with the line on which it starts.
-// A misplaced quote ends the parsing, because it makes all later record boundaries uncertain.
+// Text after a closing quote ends the parsing, because it makes all later record boundaries
+// uncertain.
 Status parse_csv_records(ByteView text, std::uint64_t first_line, CsvDialect dialect,
                          const CsvRecordVisitor& visit_record);
 
@@ -34,25 +35,27 @@ class CsvReader {
  public:
   CsvReader(InputFile& file, std::size_t chunk_size) : file_(file), chunk_size_(chunk_size) {}
 
-  // Returns the fields of the first record. It is the first call. Without `delimiter`, a "sep="
-  // line or else the header determines it.
-  Result<std::vector<std::string>> read_header(std::optional<char> delimiter);
+  // Returns an error unless it accepts the line with these fields as the header.
+  using HeaderHandler = std::function<Status(const std::vector<std::string>& names, CsvDialect)>;
+
+  // Finds the header, which may follow title lines that have fewer fields. It is the first call.
+  // Without `delimiter`, a "sep=" line or else the header determines it.
+  Status read_header(std::optional<char> delimiter, const HeaderHandler& accept_header);
   // Returns further whole records, or no text at the end of the file.
   Result<CsvChunk> read_chunk();
 
-  [[nodiscard]] CsvDialect get_dialect() const { return dialect_; }
-  [[nodiscard]] std::uint64_t get_header_line() const { return header_line_; }
+  [[nodiscard]] std::size_t get_title_line_count() const { return title_line_count_; }
 
  private:
-  // Returns the longest prefix of the buffered text that consists of whole records.
-  [[nodiscard]] ByteView find_whole_records() const;
+  // Returns the first whole lines, without a byte order mark, and sets the dialect's line end.
+  Result<ByteView> read_start();
   CsvChunk take_prefix(std::size_t size);
 
   InputFile& file_;
   std::size_t chunk_size_;
   CsvDialect dialect_;
   CsvChunk buffered_;
-  std::uint64_t header_line_ = 0;
+  std::size_t title_line_count_ = 0;
 };
 
 }  // namespace tessdb::transfer

@@ -34,31 +34,52 @@ TEST(CsvTest, KeepsNullEmptyTextAndSpecialCharactersApart) {
   EXPECT_THAT(convert_csv_text(text)->lines, ElementsAre(2, 3, 4, 5, 7));
 }
 
-TEST(CsvTest, TextWithoutQuotesIsSplitAsByLibcsv) {
-  const auto describe_records = [](const std::string& text, std::uint64_t first_line,
-                                   CsvDialect dialect) {
-    std::string description;
-    const auto describe_record = [&](std::uint64_t line, std::span<const CsvField> fields) {
-      for (const CsvField& field : line == 0 ? fields.first(0) : fields) {
-        description +=
-            fmt::format("{}.{}<{}>", line, &field - fields.data(), field.value_or("null"));
-      }
-    };
-    EXPECT_TRUE(parse_csv_records(text, first_line, dialect, describe_record).is_ok());
-    return description;
-  };
-  constexpr std::string_view kAlphabet = "a, \t\r\n";
-  for (std::size_t number = 0; number < 10'000; ++number) {  // All texts of up to 5 characters.
-    std::string text;
-    for (std::size_t digits = number; digits > 0; digits = (digits - 1) / kAlphabet.size()) {
-      text += kAlphabet[(digits - 1) % kAlphabet.size()];
-    }
-    for (const CsvDialect dialect : {CsvDialect{',', '\n'}, {'\t', '\r'}}) {
-      const std::string quoted_line = std::string("\"a\"") + dialect.line_end;
-      ASSERT_EQ(describe_records(text, 1, dialect),
-                describe_records(quoted_line + text, 0, dialect))
-          << testing::PrintToString(text);
-    }
+TEST(CsvTest, SkipsTitlesAndAQuotedDelimiterLine) {
+  for (const std::string_view text :
+       {"Subscribers\nid,full_name,d\n1,a,\n", "Report, 2024; final\n\nid,full_name,d\n1,a,\n",
+        "Subscribers;;\r\nExported;today;\r\n;;\r\nid;full_name;d\r\n1;a;\r\n",
+        "\"sep=;\"\nid;full_name;d\n1;a;\n"}) {
+    const Result<ConvertedFile> file = convert_csv_text(text);
+    ASSERT_TRUE(file.is_ok()) << text;
+    EXPECT_EQ(file->csv, "id,full_name,d\n1,a,\n") << text;
+  }
+  EXPECT_THAT(convert_csv_text("Title\n\nid\n1\n")->lines, ElementsAre(4));
+  EXPECT_THAT(get_file_error("Title\nid,name\n1,a\n"),
+              StartsWith("line 2: the header has \"name\""));
+  EXPECT_THAT(get_file_error("1,a\nid,full_name\n2,b\n"),
+              StartsWith("line 1: the header has \"1\""));
+}
+
+TEST(CsvTest, QuoteWithinAnUnquotedFieldIsText) {
+  std::string text = "id,full_name\n";
+  std::string expected = text;
+  for (int id = 0; text.size() < 200 * kKiB; id += 2) {
+    text += fmt::format("{},5\" phone\n{}, \"a\nb\"\n", id, id + 1);
+    expected += fmt::format("{},\"5\"\" phone\"\n{},\"a\nb\"\n", id, id + 1);
+  }
+  for (const std::size_t chunk_size : {1, 4096}) {
+    EXPECT_TRUE(convert_csv_text(text, chunk_size)->csv == expected) << chunk_size;
+  }
+}
+
+TEST(CsvTest, ExportGuardsFormulasAndImportRemovesTheGuard) {
+  for (const auto& [text, field] :
+       std::vector<std::pair<std::string, std::string>>{{"=1+1", "'=1+1"},
+                                                        {"@SUM(A1)", "'@SUM(A1)"},
+                                                        {"-2+3", "'-2+3"},
+                                                        {"+A1", "'+A1"},
+                                                        {"\t=1", "\"'\t=1\""},
+                                                        {"'=1", "''=1"},
+                                                        {"a;=1", "\"a;=1\""},
+                                                        {"+4917012345", "+4917012345"},
+                                                        {"-1.5", "-1.5"},
+                                                        {"'+49", "'+49"},
+                                                        {"'tis", "'tis"}}) {
+    Buffer record;
+    append_csv_record(record, ResultRow{1, text}, ',');
+    const std::string file = "id,full_name\n1," + field + "\n";
+    EXPECT_EQ("id,full_name\n" + std::string(record.get_view()), file);
+    EXPECT_EQ(convert_csv_text(file)->csv, file);
   }
 }
 
@@ -94,7 +115,8 @@ TEST(CsvTest, RejectsFilesThatCannotBeReadUnambiguously) {
   EXPECT_THAT(get_file_error("d\n"), HasSubstr("id 0 times"));
   EXPECT_THAT(get_file_error("id,d;b\n"), HasSubstr("--delimiter"));
   EXPECT_THAT(get_file_error({"\xFF\xFEi\0d\0", 6}), HasSubstr("UTF-16"));
-  EXPECT_THAT(get_file_error("id,full_name\n1,a\n2,5\" disk\n"), StartsWith("line 3, column 2"));
+  EXPECT_THAT(get_file_error("id,full_name\n1,a\n2,\"5\" disk\"\n"),
+              StartsWith("line 3, column 2"));
   EXPECT_THAT(get_file_error("id,full_name\n1,\"a\n2,b\n"), StartsWith("line 2, column 2"));
   EXPECT_THAT(
       convert_csv_text("id\n1\n\"" + std::string(9 * kMiB, '\n'), kMiB).get_status().get_message(),

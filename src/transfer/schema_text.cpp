@@ -10,6 +10,8 @@
 #include <map>
 
 #include "common/errors.h"
+#include "program/codecs.h"
+#include "program/conversion.h"
 #include "transfer/value_text.h"
 
 namespace tessdb::transfer {
@@ -17,13 +19,23 @@ namespace {
 
 constexpr const char* kNotNull = "not-null";
 
+struct ComputedDefault {
+  std::string_view text;
+  ValueType type;
+  Expression (*make_expression)();
+};
+
+constexpr ComputedDefault kComputedDefaults[] = {{"now()", ValueType::kTimestamp, current_time},
+                                                 {"next_value()", ValueType::kInt64, next_value},
+                                                 {"random_id()", ValueType::kBytes, random_id}};
+
 std::string strip_spaces(const std::string& text) {
   return std::string(absl::StripAsciiWhitespace(text));
 }
 
 Result<Value> parse_column_value(const ColumnSchema& column, std::string_view text) {
   Buffer scratch;
-  const Result<ValueView> value = parse_value(column.type, text, {}, scratch);
+  const Result<ValueView> value = parse_value(column.get_type(), text, {}, scratch);
   if (!value.is_ok()) {
     return make_error(value.get_code(), "column {}: {}", column.name,
                       value.get_status().get_message());
@@ -71,33 +83,50 @@ Result<const ColumnSchema*> find_column(const TableSchema& table, std::string_vi
 Result<ColumnSchema> parse_column(const std::string& text) {
   const std::vector<std::string> sides = absl::StrSplit(text, absl::MaxSplits('=', 1));
   const std::vector<std::string> parts = absl::StrSplit(sides[0], absl::MaxSplits(':', 2));
-  const ValueType type =
-      parts.size() < 2 ? ValueType::kNull : parse_value_type(parts[1]).value_or(ValueType::kNull);
-  if (type == ValueType::kNull || (parts.size() == 3 && parts[2] != kNotNull)) {
+  if (parts.size() < 2 || (parts.size() == 3 && parts[2] != kNotNull)) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "the column is {}; expected NAME:TYPE[:not-null][=DEFAULT] with the type "
-                      "int64, double, bool, timestamp, text or bytes",
+                      "the column is {}; expected NAME:TYPE[:not-null][=DEFAULT]",
                       quote_excerpt(text));
   }
-  ColumnSchema column{parts[0], type, parts.size() == 2};
-  if (sides.size() == 2) {
-    TESSDB_ASSIGN_OR_RETURN(default_value, parse_column_value(column, sides[1]));
-    column.default_value = std::move(default_value);
+  TESSDB_ASSIGN_OR_RETURN(type, parse_column_type(parts[1]));
+  ColumnSchema column{.name = parts[0],
+                      .type = type.type,
+                      .is_nullable = parts.size() == 2,
+                      .modifier = type.modifier};
+  if (sides.size() == 1) {
+    return column;
   }
+  for (const ComputedDefault& computed : kComputedDefaults) {
+    if (sides[1] == computed.text && type.type == computed.type) {
+      column.computed_default = computed.make_expression();
+      return column;
+    }
+  }
+  TESSDB_ASSIGN_OR_RETURN(default_value, parse_column_value(column, sides[1]));
+  column.default_value = std::move(default_value);
   return column;
 }
 
-std::string format_column(const ColumnSchema& column) {
+std::optional<std::string> format_default(const ColumnSchema& column) {
+  if (!column.computed_default.is_empty()) {
+    const auto* computed =
+        std::ranges::find(kComputedDefaults, encode_to_string(column.computed_default),
+                          [](const ComputedDefault& candidate) {
+                            return encode_to_string(candidate.make_expression());
+                          });
+    return std::string(computed != std::end(kComputedDefaults) ? computed->text : "(computed)");
+  }
   Buffer text;
-  text.append(fmt::format("{}:{}", column.name, to_string(column.type)));
-  if (!column.is_nullable) {
-    text.append(fmt::format(":{}", kNotNull));
-  }
-  if (!column.default_value.is_null()) {
-    text.append("=");
-    append_value_text(text, column.default_value);
-  }
-  return std::string(text.get_view());
+  append_value_text(text, column.default_value);
+  return column.default_value.is_null() ? std::nullopt
+                                        : std::optional(std::string(text.get_view()));
+}
+
+std::string format_column(const ColumnSchema& column) {
+  const std::optional<std::string> default_text = format_default(column);
+  return fmt::format("{}:{}{}{}", column.name, to_string(column.get_type()),
+                     column.is_nullable ? "" : fmt::format(":{}", kNotNull),
+                     default_text ? "=" + *default_text : "");
 }
 
 UniqueKeySchema parse_unique_key(const std::string& text) {
@@ -123,6 +152,12 @@ Result<Expression> parse_filter(const TableSchema& table, const std::string& tex
     value_text = value_text.substr(1, value_text.size() - 2);
   }
   TESSDB_ASSIGN_OR_RETURN(value, parse_column_value(*schema, value_text));
+  // The stored form of a value that char or real cannot hold exactly.
+  if (const TypeVariant variant = schema->modifier.variant;
+      variant == TypeVariant::kChar || variant == TypeVariant::kFloat32) {
+    TESSDB_ASSIGN_OR_RETURN(fitted, assign_value(value, {schema->type, {variant}}));
+    value = std::move(fitted);
+  }
   return Expression::apply_operator(symbol->second, column(schema->name), Expression(value));
 }
 

@@ -18,6 +18,7 @@ Result<const ColumnSchema*> find_column(const TableSchema& table, std::string_vi
 
 // Parses "NAME:TYPE[:not-null][=DEFAULT]".
 Result<ColumnSchema> parse_column(const std::string& text);
+std::optional<std::string> format_default(const ColumnSchema& column);
 std::string format_column(const ColumnSchema& column);
 
 // Parses "[NAME=]COLUMN[,COLUMN...]". The default name joins the columns with underscores.

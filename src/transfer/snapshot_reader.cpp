@@ -1,8 +1,19 @@
 #include "transfer/snapshot_reader.h"
 
 #include "common/errors.h"
+#include "transfer/schema_text.h"
 
 namespace tessdb::transfer {
+
+std::vector<ScanQuery> build_table_queries(const std::vector<TableSchema>& tables) {
+  std::vector<ScanQuery> queries(tables.size());
+  for (std::size_t index = 0; index < tables.size(); ++index) {
+    queries[index]
+        .program.scan(tables[index].name)
+        .returning_columns(list_column_names(tables[index]));
+  }
+  return queries;
+}
 
 Status retry_interrupted_scan(const std::function<Status()>& attempt) {
   constexpr int kMaxAttemptCount = 5;

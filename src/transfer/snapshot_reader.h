@@ -19,6 +19,9 @@ void visit_rows(const ScanPage& page, const Visitor& visit_row) {
   }
 }
 
+// Returns a query for each table, of the columns that `tables` has.
+std::vector<ScanQuery> build_table_queries(const std::vector<TableSchema>& tables);
+
 // Calls `attempt` again, a few times, if a failover or a schema change ends its snapshot scan.
 Status retry_interrupted_scan(const std::function<Status()>& attempt);
 

@@ -1,5 +1,7 @@
 #include "transfer/stream_file.h"
 
+#include <sys/param.h>
+
 #include <filesystem>
 
 #include "common/file_descriptor.h"
@@ -10,12 +12,26 @@ namespace {
 // Writing back gigabytes at once would stall the redo log of a node on the same disk.
 constexpr std::size_t kMaxDirtyByteCount = 4 * kMiB;
 
+// Follows symbolic links, even to a file that does not exist yet.
+std::string resolve_links(std::filesystem::path path) {
+  std::error_code error;
+  for (int link_count = 0; link_count < MAXSYMLINKS; ++link_count) {
+    const std::filesystem::path target = std::filesystem::read_symlink(path, error);
+    if (error) {
+      break;
+    }
+    path = path.parent_path() / target;
+  }
+  return path;
+}
+
 }  // namespace
 
 bool is_replaceable_path(const std::string& path) {
   std::error_code ignored_error;  // Opening the file reports it.
-  const std::filesystem::file_status status = std::filesystem::symlink_status(path, ignored_error);
-  return path != kStandardStreamPath && (!exists(status) || is_regular_file(status));
+  const std::filesystem::file_status status = std::filesystem::status(path, ignored_error);
+  return path != kStandardStreamPath &&
+         (status.type() == std::filesystem::file_type::not_found || is_regular_file(status));
 }
 
 void StreamCloser::operator()(std::FILE* stream) const {
@@ -51,19 +67,20 @@ Result<OutputFile> OutputFile::create(const std::string& path) {
   if (path == kStandardStreamPath) {
     return OutputFile("standard output", "", stdout);
   }
+  const std::string final_path = is_replaceable_path(path) ? resolve_links(path) : path;
   std::string temporary_path;
   std::FILE* stream = nullptr;
   if (!is_replaceable_path(path)) {
     stream = std::fopen(path.c_str(), "we");
   } else {
-    temporary_path = path + ".partial-XXXXXX";
+    temporary_path = final_path + ".partial-XXXXXX";
     const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);
     stream = descriptor >= 0 ? fdopen(descriptor, "w") : nullptr;
   }
   if (stream == nullptr) {
     return make_system_error("create", path);
   }
-  return OutputFile(path, std::move(temporary_path), stream);
+  return OutputFile(final_path, std::move(temporary_path), stream);
 }
 
 OutputFile::~OutputFile() {

@@ -13,7 +13,7 @@ namespace tessdb::transfer {
 
 inline constexpr std::string_view kStandardStreamPath = "-";
 
-// Returns false for a stream, a device or a symbolic link, which OutputFile writes in place.
+// Returns false for a stream or a device, which OutputFile writes in place. It follows links.
 bool is_replaceable_path(const std::string& path);
 
 struct StreamCloser {

@@ -29,9 +29,14 @@ struct ConvertedFile {
 inline Result<ConvertedFile> convert_csv_text(ByteView text, std::size_t chunk_size = kKiB) {
   InputFile file = InputFile::open_memory(text);
   CsvReader reader(file, chunk_size);
-  TESSDB_ASSIGN_OR_RETURN(header, reader.read_header({}));
-  TESSDB_ASSIGN_OR_RETURN(
-      converter, CsvConverter::create(make_test_table(), header, reader.get_dialect(), {}));
+  std::optional<CsvConverter> created;
+  TESSDB_RETURN_IF_ERROR(reader.read_header({}, [&](const auto& header, CsvDialect dialect) {
+    TESSDB_ASSIGN_OR_RETURN(converter,
+                            CsvConverter::create(make_test_table(), header, dialect, {}));
+    created = converter;
+    return Status();
+  }));
+  const CsvConverter& converter = *created;
   const std::vector<std::string> names = converter.list_column_names();
   ResultRow values(names.begin(), names.end());
   Buffer csv;

@@ -3,12 +3,13 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
+#include <absl/time/civil_time.h>
 
 #include <algorithm>
-#include <boost/locale/utf.hpp>
 #include <charconv>
 
 #include "common/errors.h"
+#include "program/conversion.h"
 
 namespace tessdb::transfer {
 namespace {
@@ -39,22 +40,53 @@ bool is_period_ambiguous(std::string_view text) {
          text.find_first_of("eE") == std::string_view::npos;
 }
 
-Result<ValueView> parse_double(std::string_view text, std::optional<char> decimal_separator) {
+Result<ValueView> store_value(const Result<Value>& value, Buffer& scratch) {
+  TESSDB_RETURN_IF_ERROR(value.get_status());
+  scratch.clear();
+  scratch.append(value->get_string());
+  return ValueView(value->get_type(), scratch.get_view());
+}
+
+// `type` is double or decimal.
+Result<ValueView> parse_fraction(ValueType type, std::string_view text,
+                                 std::optional<char> decimal_separator, Buffer& scratch) {
   std::string normalized(text);
   if (decimal_separator == ',') {
     std::ranges::replace(normalized, '.', ' ');
     std::ranges::replace(normalized, ',', '.');
   }
-  const std::optional<double> number = parse_number<double>(normalized);
+  std::optional<ValueView> number;
+  if (type == ValueType::kDouble) {
+    number = parse_number<double>(normalized);
+  } else if (const auto decimal = store_value(parse_decimal(normalized), scratch);
+             decimal.is_ok()) {
+    number = *decimal;
+  }
   if (!number) {
-    return make_parse_error(text, fmt::format("a double without digit grouping, with '{}' as its "
+    return make_parse_error(text, fmt::format("a {} without digit grouping, with '{}' as its "
                                               "--decimal-separator",
-                                              decimal_separator.value_or('.')));
+                                              to_string(type), decimal_separator.value_or('.')));
   }
   if (!decimal_separator && is_period_ambiguous(text)) {
     return make_parse_error(text, "--decimal-separator, because the period may group digits");
   }
-  return ValueView(*number);
+  return *number;
+}
+
+// A year of fewer than four digits could be a day or a month.
+bool starts_with_year(std::string_view text) {
+  return text.find('-', 1) >= 4 && text.find('\0') == std::string_view::npos;
+}
+
+Result<ValueView> parse_date(std::string_view text) {
+  // A spreadsheet may add midnight to a date.
+  for (const char* format : {"%Y-%m-%d", "%Y-%m-%d 00:00:00", "%Y-%m-%d%ET00:00:00"}) {
+    if (absl::Time time;
+        starts_with_year(text) && absl::ParseTime(format, std::string(text), &time, nullptr)) {
+      return ValueView(Date{absl::ToCivilDay(time, absl::UTCTimeZone()) - absl::CivilDay()});
+    }
+  }
+  return make_parse_error(text, "a date such as 2024-01-31");
 }
 
 Result<ValueView> convert_time(absl::Time time, std::string_view text) {
@@ -91,8 +123,7 @@ Result<ValueView> parse_timestamp(std::string_view text,
   const auto matches = [&](const char* format) {
     return absl::ParseTime(format, normalized, &time, nullptr);
   };
-  // A year of fewer than four digits could be a day or a month.
-  if (text.find('-', 1) >= 4 && text.find('\0') == std::string_view::npos) {
+  if (starts_with_year(text)) {
     if (matches("%Y-%m-%d%ET%H:%M:%E*S %Ez") || matches("%Y-%m-%d%ET%H:%M %Ez")) {
       return convert_time(time, text);
     }
@@ -101,6 +132,13 @@ Result<ValueView> parse_timestamp(std::string_view text,
     }
   }
   return make_parse_error(text, "a timestamp such as 2024-01-31T12:30:00Z");
+}
+
+// As in SQL, the date and the time count as they are written, whatever offset follows them.
+Result<ValueView> parse_local_timestamp(std::string_view text) {
+  TESSDB_RETURN_IF_ERROR(parse_timestamp(text, absl::UTCTimeZone()).get_status());
+  return parse_timestamp(text.substr(0, text.find_first_of("+-Zz", text.find(':'))),
+                         absl::UTCTimeZone());
 }
 
 // The two hexadecimal loops have no branch or table, so that the compiler vectorizes them. Bytes
@@ -142,21 +180,25 @@ void append_bytes_text(Buffer& output, ByteView bytes) {
   }
 }
 
-bool is_utf8(std::string_view text) {
-  using Traits = boost::locale::utf::utf_traits<char>;
-  for (const char* position = text.begin(); position != text.end();) {
-    if (!boost::locale::utf::is_valid_codepoint(Traits::decode(position, text.end()))) {
-      return false;
-    }
+bool is_utf8(std::string_view text) { return get_valid_text_size(text) == text.size(); }
+
+void append_time_text(Buffer& output, ValueView value) {
+  if (is_infinite_time(value.get_bits())) {
+    return output.append(value.get_bits() < 0 ? "-infinity" : "infinity");
   }
-  return true;
+  output.append(
+      value.get_type() == ValueType::kDate
+          ? absl::FormatTime("%E4Y-%m-%d", absl::UnixEpoch() + absl::Hours(24) * value.get_bits(),
+                             absl::UTCTimeZone())
+          : absl::FormatTime("%E4Y-%m-%d%ET%H:%M:%E*SZ", absl::FromUnixMicros(value.get_bits()),
+                             absl::UTCTimeZone()));
 }
 
 }  // namespace
 
-Result<ValueView> parse_value(ValueType type, std::string_view text,
+Result<ValueView> parse_value(const ColumnType& type, std::string_view text,
                               const TextConventions& conventions, Buffer& scratch) {
-  switch (type) {
+  switch (type.type) {
     case ValueType::kBool:
       if (bool flag = false; absl::SimpleAtob({text.data(), text.size()}, &flag)) {
         return ValueView(flag);
@@ -168,17 +210,32 @@ Result<ValueView> parse_value(ValueType type, std::string_view text,
       }
       return make_parse_error(text, "a 64-bit integer in plain digits");
     case ValueType::kDouble:
-      return parse_double(text, conventions.decimal_separator);
+    case ValueType::kDecimal:
+      return parse_fraction(type.type, text, conventions.decimal_separator, scratch);
     case ValueType::kTimestamp:
-      return parse_timestamp(text, conventions.time_zone);
+    case ValueType::kDate:
+      if (text == "infinity" || text == "-infinity") {
+        return ValueView(type.type, text == "infinity" ? INT64_MAX : INT64_MIN);
+      }
+      return type.type == ValueType::kDate ? parse_date(text)
+             : type.modifier.variant == TypeVariant::kLocalTimestamp
+                 ? parse_local_timestamp(text)
+                 : parse_timestamp(text, conventions.time_zone);
     case ValueType::kBytes:
       return parse_bytes(text, scratch);
-    default:
-      if (is_utf8(text)) {
-        return ValueView(text);
+    case ValueType::kInet:
+      if (const auto inet = store_value(parse_inet(text), scratch); inet.is_ok()) {
+        return inet;
       }
-      return make_parse_error(text, "UTF-8; convert other encodings with iconv");
+      return make_parse_error(text, "an IP address such as 192.0.2.1 or 2001:db8::/32");
+    case ValueType::kNull:
+    case ValueType::kText:
+      break;
   }
+  if (is_utf8(text)) {
+    return ValueView(text);
+  }
+  return make_parse_error(text, "UTF-8 without a zero byte; convert other encodings with iconv");
 }
 
 void append_value_text(Buffer& output, ValueView value) {
@@ -186,13 +243,17 @@ void append_value_text(Buffer& output, ValueView value) {
     case ValueType::kNull:
       return;
     case ValueType::kText:
+    case ValueType::kDecimal:
+    case ValueType::kInet:
       return output.append(value.get_string());
     case ValueType::kBytes:
       return append_bytes_text(output, value.get_string());
     case ValueType::kTimestamp:
-      return output.append(absl::FormatTime(
-          "%E4Y-%m-%d%ET%H:%M:%E*SZ", absl::FromUnixMicros(value.get_bits()), absl::UTCTimeZone()));
-    default:
+    case ValueType::kDate:
+      return append_time_text(output, value);
+    case ValueType::kBool:
+    case ValueType::kInt64:
+    case ValueType::kDouble:
       return output.append(to_string(value));
   }
 }

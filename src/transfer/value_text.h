@@ -20,7 +20,7 @@ struct TextConventions {
 };
 
 // The result refers to `text` or to `scratch`. An error names the value and the expected form.
-Result<ValueView> parse_value(ValueType type, std::string_view text,
+Result<ValueView> parse_value(const ColumnType& type, std::string_view text,
                               const TextConventions& conventions, Buffer& scratch);
 
 // Appends a form that parse_value reads back exactly; nothing for null.

@@ -15,7 +15,7 @@ using enum ValueType;
 std::string normalize(ValueType type, std::string_view text,
                       const TextConventions& conventions = {}) {
   Buffer scratch;
-  const Result<ValueView> value = parse_value(type, text, conventions, scratch);
+  const Result<ValueView> value = parse_value({type}, text, conventions, scratch);
   Buffer output;
   append_value_text(output, value.is_ok() ? *value : "error");
   return std::string(output.get_view());
@@ -37,13 +37,18 @@ TEST(ValueTextTest, ExtremeValuesRoundTrip) {
                                                       Bytes{all_bytes},
                                                       Bytes{""},
                                                       {kTimestamp, -1},
+                                                      {kDecimal, "-0.50"},
+                                                      {kInet, "::1/64"},
+                                                      Date{-1},
+                                                      Date{INT32_MAX},
+                                                      Date{INT64_MIN},
                                                       {kTimestamp, -62'000'000'000'000'000},
                                                       {kTimestamp, INT64_MIN},
                                                       {kTimestamp, INT64_MAX}}) {
     Buffer text;
     append_value_text(text, value);
     Buffer scratch;
-    const Result<ValueView> parsed = parse_value(value.get_type(), text.get_view(), {}, scratch);
+    const Result<ValueView> parsed = parse_value({value.get_type()}, text.get_view(), {}, scratch);
     EXPECT_TRUE(parsed.is_ok() && *parsed == value) << text.get_view();
   }
 }
@@ -52,6 +57,9 @@ TEST(ValueTextTest, RejectsMalformedAndAmbiguousText) {
   const std::map<ValueType, std::vector<std::string_view>> texts_by_type{
       {kInt64, {"", "1.0", "1,000", "4.9E+11", "9223372036854775808", "+-1", "0x10"}},
       {kDouble, {"", "1,5", "1.2.3", "5%", "1e999"}},
+      {kDecimal, {"", "1,5", "NaN", "$5"}},
+      {kDate, {"01/02/2024", "24-01-31", "2024-02-30", "2024-01-31 12:00:00"}},
+      {kInet, {"1.2.3", "host"}},
       {kBool, {"", "2", "maybe"}},
       {kBytes, {"", "ab", "\\xa", "\\x0g", "\\x/0", "\\x:0", "\\x@0"}},
       {kText, {"M\xFCller", "\xC3"}},
@@ -86,8 +94,8 @@ TEST(ValueTextTest, LocalTimeMustBeUniqueInItsZone) {
 }
 
 TEST(SchemaTextTest, ParsesColumnsAndUniqueKeys) {
-  for (const std::string text :
-       {"a:int64", "b:text:not-null=x=y:z", "c:timestamp=2024-01-31T12:30:00Z"}) {
+  for (const std::string text : {"a:int64", "d:decimal(12,2)=1.50", "t:timestamp(0)=now()",
+                                 "b:text:not-null=x=y:z", "c:timestamp=2024-01-31T12:30:00Z"}) {
     EXPECT_EQ(format_column(*parse_column(text)), text);
   }
   for (const std::string text : {"", "a", "a:int", "a:null", "a:text:unique", "a:int64=x"}) {

@@ -60,10 +60,12 @@ def test_restore_refuses_damaged_files_and_existing_tables(cluster, tmp_path):
     assert cluster.run_command("table", "list").stdout == ""
 
     create_table("1,first\n")
-    assert "--resume" in get_restore_error(path)
-    assert cluster.run_json_command("restore", path, "--resume")["row_counts"] == {"t": 2}
-    cluster.run_command("import", "t", "-", "--on-conflict", "replace", input="id,v\n2,other\n")
-    assert "differ" in get_restore_error(path, "--resume")
+    assert "drop it first" in get_restore_error(path)
+    assert "no restore" in get_restore_error(path, "--resume")
+    assert cluster.run_command("export", "t", "-").stdout == "id,v\n1,first\n"
+    cluster.run_command("table", "drop", "t")
+    cluster.run_command("restore", path)
+    assert "no restore" in get_restore_error(path, "--resume")
 
     contents = path.read_bytes()
     assert cluster.run_command("backup", path, "--tables", "absent", check=False).returncode == 1
@@ -82,3 +84,70 @@ def test_backup_restarts_after_a_failover(cluster, tmp_path):
     assert process.wait() == 0
     assert "restarting" in log_path.read_text()
     assert "subscriber: 10000 rows" in run_program([TESSDB, "verify-backup", path]).stdout
+
+
+def test_interrupted_restore_keeps_its_tables_closed_and_resumes(start_cluster, tmp_path):
+    source = start_cluster(node_count=2)
+    load_workload(source, 10_000)
+    path, other_path = tmp_path / "backup", tmp_path / "other"
+    source.run_command("backup", path)
+    run_workload(source, 200, 0.5)
+    source.run_command("backup", other_path)
+    source.kill_nodes(*source.process_ids)
+
+    # The restore fails halfway, because the rows do not fit.
+    target = start_cluster(node_count=2, settings={"transaction.memory_limit_bytes": "16MiB"})
+    assert "memory" in target.run_command("restore", path, check=False).stderr
+    for arguments in [("scan", "subscriber"), ("backup", tmp_path / "incomplete")]:
+        assert "being restored" in target.run_command(*arguments, check=False).stderr
+    assert "pass --resume" in target.run_command("restore", path, check=False).stderr
+    assert "no restore" in target.run_command("restore", other_path, "--resume", check=False).stderr
+
+    target.wait_for_durable_epochs()
+    target.kill_nodes(*target.process_ids)
+    target.config_path.write_text(target.config_path.read_text().replace('"16MiB"', '"1GiB"'))
+    target.start_nodes(*target.process_ids)
+    target.wait_until_live()
+    target.run_command("restore", path, "--resume")
+    verify_database(target)
+
+
+def test_rows_restore_without_the_defaults_of_added_columns(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2, settings={"transaction.memory_limit_bytes": "64MiB"})
+    cluster.run_command("table", "create", "t", "--column", "id:int64", "--column", "v:text",
+                        "--primary-key", "id")
+    rows = "".join(f"{number},small\n" for number in range(1, 50_000))
+    cluster.run_command("import", "t", "-", input=f"id,v\n0,{'x' * 262_000}\n{rows}")
+    for number in range(8):
+        cluster.run_command("table", "add-column", "t", f"added_{number}:text={'d' * 200}")
+    manifest = cluster.run_json_command("backup", tmp_path / "backup")
+    cluster.run_command("table", "drop", "t")
+    assert cluster.run_json_command("restore", tmp_path / "backup") == manifest
+    assert cluster.run_json_command(
+        "scan", "t", "--count", "--where", f"added_7 = {'d' * 200}")["row_count"] == 50_000
+
+
+def test_backup_keeps_types_defaults_and_sequences(cluster, tmp_path):
+    cluster.run_command("table", "create", "t", "--column", "id:int32=next_value()",
+                        "--column", "price:decimal(6,2)", "--primary-key", "id")
+    cluster.run_command("import", "t", "-", input="price\n1.5\n")
+    description = cluster.run_command("table", "describe", "t").stdout
+    cluster.run_command("backup", tmp_path / "backup")
+    cluster.run_command("table", "drop", "t")
+    cluster.run_command("restore", tmp_path / "backup")
+    assert cluster.run_command("table", "describe", "t").stdout == description
+    cluster.run_command("import", "t", "-", input="price\n2\n")
+    assert sorted(cluster.run_command("scan", "t").stdout.split()[1:]) == ["1,1.50", "2,2.00"]
+
+
+def test_backup_through_a_symbolic_link_replaces_its_target(cluster, tmp_path):
+    cluster.run_command("table", "create", "t", "--column", "id:int64", "--primary-key", "id")
+    link, target = tmp_path / "latest", tmp_path / "backups/monday"
+    target.parent.mkdir()
+    link.symlink_to("backups/monday")
+    cluster.run_command("backup", link)
+    assert link.is_symlink() and target.stat().st_mode & 0o777 == 0o600
+    contents = target.read_bytes()
+    assert cluster.run_command("backup", link, "--tables", "absent", check=False).returncode == 1
+    assert target.read_bytes() == contents
+    assert list(target.parent.iterdir()) == [target]

@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from harness.programs import kill_program
+from harness.sql_servers import open_gateway
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.sanitizer
@@ -139,3 +140,42 @@ def test_import_can_be_repeated_after_a_kill_and_survives_a_failover(cluster):
     report = json.loads(process.communicate()[0])
     assert report["complete"] and report["skipped_count"] > 0
     assert report["written_count"] + report["skipped_count"] == count_rows() == row_count
+
+
+def test_import_obeys_the_definition_of_a_sql_table(cluster):
+    def import_rows(table, text):
+        return cluster.run_command("import", table, "-", input=text, check=False)
+
+    with open_gateway(cluster) as gateway:
+        gateway.run_psql("CREATE TABLE t (code char(4) PRIMARY KEY, small smallint, "
+                         "short varchar(3), seen timestamp, at timestamptz NOT NULL DEFAULT now())")
+        result = import_rows("t", "code,small,short,seen\n"
+                                  '"ab  ",1,abc,2024-01-31 12:30:00\n'
+                                  "c,70000,,\n"
+                                  "d,,12345678,\n"
+                                  "ab,2,,\n")
+        for error in ["line 3, column 2 (small): value is out of the range of int16",
+                      "line 4, column 3 (short): value too long", "line 5: a row with the same"]:
+            assert error in result.stderr
+        assert gateway.run_psql("SELECT code, seen, at > now() - interval '1 hour' FROM t "
+                                "WHERE code = 'ab'").strip() == "ab  |2024-01-31 12:30:00|t"
+
+        gateway.run_psql("CREATE TABLE log (line text)")
+        assert import_rows("log", "line\n'=1+1\n'=1+1\n").returncode == 0
+        assert gateway.run_psql("SELECT * FROM log").split() == ["=1+1", "=1+1"]
+        assert cluster.run_command("export", "log", "-").stdout == "line\n'=1+1\n'=1+1\n"
+
+
+def test_import_advances_a_sequence_and_sums_decimals_exactly(shared_cluster):
+    shared_cluster.run_command("table", "create", "bill", "--column", "id:int64=next_value()",
+                               "--column", "amount:decimal(30,2)", "--column", "day:date",
+                               "--column", "peer:inet", "--primary-key", "id")
+    shared_cluster.run_command(
+        "import", "bill", "-", "--decimal-separator", ",",
+        input="id;amount;day;peer\n7;90071992547409,935;2024-02-29;2001:DB8::1\n")
+    shared_cluster.run_command("import", "bill", "-", input="amount\n0.1\n")
+    assert sorted(shared_cluster.run_command("scan", "bill").stdout.split()) == [
+        "7,90071992547409.94,2024-02-29,2001:db8::1", "8,0.10,,", "id,amount,day,peer"]
+    assert shared_cluster.run_json_command("scan", "bill", "--sum", "amount")["sums"] == {
+        "amount": "90071992547410.04"}
+    shared_cluster.run_command("table", "drop", "bill")

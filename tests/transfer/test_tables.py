@@ -49,7 +49,8 @@ def test_scan_filters_limits_and_sums(numbers):
 
 
 @pytest.mark.parametrize("arguments, expected_message", [
-    ("table create t --column id:integer --primary-key id", "NAME:TYPE"),
+    ("table create t --column id:integer --primary-key id", "one of bool, int16"),
+    ("table create t --column id --primary-key id", "NAME:TYPE"),
     ("table create t --column id:int64 --primary-key imsi", "imsi"),
     ("table create numbers --column id:int64 --primary-key id", "exists"),
     ("table add-column numbers half:text", "half"),
@@ -57,7 +58,7 @@ def test_scan_filters_limits_and_sums(numbers):
     ("scan numbers --columns absent", "absent"),
     ("scan numbers --where n~1", "COLUMN OPERATOR VALUE"),
     ("scan numbers --where n=one", '"one"'),
-    ("scan numbers --sum label", "int64 or double"),
+    ("scan numbers --sum label", "a number"),
 ])
 def test_bad_arguments_name_the_cause(numbers, arguments, expected_message):
     result = numbers.run_command(*arguments.split(), check=False)

@@ -1,44 +1,51 @@
 #include "gateway/catalog/sql_table.h"
 
-#include <absl/strings/escaping.h>
-
 #include "gateway/sql_error.h"
 #include "gateway/types/value_format.h"
 #include "program/codecs.h"
+#include "program/expression_rewriting.h"
 #include "tessdb/limits.h"
 
 namespace tessdb::gateway {
 namespace {
 
+constexpr std::pair<SqlTypeId, TypeVariant> kTypeVariants[] = {
+    {SqlTypeId::kInt2, TypeVariant::kInt16},
+    {SqlTypeId::kInt4, TypeVariant::kInt32},
+    {SqlTypeId::kVarchar, TypeVariant::kVarchar},
+    {SqlTypeId::kChar, TypeVariant::kChar},
+    {SqlTypeId::kTimestamp, TypeVariant::kLocalTimestamp}};
+
 SqlColumn describe_column(const ColumnSchema& schema) {
   SqlColumn column{schema.name, get_default_sql_type(schema.type), schema.default_value};
-  const std::size_t separator = schema.annotation.find(';');
-  const std::optional<SqlType> type = find_type_by_name(schema.annotation.substr(0, separator));
-  if (type && type->get_info().value_type == schema.type) {
-    column.type = *type;
-    if (separator != std::string::npos) {
-      const Expression expression =
-          decode<Expression>(absl::HexStringToBytes(schema.annotation.substr(separator + 1)))
-              .value_or(Expression());
-      if (ExpressionPool().add_expression(expression, {}, ExpressionScope::kParameters).is_ok()) {
-        column.default_value = expression;
-      }
+  for (const auto& [id, variant] : kTypeVariants) {
+    if (variant == schema.modifier.variant) {
+      column.type = {id,
+                     schema.type == ValueType::kText ? schema.modifier.precision.value_or(0) : 0};
     }
+  }
+  if (!schema.computed_default.is_empty() && schema.name != kRowIdColumn) {
+    column.default_value = schema.computed_default;
+    rewrite_nodes(column.default_value, [](ExpressionNode& node) {
+      node.opcode = node.opcode == Opcode::kCurrentTime ? Opcode::kParameter : node.opcode;
+    });
   }
   return column;
 }
 
 }  // namespace
 
-std::string make_column_annotation(SqlType type, const Expression& computed_default) {
-  return computed_default.is_empty()
-             ? to_string(type)
-             : to_string(type) + ";" + absl::BytesToHexString(encode_to_string(computed_default));
+TypeModifier get_type_modifier(SqlType type) {
+  TypeModifier modifier{.precision = type.length > 0 ? std::optional(type.length) : std::nullopt};
+  for (const auto& [id, variant] : kTypeVariants) {
+    modifier.variant = id == type.id ? variant : modifier.variant;
+  }
+  return modifier;
 }
 
 SqlTable::SqlTable(const TableSchema& schema) : definition(get_or_throw(build_table({}, schema))) {
   for (const ColumnSchema& column : get_schema().columns) {
-    if (column.name != kHiddenKeyColumn) {
+    if (column.name != kRowIdColumn) {
       visible_columns.push_back(columns.size());
     }
     columns.push_back(describe_column(column));
@@ -47,7 +54,7 @@ SqlTable::SqlTable(const TableSchema& schema) : definition(get_or_throw(build_ta
 
 std::uint16_t SqlTable::resolve_column(std::string_view name) const {
   const std::optional<std::uint16_t> index = definition->find_column(name);
-  if (!index || name == kHiddenKeyColumn) {
+  if (!index || name == kRowIdColumn) {
     throw SqlError(sqlstate::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)",
                    name, get_name());
   }

@@ -9,9 +9,6 @@
 
 namespace tessdb::gateway {
 
-// The primary key of a table that was created without one: 16 random bytes, invisible in SQL.
-inline constexpr std::string_view kHiddenKeyColumn = "$row_id";
-
 struct SqlColumn {
   std::string name;
   SqlType type;
@@ -19,9 +16,7 @@ struct SqlColumn {
   Expression default_value;
 };
 
-// Returns the ColumnSchema::annotation that preserves the SQL type and a default that is not a
-// literal: "TYPE", or "TYPE;" and the encoded expression in hexadecimal.
-std::string make_column_annotation(SqlType type, const Expression& computed_default);
+TypeModifier get_type_modifier(SqlType type);
 
 // A table as SQL sees it. Immutable.
 struct SqlTable {

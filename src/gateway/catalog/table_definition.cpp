@@ -7,6 +7,7 @@
 #include "gateway/planner/expression_translator.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/value_format.h"
+#include "program/expression_rewriting.h"
 
 namespace tessdb::gateway {
 namespace {
@@ -36,8 +37,8 @@ ColumnSchema translate_column(const ParseNode& definition,
   }
   ColumnSchema column{.name = std::string(definition.get_text("colname")),
                       .type = type.get_info().value_type,
-                      .annotation = make_column_annotation(type, {})};
-  if (column.name == kHiddenKeyColumn) {
+                      .modifier = get_type_modifier(type)};
+  if (column.name == kRowIdColumn) {
     throw SqlError(sqlstate::kDuplicateColumn, "column name \"{}\" is reserved", column.name);
   }
   for (const ParseNode& constraint : definition.get_list("constraints")) {
@@ -50,7 +51,10 @@ ColumnSchema translate_column(const ParseNode& definition,
               .translate_assignment(constraint["raw_expr"], {column.name, type})
               .expression;
       if (is_computed(value)) {
-        column.annotation = make_column_annotation(type, value);
+        column.computed_default = value;
+        rewrite_nodes(column.computed_default, [](ExpressionNode& node) {
+          node = node.opcode == Opcode::kParameter ? ExpressionNode{Opcode::kCurrentTime} : node;
+        });
       } else {
         column.default_value = evaluate_constant(value);
       }
@@ -74,10 +78,6 @@ class TableBuilder {
     add_elements();
     for (const PendingConstraint& constraint : constraints_) {
       add_key(constraint);
-    }
-    if (schema_.primary_key.empty()) {
-      schema_.columns.push_back({std::string(kHiddenKeyColumn), ValueType::kBytes});
-      schema_.primary_key = {schema_.columns.back().name};
     }
     for (const ParseNode& option : statement_.get_list("options")) {
       set_option(option);
@@ -188,7 +188,7 @@ AddColumn translate_alteration(const ParseNode& statement) {
   }
   std::vector<PendingConstraint> constraints;
   const ColumnSchema column = translate_column(commands[0]["def"], constraints);
-  if (!constraints.empty() || column.annotation.find(';') != std::string::npos ||
+  if (!constraints.empty() || !column.computed_default.is_empty() ||
       (!column.is_nullable && column.default_value.is_null())) {
     throw_unsupported(
         "ADD COLUMN with a key, a CHECK, a default that is not constant, or NOT NULL without a "

@@ -157,7 +157,7 @@ class PlanRunner : PlanExecution {
       }
       PrimaryKey key;
       for (const std::uint16_t column_index : plan.table->definition->key_columns) {
-        const bool is_hidden = plan.table->columns[column_index].name == kHiddenKeyColumn;
+        const bool is_hidden = plan.table->columns[column_index].name == kRowIdColumn;
         key.push_back(is_hidden ? Value(Bytes{generate_random_bytes(kHiddenKeySize)})
                                 : slots_[plan.row_slots + column_index]);
       }

@@ -10,7 +10,7 @@ namespace {
 ValueView apply_operator(Opcode opcode, ValueView left, ValueView right) {
   ScratchArena arena;
   Status error;
-  const ValueView result = apply_binary_operator(opcode, left, right, arena, error);
+  const ValueView result = tessdb::apply_operator(opcode, left, right, arena, error);
   throw_if_error(error);
   return result;
 }

@@ -70,7 +70,8 @@ std::optional<SqlType> find_type_by_oid(std::uint32_t oid) {
 
 SqlType get_default_sql_type(ValueType type) {
   using enum SqlTypeId;
-  constexpr std::array kIds = {kUnknown, kBool, kInt8, kFloat8, kTimestampTz, kText, kBytea};
+  constexpr std::array kIds = {kUnknown, kBool,  kInt8, kFloat8, kTimestampTz,
+                               kText,    kBytea, kText, kText,   kInt8};
   return kIds[static_cast<std::size_t>(type)];
 }
 

@@ -1,0 +1,126 @@
+#include "transfer/restore.h"
+
+#include <deque>
+#include <filesystem>
+
+#include "common/errors.h"
+#include "program/sequences.h"
+#include "transfer/backup.h"
+#include "transfer/bulk_loader.h"
+#include "transfer/progress.h"
+#include "transfer/snapshot_reader.h"
+
+namespace tessdb::transfer {
+namespace {
+
+Status check_existing_table(const TableSchema& table, std::uint64_t backup_id, bool is_resuming) {
+  if (table.restore_id == backup_id) {
+    return is_resuming ? Status()
+                       : make_error(ErrorCode::kAlreadyExists,
+                                    "the restore of table '{}' has not ended; if it was "
+                                    "interrupted, pass --resume",
+                                    table.name);
+  }
+  return make_error(ErrorCode::kAlreadyExists, "table '{}' exists{}; drop it first", table.name,
+                    is_resuming ? ", and no restore of this backup into it was interrupted" : "");
+}
+
+Status create_tables(Client& client, const BackupManifest& manifest, bool is_resuming) {
+  TESSDB_ASSIGN_OR_RETURN(existing_tables, client.list_tables());
+  std::vector<TableSchema> missing_tables;
+  for (const TableSchema& table : manifest.tables) {
+    const auto existing = std::ranges::find(existing_tables, table.name, &TableSchema::name);
+    if (existing == existing_tables.end()) {
+      missing_tables.push_back(table);
+    } else {
+      TESSDB_RETURN_IF_ERROR(check_existing_table(*existing, manifest.id, is_resuming));
+    }
+  }
+  for (TableSchema& table : missing_tables) {
+    table.restore_id = manifest.id;
+    TESSDB_RETURN_IF_ERROR(client.create_table(table));
+  }
+  return {};
+}
+
+Status load_rows(Client& client, const std::string& path, const std::vector<TableSchema>& tables) {
+  std::deque<BulkLoader> loaders;
+  for (const TableSchema& table : tables) {
+    loaders.emplace_back(client, table);
+  }
+  ProgressPrinter progress("restoring");
+  const auto load_row = [&](std::uint32_t table_index, ByteView row) {
+    progress.add_rows(1);
+    return loaders.at(table_index).add_row(row, 0);
+  };
+  TESSDB_ASSIGN_OR_RETURN(file, InputFile::open(path));
+  TESSDB_RETURN_IF_ERROR(read_backup(file, load_row).get_status());
+  for (BulkLoader& loader : loaders) {
+    TESSDB_RETURN_IF_ERROR(loader.finish());
+  }
+  return {};
+}
+
+Status compare_with_cluster(Client& client, const std::vector<TableSchema>& tables,
+                            const std::vector<TableDigest>& expected_digests) {
+  std::vector<TableDigest> digests(tables.size());
+  ProgressPrinter progress("comparing");
+  Buffer encoded_row;
+  const auto digest_page = [&](const ScanPage& page) {
+    visit_rows(page, [&](std::span<const ValueView> row) {
+      encoded_row.clear();
+      encode_parameters(encoded_row, row);
+      digests[page.query_index].add_row(encoded_row.get_view());
+    });
+    progress.add_rows(page.rows.get_row_count());
+    return Status();
+  };
+  TESSDB_ASSIGN_OR_RETURN(epoch, client.scan(build_table_queries(tables), digest_page));
+  for (std::size_t index = 0; index < digests.size(); ++index) {
+    if (digests[index] != expected_digests[index]) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the {} rows of table '{}' differ from the {} rows of the backup",
+                        digests[index].row_count, tables[index].name,
+                        expected_digests[index].row_count);
+    }
+  }
+  return client.wait_until_durable(epoch);
+}
+
+Status open_tables(Client& client, std::uint64_t backup_id) {
+  std::optional<TransactionResult> result;
+  client.finish_restore_async(backup_id, [&](const TransactionResult& reply) { result = reply; });
+  while (!result) {
+    client.poll(1s);
+  }
+  return result->is_ok() ? client.wait_until_durable(result->get_epoch()) : result->get_status();
+}
+
+}  // namespace
+
+Result<BackupManifest> restore_backup(Client& client, const std::string& path, bool is_resuming) {
+  if (std::error_code error;
+      path == kStandardStreamPath || std::filesystem::is_other(path, error)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is a stream; expected a file, because it is read twice", path);
+  }
+  TESSDB_ASSIGN_OR_RETURN(manifest, verify_backup(path));
+  TESSDB_RETURN_IF_ERROR(create_tables(client, manifest, is_resuming));
+  for (const SequenceValue& sequence : manifest.sequences) {
+    TESSDB_RETURN_IF_ERROR(client
+                               .execute(build_sequence_advance(sequence.table, sequence.column),
+                                        {sequence.last_value}, {.waits_for_durability = true})
+                               .get_status());
+  }
+  std::vector<TableSchema> tables = manifest.tables;
+  for (TableSchema& table : tables) {
+    table.name += kRestoringSuffix;
+  }
+  TESSDB_RETURN_IF_ERROR(load_rows(client, path, tables));
+  TESSDB_RETURN_IF_ERROR(retry_interrupted_scan(
+      [&] { return compare_with_cluster(client, tables, manifest.digests); }));
+  TESSDB_RETURN_IF_ERROR(open_tables(client, manifest.id));
+  return std::move(manifest);
+}
+
+}  // namespace tessdb::transfer
