@@ -206,7 +206,7 @@ TEST_P(DiskScenarioTest, Case30ResendAfterTheEpochWasLost) {
   wait_until_healthy();
   wait_until("a resend", [&] { return resend_count > 0; });
   release_frames();
-  EXPECT_EQ(wait_for_completion(write), Completion::kFailed);
+  EXPECT_EQ(wait_for_completion(write), Completion::kUnknown);
   EXPECT_EQ(query_outcome(write), Answer::kAborted);
   EXPECT_EQ(read_field(key_, history::kStamp), 0);
 }
