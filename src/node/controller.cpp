@@ -31,12 +31,19 @@ void Controller::handle_message(const Message& message, TimePoint now) {
     return;
   } else if (family == MessageFamily::kDurability && durability_) {
     durability_->handle_message(message, now);
+  } else if (message.type == ClockReport::kType) {
+    dispatch_message<ClockReport>(message, [&](const ClockReport& report) {
+      clock_.handle_report(message.sender.node, report, now);
+    });
   } else if (message.type == WorkerProgressQuery::kType) {
     answer_progress_query(context_, message.sender);
   } else if (!dispatch_message<ClusterStopped>(message, [&](const ClusterStopped& stopped) {
                handle_cluster_stopped(stopped);
              })) {
     membership_.handle_message(message, now);
+    if (message.sender.node != context_.self.node) {
+      clock_.record_contact(message.sender.node, now);
+    }
   }
 }
 
@@ -55,6 +62,7 @@ TimePoint Controller::poll(TimePoint now) {
     command = poll_command(*command, now) ? commands_.erase(command) : std::next(command);
   }
   finish_cluster_stop();
+  clock_.poll(now);
   TimePoint deadline = membership_.poll(now);
   EpochNotification epochs;
   if (durability_) {

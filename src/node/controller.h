@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "node/admin_operations.h"
+#include "node/cluster_clock.h"
 #include "node/subscriptions.h"
 
 namespace tessdb {
@@ -42,6 +43,7 @@ class Controller final : public Actor {
   std::unique_ptr<ControlDurability> durability_;  // nullptr on the arbitrator.
   MembershipService membership_;
   Subscriptions subscriptions_;
+  ClusterClock clock_{context_};
   std::list<RunningCommand> commands_;
   TimePoint last_poll_time_;
   bool has_stopped_arbitrator_ = false;

@@ -85,6 +85,15 @@ class PartitionState final : public ReplicatedState {
   // Frees a bounded amount of discarded data and digests about `digest_bytes` of rows. Returns true
   // if work remains.
   bool run_background_step(std::size_t digest_bytes);
+  // See RowStore::compact_rows.
+  bool compact_rows(std::uint64_t memory_limit) { return store_.compact_rows(memory_limit); }
+  // Returns what counts toward the memory limit beside the rows.
+  [[nodiscard]] std::uint64_t get_metadata_bytes() const {
+    return prepares_.get_reserved_bytes() + outcomes_.get_archive_bytes();
+  }
+  [[nodiscard]] std::uint64_t get_used_bytes() const {
+    return store_.get_used_bytes() + get_metadata_bytes();
+  }
   // Returns true if the digest of the record at `lsn` is running or complete. A later digest
   // record, a catalog change, a revocation or a snapshot piece cancels it.
   [[nodiscard]] bool has_digest(Lsn lsn) const { return digest_ && digest_->lsn == lsn; }

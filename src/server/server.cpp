@@ -14,6 +14,7 @@
 #include "server/descriptor_limit.h"
 #include "server/http_server.h"
 #include "server/logging.h"
+#include "server/memory_limit.h"
 #include "server/prometheus_format.h"
 #include "server/user_service.h"
 
@@ -120,13 +121,14 @@ Status wait_for_exit_request(ActorHost& host, const sigset_t& signals) {
 
 }  // namespace
 
-Status run_server(const ClusterConfig& config, NodeId node) {
+Status run_server(ClusterConfig config, NodeId node) {
   const ThreadCpus cpus = pin_local_process(config, node);
   const sigset_t signals = block_signals();
   TESSDB_ASSIGN_OR_RETURN(file_system,
                           open_posix_file_system(config.processes.at(node.value).data_directory));
   start_logging(describe_process(node));
   if (node != kArbitratorId) {
+    resolve_memory_limit(config, node);
     start_prefault_threads();
   }
 

@@ -11,6 +11,6 @@ namespace tessdb {
 // the server cannot start (port in use, data directory locked, credential missing); otherwise it
 // ends the process.
 // Precondition: the process has no other thread.
-Status run_server(const ClusterConfig& config, NodeId node);
+Status run_server(ClusterConfig config, NodeId node);
 
 }  // namespace tessdb

@@ -143,11 +143,11 @@ Status change_index_entry(const RowStore& store, std::span<const IndexChange> ch
 }
 
 Status check_memory_limit(const RowStore& store, std::int64_t growth, std::uint64_t memory_limit) {
-  if (growth > 0 && store.get_logical_bytes() + growth > memory_limit) {
+  if (growth > 0 && store.get_used_bytes() + growth > memory_limit) {
     return make_error(
         ErrorCode::kOutOfMemory,
         "the write adds {} bytes to a partition that holds {}; its memory limit is {}", growth,
-        store.get_logical_bytes(), memory_limit);
+        store.get_used_bytes(), memory_limit);
   }
   return {};
 }

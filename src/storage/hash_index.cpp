@@ -70,7 +70,8 @@ struct HashIndex::Segment {
     --entry_count;
   }
 
-  unsigned depth = 0;  // The number of high bits that all hashes of this segment share.
+  std::uint64_t sample_hash = 0;  // Any hash that belongs to this segment.
+  unsigned depth = 0;             // The number of high bits that all hashes of this segment share.
   unsigned entry_count = 0;
   std::array<Entry, kSegmentCapacity> entries{};
 };
@@ -183,9 +184,16 @@ void HashIndex::visit_rows(TableCursor& cursor, RowVisitor visit) const {
 std::string HashIndex::get_position(ByteView key) const { return encode_position(hash_key(key)); }
 
 void HashIndex::create_segment(std::uint64_t hash, unsigned depth) {
-  auto* segment = new (allocator_.allocate(sizeof(Segment))) Segment{depth};
-  const std::size_t span = std::size_t{1} << (depth_ - depth);
-  std::fill_n(&directory_[get_directory_index(hash) / span * span], span, segment);
+  link_segment(new (allocator_.allocate(sizeof(Segment), this)) Segment{hash, depth});
+}
+
+void HashIndex::link_segment(Segment* segment) {
+  const std::size_t span = std::size_t{1} << (depth_ - segment->depth);
+  std::fill_n(&directory_[get_directory_index(segment->sample_hash) / span * span], span, segment);
+}
+
+void HashIndex::replace_block(const void* /*old_address*/, void* new_address) {
+  link_segment(static_cast<Segment*>(new_address));
 }
 
 void HashIndex::redistribute_segment(Segment& segment) {

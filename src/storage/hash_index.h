@@ -11,7 +11,7 @@ namespace tessdb {
 // Extendible hashing. The high bits of a hash select a 4 KiB segment, which is a linear-probing
 // table. Growth splits one segment at a time and reads no row, so it causes no pause. A row's
 // position is its hash, which neither splits nor merges change.
-class HashIndex final : public RowIndex {
+class HashIndex final : public RowIndex, private BlockOwner {
   struct Segment;
 
  public:
@@ -21,7 +21,7 @@ class HashIndex final : public RowIndex {
     std::uint64_t hash;
   };
 
-  HashIndex(RowAllocator& allocator, std::uint64_t seed) : allocator_(allocator), seed_(seed) {}
+  HashIndex(RowAllocator& allocator, std::uint64_t seed) : BlockOwner(allocator), seed_(seed) {}
   HashIndex(const HashIndex&) = delete;
   ~HashIndex() override;
 
@@ -37,6 +37,9 @@ class HashIndex final : public RowIndex {
   static void prefetch_rows(std::span<const Probe> probes);
 
  private:
+  void replace_block(const void* old_address, void* new_address) override;
+  // Directs the hashes of `segment` to it.
+  void link_segment(Segment* segment);
   [[nodiscard]] std::uint64_t hash_key(ByteView key) const;
   [[nodiscard]] std::size_t get_directory_index(std::uint64_t hash) const;
   [[nodiscard]] Segment& get_segment(std::uint64_t hash) const;
@@ -47,7 +50,6 @@ class HashIndex final : public RowIndex {
   void split_segment(std::uint64_t hash);
   void merge_sparse_segments(std::uint64_t hash);
 
-  RowAllocator& allocator_;
   std::uint64_t seed_;
   unsigned depth_ = 0;
   std::vector<Segment*> directory_;  // 2^depth_ elements, or none before the first insertion.

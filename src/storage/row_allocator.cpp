@@ -15,6 +15,15 @@ constexpr std::size_t kHeaderSize = 8;
 // A larger block has its own chunk. Rows exceed kMaxRowSize only transiently, when replay over a
 // fuzzy snapshot combines columns of different times.
 constexpr std::size_t kMaxSharedBlockSize = kMiB;
+constexpr std::size_t kOwnerBits = 18;
+
+// The work of an operation counts as the block's size, but at least as this many bytes.
+constexpr std::size_t kMinWorkBytes = 256;
+constexpr std::size_t kCompactionStepBytes = 64 * kKiB;
+// The spare huge page and the one that is being filled.
+constexpr std::size_t kToleratedFreeBytes = 2 * kHugePageSize;
+// A compaction ends once free blocks take less than this fraction of the chunks.
+constexpr std::size_t kCompactedFreeShareDivisor = 32;
 
 void free_chunk(void* chunk, std::size_t size) {
   ASAN_UNPOISON_MEMORY_REGION(chunk, size);
@@ -33,10 +42,11 @@ struct RowAllocator::Block {
     return reinterpret_cast<Block*>(reinterpret_cast<char*>(this) + offset);
   }
 
-  std::uint32_t size : 30;  // Includes the header.
-  std::uint32_t is_free : 1;
-  std::uint32_t has_own_chunk : 1;
-  std::uint32_t previous_size;  // 0 for the first block of a chunk.
+  std::uint64_t size : 22;           // Includes the header. 0 if the block has its own chunk.
+  std::uint64_t previous_size : 22;  // 0 for the first block of a chunk.
+  std::uint64_t owner_number : kOwnerBits;
+  std::uint64_t is_free : 1;
+  std::uint64_t is_retired : 1;  // Unused, but in no free list, because its chunk is evacuated.
   // The payload of an allocated block starts here.
   Block* next_free;
   Block* previous_free;
@@ -48,14 +58,19 @@ RowAllocator::~RowAllocator() {
   }
 }
 
-void* RowAllocator::allocate(std::size_t size) {
+void* RowAllocator::allocate(std::size_t size, const BlockOwner* owner) {
   const std::size_t block_size = std::max(sizeof(Block), kHeaderSize + (size + 7) / 8 * 8);
   if (block_size > kMaxSharedBlockSize) [[unlikely]] {
-    auto* block = new (acquire_chunk(block_size)) Block();
-    block->has_own_chunk = true;
-    return block->get_block_at(kHeaderSize);
+    // An odd size keeps the chunk from being taken for a huge page.
+    used_bytes_ += block_size + 1;
+    return (new (acquire_chunk(block_size + 1)) Block())->get_block_at(kHeaderSize);
   }
   Block* block = find_free_block(block_size);
+  for (; is_in_evacuated_chunk(block); block = find_free_block(block_size))
+    [[unlikely]] {
+      remove_free_block(block);
+      block->is_retired = true;
+    }
   if (block == nullptr) {
     block = add_chunk(block_size);
   }
@@ -68,23 +83,33 @@ void* RowAllocator::allocate(std::size_t size) {
     remainder->previous_size = block_size;
     insert_free_block(remainder, excess_size);
   }
+  block->owner_number = owner != nullptr ? owner->number_ : 0;
+  used_bytes_ += block->size;
+  work_bytes_ += std::max(block_size, kMinWorkBytes);
   return block->get_block_at(kHeaderSize);
 }
 
 void RowAllocator::deallocate(void* address) {
   auto* block = reinterpret_cast<Block*>(static_cast<char*>(address) - kHeaderSize);
-  TESSDB_CHECK(!block->is_free);
+  TESSDB_CHECK(!block->is_free && !block->is_retired);
   std::size_t size = block->size;
-  if (block->has_own_chunk) [[unlikely]] {
+  if (size == 0) [[unlikely]] {
+    used_bytes_ -= chunk_sizes_.at(block);
     release_chunk(block);
     return;
   }
+  used_bytes_ -= size;
+  work_bytes_ += std::max(size, kMinWorkBytes);
   ASAN_POISON_MEMORY_REGION(block + 1, size - sizeof(Block));
+  if (is_in_evacuated_chunk(block)) [[unlikely]] {
+    block->is_retired = true;
+    return;
+  }
   if (Block* next = block->get_block_at(size); next->is_free) {
     remove_free_block(next);
     size += next->size;
   }
-  if (Block* previous = block->get_block_at(-std::ptrdiff_t{block->previous_size});
+  if (Block* previous = block->get_block_at(-static_cast<std::ptrdiff_t>(block->previous_size));
       previous->is_free) {
     remove_free_block(previous);
     size += previous->size;
@@ -127,7 +152,7 @@ RowAllocator::Block* RowAllocator::find_free_block(std::size_t block_size) const
 void RowAllocator::insert_free_block(Block* block, std::size_t size) {
   block->size = size;
   block->is_free = true;
-  block->has_own_chunk = false;
+  block->is_retired = false;
   block->get_block_at(size)->previous_size = size;
   const std::size_t list_index = get_list_index(size);
   block->previous_free = nullptr;
@@ -184,6 +209,94 @@ void RowAllocator::release_chunk(void* chunk) {
   const std::size_t size = chunk_sizes_.extract(chunk).mapped();
   chunk_bytes_ -= size;
   free_chunk(chunk, size);
+}
+
+bool RowAllocator::compact_blocks(std::size_t free_share_divisor) {
+  // Moving a block takes two operations.
+  const std::size_t work_limit = kCompactionStepBytes + 4 * std::exchange(work_bytes_, 0);
+  if (evacuated_chunk_ == nullptr) [[likely]] {
+    start_compaction(free_share_divisor);
+  }
+  while (evacuated_chunk_ != nullptr && work_bytes_ < work_limit) {
+    evacuate_next_block();
+  }
+  work_bytes_ = 0;
+  return evacuated_chunk_ != nullptr;
+}
+
+bool RowAllocator::is_in_evacuated_chunk(const Block* block) const {
+  return evacuated_chunk_ != nullptr && reinterpret_cast<std::uintptr_t>(block) -
+                                                reinterpret_cast<std::uintptr_t>(evacuated_chunk_) <
+                                            kHugePageSize;
+}
+
+void RowAllocator::start_compaction(std::size_t free_share_divisor) {
+  residual_free_bytes_ = std::min(residual_free_bytes_, get_free_bytes());
+  if (get_free_bytes() <=
+      kToleratedFreeBytes +
+          std::max(chunk_bytes_ / free_share_divisor,
+                   residual_free_bytes_ + chunk_bytes_ / kCompactedFreeShareDivisor)) [[likely]] {
+    return;
+  }
+  for (const auto& [chunk, size] : chunk_sizes_) {
+    pending_chunks_.push_back(chunk);
+  }
+  select_evacuated_chunk();
+}
+
+void RowAllocator::select_evacuated_chunk() {
+  while (!pending_chunks_.empty() &&
+         get_free_bytes() > kToleratedFreeBytes + chunk_bytes_ / kCompactedFreeShareDivisor) {
+    const auto chunk = chunk_sizes_.find(pending_chunks_.back());
+    pending_chunks_.pop_back();
+    if (chunk != chunk_sizes_.end() && chunk->second == kHugePageSize) {
+      evacuated_chunk_ = static_cast<char*>(chunk->first);
+      next_evacuated_block_ = static_cast<Block*>(chunk->first);
+      return;
+    }
+  }
+  pending_chunks_.clear();
+  residual_free_bytes_ = get_free_bytes();
+}
+
+void RowAllocator::evacuate_next_block() {
+  Block* block = next_evacuated_block_;
+  if (block->size == 0) {
+    release_chunk(std::exchange(evacuated_chunk_, nullptr));
+    select_evacuated_chunk();
+    return;
+  }
+  next_evacuated_block_ = block->get_block_at(block->size);
+  work_bytes_ += kMinWorkBytes;
+  if (block->is_free) {
+    remove_free_block(block);
+    block->is_retired = true;
+  } else if (!block->is_retired) {
+    BlockOwner* owner = owners_[block->owner_number];
+    TESSDB_CHECK(owner != nullptr, "a block of {} bytes has no owner", std::size_t{block->size});
+    const std::size_t payload_size = block->size - kHeaderSize;
+    void* old_address = block->get_block_at(kHeaderSize);
+    owner->replace_block(old_address,
+                         std::memcpy(allocate(payload_size, owner), old_address, payload_size));
+    deallocate(old_address);
+  }
+}
+
+BlockOwner::BlockOwner(RowAllocator& allocator)
+    : allocator_(allocator), number_(allocator.owners_.size()) {
+  if (std::vector<std::uint32_t>& numbers = allocator.free_owner_numbers_; numbers.empty()) {
+    TESSDB_CHECK(number_ < 1U << kOwnerBits);
+    allocator.owners_.push_back(this);
+  } else {
+    number_ = numbers.back();
+    numbers.pop_back();
+    allocator.owners_[number_] = this;
+  }
+}
+
+BlockOwner::~BlockOwner() {
+  allocator_.owners_[number_] = nullptr;
+  allocator_.free_owner_numbers_.push_back(number_);
 }
 
 }  // namespace tessdb

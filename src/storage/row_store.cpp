@@ -7,6 +7,13 @@
 namespace tessdb {
 namespace {
 
+// Free blocks up to the sum of these do not count toward the memory limit.
+constexpr std::uint64_t kFixedAllowanceBytes = 8 * kMiB;
+constexpr std::uint64_t kAllowanceDivisor = 10;
+// Compaction starts when free blocks exceed these fractions of the allocated memory.
+constexpr std::size_t kFreeShareDivisor = 4;
+constexpr std::size_t kUrgentFreeShareDivisor = 16;
+
 Status make_malformed_piece_error(TableId table) {
   return make_error(ErrorCode::kCorruption, "snapshot piece of table {} is malformed", table);
 }
@@ -52,11 +59,11 @@ void RowStore::attach_table(const std::shared_ptr<const Table>& table) {
     logical_bytes_ += tables_[index]->get_logical_bytes();
     return;
   }
-  if (!allocator_) {
-    allocator_ = std::make_unique<RowAllocator>();
+  if (!allocators_) {
+    allocators_ = std::make_unique<StoreAllocators>();
   }
   tables_.insert(tables_.begin() + index,
-                 std::make_unique<TableStore>(table, *allocator_, hash_seed_));
+                 std::make_unique<TableStore>(table, *allocators_, hash_seed_));
 }
 
 void RowStore::release_dropped_tables() {
@@ -106,8 +113,19 @@ void RowStore::clear() {
 bool RowStore::free_garbage(std::size_t row_limit) {
   if (!garbage_.empty()) {
     free_garbage_rows(row_limit);
+    if (garbage_.empty() && tables_.empty()) {
+      allocators_.reset();
+    }
   }
   return !garbage_.empty();
+}
+
+bool RowStore::compact_rows(std::uint64_t memory_limit) {
+  const std::size_t free_share_divisor =
+      get_allocated_bytes() > memory_limit ? kUrgentFreeShareDivisor : kFreeShareDivisor;
+  // No compaction starts while garbage is freed, because that empties pages too.
+  return allocators_ &&
+         allocators_->movable.compact_blocks(garbage_.empty() ? free_share_divisor : 1);
 }
 
 std::uint64_t RowStore::free_garbage_rows(std::size_t row_limit) {
@@ -151,7 +169,18 @@ std::optional<RowVersion> RowStore::get_current_version(const RowRead& read) con
 std::uint64_t RowStore::get_logical_bytes() const { return logical_bytes_; }
 
 std::uint64_t RowStore::get_allocated_bytes() const {
-  return allocator_ ? allocator_->get_chunk_bytes() : 0;
+  return allocators_
+             ? allocators_->movable.get_chunk_bytes() + allocators_->pinned.get_chunk_bytes()
+             : 0;
+}
+
+std::uint64_t RowStore::get_used_bytes() const {
+  const std::uint64_t allocated_bytes = get_allocated_bytes();
+  std::uint64_t allowance = kFixedAllowanceBytes + allocated_bytes / kAllowanceDivisor;
+  for (const auto& table : garbage_) {
+    allowance += table->get_logical_bytes();  // It is freed as fast as rows are added.
+  }
+  return std::max(logical_bytes_ + allowance, allocated_bytes) - allowance;
 }
 
 std::uint64_t RowStore::get_row_count() const {

@@ -10,7 +10,7 @@
 
 namespace tessdb {
 
-class RowAllocator;
+struct StoreAllocators;
 class TableStore;
 
 // The catalog and the rows of one partition replica. Construction is cheap. Not thread-safe.
@@ -39,6 +39,9 @@ class RowStore {
   void clear();
   // Frees up to `row_limit` discarded rows and returns true if more remain. Call it in each poll.
   bool free_garbage(std::size_t row_limit = 1024);
+  // Moves a bounded number of rows if free blocks take much memory, and sooner above
+  // `memory_limit`. It counts as a mutation. Returns true if work remains. Call it in each poll.
+  bool compact_rows(std::uint64_t memory_limit);
 
   // The result is valid until the next mutation.
   [[nodiscard]] UniqueKeyHint find_hint(const IndexKey& index_key) const;
@@ -50,6 +53,9 @@ class RowStore {
   [[nodiscard]] std::uint64_t get_logical_bytes() const;
   // Returns the memory that the store holds, including free blocks and garbage.
   [[nodiscard]] std::uint64_t get_allocated_bytes() const;
+  // Returns what counts toward the memory limit: the logical size, or the allocated size less an
+  // allowance for free blocks if that is higher.
+  [[nodiscard]] std::uint64_t get_used_bytes() const;
   // Includes the rows of hidden tables.
   [[nodiscard]] std::uint64_t get_row_count() const;
 
@@ -75,7 +81,7 @@ class RowStore {
   std::uint64_t hash_seed_;
   Catalog catalog_;
   std::uint64_t logical_bytes_ = 0;
-  std::unique_ptr<RowAllocator> allocator_;
+  std::unique_ptr<StoreAllocators> allocators_;
   std::vector<std::unique_ptr<TableStore>> tables_;  // Ordered by ID.
   std::vector<std::unique_ptr<TableStore>> garbage_;
   // Tables of the catalog, indexed by the low bits of their IDs.

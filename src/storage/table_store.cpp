@@ -19,14 +19,14 @@ std::size_t get_stored_column_count(const Row& row) {
 
 }  // namespace
 
-TableStore::TableStore(std::shared_ptr<const Table> table, RowAllocator& allocator,
+TableStore::TableStore(std::shared_ptr<const Table> table, StoreAllocators& allocators,
                        std::uint64_t hash_seed)
-    : id_(table->id), table_(std::move(table)), allocator_(allocator) {
+    : BlockOwner(allocators.movable), id_(table->id), table_(std::move(table)) {
   if (table_->is_ordered()) {
-    index_ = std::make_unique<OrderedIndex>(allocator);
+    index_ = std::make_unique<OrderedIndex>(allocators.pinned);
   } else {
     // Seed 0 would give hash_partition_key, whose low bits are not uniform within a partition.
-    index_ = std::make_unique<HashIndex>(allocator, hash_seed | 1);
+    index_ = std::make_unique<HashIndex>(allocator_, hash_seed | 1);
   }
 }
 
@@ -118,8 +118,15 @@ void TableStore::free_rows(std::size_t row_limit) {
   }
 }
 
+void TableStore::replace_block(const void* old_address, void* new_address) {
+  auto* row = static_cast<Row*>(new_address);
+  Row** slot = index_->find_slot(row->get_key());
+  TESSDB_CHECK(slot != nullptr && *slot == old_address);
+  *slot = row;
+}
+
 Row* TableStore::create_row(ByteView key, std::size_t body_size) {
-  Row* row = new (allocator_.allocate(sizeof(Row) + key.size() + body_size))
+  Row* row = new (allocator_.allocate(sizeof(Row) + key.size() + body_size, this))
       Row{0, static_cast<std::uint32_t>(key.size()), static_cast<std::uint32_t>(body_size)};
   std::copy_n(key.data(), key.size(), reinterpret_cast<char*>(row + 1));
   ++row_count_;

@@ -19,11 +19,12 @@ constexpr std::int64_t get_logical_row_size(std::size_t key_size, std::size_t bo
 // Absent rows and prefixes take their versions from a fixed number of stripes, selected by the hash
 // of the partition key. A stripe has the version of its last erasure or, in an ordered table, of
 // its last write. A collision can cause a needless conflict, but never hides one.
-class TableStore {
+class TableStore final : private BlockOwner {
  public:
   using StripeVersions = std::vector<std::pair<std::uint16_t, RowVersion>>;
 
-  TableStore(std::shared_ptr<const Table> table, RowAllocator& allocator, std::uint64_t hash_seed);
+  TableStore(std::shared_ptr<const Table> table, StoreAllocators& allocators,
+             std::uint64_t hash_seed);
 
   [[nodiscard]] TableId get_id() const { return id_; }
   [[nodiscard]] const Table& get_table() const { return *table_; }
@@ -66,6 +67,7 @@ class TableStore {
   void free_rows(std::size_t row_limit);
 
  private:
+  void replace_block(const void* old_address, void* new_address) override;
   RowVersion& get_stripe(ByteView key);
   Row* create_row(ByteView key, std::size_t body_size);
   void destroy_row(Row* row);
@@ -81,7 +83,6 @@ class TableStore {
   bool is_dropped_ = false;
   std::unique_ptr<RowIndex> index_;
   std::shared_ptr<const Table> table_;
-  RowAllocator& allocator_;
   std::uint64_t row_count_ = 0;
   std::uint64_t logical_bytes_ = 0;
   std::vector<RowVersion> stripe_versions_;  // Empty while all are 0.

@@ -24,17 +24,17 @@ TimePoint RowExpirer::poll() {
   if (coordinator_.is_running(identity_) || primary_.log.is_congested()) {
     return next_step_time_;
   }
-  const Timestamp wall_time = environment.get_wall_time();
+  const std::optional<Timestamp> cluster_time = environment.get_cluster_time();
   Program program;
   const bool has_more_rows =
-      environment.serving_status.is_ok() &&
+      environment.serving_status.is_ok() && cluster_time &&
       cursor_.visit_expired_rows(
-          primary_.state.get_store(), wall_time, kRowsPerStep,
+          primary_.state.get_store(), *cluster_time, kRowsPerStep,
           [&](const Table& table, const std::vector<Value>& primary_key) {
             program
                 .erase(table.schema.name,
                        std::vector<Expression>(primary_key.begin(), primary_key.end()))
-                .skip_unless(column(table.schema.expiry_column) <= wall_time);
+                .skip_unless(column(table.schema.expiry_column) <= *cluster_time);
           });
   if (!program.operations.empty()) {
     start_transaction(program);

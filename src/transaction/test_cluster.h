@@ -9,6 +9,7 @@
 #include <set>
 
 #include "common/errors.h"
+#include "protocol/clock_messages.h"
 #include "protocol/local_messages.h"
 #include "transaction/transaction_messages.h"
 #include "transaction/transaction_service.h"
@@ -111,6 +112,7 @@ class TestCluster {
     }
     broadcast_message(InstallView{view_});
     broadcast_message(ServingUpdate{true});
+    broadcast_message(ClusterTimeUpdate{});
     for (PartitionId partition; partition.value < nodes_.size(); ++partition.value) {
       TransactionService& primary = get_primary(partition).service;
       logs_.emplace_back(primary.get_state(partition),

@@ -1,6 +1,7 @@
 #include "transaction/transaction_service.h"
 
 #include "common/errors.h"
+#include "protocol/clock_messages.h"
 #include "transaction/partition_server.h"
 #include "transaction/request_forwarder.h"
 
@@ -101,7 +102,10 @@ TimePoint TransactionService::poll(TimePoint now) {
   visit_servers([&](PartitionServer& server) { wake_time = std::min(wake_time, server.poll()); });
   environment_->programs.release_programs();
   for (const std::unique_ptr<Replica>& replica : replicas_) {
-    if (replica->state.run_background_step(environment_->settings.scan_page_bytes)) {
+    const bool is_compacting =
+        replica->state.compact_rows(environment_->get_partition_memory_limit());
+    if (replica->state.run_background_step(environment_->settings.scan_page_bytes) ||
+        is_compacting) {
       wake_time = now;
     }
   }
@@ -270,6 +274,9 @@ void TransactionService::handle_local_message(const Message& message) {
     environment_->epochs = update;
     visit_servers(std::mem_fn(&PartitionServer::handle_epoch_update));
   });
+  dispatch_message<ClusterTimeUpdate>(message, [&](const ClusterTimeUpdate& update) {
+    environment_->cluster_time_offset = std::chrono::microseconds(update.offset_microseconds);
+  });
   dispatch_message<ServingUpdate>(message, [&](const ServingUpdate& update) {
     Status& status = environment_->serving_status;
     status = Status();
@@ -300,8 +307,18 @@ void TransactionService::update_gauges() {
     }
     return sum;
   };
-  set_gauge("memory_used_bytes", "Size of the rows and indexes",
-            sum_states([](auto& state) { return state.get_store().get_logical_bytes(); }));
+  set_gauge("memory_used_bytes", "Rows, indexes and outcomes, as they count toward the limit",
+            sum_states([](auto& state) { return state.get_used_bytes(); }));
+  std::uint64_t max_used_bytes = 0;
+  for (const std::unique_ptr<Replica>& replica : replicas_) {
+    max_used_bytes = std::max(max_used_bytes, replica->state.get_used_bytes());
+  }
+  // Rounding up shows a partition as full when a write of 1% of its limit no longer fits.
+  const std::uint64_t partition_limit =
+      std::max<std::uint64_t>(environment_->get_partition_memory_limit(), 1);
+  set_gauge("fullest_partition_memory_percent",
+            "Highest share of a partition's memory limit in use",
+            (100 * max_used_bytes + partition_limit - 1) / partition_limit);
   set_gauge("memory_allocated_bytes", "Memory held for rows and indexes, with free blocks",
             sum_states([](auto& state) { return state.get_store().get_allocated_bytes(); }));
   set_gauge("memory_limit_bytes", "Value of memory_used_bytes above which growing writes abort",

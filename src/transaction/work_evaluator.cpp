@@ -101,7 +101,7 @@ void WorkEvaluator::write_read_set(PartitionId partition, Buffer& output) const 
 }
 
 std::uint64_t WorkEvaluator::get_memory_limit(const PartitionState& state) const {
-  return memory_limit_ - std::min(memory_limit_, state.get_prepare_table().get_reserved_bytes());
+  return memory_limit_ - std::min(memory_limit_, state.get_metadata_bytes());
 }
 
 void WorkEvaluator::record_status(Status status) {

@@ -19,6 +19,14 @@ Timestamp WorkerEnvironment::get_wall_time() const {
       std::chrono::duration_cast<Timestamp::duration>(context.process.get_unix_time(now)));
 }
 
+std::optional<Timestamp> WorkerEnvironment::get_cluster_time() const {
+  if (!cluster_time_offset) {
+    return std::nullopt;
+  }
+  return Timestamp(std::chrono::floor<Timestamp::duration>(now.time_since_epoch()) +
+                   *cluster_time_offset);
+}
+
 void WorkerEnvironment::refuse_request(const Requester& requester, RefusalReason reason,
                                        const Status& status, std::uint32_t operation_index) {
   metrics.count_refusal(reason);

@@ -42,8 +42,12 @@ struct WorkerEnvironment {
   }
   [[nodiscard]] bool has_view() const { return view.number != ViewNumber(); }
   [[nodiscard]] Timestamp get_wall_time() const;
+  // Returns std::nullopt until another process has reported its clock.
+  [[nodiscard]] std::optional<Timestamp> get_cluster_time() const;
+  // The server replaces a setting of 0; any other host of a worker has no limit.
   [[nodiscard]] std::size_t get_partition_memory_limit() const {
-    return settings.memory_limit_bytes / topology.get_partitions_per_group();
+    const std::size_t node_bytes = settings.memory_limit_bytes;
+    return (node_bytes != 0 ? node_bytes : INT64_MAX) / topology.get_partitions_per_group();
   }
   // Extends `timeout` by the pacing of a prepare, its vote and its decision.
   [[nodiscard]] Duration add_pacing_delay(Duration timeout) const {
@@ -70,6 +74,7 @@ struct WorkerEnvironment {
   TimePoint now;  // Of the current call into the service.
   View view;      // Its number is 0 before the first InstallView.
   EpochUpdate epochs;
+  std::optional<std::chrono::microseconds> cluster_time_offset;  // Of the last ClusterTimeUpdate.
   Status serving_status;  // An error while the node refuses all requests.
 };
 

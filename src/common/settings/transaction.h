@@ -10,7 +10,7 @@ namespace tessdb {
 // The [transaction] table of the configuration file. Limits other than `memory_limit_bytes` apply
 // to each partition.
 struct TransactionSettings {
-  std::size_t memory_limit_bytes = 16 * kGiB;
+  std::size_t memory_limit_bytes = 0;
   Duration outcome_retention = 24h;
   Duration result_retention = 60s;
   std::size_t retained_result_bytes = 128 * kMiB;
@@ -40,7 +40,8 @@ struct TransactionSettings {
   template <typename Visitor>
   void visit_fields(Visitor&& visit) {
     visit("memory_limit_bytes", memory_limit_bytes,
-          "Rows and indexes of one data node above which growing writes abort");
+          "Data of one node above which growing writes abort; 0 derives it from the host's or "
+          "control group's memory");
     visit("outcome_retention", outcome_retention,
           "Time from the opening of a session for which its outcomes can be queried");
     visit("result_retention", result_retention,

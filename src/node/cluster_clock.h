@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/actor.h"
+#include "protocol/clock_messages.h"
+
+namespace tessdb {
+
+// Tells the workers a time that no single wall clock decides: the lower median of the hosts'
+// clocks, each of which is the lower median of its processes' clocks. A reading advances with the
+// local monotonic clock, so the last one of an unreachable process still counts.
+class ClusterClock {
+ public:
+  explicit ClusterClock(const ActorContext& context);
+
+  // Reports this process's clock to `peer` if that is due. Following the peers' own messages opens
+  // no additional connection.
+  void record_contact(NodeId peer, TimePoint now);
+  void handle_report(NodeId peer, const ClockReport& report, TimePoint now);
+  // Sends a ClusterTimeUpdate if one is due and another process has reported.
+  void poll(TimePoint now);
+
+ private:
+  [[nodiscard]] std::int64_t compute_median_offset() const;
+
+  ActorContext context_;
+  std::map<NodeId, TimePoint> next_report_times_;
+  std::map<NodeId, std::int64_t> monotonic_offsets_;  // Of each last reading, in microseconds.
+  TimePoint next_update_time_ = TimePoint::min();
+  Metric& clock_error_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "protocol/frame.h"
+
+namespace tessdb {
+
+// Between control threads: a reading of the sender's wall clock.
+struct ClockReport {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kMembership, 64);
+  std::int64_t unix_microseconds = 0;  // An encoded Duration holds only 36 years.
+};
+
+// Control to workers: the cluster's time since 1970, minus the monotonic clock of this process.
+struct ClusterTimeUpdate {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 64);
+  std::int64_t offset_microseconds = 0;
+};
+
+}  // namespace tessdb
