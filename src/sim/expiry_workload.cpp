@@ -72,12 +72,12 @@ void ExpiryWorkload::renew_row(std::int64_t key) {
   }
   Program program;
   program.update(kExpiryTable, {parameter(0)}).set("expiry_time", kRenewedTime);
-  draw_client_(random_).get_library().execute_async(program, {key}, {.waits_for_durability = true},
-                                                    [this, key](const TransactionResult& result) {
-                                                      if (result.is_ok() && result[0].has_row()) {
-                                                        renewed_keys_.insert(key);
-                                                      }
-                                                    });
+  draw_client_(random_).get_library().execute_async(
+      program, {key}, {.waits_for_durability = true}, [this, key](const TransactionResult& result) {
+        if (result.has_results() && result[0].has_row()) {
+          renewed_keys_.insert(key);
+        }
+      });
 }
 
 Result<ExpiryWorkload::Snapshot> ExpiryWorkload::read_snapshot() {
