@@ -63,7 +63,7 @@ enum class Opcode : std::uint8_t {
 struct ExpressionNode {
   Opcode opcode = Opcode::kLiteral;
   std::uint32_t index = 0;  // Of a parameter or an operation.
-  Value value;              // A literal, a column name or the index of a returned value.
+  Value value;              // A literal, a column name or an encoded ResultPosition.
 };
 
 class Expression {

@@ -23,6 +23,8 @@ inline constexpr std::size_t kMaxParameterCount = 1 << 20;
 inline constexpr std::size_t kMaxReturnedValueCount = 1024;  // For each row.
 inline constexpr std::size_t kMaxExpressionDepth = 200;
 inline constexpr std::size_t kMaxProgramMemory = 128 << 20;  // Without the contents of strings.
+// Successive fetches from other partitions, each of which needs the rows of the previous one.
+inline constexpr std::size_t kMaxFetchRoundCount = 256;
 
 // For one transaction in one partition.
 inline constexpr std::size_t kMaxWriteSetSize = 24 << 20;

@@ -14,6 +14,7 @@
 //   reserve.insert("call_session", {imsi, session_id}).set("granted", debit.get_result(0));
 
 #include <cstdint>
+#include <functional>
 #include <initializer_list>
 #include <optional>
 #include <string>
@@ -25,12 +26,21 @@ namespace tessdb {
 
 // The numeric values of these enumerations are part of the wire format: append only.
 enum class OperationKind : std::uint8_t { kRead, kInsert, kUpsert, kUpdate, kErase };
-enum class KeyKind : std::uint8_t { kPrimary, kPrefix, kUnique, kScan };
-enum class ConditionAction : std::uint8_t { kAbort, kSkip, kConflict };
+enum class KeyKind : std::uint8_t {
+  kPrimary,
+  kPrefix,
+  kUnique,
+  kScan,
+  // These three belong to reads without a table.
+  kValues,      // One row.
+  kAssignment,  // One row. Its value is the key's only value if the guard is not true.
+  kList,        // The key's values are a list and the number of values in each of its rows.
+};
+enum class ConditionAction : std::uint8_t { kAbort, kSkip, kConflict, kExceedLimit };
 
-// Selects the rows of an operation. A braced list is a whole primary key. Partition key and unique
-// key values consist of literals and parameters; other key values may also use earlier results.
-// A key with a null value selects no row.
+// Selects the rows of an operation. A braced list is a whole primary key. Key values may use
+// literals, parameters and the results of earlier operations. A key with a null value selects no
+// row.
 struct KeySelector {
   KeySelector() = default;
   KeySelector(std::initializer_list<Expression> primary_key) : values(primary_key) {}
@@ -74,6 +84,9 @@ struct Operation {
   std::vector<Expression> start_key{};
   bool is_start_exclusive = false;
   bool is_descending = false;
+  Expression guard{};
+  // Makes the operation a return: if it has a row, this many of the next operations are skipped.
+  std::optional<std::uint32_t> skipped_operation_count{};
 };
 
 struct Program;
@@ -82,6 +95,10 @@ struct Program;
 class OperationBuilder {
  public:
   OperationBuilder(Program& program, std::uint32_t index) : program_(&program), index_(index) {}
+
+  // Skips the operation, without touching a row, unless `predicate` is true. `predicate` may use
+  // parameters and earlier results.
+  OperationBuilder only_if(Expression predicate);
 
   // Conditions are evaluated in the order of these calls: for each row of a prefix, and otherwise
   // once, even if the row is absent. If `predicate` is false or null,
@@ -119,13 +136,15 @@ class OperationBuilder {
   OperationBuilder start_after(std::vector<Expression> key_values);
 
   // Makes this operation's partition coordinate the transaction, instead of that of the first
-  // write. Choose the most contended row: the home's rows are never locked across the network.
+  // write whose key uses a result, or else of the first write. Choose the most contended row: the
+  // home's rows are never locked across the network.
   OperationBuilder set_as_home();
 
-  // Expressions for later operations with the same partition key values or with those of the home.
-  // Any operation can use the results from a reference table.
+  // Expressions for later operations, in any partition.
   // The returned value at `value_index` of the first row; null if there is no row.
   [[nodiscard]] Expression get_result(std::uint32_t value_index) const;
+  // Likewise for a column, which it adds to the operation's returning_columns if necessary.
+  [[nodiscard]] Expression get_column(const std::string& column_name) const;
   // The number of rows that the operation read or wrote.
   [[nodiscard]] Expression get_row_count() const;
 
@@ -133,11 +152,38 @@ class OperationBuilder {
   [[nodiscard]] std::uint32_t get_index() const { return index_; }
 
  private:
-  Operation& get_operation();
+  friend class LoopRow;
+
+  [[nodiscard]] Operation& get_operation() const;
+  [[nodiscard]] Expression get_row_result(std::uint32_t row_index, std::uint32_t value_index) const;
+  [[nodiscard]] Expression get_row_column(std::uint32_t row_index,
+                                          const std::string& column_name) const;
 
   Program* program_;
   std::uint32_t index_;
 };
+
+// The row of one iteration of Program::for_each_row. The methods are those of OperationBuilder.
+class LoopRow {
+ public:
+  LoopRow(OperationBuilder source, std::uint32_t row_index)
+      : source_(source), row_index_(row_index) {}
+
+  [[nodiscard]] Expression get_result(std::uint32_t value_index) const {
+    return source_.get_row_result(row_index_, value_index);
+  }
+  [[nodiscard]] Expression get_column(const std::string& column_name) const {
+    return source_.get_row_column(row_index_, column_name);
+  }
+  [[nodiscard]] std::uint32_t get_row_index() const { return row_index_; }
+
+ private:
+  OperationBuilder source_;
+  std::uint32_t row_index_;
+};
+
+// Returns a parameter value for Program::read_list: the values of all rows, row after row.
+Value encode_list(const std::vector<Value>& values);
 
 struct Program {
   // A read returns only what `returning` and its variants request.
@@ -152,6 +198,28 @@ struct Program {
   // The only operation of a snapshot scan's program. It accepts conditions and returned values.
   // "TABLE.UNIQUE_KEY" scans the entries of a unique key, whose only column is "primary_key".
   OperationBuilder scan(std::string table);
+
+  // The remaining methods touch no row. Their expressions may use parameters and earlier results.
+
+  // Computes one row of `values`, for later operations and for the application.
+  OperationBuilder evaluate(std::vector<Expression> values);
+  // Has the rows of `list`, a value of encode_list, each with `values_per_row` values.
+  OperationBuilder read_list(Expression list, std::uint32_t values_per_row = 1);
+  // Makes `variable` stand for `value` in later operations. Inside `when` or for_each_row, it keeps
+  // its previous value if the body is skipped.
+  void assign(Expression& variable, Expression value);
+
+  // Applies only_if(predicate) to each operation that `add_operations` adds.
+  void when(const Expression& predicate, const std::function<void()>& add_operations);
+  // Repeats the operations that `add_operations` adds for each row of `source`. It calls
+  // `add_operations` `max_row_count` times. More rows abort the transaction with kLimitExceeded.
+  void for_each_row(const OperationBuilder& source, std::uint32_t max_row_count,
+                    const std::function<void(const LoopRow&)>& add_operations);
+
+  // Skips all later operations and commits the earlier writes. `values` are those of
+  // TransactionResult::get_returned_value.
+  OperationBuilder return_values(std::vector<Expression> values = {});
+  OperationBuilder return_if(Expression predicate, std::vector<Expression> values = {});
 
   std::vector<Operation> operations;
   std::optional<std::uint32_t> home_operation;

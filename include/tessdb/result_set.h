@@ -19,8 +19,10 @@ class OperationResult {
   // Returns the number of rows read or written. Absent and skipped rows do not count.
   [[nodiscard]] std::size_t get_row_count() const { return row_count_; }
   [[nodiscard]] bool has_row() const { return row_count_ > 0; }
-  // Returns true if a skip_unless condition skipped the operation or one of its rows.
+  // Returns true if a condition or a return skipped the operation or one of its rows.
   [[nodiscard]] bool is_skipped() const { return is_skipped_; }
+  // Returns true for the return_values or return_if that ended the program.
+  [[nodiscard]] bool is_return() const { return is_return_; }
   // Returns the number of values in each row.
   [[nodiscard]] std::size_t get_value_count() const { return value_count_; }
 
@@ -43,6 +45,7 @@ class OperationResult {
   std::uint32_t row_count_ = 0;
   std::uint16_t value_count_ = 0;
   bool is_skipped_ = false;
+  bool is_return_ = false;
 };
 
 // One OperationResult for each operation of a program. A page of a scan has one.

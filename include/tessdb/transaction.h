@@ -125,6 +125,8 @@ class [[nodiscard]] TransactionResult {
   const OperationResult& operator[](const OperationBuilder& operation) const {
     return (*this)[operation.get_index()];
   }
+  // Returns a value of the return that ended the program; null if there is no such return or value.
+  [[nodiscard]] ValueView get_returned_value(std::size_t value_index) const;
 
  private:
   friend class TransactionCall;

@@ -120,7 +120,7 @@ bool OptimisticStatement::has_write() const {
 
 bool OptimisticStatement::has_only_known_tables(const Catalog& catalog) const {
   return std::ranges::all_of(get_program().operations, [&](const Operation& operation) {
-    return catalog.get_tables().contains(operation.table);
+    return operation.table.empty() || catalog.get_tables().contains(operation.table);
   });
 }
 
@@ -139,6 +139,13 @@ void OptimisticStatement::append(const OptimisticStatement& other) {
   Program& program = edit_program();
   const std::uint32_t operation_offset = program.operations.size();
   const std::uint32_t parameter_offset = parameters_.size();
+  for (std::uint32_t index = first_unlimited_operation_; index < operation_offset; ++index) {
+    // A return ends only its own statement.
+    if (std::optional<std::uint32_t>& count = program.operations[index].skipped_operation_count) {
+      count = std::min(*count, operation_offset - index - 1);
+    }
+  }
+  first_unlimited_operation_ = operation_offset;
   for (const Operation& operation : other.get_program().operations) {
     rewrite_nodes(program.operations.emplace_back(operation), [&](ExpressionNode& node) {
       if (node.opcode == Opcode::kParameter) {

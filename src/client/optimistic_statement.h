@@ -46,6 +46,7 @@ class OptimisticStatement {
   std::optional<PreparedTransaction> source_;  // If set, `program_` is unused.
   Program program_;
   std::vector<Value> parameters_;
+  std::uint32_t first_unlimited_operation_ = 0;  // `append` has limited the earlier returns.
 };
 
 // Returns the concatenation of those `buffered` statements that can affect the result of `next`.

@@ -29,6 +29,15 @@ TransactionResult& TransactionResult::operator=(const TransactionResult& other) 
   return *this;
 }
 
+ValueView TransactionResult::get_returned_value(std::size_t value_index) const {
+  for (std::size_t index = size(); index-- > 0;) {
+    if ((*this)[index].is_return()) {
+      return (*this)[index].get_value(value_index);
+    }
+  }
+  return {};
+}
+
 TransactionResult TransactionResult::copy_from_operation(std::uint32_t first_operation) const {
   TransactionResult copy(*this);
   copy.summary_.first_operation = first_operation;

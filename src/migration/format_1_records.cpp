@@ -6,6 +6,7 @@ namespace {
 
 constexpr RecordType kOutcomeType{16};
 constexpr RecordType kPrepareType{17};
+constexpr RecordType kResolveType{18};
 constexpr RecordType kDecisionType{19};
 
 struct Effects {
@@ -28,6 +29,11 @@ struct PrepareRecord {
   LockList locks;
   std::uint64_t reserved_bytes = 0;
   Effects effects;
+};
+
+struct ResolveRecord {
+  PrepareId id;
+  std::optional<Epoch> commit_epoch;
 };
 
 struct DecisionRecord {
@@ -62,6 +68,11 @@ Result<std::string> upgrade_payload(const LogRecord& record) {
     TESSDB_ASSIGN_OR_RETURN(stored, decode_stored<OutcomeRecord>("outcome", record.payload));
     TESSDB_ASSIGN_OR_RETURN(outcome, upgrade_outcome(stored, storage));
     return encode_to_string(outcome);
+  }
+  if (record.type == kResolveType) {
+    TESSDB_ASSIGN_OR_RETURN(stored, decode_stored<ResolveRecord>("resolution", record.payload));
+    return encode_to_string(
+        tessdb::ResolveRecord{.id = stored.id, .commit_epoch = stored.commit_epoch});
   }
   if (record.type == kDecisionType) {
     TESSDB_ASSIGN_OR_RETURN(stored, decode_stored<DecisionRecord>("decision", record.payload));

@@ -4,6 +4,12 @@
 namespace tessdb::format_1 {
 namespace {
 
+struct Decision {
+  AttemptId attempt;
+  Epoch commit_epoch;
+  PrepareLocations prepares;
+};
+
 Result<std::string> upgrade_header(ByteView bytes) {
   Decoder input(bytes);
   SnapshotHeader header;
@@ -11,7 +17,11 @@ Result<std::string> upgrade_header(ByteView bytes) {
   TESSDB_ASSIGN_OR_RETURN(encoded_catalog, upgrade_catalog(input));
   TESSDB_ASSIGN_OR_RETURN(catalog, decode_stored<Catalog>("catalog", encoded_catalog));
   header.catalog = std::move(catalog);
-  input.read_into(header.prepares, header.decisions);
+  input.read_into(header.prepares);
+  for (const Decision& decision : input.read<std::vector<Decision>>()) {
+    header.decisions[decision.attempt] = {.commit_epoch = decision.commit_epoch,
+                                          .prepares = decision.prepares};
+  }
   if (!input.is_complete()) {
     return Status(ErrorCode::kCorruption, "malformed snapshot header of format version 1");
   }

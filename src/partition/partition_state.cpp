@@ -16,11 +16,17 @@ ByteView peek_write_set(const LogRecord& record, const PrepareTable::PrepareMap&
     return decoder.read<OutcomeRecord>().effects.write_set;
   }
   if (record.type == DecisionRecord::kType) {
-    return decoder.read<DecisionRecord>().outcome.effects.write_set;
+    const auto decision = decoder.read<DecisionRecord>();
+    return decision.outcome ? decision.outcome->effects.write_set : decision.write_set;
   }
-  const auto prepare = record.type == ResolveRecord::kType
-                           ? prepares.find(decoder.read<PrepareId>())
-                           : prepares.end();
+  if (record.type != ResolveRecord::kType) {
+    return {};
+  }
+  const auto resolve = decoder.read<ResolveRecord>();
+  if (!resolve.write_set.empty()) {
+    return resolve.write_set;
+  }
+  const auto prepare = prepares.find(resolve.id);
   return prepare == prepares.end() ? ByteView() : prepare->second->record.effects.write_set;
 }
 
@@ -178,13 +184,17 @@ bool PartitionState::dispatch_record(const LogRecord& record, bool is_revocable)
 }
 
 bool PartitionState::apply_change(const OutcomeRecord& record) {
+  return apply_outcome(record, epoch_);
+}
+
+bool PartitionState::apply_outcome(const OutcomeRecord& record, Epoch commit_epoch) {
   if (record.identity.sequence > kMaxSequence) {
     return false;
   }
-  if (outcomes_.add_outcome(record, epoch_) && is_revocable_) {
+  if (outcomes_.add_outcome(record, commit_epoch) && is_revocable_) {
     undo_log_.add_outcome(position_.lsn, record.identity);
   }
-  return apply_effects(record.effects, epoch_);
+  return apply_effects(record.effects, commit_epoch);
 }
 
 bool PartitionState::apply_prepare(ByteView payload) {
@@ -202,7 +212,10 @@ bool PartitionState::apply_change(const ResolveRecord& record) {
     return false;
   }
   add_undo_action([this, prepare] { prepares_.add_prepare(prepare); });
-  return !record.commit_epoch || apply_effects(prepare->record.effects, *record.commit_epoch);
+  return !record.commit_epoch ||
+         (apply_effects(prepare->record.effects, *record.commit_epoch) &&
+          apply_effects({record.write_set}, *record.commit_epoch) &&
+          (!record.outcome || apply_outcome(*record.outcome, *record.commit_epoch)));
 }
 
 bool PartitionState::apply_change(const DecisionRecord& record) {
@@ -210,7 +223,8 @@ bool PartitionState::apply_change(const DecisionRecord& record) {
     return false;
   }
   add_undo_action([this, attempt = record.attempt] { decisions_.erase(attempt); });
-  return apply_change(record.outcome);
+  return apply_effects({record.write_set}, epoch_) &&
+         (!record.outcome || apply_change(*record.outcome));
 }
 
 bool PartitionState::apply_change(const ForgetDecisionsRecord& record) {

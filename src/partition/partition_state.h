@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "partition/decision.h"
 #include "partition/outcome_table.h"
 #include "partition/prepare_table.h"
 #include "partition/replicated_state.h"
@@ -13,17 +14,6 @@
 #include "storage/row_store.h"
 
 namespace tessdb {
-
-// A commit that some participant may not have logged yet.
-struct Decision {
-  Epoch commit_epoch;
-  PrepareLocations prepares;
-};
-
-// `epoch` is the partition's when it applies `record`.
-inline Decision make_decision(const DecisionRecord& record, Epoch epoch) {
-  return {epoch, record.prepares};
-}
 
 using DecisionMap = absl::btree_map<AttemptId, Decision>;
 
@@ -118,6 +108,7 @@ class PartitionState final : public ReplicatedState {
   bool apply_change(const ExpireOutcomesRecord& record);
   bool apply_change(const SealedPieceRecord& record);
   bool apply_change(const DropSealedLogRecord& record);
+  bool apply_outcome(const OutcomeRecord& record, Epoch commit_epoch);
   bool apply_prepare(ByteView payload);
   bool apply_epoch(ByteView payload, Epoch& field);
   bool apply_effects(const Effects& effects, Epoch commit_epoch);

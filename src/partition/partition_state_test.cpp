@@ -67,9 +67,12 @@ class LogBuilder {
       append_record(ResolveRecord{prepares.begin()->first,
                                   choice < 17 ? std::optional(state.get_epoch()) : std::nullopt});
     } else if (choice < 26) {
-      append_record(DecisionRecord{{.transaction_number = records.size()},
-                                   {{{1}, {}}},
-                                   {allocate_identity(), true, {make_write_set(key)}}});
+      append_record(
+          DecisionRecord{{.transaction_number = records.size()},
+                         {{{1}, {}}},
+                         {},
+                         {},
+                         OutcomeRecord{allocate_identity(), true, {make_write_set(key)}}});
     } else if (choice < 30 && !state.get_decisions().empty()) {
       append_record(ForgetDecisionsRecord{{state.get_decisions().begin()->first}});
     } else if (choice < 35) {
@@ -189,9 +192,12 @@ TEST(PartitionStateTest, LargeStateSurvivesEncodingAndVerificationDetectsTruncat
   }
   for (std::int64_t key = 0; key < 300; ++key) {
     log.prepare_write(key);
-    log.append_record(DecisionRecord{{.transaction_number = log.records.size()},
-                                     PrepareLocations(key),
-                                     {{{{1, 1}, static_cast<std::uint64_t>(key)}, 70'000}, true}});
+    log.append_record(
+        DecisionRecord{{.transaction_number = log.records.size()},
+                       PrepareLocations(key),
+                       {},
+                       {},
+                       OutcomeRecord{{{{1, 1}, static_cast<std::uint64_t>(key)}, 70'000}, true}});
   }
   for (const std::size_t piece_bytes : {std::size_t{1}, 16 * kKiB, 64 * kMiB}) {
     PartitionState replica(2, kMiB);

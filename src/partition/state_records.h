@@ -28,7 +28,18 @@ struct AttemptId {
   friend constexpr std::size_t hash_value(const AttemptId& id) { return id.transaction_number; }
 };
 
-// An attempt may prepare twice in one partition: its operations, then its unique-key entries.
+// An attempt that the home of the transaction's ID, its initiator, hands to another partition has
+// that decider as `home`, with the term that the initiator knows. Its number is the version of the
+// initiator's last log position, and its index holds the initiator.
+inline constexpr std::uint32_t kHandoffFlag = 1U << 31;
+
+constexpr std::optional<PartitionId> find_initiator(const AttemptId& attempt) {
+  return (attempt.attempt_index & kHandoffFlag) != 0
+             ? std::optional(PartitionId{static_cast<std::uint16_t>(attempt.attempt_index)})
+             : std::nullopt;
+}
+
+// An attempt may prepare several times in one partition.
 struct PrepareId {
   AttemptId attempt;
   std::uint32_t step_index = 0;
@@ -83,6 +94,9 @@ struct ResolveRecord {
   static constexpr RecordType kType = make_state_record_type(2);
   PrepareId id;
   std::optional<Epoch> commit_epoch;  // Absent for an abort.
+  // What the decision has carried to this partition. Both apply only with a commit.
+  ByteView write_set;
+  std::optional<OutcomeRecord> outcome;
 };
 
 struct PrepareLocation {
@@ -94,12 +108,21 @@ struct PrepareLocation {
 
 using PrepareLocations = absl::InlinedVector<PrepareLocation, 1>;
 
+// What the decision of a dependent transaction carries to its participants.
+struct RemoteEffects {
+  ByteView writes;                  // Encoded RemoteWrites.
+  TrailingBytes initiator_outcome;  // An encoded OutcomeRecord if the attempt was handed off.
+};
+
 // Commits an attempt that has prepared in other partitions, together with the home's effects.
 struct DecisionRecord {
   static constexpr RecordType kType = make_state_record_type(3);
   AttemptId attempt;
   PrepareLocations prepares;
-  OutcomeRecord outcome;
+  ByteView remote_effects;  // Encoded RemoteEffects, or empty.
+  // An attempt that was handed off has a write set instead of an outcome.
+  ByteView write_set;
+  std::optional<OutcomeRecord> outcome;
 };
 
 // Removes decisions that every participant has acknowledged.

@@ -12,6 +12,7 @@ Status BoundProgram::bind(const CompiledProgram& program, ByteView parameters, B
 
 Status BoundProgram::set_parameters(const CompiledProgram& program, ByteView parameters) {
   program_ = &program;
+  encoded_parameters_ = parameters;
   parameters_.resize(program.parameter_count);
   Decoder decoder(parameters);
   std::size_t count = 0;
@@ -52,29 +53,56 @@ Status BoundProgram::route_operations(ByteView hints, const Topology& topology) 
     const CompiledOperation& operation = program_->operations[index];
     OperationRoute& route = routes_[index];
     route.hint.reset();
-    if (operation.unique_key != nullptr) {
+    if (operation.has_hint) {
       hint_decoder.read_into(route.hint);
     }
-    route.key_hash = route.hint ? operation.table->hash_key(*route.hint)
-                                : hash_partition_key(encode_routing_key(operation));
-    if (evaluator_.has_failed()) {
-      return get_operation_error(index);
-    }
-    if (index < kRetainedKeyCount) {
-      retained_keys_.append(route.hint ? ByteView() : key_.get_view());
-      key_offsets_[index + 1] = retained_keys_.size();
-    }
-    route.partition = topology.get_partition(route.key_hash);
-    route.is_write = operation.is_write();
-    route.is_reference = operation.table->schema.is_reference;
+    TESSDB_RETURN_IF_ERROR(route_operation(index, topology));
   }
   if (!hint_decoder.is_complete()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the unique key hints are malformed; expected {}",
                       program_->unique_key_operations.size());
   }
+  is_dependent_ = program_->is_dependent || exports_results();
+  home_ = choose_home(topology);
   collect_partitions(topology);
-  return check_dependencies();
+  return {};
+}
+
+Status BoundProgram::route_operation(std::size_t operation_index, const Topology& topology) {
+  const CompiledOperation& operation = program_->operations[operation_index];
+  OperationRoute& route = routes_[operation_index];
+  route.is_known = !operation.has_derived_key && operation.has_table();
+  route.is_write = operation.is_write();
+  route.is_reference = operation.table->schema.is_reference;
+  key_.clear();
+  route.key_hash = !route.is_known ? 0
+                   : route.hint    ? operation.table->hash_key(*route.hint)
+                                   : hash_partition_key(encode_routing_key(operation));
+  route.partition = topology.get_partition(route.key_hash);
+  if (evaluator_.has_failed()) [[unlikely]] {
+    if (!program_->is_dependent) {
+      return get_operation_error(operation_index);
+    }
+    evaluator_.clear_error();  // The operation may be skipped.
+    route.is_known = false;
+  }
+  if (operation_index < kRetainedKeyCount) {
+    retained_keys_.append(key_.get_view());
+    key_offsets_[operation_index + 1] = retained_keys_.size();
+  }
+  return {};
+}
+
+PartitionId BoundProgram::choose_home(const Topology& topology) const {
+  const OperationRoute& home_route = routes_[program_->home_operation];
+  if (home_route.is_known) [[likely]] {
+    return home_route.partition;
+  }
+  const auto first = std::ranges::find_if(
+      routes_, [](const OperationRoute& route) { return route.is_known && !route.is_reference; });
+  return first != routes_.end() ? first->partition
+                                : topology.get_partition(hash_partition_key(encoded_parameters_));
 }
 
 // A key with a null value is cut short. It matches no row, so any deterministic route is right.
@@ -92,8 +120,8 @@ Status BoundProgram::get_operation_error(std::size_t operation_index) const {
                                program_->operations[operation_index].table->schema.name);
 }
 
-// Compares keys instead of partitions, so that validity does not depend on the cluster's size.
-Status BoundProgram::check_dependencies() const {
+// Compares keys instead of partitions, so that the choice does not depend on the cluster's size.
+bool BoundProgram::exports_results() const {
   const std::uint64_t home_hash = routes_[program_->home_operation].key_hash;
   for (std::size_t index = 1; index < routes_.size(); ++index) {
     const OperationRoute& route = routes_[index];
@@ -103,22 +131,19 @@ Status BoundProgram::check_dependencies() const {
     for (const std::uint32_t dependency : program_->operations[index].dependencies) {
       const OperationRoute& source = routes_[dependency];
       if (!source.is_reference && (route.is_reference || source.key_hash != route.key_hash)) {
-        return make_error(ErrorCode::kInvalidArgument,
-                          "operation {} uses the result of operation {}, which has a different "
-                          "partition key; only operations with the home's partition key may do so",
-                          index, dependency);
+        return true;
       }
     }
   }
-  return {};
+  return false;
 }
 
 void BoundProgram::collect_partitions(const Topology& topology) {
-  const PartitionId home = get_home();
+  const PartitionId home = home_;
   partitions_.clear();
   partitions_.push_back(home);
   for (OperationRoute& route : routes_) {
-    if (route.is_reference) {
+    if (route.is_reference || !route.is_known) {
       route.partition = home;
     } else if (route.partition != home) {
       partitions_.push_back(route.partition);

@@ -27,6 +27,8 @@ struct OperationRoute {
   PartitionId partition;
   bool is_write = false;      // The operation needs an exclusive lock.
   bool is_reference = false;  // It runs in every participant; `partition` is the home.
+  // False if only execution can find the row of a dependent program. `partition` is then the home.
+  bool is_known = true;
   UniqueKeyHint hint;
 };
 
@@ -61,7 +63,11 @@ class BoundProgram {
         ByteView(retained_keys_.data() + key_offsets_[operation_index],
                  retained_keys_.data() + key_offsets_[operation_index + 1]));
   }
-  [[nodiscard]] PartitionId get_home() const { return routes_[program_->home_operation].partition; }
+  // Returns the partition of the home operation or, if that is not known, of the first known one.
+  [[nodiscard]] PartitionId get_home() const { return home_; }
+  // Returns true if the participants cannot evaluate their operations by themselves: the program
+  // is dependent, or an operation outside the home's key uses a result from another key.
+  [[nodiscard]] bool is_dependent() const { return is_dependent_; }
   // Returns the partitions that execute operations, in ascending order and with the home. Index
   // changes can add further participants.
   [[nodiscard]] std::span<const PartitionId> get_partitions() const { return partitions_; }
@@ -69,10 +75,15 @@ class BoundProgram {
  private:
   ByteView encode_routing_key(const CompiledOperation& operation);
   Status get_operation_error(std::size_t operation_index) const;
-  Status check_dependencies() const;
+  Status route_operation(std::size_t operation_index, const Topology& topology);
+  [[nodiscard]] bool exports_results() const;
+  [[nodiscard]] PartitionId choose_home(const Topology& topology) const;
   void collect_partitions(const Topology& topology);
 
   const CompiledProgram* program_ = nullptr;
+  ByteView encoded_parameters_;
+  PartitionId home_;
+  bool is_dependent_ = false;
   std::vector<ValueView> parameters_;
   std::vector<OperationRoute> routes_;
   std::vector<PartitionId> partitions_;

@@ -1,6 +1,7 @@
 #include "program/compiled_expression.h"
 
 #include "common/errors.h"
+#include "program/result_position.h"
 #include "program/table.h"
 #include "tessdb/limits.h"
 
@@ -29,7 +30,7 @@ bool is_in_scope(Opcode opcode, ExpressionScope scope) {
 
 Status check_opcode(Opcode opcode, ExpressionScope scope) {
   constexpr auto kScopeNames = std::to_array<std::string_view>(
-      {"a partition key or unique key", "a key, a limit or an expected value",
+      {"an expression of parameters", "a key, a limit or an expected value",
        "this condition or assignment", "this expression", "a check or an index predicate",
        "a computed default"});
   if (!is_known_opcode(opcode)) {
@@ -94,9 +95,11 @@ Result<CompiledNode> ExpressionPool::compile_node(const ExpressionNode& source,
     TESSDB_ASSIGN_OR_RETURN(column_index, table.resolve_column(to_string(value)));
     node.operands[0] = column_index;
   } else if (source.opcode == Opcode::kResult) {
-    const bool is_valid = value.get_type() == ValueType::kInt64;
-    node.operands[1] =
-        is_valid ? std::min<std::uint64_t>(value.get_int64(), UINT32_MAX) : UINT32_MAX;
+    const ResultPosition position = ResultPosition::decode(
+        value.get_type() == ValueType::kInt64 ? value.get_int64() : INT32_MAX);
+    node.operands[1] = position.value_index;
+    node.operands[2] = position.row_index;
+    node.follows_all_columns = position.follows_all_columns;
   }
   return node;
 }

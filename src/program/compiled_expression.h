@@ -18,8 +18,9 @@ inline constexpr ExpressionId kNoExpression = UINT32_MAX;
 struct CompiledNode {
   Opcode opcode = Opcode::kLiteral;
   // The operands of an operator. For a leaf: the index of its literal, parameter or column, or an
-  // operation index and a value index.
+  // operation index, a value index and a row index.
   std::array<std::uint32_t, 3> operands{};
+  bool follows_all_columns = false;  // As in ResultPosition, until the operation is compiled.
 };
 
 // What an expression may refer to. Each of the first four scopes includes the previous ones. A
@@ -42,6 +43,7 @@ class ExpressionPool {
   ExpressionId add_node(CompiledNode node);
 
   [[nodiscard]] const std::vector<CompiledNode>& get_nodes() const { return nodes_; }
+  [[nodiscard]] CompiledNode& get_mutable_node(ExpressionId id) { return nodes_[id]; }
   [[nodiscard]] ValueView get_literal(std::uint32_t index) const { return literals_[index]; }
 
  private:

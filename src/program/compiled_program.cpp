@@ -21,7 +21,7 @@ Status make_invalid(std::string message) {
 Status check_structure(const Operation& operation) {
   const OperationKind kind = operation.kind;
   const bool can_insert = kind == OperationKind::kInsert || kind == OperationKind::kUpsert;
-  if (kind > OperationKind::kErase || operation.key.kind > KeyKind::kScan) {
+  if (kind > OperationKind::kErase || operation.key.kind > KeyKind::kList) {
     return make_invalid("the operation kind or key kind is unknown");
   }
   if (can_insert && operation.key.kind != KeyKind::kPrimary) {
@@ -40,10 +40,38 @@ Status check_structure(const Operation& operation) {
   }
   if (operation.key.kind == KeyKind::kScan &&
       (kind != OperationKind::kRead || operation.returns_version ||
-       !operation.expected_version.is_empty() || !operation.expected_result.is_empty())) {
+       !operation.expected_version.is_empty() || !operation.expected_result.is_empty() ||
+       !operation.guard.is_empty())) {
     return make_invalid("a scan accepts only conditions and returned values");
   }
+  if (operation.skipped_operation_count && operation.key.kind != KeyKind::kValues) {
+    return make_invalid("skipped_operation_count requires a return");
+  }
   return {};
+}
+
+Status check_tableless_structure(const Operation& operation) {
+  const KeyKind kind = operation.key.kind;
+  if (operation.kind != OperationKind::kRead || !operation.table.empty() ||
+      operation.returns_all_columns || operation.returns_version ||
+      !operation.expected_version.is_empty()) {
+    return make_invalid("an operation without a table cannot have columns, versions or writes");
+  }
+  const bool has_valid_values =
+      kind == KeyKind::kValues ? operation.key.values.empty()
+      : kind == KeyKind::kAssignment
+          ? operation.key.values.size() == 1 && operation.returned_values.size() == 1 &&
+                operation.conditions.empty()
+          : operation.key.values.size() == 2 && operation.returned_values.empty() &&
+                operation.conditions.empty();
+  return has_valid_values
+             ? Status()
+             : make_invalid("assign and read_list accept no further values or conditions");
+}
+
+const Table& get_empty_table() {
+  static const Table kTable{.schema = {.is_reference = true}};
+  return kTable;
 }
 
 Result<const UniqueKey*> find_unique_key(const Table& table, std::string_view name) {
@@ -61,6 +89,10 @@ Result<const UniqueKey*> find_unique_key(const Table& table, std::string_view na
 }
 
 Result<const Table*> resolve_table(const Catalog& catalog, const Operation& operation) {
+  if (!CompiledOperation{.key_kind = operation.key.kind}.has_table()) {
+    TESSDB_RETURN_IF_ERROR(check_tableless_structure(operation));
+    return &get_empty_table();
+  }
   const std::string_view name = operation.table;
   const std::size_t period = name.find('.');
   if (operation.key.kind != KeyKind::kScan || period == std::string_view::npos ||
@@ -90,7 +122,11 @@ class OperationCompiler {
     operation_.reads_version = source_.returns_version || !source_.expected_version.is_empty();
     operation_.is_start_exclusive = source_.is_start_exclusive;
     operation_.is_descending = source_.is_descending;
-    TESSDB_RETURN_IF_ERROR(is_key_assigned() ? compile_assigned_key() : compile_key());
+    operation_.returns_all_columns = source_.returns_all_columns;
+    operation_.skipped_operation_count = source_.skipped_operation_count;
+    TESSDB_RETURN_IF_ERROR(!operation_.has_table() ? compile_tableless_key()
+                           : is_key_assigned()     ? compile_assigned_key()
+                                                   : compile_key());
     TESSDB_RETURN_IF_ERROR(compile_options());
     TESSDB_RETURN_IF_ERROR(compile_conditions());
     TESSDB_RETURN_IF_ERROR(compile_assignments(source_.assignments, ExpressionScope::kRow,
@@ -115,12 +151,12 @@ class OperationCompiler {
     const std::size_t first_node = program_.expressions.get_nodes().size();
     TESSDB_ASSIGN_OR_RETURN(root, program_.expressions.add_expression(expression, table_, scope));
     for (std::size_t index = first_node; index <= root; ++index) {
-      TESSDB_RETURN_IF_ERROR(record_reference(program_.expressions.get_nodes()[index]));
+      TESSDB_RETURN_IF_ERROR(record_reference(program_.expressions.get_mutable_node(index)));
     }
     return root;
   }
 
-  Status record_reference(const CompiledNode& node) {
+  Status record_reference(CompiledNode& node) {
     const std::uint32_t index = node.operands[0];
     if (node.opcode == Opcode::kParameter) {
       if (index >= kMaxParameterCount) {
@@ -138,19 +174,24 @@ class OperationCompiler {
     return {};
   }
 
-  Status record_dependency(const CompiledNode& node) {
+  Status record_dependency(CompiledNode& node) {
     const std::uint32_t index = node.operands[0];
     if (index >= program_.operations.size()) {
       return make_error(ErrorCode::kInvalidArgument,
                         "uses the result of operation {}; expected an earlier operation", index);
     }
     CompiledOperation& dependency = program_.operations[index];
-    if (node.opcode == Opcode::kResult && node.operands[1] >= dependency.returned_values.size()) {
+    if (std::exchange(node.follows_all_columns, false) && dependency.returns_all_columns) {
+      node.operands[1] += dependency.table->layout.get_column_count();
+    }
+    if (node.opcode == Opcode::kResult && node.operands[1] >= dependency.value_count) {
       return make_error(ErrorCode::kInvalidArgument,
                         "uses value {} of operation {}, which returns {} values", node.operands[1],
-                        index, dependency.returned_values.size());
+                        index, dependency.value_count);
     }
     dependency.is_result_used = true;
+    dependency.are_later_rows_used |= node.operands[2] > 0;
+    program_.is_dependent |= dependency.are_later_rows_used;
     operation_.dependencies.push_back(index);
     return {};
   }
@@ -177,9 +218,27 @@ class OperationCompiler {
     const Expression value = normalize_key_value(source, get_key_columns()[operation_.key.size()]);
     const bool is_routed = operation_.key_kind == KeyKind::kUnique ||
                            operation_.key.size() < table_.partition_key_length;
-    return compile_list({&value, 1},
-                        is_routed ? ExpressionScope::kParameters : ExpressionScope::kResults,
-                        operation_.key);
+    const std::size_t dependency_count = operation_.dependencies.size();
+    TESSDB_RETURN_IF_ERROR(compile_list({&value, 1}, ExpressionScope::kResults, operation_.key));
+    operation_.has_derived_key |= is_routed && operation_.dependencies.size() > dependency_count;
+    return {};
+  }
+
+  Status compile_tableless_key() {
+    TESSDB_RETURN_IF_ERROR(
+        compile_list(source_.key.values, ExpressionScope::kResults, operation_.key));
+    if (operation_.key_kind != KeyKind::kList) {
+      return {};
+    }
+    const ExpressionNode& root = source_.key.values.back().get_nodes().back();
+    const ValueView width = root.opcode == Opcode::kLiteral ? root.value.get_view() : ValueView();
+    if (width.get_type() != ValueType::kInt64 || width.get_int64() < 1 ||
+        std::cmp_greater(width.get_int64(), kMaxReturnedValueCount)) {
+      return make_error(ErrorCode::kInvalidArgument, "values_per_row is {}; expected 1 to {}",
+                        to_string(width), kMaxReturnedValueCount);
+    }
+    operation_.value_count = width.get_int64();
+    return {};
   }
 
   Status compile_key() {
@@ -238,7 +297,8 @@ class OperationCompiler {
     for (const auto& [expression, target] :
          {std::pair(&source_.expected_version, &operation_.expected_version),
           std::pair(&source_.expected_result, &operation_.expected_result),
-          std::pair(&source_.row_limit, &operation_.row_limit)}) {
+          std::pair(&source_.row_limit, &operation_.row_limit),
+          std::pair(&source_.guard, &operation_.guard)}) {
       if (!expression->is_empty()) {
         TESSDB_ASSIGN_OR_RETURN(root, compile_expression(*expression, ExpressionScope::kResults));
         *target = root;
@@ -250,7 +310,7 @@ class OperationCompiler {
   Status compile_conditions() {
     const auto scope = operation_.can_insert() ? ExpressionScope::kNewRow : ExpressionScope::kRow;
     for (const Condition& condition : source_.conditions) {
-      if (condition.action > ConditionAction::kConflict) {
+      if (condition.action > ConditionAction::kExceedLimit) {
         return make_invalid("a condition has an unknown action");
       }
       TESSDB_ASSIGN_OR_RETURN(root, compile_expression(condition.predicate, scope));
@@ -299,6 +359,7 @@ class OperationCompiler {
     if (value_count > kMaxReturnedValueCount) {
       return make_limit_error("returned value count", value_count, kMaxReturnedValueCount);
     }
+    operation_.value_count += value_count;
     const Opcode opcode =
         source_.kind == OperationKind::kErase ? Opcode::kColumn : Opcode::kNewColumn;
     for (std::uint32_t column_index = 0; column_index < column_count; ++column_index) {
@@ -337,6 +398,9 @@ Status add_operation(const Operation& source, CompiledProgram& program,
       return make_invalid(
           "by_unique_key cannot follow an insert into its table or an assignment to its columns");
     }
+    operation.has_hint = !operation.has_derived_key && operation.guard == kNoExpression;
+  }
+  if (operation.has_hint) {
     program.unique_key_operations.push_back(program.operations.size());
   }
   for (const UniqueKey& unique_key : table->unique_keys) {
@@ -348,6 +412,8 @@ Status add_operation(const Operation& source, CompiledProgram& program,
                                       (!unique_key.is_ready && operation.is_write());
   }
   program.omits_computed_defaults |= omits_computed_default(source, *table);
+  program.is_dependent |=
+      operation.has_derived_key || operation.guard != kNoExpression || !operation.has_table();
   program.is_read_only &= !operation.is_write();
   program.is_scan |= operation.key_kind == KeyKind::kScan;
   program.writes_reference_table |= operation.is_write() && table->schema.is_reference;
@@ -355,10 +421,12 @@ Status add_operation(const Operation& source, CompiledProgram& program,
   return {};
 }
 
-// Returns the first write, or else the first read, preferring partitioned tables.
+// Returns the first write, or else the first read, preferring partitioned tables. A row that is
+// reached through a reference is likely to be shared, so such a write comes first.
 std::uint32_t choose_home_operation(const std::vector<CompiledOperation>& operations) {
   const auto get_rank = [](const CompiledOperation& operation) {
-    return std::pair(operation.table->schema.is_reference, !operation.is_write());
+    return std::tuple(operation.table->schema.is_reference, !operation.is_write(),
+                      operation.is_write() != operation.has_derived_key);
   };
   return std::min_element(operations.begin(), operations.end(),
                           [&](const auto& left, const auto& right) {
@@ -405,7 +473,7 @@ Result<std::shared_ptr<const CompiledProgram>> compile_program(const Program& pr
   }
   compiled->home_operation =
       program.home_operation.value_or(choose_home_operation(compiled->operations));
-  compiled->has_fixed_home = program.home_operation ||
+  compiled->has_fixed_home = program.home_operation || compiled->is_dependent ||
                              std::any_of(compiled->operations.begin(), compiled->operations.end(),
                                          [](const CompiledOperation& operation) {
                                            return !operation.dependencies.empty();

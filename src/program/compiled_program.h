@@ -29,18 +29,30 @@ struct CompiledOperation {
   [[nodiscard]] bool can_insert() const {
     return kind == OperationKind::kInsert || kind == OperationKind::kUpsert;
   }
+  // An operation without a table has an empty reference table.
+  [[nodiscard]] bool has_table() const {
+    return key_kind != KeyKind::kValues && key_kind != KeyKind::kAssignment &&
+           key_kind != KeyKind::kList;
+  }
 
   OperationKind kind = OperationKind::kRead;
   KeyKind key_kind = KeyKind::kPrimary;
   bool returns_version = false;
   bool reads_version = false;
   bool conditions_read_new_row = false;
-  bool is_result_used = false;  // By a later operation.
+  bool is_result_used = false;       // By a later operation.
+  bool are_later_rows_used = false;  // A later operation uses a row other than the first.
+  bool has_derived_key = false;      // The partition key or unique key uses a result.
+  bool has_hint = false;             // It is one of unique_key_operations.
+  bool returns_all_columns = false;
   bool is_start_exclusive = false;
   bool is_descending = false;
   const Table* table = nullptr;
   const UniqueKey* unique_key = nullptr;  // For KeyKind::kUnique.
   ColumnMask read_columns = 0;
+  std::uint32_t value_count = 0;  // Of each row of the result.
+  std::optional<std::uint32_t> skipped_operation_count;
+  ExpressionId guard = kNoExpression;
   ExpressionId expected_version = kNoExpression;
   ExpressionId expected_result = kNoExpression;
   ExpressionId row_limit = kNoExpression;
@@ -66,6 +78,9 @@ struct CompiledProgram {
   std::uint32_t home_operation = 0;
   std::uint32_t parameter_count = 0;
   bool has_fixed_home = false;  // The program names its home, or uses results of its operations.
+  // It has a derived key, a guard, a loop or an operation without a table, so it is dependent
+  // whatever its parameters are. See BoundProgram::is_dependent.
+  bool is_dependent = false;
   bool is_read_only = true;
   bool is_scan = false;
   bool writes_reference_table = false;

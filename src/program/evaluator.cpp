@@ -70,11 +70,20 @@ bool Evaluator::check_conditions(const CompiledOperation& operation) {
     if (is_true(evaluate_as_type(condition.predicate, ValueType::kBool, "condition"))) {
       continue;
     }
-    if (condition.action != ConditionAction::kSkip) {
-      const bool is_abort = condition.action == ConditionAction::kAbort;
-      set_error(make_error(is_abort ? ErrorCode::kConditionFailed : ErrorCode::kConflict,
-                           "condition {} is not true{}", index,
-                           inputs_.row.is_present() ? "" : "; the row does not exist"));
+    switch (condition.action) {
+      case ConditionAction::kSkip:
+        break;
+      case ConditionAction::kAbort:
+      case ConditionAction::kConflict:
+        set_error(make_error(
+            condition.action == ConditionAction::kAbort ? ErrorCode::kConditionFailed
+                                                        : ErrorCode::kConflict,
+            "condition {} is not true{}", index,
+            inputs_.row.is_present() || !operation.has_table() ? "" : "; the row does not exist"));
+        break;
+      case ConditionAction::kExceedLimit:
+        set_error({ErrorCode::kLimitExceeded, "for_each_row has more rows than max_row_count"});
+        break;
     }
     return false;
   }
@@ -117,10 +126,8 @@ ValueView Evaluator::evaluate_node(const CompiledNode& node) {
     case Opcode::kRowVersion:
       return inputs_.row_version;
     case Opcode::kResult:
-      return consume_steps(operands[1]) ? inputs_.results[operands[0]].get_value(operands[1])
-                                        : ValueView();
     case Opcode::kResultRowCount:
-      return inputs_.results[operands[0]].get_row_count();
+      return evaluate_result(node);
     case Opcode::kAnd:
     case Opcode::kOr:
       return evaluate_logical(node);
@@ -129,6 +136,27 @@ ValueView Evaluator::evaluate_node(const CompiledNode& node) {
     default:
       return evaluate_operator(node);
   }
+}
+
+ValueView Evaluator::evaluate_result(const CompiledNode& node) {
+  const auto [operation_index, value_index, row_index] = node.operands;
+  const OperationResult& result = inputs_.results[operation_index];
+  if (result.get_fingerprint().data.empty()) {
+    if (!has_failed()) {
+      error_ = {ErrorCode::kAborted, "missing result"};  // Short enough not to allocate.
+    }
+    return {};
+  }
+  if (node.opcode == Opcode::kResultRowCount) {
+    return result.get_row_count();
+  }
+  if (row_index == 0) {
+    return consume_steps(value_index) ? result.get_value(value_index) : ValueView();
+  }
+  return row_index < result.get_row_count()
+             ? inputs_.result_values[operation_index]
+                                    [row_index * result.get_value_count() + value_index]
+             : ValueView();
 }
 
 ValueView Evaluator::evaluate_operator(const CompiledNode& node) {

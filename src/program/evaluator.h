@@ -29,6 +29,8 @@ struct EvaluationInputs {
   const ExpressionPool* expressions = nullptr;
   std::span<const ValueView> parameters;
   std::span<const OperationResult> results;
+  // For each operation with are_later_rows_used: the values of all rows, row after row.
+  std::span<const std::span<const ValueView>> result_values;
   RowImage row;
   RowImage new_row;
   std::uint64_t row_version = 0;
@@ -81,6 +83,7 @@ class Evaluator {
   [[nodiscard]] std::size_t get_step_count() const { return step_count_; }
 
   [[gnu::cold]] void set_error(Status error);
+  void clear_error() { error_ = {}; }
   [[nodiscard]] bool has_failed() const { return !error_.is_ok(); }
   [[nodiscard]] const Status& get_error() const { return error_; }
 
@@ -88,6 +91,7 @@ class Evaluator {
   [[gnu::cold]] void fail_step_limit();
   ValueView convert_operand(ValueView value, ValueType type, std::string_view subject);
   ValueView evaluate_node(const CompiledNode& node);
+  ValueView evaluate_result(const CompiledNode& node);
   ValueView evaluate_operator(const CompiledNode& node);
   ValueView evaluate_logical(const CompiledNode& node);
   ValueView evaluate_range_check(const CompiledNode& node);

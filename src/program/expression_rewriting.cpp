@@ -22,6 +22,7 @@ void rewrite_nodes(Operation& operation, NodeRewriter rewrite) {
   visit(operation.expected_version);
   visit(operation.expected_result);
   visit(operation.row_limit);
+  visit(operation.guard);
 }
 
 }  // namespace tessdb

@@ -1,6 +1,11 @@
 #include "tessdb/program.h"
 
+#include <algorithm>
 #include <iterator>
+
+#include "program/codecs.h"
+#include "program/result_position.h"
+#include "tessdb/limits.h"
 
 namespace tessdb {
 namespace {
@@ -11,7 +16,31 @@ OperationBuilder add_operation(Program& program, OperationKind kind, std::string
   return {program, static_cast<std::uint32_t>(program.operations.size() - 1)};
 }
 
+OperationBuilder add_tableless_read(Program& program, KeyKind kind,
+                                    std::vector<Expression> key_values = {}) {
+  KeySelector key(std::move(key_values));
+  key.kind = kind;
+  return program.read("", std::move(key));
+}
+
+Expression make_result(std::uint32_t operation_index, const ResultPosition& position) {
+  return Expression(
+      std::vector<ExpressionNode>{{Opcode::kResult, operation_index, position.encode()}});
+}
+
+Expression make_returned_column(const Operation& operation, const std::string& name) {
+  return operation.kind == OperationKind::kErase ? column(name) : new_column(name);
+}
+
 }  // namespace
+
+Value encode_list(const std::vector<Value>& values) {
+  Buffer encoded;
+  for (const Value& value : values) {
+    encode(encoded, value);
+  }
+  return ValueView(Bytes{encoded.get_view()});
+}
 
 KeySelector by_prefix(std::vector<Expression> prefix) {
   KeySelector selector(std::move(prefix));
@@ -26,7 +55,13 @@ KeySelector by_unique_key(std::string name, std::vector<Expression> values) {
   return selector;
 }
 
-Operation& OperationBuilder::get_operation() { return program_->operations[index_]; }
+Operation& OperationBuilder::get_operation() const { return program_->operations[index_]; }
+
+OperationBuilder OperationBuilder::only_if(Expression predicate) {
+  Expression& guard = get_operation().guard;
+  guard = guard.is_empty() ? std::move(predicate) : std::move(guard) && predicate;
+  return *this;
+}
 
 OperationBuilder OperationBuilder::abort_unless(Expression predicate) {
   get_operation().conditions.push_back({std::move(predicate), ConditionAction::kAbort});
@@ -61,8 +96,7 @@ OperationBuilder OperationBuilder::returning(std::vector<Expression> values) {
 OperationBuilder OperationBuilder::returning_columns(const std::vector<std::string>& column_names) {
   Operation& operation = get_operation();
   for (const std::string& name : column_names) {
-    operation.returned_values.push_back(operation.kind == OperationKind::kErase ? column(name)
-                                                                                : new_column(name));
+    operation.returned_values.push_back(make_returned_column(operation, name));
   }
   return *this;
 }
@@ -115,7 +149,30 @@ OperationBuilder OperationBuilder::set_as_home() {
 }
 
 Expression OperationBuilder::get_result(std::uint32_t value_index) const {
-  return Expression(std::vector<ExpressionNode>{{Opcode::kResult, index_, value_index}});
+  return get_row_result(0, value_index);
+}
+
+Expression OperationBuilder::get_column(const std::string& column_name) const {
+  return get_row_column(0, column_name);
+}
+
+Expression OperationBuilder::get_row_result(std::uint32_t row_index,
+                                            std::uint32_t value_index) const {
+  return make_result(index_, {row_index, value_index});
+}
+
+Expression OperationBuilder::get_row_column(std::uint32_t row_index,
+                                            const std::string& column_name) const {
+  Operation& operation = get_operation();
+  std::vector<Expression>& values = operation.returned_values;
+  Expression returned_column = make_returned_column(operation, column_name);
+  const std::uint32_t value_index =
+      std::ranges::find(values, encode_to_string(returned_column), encode_to_string<Expression>) -
+      values.begin();
+  if (value_index == values.size()) {
+    values.push_back(std::move(returned_column));
+  }
+  return make_result(index_, {row_index, value_index, true});
 }
 
 Expression OperationBuilder::get_row_count() const {
@@ -146,6 +203,52 @@ OperationBuilder Program::scan(std::string table) {
   KeySelector all_rows;
   all_rows.kind = KeyKind::kScan;
   return read(std::move(table), std::move(all_rows));
+}
+
+OperationBuilder Program::evaluate(std::vector<Expression> values) {
+  return add_tableless_read(*this, KeyKind::kValues).returning(std::move(values));
+}
+
+OperationBuilder Program::read_list(Expression list, std::uint32_t values_per_row) {
+  return add_tableless_read(*this, KeyKind::kList, {std::move(list), values_per_row});
+}
+
+void Program::assign(Expression& variable, Expression value) {
+  Expression previous_value = variable.is_empty() ? Expression(std::nullopt) : variable;
+  variable = add_tableless_read(*this, KeyKind::kAssignment, {std::move(previous_value)})
+                 .returning({std::move(value)})
+                 .get_result(0);
+}
+
+void Program::when(const Expression& predicate, const std::function<void()>& add_operations) {
+  const Expression outer_guard = predicate;  // The body may assign to `predicate`.
+  const std::size_t first_index = operations.size();
+  add_operations();
+  for (Operation& operation : std::span(operations).subspan(first_index)) {
+    operation.guard = operation.guard.is_empty() ? outer_guard : outer_guard && operation.guard;
+  }
+}
+
+void Program::for_each_row(const OperationBuilder& source, std::uint32_t max_row_count,
+                           const std::function<void(const LoopRow&)>& add_operations) {
+  evaluate({});
+  operations.back().conditions.push_back(
+      {source.get_row_count() <= max_row_count, ConditionAction::kExceedLimit});
+  // A longer program is refused anyway, so it is not built.
+  for (std::uint32_t index = 0; index < max_row_count && operations.size() <= kMaxOperationCount;
+       ++index) {
+    when(source.get_row_count() > index, [&] { add_operations(LoopRow(source, index)); });
+  }
+}
+
+OperationBuilder Program::return_values(std::vector<Expression> values) {
+  const OperationBuilder operation = evaluate(std::move(values));
+  operations.back().skipped_operation_count = kMaxOperationCount;
+  return operation;
+}
+
+OperationBuilder Program::return_if(Expression predicate, std::vector<Expression> values) {
+  return return_values(std::move(values)).only_if(std::move(predicate));
 }
 
 }  // namespace tessdb

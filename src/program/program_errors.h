@@ -28,8 +28,15 @@ namespace tessdb {
   return make_error(error.get_code(), "column '{}': {}", column.name, error.get_message());
 }
 
+[[gnu::cold]] inline Status make_read_set_conflict() {
+  return {ErrorCode::kConflict, "a row or prefix that the transaction has read was written since"};
+}
+
 [[gnu::cold]] inline Status add_operation_context(const Status& error, std::size_t operation_index,
                                                   std::string_view table_name) {
+  if (table_name.empty()) {
+    return make_error(error.get_code(), "operation {}: {}", operation_index, error.get_message());
+  }
   return make_error(error.get_code(), "operation {} on '{}': {}", operation_index,
                     table_name.substr(0, kMaxNameSize), error.get_message());
 }

@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::uint8_t kSkippedFlag = 1;
 constexpr std::uint8_t kVersionFlag = 2;
+constexpr std::uint8_t kReturnFlag = 4;
 
 std::size_t get_varint_size(std::uint32_t value) { return (std::bit_width(value | 1) + 6) / 7; }
 
@@ -23,6 +24,7 @@ Decoder open_values(ByteView fingerprint) {
 ByteView ResultCodec::append_result(Buffer& output, const ResultHeader& header, ByteView values) {
   encode_varint(output, header.operation_index);
   encode(output, static_cast<std::uint8_t>((header.is_skipped ? kSkippedFlag : 0) |
+                                           (header.is_return ? kReturnFlag : 0) |
                                            (header.version ? kVersionFlag : 0)));
   if (header.version) {
     encode(output, *header.version);
@@ -43,6 +45,7 @@ bool ResultCodec::parse_results(ByteView encoded, std::vector<OperationResult>& 
     const auto flags = decoder.read<std::uint8_t>();
     OperationResult result;
     result.is_skipped_ = (flags & kSkippedFlag) != 0;
+    result.is_return_ = (flags & kReturnFlag) != 0;
     result.version_ = (flags & kVersionFlag) != 0 ? decoder.read<std::int64_t>() : 0;
     result.fingerprint_ = decoder.read<ByteView>();
     if (operation_index >= kMaxOperationCount || !parse_fingerprint(result)) {

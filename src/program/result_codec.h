@@ -15,6 +15,7 @@ struct ResultHeader {
   std::uint32_t value_count = 0;
   std::uint32_t row_count = 0;
   bool is_skipped = false;
+  bool is_return = false;
   std::optional<std::uint64_t> version;
 };
 

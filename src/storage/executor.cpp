@@ -1,155 +1,50 @@
 #include "storage/executor.h"
 
-#include <tuple>
-
 #include "program/program_errors.h"
 #include "program/result_codec.h"
-#include "storage/operation_runner.h"
+#include "protocol/encoded_sequence.h"
+#include "storage/write_set_builder.h"
 
 namespace tessdb {
 
 struct Executor::Workspace : ExecutionState {
-  std::vector<IndexChange> sorted_changes;
+  WriteSetBuilder writes;
+  RowFetcher fetcher;
 };
 
 namespace {
 
-// Erasing or resizing a row copies all of it, however small the write is.
-constexpr std::size_t kCopiedBytesPerStep = 16;
-
-// Encodes a kPut RowWrite with its body in place. Returns the row's logical size.
-std::int64_t append_put(const Table& table, ByteView key, std::span<const ValueView> values,
-                        Buffer& write_set) {
-  std::size_t body_size = table.layout.compute_body_size(values);
-  // A restored row takes no more memory than its original, which may predate some columns.
-  if (table.schema.restore_id != 0 || body_size > kMaxRowSize) [[unlikely]] {
-    values = table.layout.omit_defaults(values);
-    body_size = table.layout.compute_body_size(values);
-  }
-  encode(write_set, WriteKind::kPut, table.id, key);
-  encode_varint(write_set, body_size);
-  table.layout.write_body(values, write_set.extend(body_size));
-  return get_logical_row_size(key.size(), body_size);
+Status fail_operation(const CompiledProgram& program, std::uint32_t operation_index,
+                      const ExecutionState& state, ExecutionOutput& output) {
+  output.failed_operation = operation_index;
+  return add_operation_context(state.evaluator.get_error(), operation_index,
+                               program.operations[operation_index].table->schema.name);
 }
 
-// Encodes the changed columns. Returns the row's new logical size.
-std::int64_t append_update(const RowState& row, std::span<const ValueView> values,
-                           ExecutionState& state, Buffer& write_set) {
-  const RowLayout& layout = row.table->layout;
-  const char* body = row.stored->get_body().data();
-  std::size_t column_count = RowLayout::get_stored_column_count(body);
-  bool is_resized = false;
-  state.payload.clear();
-  for (std::size_t index = 0; index < values.size(); ++index) {
-    if ((row.assigned_columns & get_column_bit(index)) == 0) {
-      continue;
+Status validate_read_set(const RowStore& store, ByteView read_set, RowLocator& locator) {
+  bool has_changed = false;
+  visit_encoded<ReadSetEntry>(read_set, [&](const ReadSetEntry& entry) {
+    const TableStore* table = store.find_table(entry.read.table);
+    if (table == nullptr) {
+      has_changed = true;
+      return;
     }
-    if (const ValueView stored = layout.read_column(body, index); values[index] != stored) {
-      encode(state.payload, ColumnWrite{static_cast<std::uint8_t>(index), values[index]});
-      is_resized |=
-          index >= column_count || values[index].get_string_size() != stored.get_string_size();
-      column_count = std::max(column_count, index + 1);
-    }
-  }
-  if (is_resized) {
-    state.evaluator.consume_steps(row.stored->body_size / kCopiedBytesPerStep);
-  }
-  encode(write_set, RowWrite{WriteKind::kUpdate, row.table->id, row.key, state.payload.get_view()});
-  return get_logical_row_size(row.key.size(), layout.compute_body_size(values.first(column_count)));
+    RowAccess access{.partition = entry.partition, .read = entry.read};
+    access.read.columns = 0;
+    const std::optional<RowSource> source = locator.open_rows(*table, access);
+    has_changed |= source && source->get_version() != entry.read.version;
+  });
+  return has_changed ? make_read_set_conflict() : Status();
 }
 
-// Adds the difference between the stored and the final state of `row` to the write set.
-void add_write(const RowState& row, ExecutionState& state, ExecutionOutput& output) {
-  if (row.stored != nullptr) {
-    output.memory_growth -= get_logical_row_size(row.key.size(), row.stored->body_size);
+void lock_reference_tables(RowLocator& locator) {
+  const std::uint32_t partition_count = locator.get_inputs().topology->get_partition_count();
+  for (PartitionId partition; partition.value < partition_count; ++partition.value) {
+    locator.require_lock({.partition = partition,
+                          .is_exclusive = true,
+                          .reserved_bytes = kDefaultReservedBytes,
+                          .read = {.table = kLockOnlyTableId, .key_hash = hash_partition_key({})}});
   }
-  if (row.values != nullptr) {
-    const std::span values(row.values, row.table->layout.get_column_count());
-    output.memory_growth += row.stored != nullptr
-                                ? append_update(row, values, state, output.write_set)
-                                : append_put(*row.table, row.key, values, output.write_set);
-  } else if (row.stored != nullptr) {
-    state.evaluator.consume_steps(row.stored->body_size / kCopiedBytesPerStep);
-    encode(output.write_set, RowWrite{WriteKind::kErase, row.table->id, row.key});
-  }
-  if (output.write_set.size() > kMaxWriteSetSize) {
-    state.evaluator.set_error(
-        make_limit_error("size of the written data", output.write_set.size(), kMaxWriteSetSize));
-  }
-}
-
-void add_index_changes(const RowState& row, ExecutionState& state, ExecutionOutput& output) {
-  ScratchArena& arena = state.evaluator.get_arena();
-  const RowImage old_image = row.get_stored_image();
-  const RowImage new_image = row.get_image();
-  for (const UniqueKey& unique_key : row.table->unique_keys) {
-    // An update without assignments rewrites the entry, which is how a key is built.
-    const bool is_backfill = !unique_key.is_ready && row.assigned_columns == 0;
-    if (!is_backfill && std::ranges::all_of(unique_key.columns, [&](std::uint16_t index) {
-          return old_image.get_column(index) == new_image.get_column(index);
-        })) {
-      continue;
-    }
-    for (const bool is_insert : {false, true}) {
-      if (!encode_index_key(unique_key, is_insert ? new_image : old_image, state.key)) {
-        continue;
-      }
-      if (state.key.size() > kMaxKeySize) {
-        state.evaluator.set_error(
-            make_limit_error("unique key size", state.key.size(), kMaxKeySize));
-        return;
-      }
-      // The steps bound the memory of the index changes.
-      state.evaluator.consume_steps((state.key.size() + row.key.size()) / 4);
-      output.index_changes.push_back(
-          {{unique_key.index->id, arena.copy_bytes(state.key.get_view())},
-           is_insert,
-           arena.copy_bytes(row.key),
-           row.operation_index});
-    }
-  }
-}
-
-// `changes` concern one entry, and an erasure comes first.
-Status change_index_entry(const RowStore& store, std::span<const IndexChange> changes,
-                          ExecutionState& state, ExecutionOutput& output) {
-  const IndexKey& entry = changes.front().entry;
-  const TableStore* index = store.find_table(entry.index);
-  if (index == nullptr || !index->get_table().key_columns.empty()) {
-    return make_error(ErrorCode::kSchemaChanged, "unique key {} does not exist", entry.index);
-  }
-  RowState row{&index->get_table(), state.evaluator.get_arena().copy_bytes(entry.key),
-               index->find_row(entry.key)};
-  const std::uint64_t key_hash = entry.get_hash();
-  const RowVersion version =
-      row.stored != nullptr ? row.stored->version : index->get_stripe_version(key_hash);
-  add_read(output, {entry.index, false, false, ~ColumnMask{0}, key_hash, version, row.key});
-  ValueView primary_key = row.get_stored_image().get_column(0);
-  for (const IndexChange& change : changes) {
-    if (!change.is_insert) {
-      // While a key is being built, the entry may belong to another row with the same values.
-      primary_key = primary_key == Bytes{change.primary_key} ? ValueView() : primary_key;
-    } else if (!std::exchange(primary_key, Bytes{change.primary_key}).is_null()) {
-      output.failed_operation = change.operation_index;
-      return add_operation_context(
-          {ErrorCode::kDuplicateKey, "a row with this unique key already exists"},
-          change.operation_index, row.table->schema.name);
-    }
-  }
-  row.values = primary_key.is_null() ? nullptr : &primary_key;
-  row.assigned_columns = get_column_bit(0);
-  add_write(row, state, output);
-  return state.evaluator.get_error();
-}
-
-Status check_memory_limit(const RowStore& store, std::int64_t growth, std::uint64_t memory_limit) {
-  if (growth > 0 && store.get_used_bytes() + growth > memory_limit) {
-    return make_error(
-        ErrorCode::kOutOfMemory,
-        "the write adds {} bytes to a partition that holds {}; its memory limit is {}", growth,
-        store.get_used_bytes(), memory_limit);
-  }
-  return {};
 }
 
 }  // namespace
@@ -167,29 +62,37 @@ void Executor::reset() {
   output_.read_version = 0;
   output_.failed_operation.reset();
   output_.has_stale_hint = false;
+  output_.remote_writes.clear();
+  output_.accesses = output_.missing_accesses = {};
+  output_.home_partition.reset();
+  workspace_->is_dependent = false;
+  workspace_->writes.clear();
   workspace_->evaluator.reset(nullptr, {});
   workspace_->overlay.clear();
   workspace_->examined_row_count = 0;
 }
 
-Status Executor::execute(const RowStore& store, const BoundProgram& program,
-                         const ExecutionOptions& options) {
-  reset();
+Status Executor::start_program(const RowStore& store, const BoundProgram& program) {
   const CompiledProgram& compiled = program.get_program();
-  TESSDB_RETURN_IF_ERROR(compiled.check_schema_version(store.get_catalog()));
   ExecutionState& state = *workspace_;
   state.results.assign(compiled.operations.size(), {});
+  state.result_values.resize(compiled.operations.size());
+  state.evaluator.get_inputs() = {&compiled.expressions, program.get_parameters(), state.results,
+                                  state.result_values};
+  return compiled.check_schema_version(store.get_catalog());
+}
+
+Status Executor::execute(const RowStore& store, const BoundProgram& program,
+                         const ExecutionOptions& options) {
+  TESSDB_CHECK(!program.is_dependent());
+  reset();
+  TESSDB_RETURN_IF_ERROR(start_program(store, program));
+  ExecutionState& state = *workspace_;
   if (!options.imported_results.empty() &&
-      !ResultCodec::parse_results(options.imported_results, state.results)) {
+      (!ResultCodec::parse_results(options.imported_results, state.results) ||
+       state.results.size() != program.get_routes().size())) {
     return {ErrorCode::kCorruption, "the results of a participant are malformed"};
   }
-  state.evaluator.get_inputs() = {&compiled.expressions, program.get_parameters(), state.results};
-
-  const auto fail_operation = [&](std::uint32_t index) {
-    output_.failed_operation = index;
-    return add_operation_context(state.evaluator.get_error(), index,
-                                 compiled.operations[index].table->schema.name);
-  };
   const std::span<const OperationRoute> routes = program.get_routes();
   for (std::uint32_t index = 0; index < routes.size(); ++index) {
     const std::size_t results_size = output_.results.size();
@@ -200,38 +103,105 @@ Status Executor::execute(const RowStore& store, const BoundProgram& program,
       output_.results.truncate(results_size);  // The home reports this result.
     }
     if (state.evaluator.has_failed()) {
-      return fail_operation(index);
+      return fail_operation(program.get_program(), index, state, output_);
     }
   }
-  for (const RowState& row : state.overlay.get_written_rows()) {
-    add_write(row, state, output_);
-    if (compiled.can_change_unique_keys) {
-      add_index_changes(row, state, output_);
-    }
-    if (state.evaluator.has_failed()) {
-      return fail_operation(row.operation_index);
-    }
+  if (const std::optional<std::uint32_t> failed_index =
+          workspace_->writes.add_written_rows(program.get_program(), state, output_)) {
+    return fail_operation(program.get_program(), *failed_index, state, output_);
   }
   return check_memory_limit(store, output_.memory_growth, options.memory_limit);
 }
 
+Status Executor::execute_dependent(const BoundProgram* program, const DependentOptions& options) {
+  reset();
+  const RowStore& store = *options.rows.store;
+  ExecutionState& state = *workspace_;
+  RowLocator& locator = state.locator;
+  state.is_dependent = true;
+  if (!locator.reset(options.rows, state.evaluator.get_arena())) {
+    return {ErrorCode::kCorruption, "the rows of a participant are malformed"};
+  }
+  Status status = validate_read_set(store, options.read_set, locator);
+  output_.validated_access_count = locator.get_accesses().size();
+  if (status.is_ok() && program != nullptr) {
+    status = run_dependent_operations(store, *program);
+  }
+  if (status.is_ok() && locator.get_missing_accesses().empty()) {
+    status = check_memory_limit(store, output_.memory_growth, options.memory_limit);
+  }
+  if (status.is_ok() && locator.get_missing_accesses().empty()) {
+    status = workspace_->writes.reserve_remote_growth(locator);
+  }
+  output_.accesses = locator.get_accesses();
+  output_.missing_accesses = locator.get_missing_accesses();
+  return status;
+}
+
+Status Executor::run_dependent_operations(const RowStore& store, const BoundProgram& program) {
+  TESSDB_RETURN_IF_ERROR(start_program(store, program));
+  const CompiledProgram& compiled = program.get_program();
+  ExecutionState& state = *workspace_;
+  const auto lacks_rows = [&] { return !state.locator.get_missing_accesses().empty(); };
+  std::uint32_t skipped_count = 0;
+  for (std::uint32_t index = 0; index < compiled.operations.size(); ++index) {
+    if (skipped_count > 0) {
+      --skipped_count;
+      skip_operation(compiled.operations[index], index, state, output_);
+      continue;
+    }
+    skipped_count = run_operation(store, program, index, state, output_);
+    if (state.evaluator.has_failed()) {
+      if (!lacks_rows()) {
+        return fail_operation(compiled, index, state, output_);
+      }
+      state.evaluator.clear_error();  // The later operations may name further rows.
+      state.results[index] = {};
+    }
+  }
+  if (compiled.writes_reference_table) {
+    lock_reference_tables(state.locator);
+  }
+  if (lacks_rows() && !compiled.can_change_unique_keys) {
+    return {};
+  }
+  if (const std::optional<std::uint32_t> failed_index =
+          workspace_->writes.add_written_rows(compiled, state, output_)) {
+    return fail_operation(compiled, *failed_index, state, output_);
+  }
+  return workspace_->writes.add_index_entries(store, output_.index_changes, state, output_);
+}
+
+Status Executor::fetch_rows(const RowStore& store, ByteView accesses, RowVersion partition_version,
+                            std::uint64_t memory_limit) {
+  reset();
+  std::uint64_t free_bytes = memory_limit - std::min(memory_limit, store.get_used_bytes());
+  const bool is_well_formed = visit_encoded<RowAccess>(accesses, [&](RowAccess access) {
+    if (output_.results.size() > kMaxResultsSize) {
+      return;
+    }
+    const bool is_memory_exhausted = access.reserved_bytes > free_bytes;
+    access.reserved_bytes = std::min<std::uint64_t>(access.reserved_bytes, free_bytes);
+    free_bytes -= access.reserved_bytes;
+    output_.memory_growth += access.reserved_bytes;
+    access.partition_version = partition_version;
+    access.read.version = workspace_->fetcher.fetch_rows(store, {access, is_memory_exhausted},
+                                                         kMaxResultsSize, output_.results);
+    add_read(output_, access.read);
+  });
+  if (!is_well_formed) {
+    return {ErrorCode::kCorruption, "the accesses of a step are malformed"};
+  }
+  return output_.results.size() > kMaxResultsSize
+             ? make_limit_error("size of the rows fetched from another partition",
+                                output_.results.size(), kMaxResultsSize)
+             : Status();
+}
+
 Status Executor::execute_index_changes(const RowStore& store, std::span<const IndexChange> changes,
                                        std::uint64_t memory_limit) {
-  std::vector<IndexChange>& sorted = workspace_->sorted_changes;
-  sorted.assign(changes.begin(), changes.end());
-  const auto get_sort_key = [](const IndexChange& change) {
-    return std::tie(change.entry.index, change.entry.key, change.is_insert, change.operation_index);
-  };
-  std::sort(sorted.begin(), sorted.end(), [&](const IndexChange& left, const IndexChange& right) {
-    return get_sort_key(left) < get_sort_key(right);
-  });
-  for (auto first = sorted.begin(); first != sorted.end();) {
-    const auto last = std::find_if(first, sorted.end(), [&](const IndexChange& change) {
-      return change.entry.index != first->entry.index || change.entry.key != first->entry.key;
-    });
-    TESSDB_RETURN_IF_ERROR(change_index_entry(store, {first, last}, *workspace_, output_));
-    first = last;
-  }
+  TESSDB_RETURN_IF_ERROR(
+      workspace_->writes.add_index_entries(store, changes, *workspace_, output_));
   return check_memory_limit(store, output_.memory_growth, memory_limit);
 }
 

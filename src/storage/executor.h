@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "storage/row_store.h"
+#include "storage/row_locator.h"
 
 namespace tessdb {
 
@@ -33,6 +33,12 @@ struct ExecutionOptions {
   std::uint64_t memory_limit = kNoMemoryLimit;
 };
 
+struct DependentOptions {
+  RowLocator::Inputs rows;
+  ByteView read_set;  // Encoded ReadSetEntries of all partitions, to validate first.
+  std::uint64_t memory_limit = kNoMemoryLimit;
+};
+
 // The views are valid until the next Executor::execute or reset, even if the store changes.
 struct ExecutionOutput {
   // The concatenation of all participants' results, in any order, is the input of ResultSet::parse.
@@ -49,7 +55,18 @@ struct ExecutionOutput {
   // was written between the two.
   RowVersion read_version = 0;
   std::optional<std::uint32_t> failed_operation;
-  bool has_stale_hint = false;  // The error is kConflict, because of failed_operation's hint.
+  // After `execute`, the error is kConflict, because of failed_operation's hint.
+  bool has_stale_hint = false;
+
+  // The remaining fields belong to execute_dependent, which leaves `reads` empty.
+  Buffer remote_writes;  // Encoded RemoteWrites.
+  // Those of the validated read set come first. They may point into the options.
+  std::span<const RowAccess> accesses;
+  std::size_t validated_access_count = 0;
+  // If there are any, the execution must be repeated with them, and all other output is only a
+  // prediction.
+  std::span<const RowAccess> missing_accesses;
+  std::optional<PartitionId> home_partition;  // Of the home operation's row, if it was reached.
 };
 
 // Evaluates operations without changing the store. Each operation sees the writes of the earlier
@@ -65,6 +82,14 @@ class Executor {
   Status execute(const RowStore& store, const BoundProgram& program,
                  const ExecutionOptions& options);
 
+  // Like `execute` for all operations and index changes, in whichever partition. `program` is null
+  // if there is only a read set.
+  Status execute_dependent(const BoundProgram* program, const DependentOptions& options);
+  // Replaces the output. Its results are FetchedRows for the encoded `accesses`, and its memory
+  // growth is what they reserve.
+  Status fetch_rows(const RowStore& store, ByteView accesses, RowVersion partition_version,
+                    std::uint64_t memory_limit);
+
   // Empties the output, for a participant that has only index changes.
   void reset();
   // Adds to the write set, the reads and the memory growth of the output. `changes` are all of the
@@ -77,6 +102,9 @@ class Executor {
 
  private:
   struct Workspace;
+
+  Status start_program(const RowStore& store, const BoundProgram& program);
+  Status run_dependent_operations(const RowStore& store, const BoundProgram& program);
 
   ExecutionOutput output_;
   std::unique_ptr<Workspace> workspace_;

@@ -68,14 +68,17 @@ TEST_P(ExecutorTest, ReservesCredit) {
   EXPECT_EQ(database_.query_rows(reserve, {9, 12, 70}), "condition_failed");
 }
 
-TEST_P(ExecutorTest, OnlyTheHomeUsesResultsOfOtherKeys) {
+TEST_P(ExecutorTest, ResultsFlowToTheHomeAndFromIt) {
   const auto source = program_.read("account", {1}).returning_columns({"balance"});
   program_.update("account", {2}).set("balance", source.get_result(0) + source.get_row_count());
   Program with_other_home = program_;
   with_other_home.home_operation = 0;
-  EXPECT_EQ(database_.commit(with_other_home).get_code(), kInvalidArgument);
   EXPECT_EQ(commit_program(), kOk);
   EXPECT_EQ(read_account({2}), "2,+2,101,null;");
+  program_.update("account", {1}).set("balance", 5);
+  EXPECT_EQ(commit_program(), kOk);
+  EXPECT_EQ(database_.commit(with_other_home).get_code(), kOk);
+  EXPECT_EQ(read_account({2}), "2,+2,6,null;");
 }
 
 TEST_P(ExecutorTest, UpsertsAndSkips) {
@@ -210,7 +213,7 @@ TEST_P(ExecutorTest, ErrorsNameTheirCause) {
   program_.read("account", {1}).limit_rows(1);
   expect_error(kInvalidArgument, "require by_prefix");
   program_.read("account", {column("id")});
-  expect_error(kInvalidArgument, "column is not allowed in a partition key");
+  expect_error(kInvalidArgument, "column is not allowed in a key");
   program_.insert("account");
   expect_error(kNullViolation, "primary key");
   program_.update("account", {1}).set("balance", std::nullopt);

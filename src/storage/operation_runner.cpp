@@ -3,9 +3,36 @@
 #include "program/key_encoding.h"
 #include "program/program_errors.h"
 #include "program/result_codec.h"
+#include "protocol/encoded_sequence.h"
 
 namespace tessdb {
 namespace {
+
+// It never reaches a client, and is short enough not to allocate.
+Status make_missing_rows_error() { return {ErrorCode::kAborted, "missing rows"}; }
+
+// Appends a result, whose values are in state.payload, and keeps it for later operations.
+ByteView add_result(const CompiledOperation& operation, const ResultHeader& header,
+                    ExecutionState& state, ExecutionOutput& output) {
+  const std::size_t offset = output.results.size();
+  const ByteView fingerprint =
+      ResultCodec::append_result(output.results, header, state.payload.get_view());
+  if (!operation.is_result_used) {
+    return fingerprint;
+  }
+  // Later rows may point to these values, so they need an address that does not change.
+  ScratchArena& arena = state.evaluator.get_arena();
+  const ByteView copy = arena.copy_bytes(output.results.get_view().substr(offset));
+  TESSDB_CHECK(ResultCodec::parse_results(copy, state.results));
+  const std::size_t value_count = std::size_t{header.row_count} * header.value_count;
+  if (operation.are_later_rows_used && state.evaluator.consume_steps(value_count)) {
+    const std::span<ValueView> values = arena.allocate_array<ValueView>(value_count);
+    Decoder decoder(copy.substr(copy.size() - state.payload.size()));
+    std::ranges::generate(values, [&] { return decoder.read<ValueView>(); });
+    state.result_values[header.operation_index] = values;
+  }
+  return fingerprint;
+}
 
 class OperationRunner {
  public:
@@ -15,36 +42,95 @@ class OperationRunner {
         operation_(program.get_program().operations[operation_index]),
         route_(program.get_routes()[operation_index]),
         table_(*operation_.table),
-        rows_(*store.find_table(table_.id)),
+        is_home_(operation_index == program.get_program().home_operation),
         state_(state),
         evaluator_(state.evaluator),
         inputs_(evaluator_.get_inputs()),
         output_(output),
-        result_{operation_index, static_cast<std::uint32_t>(operation_.returned_values.size())} {}
+        result_{operation_index, operation_.value_count} {}
 
-  void run_operation() {
+  std::uint32_t run_operation() {
     state_.key.clear();
     state_.payload.clear();
+    inputs_.row = inputs_.new_row = {};
     inputs_.row_version = 0;
-    if (lacks_used_result()) {
-      evaluator_.set_error({ErrorCode::kAborted, "the result of an earlier operation is missing"});
-    } else if (operation_.key_kind == KeyKind::kPrimary) {
-      run_by_primary_key();
-    } else if (operation_.key_kind == KeyKind::kUnique) {
-      run_by_unique_key();
+    if (operation_.guard == kNoExpression || check_guard()) [[likely]] {
+      select_rows();
+    } else if (operation_.key_kind == KeyKind::kAssignment) {
+      encode(state_.payload, evaluator_.evaluate_expression(operation_.key.front()));
+      result_.row_count = 1;
     } else {
-      run_by_prefix();
+      result_.is_skipped = true;
     }
-    if (!evaluator_.has_failed()) {
-      finish_result();
+    if (evaluator_.has_failed()) {
+      return 0;
     }
+    result_.is_return = operation_.skipped_operation_count && result_.row_count > 0;
+    finish_result();
+    return result_.is_return ? *operation_.skipped_operation_count : 0;
   }
 
  private:
-  [[nodiscard]] bool lacks_used_result() const {
-    return std::any_of(
-        operation_.dependencies.begin(), operation_.dependencies.end(),
-        [&](std::uint32_t index) { return state_.results[index].get_fingerprint().data.empty(); });
+  bool check_guard() {
+    const ValueView value =
+        evaluator_.evaluate_as_type(operation_.guard, ValueType::kBool, "only_if condition");
+    if (!evaluator_.has_failed()) {
+      return value == ValueView(true);
+    }
+    // Once rows are missing, the execution only predicts the rows that the next one may need.
+    if (state_.locator.get_missing_accesses().empty() || operation_.skipped_operation_count) {
+      return false;
+    }
+    evaluator_.clear_error();
+    return true;
+  }
+
+  void select_rows() {
+    switch (operation_.key_kind) {
+      case KeyKind::kPrimary:
+        return run_by_primary_key();
+      case KeyKind::kUnique:
+        return run_by_unique_key();
+      case KeyKind::kPrefix:
+        return run_by_prefix();
+      case KeyKind::kValues:
+      case KeyKind::kAssignment:
+        return run_without_table();
+      case KeyKind::kList:
+        return run_list();
+      case KeyKind::kScan:
+        TESSDB_CHECK(false, "a scan is not routed");
+    }
+  }
+
+  void run_without_table() {
+    result_.is_skipped = !evaluator_.check_conditions(operation_);
+    if (!result_.is_skipped) {
+      add_result_row();
+    }
+  }
+
+  void run_list() {
+    const ValueView value =
+        evaluator_.evaluate_as_type(operation_.key.front(), ValueType::kBytes, "list");
+    const ByteView list = value.is_null() ? ByteView() : value.get_string();
+    std::size_t value_count = 0;
+    const bool is_well_formed = visit_encoded<ValueView>(list, [&](ValueView) { ++value_count; });
+    const std::size_t row_count = value_count / result_.value_count;
+    if (!is_well_formed || value_count % result_.value_count != 0) {
+      evaluator_.set_error(make_error(
+          ErrorCode::kInvalidArgument,
+          "the list is not the result of encode_list for a multiple of values_per_row ({}) values",
+          result_.value_count));
+    } else if (row_count > kMaxExaminedRowCount) {
+      evaluator_.set_error(make_limit_error("list row count", row_count, kMaxExaminedRowCount));
+    } else if (const std::size_t size = output_.results.size() + list.size();
+               size > kMaxResultsSize) {
+      evaluator_.set_error(make_limit_error("size of the results", size, kMaxResultsSize));
+    } else if (evaluator_.consume_steps(value_count)) {
+      result_.row_count = row_count;
+      state_.payload.append(list);
+    }
   }
 
   void run_by_primary_key() {
@@ -52,9 +138,12 @@ class OperationRunner {
       key_values_ = evaluator_.get_arena().allocate_array<ValueView>(operation_.key.size()).data();
     }
     if (evaluator_.evaluate_key(operation_.key, table_.key_types, state_.key, key_values_)) {
-      const RowState row = state_.overlay.find_row(rows_, copy_key());
-      record_read(rows_, row.key, row.stored);
-      process_single_row(row);
+      const ByteView key = copy_key();
+      if (const std::optional<RowState> row = open_row(key, get_key_hash(key))) {
+        process_single_row(*row);
+      }
+    } else if (evaluator_.has_failed()) {
+      return;
     } else if (operation_.can_insert()) {
       evaluator_.set_error({ErrorCode::kNullViolation, "a primary key value is null"});
     } else {
@@ -64,52 +153,108 @@ class OperationRunner {
 
   void run_by_unique_key() {
     const UniqueKey& unique_key = *operation_.unique_key;
-    evaluator_.evaluate_key(operation_.key, unique_key.index->key_types, state_.key);
+    const bool has_key =
+        evaluator_.evaluate_key(operation_.key, unique_key.index->key_types, state_.key);
     if (evaluator_.has_failed()) {
       return;
     }
+    if (!has_key && state_.is_dependent) {
+      return process_single_row({&table_});
+    }
     const ByteView index_key = copy_key();
-    RowState row{&table_};
+    std::optional<RowState> row;
     if (route_.hint) {
-      row = state_.overlay.find_row(rows_, evaluator_.get_arena().copy_bytes(*route_.hint));
-      record_read(rows_, row.key, row.stored);
-      output_.has_stale_hint = !encode_index_key(unique_key, row.get_stored_image(), state_.key) ||
-                               state_.key.get_view() != index_key;
-    } else {
-      const TableStore& index = *store_.find_table(unique_key.index->id);
-      const Row* entry = index.find_row(index_key);
-      record_read(index, index_key, entry);
-      output_.has_stale_hint = entry != nullptr;
+      row = open_row(evaluator_.get_arena().copy_bytes(*route_.hint), route_.key_hash);
+      if (row && (!encode_index_key(unique_key, row->get_stored_image(), state_.key) ||
+                  state_.key.get_view() != index_key)) {
+        row.reset();
+        report_stale_hint();
+      }
     }
-    if (output_.has_stale_hint) {
+    if (!row && !evaluator_.has_failed()) {
+      row = find_row_in_index(index_key);
+    }
+    if (row) {
+      process_single_row(*row);
+    }
+  }
+
+  // A dependent execution can go on through the index; any other cannot reach the row's partition.
+  void report_stale_hint() {
+    output_.has_stale_hint = true;
+    if (!state_.is_dependent) {
       evaluator_.set_error({ErrorCode::kConflict, "the unique key hint is stale"});
-    } else {
-      process_single_row(row);
     }
+  }
+
+  std::optional<RowState> find_row_in_index(ByteView index_key) {
+    const Table& index = *operation_.unique_key->index;
+    const std::optional<RowSource> source = open_rows(*store_.find_table(index.id),
+                                                      {.table = index.id,
+                                                       .reads_version = operation_.reads_version,
+                                                       .columns = ~ColumnMask{0},
+                                                       .key_hash = hash_partition_key(index_key),
+                                                       .key = index_key},
+                                                      false, std::nullopt, state_, output_);
+    if (!source) {
+      return std::nullopt;
+    }
+    inputs_.row_version = source->get_version();
+    const Row* entry = source->get_row();
+    if (entry == nullptr) {
+      return RowState{&table_};
+    }
+    if (!state_.is_dependent) {
+      report_stale_hint();
+      return std::nullopt;
+    }
+    const ByteView key = evaluator_.get_arena().copy_bytes(
+        index.layout.read_column(entry->get_body().data(), 0).get_string());
+    return open_row(key, table_.hash_key(key));
   }
 
   void run_by_prefix() {
     const bool has_prefix = evaluator_.evaluate_key(operation_.key, table_.key_types, state_.key);
     const ByteView prefix = copy_key();
-    if (has_prefix) {
-      const bool is_whole_key = operation_.key.size() == table_.key_types.size();
-      record_read(rows_, prefix, is_whole_key ? rows_.find_row(prefix) : nullptr, !is_whole_key);
-    }
-    check_version();
     const std::int64_t row_limit = evaluate_row_limit();
-    const std::optional<KeyRange> range = has_prefix ? evaluate_range(prefix) : std::nullopt;
-    if (!range || row_limit == 0 || evaluator_.has_failed()) {
+    const std::optional<KeyRange> range =
+        has_prefix && row_limit != 0 ? evaluate_range(prefix) : std::nullopt;
+    if (evaluator_.has_failed()) {
       return;
     }
-    state_.overlay.visit_range(rows_, *range, [&](const RowState& row) {
+    const std::optional<RowSource> source =
+        has_prefix ? open_source(prefix, get_key_hash(prefix), describe_range(range, row_limit),
+                                 operation_.key.size() < table_.key_types.size())
+                   : std::nullopt;
+    check_version();
+    if (!source || !range || evaluator_.has_failed()) {
+      return;
+    }
+    bool needs_more_rows = true;
+    state_.overlay.visit_range(table_, *source, *range, [&](const RowState& row) {
       if (++state_.examined_row_count > kMaxExaminedRowCount) {
         evaluator_.set_error(make_limit_error("examined row count", state_.examined_row_count,
                                               kMaxExaminedRowCount));
       } else if (row.get_image().is_present()) {
         process_row(row);
       }
-      return !evaluator_.has_failed() && result_.row_count < row_limit;
+      return needs_more_rows = !evaluator_.has_failed() && result_.row_count < row_limit;
     });
+    if (needs_more_rows && source->is_truncated()) {
+      state_.locator.extend_last_range();
+      evaluator_.set_error(make_missing_rows_error());
+    }
+  }
+
+  std::optional<RangeAccess> describe_range(const std::optional<KeyRange>& range,
+                                            std::int64_t row_limit) {
+    if (!range || !state_.is_dependent) {
+      return std::nullopt;
+    }
+    ScratchArena& arena = evaluator_.get_arena();
+    return RangeAccess{
+        arena.copy_bytes(range->lower), arena.copy_bytes(range->upper), range->is_descending,
+        static_cast<std::uint32_t>(std::min<std::int64_t>(row_limit, kMaxExaminedRowCount + 1))};
   }
 
   std::int64_t evaluate_row_limit() {
@@ -143,10 +288,27 @@ class OperationRunner {
 
   ByteView copy_key() { return evaluator_.get_arena().copy_bytes(state_.key.get_view()); }
 
-  void record_read(const TableStore& table, ByteView key, const Row* row, bool is_prefix = false) {
-    inputs_.row_version = row != nullptr ? row->version : table.get_stripe_version(route_.key_hash);
-    add_read(output_, {table.get_id(), is_prefix, operation_.reads_version, operation_.read_columns,
-                       route_.key_hash, inputs_.row_version, key});
+  [[nodiscard]] std::uint64_t get_key_hash(ByteView key) const {
+    return route_.is_known ? route_.key_hash : table_.hash_key(key);
+  }
+
+  std::optional<RowSource> open_source(ByteView key, std::uint64_t key_hash,
+                                       const std::optional<RangeAccess>& range, bool is_prefix) {
+    if (is_home_ && state_.is_dependent) {
+      output_.home_partition = state_.locator.get_partition(table_, key_hash);
+    }
+    const std::optional<RowSource> source = open_rows(
+        *store_.find_table(table_.id),
+        {table_.id, is_prefix, operation_.reads_version, operation_.read_columns, key_hash, 0, key},
+        operation_.is_write(), range, state_, output_);
+    inputs_.row_version = source ? source->get_version() : 0;
+    return source;
+  }
+
+  std::optional<RowState> open_row(ByteView key, std::uint64_t key_hash) {
+    const std::optional<RowSource> source = open_source(key, key_hash, std::nullopt, false);
+    return source ? std::optional(state_.overlay.find_row(table_, key, source->get_row()))
+                  : std::nullopt;
   }
 
   void check_version() {
@@ -183,6 +345,10 @@ class OperationRunner {
       state_.overlay.write_row(row, values, assigned_columns_, result_.operation_index);
       inputs_.new_row = {.values = values};
     }
+    add_result_row();
+  }
+
+  void add_result_row() {
     ++result_.row_count;
     const std::size_t used_size = std::min(output_.results.size(), kMaxResultsSize);
     evaluator_.append_returned_values(operation_, state_.payload, kMaxResultsSize - used_size);
@@ -306,19 +472,11 @@ class OperationRunner {
     if (operation_.returns_version) {
       result_.version = inputs_.row_version;
     }
-    const std::size_t offset = output_.results.size();
-    const ByteView fingerprint =
-        ResultCodec::append_result(output_.results, result_, state_.payload.get_view());
+    const ByteView fingerprint = add_result(operation_, result_, state_, output_);
     if (operation_.expected_result != kNoExpression &&
         evaluator_.evaluate_as_type(operation_.expected_result, ValueType::kBytes,
                                     "expected result") != ValueView(Bytes{fingerprint})) {
       evaluator_.set_error({ErrorCode::kConflict, "the result differs from the expected result"});
-    }
-    if (operation_.is_result_used) {
-      // Later rows may point to these values, so they need an address that does not change.
-      const ByteView copy =
-          evaluator_.get_arena().copy_bytes(output_.results.get_view().substr(offset));
-      TESSDB_CHECK(ResultCodec::parse_results(copy, state_.results));
     }
   }
 
@@ -326,7 +484,7 @@ class OperationRunner {
   const CompiledOperation& operation_;
   const OperationRoute& route_;
   const Table& table_;
-  const TableStore& rows_;
+  const bool is_home_;
   ExecutionState& state_;
   Evaluator& evaluator_;
   EvaluationInputs& inputs_;
@@ -338,9 +496,38 @@ class OperationRunner {
 
 }  // namespace
 
-void run_operation(const RowStore& store, const BoundProgram& program,
-                   std::uint32_t operation_index, ExecutionState& state, ExecutionOutput& output) {
-  OperationRunner(store, program, operation_index, state, output).run_operation();
+std::uint32_t run_operation(const RowStore& store, const BoundProgram& program,
+                            std::uint32_t operation_index, ExecutionState& state,
+                            ExecutionOutput& output) {
+  return OperationRunner(store, program, operation_index, state, output).run_operation();
+}
+
+std::optional<RowSource> open_rows(const TableStore& table, RowRead read, bool is_write,
+                                   const std::optional<RangeAccess>& range, ExecutionState& state,
+                                   ExecutionOutput& output) {
+  if (!state.is_dependent) [[likely]] {
+    const RowSource source(table, read);
+    read.version = source.get_version();
+    add_read(output, read);
+    return source;
+  }
+  const std::optional<RowSource> source = state.locator.open_rows(
+      table, {.partition = state.locator.get_partition(table.get_table(), read.key_hash),
+              .is_exclusive = is_write,
+              .is_reference = table.get_table().schema.is_reference,
+              .reserved_bytes = is_write ? kDefaultReservedBytes : 0,
+              .read = read,
+              .range = range});
+  if (!source) {
+    state.evaluator.set_error(make_missing_rows_error());
+  }
+  return source;
+}
+
+void skip_operation(const CompiledOperation& operation, std::uint32_t operation_index,
+                    ExecutionState& state, ExecutionOutput& output) {
+  state.payload.clear();
+  add_result(operation, {operation_index, operation.value_count, 0, true}, state, output);
 }
 
 bool encode_index_key(const UniqueKey& unique_key, const RowImage& row, Buffer& key) {

@@ -14,33 +14,32 @@ void Overlay::clear() {
   }
 }
 
-RowState Overlay::find_row(const TableStore& table, ByteView key) {
+RowState Overlay::find_row(const Table& table, ByteView key, const Row* stored) {
   if (rows_.size() <= kLinearSearchLimit) {
     for (const RowState& row : rows_) {
-      if (row.table == &table.get_table() && row.key == key) {
+      if (row.table == &table && row.key == key) {
         return row;
       }
     }
   } else {
     update_sorted_index();
-    if (const auto entry = sorted_index_.find({table.get_id(), key});
-        entry != sorted_index_.end()) {
+    if (const auto entry = sorted_index_.find({table.id, key}); entry != sorted_index_.end()) {
       return rows_[entry->second];
     }
   }
-  return {&table.get_table(), key, table.find_row(key)};
+  return {&table, key, stored};
 }
 
-void Overlay::visit_range(const TableStore& table, const KeyRange& range,
+void Overlay::visit_range(const Table& table, const RowSource& source, const KeyRange& range,
                           absl::FunctionRef<bool(const RowState&)> visit) {
   update_sorted_index();
-  const TableId id = table.get_id();
+  const TableId id = table.id;
   const auto merge_rows = [&](auto written, auto end) {
     const auto has_written_row = [&] {
       return written != end && written->first.first == id && range.contains(written->first.second);
     };
     const auto visit_written_row = [&] { return visit(RowState(rows_[(written++)->second])); };
-    bool is_running = table.visit_range(range, [&](const Row& row) {
+    bool is_running = source.visit_range(range, [&](const Row& row) {
       while (has_written_row()) {
         const int order = written->first.second.compare(row.get_key());
         if (order == 0) {
@@ -53,7 +52,7 @@ void Overlay::visit_range(const TableStore& table, const KeyRange& range,
           return false;
         }
       }
-      return visit({&table.get_table(), row.get_key(), &row});
+      return visit({&table, row.get_key(), &row});
     });
     while (is_running && has_written_row()) {
       is_running = visit_written_row();

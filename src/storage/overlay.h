@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "program/evaluator.h"
-#include "storage/table_store.h"
+#include "storage/row_locator.h"
 
 namespace tessdb {
 
@@ -34,10 +34,11 @@ class Overlay {
  public:
   void clear();
 
-  RowState find_row(const TableStore& table, ByteView key);
+  // `stored` is the row with `key` before the transaction, or nullptr.
+  RowState find_row(const Table& table, ByteView key, const Row* stored);
   // Visits the existing rows of `range` in order until `visit` returns false. It also visits erased
   // rows, so that the caller can bound its work. `visit` may call write_row, but not find_row.
-  void visit_range(const TableStore& table, const KeyRange& range,
+  void visit_range(const Table& table, const RowSource& source, const KeyRange& range,
                    absl::FunctionRef<bool(const RowState&)> visit);
   // `row` comes from find_row or visit_range. Null `values` erase it.
   void write_row(const RowState& row, const ValueView* values, ColumnMask assigned_columns,

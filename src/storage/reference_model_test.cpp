@@ -123,8 +123,10 @@ class RandomTransaction {
 };
 
 TEST(ReferenceModelTest, RandomTransactionsMatchTheModel) {
-  for (const std::uint16_t partition_count : {1, 5}) {
+  for (const auto& [partition_count, is_dependent] :
+       {std::pair(1, false), std::pair(5, false), std::pair(3, true)}) {
     TestDatabase database(partition_count);
+    database.forces_dependent_execution = is_dependent;
     create_test_tables(database);
     std::mt19937 random(partition_count);
     Model model;

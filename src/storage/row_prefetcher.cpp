@@ -29,7 +29,8 @@ void RowPrefetcher::add_program(const RowStore& store, const BoundProgram& progr
   for (std::size_t index = 0; index < std::min(routes.size(), BoundProgram::kRetainedKeyCount);
        ++index) {
     const TableStore* table = store.find_table(program.get_program().operations[index].table->id);
-    if (table == nullptr || routes[index].partition != partition || routes[index].is_reference) {
+    if (table == nullptr || routes[index].partition != partition || routes[index].is_reference ||
+        !routes[index].is_known) {
       continue;
     }
     if (table->get_table().is_ordered()) {

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "common/errors.h"
+#include "protocol/encoded_sequence.h"
 #include "storage/executor.h"
 #include "storage/row_cursors.h"
 
@@ -44,6 +45,9 @@ class TestDatabase {
     }
     TESSDB_RETURN_IF_ERROR(
         bound.route_operations(forced_hints ? *forced_hints : hints.get_view(), topology));
+    if (bound.is_dependent() || forces_dependent_execution) {
+      return commit_dependent(bound);
+    }
     TESSDB_RETURN_IF_ERROR(execute_operations(bound));
     TESSDB_RETURN_IF_ERROR(execute_index_changes());
     apply_write_sets();
@@ -85,10 +89,48 @@ class TestDatabase {
   RowVersion version = 0;
   std::uint64_t memory_limit = kNoMemoryLimit;
   std::optional<std::string> forced_hints;
+  bool forces_dependent_execution = false;
+  std::size_t fetch_round_count = 0;                // Of the last dependent transaction.
   Buffer undo;                                      // Of all writes of partition 0.
   std::function<void(ByteView)> observe_write_set;  // Called before partition 0 applies it.
 
  private:
+  Status commit_dependent(const BoundProgram& bound) {
+    const PartitionId home = bound.get_home();
+    const ExecutionOutput& output = executors[home.value].get_output();
+    std::string fetched_rows;
+    for (fetch_round_count = 0;; ++fetch_round_count) {
+      const Status status = executors[home.value].execute_dependent(
+          &bound,
+          {{&stores[home.value], &topology, home, version, fetched_rows}, {}, memory_limit});
+      if (output.missing_accesses.empty()) {
+        TESSDB_RETURN_IF_ERROR(status);
+        break;
+      }
+      std::string new_rows;
+      for (const RowAccess& access : output.missing_accesses) {
+        Executor& executor = executors[access.partition.value];
+        TESSDB_RETURN_IF_ERROR(executor.fetch_rows(
+            stores[access.partition.value], encode_to_string(access), version, memory_limit));
+        new_rows += executor.get_output().results.get_view();
+      }
+      fetched_rows += new_rows;
+    }
+    ++version;
+    for (PartitionId partition; partition.value < stores.size(); ++partition.value) {
+      std::string write_set(partition == home ? output.write_set.get_view() : ByteView());
+      visit_encoded<RemoteWrite>(output.remote_writes.get_view(), [&](const RemoteWrite& write) {
+        if (partition != home && write.partition.value_or(partition) == partition) {
+          write_set += write.write_set;
+        }
+      });
+      TESSDB_CHECK(stores[partition.value].apply(write_set, version,
+                                                 partition.value == 0 ? &undo : nullptr));
+    }
+    encoded_results_ = output.results.get_view();
+    return results.parse(encoded_results_);
+  }
+
   Status execute_operations(const BoundProgram& bound) {
     encoded_results_.clear();
     for (Executor& executor : executors) {

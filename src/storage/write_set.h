@@ -31,6 +31,12 @@ struct ColumnWrite {
   ValueView value;
 };
 
+// Writes that the deciding partition has computed for a participant.
+struct RemoteWrite {
+  std::optional<PartitionId> partition;  // Absent for a reference table, which all of them have.
+  ByteView write_set;
+};
+
 // Returns true if `write_set` may change the existence, a column or the version that `read` reads.
 bool is_read_changed(const RowRead& read, ByteView write_set);
 

@@ -15,13 +15,27 @@ void Attempt::send_step(StepRequest request) {
   if (!environment.is_offline(step.partition)) [[likely]] {
     environment.context.transport.send(step.receiver, request);
   }
-  if (request.kind == StepKind::kRead) {
+  if (request.kind == StepKind::kRead && request.accesses.empty()) {
     request.kind = StepKind::kValidate;
     append_frame(step.validation_frame, request);
   }
   has_locking_steps_ |= takes_locks(step.kind);
   ++pending_vote_count_;
   steps_.push_back(std::move(step));
+}
+
+void Attempt::expect_vote(const SentStep& step) {
+  steps_.push_back({step.partition, StepKind::kPrepare, step.receiver});
+  has_locking_steps_ = true;
+  ++pending_vote_count_;
+}
+
+void Attempt::require_last_read_confirmation() {
+  if (Step& step = steps_.back(); !step.is_confirmed) {
+    step.kind = StepKind::kProbe;
+    step.is_pending = true;
+    ++pending_vote_count_;
+  }
 }
 
 void Attempt::send_validations() {
@@ -49,7 +63,17 @@ void Attempt::send_aborts() {
 
 bool Attempt::record_vote(const Vote& vote) {
   Step* step = vote.id.step_index < steps_.size() ? &steps_[vote.id.step_index] : nullptr;
-  if (step == nullptr || !step->is_pending || step->kind != vote.step_kind) {
+  if (step == nullptr) {
+    return false;
+  }
+  if (vote.step_kind == StepKind::kProbe && vote.kind == VoteKind::kEvaluated) {
+    // A confirmation counts only for the evaluation whose rows have arrived.
+    if (vote.fingerprint != step->fingerprint) {
+      return false;
+    }
+    step->is_confirmed = !step->is_pending;
+  }
+  if (!step->is_pending || step->kind != vote.step_kind) {
     return false;
   }
   step->is_pending = false;
@@ -77,6 +101,10 @@ bool Attempt::record_vote(const Vote& vote) {
                                   kMaxResultsSize)};
   }
   return true;
+}
+
+std::size_t Attempt::count_steps(PartitionId partition) const {
+  return std::ranges::count(steps_, partition, &Step::partition);
 }
 
 std::vector<PartitionId> Attempt::list_pending_partitions() const {

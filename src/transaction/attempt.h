@@ -27,6 +27,10 @@ class Attempt {
 
   // Fills in the step's ID and coordinator, and sends it to the primary of its partition.
   void send_step(StepRequest request);
+  // Adds a kPrepare step that the initiator of a handoff has sent.
+  void expect_vote(const SentStep& step);
+  // Makes the attempt wait for the second vote of its last step, which has `confirms_read`.
+  void require_last_read_confirmation();
   // Sends each kRead step again as kValidate.
   void send_validations();
   // Makes every participant release the attempt's locks and drop its waiting steps. It needs no
@@ -46,6 +50,7 @@ class Attempt {
   [[nodiscard]] bool are_all_reads_unchanged() const {
     return unchanged_vote_count_ == steps_.size();
   }
+  [[nodiscard]] std::size_t count_steps(PartitionId partition) const;
   [[nodiscard]] std::vector<PartitionId> list_pending_partitions() const;
   // Returns a partition of an offline group whose vote is pending.
   [[nodiscard]] std::optional<PartitionId> find_offline_partition() const;
@@ -59,8 +64,9 @@ class Attempt {
     StepKind kind{};
     Endpoint receiver;
     bool is_pending = true;
+    bool is_confirmed = false;  // Of a kRead.
     std::uint64_t fingerprint = 0;
-    Buffer validation_frame;  // For kRead.
+    Buffer validation_frame;  // For a kRead without accesses.
   };
 
   PrimaryPartition& primary_;

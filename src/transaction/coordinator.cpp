@@ -3,6 +3,9 @@
 #include <algorithm>
 
 #include "common/errors.h"
+#include "transaction/delegated_write.h"
+#include "transaction/dependent_read.h"
+#include "transaction/dependent_write.h"
 #include "transaction/planned_read.h"
 #include "transaction/planned_write.h"
 #include "transaction/schema_change.h"
@@ -10,13 +13,37 @@
 namespace tessdb {
 namespace {
 
+// A request that cannot be bound yet is dependent, because that protocol runs every program.
+TransactionKind classify_request(PrimaryPartition& primary, const TransactionRequest& request) {
+  WorkerEnvironment& environment = primary.environment;
+  InternedProgram& program = request.get_program();
+  const Catalog& catalog = primary.state.get_catalog();
+  const bool is_planned = program.encoded.empty() ||
+                          (request.get_fields().schema_version == catalog.get_version() &&
+                           environment.programs.compile(program, catalog).is_ok() &&
+                           bind_execute_request(request.get_fields(), *program.compiled,
+                                                environment.topology, environment.bound_program)
+                               .is_ok() &&
+                           can_plan(environment.bound_program, primary.id));
+  return is_planned ? TransactionKind::kPlanned : TransactionKind::kDependent;
+}
+
 std::unique_ptr<RunningTransaction> create_transaction(const HomeServices& home,
                                                        std::uint64_t number,
-                                                       TransactionRequest request) {
+                                                       TransactionRequest request,
+                                                       TransactionKind kind) {
   if (request.changes_catalog()) {
     return std::make_unique<SchemaChange>(home, number, std::move(request));
   }
-  if (request.get_fields().identity) {
+  const bool is_write = request.get_fields().identity.has_value();
+  if ((kind == TransactionKind::kUnknown ? classify_request(home.primary, request) : kind) ==
+      TransactionKind::kDependent) {
+    if (is_write) {
+      return std::make_unique<DependentWrite>(home, number, std::move(request));
+    }
+    return std::make_unique<DependentRead>(home, number, std::move(request));
+  }
+  if (is_write) {
     return std::make_unique<PlannedWrite>(home, number, std::move(request));
   }
   return std::make_unique<PlannedRead>(home, number, std::move(request));
@@ -61,7 +88,8 @@ void Coordinator::update_all_transactions(Update&& update) {
   }
 }
 
-void Coordinator::start_transaction(const Requester* requester, TransactionRequest stored_request) {
+void Coordinator::start_transaction(const Requester* requester, TransactionRequest stored_request,
+                                    TransactionKind kind) {
   const ExecuteRequest& request = stored_request.get_fields();
   if (requester != nullptr && request.identity && is_running(*request.identity)) {
     home_.primary.environment.count_event("joined_resends_total",
@@ -81,11 +109,7 @@ void Coordinator::start_transaction(const Requester* requester, TransactionReque
     return;
   }
   const std::uint64_t number = next_number_++;
-  if (request.identity) {
-    numbers_by_id_.emplace(get_id(*request.identity), number);
-  }
-  request_bytes_ += stored_request.get_payload().size();
-  entries_[number].transaction = create_transaction(home_, number, std::move(stored_request));
+  add_transaction(number, create_transaction(home_, number, std::move(stored_request), kind));
   update_transaction(number, [&](RunningTransaction& transaction) {
     if (requester != nullptr) {
       transaction.add_requester(*requester);
@@ -94,30 +118,107 @@ void Coordinator::start_transaction(const Requester* requester, TransactionReque
   });
 }
 
+void Coordinator::add_transaction(std::uint64_t number,
+                                  std::unique_ptr<RunningTransaction> transaction) {
+  const TransactionRequest& request = transaction->get_request();
+  if (const auto& identity = request.get_fields().identity) {
+    numbers_by_id_.emplace(get_id(*identity), number);
+  }
+  request_bytes_ += request.get_payload().size();
+  entries_[number].transaction = std::move(transaction);
+}
+
+void Coordinator::handle_handoff(const Handoff& handoff) {
+  WorkerEnvironment& environment = home_.primary.environment;
+  const AttemptId& attempt = handoff.vote.id.attempt;
+  const std::optional<PartitionId> initiator = find_initiator(attempt);
+  const std::optional<ExecuteRequest> request = decode<ExecuteRequest>(handoff.request.bytes);
+  const auto is_valid_step = [&](const SentStep& step) {
+    return step.partition.value < environment.topology.get_partition_count();
+  };
+  if (!initiator || !request || !request->identity || handoff.steps.empty() ||
+      handoff.steps.front().partition != initiator ||
+      !std::ranges::all_of(handoff.steps, is_valid_step) ||
+      attempt.term > home_.primary.log.get_term()) {
+    return;  // The initiator will ask.
+  }
+  const bool is_admitted = home_.handoffs.is_open(attempt) && has_capacity(*request) &&
+                           environment.serving_status.is_ok();
+  home_.handoffs.close_attempt(attempt);
+  if (!is_admitted) {
+    for (const SentStep& step : handoff.steps) {
+      handle_resolution_request({attempt, step.partition});
+    }
+    return;
+  }
+  TransactionRequest stored_request(
+      handoff.request.bytes,
+      environment.programs.intern_program(handoff.program.empty() ? request->inline_program
+                                                                  : handoff.program));
+  stored_request.delegate_identity();
+  const std::uint64_t number = next_number_++;
+  add_transaction(
+      number, std::make_unique<DelegatedWrite>(home_, number, handoff, std::move(stored_request)));
+  update_transaction(number, [&](RunningTransaction& transaction) {
+    const auto handle_vote = [&](const Vote& vote) {
+      if (transaction.is_running(attempt)) {
+        transaction.handle_vote(vote);
+      }
+    };
+    handle_vote(handoff.vote);
+    if (handoff.steps.size() > 1) {
+      visit_encoded<Vote>(home_.handoffs.take_early_votes(attempt).get_view(), handle_vote);
+      transaction.handle_route_change(std::nullopt);  // The initiator may have another view.
+    }
+  });
+}
+
+void Coordinator::handle_resolution(const Resolution& resolution) {
+  if (find_initiator(resolution.attempt) != home_.primary.id) {
+    return;
+  }
+  if (const std::optional<std::uint64_t> number = home_.handoffs.find_number(resolution.attempt)) {
+    update_transaction(*number, [&](RunningTransaction& transaction) {
+      transaction.handle_resolution(resolution);
+    });
+  }
+}
+
 void Coordinator::handle_vote(const Vote& vote) {
   // A late vote needs no answer: an abort follows its step, or the participant will ask.
-  if (is_running(vote.id.attempt)) {
-    update_transaction(vote.id.attempt.transaction_number,
+  const AttemptId& attempt = vote.id.attempt;
+  if (const std::optional<std::uint64_t> number = find_running(attempt)) {
+    update_transaction(*number,
                        [&](RunningTransaction& transaction) { transaction.handle_vote(vote); });
+  } else if (find_initiator(attempt) && home_.handoffs.is_open(attempt)) {
+    home_.handoffs.add_early_vote(vote);
   }
 }
 
 void Coordinator::handle_resolution_request(const ResolutionRequest& request) {
+  const AttemptId& attempt = request.attempt;
   if (request.contention != LockContention::kNone) {
     home_.decisions.handle_contention();
   }
-  if (!is_running(request.attempt)) {
-    home_.decisions.answer_participant(request);
-  } else if (request.contention == LockContention::kPersistent) {
-    update_transaction(request.attempt.transaction_number,
-                       std::mem_fn(&RunningTransaction::handle_blocking_report));
+  if (const std::optional<std::uint64_t> number = find_running(attempt)) {
+    if (request.contention == LockContention::kPersistent) {
+      update_transaction(*number, std::mem_fn(&RunningTransaction::handle_blocking_report));
+    }
+    return;
   }
+  if (find_initiator(attempt) && home_.handoffs.is_open(attempt)) {
+    // A request about a new lock overtakes the Handoff.
+    if (request.contention == LockContention::kNew || attempt.term > home_.primary.log.get_term()) {
+      return;
+    }
+    home_.handoffs.close_attempt(attempt);
+  }
+  home_.decisions.answer_participant(request);
 }
 
 void Coordinator::handle_lock_release(const AttemptId& attempt) {
-  if (is_running(attempt)) {
-    update_transaction(attempt.transaction_number,
-                       std::mem_fn(&RunningTransaction::handle_lock_release));
+  if (const std::optional<std::uint64_t> number = find_running(attempt)) {
+    update_transaction(*number, std::mem_fn(&RunningTransaction::handle_lock_release));
   }
 }
 
@@ -145,9 +246,12 @@ TimePoint Coordinator::poll() {
   return timers_.empty() ? kNever : timers_.begin()->first;
 }
 
-bool Coordinator::is_running(const AttemptId& attempt) const {
-  const auto entry = entries_.find(attempt.transaction_number);
-  return entry != entries_.end() && entry->second.transaction->is_running(attempt);
+std::optional<std::uint64_t> Coordinator::find_running(const AttemptId& attempt) const {
+  const std::optional<std::uint64_t> number =
+      find_initiator(attempt) ? home_.handoffs.find_number(attempt) : attempt.transaction_number;
+  const auto entry = number ? entries_.find(*number) : entries_.end();
+  return entry != entries_.end() && entry->second.transaction->is_running(attempt) ? number
+                                                                                   : std::nullopt;
 }
 
 bool Coordinator::has_capacity(const ExecuteRequest& request) const {

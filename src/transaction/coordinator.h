@@ -9,6 +9,8 @@
 
 namespace tessdb {
 
+enum class TransactionKind : std::uint8_t { kUnknown, kPlanned, kDependent };
+
 // Owns the running transactions of one home and routes events to them.
 class Coordinator {
  public:
@@ -16,7 +18,12 @@ class Coordinator {
 
   // Runs the request, or joins `requester` to the running transaction that has the same ID.
   // `requester` is null for a transaction that the server starts.
-  void start_transaction(const Requester* requester, TransactionRequest stored_request);
+  void start_transaction(const Requester* requester, TransactionRequest stored_request,
+                         TransactionKind kind = TransactionKind::kUnknown);
+  // Runs the attempt unless it is closed.
+  void handle_handoff(const Handoff& handoff);
+  // Tells the transaction that has handed off the attempt, if there is one.
+  void handle_resolution(const Resolution& resolution);
 
   void handle_vote(const Vote& vote);
   void handle_resolution_request(const ResolutionRequest& request);
@@ -42,7 +49,9 @@ class Coordinator {
   [[nodiscard]] TransactionId get_id(const WriteIdentity& identity) const {
     return {identity.session, home_.primary.id, identity.sequence};
   }
-  [[nodiscard]] bool is_running(const AttemptId& attempt) const;
+  // Returns the number of the transaction that runs `attempt` here.
+  [[nodiscard]] std::optional<std::uint64_t> find_running(const AttemptId& attempt) const;
+  void add_transaction(std::uint64_t number, std::unique_ptr<RunningTransaction> transaction);
   [[nodiscard]] bool has_capacity(const ExecuteRequest& request) const;
   void refuse_as_overloaded(const Requester* requester);
   // Calls `update` with the transaction, and then reschedules or removes it.

@@ -26,7 +26,7 @@ void DecisionService::start_delivery(const AttemptId& attempt) {
   if (immediate_commit_count_ > 0) {
     --immediate_commit_count_;
   } else if (deliveries_.size() >= primary_.environment.settings.deferred_commit_threshold &&
-             delivery.participants.size() == 1) {
+             delivery.participants.size() == 1 && !find_initiator(attempt)) {
     urgency = Urgency::kDeferred;
   }
   send_decision(attempt, delivery, urgency);
@@ -71,7 +71,7 @@ void DecisionService::answer_participant(const ResolutionRequest& request) {
   Resolution resolution{request.participant, request.attempt};
   const DecisionMap& decisions = primary_.state.get_decisions();
   if (const auto decision = decisions.find(request.attempt); decision != decisions.end()) {
-    resolution.decision = decision->second;
+    resolution.decision = select_effects(decision->second, request.attempt, request.participant);
     primary_.environment.count_event("requested_commits_total",
                                      "Commits sent because a participant asked");
   } else {
@@ -131,14 +131,14 @@ void DecisionService::send_decision(const AttemptId& attempt, Delivery& delivery
   }
   delivery.send_time = primary_.environment.now;
   delivery.barrier = primary_.log.request_barrier();
-  Resolution resolution{{}, attempt, primary_.state.get_decisions().at(attempt)};
+  const Decision& decision = primary_.state.get_decisions().at(attempt);
   for (const PartitionId participant : delivery.participants) {
     if (primary_.environment.is_offline(participant)) {
       continue;
     }
-    resolution.partition = participant;
-    primary_.replies.queue_message(primary_.environment.get_primary_endpoint(participant),
-                                   resolution, urgency);
+    primary_.replies.queue_message(
+        primary_.environment.get_primary_endpoint(participant),
+        Resolution{participant, attempt, select_effects(decision, attempt, participant)}, urgency);
   }
 }
 

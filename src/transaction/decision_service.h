@@ -16,7 +16,7 @@ class DecisionService {
   explicit DecisionService(PrimaryPartition& primary);
 
   // A busy home defers the commit until its next packet to the participant, unless its locks are
-  // contended. Precondition: the state has a decision for `attempt`.
+  // contended or it must answer the client. Precondition: the state has a decision for `attempt`.
   void start_delivery(const AttemptId& attempt);
   // Reports that a transaction waits for a lock of one of this home's attempts.
   void handle_contention();

@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "transaction/transaction_plan.h"
+#include "storage/executor.h"
 
 namespace tessdb {
 
@@ -20,7 +20,7 @@ class IndexPrediction {
   // `participant_changes` are encoded IndexChanges. Returns std::nullopt if `home_changes` differ
   // from the prediction.
   std::optional<Routes> route_changes(const std::vector<IndexChange>& home_changes,
-                                      ByteView participant_changes, const TransactionPlan& plan,
+                                      ByteView participant_changes, PartitionId home,
                                       const Topology& topology);
 
   // Returns true if route_changes has returned remote changes.

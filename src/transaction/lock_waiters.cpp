@@ -3,7 +3,8 @@
 namespace tessdb {
 namespace {
 
-// A waiter that takes a lock holds it for several round trips, so its queue is this much shorter.
+// A waiter that takes an exclusive lock holds it for several round trips, so its queue is this much
+// shorter.
 constexpr std::size_t kLockingWaiterWeight = 64;
 
 }  // namespace
@@ -17,7 +18,7 @@ WaitResult LockWaiters::add_waiter(std::uint64_t key_hash, LockWaiter waiter) {
     return WaitResult::kWaiting;
   }
   std::vector<AttemptId>& queue = queues_[key_hash].get_queue(waiter);
-  if (queue.size() * (waiter.takes_locks ? kLockingWaiterWeight : 1) >= max_queue_length_) {
+  if (queue.size() * (waiter.excludes_others ? kLockingWaiterWeight : 1) >= max_queue_length_) {
     return WaitResult::kQueueFull;
   }
   queue.push_back(attempt);
@@ -47,7 +48,13 @@ void LockWaiters::release_locks(const Prepare& prepare) {
     return;
   }
   for (const Lock& lock : prepare.record.locks) {
-    wake_queue(lock.key_hash);
+    // While several attempts share the lock, every waiter would only wait again.
+    const std::span<const LockHolder> holders = prepares_.get_holders(lock.key_hash);
+    if (std::ranges::all_of(holders, [&](const LockHolder& holder) {
+          return holder.prepare->record.id.attempt == holders.front().prepare->record.id.attempt;
+        })) {
+      wake_queue(lock.key_hash);
+    }
   }
   if (prepares_.empty()) {
     wake_queue(kCatalogKey);
@@ -71,7 +78,7 @@ std::optional<LockWaiter> LockWaiters::pop_woken_waiter() {
 
 bool LockWaiters::can_keep_waiting(const QueuedWaiter& queued) {
   const std::span<const LockHolder> holders = prepares_.get_holders(queued.key_hash);
-  return queued.waiter.takes_locks && !holders.empty() && holders.front().is_exclusive &&
+  return queued.waiter.excludes_others && !holders.empty() && holders.front().is_exclusive &&
          holders.front().prepare->record.id.attempt != queued.waiter.attempt &&
          (mark_blocking_attempts(queued.key_hash, queued.waiter) || !queued.waiter.holds_locks);
 }

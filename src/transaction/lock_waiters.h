@@ -18,15 +18,15 @@ struct LockWaiter {
   TransactionAge age;
   bool holds_locks = false;  // In any partition. Only then can waiting deadlock.
   bool changes_catalog = false;
-  bool takes_locks = false;  // It keeps the key locked after it has run.
+  bool excludes_others = false;  // It keeps the key locked exclusively after it has run.
   std::string step;  // A participant's encoded StepRequest; empty for the home's own operations.
 };
 
 enum class WaitResult : std::uint8_t { kWaiting, kMustDie, kQueueFull };
 
 // The attempts that wait for locks at one primary. Each key has two bounded FIFO queues. When the
-// key is released, the waiters that take no lock run first, because they delay no other, and then
-// those that do. A woken attempt evaluates again and may wait again.
+// key is released, the waiters that take no exclusive lock run first, because they do not delay
+// each other, and then those that do. A woken attempt evaluates again and may wait again.
 class LockWaiters {
  public:
   LockWaiters(const PrepareTable& prepares, std::size_t max_queue_length)
@@ -62,7 +62,7 @@ class LockWaiters {
 
   struct KeyQueues {
     std::vector<AttemptId>& get_queue(const LockWaiter& waiter) {
-      return waiter.takes_locks ? locking : lock_free;
+      return waiter.excludes_others ? locking : lock_free;
     }
 
     std::vector<AttemptId> lock_free;

@@ -19,6 +19,12 @@ ByteView get_results(const ReplyContent& result) {
 
 }  // namespace
 
+std::uint64_t hash_identity(const WriteIdentity& identity) {
+  const std::array<std::uint64_t, 3> fields = {
+      identity.session.nonce, identity.session.opening_epoch.number, identity.sequence};
+  return hash_partition_key({reinterpret_cast<const char*>(fields.data()), sizeof(fields)});
+}
+
 bool OutcomeService::admit_write(Requesters requesters, const WriteIdentity& identity,
                                  Epoch last_seen_epoch) {
   WorkerEnvironment& environment = primary_.environment;
@@ -28,6 +34,9 @@ bool OutcomeService::admit_write(Requesters requesters, const WriteIdentity& ide
       repeat_reply(requesters, identity, *is_committed);
       return false;
     }
+  }
+  if (!admit_undelegated(requesters, identity)) [[unlikely]] {
+    return false;
   }
   if (is_session_closed(identity.session, identity.sequence)) [[unlikely]] {
     environment.refuse_requests(
@@ -65,23 +74,65 @@ bool OutcomeService::admit_schema_version(Requesters requesters, SchemaVersion s
 
 void OutcomeService::finish_write(Requesters requesters, const WriteIdentity& identity,
                                   const ReplyContent& result, const Effects& effects,
-                                  const AttemptId& attempt,
-                                  std::span<const PrepareLocation> prepares) {
+                                  const Commit& commit) {
   TransactionMetrics& metrics = primary_.environment.metrics;
   const bool is_committed = !result.failure.is_set();
   const OutcomeRecord record{
       identity, is_committed, is_committed ? effects : Effects(), {encode_reply_body(result)}};
-  if (prepares.empty()) {
+  if (commit.prepares.empty()) {
     primary_.append_record(record);
   } else {
     TESSDB_CHECK(is_committed);
-    DecisionRecord decision{.attempt = attempt, .outcome = record};
-    decision.prepares.assign(prepares.begin(), prepares.end());
-    primary_.append_record(decision);
-    metrics.multi_partition_commits.add();
+    append_decision(commit, {}, record);
   }
   (is_committed ? metrics.commits : metrics.aborts).add();
   queue_write_replies(requesters, primary_.state.get_epoch(), record.reply.bytes);
+}
+
+void OutcomeService::finish_delegated_write(const WriteIdentity& identity,
+                                            const ReplyContent& result, ByteView write_set,
+                                            const Commit& commit) {
+  const bool is_committed = !result.failure.is_set();
+  append_decision(is_committed ? commit : Commit{commit.attempt, commit.prepares},
+                  is_committed ? write_set : ByteView(),
+                  {identity, is_committed, {}, {encode_reply_body(result)}});
+  TransactionMetrics& metrics = primary_.environment.metrics;
+  (is_committed ? metrics.commits : metrics.aborts).add();
+}
+
+void OutcomeService::append_decision(const Commit& commit, ByteView write_set,
+                                     const OutcomeRecord& outcome) {
+  DecisionRecord decision{.attempt = commit.attempt, .write_set = write_set};
+  decision.prepares.assign(commit.prepares.begin(), commit.prepares.end());
+  remote_effects_.clear();
+  if (find_initiator(commit.attempt)) {
+    encode(remote_effects_, RemoteEffects{commit.remote_writes}, outcome);
+  } else {
+    decision.outcome = outcome;
+    if (!commit.remote_writes.empty()) {
+      encode(remote_effects_, RemoteEffects{commit.remote_writes});
+    }
+  }
+  decision.remote_effects = remote_effects_.get_view();
+  primary_.append_record(decision);
+  primary_.environment.metrics.multi_partition_commits.add(outcome.is_committed ? 1 : 0);
+}
+
+void OutcomeService::send_decided_reply(Requesters requesters, Epoch epoch, ByteView body) {
+  queue_write_replies(requesters, epoch, body, primary_.log.get_confirmed_barrier());
+}
+
+bool OutcomeService::admit_undelegated(Requesters requesters, const WriteIdentity& identity) {
+  const PrepareTable& prepares = primary_.state.get_prepare_table();
+  if (prepares.empty() || prepares.get_holders(hash_identity(identity)).empty()) [[likely]] {
+    return true;
+  }
+  primary_.environment.refuse_requests(
+      requesters, RefusalReason::kInterrupted,
+      make_error(ErrorCode::kUnavailable,
+                 "transaction {} waits for the decision of another partition",
+                 TransactionId{identity.session, primary_.id, identity.sequence}));
+  return false;
 }
 
 void OutcomeService::finish_read(Requesters requesters, const ReplyContent& result, Epoch epoch,
@@ -101,6 +152,9 @@ void OutcomeService::finish_read(Requesters requesters, const ReplyContent& resu
 
 void OutcomeService::handle_outcome_request(const Requester& requester,
                                             const OutcomeRequest& request) {
+  if (!admit_undelegated({&requester, 1}, {request.session, request.sequence})) {
+    return;
+  }
   const OutcomeTable& outcomes = primary_.state.get_outcomes();
   ErrorCode outcome = ErrorCode::kExpired;
   if (!outcomes.is_expired(request.session)) {
@@ -194,11 +248,14 @@ ByteView OutcomeService::encode_reply_body(const ReplyContent& result) {
   return reply_body_.get_view();
 }
 
-void OutcomeService::queue_write_replies(Requesters requesters, Epoch epoch, ByteView body) {
+void OutcomeService::queue_write_replies(Requesters requesters, Epoch epoch, ByteView body,
+                                         std::optional<Barrier> barrier) {
   for (const Requester& requester : requesters) {
     const EncodedExecuteReply reply{requester.request_id, epoch, {body}};
     if (requester.waits_for_durability) [[unlikely]] {
       primary_.replies.queue_durable_reply(requester, reply, epoch);
+    } else if (barrier) {
+      primary_.replies.queue_reply(requester, reply, *barrier);
     } else {
       primary_.replies.queue_reply(requester, reply);
     }

@@ -11,6 +11,16 @@ struct ReplyContent {
   ByteView results;  // Ignored if `failure` is set.
 };
 
+// The prepares that an outcome commits.
+struct Commit {
+  AttemptId attempt;
+  std::span<const PrepareLocation> prepares;
+  ByteView remote_writes;
+};
+
+// Returns the key that the home locks while another partition decides the ID.
+std::uint64_t hash_identity(const WriteIdentity& identity);
+
 // The home's side of exactly-once execution: decides whether an ID may execute, logs its outcome
 // and answers clients, all under the reply rule.
 class OutcomeService {
@@ -23,18 +33,26 @@ class OutcomeService {
   // Returns true if the partition has `schema_version`. Otherwise refuses `requesters`.
   bool admit_schema_version(Requesters requesters, SchemaVersion schema_version);
 
-  // Logs the outcome and answers. `effects` apply only if there is no failure. If `prepares` is not
-  // empty, the record is also the decision to commit them for `attempt`.
+  // Logs the outcome and answers. `effects` apply only if there is no failure. If `commit` has
+  // prepares, the record is also their decision.
   // Precondition: admit_write returned true, and no outcome was logged since.
   void finish_write(Requesters requesters, const WriteIdentity& identity,
-                    const ReplyContent& result, const Effects& effects,
-                    const AttemptId& attempt = {}, std::span<const PrepareLocation> prepares = {});
+                    const ReplyContent& result, const Effects& effects, const Commit& commit = {});
+  // Logs the decision of an attempt that was handed off. It carries the outcome, even that of a
+  // failure, to the initiator.
+  void finish_delegated_write(const WriteIdentity& identity, const ReplyContent& result,
+                              ByteView write_set, const Commit& commit);
+  // Answers with an outcome that another partition has decided and replicated.
+  void send_decided_reply(Requesters requesters, Epoch epoch, ByteView body);
   // Answers a transaction that logs nothing. `barrier` was requested after its last local read.
   void finish_read(Requesters requesters, const ReplyContent& result, Epoch epoch, Barrier barrier);
 
   void handle_outcome_request(const Requester& requester, const OutcomeRequest& request);
 
  private:
+  // Returns true if no other partition is deciding the ID. Otherwise refuses `requesters`.
+  bool admit_undelegated(Requesters requesters, const WriteIdentity& identity);
+  void append_decision(const Commit& commit, ByteView write_set, const OutcomeRecord& outcome);
   // Returns true if no ID of `session` can execute any more.
   [[nodiscard]] bool is_session_closed(const SessionId& session, std::uint32_t sequence) const;
   // Returns an error if the leader cannot have announced `epoch` yet, as far as this worker knows.
@@ -45,10 +63,13 @@ class OutcomeService {
   void repeat_reply(Requesters requesters, const WriteIdentity& identity, bool is_committed);
   // Returns the encoding of the fields of an ExecuteReply from `status` on.
   ByteView encode_reply_body(const ReplyContent& result);
-  void queue_write_replies(Requesters requesters, Epoch epoch, ByteView body);
+  // Without `barrier`, the replies wait for a new one.
+  void queue_write_replies(Requesters requesters, Epoch epoch, ByteView body,
+                           std::optional<Barrier> barrier = {});
 
   PrimaryPartition& primary_;
   Buffer reply_body_;
+  Buffer remote_effects_;
 };
 
 }  // namespace tessdb

@@ -8,7 +8,8 @@ namespace {
 // The interval between requests about one prepare grows to this multiple of resolve_interval.
 constexpr int kMaxResolveIntervalFactor = 16;
 
-// Returns the strongest lock of each key.
+}  // namespace
+
 LockList collect_locks(const LocalWork& work, bool allows_exclusive) {
   LockList locks;
   work.visit_locks([&](Lock lock) {
@@ -21,14 +22,28 @@ LockList collect_locks(const LocalWork& work, bool allows_exclusive) {
   return locks;
 }
 
-}  // namespace
+std::optional<Lock> find_blocked_lock(const PrimaryPartition& primary,
+                                      const PrepareRecord& record) {
+  const PrepareTable& prepares = primary.state.get_prepare_table();
+  if (prepares.empty()) {
+    return std::nullopt;
+  }
+  for (const Lock lock : record.locks) {
+    // A shared lock does not overtake the waiters of its key.
+    const bool is_exclusive = lock.is_exclusive || primary.waiters.has_waiters(lock.key_hash);
+    if (is_lock_blocked(prepares, {lock.key_hash, is_exclusive}, record.id.attempt)) {
+      return lock;
+    }
+  }
+  return std::nullopt;
+}
 
 void decline_step(WorkerEnvironment& environment, const StepRequest& step, VoteKind kind) {
   environment.context.transport.send(step.coordinator, Vote{step.id, step.kind, kind});
 }
 
 void Participant::handle_step(const StepRequest& step) {
-  LocalWork work{primary_.id, nullptr, step.read_set, step.imported_results};
+  LocalWork work{primary_.id, nullptr, step.read_set, {}, {}, step.accesses};
   primary_.environment.evaluator.clear_output();
   if (primary_.state.get_prepare_table().get_prepares().contains(step.id)) {
     primary_.environment.count_event("duplicate_prepares_total",
@@ -38,7 +53,7 @@ void Participant::handle_step(const StepRequest& step) {
   } else if (step.kind == StepKind::kProbe) {
     primary_.replies.queue_message(step.coordinator, Vote{step.id, step.kind});
   } else if (must_wait_for_catalog(step)) {
-    wait_for_key(step, kCatalogKey);
+    wait_for_key(step, kCatalogKey, takes_locks(step.kind));
   } else if (!bind_step(step, work)) {
     decline_step(primary_.environment, step);
   } else if (takes_locks(step.kind)) {
@@ -159,7 +174,8 @@ bool Participant::bind_step(const StepRequest& step, LocalWork& work) {
     InternedProgram& program = environment.programs.intern_program(step.program);
     if (!environment.programs.compile(program, catalog).is_ok() ||
         !program_.bind(*program.compiled, step.parameters, step.hints, environment.topology)
-             .is_ok()) {
+             .is_ok() ||
+        program_.is_dependent()) {
       return false;
     }
     work.program = &program_;
@@ -182,7 +198,7 @@ bool Participant::must_wait_for_catalog(const StepRequest& step) const {
 void Participant::run_read(const StepRequest& step, const LocalWork& work) {
   WorkEvaluator& evaluator = primary_.environment.evaluator;
   if (const auto key = evaluator.evaluate_unless_blocked(primary_.state, work, false)) {
-    wait_for_key(step, *key);
+    wait_for_key(step, *key, false);
     return;
   }
   Vote vote = build_vote(step);
@@ -191,6 +207,11 @@ void Participant::run_read(const StepRequest& step, const LocalWork& work) {
     if (vote.kind != VoteKind::kEvaluated || !step.committed_version ||
         evaluator.get_output().read_version > *step.committed_version) {
       primary_.environment.context.transport.send(step.coordinator, vote);
+      if (step.confirms_read) {
+        primary_.replies.queue_message(
+            step.coordinator,
+            Vote{.id = step.id, .step_kind = StepKind::kProbe, .fingerprint = vote.fingerprint});
+      }
       return;
     }
     vote.kind = VoteKind::kUnchanged;
@@ -200,15 +221,10 @@ void Participant::run_read(const StepRequest& step, const LocalWork& work) {
 }
 
 void Participant::run_prepare(const StepRequest& step, const LocalWork& work) {
-  const PrepareTable& prepares = primary_.state.get_prepare_table();
   PrepareRecord record{step.id, step.age, collect_locks(work, step.kind == StepKind::kPrepare)};
-  for (Lock lock : record.locks) {
-    // A shared lock does not overtake the waiters of its key.
-    lock.is_exclusive |= primary_.waiters.has_waiters(lock.key_hash);
-    if (is_lock_blocked(prepares, lock, step.id.attempt)) {
-      wait_for_key(step, lock.key_hash);
-      return;
-    }
+  if (const std::optional<Lock> lock = find_blocked_lock(primary_, record)) {
+    wait_for_key(step, lock->key_hash, lock->is_exclusive);
+    return;
   }
   primary_.environment.evaluator.evaluate(primary_.state, work);
   Vote vote = build_vote(step);
@@ -249,10 +265,11 @@ Vote Participant::build_vote(const StepRequest& step) {
   return vote;
 }
 
-void Participant::wait_for_key(const StepRequest& step, std::uint64_t key_hash) {
+void Participant::wait_for_key(const StepRequest& step, std::uint64_t key_hash,
+                               bool excludes_others) {
   const WaitResult result = primary_.waiters.add_waiter(
       key_hash, {step.id.attempt, step.age, step.holds_locks, !step.catalog_change.empty(),
-                 takes_locks(step.kind), encode_to_string(step)});
+                 excludes_others, encode_to_string(step)});
   if (result == WaitResult::kWaiting) {
     primary_.environment.metrics.lock_waits.add();
   } else {
@@ -268,6 +285,16 @@ void Participant::resolve_prepare(const Prepare& prepare, const std::optional<De
                 PrepareLocation{primary_.id, prepare.position}) != decision->prepares.end()) {
     primary_.advance_epoch(decision->commit_epoch);
     record.commit_epoch = decision->commit_epoch;
+    // This prepare is resolved first, so all of the attempt's locks are still held.
+    if (std::ranges::find(decision->prepares, primary_.id, &PrepareLocation::partition)->position ==
+        prepare.position) {
+      remote_writes_.clear();
+      append_remote_writes(*decision, primary_.id, remote_writes_);
+      record.write_set = remote_writes_.get_view();
+      if (find_initiator(record.id.attempt) == primary_.id) {
+        record.outcome = find_initiator_outcome(*decision);
+      }
+    }
   }
   primary_.append_record(record);
   primary_.waiters.release_locks(prepare);

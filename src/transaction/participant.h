@@ -41,7 +41,7 @@ class Participant {
   void run_prepare(const StepRequest& step, const LocalWork& work);
   // Returns the vote for the last evaluation, valid until the next one.
   Vote build_vote(const StepRequest& step);
-  void wait_for_key(const StepRequest& step, std::uint64_t key_hash);
+  void wait_for_key(const StepRequest& step, std::uint64_t key_hash, bool excludes_others);
 
   void request_resolution(const AttemptId& attempt, LockContention contention) const;
   void resolve_prepare(const Prepare& prepare, const std::optional<Decision>& decision);
@@ -51,11 +51,17 @@ class Participant {
   std::vector<IndexChange> index_changes_;
   Buffer encoded_index_changes_;
   Buffer read_set_;
+  Buffer remote_writes_;
 
   std::map<AttemptId, PrepareTimes> prepare_times_;  // As of the last check.
   TimePoint next_check_time_;
   bool is_view_changed_ = true;
 };
+
+// Returns the strongest lock of each key.
+LockList collect_locks(const LocalWork& work, bool allows_exclusive);
+// Returns the first lock of `record` for which it must wait.
+std::optional<Lock> find_blocked_lock(const PrimaryPartition& primary, const PrepareRecord& record);
 
 // Tells the coordinator that `step` was not evaluated.
 void decline_step(WorkerEnvironment& environment, const StepRequest& step,

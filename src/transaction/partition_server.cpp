@@ -59,8 +59,15 @@ void PartitionServer::handle_notification(const Message& message) {
     }
   });
   dispatch_message<Vote>(message, [&](const auto& vote) { coordinator_.handle_vote(vote); });
-  dispatch_message<Resolution>(
-      message, [&](const auto& resolution) { participant_.handle_resolution(resolution); });
+  dispatch_message<Handoff>(message, [&](const auto& handoff) {
+    if (!is_backlogged) {
+      coordinator_.handle_handoff(handoff);
+    }
+  });
+  dispatch_message<Resolution>(message, [&](const auto& resolution) {
+    participant_.handle_resolution(resolution);
+    coordinator_.handle_resolution(resolution);
+  });
   dispatch_message<CommitAcknowledgement>(message, [&](const auto& acknowledgement) {
     decisions_.handle_acknowledgement(acknowledgement);
   });

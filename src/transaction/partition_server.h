@@ -52,7 +52,8 @@ class PartitionServer {
   EpochLogger epoch_logger_{primary_};
   OutcomeService outcomes_{primary_};
   DecisionService decisions_{primary_};
-  Coordinator coordinator_{{primary_, outcomes_, decisions_}};
+  HandoffRegistry handoffs_{primary_};
+  Coordinator coordinator_{{primary_, outcomes_, decisions_, handoffs_}};
   Participant participant_{primary_};
   RequestBatch batch_{primary_, outcomes_, coordinator_};
   ScanService scans_{primary_, outcomes_};

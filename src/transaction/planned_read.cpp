@@ -87,8 +87,7 @@ void PlannedRead::finish_validation() {
     finish_read(read_barrier_);
     return;
   }
-  environment_.count_event("failed_read_validations_total",
-                           "Multi-partition reads that were overtaken by a write");
+  count_failed_validation();
   ++failed_validation_count_;
   retry_attempt();
 }

@@ -22,7 +22,6 @@ bool PlannedTransaction::begin_attempt() {
     return false;
   }
   sent_participant_count_ = 0;
-  is_last_participant_sent_ = false;
   index_prediction_ = {};
   return true;
 }
@@ -45,30 +44,15 @@ void PlannedTransaction::append_home_output(Buffer& results, Buffer& read_set) c
 bool PlannedTransaction::send_next_operations() {
   const std::span<const PartitionId> remaining =
       plan_.get_participants().subspan(sent_participant_count_);
-  if (!remaining.empty()) {
-    const std::size_t count = std::min(remaining.size(), get_max_parallel_step_count());
-    sent_participant_count_ += count;
-    send_operations(remaining.first(count), {});
-    return true;
-  }
-  const Attempt::Totals& totals = get_attempt().get_totals();
-  const std::optional<PartitionId> last = plan_.get_last_participant();
-  if (!last || std::exchange(is_last_participant_sent_, true) || totals.failure.is_set()) {
-    return false;
-  }
-  send_operations({&*last, 1}, totals.results.get_view());
-  return true;
-}
-
-void PlannedTransaction::send_operations(std::span<const PartitionId> partitions,
-                                         ByteView imported_results) {
-  for (const PartitionId partition : partitions) {
-    StepRequest step = build_step(partition, get_step_kind(), partitions.size());
+  const std::size_t count = std::min(remaining.size(), get_max_parallel_step_count());
+  for (const PartitionId partition : remaining.first(count)) {
+    StepRequest step = build_step(partition, get_step_kind(), count);
     plan_.describe_step(step);
-    step.imported_results = imported_results;
     extend_step(step);
     get_attempt().send_step(step);
   }
+  sent_participant_count_ += count;
+  return count > 0;
 }
 
 void PlannedTransaction::run_home() {
@@ -87,7 +71,7 @@ void PlannedTransaction::run_home() {
   }
   const Failure& home_failure = environment_.evaluator.get_failure();
   if (environment_.evaluator.has_stale_hint()) {
-    refuse(RefusalReason::kStaleHint, home_failure.status, home_failure.operation_index);
+    refuse_stale_hint(home_failure);
     return;
   }
   const bool has_remote_operation_failed =
@@ -117,7 +101,7 @@ bool PlannedTransaction::evaluate_home(const LocalWork& work) {
 bool PlannedTransaction::maintain_indexes() {
   const std::optional<IndexPrediction::Routes> routes = index_prediction_.route_changes(
       environment_.evaluator.get_output().index_changes,
-      get_attempt().get_totals().index_changes.get_view(), plan_, environment_.topology);
+      get_attempt().get_totals().index_changes.get_view(), primary_.id, environment_.topology);
   if (!routes) {
     environment_.count_event("mispredicted_index_changes_total",
                              "Attempts whose indexed columns changed after their pre-read");

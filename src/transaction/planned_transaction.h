@@ -29,7 +29,6 @@ class PlannedTransaction : public RunningTransaction {
  private:
   // Returns false if all operations were sent before.
   bool send_next_operations();
-  void send_operations(std::span<const PartitionId> partitions, ByteView imported_results);
   // Evaluates the home's operations and, unless it must wait again, decides.
   void run_home();
   // Both return false if the attempt has ended or must wait.
@@ -40,7 +39,6 @@ class PlannedTransaction : public RunningTransaction {
 
   TransactionPlan plan_{get_request()};
   std::size_t sent_participant_count_ = 0;
-  bool is_last_participant_sent_ = false;
   IndexPrediction index_prediction_;
 };
 

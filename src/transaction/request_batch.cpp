@@ -41,11 +41,14 @@ void RequestBatch::refuse_all(RefusalReason reason, const Status& status) {
 void RequestBatch::execute_window(std::span<const QueuedRequest> window) {
   RowPrefetcher prefetcher;
   std::array<bool, kWindowSize> is_local{};
+  std::array<TransactionKind, kWindowSize> kinds{};
   for (std::size_t index = 0; index < window.size(); ++index) {
     BoundProgram& program = programs_[index];
     if (bind_simple_request(window[index], program)) {
-      is_local[index] =
-          program.get_partitions().size() == 1 && program.get_partitions()[0] == primary_.id;
+      kinds[index] =
+          can_plan(program, primary_.id) ? TransactionKind::kPlanned : TransactionKind::kDependent;
+      is_local[index] = !program.is_dependent() && program.get_partitions().size() == 1 &&
+                        program.get_partitions()[0] == primary_.id;
       prefetcher.add_program(primary_.state.get_store(), program, primary_.id);
     }
   }
@@ -54,7 +57,8 @@ void RequestBatch::execute_window(std::span<const QueuedRequest> window) {
     const QueuedRequest& queued = window[index];
     if (check_backlog(queued) &&
         !(is_local[index] && execute_local_request(queued, programs_[index]))) {
-      coordinator_.start_transaction(&queued.requester, {queued.payload, *queued.program});
+      coordinator_.start_transaction(&queued.requester, {queued.payload, *queued.program},
+                                     kinds[index]);
     }
   }
 }

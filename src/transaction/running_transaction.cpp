@@ -19,6 +19,7 @@ RunningTransaction::RunningTransaction(const HomeServices& home, std::uint64_t n
                                        TransactionRequest request)
     : primary_(home.primary),
       environment_(primary_.environment),
+      handoffs_(home.handoffs),
       outcomes_(home.outcomes),
       decisions_(home.decisions),
       number_(number),
@@ -41,7 +42,7 @@ void RunningTransaction::extend_deadline(std::uint32_t timeout_milliseconds) {
 }
 
 void RunningTransaction::handle_timer() {
-  if (environment_.now >= deadline_) {
+  if (is_past_deadline()) {
     refuse(RefusalReason::kDeadlineExceeded,
            make_error(ErrorCode::kDeadlineExceeded,
                       "the deadline passed at partition {} after {} attempts", primary_.id,
@@ -69,7 +70,7 @@ void RunningTransaction::handle_vote(const Vote& vote) {
   } else if (vote.kind == VoteKind::kRetry || is_other_generation) {
     retry_attempt();
   } else if (vote.kind == VoteKind::kStaleHint) {
-    refuse(RefusalReason::kStaleHint, vote.failure.status, vote.failure.operation_index);
+    refuse_stale_hint(vote.failure);
   } else if (!attempt_->has_pending_votes()) {
     advance_attempt();
   }
@@ -101,10 +102,26 @@ void RunningTransaction::handle_route_change(std::optional<Endpoint> failed_peer
   }
 }
 
-void RunningTransaction::refuse(RefusalReason reason, const Status& status,
-                                std::uint32_t operation_index) {
-  environment_.refuse_requests(get_requesters(), reason, status, operation_index);
+void RunningTransaction::refuse(RefusalReason reason, const Status& status) {
+  environment_.refuse_requests(get_requesters(), reason, status);
   finish_transaction();
+}
+
+void RunningTransaction::refuse_stale_hint(const Failure& failure) {
+  environment_.refuse_requests(get_requesters(), RefusalReason::kStaleHint, failure.status,
+                               failure.operation_index);
+  finish_transaction();
+}
+
+void RunningTransaction::adopt_attempt(const Handoff& handoff) {
+  age_ = handoff.age;
+  timeout_count_ = handoff.earlier_attempt_count;
+  attempt_ = std::make_unique<Attempt>(primary_, handoff.vote.id.attempt);
+  for (const SentStep& step : handoff.steps) {
+    attempt_->expect_vote(step);
+  }
+  phase_ = Phase::kRunning;
+  start_vote_timer();
 }
 
 void RunningTransaction::advance_attempt() {
@@ -112,14 +129,18 @@ void RunningTransaction::advance_attempt() {
   while (run_phase() && !attempt_->has_pending_votes()) {
   }
   if (attempt_ && attempt_->has_pending_votes() && !refuse_if_offline()) {
-    step_send_time_ = environment_.now;
-    // A probe is small, so it is repeated at the base timeout however often it is lost.
-    const std::uint32_t doublings = phase_ == Phase::kProbesSent ? 0 : timeout_count_;
-    wake_time_ =
-        environment_.now +
-        double_repeatedly(environment_.add_pacing_delay(environment_.settings.attempt_timeout),
-                          doublings, kMaxTimeoutDoublings);
+    start_vote_timer();
   }
+}
+
+void RunningTransaction::start_vote_timer() {
+  step_send_time_ = environment_.now;
+  // A probe is small, so it is repeated at the base timeout however often it is lost.
+  const std::uint32_t doublings = phase_ == Phase::kProbesSent ? 0 : timeout_count_;
+  wake_time_ =
+      environment_.now +
+      double_repeatedly(environment_.add_pacing_delay(environment_.settings.attempt_timeout),
+                        doublings, kMaxTimeoutDoublings);
 }
 
 bool RunningTransaction::run_phase() {
@@ -183,18 +204,42 @@ std::size_t RunningTransaction::get_max_parallel_step_count() const {
   return 1 + environment_.settings.running_transaction_bytes / (request_.get_payload().size() + 1);
 }
 
-void RunningTransaction::finish_write(const Effects& home_effects) {
+void RunningTransaction::finish_write(const Effects& home_effects, ByteView remote_writes) {
   const Attempt::Totals& totals = attempt_->get_totals();
   const std::span<const PrepareLocation> committed_prepares(
       totals.prepares.data(), totals.failure.is_set() ? 0 : totals.prepares.size());
   primary_.advance_epoch(totals.epoch);
   outcomes_.finish_write(get_requesters(), get_fields().identity.value(), totals.get_result(),
-                         home_effects, attempt_->get_id(), committed_prepares);
+                         home_effects, {attempt_->get_id(), committed_prepares, remote_writes});
   if (!committed_prepares.empty()) {
-    decisions_.start_delivery(attempt_->get_id());
-    attempt_.reset();
+    deliver_decision();
   }
   finish_transaction();
+}
+
+void RunningTransaction::finish_delegated_write(ByteView write_set, ByteView remote_writes) {
+  const Attempt::Totals& totals = attempt_->get_totals();
+  primary_.advance_epoch(totals.epoch);
+  outcomes_.finish_delegated_write(
+      request_.get_delegated_identity().value(), totals.get_result(), write_set,
+      {attempt_->get_id(), {totals.prepares.data(), totals.prepares.size()}, remote_writes});
+  deliver_decision();
+  finish_transaction();
+}
+
+void RunningTransaction::deliver_decision() {
+  decisions_.start_delivery(attempt_->get_id());
+  attempt_.reset();
+}
+
+void RunningTransaction::finish_with_decided_reply(Epoch epoch, ByteView reply_body) {
+  outcomes_.send_decided_reply(get_requesters(), epoch, reply_body);
+  finish_transaction();
+}
+
+void RunningTransaction::count_failed_validation() const {
+  environment_.count_event("failed_read_validations_total",
+                           "Multi-partition reads that were overtaken by a write");
 }
 
 void RunningTransaction::finish_read(Barrier barrier) {
@@ -204,10 +249,10 @@ void RunningTransaction::finish_read(Barrier barrier) {
   finish_transaction();
 }
 
-void RunningTransaction::wait_for_key(std::uint64_t key_hash) {
-  switch (primary_.waiters.add_waiter(
-      key_hash,
-      {attempt_->get_id(), age_, attempt_->has_locking_steps(), request_.changes_catalog()})) {
+void RunningTransaction::wait_for_key(std::uint64_t key_hash, bool excludes_others) {
+  switch (primary_.waiters.add_waiter(key_hash,
+                                      {attempt_->get_id(), age_, attempt_->has_locking_steps(),
+                                       request_.changes_catalog(), excludes_others})) {
     case WaitResult::kWaiting:
       environment_.metrics.lock_waits.add();
       break;
@@ -237,6 +282,9 @@ void RunningTransaction::refuse_for_full_queue() {
 }
 
 void RunningTransaction::retry_attempt() {
+  if (request_.get_delegated_identity()) {
+    return finish_transaction();  // The initiator retries.
+  }
   abort_attempt();
   environment_.metrics.retries.add();
   const Duration backoff = double_repeatedly(environment_.settings.retry_backoff,

@@ -2,6 +2,7 @@
 
 #include "transaction/attempt.h"
 #include "transaction/decision_service.h"
+#include "transaction/handoff_registry.h"
 #include "transaction/outcome_service.h"
 #include "transaction/transaction_request.h"
 
@@ -12,6 +13,7 @@ struct HomeServices {
   PrimaryPartition& primary;
   OutcomeService& outcomes;
   DecisionService& decisions;
+  HandoffRegistry& handoffs;
 };
 
 // A transaction that cannot finish at once, because it has other participants or waits for a lock.
@@ -29,16 +31,18 @@ class RunningTransaction {
   void extend_deadline(std::uint32_t timeout_milliseconds);
 
   // Starts the first attempt, and handles the expiry of get_wake_time.
-  void handle_timer();
+  virtual void handle_timer();
   // The next three functions require is_running for the attempt concerned.
   void handle_vote(const Vote& vote);
   void handle_lock_release();
   // Releases the attempt's locks if it has waited too long for another vote.
   void handle_blocking_report();
   // Retries if a step may be lost; see Attempt::has_lost_step.
-  void handle_route_change(std::optional<Endpoint> failed_peer);
+  virtual void handle_route_change(std::optional<Endpoint> failed_peer);
+  // Receives the end of an attempt that this transaction has handed off.
+  virtual void handle_resolution(const Resolution& /*resolution*/) {}
   // Finishes the transaction without an outcome.
-  void refuse(RefusalReason reason, const Status& status, std::uint32_t operation_index = 0);
+  virtual void refuse(RefusalReason reason, const Status& status);
 
   [[nodiscard]] const TransactionRequest& get_request() const { return request_; }
   [[nodiscard]] bool is_finished() const { return is_finished_; }
@@ -68,19 +72,34 @@ class RunningTransaction {
   [[nodiscard]] std::size_t get_max_parallel_step_count() const;
   // Logs the outcome that the attempt's totals describe, with the decision if they have prepares
   // and no failure, and finishes the transaction.
-  void finish_write(const Effects& home_effects);
+  void finish_write(const Effects& home_effects, ByteView remote_writes = {});
+  // Likewise for an adopted attempt, whose decision also carries a failure.
+  void finish_delegated_write(ByteView write_set, ByteView remote_writes);
+  void finish_with_decided_reply(Epoch epoch, ByteView reply_body);
   // Answers with the attempt's totals once `barrier` is confirmed, and finishes the transaction.
   void finish_read(Barrier barrier);
 
-  void wait_for_key(std::uint64_t key_hash);
+  // Makes the attempt of `handoff` the only one of this transaction. It waits for all votes.
+  void adopt_attempt(const Handoff& handoff);
+  // `excludes_others` is that of LockWaiter.
+  void wait_for_key(std::uint64_t key_hash, bool excludes_others = false);
+  void refuse_stale_hint(const Failure& failure);
   void retry_attempt();
+  // Ends the attempt without starting another.
+  void abort_attempt();
+  void count_failed_validation() const;
+  void set_wake_time(TimePoint time) { wake_time_ = time; }
 
+  [[nodiscard]] bool is_past_deadline() const { return environment_.now >= deadline_; }
+  [[nodiscard]] std::uint64_t get_number() const { return number_; }
+  [[nodiscard]] const TransactionAge& get_age() const { return age_; }
   [[nodiscard]] const ExecuteRequest& get_fields() const { return request_.get_fields(); }
   // Precondition: an attempt is running.
   [[nodiscard]] Attempt& get_attempt() const { return *attempt_; }
 
   PrimaryPartition& primary_;
   WorkerEnvironment& environment_;
+  HandoffRegistry& handoffs_;
 
  private:
   enum class Phase : std::uint8_t { kCreated, kProbesSent, kRunning };
@@ -92,7 +111,9 @@ class RunningTransaction {
   bool refuse_if_offline();
   void refuse_for_full_queue();
   void abandon_stalled_attempt();
-  void abort_attempt();
+  void start_vote_timer();
+  // Hands the attempt, whose decision is logged, to DecisionService.
+  void deliver_decision();
   // Finishes the transaction if OutcomeService has answered it. Returns `is_admitted`.
   bool finish_unless(bool is_admitted);
   void finish_transaction();
@@ -103,7 +124,7 @@ class RunningTransaction {
   OutcomeService& outcomes_;
   DecisionService& decisions_;
   const std::uint64_t number_;
-  const TransactionAge age_;
+  TransactionAge age_;
   const TransactionRequest request_;
   absl::InlinedVector<Requester, 1> requesters_;
   TimePoint deadline_ = TimePoint::min();

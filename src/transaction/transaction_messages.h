@@ -33,8 +33,8 @@ enum class StepKind : std::uint8_t {
 
 constexpr bool takes_locks(StepKind kind) { return kind >= StepKind::kLockForRead; }
 
-// Coordinator to participant. It has a catalog change, or index changes, or any of a program and a
-// read set, of which the participant evaluates its own part.
+// Coordinator to participant. It has a catalog change, or index changes, or accesses, or any of a
+// program and a read set, of which the participant evaluates its own part.
 struct StepRequest {
   static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 0);
   PartitionId partition;
@@ -44,16 +44,17 @@ struct StepRequest {
   TransactionAge age;
   bool holds_locks = false;  // The attempt has other locking steps, so waiting could deadlock.
   bool returns_read_set = false;
+  bool confirms_read = false;  // A kRead votes a second time, as a kProbe under the reply rule.
   SchemaVersion schema_version;
   // For kRead, if the home has read first: a version that `partition` had committed before that.
   std::optional<RowVersion> committed_version;
   ByteView catalog_change;
   ByteView index_changes;  // Encoded IndexChanges, without a count.
+  ByteView accesses;       // Encoded RowAccesses. The vote's results are their FetchedRows.
   ByteView read_set;
   ByteView program;
   ByteView hints;
   ByteView parameters;
-  ByteView imported_results;
 };
 
 enum class VoteKind : std::uint8_t {
@@ -78,6 +79,23 @@ struct Vote {
   ByteView index_changes;
   ByteView read_set;
   ByteView results;
+};
+
+struct SentStep {
+  PartitionId partition;
+  Endpoint receiver;
+};
+
+// Initiator to decider, under the reply rule: decide the attempt of `vote`. The initiator has sent
+// a kPrepare for each of `steps`, whose votes go to the decider.
+struct Handoff {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 7);
+  Vote vote;  // Of the initiator, for the first step.
+  TransactionAge age;
+  std::uint32_t earlier_attempt_count = 0;
+  absl::InlinedVector<SentStep, 2> steps;
+  ByteView program;       // Empty if the request has it inline.
+  TrailingBytes request;  // The client's ExecuteRequest.
 };
 
 // Home to participant. Commits the attempt's prepares that `decision` names and aborts its others.

@@ -28,20 +28,13 @@ Status TransactionPlan::bind_request(const PrimaryPartition& home) {
   participants_.clear();
   TESSDB_RETURN_IF_ERROR(bind_program(home));
 
-  const bool is_well_formed = visit_encoded<ReadSetEntry>(
-      request_.read_set,
-      [&](const ReadSetEntry& entry) { participants_.push_back(entry.partition); });
+  TESSDB_RETURN_IF_ERROR(check_read_set(request_.read_set, home.environment.topology));
+  visit_encoded<ReadSetEntry>(request_.read_set, [&](const ReadSetEntry& entry) {
+    participants_.push_back(entry.partition);
+  });
   std::sort(participants_.begin(), participants_.end());
-  if (!is_well_formed ||
-      (!participants_.empty() &&
-       participants_.back().value >= home.environment.topology.get_partition_count())) {
-    return make_error(ErrorCode::kInvalidArgument, "the read_set of {} bytes is malformed",
-                      request_.read_set.size());
-  }
   const auto unique_end = std::unique(participants_.begin(), participants_.end());
-  participants_.erase(
-      std::remove(participants_.begin(), unique_end, last_participant_.value_or(home_)),
-      participants_.end());
+  participants_.erase(std::remove(participants_.begin(), unique_end, home_), participants_.end());
   return {};
 }
 
@@ -52,9 +45,6 @@ bool TransactionPlan::can_read_home_first() const {
 }
 
 LocalWork TransactionPlan::get_local_work() const {
-  if (!is_local(home_)) {
-    return {home_};
-  }
   return {home_, has_operations(home_) ? &bound_program_ : nullptr, request_.read_set};
 }
 
@@ -77,15 +67,26 @@ Status TransactionPlan::bind_program(const PrimaryPartition& home) {
                                               home.environment.topology, bound_program_));
   const std::span<const PartitionId> partitions = bound_program_.get_partitions();
   participants_.assign(partitions.begin(), partitions.end());
-  if (bound_program_.get_home() != home_ && imports_results(bound_program_)) {
-    last_participant_ = bound_program_.get_home();
-  }
   return {};
 }
 
 bool TransactionPlan::has_operations(PartitionId partition) const {
   const std::span<const PartitionId> partitions = bound_program_.get_partitions();
   return std::binary_search(partitions.begin(), partitions.end(), partition);
+}
+
+bool can_plan(const BoundProgram& program, PartitionId home) {
+  return !program.is_dependent() && (program.get_home() == home || !imports_results(program));
+}
+
+Status check_read_set(ByteView read_set, const Topology& topology) {
+  bool is_valid = true;
+  is_valid &= visit_encoded<ReadSetEntry>(read_set, [&](const ReadSetEntry& entry) {
+    is_valid &= entry.partition.value < topology.get_partition_count();
+  });
+  return is_valid ? Status()
+                  : make_error(ErrorCode::kInvalidArgument, "the read_set of {} bytes is malformed",
+                               read_set.size());
 }
 
 Status bind_execute_request(const ExecuteRequest& request, const CompiledProgram& program,

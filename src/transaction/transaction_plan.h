@@ -17,19 +17,9 @@ class TransactionPlan {
   // Validates the request and finds its partitions. It precedes all other functions.
   Status bind_request(const PrimaryPartition& home);
 
-  // Returns true if the coordinator evaluates the work of `partition` itself, without locks.
-  [[nodiscard]] bool is_local(PartitionId partition) const {
-    return partition == home_ && !last_participant_;
-  }
-  // Returns the partitions that are sent their operations first, in parallel.
+  // Returns the partitions that are sent their operations.
   [[nodiscard]] std::span<const PartitionId> get_participants() const {
     return {participants_.data(), participants_.size()};
-  }
-  // Returns the partition of the program's home operations if they need results from other
-  // partitions and it is not the home in the transaction's ID, as after a corrected hint. The ID's
-  // home is then an ordinary participant.
-  [[nodiscard]] std::optional<PartitionId> get_last_participant() const {
-    return last_participant_;
   }
 
   // Returns true if the transaction only reads, has other participants, and the home's work needs
@@ -52,9 +42,13 @@ class TransactionPlan {
   std::shared_ptr<const CompiledProgram> compiled_program_;  // Null if there is no operation.
   BoundProgram bound_program_;
   absl::InlinedVector<PartitionId, 4> participants_;
-  std::optional<PartitionId> last_participant_;
 };
 
+// Returns true if a TransactionPlan can run `program` at `home`. Otherwise the transaction is
+// dependent.
+bool can_plan(const BoundProgram& program, PartitionId home);
+// Checks that the untrusted `read_set` is well-formed and names only existing partitions.
+Status check_read_set(ByteView read_set, const Topology& topology);
 // Checks that the request's mode allows `program`, and binds the request's parameters and hints.
 Status bind_execute_request(const ExecuteRequest& request, const CompiledProgram& program,
                             const Topology& topology, BoundProgram& bound_program);

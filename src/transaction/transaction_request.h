@@ -19,6 +19,12 @@ class TransactionRequest {
     payload_.append(request.change.bytes);
   }
 
+  // For the decider of a handoff, which must not mistake the ID for one of its own.
+  void delegate_identity() { delegated_identity_ = std::exchange(fields_.identity, std::nullopt); }
+
+  [[nodiscard]] const std::optional<WriteIdentity>& get_delegated_identity() const {
+    return delegated_identity_;
+  }
   [[nodiscard]] const ExecuteRequest& get_fields() const { return fields_; }
   // Returns the encoded ExecuteRequest or CatalogChange.
   [[nodiscard]] ByteView get_payload() const { return payload_.get_view(); }
@@ -29,6 +35,7 @@ class TransactionRequest {
  private:
   Buffer payload_;
   ExecuteRequest fields_;  // Points into `payload_`.
+  std::optional<WriteIdentity> delegated_identity_;
   std::shared_ptr<InternedProgram> program_;
 };
 

@@ -1,8 +1,50 @@
 #include "transaction/work_evaluator.h"
 
-#include "common/errors.h"
+#include "program/program_errors.h"
 
 namespace tessdb {
+namespace {
+
+// Finds the first key with a prepared write that may change one of the given reads.
+class PendingWriteFinder {
+ public:
+  explicit PendingWriteFinder(const PrepareTable& prepares) : prepares_(prepares) {}
+
+  void check_read(const RowRead& read) {
+    for (const LockHolder& holder : prepares_.get_holders(read.key_hash)) {
+      const ByteView write_set = holder.prepare->record.effects.write_set;
+      if (changed_key_ || !holder.is_exclusive) {
+        continue;
+      }
+      compared_bytes_ += write_set.size();
+      // The writes of a dependent transaction arrive only with its decision.
+      if (write_set.empty() || compared_bytes_ > kMaxComparedBytes ||
+          is_read_changed(read, write_set)) {
+        changed_key_ = read.key_hash;
+      }
+    }
+  }
+  [[nodiscard]] std::optional<std::uint64_t> get_changed_key() const { return changed_key_; }
+
+ private:
+  // Each read is compared with a whole write set. Beyond this much work, it waits regardless.
+  static constexpr std::size_t kMaxComparedBytes = 4 * kMiB;
+
+  const PrepareTable& prepares_;
+  std::size_t compared_bytes_ = 0;
+  std::optional<std::uint64_t> changed_key_;
+};
+
+}  // namespace
+
+void append_read_set_entry(const RowAccess& access, Buffer& output) {
+  if (access.read.table != kLockOnlyTableId) {
+    ReadSetEntry entry{access.partition, access.partition_version, access.read};
+    entry.read.reads_version =
+        true;  // Validation compares versions, so any pending write conflicts.
+    encode(output, entry);
+  }
+}
 
 bool is_lock_blocked(const PrepareTable& prepares, Lock lock, const AttemptId& attempt) {
   for (const LockHolder& holder : prepares.get_holders(lock.key_hash)) {
@@ -24,10 +66,14 @@ void WorkEvaluator::evaluate(const PartitionState& state, const LocalWork& work)
   if (failure_.is_set()) {
     failure_ = Failure();
   }
+  if (!work.accesses.empty()) {
+    record_status(executor_.fetch_rows(state.get_store(), work.accesses, partition_version_,
+                                       get_memory_limit(state)));
+    return;
+  }
   work.visit_validated_reads([&](const RowRead& read) {
     if (!failure_.is_set() && state.get_store().get_current_version(read) != read.version) {
-      failure_.status = Status(ErrorCode::kConflict,
-                               "a row or prefix that the transaction has read was written since");
+      failure_.status = make_read_set_conflict();
     }
   });
   if (work.program == nullptr || failure_.is_set()) {
@@ -55,35 +101,45 @@ std::optional<std::uint64_t> WorkEvaluator::evaluate_unless_blocked(const Partit
     }
   }
   evaluate(state, work);
-  return is_write || prepares.empty() ? std::nullopt : find_pending_write(prepares, work);
+  if (is_write || prepares.empty()) {
+    return std::nullopt;
+  }
+  PendingWriteFinder finder(prepares);
+  work.visit_validated_reads([&](const RowRead& read) { finder.check_read(read); });
+  for (const RowRead& read : get_output().reads) {
+    finder.check_read(read);
+  }
+  return finder.get_changed_key();
+}
+
+std::optional<Lock> WorkEvaluator::evaluate_dependent(const PartitionState& state,
+                                                      const Topology& topology,
+                                                      const LocalWork& work, bool is_write) {
+  failure_ = Failure();
+  const RowLocator::Inputs rows{&state.get_store(), &topology, work.partition,
+                                make_row_version(state.get_last_position()), work.imported_results};
+  record_status(
+      executor_.execute_dependent(work.program, {rows, work.read_set, get_memory_limit(state)}));
+  const PrepareTable& prepares = state.get_prepare_table();
+  PendingWriteFinder finder(prepares);
+  for (const RowAccess& access : get_output().accesses) {
+    if (access.partition != work.partition) {
+      continue;
+    }
+    const Lock lock{access.read.key_hash, is_write && access.is_exclusive};
+    if (!is_write) {
+      finder.check_read(access.read);
+    }
+    if (is_write ? is_lock_blocked(prepares, lock) : finder.get_changed_key().has_value()) {
+      return lock;
+    }
+  }
+  return std::nullopt;
 }
 
 void WorkEvaluator::clear_output() {
   failure_ = Failure();
   executor_.reset();
-}
-
-std::optional<std::uint64_t> WorkEvaluator::find_pending_write(const PrepareTable& prepares,
-                                                               const LocalWork& work) const {
-  // Each read is compared with a whole write set. Beyond this much work, it waits regardless.
-  constexpr std::size_t kMaxComparedBytes = 4 * kMiB;
-  std::size_t compared_bytes = 0;
-  std::optional<std::uint64_t> changed_key;
-  const auto check_read = [&](const RowRead& read) {
-    for (const LockHolder& holder : prepares.get_holders(read.key_hash)) {
-      const ByteView write_set = holder.prepare->record.effects.write_set;
-      if (changed_key || !holder.is_exclusive) {
-        continue;
-      }
-      compared_bytes += write_set.size();
-      if (compared_bytes > kMaxComparedBytes || is_read_changed(read, write_set)) {
-        changed_key = read.key_hash;
-      }
-    }
-  };
-  work.visit_validated_reads(check_read);
-  std::for_each(get_output().reads.begin(), get_output().reads.end(), check_read);
-  return changed_key;
 }
 
 std::uint64_t WorkEvaluator::compute_fingerprint(Term term) const {
@@ -94,9 +150,16 @@ std::uint64_t WorkEvaluator::compute_fingerprint(Term term) const {
 }
 
 void WorkEvaluator::write_read_set(PartitionId partition, Buffer& output) const {
-  for (RowRead read : get_output().reads) {
-    read.reads_version = true;  // Validation compares versions, so any pending write conflicts.
-    encode(output, ReadSetEntry{partition, partition_version_, read});
+  for (const RowRead& read : get_output().reads) {
+    append_read_set_entry(
+        {.partition = partition, .partition_version = partition_version_, .read = read}, output);
+  }
+}
+
+void WorkEvaluator::write_dependent_read_set(Buffer& output) const {
+  for (const RowAccess& access :
+       get_output().accesses.subspan(get_output().validated_access_count)) {
+    append_read_set_entry(access, output);
   }
 }
 

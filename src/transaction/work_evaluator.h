@@ -22,6 +22,9 @@ struct LocalWork {
       }
     }
     visit_validated_reads([&](const RowRead& read) { visit(Lock{read.key_hash, false}); });
+    visit_encoded<RowAccess>(accesses, [&](const RowAccess& access) {
+      visit(Lock{access.read.key_hash, access.is_exclusive});
+    });
     for (const IndexChange& change : index_changes) {
       visit(Lock{change.entry.get_hash(), true});
     }
@@ -37,14 +40,18 @@ struct LocalWork {
   }
 
   PartitionId partition;
-  const BoundProgram* program = nullptr;  // Null if the partition executes no operation.
-  ByteView read_set;                      // Of all partitions.
-  ByteView imported_results;
+  const BoundProgram* program = nullptr;       // Null if the partition executes no operation.
+  ByteView read_set;                           // Of all partitions.
+  ByteView imported_results;                   // For a dependent transaction: encoded FetchedRows.
   std::span<const IndexChange> index_changes;  // Of this partition; excludes the other work.
+  ByteView accesses;                           // Likewise: encoded RowAccesses to fetch.
 };
 
 // Returns true if a prepare of an attempt other than `attempt` holds a lock that excludes `lock`.
 bool is_lock_blocked(const PrepareTable& prepares, Lock lock, const AttemptId& attempt = {});
+
+// Appends the ReadSetEntry that validates `access`.
+void append_read_set_entry(const RowAccess& access, Buffer& output);
 
 // Evaluates LocalWork without changing the partition, for the home and for participants alike.
 // Each worker has one, and its results are valid until the next evaluation.
@@ -60,6 +67,10 @@ class WorkEvaluator {
   // write waits for any conflicting lock, and a read only for a pending write of what it reads.
   std::optional<std::uint64_t> evaluate_unless_blocked(const PartitionState& state,
                                                        const LocalWork& work, bool is_write);
+  // Evaluates all of a dependent transaction, without taking locks. Returns the lock for which it
+  // must wait, by the same rules.
+  std::optional<Lock> evaluate_dependent(const PartitionState& state, const Topology& topology,
+                                         const LocalWork& work, bool is_write);
   void clear_output();
 
   [[nodiscard]] const Failure& get_failure() const { return failure_; }
@@ -73,10 +84,10 @@ class WorkEvaluator {
   [[nodiscard]] std::uint64_t compute_fingerprint(Term term) const;
   // Appends the program's reads as ReadSetEntries.
   void write_read_set(PartitionId partition, Buffer& output) const;
+  // Likewise after evaluate_dependent, for all partitions.
+  void write_dependent_read_set(Buffer& output) const;
 
  private:
-  [[nodiscard]] std::optional<std::uint64_t> find_pending_write(const PrepareTable& prepares,
-                                                                const LocalWork& work) const;
   [[nodiscard]] std::uint64_t get_memory_limit(const PartitionState& state) const;
   void record_status(Status status);
 

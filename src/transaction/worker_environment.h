@@ -6,6 +6,7 @@
 
 #include "protocol/actor.h"
 #include "protocol/local_messages.h"
+#include "transaction/access_batch.h"
 #include "transaction/program_registry.h"
 #include "transaction/transaction_metrics.h"
 #include "transaction/work_evaluator.h"
@@ -40,6 +41,10 @@ struct WorkerEnvironment {
   [[nodiscard]] bool is_offline(PartitionId partition) const {
     return view.get_group(partition).is_offline();
   }
+  // Precondition: has_view().
+  [[nodiscard]] Term get_term(PartitionId partition) const {
+    return view.get_group(partition).term;
+  }
   [[nodiscard]] bool has_view() const { return view.number != ViewNumber(); }
   [[nodiscard]] Timestamp get_wall_time() const;
   // Returns std::nullopt until another process has reported its clock.
@@ -70,6 +75,9 @@ struct WorkerEnvironment {
   ProgramRegistry programs;
   WorkEvaluator evaluator;
   std::mt19937_64 random;
+  // Scratch space of dependent transactions.
+  BoundProgram bound_program;
+  AccessBatch access_batch;
 
   TimePoint now;  // Of the current call into the service.
   View view;      // Its number is 0 before the first InstallView.
