@@ -77,39 +77,69 @@ void ClusterMonitor::record_view(const View& view) {
     return;
   }
   check_witness_rule(view);
-  if (entry == views_.begin()) {
-    return;
+  if (entry != views_.begin()) {
+    record_view_change(std::prev(entry)->second, view);
   }
-  const auto previous = std::prev(entry);
-  const bool is_recovery = previous->second.get_generation() != view.get_generation();
-  if (view.number.value > previous->first.value + (is_recovery ? 2 : 1)) {
-    return;
+  if (view.get_generation() == get_view().get_generation()) {
+    for (const GroupView& group : view.groups) {
+      replicas_.insert(group.live.begin(), group.live.end());
+    }
+  }
+}
+
+void ClusterMonitor::record_view_change(const View& previous, const View& view) {
+  const bool is_recovery = previous.get_generation() != view.get_generation();
+  if (view.number.value <= previous.number.value + (is_recovery ? 2 : 1)) {
+    if (is_recovery) {
+      check_recovery_cause(previous, view);
+    }
+    // A process that is admitted again has its rows again.
+    std::erase_if(failed_restores_, [&](Member member) {
+      return is_recovery || find_member(previous, member.node) == nullptr;
+    });
   }
   if (is_recovery) {
-    check_recovery_cause(previous->second, view);
+    replicas_.clear();
   }
-  // A process that is admitted again has its rows again.
-  std::erase_if(failed_restores_, [&](Member member) {
-    return is_recovery || find_member(previous->second, member.node) == nullptr;
+  std::erase_if(replicas_, [&](Member member) {
+    return failed_restores_.contains(member) && !has_rows(member);
+  });
+}
+
+bool ClusterMonitor::has_exceeded_witness_log() const {
+  return simulation_.sum_counters()["witness_log_overflows_total"] > 0;
+}
+
+bool ClusterMonitor::has_rows(Member member) const {
+  return is_running(member) && !(failed_restores_.contains(member) &&
+                                 simulation_.sum_metrics(member.node)["failed_restores_total"] > 0);
+}
+
+// It does not matter whether `view` still lists the survivor, except where nothing can hold the log
+// that it lacks: in a cluster of one group, and beyond the size limit of that log.
+bool ClusterMonitor::has_survivor(const View& view, const GroupView& group) const {
+  const bool has_witness_log =
+      std::ranges::all_of(group.list_witness_sets(), [&](const WitnessSet& set) {
+        return std::ranges::any_of(set.members, [&](Member member) { return is_running(member); });
+      });
+  const bool may_drop_replicas = view.groups.size() == 1 || has_exceeded_witness_log();
+  return std::ranges::any_of(replicas_, [&](Member member) {
+    if (&view.get_group(member.node) != &group || !has_rows(member)) {
+      return false;
+    }
+    if (contains_member(group.live, member) && !group.is_promoting) {
+      return true;
+    }
+    return has_witness_log && (!may_drop_replicas || contains_member(group.get_replicas(), member));
   });
 }
 
 void ClusterMonitor::check_recovery_cause(const View& previous, const View& view) {
-  const auto has_memory = [&](const GroupView& group) {
-    const auto runs = [this](Member member) { return is_running(member); };
-    const auto has_rows = [&](Member member) {
-      return is_running(member) &&
-             !(failed_restores_.contains(member) &&
-               simulation_.sum_metrics(member.node)["failed_restores_total"] > 0);
-    };
-    const bool has_witness = std::any_of(group.witnesses.begin(), group.witnesses.end(), runs);
-    return (std::any_of(group.live.begin(), group.live.end(), has_rows) &&
-            (has_witness || !group.is_promoting)) ||
-           (std::any_of(group.suspended.begin(), group.suspended.end(), has_rows) && has_witness);
-  };
-  if (std::all_of(previous.groups.begin(), previous.groups.end(), has_memory)) {
+  if (std::ranges::all_of(previous.groups,
+                          [&](const GroupView& group) { return has_survivor(previous, group); })) {
     report_violation(fmt::format(
-        "P1: view {} starts a cluster recovery although every group has its memory", view.number));
+        "P1: view {} starts a cluster recovery although a node of each group has survived",
+        view.number));
   }
 }
 

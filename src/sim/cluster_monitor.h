@@ -27,6 +27,9 @@ class ClusterMonitor {
   }
   [[nodiscard]] Epoch get_durable_epoch() const;
 
+  // Returns true if a replica was dropped because its witnesses' log reached its size limit.
+  [[nodiscard]] bool has_exceeded_witness_log() const;
+
   // Only the first violation is kept.
   void report_violation(std::string description);
   [[nodiscard]] const Status& get_violation() const { return violation_; }
@@ -41,6 +44,9 @@ class ClusterMonitor {
   [[nodiscard]] bool is_running(Member member) const;
   void observe_frame(const FrameEvent& event);
   void record_view(const View& view);
+  void record_view_change(const View& previous, const View& view);
+  [[nodiscard]] bool has_rows(Member member) const;
+  [[nodiscard]] bool has_survivor(const View& view, const GroupView& group) const;
   void check_recovery_cause(const View& previous, const View& view);
   void check_witness_rule(const View& view);
   void check_durable_epochs();
@@ -49,6 +55,7 @@ class ClusterMonitor {
   std::map<ViewNumber, View> views_;
   std::map<Member, ServiceState> service_states_;
   std::map<std::uint32_t, Epoch> durable_epoch_by_generation_;
+  std::set<Member> replicas_;         // The processes that have been live in the latest generation.
   std::set<Member> failed_restores_;  // Listed processes that report the loss of their rows.
   Status violation_;
 };

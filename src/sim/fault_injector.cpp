@@ -22,6 +22,8 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::list_fault_types() {
       {"partition", "block_one_direction", 3, &FaultInjector::block_one_direction},
       {"crash", "crash_processes", 12, &FaultInjector::crash_processes},
       {"crash", "crash_peers_of_suspended_node", 4, &FaultInjector::crash_peers_of_suspended_node},
+      {"crash", "crash_peers_after_transient_fault", 3,
+       &FaultInjector::crash_peers_after_transient_fault},
       {"pause", "pause_processes", 8, &FaultInjector::pause_processes},
       {"pause", "pause_thread", 6, &FaultInjector::pause_thread},
       {"pause", "pause_client", 1, &FaultInjector::pause_client},

@@ -23,6 +23,9 @@ class FaultInjector {
   // Disables nodes indefinitely, except one of each group, and requires the remaining ones to
   // serve. Precondition: the cluster is healthy.
   Status check_availability();
+  // Crashes the peers of a node that has just recovered from a fault, and requires the cluster to
+  // serve without a recovery. Precondition: the cluster is healthy and has several groups.
+  Status check_survival();
   // Runs the cluster for about `duration`, with about one fault per `mean_interval`.
   void inject_faults(Duration duration, Duration mean_interval);
   // Ends the faults, and does what the operator must do if the cluster waits for a lost disk.
@@ -61,6 +64,7 @@ class FaultInjector {
   void stop_processes(NodeId target, bool cuts_power);
   std::array<std::vector<NodeId>, 2> draw_sides();
   void disable_node(NodeId node);
+  void run_with_transient_fault(NodeId node);
   bool reserve_disk_damage(NodeId target);
   void replace_disk(NodeId target, const DiskImage& image);
   void set_disk_flag(NodeId target, bool DiskConditions::*flag);
@@ -83,6 +87,7 @@ class FaultInjector {
   bool block_one_direction(NodeId target);
   bool crash_processes(NodeId target);
   bool crash_peers_of_suspended_node(NodeId target);
+  bool crash_peers_after_transient_fault(NodeId target);
   bool pause_processes(NodeId target);
   bool pause_thread(NodeId target);
   bool pause_client(NodeId target);
