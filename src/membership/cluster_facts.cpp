@@ -46,6 +46,47 @@ bool ClusterFacts::has_lost_memory(Member member) const {
          get_replication_report(member).has_lost_data;
 }
 
+std::optional<LogState> ClusterFacts::find_log_state(Member member) const {
+  const WorkerReport& report = get_replication_report(member);
+  return report.term == Term{} ? std::nullopt : std::optional(report.log_state);
+}
+
+// Among equals, the process that was suspended last has the shortest backlog.
+std::optional<Member> ClusterFacts::find_promotion_candidate(GroupId group_id) const {
+  const GroupView& group = view_.groups[group_id.value];
+  std::vector<Member> candidates;
+  for (const NodeId node : list_group_nodes(view_.topology, group_id)) {
+    const Member process{node, get_node(node).incarnation};
+    if (!group.witnesses.empty() && !contains_member(group.live, process) &&
+        find_log_state(process).value_or(LogState::kUnusable) <= LogState::kBehind) {
+      candidates.push_back(process);
+    }
+  }
+  const auto best = std::ranges::min_element(candidates, {}, [&](Member process) {
+    return std::tuple(find_log_state(process), find_report(process)->is_draining,
+                      -std::int64_t{group.get_suspension_term(process).value});
+  });
+  return best == candidates.end() ? std::nullopt : std::optional(*best);
+}
+
+std::vector<NodeId> ClusterFacts::list_possible_survivors(GroupId group_id) const {
+  const GroupView& group = view_.groups[group_id.value];
+  const bool has_witness_log = std::ranges::any_of(
+      group.witnesses, [&](Member witness) { return !has_lost_memory(witness); });
+  std::vector<NodeId> nodes = list_group_nodes(view_.topology, group_id);
+  std::erase_if(nodes, [&](NodeId node) {
+    const bool is_unusable =
+        find_log_state({node, get_node(node).incarnation}) == LogState::kUnusable;
+    const Member* live = find_member(group.live, node);
+    if (live != nullptr && !has_lost_memory(*live)) {
+      return is_unusable;
+    }
+    const bool is_gone = evidence_.declared_stopped[node.value] && get_node(node).report == nullptr;
+    return !has_witness_log || is_unusable || is_gone;
+  });
+  return nodes;
+}
+
 bool ClusterFacts::has_unfinished_round() const {
   return std::ranges::any_of(nodes_, [&](const NodeFacts& node) {
     return node.report != nullptr && node.report->view == view_.number &&

@@ -16,7 +16,7 @@ struct NodeFacts {
   bool has_undecided_vote = false;
   // Another process has answered at the address of the incarnation that the view lists.
   bool is_replaced = false;
-  bool is_suspension_expired = false;
+  std::string_view failure_domain;
 };
 
 // The input of the planners. It refers to the view and the reports, which must outlive it.
@@ -38,6 +38,13 @@ class ClusterFacts {
   // Returns true if the listed data node `member` is known to have lost its memory. Silence and
   // refused connections prove nothing.
   [[nodiscard]] bool has_lost_memory(Member member) const;
+  // Returns std::nullopt unless `member` has reported on its group's current term.
+  [[nodiscard]] std::optional<LogState> find_log_state(Member member) const;
+  // Returns the process of `group_id` that is not live and can take over soonest, if there is one.
+  [[nodiscard]] std::optional<Member> find_promotion_candidate(GroupId group_id) const;
+  // Returns the nodes of `group_id` that have the group's commits or may get them from its
+  // witnesses, as far as is known. Without one, only a cluster recovery brings the group back.
+  [[nodiscard]] std::vector<NodeId> list_possible_survivors(GroupId group_id) const;
   // Returns true if a vote or a fence in the current view awaits the next view.
   [[nodiscard]] bool has_unfinished_round() const;
   // Returns the running arbitrator, or the view's if none answered.

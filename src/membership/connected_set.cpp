@@ -90,7 +90,7 @@ class ConnectedSetSelector {
       const GroupView& group = view_.get_group(node);
       const bool has_live_peer = has_other_connected(group.live, node);
       const std::tuple rank{accuser_counts[node.value], has_live_peer, node != view_.leader, node};
-      if ((has_live_peer || has_other_connected(group.suspended, node)) &&
+      if ((has_live_peer || facts_.find_promotion_candidate(view_.topology.get_group(node))) &&
           (!best || *best < rank)) {
         best = rank;
       }

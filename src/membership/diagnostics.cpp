@@ -63,18 +63,13 @@ Blocker describe_unavailable_groups(const ClusterFacts& facts) {
   }
   Blocker blocker;
   std::vector<GroupId> groups;
-  for (const GroupView& group : facts.get_view().groups) {
-    const std::vector<Member> replicas = group.get_replicas();
-    if (group.is_sealed() || std::ranges::any_of(replicas, [&](Member member) {
-          return facts.find_report(member) != nullptr;
-        })) {
-      continue;
-    }
-    groups.push_back(facts.get_view().topology.get_group(replicas.front().node));
-    for (const Member member : replicas) {
-      if (!facts.has_lost_memory(member)) {
-        blocker.awaited_nodes.push_back(member.node);
-      }
+  for (GroupId group; group.value < facts.get_view().topology.group_count; ++group.value) {
+    const std::vector<NodeId> survivors = facts.list_possible_survivors(group);
+    const auto is_absent = [&](NodeId node) { return facts.get_node(node).report == nullptr; };
+    if (!facts.get_view().groups[group.value].is_sealed() &&
+        std::ranges::all_of(survivors, is_absent)) {
+      groups.push_back(group);
+      blocker.awaited_nodes.insert(blocker.awaited_nodes.end(), survivors.begin(), survivors.end());
     }
   }
   if (!groups.empty()) {

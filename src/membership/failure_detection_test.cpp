@@ -114,9 +114,9 @@ class PeerTableTest : public testing::Test {
 
 TEST_F(PeerTableTest, OnlyAReplyAfterTheViewProvesARestart) {
   peers_.record_reply(other_process_, kStart - 1ms);
-  EXPECT_FALSE(peers_.collect_facts(kStart, kStart).has_lost_memory(peer_));
+  EXPECT_FALSE(peers_.collect_facts(kStart).has_lost_memory(peer_));
   peers_.record_reply(other_process_, kStart + 1ms);
-  EXPECT_TRUE(peers_.collect_facts(kStart, kStart).has_lost_memory(peer_));
+  EXPECT_TRUE(peers_.collect_facts(kStart).has_lost_memory(peer_));
 }
 
 TEST_F(PeerTableTest, SecondProcessCannotDisplaceALiveNode) {
@@ -125,7 +125,7 @@ TEST_F(PeerTableTest, SecondProcessCannotDisplaceALiveNode) {
   peers_.record_report(other_process_, heartbeat, kStart);
   EXPECT_EQ(peers_.get_peer(peer_.node).incarnation, peer_.incarnation);
   EXPECT_FALSE(peers_.get_peer(peer_.node).report.is_draining);
-  EXPECT_FALSE(plan_view(peers_.collect_facts(kStart, kStart), true).has_value());
+  EXPECT_FALSE(plan_view(peers_.collect_facts(kStart)).has_value());
 }
 
 TEST_F(PeerTableTest, QuorumEvidenceDatesFromTheProbe) {

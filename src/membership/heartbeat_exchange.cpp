@@ -163,6 +163,9 @@ NodeSet HeartbeatExchange::choose_periodic_targets(TimePoint now) {
     for (const NodeId node : list_group_peers(topology, self)) {
       targets[node.value] = true;
     }
+    if (view) {
+      add_nodes(targets, view->get_group(self).witnesses);
+    }
   }
   add_unanswered_peers(targets);
   targets[(self.value + interval_count_) % targets.size()] = true;

@@ -141,9 +141,7 @@ TimePoint LocalReplica::hold_learners(const View& view, NodeReport& report, Time
     if (readmission_time > now) {
       deadline = std::min(deadline, readmission_time);
     }
-    if (readmission_time > now || has_suspicion(report, node, Fault::kSlow) ||
-        (find_member(view, node) == nullptr &&
-         holds_witness_log(view, view.topology.get_group(node)))) {
+    if (readmission_time > now || has_suspicion(report, node, Fault::kSlow)) {
       held_nodes.push_back(node);
     }
   }

@@ -62,6 +62,7 @@ TimePoint MembershipService::poll(TimePoint now) {
     update_replica(now);
     deadline = std::min(deadline, update_report(now));
     exit_if_rejected(now);
+    update_witness_contact(now);
   }
   update_serving(now);
   arbitrator_gauge_.set(peers_.get_fault(kArbitratorId) == Fault::kNone);
@@ -236,11 +237,11 @@ void MembershipService::update_replica(TimePoint now) {
   if (is_fence_requested()) {
     replica_->start_fence(view);
   }
-  const bool has_running_peer =
-      std::ranges::any_of(view.get_group(context_.self.node).live, [&](Member member) {
+  const bool has_log_source =
+      std::ranges::any_of(view.get_group(context_.self.node).get_ack_set(), [&](Member member) {
         return peers_.get_peer(member.node).incarnation == member.incarnation;
       });
-  replica_->install_view(view, has_running_peer && has_quorum(now) && !replica_->is_fencing(), now);
+  replica_->install_view(view, has_log_source && has_quorum(now) && !replica_->is_fencing(), now);
 }
 
 TimePoint MembershipService::update_report(TimePoint now) {
@@ -307,7 +308,30 @@ std::string_view MembershipService::find_refusal_reason(TimePoint now) const {
   if (get_state() != NodeState::kLive) {
     return "the view does not list the process as live";
   }
-  return has_quorum(now) ? "" : "the process has no evidence of a quorum";
+  if (!has_quorum(now)) {
+    return "the process has no evidence of a quorum";
+  }
+  return witness_contact_time_ < now - context_.config.membership.quorum_timeout
+             ? "no witness of the node's group is reachable"
+             : "";
+}
+
+// Two groups that witness each other have a quorum on both sides of a split between them, but
+// neither can commit or replace its witnesses.
+void MembershipService::update_witness_contact(TimePoint now) {
+  const auto is_reachable = [&](Member witness) {
+    return std::ranges::none_of(peers_.get_self().report.suspicions, [&](const Suspicion& entry) {
+      return entry.suspect == witness && entry.fault != Fault::kSlow;
+    });
+  };
+  if (!replica_ || !get_view()) {
+    witness_contact_time_ = now;
+    return;
+  }
+  const std::vector<Member>& witnesses = get_view()->get_group(context_.self.node).witnesses;
+  if (witnesses.empty() || std::ranges::any_of(witnesses, is_reachable)) {
+    witness_contact_time_ = now;
+  }
 }
 
 // Only supervising nodes diagnose the cluster; the others repeat what one of them has reported.

@@ -12,7 +12,7 @@ namespace tessdb {
 // In ascending order of severity.
 enum class Fault : std::uint8_t {
   kNone,
-  kSilent,       // For the adaptive timeout. It justifies a suspension, but not a failure.
+  kSilent,       // For the adaptive timeout. It justifies a suspension, but no promotion.
   kSlow,         // The node answers, but it has delayed its peers for slow_node_timeout.
   kUnreachable,  // Silent for exclusion_timeout or control_timeout.
   kStopped,      // The port refuses connections, or the node has lost its memory.

@@ -20,7 +20,10 @@ bool lists_other_incarnation(const View& view, Member process) {
 }  // namespace
 
 PeerTable::PeerTable(const ClusterConfig& config, Member self)
-    : settings_(config.membership), self_(self), peers_(config.topology.get_node_count() + 1) {
+    : config_(config),
+      settings_(config.membership),
+      self_(self),
+      peers_(config.topology.get_node_count() + 1) {
   peers_[self.node.value] = {.incarnation = self.incarnation, .answered_at = kNever};
 }
 
@@ -28,19 +31,13 @@ void PeerTable::install_view(const View& view, TimePoint now) {
   for (NodeId node; node.value < peers_.size(); ++node.value) {
     Peer& peer = peers_[node.value];
     const Incarnation listed = get_listed_incarnation(view, node);
-    const bool is_same_tenure = view_ && listed == get_listed_incarnation(*view_, node) &&
-                                view.live_since[node.value] == view_->live_since[node.value];
-    if (!is_same_tenure) {
-      peer.is_replaced = false;
-      peer.suspended_at = kNever;
-    }
-    if (!is_same_tenure && listed != Incarnation{}) {
+    const bool is_listing_unchanged = view_ && listed == get_listed_incarnation(*view_, node) &&
+                                      view.live_since[node.value] == view_->live_since[node.value];
+    peer.is_replaced &= is_listing_unchanged;
+    if (!is_listing_unchanged && listed != Incarnation{}) {
       peer.unanswered_count = 0;
       peer.is_refusing = false;
     }
-    peer.suspended_at = get_node_state(view, {node, listed}) == NodeState::kSuspended
-                            ? std::min(peer.suspended_at, now)
-                            : kNever;
   }
   peers_[self_.node.value].is_replaced = lists_other_incarnation(view, self_);
   view_ = view;
@@ -145,7 +142,7 @@ TimePoint PeerTable::get_quorum_time(TimePoint now) const {
   });
 }
 
-ClusterFacts PeerTable::collect_facts(TimePoint since, TimePoint now) const {
+ClusterFacts PeerTable::collect_facts(TimePoint since) const {
   std::vector<NodeFacts> nodes;
   nodes.reserve(peers_.size());
   for (const Peer& peer : peers_) {
@@ -155,7 +152,9 @@ ClusterFacts PeerTable::collect_facts(TimePoint since, TimePoint now) const {
          .report = has_answered ? &peer.report : nullptr,
          .has_undecided_vote = peer.has_undecided_vote,
          .is_replaced = peer.is_replaced,
-         .is_suspension_expired = peer.suspended_at <= now - settings_.suspension_timeout});
+         .failure_domain = nodes.size() < config_.processes.size()
+                               ? std::string_view(config_.processes[nodes.size()].failure_domain)
+                               : std::string_view()});
   }
   return {*view_, self_.node, std::move(nodes)};
 }

@@ -25,7 +25,6 @@ class PeerTable {
     bool is_refusing = false;
     std::string rejection;  // The reason of a failed handshake.
     bool is_replaced = false;
-    TimePoint suspended_at = kNever;
   };
 
   PeerTable(const ClusterConfig& config, Member self);
@@ -55,9 +54,10 @@ class PeerTable {
   [[nodiscard]] TimePoint get_quorum_time(TimePoint now) const;
   // Includes the processes that answered a probe sent at or after `since`. The result is valid
   // until the table changes.
-  [[nodiscard]] ClusterFacts collect_facts(TimePoint since, TimePoint now) const;
+  [[nodiscard]] ClusterFacts collect_facts(TimePoint since) const;
 
  private:
+  const ClusterConfig& config_;
   const MembershipSettings& settings_;
   Member self_;
   std::vector<Peer> peers_;

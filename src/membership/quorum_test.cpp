@@ -56,10 +56,8 @@ TEST(QuorumTest, RecoveryToleratesOneRolledBackVoter) {
 }
 
 TEST(QuorumTest, ProposalNeedsNoSyncOfALastReplicaIfEveryRecoveryFindsIt) {
-  TestFacts facts(2, 2);
-  facts.restart_node(2);
-  ASSERT_EQ(facts.change_view(), "1 | 3 4");
-  const View& view = facts.get_view();
+  View view = TestFacts(2, 2).get_view();
+  view.groups[0].live.pop_back();
   const NodeSet accepted = make_set(view, 0b11'01'1);
   EXPECT_TRUE(is_visible_to_every_recovery(view, accepted, make_set(view, 0b11'00'0)));
   // Nodes 1 and 4 may restart without it, and node 3 with an old disk.
@@ -67,14 +65,14 @@ TEST(QuorumTest, ProposalNeedsNoSyncOfALastReplicaIfEveryRecoveryFindsIt) {
   EXPECT_FALSE(is_visible_to_every_recovery(view, accepted, make_set(view, 0)));
 }
 
-TEST(QuorumTest, SuspensionCanBeProvisionalButFailureCannot) {
+TEST(QuorumTest, OnlyASuspensionOntoAWholeAckSetCanBeProvisional) {
   TestFacts facts(2, 2);
   const View complete = facts.get_view();
   facts.silence_node(2, 1, Fault::kStopped);
   ASSERT_EQ(facts.change_view(), "1 s2 w3 w4 | 3 4");
   const View suspension = facts.get_view();
-  facts.restart_node(2);
-  ASSERT_EQ(facts.change_view(), "1 | 3 4");
+  facts.silence_node(4, 3, Fault::kStopped);
+  ASSERT_EQ(facts.change_view(), "1 s2 w3 | 3 s4 w1");
   EXPECT_TRUE(can_be_provisional(complete, suspension));
   EXPECT_FALSE(can_be_provisional(complete, facts.get_view()));
   EXPECT_FALSE(can_be_provisional(suspension, facts.get_view()));

@@ -199,11 +199,10 @@ View make_first_view(ClusterId cluster_id, const Topology& topology,
 }
 
 std::optional<GroupId> find_lost_group(const ClusterFacts& facts) {
-  const auto has_lost_memory = [&](Member member) { return facts.has_lost_memory(member); };
-  for (const GroupView& group : facts.get_view().groups) {
-    if (std::ranges::all_of(group.live, has_lost_memory) &&
-        std::ranges::all_of(group.suspended, has_lost_memory)) {
-      return facts.get_view().topology.get_group(group.live.front().node);
+  for (GroupId group; group.value < facts.get_view().topology.group_count; ++group.value) {
+    if (!facts.get_view().groups[group.value].is_sealed() &&
+        facts.list_possible_survivors(group).empty()) {
+      return group;
     }
   }
   return std::nullopt;

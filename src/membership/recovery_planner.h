@@ -13,8 +13,7 @@ namespace tessdb {
 View make_first_view(ClusterId cluster_id, const Topology& topology,
                      const std::vector<Member>& processes);
 
-// Returns a group whose live and suspended nodes are all known to have lost their memory. Only
-// such a group justifies a cluster recovery.
+// Returns a group without a possible survivor. Only such a group justifies a cluster recovery.
 std::optional<GroupId> find_lost_group(const ClusterFacts& facts);
 
 // Returns true if every configured data node is fenced and has reported what its disk restores.

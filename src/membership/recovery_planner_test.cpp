@@ -110,7 +110,7 @@ TEST_F(RecoveryPlannerTest, DoesNotTrustTheWatermarkOfASingleRestartedNode) {
 TEST_F(RecoveryPlannerTest, ANewlyAdmittedNodeDoesNotVouchForTheLastReplicaOfAnotherGroup) {
   facts_.restart_node(2);
   facts_.restart_node(4);
-  ASSERT_EQ(facts_.change_view(), "1 | 3");
+  ASSERT_EQ(facts_.change_view(), "1 w3 | 3 w1");
   View view = facts_.get_view();
   view.live_since[1] = view.number;
   facts_.install_view(view);

@@ -30,10 +30,12 @@ class TestFacts {
   void set_answering(std::uint16_t node, bool is_answering) {
     processes_[node].is_answering = is_answering;
   }
+  void set_failure_domain(std::uint16_t node, std::string name) {
+    processes_[node].failure_domain = std::move(name);
+  }
   void restart_node(std::uint16_t node) {
     processes_[node] = {Incarnation{++last_incarnation_}, make_report()};
   }
-  void expire_suspension(std::uint16_t node) { processes_[node].is_suspension_expired = true; }
 
   // Has no effect if the view does not list `suspect`.
   void accuse_node(std::uint16_t accuser, std::uint16_t suspect, Fault fault) {
@@ -62,6 +64,19 @@ class TestFacts {
     }
   }
 
+  // The witness `node` reports that it needs no former witness of any group.
+  void report_backfill(std::uint16_t node) {
+    for (GroupId group; group.value < view_.groups.size(); ++group.value) {
+      get_replication(node).backfilled_groups.emplace_back(group,
+                                                           view_.groups[group.value].witness_term);
+    }
+  }
+  // The absent process `node` answers, and has installed the current view.
+  void report_log_state(std::uint16_t node, LogState state) {
+    set_answering(node, true);
+    get_replication(node).log_state = state;
+  }
+
   [[nodiscard]] ClusterFacts collect_facts(std::uint16_t proposer = 1) const {
     std::vector<NodeFacts> nodes;
     for (NodeId node; node.value < processes_.size(); ++node.value) {
@@ -71,14 +86,14 @@ class TestFacts {
           {.incarnation = process.incarnation,
            .report = process.is_answering ? &process.report : nullptr,
            .is_replaced = listed != nullptr && listed->incarnation != process.incarnation,
-           .is_suspension_expired = process.is_suspension_expired});
+           .failure_domain = process.failure_domain});
     }
     return {view_, {proposer}, std::move(nodes)};
   }
 
   // Plans and installs the next view. Returns its groups, or "unchanged".
   std::string change_view(std::uint16_t proposer = 1) {
-    const std::optional<Proposal> proposal = plan_view(collect_facts(proposer), true);
+    const std::optional<Proposal> proposal = plan_view(collect_facts(proposer));
     if (!proposal) {
       return "unchanged";
     }
@@ -91,7 +106,6 @@ class TestFacts {
     view_ = view;
     for (Process& process : processes_) {
       process.report = make_report();
-      process.is_suspension_expired = false;
     }
   }
 
@@ -100,7 +114,7 @@ class TestFacts {
     Incarnation incarnation;
     NodeReport report;
     bool is_answering = true;
-    bool is_suspension_expired = false;
+    std::string failure_domain;
   };
 
   [[nodiscard]] NodeReport make_report() const {

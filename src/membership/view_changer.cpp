@@ -12,16 +12,21 @@ namespace {
 
 constexpr unsigned kMaxBackoffExponent = 5;
 
-// In a split, the timeouts of the other side's nodes expire a few milliseconds apart. Waiting for
-// the remaining ones settles the split in one view.
-bool has_staggered_timeouts(const ClusterFacts& facts) {
+// Through its witnesses, a side of a split can have a quorum although it lacks the live nodes of a
+// group. Such a side proposes later, so that a side with a live node of every group wins.
+bool may_be_incomplete_side(const ClusterFacts& facts) {
   const std::vector<NodeHealth> health = select_connected_set(facts);
-  const std::vector<Member> voters = list_voters(facts.get_view());
-  const auto has_voter_with = [&](Fault fault) {
-    return std::ranges::any_of(
-        voters, [&](Member voter) { return health[voter.node.value].fault == fault; });
+  const auto has_fault = [&](Member member) {
+    return health[member.node.value].fault != Fault::kNone;
   };
-  return has_voter_with(Fault::kSilent) && has_voter_with(Fault::kUnreachable);
+  const auto is_affected = [&](const GroupView& group) {
+    return std::ranges::any_of(group.live, has_fault);
+  };
+  const auto is_missing = [&](const GroupView& group) {
+    return is_affected(group) && std::ranges::all_of(group.live, has_fault);
+  };
+  const std::vector<GroupView>& groups = facts.get_view().groups;
+  return std::ranges::any_of(groups, is_missing) && std::ranges::count_if(groups, is_affected) > 1;
 }
 
 }  // namespace
@@ -76,7 +81,7 @@ void ViewChanger::fill_report(NodeReport& report) const {
 }
 
 std::optional<Proposal> ViewChanger::advance(TimePoint now) {
-  const ClusterFacts facts = peers_.collect_facts(now - settings_.control_timeout, now);
+  const ClusterFacts facts = peers_.collect_facts(now - settings_.control_timeout);
   update_reachability(facts, now);
   if (!reaches_quorum_) {
     blocker_ = describe_missing_quorum(facts);
@@ -125,7 +130,7 @@ std::optional<Proposal> ViewChanger::plan_successor(const ClusterFacts& facts) {
   const std::optional<GroupId> lost_group = find_lost_group(facts);
   if (!lost_group) {
     blocker_ = describe_unavailable_groups(facts);
-    return plan_view(facts, settings_.use_witnesses);
+    return plan_view(facts);
   }
   needs_cluster_recovery_ = true;
   std::variant<Proposal, Blocker> plan = plan_recovery(facts, *lost_group);
@@ -145,8 +150,7 @@ bool ViewChanger::has_quorum_of_votes(const ClusterFacts& facts) const {
 TimePoint ViewChanger::get_start_time(const ClusterFacts& facts) const {
   const TimePoint turn = attempts_.needed_since + get_rank(facts) * settings_.proposal_timeout;
   if (!needs_cluster_recovery_) {
-    const Duration delay =
-        has_staggered_timeouts(facts) ? settings_.control_heartbeat_interval : Duration{};
+    const Duration delay = may_be_incomplete_side(facts) ? settings_.proposal_timeout : Duration{};
     return std::max(turn + delay, settled_at_);
   }
   const bool is_complete =
@@ -207,12 +211,13 @@ void ViewChanger::start_phase_two(const Proposal& expected, TimePoint now) {
 }
 
 // The first quorum of replies may lack nodes that `expected` relies on, such as its witnesses.
+// In a split, the suspicions of the other side arrive within one heartbeat interval, so the same
+// wait settles it in one view.
 std::optional<Proposal> ViewChanger::plan_from_fresh_replies(const View& expected, TimePoint now) {
   const TimePoint since = std::max(attempts_.round_start, now - settings_.control_timeout);
-  std::optional<Proposal> plan =
-      plan_view(peers_.collect_facts(since, now), settings_.use_witnesses);
+  std::optional<Proposal> plan = plan_view(peers_.collect_facts(since));
   attempts_.promised_at = std::min(attempts_.promised_at, now);
-  const TimePoint reply_deadline = attempts_.promised_at + settings_.worker_heartbeat_interval / 2;
+  const TimePoint reply_deadline = attempts_.promised_at + settings_.worker_heartbeat_interval;
   if (plan && plan->view != expected && now < reply_deadline) {
     deadline_ = reply_deadline;
     return std::nullopt;

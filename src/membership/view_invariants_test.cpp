@@ -22,50 +22,66 @@ void apply_random_event(TestFacts& facts, std::mt19937& random) {
       [&] { facts.report_ready(node); },
       [&] { facts.get_replication(node).is_started = true; },
       [&] { facts.restart_node(node); },
-      [&] { facts.expire_suspension(node); },
+      [&] { facts.get_replication(node).log_state = static_cast<LogState>(random() % 5); },
       [&] { facts.get_report(node).is_draining = true; },
       [&] { facts.get_report(node).has_bad_disk = true; },
       [&] { facts.get_replication(node).needs_new_term = true; },
-      [&] { facts.get_replication(node).needs_suspension_end = true; },
+      [&] { facts.report_backfill(node); },
       [&] { facts.get_replication(node).has_lost_data = true; }};
-  events[std::discrete_distribution<>({6, 6, 8, 16, 8, 1, 1, 1, 1, 1, 1, 1})(random)]();
+  events[std::discrete_distribution<>({6, 6, 8, 16, 8, 1, 8, 1, 1, 1, 8, 1})(random)]();
 }
 
-void check_witness_rules(const View& view, const GroupView& previous, const GroupView& group) {
-  EXPECT_TRUE(std::ranges::any_of(view.groups, [&](const GroupView& other) {
-    return contains_members(group.get_ack_set(), other.get_replicas());
-  }));
-  EXPECT_EQ(group.witnesses.empty(), group.suspended.empty() && !group.is_promoting);
-  const std::vector<WitnessSet> previous_sets = previous.list_witness_sets();
+// Until a record of the current witnesses' term is committed, a promotion needs every earlier set.
+void check_witness_sets(const View& view, const GroupView& previous, const GroupView& group) {
   const std::vector<WitnessSet> sets = group.list_witness_sets();
-  EXPECT_TRUE(sets.empty() || sets.size() >= previous_sets.size());
-  for (std::size_t index = 0; index < sets.size(); ++index) {
-    const std::vector<Member>& members = sets[index].members;
-    EXPECT_TRUE(contains_members(members, view.get_group(members.at(0).node).get_replicas()));
-    if (index < previous_sets.size()) {
-      EXPECT_TRUE(contains_members(previous_sets[index].members, members));
-      EXPECT_EQ(sets[index].term, previous_sets[index].term);
+  for (const WitnessSet& previous_set : previous.list_witness_sets()) {
+    const auto set = std::ranges::find(sets, previous_set.term, &WitnessSet::term);
+    ASSERT_NE(set, sets.end());
+    for (const Member member : previous_set.members) {
+      EXPECT_EQ(contains_member(set->members, member),
+                contains_member(view.get_group(member.node).get_replicas(), member));
     }
   }
-  EXPECT_TRUE(contains_members(previous.get_replicas(), group.suspended));
-  if (group.is_promoting) {
-    EXPECT_EQ(group.live.size(), 1);
-    EXPECT_TRUE(contains_members(previous.get_replicas(), group.live));
+}
+
+void check_witness_rules(const ClusterFacts& facts, const View& view, const GroupView& previous,
+                         const GroupView& group) {
+  for (const Member witness : group.witnesses) {
+    EXPECT_TRUE(contains_member(view.get_group(witness.node).live, witness));
+  }
+  EXPECT_TRUE(group.witnesses == previous.witnesses || group.witnesses.empty() ||
+              group.witness_term == view.number);
+  if (group.live.size() == view.topology.replica_count) {
+    EXPECT_TRUE(group.list_witness_sets().empty());
+    return;
+  }
+  EXPECT_TRUE(!group.witnesses.empty() || (previous.witnesses.empty() && !group.is_promoting));
+  if (std::ranges::none_of(previous.live, [&](Member member) {
+        return facts.get_replication_report(member).is_started;
+      })) {
+    check_witness_sets(view, previous, group);
   }
 }
 
 void check_group_change(const ClusterFacts& facts, const View& view, const GroupView& previous,
                         const GroupView& group) {
-  check_witness_rules(view, previous, group);
+  check_witness_rules(facts, view, previous, group);
   EXPECT_TRUE(group == previous || group.term == view.number);
+  EXPECT_TRUE(!group.is_promoting || group.live.size() == 1);
   EXPECT_TRUE(std::ranges::any_of(previous.get_ack_set(), [&](Member member) {
     return contains_member(group.get_ack_set(), member);
   }));
-  if (!contains_members(group.live, previous.live) ||
-      !contains_members(group.get_replicas(), previous.suspended)) {
-    EXPECT_TRUE(std::ranges::any_of(group.live, [&](Member member) {
-      return facts.find_report(member) != nullptr && !facts.has_lost_memory(member);
-    }));
+  if (!contains_members(group.live, previous.live)) {
+    EXPECT_TRUE(std::ranges::any_of(
+        group.live, [&](Member member) { return facts.find_report(member) != nullptr; }));
+  }
+  for (const Member member : previous.get_replicas()) {
+    EXPECT_TRUE(view.groups.size() == 1 || facts.has_lost_memory(member) ||
+                contains_member(group.get_replicas(), member));
+  }
+  for (const auto& [member, term] : group.suspension_terms) {
+    const bool has_served = !previous.is_promoting && contains_member(previous.live, member);
+    EXPECT_EQ(term, has_served ? view.number : previous.get_suspension_term(member));
   }
 }
 
@@ -78,7 +94,7 @@ TEST(ViewInvariantsTest, HoldForRandomFacts) {
       for (unsigned event_count = 1 + random() % 4; event_count > 0; --event_count) {
         apply_random_event(facts, random);
       }
-      const std::optional<Proposal> proposal = plan_view(facts.collect_facts(), true);
+      const std::optional<Proposal> proposal = plan_view(facts.collect_facts());
       if (!proposal) {
         continue;
       }

@@ -15,17 +15,17 @@ void count_group_changes(MetricRegistry& metrics, const GroupView& previous,
       metrics.get_counter("node_suspensions_total", "Nodes suspended onto witnesses").add();
     }
   }
-  if (next.former_witnesses.size() > previous.former_witnesses.size()) {
+  if (!previous.witnesses.empty() && next.witness_term > previous.witness_term) {
     metrics.get_counter("witness_replacements_total", "Replacements of a group's witnesses").add();
   }
   for (const Member member : next.live) {
     if (contains_member(previous.live, member)) {
       continue;
     }
-    if (!contains_member(previous.suspended, member)) {
+    if (next.is_promoting) {
+      metrics.get_counter("node_promotions_total", "Absent nodes promoted from a witness").add();
+    } else if (!contains_member(previous.suspended, member)) {
       metrics.get_counter("node_admissions_total", "Learners admitted to the view").add();
-    } else if (next.is_promoting) {
-      metrics.get_counter("node_promotions_total", "Suspended nodes promoted from a witness").add();
     } else {
       metrics.get_counter("node_resumptions_total", "Suspended nodes readmitted").add();
     }

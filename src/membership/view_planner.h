@@ -8,9 +8,9 @@ namespace tessdb {
 // Returns the successor, in the same generation, that `facts` call for, or std::nullopt if no
 // change is both needed and allowed. A pure function.
 //
-// In every result, each group keeps a complete copy and a member of its previous ack set. The
-// witnesses of a group are exactly the live nodes of another group that has no suspended node.
-std::optional<Proposal> plan_view(const ClusterFacts& facts, bool use_witnesses);
+// In every result, each group keeps a member of its previous ack set. A group with an absent
+// replica has witnesses, unless it never had any and no other group has a reachable live node.
+std::optional<Proposal> plan_view(const ClusterFacts& facts);
 
 // Gives each partition its preferred primary if that node is live. Any other partition keeps a live
 // primary, or gets the live node with the fewest partitions. Precondition: `group` has a live node.

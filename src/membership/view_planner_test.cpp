@@ -14,14 +14,15 @@ TEST(ViewPlannerTest, SilenceWithoutSuspicionChangesNothing) {
   EXPECT_EQ(facts.change_view(), "unchanged");
 }
 
-TEST(ViewPlannerTest, SuspendsAndThenFailsAStoppedNodeAndChangesOnlyItsGroup) {
+TEST(ViewPlannerTest, KeepsTheWitnessesOfAStoppedNodeAndChangesOnlyItsGroup) {
   TestFacts facts(2, 2);
   facts.silence_node(3, 4, Fault::kStopped);
   EXPECT_EQ(facts.change_view(), "1 2 | 4 s3 w1 w2");
   facts.silence_node(3, 1, Fault::kStopped);
-  EXPECT_EQ(plan_view(facts.collect_facts(), true).value_or(Proposal{}).cause,
-            "failed node 3 (stopped)");
-  EXPECT_EQ(facts.change_view(), "1 2 | 4");
+  EXPECT_EQ(facts.change_view(), "unchanged");
+  facts.restart_node(3);
+  EXPECT_EQ(plan_view(facts.collect_facts()).value_or(Proposal{}).cause, "failed node 3 (stopped)");
+  EXPECT_EQ(facts.change_view(), "1 2 | 4 w1 w2");
   EXPECT_EQ(facts.get_view().groups[0].term, Term{1});
   EXPECT_EQ(facts.get_view().groups[1].term, Term{3});
   EXPECT_THAT(facts.get_view().groups[1].primaries, ElementsAre(NodeId{4}, NodeId{4}));
@@ -33,7 +34,7 @@ TEST(ViewPlannerTest, KeepsARestartedNodeUntilItsPeerAnswers) {
   facts.silence_node(4, 1, Fault::kUnreachable);
   EXPECT_EQ(facts.change_view(), "unchanged");
   facts.set_answering(4, true);
-  EXPECT_EQ(facts.change_view(), "1 2 | 4");
+  EXPECT_EQ(facts.change_view(), "1 2 | 4 w1 w2");
 }
 
 TEST(ViewPlannerTest, IgnoresASuspicionOfAnEarlierIncarnation) {
@@ -70,26 +71,59 @@ TEST(ViewPlannerTest, SuspendsASilentWitnessOntoAThirdGroup) {
   ASSERT_EQ(facts.change_view(), "1 s2 w5 w6 | 4 s3 w5 w6 | 5 6");
 
   // Only nodes 3 and 4 hold the first part of the log that node 2 has missed.
-  facts.expire_suspension(3);
-  ASSERT_EQ(facts.change_view(), "1 s2 w5 w6 | 4 | 5 6");
-  facts.report_ready(3);
+  const GroupView& group = facts.get_view().groups[0];
+  EXPECT_THAT(group.former_witnesses,
+              ElementsAre(WitnessSet{Term{2}, {facts.get_member(3), facts.get_member(4)}}));
+  facts.get_replication(1).is_started = true;
+  facts.report_backfill(5);
   EXPECT_EQ(facts.change_view(), "unchanged");
-  facts.restart_node(1);
-  facts.set_answering(2, true);
-  facts.set_answering(4, false);
-  EXPECT_EQ(facts.change_view(), "1 s2 w5 w6 | 4 | 5 6");  // Only the leader changes.
-  facts.set_answering(4, true);
-  EXPECT_EQ(facts.change_view(), "2 w5 w6 | 4 | 5 6");
+  facts.report_backfill(6);
+  EXPECT_EQ(facts.change_view(), "1 s2 w5 w6 | 4 s3 w5 w6 | 5 6");
+  EXPECT_THAT(group.former_witnesses, ElementsAre());
 }
 
-TEST(ViewPlannerTest, SplitFailsTheOtherSideOnlyAfterTheLongerTimeout) {
-  TestFacts facts(2, 3);
-  for (const Fault fault : {Fault::kSilent, Fault::kUnreachable}) {
-    for (const std::uint16_t node : {1, 2, 4, 5}) {
-      facts.silence_node(node, 3, fault);
-    }
-    EXPECT_EQ(facts.change_view(3), fault == Fault::kSilent ? "unchanged" : "3 | 6");
+TEST(ViewPlannerTest, ListsEachFormerWitnessOnceWhileNoBackfillCompletes) {
+  TestFacts facts(3, 2);
+  facts.silence_node(2, 1, Fault::kStopped);
+  facts.change_view();
+  for (int index = 0; index < 10; ++index) {
+    const std::uint16_t witness = facts.get_view().groups[0].witnesses.front().node.value;
+    facts.get_replication(1).is_started = true;
+    facts.silence_node(witness, 1, Fault::kSilent);
+    facts.change_view();
+    facts.report_ready(witness);
+    facts.change_view();
   }
+  EXPECT_EQ(facts.get_view().groups[0].former_witnesses.size(), 2);
+}
+
+TEST(ViewPlannerTest, SurvivorsOfASplitWitnessEachOtherUntilAGroupIsWhole) {
+  TestFacts facts(3, 2);
+  for (const std::uint16_t node : {2, 4, 6}) {
+    facts.silence_node(node, node - 1, Fault::kSilent);
+  }
+  ASSERT_EQ(facts.change_view(), "1 s2 w3 | 3 s4 w5 | 5 s6 w1");
+  facts.get_replication(1).is_started = facts.get_replication(3).is_started = true;
+  facts.report_ready(6);
+  EXPECT_EQ(facts.change_view(), "1 s2 w5 w6 | 3 s4 w5 w6 | 5 6");
+}
+
+TEST(ViewPlannerTest, PrefersAWitnessInAnotherFailureDomain) {
+  TestFacts facts(3, 2);
+  facts.set_failure_domain(5, "other rack");
+  for (const std::uint16_t node : {2, 4, 6}) {
+    facts.silence_node(node, node - 1, Fault::kSilent);
+  }
+  EXPECT_EQ(facts.change_view(), "1 s2 w5 | 3 s4 w5 | 5 s6 w1");
+}
+
+TEST(ViewPlannerTest, KeepsAnUnreachableNodeWhileNoOtherGroupCanWitness) {
+  TestFacts facts(2, 2);
+  facts.silence_node(4, 3, Fault::kSilent);
+  ASSERT_EQ(facts.change_view(), "1 2 | 3 s4 w1 w2");
+  facts.silence_node(2, 1, Fault::kUnreachable);
+  facts.silence_node(3, 1, Fault::kUnreachable);
+  EXPECT_EQ(facts.change_view(), "unchanged");
 }
 
 TEST(ViewPlannerTest, MutualSuspicionKeepsTheLeader) {
@@ -112,10 +146,10 @@ TEST(ViewPlannerTest, MovesTheLeaderIfNeitherEndOfABrokenLinkCanBeRemoved) {
   TestFacts facts(3, 2);
   facts.restart_node(2);
   facts.restart_node(4);
-  ASSERT_EQ(facts.change_view(), "1 | 3 | 5 6");
+  ASSERT_EQ(facts.change_view(), "1 w5 w6 | 3 w5 w6 | 5 6");
   facts.accuse_node(1, 3, Fault::kUnreachable);
   facts.accuse_node(3, 1, Fault::kUnreachable);
-  EXPECT_EQ(facts.change_view(6), "1 | 3 | 5 6");
+  EXPECT_EQ(facts.change_view(6), "1 w5 w6 | 3 w5 w6 | 5 6");
   EXPECT_EQ(facts.get_view().leader, NodeId{6});
 }
 
@@ -156,7 +190,7 @@ class AdmissionTest : public testing::Test {
  protected:
   void SetUp() override {
     facts_.restart_node(3);
-    ASSERT_EQ(facts_.change_view(), "1 2 | 4 5 6");
+    ASSERT_EQ(facts_.change_view(), "1 2 w4 w5 w6 | 4 5 6");
     facts_.report_ready(3);
   }
 
@@ -193,7 +227,7 @@ TEST_F(AdmissionTest, NeedsALinkToEveryLiveNode) {
 TEST_F(AdmissionTest, ChangesTheTermForAStalledLearner) {
   facts_.set_answering(3, false);
   facts_.get_replication(1).needs_new_term = true;
-  EXPECT_EQ(facts_.change_view(), "1 2 | 4 5 6");
+  EXPECT_EQ(facts_.change_view(), "1 2 w4 w5 w6 | 4 5 6");
   EXPECT_EQ(facts_.get_view().groups[0].term, Term{3});
 }
 
@@ -208,34 +242,56 @@ class SuspensionTest : public testing::Test {
   TestFacts facts_{2, 2};
 };
 
-TEST_F(SuspensionTest, ExpiryReleasesTheWitnesses) {
-  facts_.expire_suspension(4);
-  EXPECT_EQ(facts_.change_view(), "1 2 | 3");
-}
-
-TEST_F(SuspensionTest, FullWitnessLogEndsTheSuspension) {
-  facts_.get_replication(3).needs_suspension_end = true;
-  EXPECT_EQ(facts_.change_view(), "1 2 | 3");
-}
-
-TEST_F(SuspensionTest, LastCopyDoesNotExpire) {
+TEST_F(SuspensionTest, GroupIsLostOnlyWithItsWitnessesOrIfNoLogIsUsable) {
   facts_.restart_node(3);
-  facts_.expire_suspension(4);
+  facts_.report_log_state(3, LogState::kUnusable);
   EXPECT_EQ(facts_.change_view(), "unchanged");
   EXPECT_EQ(find_lost_group(facts_.collect_facts()), std::nullopt);
+  facts_.report_log_state(4, LogState::kBlocked);
+  EXPECT_EQ(find_lost_group(facts_.collect_facts()), std::nullopt);
+  facts_.report_log_state(4, LogState::kUnusable);
+  EXPECT_EQ(find_lost_group(facts_.collect_facts()), GroupId{1});
+
+  facts_.report_log_state(4, LogState::kCurrent);
+  facts_.restart_node(1);
+  EXPECT_THAT(facts_.collect_facts().list_possible_survivors({1}), ElementsAre(NodeId{4}));
+  facts_.restart_node(2);
+  EXPECT_THAT(facts_.collect_facts().list_possible_survivors({1}), ElementsAre());
 }
 
-TEST_F(SuspensionTest, WitnessIsFailedWithoutAThirdGroup) {
+TEST_F(SuspensionTest, WitnessIsSuspendedWithoutAThirdGroup) {
   facts_.silence_node(2, 1, Fault::kSilent);
-  EXPECT_EQ(facts_.change_view(), "unchanged");
-  facts_.silence_node(2, 3, Fault::kUnreachable);
-  EXPECT_EQ(facts_.change_view(), "1 | 3 s4 w1");
+  EXPECT_EQ(facts_.change_view(), "1 s2 w3 | 3 s4 w1");
+  facts_.get_replication(3).is_started = true;
   facts_.report_ready(2);
-  EXPECT_EQ(facts_.change_view(), "unchanged");
+  EXPECT_EQ(facts_.change_view(), "1 2 | 3 s4 w1 w2");
 }
 
-TEST_F(SuspensionTest, PromotionKeepsTheWitnessesUntilTheTermHasStarted) {
-  facts_.set_answering(4, true);
+TEST_F(SuspensionTest, PromotesARestartedNodeAfterItsRestore) {
+  facts_.restart_node(3);
+  facts_.report_log_state(3, LogState::kRestoring);
+  EXPECT_EQ(facts_.change_view(), "unchanged");
+  facts_.report_log_state(3, LogState::kCurrent);
+  EXPECT_EQ(facts_.change_view(), "1 2 | 3 s4 w1 w2");
+  EXPECT_TRUE(facts_.get_view().groups[1].is_promoting);
+  EXPECT_EQ(facts_.get_view().groups[1].get_suspension_term(facts_.get_member(3)), Term{});
+}
+
+TEST_F(SuspensionTest, ReturningPrimaryReplacesAPromotedNodeWithABacklog) {
+  facts_.silence_node(3, 1, Fault::kUnreachable);
+  facts_.report_log_state(4, LogState::kCurrent);
+  ASSERT_EQ(facts_.change_view(), "1 2 | 4 s3 w1 w2");
+  facts_.report_log_state(3, LogState::kCurrent);
+  facts_.report_log_state(4, LogState::kCurrent);
+  EXPECT_EQ(facts_.change_view(), "unchanged");
+  facts_.report_log_state(4, LogState::kBehind);
+  EXPECT_EQ(facts_.change_view(), "1 2 | 3 s4 w1 w2");
+  EXPECT_EQ(facts_.get_view().groups[1].get_suspension_term(facts_.get_member(3)), Term{3});
+  EXPECT_EQ(facts_.get_view().groups[1].get_suspension_term(facts_.get_member(4)), Term{2});
+}
+
+TEST_F(SuspensionTest, PromotionAdmitsNoLearnerUntilTheTermHasStarted) {
+  facts_.report_log_state(4, LogState::kCurrent);
   facts_.silence_node(3, 1, Fault::kSilent);
   EXPECT_EQ(facts_.change_view(), "unchanged");
   facts_.restart_node(3);
@@ -244,7 +300,7 @@ TEST_F(SuspensionTest, PromotionKeepsTheWitnessesUntilTheTermHasStarted) {
   facts_.report_ready(3);
   EXPECT_EQ(facts_.change_view(), "unchanged");
   facts_.get_replication(4).is_started = true;
-  EXPECT_EQ(facts_.change_view(), "1 2 | 4");
+  EXPECT_EQ(facts_.change_view(), "1 2 | 4 w1 w2");
   EXPECT_FALSE(facts_.get_view().groups[1].is_promoting);
 }
 

@@ -34,17 +34,23 @@ bool WorkerChannel::is_fenced(ViewNumber view) const {
 }
 
 WorkerReport WorkerChannel::merge_reports(Term term) const {
-  WorkerReport merged{.term = term, .is_started = true};
+  WorkerReport merged{.term = term,
+                      .is_started = true,
+                      .backfilled_groups = workers_.front().report.backfilled_groups};
   for (const WorkerState& worker : workers_) {
     const WorkerReport& report = worker.report;
     merged.is_started &= report.term == term && report.is_started;
+    merged.log_state =
+        std::max(merged.log_state, report.term == term ? report.log_state : LogState::kRestoring);
+    std::erase_if(merged.backfilled_groups, [&](const auto& entry) {
+      return std::ranges::count(report.backfilled_groups, entry) == 0;
+    });
     if (report.term != term) {
       continue;
     }
     merged.ready_learners.insert(merged.ready_learners.end(), report.ready_learners.begin(),
                                  report.ready_learners.end());
     merged.needs_new_term |= report.needs_new_term;
-    merged.needs_suspension_end |= report.needs_suspension_end;
     merged.has_lost_data |= report.has_lost_data;
     merged.copied_bytes += report.copied_bytes;
     merged.copy_total_bytes += report.copy_total_bytes;

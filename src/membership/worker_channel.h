@@ -21,7 +21,7 @@ class WorkerChannel {
 
   // Returns true once every worker has stopped acknowledging in `view`.
   [[nodiscard]] bool is_fenced(ViewNumber view) const;
-  // Combines the reports for `term`. A worker that has not reported on it has not started.
+  // Combines the reports for `term`. A worker that has not reported on it counts as restoring.
   [[nodiscard]] WorkerReport merge_reports(Term term) const;
   [[nodiscard]] std::vector<Suspicion> list_suspicions() const;
 

@@ -1,6 +1,7 @@
 #include "node/actor_factory.h"
 
 #include "durability/disk_actors.h"
+#include "durability/witness_store.h"
 #include "membership/voter_store.h"
 #include "migration/upgrade_format.h"
 #include "node/controller.h"
@@ -14,6 +15,7 @@ std::vector<Lane> list_lanes(const ClusterConfig& config, NodeId node) {
     for (std::uint32_t index = 0; index < config.topology.worker_count; ++index) {
       lanes.push_back(kFirstWorkerLane + index);
     }
+    lanes.push_back(kWitnessStoreLane);
     const std::vector<Lane> durability_lanes = list_durability_lanes(config);
     lanes.insert(lanes.end(), durability_lanes.begin(), durability_lanes.end());
   }
@@ -29,6 +31,9 @@ std::unique_ptr<Actor> create_actor(const ActorContext& context, FileSystem& fil
   }
   if (context.self.lane == kVoterStoreLane) {
     return std::make_unique<VoterStore>(context, file_system, upgrade_format);
+  }
+  if (context.self.lane == kWitnessStoreLane) {
+    return std::make_unique<WitnessStore>(context, file_system);
   }
   return create_durability_actor(context, file_system, upgrade_format);
 }

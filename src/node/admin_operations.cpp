@@ -121,20 +121,20 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
   }
 
   Progress poll(TimePoint now) override {
-    if (durability_ == nullptr || membership_.get_state() == NodeState::kJoining) {
+    if (durability_ == nullptr || membership_.get_state() != NodeState::kLive) {
       return fmt::format("{} holds no live replica and exits",
                          describe_processes({context_.self.node}));
     }
     if (last_epoch_) {
       return wait_until_durable(now);
     }
-    Status obstacle = find_obstacle(now);
-    membership_.get_intent().is_draining = obstacle.is_ok();
-    if (obstacle.is_ok()) {
+    Status refusal = check_can_leave(now);
+    membership_.get_intent().is_draining = refusal.is_ok();
+    if (refusal.is_ok()) {
       return std::nullopt;
     }
     if (!command_.is_forced || !membership_.is_serving()) {
-      return obstacle;
+      return refusal;
     }
     // A commit may be in an epoch that the leader has announced to other nodes only.
     last_epoch_ = durability_->get_epochs().announced;
@@ -145,9 +145,9 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
   }
 
  private:
-  [[nodiscard]] Status find_obstacle(TimePoint now) const {
+  [[nodiscard]] Status check_can_leave(TimePoint now) const {
     const NodeId node = context_.self.node;
-    if (membership_.get_view()->get_group(node).get_replicas().size() == 1) {
+    if (membership_.get_view()->get_group(node).live.size() == 1) {
       return make_error(ErrorCode::kFailedPrecondition, "node {} is the last replica of group {}",
                         node, context_.config.topology.get_group(node));
     }
@@ -328,7 +328,7 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
 
   [[nodiscard]] bool is_running(Member member, TimePoint now) const {
     return membership_.get_peers()
-               .collect_facts(now - settings_.control_timeout, now)
+               .collect_facts(now - settings_.control_timeout)
                .find_report(member) != nullptr;
   }
 

@@ -33,11 +33,11 @@ TEST_P(FailoverTest, SlowFirstConnectionChangesNoView) {
   EXPECT_EQ(cluster.get_counter("view_changes_total"), 0);
 }
 
-TEST_P(FailoverTest, KilledNodeIsFailedAtOnceAndRejoins) {
+TEST_P(FailoverTest, KilledNodeIsSuspendedAtOnceAndRejoins) {
   TestCluster cluster(3, 2, GetParam());
   cluster.form_cluster();
   cluster.crash_nodes({4});
-  EXPECT_TRUE(cluster.wait_for_groups(3, "1 2 | 3 | 5 6", 10ms));
+  EXPECT_TRUE(cluster.wait_for_groups(3, "1 2 | 3 s4 w5 w6 | 5 6", 10ms));
   cluster.start_nodes({4});
   EXPECT_TRUE(cluster.wait_for_groups(3, "1 2 | 3 4 | 5 6", 500ms));
   EXPECT_THAT(cluster.get_view(3).groups[1].primaries,
@@ -48,7 +48,7 @@ TEST_P(FailoverTest, KilledLeaderIsReplacedAtOnce) {
   TestCluster cluster(2, 3, GetParam());
   cluster.form_cluster();
   cluster.crash_nodes({1});
-  EXPECT_TRUE(cluster.wait_for_groups(3, "2 3 | 4 5 6", 10ms));
+  EXPECT_TRUE(cluster.wait_for_groups(3, "2 3 s1 w4 w5 w6 | 4 5 6", 10ms));
   EXPECT_EQ(cluster.get_view(3).leader, NodeId{2});
 }
 
@@ -56,7 +56,8 @@ TEST_P(FailoverTest, AllButOneNodeOfEachGroupAreKilled) {
   TestCluster cluster(4, 3, GetParam());
   cluster.form_cluster();
   cluster.crash_nodes({1, 2, 4, 6, 8, 9, 10, 11});
-  EXPECT_TRUE(cluster.wait_for_groups(12, "3 | 5 | 7 | 12", 50ms));
+  EXPECT_TRUE(
+      cluster.wait_for_groups(12, "3 s1 s2 w5 | 5 s4 s6 w7 | 7 s8 s9 w12 | 12 s10 s11 w3", 50ms));
 }
 
 TEST_P(FailoverTest, PausedLeaderIsSuspendedAndResumes) {
@@ -112,14 +113,49 @@ TEST_P(FailoverTest, StalledControlThreadOfTheLeaderSuspendsIt) {
   EXPECT_EQ(cluster.get_counter("service_interruptions_total"), 0);
 }
 
-TEST_P(FailoverTest, SuspendedNodeIsFailedAfterTheTimeout) {
+TEST_P(FailoverTest, SuspensionHasNoTimeLimit) {
   TestCluster cluster(2, 2, GetParam());
   cluster.form_cluster();
-  cluster.pause_node(3, 7s);
-  cluster.run_for(4900ms);
+  cluster.pause_node(3, 20s);
+  cluster.run_for(19900ms);
   EXPECT_EQ(format_groups(cluster.get_view(1)), "1 2 | 4 s3 w1 w2");
-  EXPECT_TRUE(cluster.wait_for_groups(1, "1 2 | 4", 400ms));
-  EXPECT_TRUE(cluster.wait_for_groups(1, "1 2 | 3 4", 2500ms));
+  EXPECT_TRUE(cluster.wait_for_groups(1, "1 2 | 3 4", 600ms));
+  EXPECT_EQ(cluster.get_counter("view_changes_total"), 2);
+}
+
+TEST_P(FailoverTest, RestartedLastReplicaIsPromotedFromItsDisk) {
+  TestCluster cluster(2, 2, GetParam());
+  cluster.form_cluster();
+  cluster.crash_nodes({2});
+  cluster.run_for(1s);
+  cluster.cut_power({1});
+  cluster.start_nodes({1});
+  EXPECT_TRUE(cluster.wait_until_serving({1, 3, 4}, 500ms));
+  EXPECT_EQ(cluster.get_counter("node_promotions_total"), 1);
+  EXPECT_EQ(cluster.get_view(1).get_generation(), 1);
+}
+
+TEST_P(FailoverTest, SplitBetweenMutualWitnessesRefusesOnBothSides) {
+  TestCluster cluster(2, 2, GetParam());
+  cluster.form_cluster();
+  cluster.crash_nodes({2, 4});
+  ASSERT_TRUE(cluster.wait_for_groups(1, "1 s2 w3 | 3 s4 w1", 50ms));
+  const ViewNumber view = cluster.get_view(1).number;
+  cluster.partition_nodes({1}, {3});
+  EXPECT_TRUE(cluster.wait_until_refusing({1, 3}, 1200ms));
+  EXPECT_EQ(cluster.get_view(0).number, view);
+  cluster.get_network().heal_partitions();
+  EXPECT_TRUE(cluster.wait_until_serving({1, 3}, 1s));
+}
+
+TEST_P(FailoverTest, SideWithALiveNodeOfEveryGroupWinsASplit) {
+  TestCluster cluster(3, 2, GetParam());
+  cluster.form_cluster();
+  cluster.crash_nodes({1});
+  ASSERT_TRUE(cluster.wait_for_groups(2, "2 s1 w3 w4 | 3 4 | 5 6", 50ms));
+  cluster.run_for(500ms);
+  cluster.partition_nodes({3, 5}, {2, 4, 6});
+  EXPECT_TRUE(cluster.wait_for_live_nodes({2, 4, 6}, 150ms));
 }
 
 TEST_P(FailoverTest, SuspendedNodeIsPromotedLongAfterItsPeerDied) {
@@ -128,10 +164,9 @@ TEST_P(FailoverTest, SuspendedNodeIsPromotedLongAfterItsPeerDied) {
   cluster.pause_node(2, 8s);
   ASSERT_TRUE(cluster.wait_for_groups(3, "1 s2 w3 w4 | 3 4", 50ms));
   cluster.crash_nodes({1});
-  cluster.start_nodes({1});
   cluster.run_for(7s);
-  EXPECT_THAT(cluster.get_status(3).awaited_nodes, ElementsAre(NodeId{2}));
-  EXPECT_TRUE(cluster.wait_until_serving({1, 2, 3, 4}, 2s));
+  EXPECT_THAT(cluster.get_status(3).awaited_nodes, ElementsAre(NodeId{1}, NodeId{2}));
+  EXPECT_TRUE(cluster.wait_until_serving({2, 3, 4}, 2s));
   EXPECT_EQ(cluster.get_counter("node_promotions_total"), 1);
   EXPECT_EQ(cluster.get_view(2).get_generation(), 1);
 }
@@ -144,14 +179,6 @@ TEST_P(FailoverTest, OneGroupWaitsOutAShortPauseAndFailsAfterALongOne) {
   EXPECT_EQ(cluster.get_counter("view_changes_total"), 0);
   cluster.pause_node(1, 1s);
   EXPECT_TRUE(cluster.wait_for_groups(2, "2", 450ms));
-}
-
-TEST_P(FailoverTest, SilentNodeIsFailedIfWitnessesAreDisabled) {
-  TestCluster cluster(2, 2, GetParam(), {.use_witnesses = false, .exclusion_timeout = 60ms});
-  cluster.form_cluster();
-  cluster.pause_node(3, 300ms);
-  EXPECT_TRUE(cluster.wait_for_groups(4, "1 2 | 4", 75ms));
-  EXPECT_EQ(cluster.get_counter("node_suspensions_total"), 0);
 }
 
 TEST_P(FailoverTest, PauseOfEveryProcessChangesNoView) {
@@ -183,7 +210,7 @@ TEST_P(FailoverTest, NodeThatRunsATenthOfTheTimeIsRemovedUntilItRecovers) {
     const Term last_admission = cluster.get_view(1).live_since[3];
     throttle_node(20s);
     EXPECT_EQ(cluster.get_view(1).live_since[3], last_admission);
-    EXPECT_EQ(format_groups(cluster.get_view(1)), "1 2 | 4");
+    EXPECT_EQ(format_groups(cluster.get_view(1)), "1 2 | 4 s3 w1 w2");
     EXPECT_TRUE(cluster.wait_for_groups(1, "1 2 | 3 4", 12s));
   }
 }
@@ -212,7 +239,8 @@ TEST_P(FailoverTest, ArbitratorDecidesAnEvenSplit) {
   cluster.partition_nodes(left, right);
   cluster.run_for(1s);
   const std::string groups = format_groups(cluster.get_view(0));
-  ASSERT_THAT(groups, testing::AnyOf("1 | 3 | 6 | 8", "2 | 4 | 5 | 7"));
+  ASSERT_THAT(groups, testing::AnyOf("1 s2 w3 | 3 s4 w6 | 6 s5 w8 | 8 s7 w1",
+                                     "2 s1 w4 | 4 s3 w5 | 5 s6 w7 | 7 s8 w2"));
   EXPECT_EQ(cluster.list_serving({1, 2, 3, 4, 5, 6, 7, 8}), groups[0] == '1' ? left : right);
   cluster.run_for(1s);
   cluster.get_network().heal_partitions();
@@ -223,9 +251,9 @@ TEST_P(FailoverTest, SmallerSideWinsWithTheArbitrator) {
   TestCluster cluster(2, 3, GetParam());
   cluster.form_cluster();
   cluster.partition_nodes({0, 3, 5}, {1, 2, 4, 6});
-  EXPECT_TRUE(cluster.wait_for_groups(5, "3 | 5", 600ms));
+  EXPECT_TRUE(cluster.wait_for_groups(5, "3 s1 s2 w5 | 5 s4 s6 w3", 150ms));
   EXPECT_EQ(cluster.get_counter("view_changes_total"), 1);
-  EXPECT_TRUE(cluster.wait_until_refusing({1, 2, 4, 6}, 700ms));
+  EXPECT_TRUE(cluster.wait_until_refusing({1, 2, 4, 6}, 1100ms));
   EXPECT_EQ(cluster.get_counter("service_interruptions_total"), 4);
 }
 
@@ -288,12 +316,12 @@ TEST_P(FailoverTest, ArbitratorIsReplacedOnline) {
   TestCluster cluster(2, 2, GetParam());
   cluster.form_cluster();
   cluster.crash_nodes({0, 2});
-  EXPECT_TRUE(cluster.wait_for_groups(1, "1 | 3 4", 10ms));
+  EXPECT_TRUE(cluster.wait_for_groups(1, "1 s2 w3 w4 | 3 4", 10ms));
   cluster.get_disk(0).set_image({});
   cluster.start_nodes({0});
   EXPECT_TRUE(cluster.wait_until_serving({0, 1, 3, 4}, 500ms));
   cluster.crash_nodes({3});
-  EXPECT_TRUE(cluster.wait_for_groups(1, "1 | 4", 10ms));
+  EXPECT_TRUE(cluster.wait_for_groups(1, "1 s2 w4 | 4 s3 w1", 10ms));
   EXPECT_EQ(cluster.get_counter("service_interruptions_total"), 0);
 }
 
@@ -301,7 +329,7 @@ TEST_P(FailoverTest, NodeWithAStalledDiskIsFailedAndReturns) {
   TestCluster cluster(2, 2, GetParam());
   cluster.form_cluster();
   cluster.get_disk(1).get_conditions().stalled_until = cluster.get_simulation().get_time() + 6s;
-  EXPECT_TRUE(cluster.wait_for_groups(3, "2 | 3 4", 4s));
+  EXPECT_TRUE(cluster.wait_for_groups(3, "2 s1 w3 w4 | 3 4", 4s));
   EXPECT_TRUE(cluster.wait_for_groups(3, "1 2 | 3 4", 8s));
 }
 

@@ -95,7 +95,7 @@ TEST_P(RestartTest, OutdatedReplicaWaitsForTheLastOne) {
 }
 
 TEST_P(RestartTest, RolledBackLastReplicaWaitsForItsCurrentDisk) {
-  for (const std::string groups : {"1", "1 | 3 4", "1 | 3 s4 w1"}) {
+  for (const std::string groups : {"1", "1 s2 w3 w4 | 3 4", "1 s2 w3 | 3 s4 w1"}) {
     TestCluster cluster(groups == "1" ? 1 : 2, 2, GetParam());
     cluster.form_cluster();
     cluster.crash_nodes({2});
@@ -263,7 +263,7 @@ TEST_P(RestartTest, DrainHandsOverAndRefusesTheLastReplica) {
   TestCluster cluster(2, 2, GetParam());
   cluster.form_cluster();
   EXPECT_EQ(to_string(cluster.run_command(1, DrainCommand{}).status), "ok");
-  EXPECT_TRUE(cluster.wait_for_groups(2, "2 | 3 4", 5ms));
+  EXPECT_TRUE(cluster.wait_for_groups(2, "2 s1 w3 w4 | 3 4", 5ms));
   EXPECT_EQ(to_string(cluster.run_command(2, DrainCommand{}).status),
             "failed_precondition: node 2 is the last replica of group 0");
   EXPECT_THAT(cluster.list_serving({1, 2}), ElementsAre(2));

@@ -18,7 +18,8 @@ inline constexpr Lane kControlLane = 0;
 inline constexpr Lane kFirstWorkerLane = 1;
 inline constexpr Lane kFirstDiskLane = 1000;
 inline constexpr Lane kVoterStoreLane = kFirstDiskLane;
-inline constexpr Lane kFirstDurabilityLane = kFirstDiskLane + 1;
+inline constexpr Lane kWitnessStoreLane = kFirstDiskLane + 1;
+inline constexpr Lane kFirstDurabilityLane = kFirstDiskLane + 2;
 
 // The node of a client's endpoint. Its lane is a connection number that the receiver never reuses.
 inline constexpr NodeId kClientNodeId{0xFFFF};

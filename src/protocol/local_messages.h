@@ -34,6 +34,16 @@ struct EpochUpdate {
   Status write_refusal;
 };
 
+// What an absent or promoted replica knows about its log, in descending order of its fitness for a
+// promotion.
+enum class LogState : std::uint8_t {
+  kCurrent,    // It knows of no backlog.
+  kBehind,     // It receives a backlog of records.
+  kRestoring,  // It reads its disk.
+  kBlocked,    // It lacks records that only a silent witness can have.
+  kUnusable,   // It is empty, or lacks records that no witness has.
+};
+
 // Worker to control: the replication state of the worker's partitions in its own group. Sent when a
 // field changes; changes of the progress fields alone are rate-limited.
 struct WorkerReport {
@@ -54,10 +64,11 @@ struct WorkerReport {
   bool is_started = false;
   // A required learner stalls commits. Any view that changes the term releases the requirement.
   bool needs_new_term = false;
-  // The suspended nodes must be failed: the witness log is full, or one of them needs a copy.
-  bool needs_suspension_end = false;
   // The view lists this node as live but it cannot restore its data, so it must be failed.
   bool has_lost_data = false;
+  LogState log_state = LogState::kCurrent;  // The worst of all partitions.
+  // The groups whose former witnesses this worker has made unnecessary, with their witness terms.
+  std::vector<std::pair<GroupId, Term>> backfilled_groups;
   // Progress of the copies that this worker receives. The total is an estimate.
   std::uint64_t copied_bytes = 0;
   std::uint64_t copy_total_bytes = 0;

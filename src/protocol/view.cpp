@@ -28,7 +28,7 @@ bool is_well_formed(const GroupView& group, GroupId group_id, const Topology& to
     return is_data_node(topology, member.node) && !is_replica(member);
   };
   const auto is_foreign_set = [&](const WitnessSet& set) {
-    return !set.members.empty() && std::ranges::all_of(set.members, is_foreign);
+    return std::ranges::all_of(set.members, is_foreign);
   };
   const auto is_in_group = [&](NodeId node) { return is_replica({node}); };
   const auto is_live = [&](NodeId node) { return find_member(group.live, node) != nullptr; };
@@ -82,6 +82,23 @@ std::vector<WitnessSet> GroupView::list_witness_sets() const {
   return sets;
 }
 
+std::vector<Member> GroupView::list_log_holders() const {
+  std::vector<Member> holders = witnesses;
+  for (const WitnessSet& set : former_witnesses) {
+    for (const Member member : set.members) {
+      if (!contains_member(holders, member)) {
+        holders.push_back(member);
+      }
+    }
+  }
+  return holders;
+}
+
+Term GroupView::get_suspension_term(Member member) const {
+  const auto entry = suspension_terms.find(member);
+  return entry == suspension_terms.end() ? Term{} : entry->second;
+}
+
 const Member* find_member(const View& view, NodeId node) {
   if (node == kArbitratorId) {
     return &view.arbitrator;
@@ -89,14 +106,6 @@ const Member* find_member(const View& view, NodeId node) {
   const GroupView& group = view.get_group(node);
   const Member* live = find_member(group.live, node);
   return live != nullptr ? live : find_member(group.suspended, node);
-}
-
-bool holds_witness_log(const View& view, GroupId group_id) {
-  return std::ranges::any_of(view.groups, [&](const GroupView& group) {
-    return std::ranges::any_of(group.list_witness_sets(), [&](const WitnessSet& set) {
-      return view.topology.get_group(set.members.front().node) == group_id;
-    });
-  });
 }
 
 std::vector<GroupId> list_offline_groups(const View& view) {
@@ -173,13 +182,18 @@ Status check_compatibility(const View& view, const Topology& configured) {
       view.cluster_id);
 }
 
-std::vector<NodeId> list_group_peers(const Topology& topology, NodeId node) {
-  std::vector<NodeId> peers;
+std::vector<NodeId> list_group_nodes(const Topology& topology, GroupId group_id) {
+  std::vector<NodeId> nodes;
+  nodes.reserve(topology.replica_count);
   for (std::uint32_t index = 0; index < topology.replica_count; ++index) {
-    if (const NodeId peer = topology.get_node(topology.get_group(node), index); peer != node) {
-      peers.push_back(peer);
-    }
+    nodes.push_back(topology.get_node(group_id, index));
   }
+  return nodes;
+}
+
+std::vector<NodeId> list_group_peers(const Topology& topology, NodeId node) {
+  std::vector<NodeId> peers = list_group_nodes(topology, topology.get_group(node));
+  std::erase(peers, node);
   return peers;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -23,7 +24,8 @@ bool contains_members(const std::vector<Member>& members, const std::vector<Memb
 // Returns nullptr if `members` has no incarnation of `node`.
 const Member* find_member(const std::vector<Member>& members, NodeId node);
 
-// The live and suspended nodes of one group, as witnesses of another group since the view `term`.
+// Nodes of one group that acknowledged the log of another group from the view `term` until the next
+// set replaced them. Members that lose their memory are removed, so a former set can be empty.
 struct WitnessSet {
   static constexpr bool kIsExtensible = true;
   Term term;
@@ -36,16 +38,23 @@ struct GroupView {
   static constexpr bool kIsExtensible = true;
   Term term;  // Changes whenever another field changes, and on request.
   std::vector<Member> live;
+  // The processes that were live, and are not known to have lost their memory; oldest first.
   std::vector<Member> suspended;
-  // Chosen by the view `witness_term`. The set only shrinks afterwards, so every witness holds all
-  // records that were committed since that view.
+  // Live nodes of another group, chosen by the view `witness_term`. A group with an absent replica
+  // has witnesses as soon as another group can provide them.
   std::vector<Member> witnesses;
   Term witness_term;
-  // Replaced witnesses, oldest first. They acknowledge nothing, but keep their part of the log.
+  // Replaced witnesses, oldest first. They acknowledge nothing, and keep their logs until the
+  // current witnesses have copied them.
   std::vector<WitnessSet> former_witnesses;
-  // The only live node was suspended, and must adopt a witness's log before it serves. Stays set
+  // The only live node was absent, and must adopt the witnesses' log before it serves. Stays set
   // until that node reports WorkerReport::is_started from every worker.
   bool is_promoting = false;
+  // For suspended and promoted processes: the term that ended their service. They hold every record
+  // that was committed before it. A process that was promoted from its disk has no entry.
+  std::map<Member, Term> suspension_terms;
+  // Live nodes whose disks do not count for durable epochs. Another live node's disk always does.
+  std::vector<Member> bad_disks;
   std::vector<NodeId> primaries;  // Live nodes, indexed by Topology::get_index_in_group.
   // Present from the view that takes the group offline until its return is durable.
   std::optional<Seal> seal;
@@ -65,6 +74,10 @@ struct GroupView {
   [[nodiscard]] std::vector<Member> get_replicas() const;
   // Returns the former witnesses followed by the current ones, if there are any.
   [[nodiscard]] std::vector<WitnessSet> list_witness_sets() const;
+  // Returns each member of list_witness_sets once.
+  [[nodiscard]] std::vector<Member> list_log_holders() const;
+  // Returns 0 if `member` has no entry in `suspension_terms`.
+  [[nodiscard]] Term get_suspension_term(Member member) const;
 };
 
 struct View {
@@ -106,9 +119,6 @@ struct View {
 // suspended or arbitrator, or nullptr.
 const Member* find_member(const View& view, NodeId node);
 
-// Returns true if the nodes of `group_id` are current or former witnesses of another group.
-bool holds_witness_log(const View& view, GroupId group_id);
-
 std::vector<GroupId> list_offline_groups(const View& view);
 
 // Returns the error of a request that needs `partition`, whose group is offline.
@@ -129,6 +139,8 @@ bool is_well_formed(const View& view);
 // if this build does not support its active version.
 Status check_compatibility(const View& view, const Topology& configured);
 
+// Returns the configured nodes of `group_id`.
+std::vector<NodeId> list_group_nodes(const Topology& topology, GroupId group_id);
 // Returns the other configured nodes of the group of the data node `node`.
 std::vector<NodeId> list_group_peers(const Topology& topology, NodeId node);
 

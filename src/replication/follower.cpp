@@ -25,6 +25,12 @@ void Follower::open_stream() {
   retransmit_time_ = TimePoint::min();
 }
 
+void Follower::set_accepts_copy(bool accepts_copy) {
+  if (std::exchange(accepts_copy_, accepts_copy) != accepts_copy && !has_stream()) {
+    open_stream();
+  }
+}
+
 void Follower::start_term() {
   if (header_.sequence == 0) {
     open_stream();
@@ -84,7 +90,7 @@ void Follower::handle_start(const StreamStart& start) {
     copied_bytes_ = 0;
     copy_total_bytes_ = *start.copy_bytes;
     log_.start_copy(context_.view, start.start);
-  } else if (!log_.is_complete() || start.start.lsn > log_.get_tail().lsn) {
+  } else if (!log_.is_complete() || !log_.get_buffer().contains(start.start)) {
     TESSDB_CHECK(log_.is_witness());
     context_.count_event("replication_witness_logs_total",
                          "Partition logs that this node started to witness");
@@ -113,6 +119,7 @@ TimePoint Follower::poll(TimePoint now) {
                             context_.view.get_group(header_.partition).term};
       if (log_.is_complete()) {
         request.log = log_.summarize();
+        request.accepts_copy = accepts_copy_;
       }
       context_.send_unless_backlogged(primary_.node, request);
     } else {

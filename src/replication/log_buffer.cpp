@@ -1,6 +1,8 @@
 #include "replication/log_buffer.h"
 
 #include <algorithm>
+#include <limits>
+#include <ranges>
 
 #include "common/errors.h"
 
@@ -110,6 +112,32 @@ RecordRange LogBuffer::read(Lsn after_lsn, Lsn last_lsn, std::size_t max_bytes) 
           after_lsn + (end - first)};
 }
 
+std::pair<LogPiece, Lsn> LogBuffer::copy_records(Lsn after_lsn, Lsn last_lsn,
+                                                 std::size_t target_bytes) const {
+  LogPiece piece{get_position(after_lsn)};
+  while (after_lsn < last_lsn && piece.records.size() < target_bytes) {
+    const RecordRange range = read(after_lsn, last_lsn, target_bytes - piece.records.size());
+    piece.records.append(range.bytes);
+    after_lsn = range.last_lsn;
+  }
+  return {std::move(piece), after_lsn};
+}
+
+LogPiece LogBuffer::copy_piece(Lsn lsn, ReadDirection direction, std::size_t target_bytes) const {
+  if (lsn <= base_.lsn || lsn > get_tail().lsn) {
+    return {};
+  }
+  if (direction == ReadDirection::kForward) {
+    return copy_records(lsn - 1, get_tail().lsn, target_bytes).first;
+  }
+  const auto earlier_lsns = std::views::iota(base_.lsn, lsn - 1);
+  const auto first = std::ranges::partition_point(earlier_lsns, [&](Lsn after_lsn) {
+    return count_bytes_after(after_lsn) - count_bytes_after(lsn) > target_bytes;
+  });
+  const Lsn after_lsn = first == earlier_lsns.end() ? lsn - 1 : *first;
+  return copy_records(after_lsn, lsn, std::numeric_limits<std::size_t>::max()).first;
+}
+
 LogPosition LogBuffer::get_position(Lsn lsn) const {
   TESSDB_CHECK(lsn >= base_.lsn && lsn <= get_tail().lsn, "lsn is {}; expected [{}, {}]", lsn,
                base_.lsn, get_tail().lsn);
@@ -143,12 +171,7 @@ std::optional<Lsn> LogBuffer::find_common_prefix(const LogSummary& other) const 
       }
     }
   }
-  const Lsn commit_lsn = other.commit.lsn;
-  if (commit_lsn >= base_.lsn && commit_lsn <= get_tail().lsn &&
-      get_position(commit_lsn) == other.commit) {
-    return commit_lsn;
-  }
-  return std::nullopt;
+  return contains(other.commit) ? std::optional(other.commit.lsn) : std::nullopt;
 }
 
 }  // namespace tessdb

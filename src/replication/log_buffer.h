@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <string>
 #include <vector>
 
 #include "protocol/log_record.h"
@@ -24,6 +25,14 @@ struct RecordRange {
   Lsn last_lsn = 0;
 };
 
+// A copy of whole, consecutive records, which follow the record at `base`.
+struct LogPiece {
+  LogPosition base;
+  std::string records;
+};
+
+enum class ReadDirection : std::uint8_t { kForward, kBackward };
+
 // The records of one partition after a base position, in memory. Not thread-safe.
 class LogBuffer {
  public:
@@ -46,14 +55,25 @@ class LogBuffer {
   // Precondition: base <= `after_lsn` < `last_lsn` <= tail.
   [[nodiscard]] RecordRange read(Lsn after_lsn, Lsn last_lsn, std::size_t max_bytes) const;
 
+  // Like read, but copies across chunks until it has about `target_bytes`. Also returns the last
+  // LSN.
+  [[nodiscard]] std::pair<LogPiece, Lsn> copy_records(Lsn after_lsn, Lsn last_lsn,
+                                                      std::size_t target_bytes) const;
+  // Returns about `target_bytes` of records that start (kForward) or end (kBackward) with `lsn`, or
+  // none if the buffer lacks `lsn`.
+  [[nodiscard]] LogPiece copy_piece(Lsn lsn, ReadDirection direction,
+                                    std::size_t target_bytes) const;
+
   [[nodiscard]] LogPosition get_base() const { return base_; }
   [[nodiscard]] LogPosition get_tail() const { return term_ends_.back(); }
   // These three require an LSN between the base and the tail.
   [[nodiscard]] LogPosition get_position(Lsn lsn) const;
   [[nodiscard]] std::uint64_t count_bytes_after(Lsn lsn) const;
   [[nodiscard]] LogSummary summarize(Lsn commit_lsn) const;
-  // Returns the size of all records since the last reset, trimmed ones included.
-  [[nodiscard]] std::uint64_t get_end_offset() const { return end_offset_; }
+  [[nodiscard]] bool contains(LogPosition position) const {
+    return position.lsn >= base_.lsn && position.lsn <= get_tail().lsn &&
+           get_position(position.lsn) == position;
+  }
 
   // Returns the last LSN up to which `other` equals this log, or std::nullopt if this buffer cannot
   // extend `other`, because the records that follow are trimmed or its commit position differs.

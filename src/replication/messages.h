@@ -27,6 +27,9 @@ struct StreamRequest {
   StreamId stream = 0;
   Term term;
   std::optional<LogSummary> log;  // Absent if the follower is empty.
+  // False while witnesses may be able to extend `log`. A copy would discard it, and with it the
+  // group's protection against the loss of the primary.
+  bool accepts_copy = true;
 };
 
 // The first message of a stream. The follower discards its records after `start`.
@@ -70,26 +73,38 @@ struct StreamAck {
   bool is_admissible = false;
 };
 
-// Promoted node to witness.
+// Absent or promoted replica to witness. Only a witness that has installed `term` answers.
 struct FetchRequest {
   static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 6);
   PartitionId partition;
   Term term;
-  Term witness_term;  // Names the witness log.
   LogSummary log;
 };
 
-// Replaces the records after `common_lsn` of the log that ends at `requester_tail`. No records mean
-// that this log is at least as recent as the witness's.
 struct FetchResponse {
   static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 7);
   PartitionId partition;
   Term term;
-  Term witness_term;
   LogPosition requester_tail;
-  Lsn common_lsn = 0;
+  LogPosition tail;
   Lsn commit_lsn = 0;
-  TrailingBytes records;
+  LogPiece piece;  // Contains the first record that the requester lacks, if the witness has it.
+};
+
+// New witness to another witness or the primary: asks for the records up to `base`.
+struct BackfillRequest {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 8);
+  PartitionId partition;
+  LogPosition base;
+};
+
+struct BackfillResponse {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 9);
+  PartitionId partition;
+  LogPosition requester_base;
+  // The requester's log starts no later than a log for which no older record was available.
+  bool has_oldest_record = false;
+  LogPiece piece;
 };
 
 }  // namespace tessdb

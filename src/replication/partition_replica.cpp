@@ -8,11 +8,13 @@ void PartitionReplica::install_view(TimePoint now) {
   const bool is_new_term = std::exchange(term_, get_group().term) != get_group().term;
   if (std::exchange(generation_, context_.view.get_generation()) !=
       context_.view.get_generation()) {
-    // Memory of an earlier generation is never reused. A node that is live in the first view that
+    // Memory of an earlier generation is never reused. A node that is listed in the first view that
     // it sees of a generation cannot have been a learner, so it is one of the initial replicas.
     clear_role(now);
+    fetched_state_ = LogState::kCurrent;
+    const bool is_listed = contains_member(get_group().get_replicas(), context_.get_self());
     log_.start_restore(context_.view,
-                       is_live() ? RestoreTarget::kRestartEpoch : RestoreTarget::kEndOfLog);
+                       is_listed ? RestoreTarget::kRestartEpoch : RestoreTarget::kEndOfLog);
   } else if (is_new_term && !is_restoring()) {
     assign_role(now);
   }
@@ -33,6 +35,7 @@ void PartitionReplica::poll_restore(TimePoint now) {
 
 void PartitionReplica::assign_role(TimePoint now) {
   const GroupView& group = get_group();
+  stop_fetcher();
   if (log_.get_tail().term > group.term || (is_live() && !log_.is_complete())) {
     // The stream is ahead of this view, or add_to_report asks for a view without this node.
     return;
@@ -52,10 +55,11 @@ void PartitionReplica::assign_role(TimePoint now) {
         follower_.emplace(context_, partition_, log_);
       }
     }
-  } else if (group.is_promoting && !(primary_ && group.witnesses.empty())) {
-    // A primary fetches again too: another node may have committed in a view that it skipped.
+  } else if (group.is_promoting &&
+             !(primary_ && context_.view.live_since[primary.node.value] <= primary_since_)) {
+    // A primary that was promoted again has missed the commits of the views that it skipped.
     clear_role(now);
-    promotion_.emplace(context_, partition_, log_);
+    fetcher_.emplace(context_, partition_, log_, fetched_state_, now);
   } else if (primary_) {
     primary_->start_term();
   } else {
@@ -65,6 +69,8 @@ void PartitionReplica::assign_role(TimePoint now) {
 
 void PartitionReplica::start_primary(TimePoint now) {
   clear_role(now);
+  primary_since_ = term_;
+  fetched_state_ = LogState::kCurrent;
   context_.count_event("replication_takeovers_total", "Times that a replica became primary");
   observer_.start_primary(partition_, primary_.emplace(context_, partition_, log_), now);
 }
@@ -79,25 +85,80 @@ void PartitionReplica::clear_role(TimePoint now) {
     }
   }
   follower_.reset();
-  promotion_.reset();
+  stop_fetcher();
 }
 
 void PartitionReplica::handle_message(Member sender, const Message& message, TimePoint now) {
-  if (follower_) {
-    follower_->handle_message(sender, message, now);
-  } else if (primary_) {
+  if (primary_) {
     dispatch_message<StreamAck>(
         message, [&](const StreamAck& ack) { primary_->handle_stream_ack(sender, ack, now); });
     dispatch_message<StreamRequest>(message, [&](const StreamRequest& request) {
       primary_->handle_stream_request(sender, request, now);
     });
-  } else if (promotion_) {
+    dispatch_message<BackfillRequest>(message, [&](const BackfillRequest& request) {
+      LogPiece piece = log_.get_buffer().copy_piece(request.base.lsn, ReadDirection::kBackward,
+                                                    context_.settings.copy_piece_bytes);
+      context_.send(sender.node,
+                    BackfillResponse{partition_, request.base, false, std::move(piece)});
+    });
+    return;
+  }
+  if (follower_) {
+    follower_->handle_message(sender, message, now);
+    if (follower_->has_stream()) {
+      fetcher_.reset();
+      fetched_state_ = LogState::kCurrent;
+    }
+  }
+  if (fetcher_) {
     dispatch_message<FetchResponse>(message, [&](const FetchResponse& response) {
-      if (promotion_->handle_fetch_response(sender, response)) {
-        start_primary(now);
-      }
+      handle_fetch_response(sender, response, now);
     });
   }
+}
+
+void PartitionReplica::handle_fetch_response(Member sender, const FetchResponse& response,
+                                             TimePoint now) {
+  if (fetcher_->handle_response(sender, response) && follower_) {
+    follower_->open_stream();
+  }
+  if (is_live() && fetcher_->has_all_commits()) {
+    context_.count_event("replication_promotions_total",
+                         "Partitions promoted from a witness's log");
+    start_primary(now);
+  }
+}
+
+// A primary that has the records starts the stream within one round trip.
+void PartitionReplica::update_fetcher(TimePoint now) {
+  const GroupView& group = get_group();
+  const bool can_fetch = !group.witnesses.empty() && log_.is_complete() &&
+                         log_.get_tail().term <= group.term && !is_live();
+  if (!fetcher_ && can_fetch && !(follower_ && follower_->has_stream())) {
+    const bool is_urgent = group.is_promoting || fetched_state_ != LogState::kCurrent;
+    fetcher_.emplace(context_, partition_, log_, fetched_state_,
+                     is_urgent ? now : now + context_.settings.retransmit_interval);
+  }
+  if (follower_) {
+    follower_->set_accepts_copy(!can_fetch || get_log_state() >= LogState::kBlocked);
+  }
+}
+
+void PartitionReplica::stop_fetcher() {
+  if (fetcher_) {
+    fetched_state_ = fetcher_->get_state();
+    fetcher_.reset();
+  }
+}
+
+LogState PartitionReplica::get_log_state() const {
+  if (!log_.is_complete()) {
+    return is_restoring() ? LogState::kRestoring : LogState::kUnusable;
+  }
+  if (fetcher_) {
+    return fetcher_->get_state();
+  }
+  return !is_live() && log_.lacks_committed_records() ? LogState::kBehind : LogState::kCurrent;
 }
 
 void PartitionReplica::handle_link_failure(NodeId node, TimePoint now) {
@@ -114,10 +175,11 @@ TimePoint PartitionReplica::poll(TimePoint now) {
   if (primary_) {
     return primary_->poll(now);
   }
-  if (follower_) {
-    return follower_->poll(now);
+  if (!follower_ || !follower_->has_stream()) {
+    update_fetcher(now);
   }
-  return promotion_ ? promotion_->poll(now) : kNever;
+  return std::min(fetcher_ ? fetcher_->poll(now) : kNever,
+                  follower_ ? follower_->poll(now) : kNever);
 }
 
 void PartitionReplica::trim_log() {
@@ -126,11 +188,11 @@ void PartitionReplica::trim_log() {
   };
   const ReplicationSettings& settings = context_.settings;
   // A primary without backups commits a whole burst at once. That alone must not end a stream.
-  log_.trim(std::max(settings.catch_up_log_bytes, settings.uncommitted_log_bytes),
-            get_limit(/*is_required_only=*/true));
+  log_.trim(settings.get_max_log_memory_bytes(), get_limit(/*is_required_only=*/true));
+  // Witnesses start their log at the durable LSN, so that it extends the disk of a crashed replica.
   const bool awaits_catch_up = catch_up_lsn_ == log_.get_buffer().get_base().lsn;
   log_.trim(awaits_catch_up ? settings.catch_up_log_bytes : settings.retained_log_bytes,
-            get_limit(/*is_required_only=*/false));
+            std::min(log_.get_durable_lsn(), get_limit(/*is_required_only=*/false)));
 }
 
 void PartitionReplica::add_to_report(WorkerReport& report) const {
@@ -138,6 +200,7 @@ void PartitionReplica::add_to_report(WorkerReport& report) const {
   report.is_started &= is_listed && log_.is_complete() &&
                        log_.get_buffer().get_position(log_.get_commit_lsn()).term >= term_;
   report.has_lost_data |= is_listed && !log_.is_complete() && !is_restoring();
+  report.log_state = std::max(report.log_state, get_log_state());
   if (primary_) {
     primary_->add_to_report(report);
   } else if (follower_ && !is_listed) {

@@ -3,13 +3,14 @@
 #include <optional>
 
 #include "replication/follower.h"
+#include "replication/log_fetcher.h"
 #include "replication/primary.h"
-#include "replication/promotion.h"
 
 namespace tessdb {
 
-// One partition of the node's own group. Takes the role that the view assigns to it: at most one of
-// primary, follower and promotion, and none while it restores from disk.
+// One partition of the node's own group. Takes the role that the view assigns to it: primary or
+// follower, and none while it restores from disk. It fetches from the witnesses before it starts as
+// a promoted primary, and while it is absent and has no stream.
 class PartitionReplica {
  public:
   PartitionReplica(ReplicationContext& context, PartitionId partition, ReplicatedState& state,
@@ -20,10 +21,14 @@ class PartitionReplica {
   void install_view(TimePoint now);
   void handle_message(Member sender, const Message& message, TimePoint now);
   void handle_link_failure(NodeId node, TimePoint now);
+  void record_durable_epoch(Epoch durable) { log_.record_durable_epoch(durable); }
   TimePoint poll(TimePoint now);
 
   [[nodiscard]] PartitionId get_partition() const { return partition_; }
   [[nodiscard]] bool is_current_follower() const { return follower_ && follower_->is_current(); }
+  [[nodiscard]] std::uint64_t estimate_data_bytes() const {
+    return log_.get_state().estimate_snapshot_bytes();
+  }
   void add_to_report(WorkerReport& report) const;
   [[nodiscard]] bool is_restoring() const {
     return log_.get_content() == ReplicaLog::Content::kRestoring;
@@ -34,8 +39,12 @@ class PartitionReplica {
   [[nodiscard]] bool is_live() const {
     return contains_member(get_group().live, context_.get_self());
   }
+  [[nodiscard]] LogState get_log_state() const;
   void poll_restore(TimePoint now);
   void assign_role(TimePoint now);
+  void handle_fetch_response(Member sender, const FetchResponse& response, TimePoint now);
+  void update_fetcher(TimePoint now);
+  void stop_fetcher();
   void start_primary(TimePoint now);
   void clear_role(TimePoint now);
   void trim_log();
@@ -46,12 +55,14 @@ class PartitionReplica {
   ReplicaLog log_;
   std::uint32_t generation_ = 0;
   Term term_;
+  Term primary_since_;  // The term in which `primary_` started.
   // The log after this LSN is kept for an absent replica, until it exceeds catch_up_log_bytes.
   std::optional<Lsn> catch_up_lsn_;
 
   std::optional<Primary> primary_;
   std::optional<Follower> follower_;
-  std::optional<Promotion> promotion_;
+  std::optional<LogFetcher> fetcher_;
+  LogState fetched_state_ = LogState::kCurrent;  // Of the last fetcher, until a stream starts.
 };
 
 }  // namespace tessdb

@@ -23,7 +23,7 @@ void Primary::start_term() {
   const bool has_same_witness_log = group.witness_term == group_.witness_term;
   group_ = group;
   if (!has_same_witness_log) {
-    witness_start_offset_ = log_.get_buffer().get_end_offset();
+    witness_start_lsn_ = log_.get_durable_lsn();
   }
   // Other streams continue, so a copy survives the view change and a suspended node is a learner.
   std::erase_if(streams_, [&](const auto& stream) {
@@ -35,7 +35,7 @@ void Primary::start_term() {
   std::erase(required_followers_, context_.get_self());
   required_learners_.clear();
   last_started_streams_.clear();
-  needs_new_term_ = needs_suspension_end_ = false;
+  needs_new_term_ = false;
   term_start_lsn_ = append_record(RecordType::kTermStart, {}).lsn;
   for (const Member follower : required_followers_) {
     if (find_stream(follower) == nullptr) {
@@ -55,8 +55,7 @@ Barrier Primary::request_barrier() {
 
 bool Primary::is_congested() const {
   return log_.get_buffer().count_bytes_after(log_.get_commit_lsn()) >
-             context_.settings.uncommitted_log_bytes ||
-         get_witness_log_bytes() > context_.settings.catch_up_log_bytes;
+         context_.settings.uncommitted_log_bytes;
 }
 
 OutboundStream* Primary::find_stream(Member follower) const {
@@ -71,18 +70,19 @@ bool Primary::is_group_peer(NodeId node) const {
   return node != kArbitratorId && topology.get_group(node) == topology.get_group(partition_);
 }
 
-std::uint64_t Primary::get_witness_log_bytes() const {
-  return group_.witnesses.empty() ? 0 : log_.get_buffer().get_end_offset() - witness_start_offset_;
-}
-
 std::optional<Lsn> Primary::find_start_lsn(Member follower, const StreamRequest& request) const {
-  // A witness's log can end before a commit LSN that the primary which started it did not know.
-  if (contains_member(group_.witnesses, follower) &&
-      (!request.log || request.log->get_tail().lsn < log_.get_commit_lsn())) {
-    // Nothing commits without this witness, so every suspended node holds the log up to here.
-    return log_.get_commit_lsn();
+  const LogBuffer& buffer = log_.get_buffer();
+  const std::optional<Lsn> common_lsn =
+      request.log ? buffer.find_common_prefix(*request.log) : std::nullopt;
+  if (!contains_member(group_.witnesses, follower)) {
+    return common_lsn;
   }
-  return request.log ? log_.get_buffer().find_common_prefix(*request.log) : std::nullopt;
+  // Commits wait until a witness has its backlog, so one with an outdated log starts a new one.
+  const Lsn start_lsn = std::max(witness_start_lsn_, buffer.get_base().lsn);
+  const bool can_continue =
+      common_lsn && buffer.count_bytes_after(*common_lsn) <=
+                        buffer.count_bytes_after(start_lsn) + context_.settings.retained_log_bytes;
+  return can_continue ? *common_lsn : start_lsn;
 }
 
 void Primary::handle_stream_request(Member sender, const StreamRequest& request, TimePoint now) {
@@ -100,9 +100,7 @@ void Primary::handle_stream_request(Member sender, const StreamRequest& request,
   if (!start_lsn) {
     TESSDB_CHECK(!is_required(sender), "partition {}: the log of node {} lacks committed records",
                  partition_, sender.node);
-    if (contains_member(group_.suspended, sender)) {
-      // A copy discards the memory from which the node could be promoted.
-      needs_suspension_end_ = true;
+    if (!request.accepts_copy) {
       return;
     }
     spdlog::info("partition {}: copying to node {}", partition_, sender.node);
@@ -266,10 +264,6 @@ void Primary::add_to_report(WorkerReport& report) const {
     }
   }
   report.needs_new_term |= needs_new_term_;
-  // The request precedes the backpressure of is_congested, so normally no write is refused.
-  report.needs_suspension_end |=
-      needs_suspension_end_ ||
-      get_witness_log_bytes() > context_.settings.catch_up_log_bytes * 3 / 4;
 }
 
 }  // namespace tessdb

@@ -49,7 +49,6 @@ class Primary final : public PrimaryLog {
     return contains_member(required_followers_, follower);
   }
   [[nodiscard]] bool is_group_peer(NodeId node) const;
-  [[nodiscard]] std::uint64_t get_witness_log_bytes() const;
   [[nodiscard]] std::optional<Lsn> find_start_lsn(Member follower,
                                                   const StreamRequest& request) const;
   void reject_stream(Member follower, StreamId stream) const;
@@ -65,14 +64,13 @@ class Primary final : public PrimaryLog {
   ReplicaLog& log_;
   GroupView group_;
   Lsn term_start_lsn_ = 0;
-  std::uint64_t witness_start_offset_ = 0;
+  Lsn witness_start_lsn_ = 0;
 
   std::vector<std::unique_ptr<OutboundStream>> streams_;
   std::map<Member, StreamId> last_started_streams_;  // In this term.
   std::vector<Member> required_followers_;  // The rest of the ack set, and the required learners.
   std::vector<RequiredLearner> required_learners_;
   bool needs_new_term_ = false;
-  bool needs_suspension_end_ = false;
 
   Barrier issued_barrier_ = 0;
   Barrier confirmed_barrier_ = 0;

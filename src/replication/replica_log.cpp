@@ -8,13 +8,16 @@ namespace tessdb {
 namespace {
 
 constexpr std::size_t kUnlimitedBytes = std::numeric_limits<std::size_t>::max();
+// Bounds the memory while no epoch becomes durable.
+constexpr std::size_t kMaxTrackedEpochCount = 256;
 
 }  // namespace
 
 void ReplicaLog::reset(LogPosition base, Content content) {
   buffer_.reset(base);
   content_ = content;
-  commit_lsn_ = applied_lsn_ = base.lsn;
+  commit_lsn_ = applied_lsn_ = durable_lsn_ = base.lsn;
+  epoch_lsns_.clear();
   reported_commit_lsn_ = 0;
   pending_pieces_.clear();
 }
@@ -69,6 +72,41 @@ void ReplicaLog::truncate_after(Lsn lsn) {
   TESSDB_CHECK(lsn >= commit_lsn_, "lsn is {}; expected at least commit_lsn ({})", lsn,
                commit_lsn_);
   buffer_.truncate_after(lsn);
+}
+
+bool ReplicaLog::merge_piece(const LogPiece& piece, Lsn commit_lsn) {
+  const LogSummary before = summarize();
+  ByteView records = piece.records;
+  LogPosition last = piece.base;
+  while (const std::optional<LogRecord> record = consume_log_record(records)) {
+    if (record->position.lsn > commit_lsn_ && !buffer_.contains(record->position)) {
+      if (!buffer_.contains(last)) {
+        return false;
+      }
+      if (last.lsn < get_tail().lsn) {
+        truncate_after(last.lsn);
+      }
+      buffer_.append(*record);
+    }
+    last = record->position;
+  }
+  if (buffer_.contains(last)) {
+    advance_commit(std::min(commit_lsn, last.lsn));
+  }
+  return get_tail() != before.get_tail() || commit_lsn_ != before.commit.lsn;
+}
+
+void ReplicaLog::record_durable_epoch(Epoch durable) {
+  if (!is_complete()) {
+    return;
+  }
+  if (epoch_lsns_.size() < kMaxTrackedEpochCount) {
+    epoch_lsns_.emplace_back(state_->get_epoch(), commit_lsn_);
+  }
+  while (!epoch_lsns_.empty() && epoch_lsns_.front().first <= durable) {
+    durable_lsn_ = epoch_lsns_.front().second;
+    epoch_lsns_.pop_front();
+  }
 }
 
 void ReplicaLog::apply_uncommitted_records() { apply_records(get_tail().lsn, true); }

@@ -30,6 +30,9 @@ class ReplicaLog {
     return reported_commit_lsn_ > get_tail().lsn;
   }
   [[nodiscard]] LogSummary summarize() const { return buffer_.summarize(commit_lsn_); }
+  // Returns an LSN that precedes the record that closes the durable epoch, or the first LSN after
+  // the last restore or copy. The disk of every replica that was live at that epoch has this LSN.
+  [[nodiscard]] Lsn get_durable_lsn() const { return durable_lsn_; }
   [[nodiscard]] ReplicatedState& get_state() const { return *state_; }
 
   void start_restore(const View& view, RestoreTarget target);
@@ -42,13 +45,18 @@ class ReplicaLog {
   void start_copy(const View& view, LogPosition start);
   // Queues `piece` for installation when the current tail commits. An empty piece ends the copy.
   void add_copy_piece(ByteView piece);
+  [[nodiscard]] bool is_backlogged() const { return store_->is_backlogged(); }
   [[nodiscard]] bool is_copy_backlogged() const {
-    return content_ == Content::kCopying && store_->is_backlogged();
+    return content_ == Content::kCopying && is_backlogged();
   }
 
   // Follower operations. Precondition: no uncommitted record is applied.
   void append_encoded(ByteView records) { buffer_.append_encoded(records); }
   void truncate_after(Lsn lsn);
+  // Adds the records of `piece` that the log lacks, in place of any that conflict with them, and
+  // commits those up to `commit_lsn`. Returns false if that changes nothing, or if `piece` does not
+  // continue the log. Precondition: its source is more recent than this log.
+  bool merge_piece(const LogPiece& piece, Lsn commit_lsn);
 
   // Primary operations, in the order of use.
   void apply_uncommitted_records();
@@ -58,6 +66,8 @@ class ReplicaLog {
 
   // Commits the records up to `commit_lsn`, or up to the tail if that is lower.
   void advance_commit(Lsn commit_lsn);
+  // Call whenever an epoch is announced.
+  void record_durable_epoch(Epoch durable);
   // Frees committed records up to `max_lsn` while more than `retained_bytes` remain.
   void trim(std::size_t retained_bytes, Lsn max_lsn) {
     buffer_.trim(retained_bytes, std::min(max_lsn, commit_lsn_));
@@ -83,6 +93,8 @@ class ReplicaLog {
   // A copy starts at the primary's tail, so `commit_lsn_` can be above this value during one.
   Lsn reported_commit_lsn_ = 0;
   std::deque<PendingPiece> pending_pieces_;
+  Lsn durable_lsn_ = 0;
+  std::deque<std::pair<Epoch, Lsn>> epoch_lsns_;  // Each LSN precedes the close of its epoch.
 };
 
 }  // namespace tessdb

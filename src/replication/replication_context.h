@@ -20,6 +20,8 @@ struct ReplicationContext {
   std::vector<NodeId> held_learners;  // See LearnerHold.
   bool is_admissible = false;         // See StreamAck.
   StreamId last_stream = 0;
+  std::uint64_t last_witness_piece = 0;
+  std::uint64_t partition_bytes = 0;  // The size of the worker's largest partition.
 
   [[nodiscard]] Member get_self() const { return {actor.self.node, actor.incarnation}; }
   [[nodiscard]] Member get_primary(PartitionId partition) const {
@@ -27,6 +29,12 @@ struct ReplicationContext {
   }
   [[nodiscard]] bool is_held(NodeId node) const {
     return std::find(held_learners.begin(), held_learners.end(), node) != held_learners.end();
+  }
+  // Beyond the size of a partition, a copy of it costs less than its log. All partitions have about
+  // the same size.
+  [[nodiscard]] std::uint64_t get_witness_log_limit() const {
+    return std::max<std::uint64_t>(
+        partition_bytes, settings.min_witness_log_bytes / view.topology.get_partitions_per_group());
   }
   // A partition has the same worker index on every node.
   [[nodiscard]] Endpoint get_endpoint(NodeId node) const { return {node, actor.self.lane}; }

@@ -19,12 +19,14 @@ void ReplicationService::add_partition(PartitionId partition, ReplicatedState& s
 }
 
 void ReplicationService::handle_message(const Message& message, TimePoint now) {
-  if (get_family(message.type) == MessageFamily::kReplication) {
+  if (get_family(message.type) == MessageFamily::kReplication ||
+      message.sender == Endpoint{context_.actor.self.node, kWitnessStoreLane}) {
     route_message(message, now);
     return;
   }
   dispatch_message<InstallView>(
       message, [&](InstallView& install) { install_view(std::move(install.view), now); });
+  dispatch_message<EpochUpdate>(message, [&](const EpochUpdate& update) { record_epochs(update); });
   dispatch_message<LearnerHold>(
       message, [&](LearnerHold& hold) { context_.held_learners = std::move(hold.nodes); });
 }
@@ -38,9 +40,16 @@ void ReplicationService::route_message(const Message& message, TimePoint now) {
       return;
     }
   }
-  for (auto witness = witnesses_.lower_bound({partition, Term{}});
-       witness != witnesses_.end() && witness->first.first == partition; ++witness) {
+  if (const auto witness = witnesses_.find(partition); witness != witnesses_.end()) {
     witness->second.handle_message(sender, message, now);
+  }
+}
+
+void ReplicationService::record_epochs(const EpochUpdate& update) {
+  context_.partition_bytes = 0;
+  for (const auto& replica : replicas_) {
+    replica->record_durable_epoch(update.durable);
+    context_.partition_bytes = std::max(context_.partition_bytes, replica->estimate_data_bytes());
   }
 }
 
@@ -58,14 +67,30 @@ void ReplicationService::install_view(View view, TimePoint now) {
 }
 
 void ReplicationService::add_witnesses(GroupId group) {
-  for (const WitnessSet& set : context_.view.groups[group.value].list_witness_sets()) {
-    if (contains_member(set.members, context_.get_self())) {
-      for (const PartitionId partition :
-           context_.view.topology.get_partitions(group, context_.actor.get_worker_index())) {
-        witnesses_.try_emplace({partition, set.term}, context_, partition, set.term);
-      }
+  if (contains_member(context_.view.groups[group.value].list_log_holders(), context_.get_self())) {
+    for (const PartitionId partition :
+         context_.view.topology.get_partitions(group, context_.actor.get_worker_index())) {
+      witnesses_.try_emplace(partition, context_, partition);
     }
   }
+}
+
+std::vector<std::pair<GroupId, Term>> ReplicationService::list_backfilled_groups() const {
+  const View& view = context_.view;
+  std::map<GroupId, bool> is_backfilled_by_group;
+  for (const auto& [partition, witness] : witnesses_) {
+    if (!view.get_group(partition).former_witnesses.empty()) {
+      is_backfilled_by_group.try_emplace(view.topology.get_group(partition), true).first->second &=
+          witness.has_whole_log();
+    }
+  }
+  std::vector<std::pair<GroupId, Term>> groups;
+  for (const auto& [group, is_backfilled] : is_backfilled_by_group) {
+    if (is_backfilled) {
+      groups.emplace_back(group, view.groups[group.value].witness_term);
+    }
+  }
+  return groups;
 }
 
 void ReplicationService::handle_link_failure(Endpoint peer, LinkFailure /*failure*/,
@@ -97,7 +122,8 @@ TimePoint ReplicationService::poll(TimePoint now) {
 void ReplicationService::send_report(TimePoint now) {
   constexpr Duration kProgressInterval = 100ms;
   WorkerReport report{.term = context_.view.get_group(context_.actor.self.node).term,
-                      .is_started = true};
+                      .is_started = true,
+                      .backfilled_groups = list_backfilled_groups()};
   for (const auto& replica : replicas_) {
     replica->add_to_report(report);
   }

@@ -37,13 +37,15 @@ class ReplicationService final : public Actor {
   [[nodiscard]] bool has_view() const { return !context_.view.groups.empty(); }
   void install_view(View view, TimePoint now);
   void add_witnesses(GroupId group);
+  void record_epochs(const EpochUpdate& update);
+  [[nodiscard]] std::vector<std::pair<GroupId, Term>> list_backfilled_groups() const;
   void route_message(const Message& message, TimePoint now);
   void send_report(TimePoint now);
 
   ReplicationContext context_;
   PrimaryObserver& observer_;
   std::vector<std::unique_ptr<PartitionReplica>> replicas_;
-  std::map<std::pair<PartitionId, Term>, Witness> witnesses_;
+  std::map<PartitionId, Witness> witnesses_;
   WorkerReport sent_report_;
   TimePoint next_progress_time_;
 };

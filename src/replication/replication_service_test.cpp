@@ -169,6 +169,7 @@ class ReplicationServiceTest : public testing::Test {
     simulation_.pause_process(suspended, 1h);
     keep_only(live);
     get_group().suspended = {get_member(suspended)};
+    get_group().suspension_terms[get_member(suspended)] = {view_.number.value + 1};
     get_group().witnesses = view_.groups[1].live;
     get_group().witness_term = {view_.number.value + 1};
     install_next_view({live});
@@ -240,19 +241,6 @@ TEST_F(ReplicationServiceTest, PromotedNodeAdoptsTheWitnessLog) {
   EXPECT_TRUE(wait_for_barrier(kNodeB, write_row(kNodeB, 2, 20)));
   EXPECT_EQ(get_partition(kNodeB).rows[1], 10);
   EXPECT_EQ(simulation_.sum_counters()["replication_promotions_total"], 2);
-}
-
-TEST_F(ReplicationServiceTest, FullWitnessLogAppliesBackpressure) {
-  suspend_node(kNodeB, kNodeA);
-  for (int value = 0; !get_log(kNodeA).is_congested(); ++value) {
-    ASSERT_LT(value, 1000);
-    write_row(kNodeA, 1, value);
-  }
-  run_for(20ms);
-  EXPECT_TRUE(get_report(kNodeA).needs_suspension_end);
-  keep_only(kNodeA);
-  install_next_view({kNodeA});
-  EXPECT_FALSE(get_log(kNodeA).is_congested());
 }
 
 TEST_F(ReplicationServiceTest, CopyConvergesUnderWritesAndTermChanges) {

@@ -4,63 +4,150 @@
 
 namespace tessdb {
 
-Witness::Witness(ReplicationContext& context, PartitionId partition, Term witness_term)
-    : context_(context), partition_(partition), witness_term_(witness_term) {
-  update_follower();
+Witness::Witness(ReplicationContext& context, PartitionId partition)
+    : context_(context),
+      partition_(partition),
+      generation_(context.view.get_generation()),
+      log_(context, partition),
+      backfill_(Backfill{}) {
+  update_role();
 }
 
 bool Witness::install_view() {
-  const bool is_listed = std::ranges::any_of(
-      context_.view.get_group(partition_).list_witness_sets(), [&](const WitnessSet& set) {
-        return set.term == witness_term_ && contains_member(set.members, context_.get_self());
-      });
-  if (is_listed) {
-    update_follower();
+  if (context_.view.get_generation() != generation_ ||
+      !contains_member(get_group().list_log_holders(), context_.get_self())) {
+    log_.discard_archive();
+    return false;
   }
-  return is_listed;
+  update_role();
+  return true;
 }
 
-void Witness::update_follower() {
-  if (context_.view.get_group(partition_).witness_term != witness_term_) {
+void Witness::update_role() {
+  const GroupView& group = get_group();
+  const bool is_new_set = std::exchange(witness_term_, group.witness_term) != group.witness_term;
+  if (!contains_member(group.witnesses, context_.get_self())) {
     follower_.reset();
-  } else if (follower_ && follower_->can_continue()) {
+  } else if (!is_new_set && follower_ && follower_->can_continue()) {
     follower_->start_term();
   } else {
-    follower_.emplace(context_, partition_, log_);
+    follower_.emplace(context_, partition_, log_.get_recent_log());
   }
+  if (group.former_witnesses.empty()) {
+    backfill_.reset();
+  } else if (is_new_set && backfill_) {
+    backfill_ = Backfill{};
+  }
+}
+
+bool Witness::has_whole_log() const {
+  return follower_ && !backfill_ && log_.get_tail().term >= witness_term_;
 }
 
 void Witness::handle_message(Member sender, const Message& message, TimePoint now) {
+  if (get_family(message.type) == MessageFamily::kLocal) {
+    log_.handle_disk_message(message, now);
+    return;
+  }
   if (follower_) {
     follower_->handle_message(sender, message, now);
+    if (log_.handle_restart() && !get_group().former_witnesses.empty()) {
+      backfill_ = Backfill{};
+    }
   }
   dispatch_message<FetchRequest>(
       message, [&](const FetchRequest& request) { answer_fetch_request(sender, request); });
+  dispatch_message<BackfillRequest>(
+      message, [&](const BackfillRequest& request) { answer_backfill_request(sender, request); });
+  dispatch_message<BackfillResponse>(
+      message, [&](BackfillResponse& response) { handle_backfill_response(sender, response); });
 }
 
-void Witness::answer_fetch_request(Member sender, const FetchRequest& request) const {
-  const GroupView& group = context_.view.get_group(partition_);
-  // If the stream is ahead of the installed view, a later view has replaced the requester.
-  if (request.witness_term != witness_term_ || request.term != group.term ||
-      log_.get_tail().term > request.term || !contains_member(group.live, sender)) {
+TimePoint Witness::poll(TimePoint now) {
+  const TimePoint deadline =
+      follower_ ? std::min(follower_->poll(now), poll_backfill(now)) : kNever;
+  return std::min(deadline, log_.poll(now));
+}
+
+void Witness::answer_fetch_request(Member sender, const FetchRequest& request) {
+  // If the stream is ahead of the installed view, a later view has ended the requester's term.
+  if (request.term != get_group().term || log_.get_tail().term > request.term) {
     return;
   }
-  FetchResponse response{partition_, request.term, witness_term_, request.log.get_tail()};
-  if (log_.is_complete() && log_.get_tail() > response.requester_tail) {
-    if (const std::optional<Lsn> common_lsn = log_.get_buffer().find_common_prefix(request.log)) {
-      response.common_lsn = *common_lsn;
-      response.commit_lsn = log_.get_commit_lsn();
-      response.records.bytes =
-          log_.get_buffer()
-              .read(*common_lsn, log_.get_tail().lsn, context_.settings.copy_piece_bytes)
-              .bytes;
-    } else if (follower_) {
-      // A delayed duplicate: the promoted node has since started this log after its own records.
-      // A former witness does answer, because a later commit may have superseded its last records.
-      return;
-    }
+  FetchResponse response{partition_, request.term, request.log.get_tail(), log_.get_tail(),
+                         log_.get_commit_lsn()};
+  if (response.tail <= response.requester_tail) {
+    context_.send(sender.node, response);
+    return;
   }
-  context_.send(sender.node, response);
+  log_.read_piece(log_.find_common_lsn(request.log) + 1, ReadDirection::kForward, sender.node,
+                  [this, sender, response](const LogPiece& piece) mutable {
+                    response.piece = piece;
+                    context_.send(sender.node, response);
+                  });
+}
+
+void Witness::answer_backfill_request(Member sender, const BackfillRequest& request) {
+  const bool has_oldest_record = log_.is_started() && !backfill_ &&
+                                 request.base.lsn <= log_.get_base().lsn &&
+                                 !log_.get_archive().has_dropped_piece();
+  log_.read_piece(
+      request.base.lsn, ReadDirection::kBackward, sender.node,
+      [this, sender, base = request.base, has_oldest_record](const LogPiece& piece) {
+        context_.send(sender.node, BackfillResponse{partition_, base, has_oldest_record, piece});
+      });
+}
+
+void Witness::handle_backfill_response(Member sender, BackfillResponse& response) {
+  if (!follower_ || !backfill_ || response.requester_base != log_.get_base()) {
+    return;
+  }
+  if (log_.prepend_piece(std::move(response.piece))) {
+    context_.count_event("replication_backfilled_pieces_total",
+                         "Log pieces that a new witness copied from another holder");
+    backfill_ = Backfill{.source = sender};
+    return;
+  }
+  backfill_->exhausted_holders.push_back(sender);
+  backfill_->has_reached_oldest_record |= response.has_oldest_record;
+  if (backfill_->source == sender) {
+    backfill_->source.reset();
+    backfill_->request_time = TimePoint::min();
+  }
+}
+
+TimePoint Witness::poll_backfill(TimePoint now) {
+  if (!backfill_ || !follower_->has_stream()) {
+    return kNever;
+  }
+  if (now < backfill_->request_time) {
+    return backfill_->request_time;
+  }
+  // A replica may still have the records of a witness that is lost.
+  std::vector<Member> holders = get_group().list_log_holders();
+  holders.push_back(context_.get_primary(partition_));
+  std::erase_if(holders, [&](Member holder) {
+    return holder == context_.get_self() || contains_member(backfill_->exhausted_holders, holder);
+  });
+  const LogArchive& archive = log_.get_archive();
+  const bool has_waited = backfill_->request_time != TimePoint::min();
+  if (holders.empty() || (backfill_->has_reached_oldest_record && has_waited) ||
+      archive.has_dropped_piece()) {
+    backfill_.reset();
+    return kNever;
+  }
+  if (archive.get_memory_bytes() > std::min(context_.settings.learner_window_bytes,
+                                            context_.settings.get_max_log_memory_bytes() / 2)) {
+    return kNever;
+  }
+  if (backfill_->source && !has_waited) {
+    holders = {*backfill_->source};
+  }
+  for (const Member holder : holders) {
+    context_.send_unless_backlogged(holder.node, BackfillRequest{partition_, log_.get_base()});
+  }
+  backfill_->request_time = now + context_.settings.retransmit_interval;
+  return backfill_->request_time;
 }
 
 }  // namespace tessdb

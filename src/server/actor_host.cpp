@@ -26,6 +26,9 @@ std::string get_lane_name(Lane lane) {
   if (lane < kFirstDiskLane) {
     return fmt::format("worker-{}", lane - kFirstWorkerLane);
   }
+  if (lane == kWitnessStoreLane) {
+    return "witness-store";
+  }
   return lane == kVoterStoreLane ? "voter-store"
                                  : fmt::format("disk-{}", lane - kFirstDurabilityLane);
 }

@@ -82,7 +82,10 @@ void ClusterMonitor::record_view(const View& view) {
   }
   if (view.get_generation() == get_view().get_generation()) {
     for (const GroupView& group : view.groups) {
-      replicas_.insert(group.live.begin(), group.live.end());
+      // A process that is promoted from its disk has no rows until the promotion is complete.
+      if (!group.is_promoting) {
+        replicas_.insert(group.live.begin(), group.live.end());
+      }
     }
   }
 }
@@ -122,15 +125,13 @@ bool ClusterMonitor::has_survivor(const View& view, const GroupView& group) cons
       std::ranges::all_of(group.list_witness_sets(), [&](const WitnessSet& set) {
         return std::ranges::any_of(set.members, [&](Member member) { return is_running(member); });
       });
-  const bool may_drop_replicas = view.groups.size() == 1 || has_exceeded_witness_log();
+  const bool is_promotable =
+      view.groups.size() > 1 && has_witness_log && !has_exceeded_witness_log();
   return std::ranges::any_of(replicas_, [&](Member member) {
     if (&view.get_group(member.node) != &group || !has_rows(member)) {
       return false;
     }
-    if (contains_member(group.live, member) && !group.is_promoting) {
-      return true;
-    }
-    return has_witness_log && (!may_drop_replicas || contains_member(group.get_replicas(), member));
+    return is_promotable || (contains_member(group.live, member) && !group.is_promoting);
   });
 }
 
@@ -145,15 +146,14 @@ void ClusterMonitor::check_recovery_cause(const View& previous, const View& view
 
 void ClusterMonitor::check_witness_rule(const View& view) {
   for (const GroupView& group : view.groups) {
-    const std::vector<Member> ack_set = group.get_ack_set();
-    const auto is_in_ack_set = [&](Member member) { return contains_member(ack_set, member); };
-    const auto is_contained = [&](const GroupView& other) {
-      return std::all_of(other.live.begin(), other.live.end(), is_in_ack_set) &&
-             std::all_of(other.suspended.begin(), other.suspended.end(), is_in_ack_set);
+    const auto is_live = [&](Member member) {
+      return contains_member(view.get_group(member.node).live, member);
     };
-    if (std::none_of(view.groups.begin(), view.groups.end(), is_contained)) {
-      report_violation(
-          fmt::format("P5: an ack set of view {} contains no whole group", view.number));
+    if (!std::ranges::all_of(group.witnesses, is_live)) {
+      report_violation(fmt::format("P5: view {} has a witness that is no voter", view.number));
+    }
+    if (group.witnesses.empty() && (group.is_promoting || !group.suspended.empty())) {
+      report_violation(fmt::format("P1: view {} suspends a node without witnesses", view.number));
     }
   }
 }

@@ -34,15 +34,14 @@ class SettingShrinker {
     shrink(settings.catch_up_log_bytes, 0.6, 1 * kKiB, 64 * kKiB);
     settings.retained_log_bytes =
         std::min(settings.retained_log_bytes, settings.catch_up_log_bytes);
+    shrink(settings.min_witness_log_bytes, 0.1, 4 * kKiB, 256 * kKiB);
     shrink(settings.uncommitted_log_bytes, 0.2, 8 * kKiB, 32 * kKiB);
     shrink(settings.copy_piece_bytes, 0.9, 64, 1 * kKiB);
     shrink(settings.learner_window_bytes, 0.8, 128, 4 * kKiB);
   }
 
   void shrink_settings(MembershipSettings& settings) {
-    settings.use_witnesses = random_.draw_bool(0.9);
     shrink(settings.exclusion_timeout, 0.7, 50ms, 200ms);
-    shrink(settings.suspension_timeout, 0.8, 100ms, 1s);
     shrink(settings.slow_node_timeout, 0.5, 200ms, 1s);
     shrink(settings.flap_window, 0.9, 100ms, 500ms);
     shrink(settings.max_readmission_delay, 0.9, 100ms, 500ms);

@@ -13,9 +13,7 @@ struct MembershipSettings {
   double suspicion_jitter_factor = 4;
   Duration descheduled_worker_timeout = 200ms;
   Duration busy_worker_timeout = 5s;
-  bool use_witnesses = true;
   Duration exclusion_timeout = 400ms;
-  Duration suspension_timeout = 5s;
   Duration slow_node_delay = 2ms;
   Duration slow_node_timeout = 3s;
   Duration flap_window = 2s;
@@ -42,14 +40,11 @@ struct MembershipSettings {
           "Time for which a control thread may answer for a silent worker that uses no CPU time");
     visit("busy_worker_timeout", busy_worker_timeout,
           "The same for a worker that uses CPU time, such as for one large transaction");
-    visit("use_witnesses", use_witnesses,
-          "Suspend a silent replica onto witnesses; if false, only exclusion_timeout applies");
     visit("exclusion_timeout", exclusion_timeout,
-          "Silence after which a replica that cannot be suspended is failed");
-    visit("suspension_timeout", suspension_timeout, "Time after which a suspended node is failed");
+          "Silence after which a last replica is replaced, or a replica without witnesses failed");
     visit("slow_node_delay", slow_node_delay,
           "Mean acknowledgement and scheduling delay below which a replica never counts as slow");
-    visit("slow_node_timeout", slow_node_timeout, "Time after which a slow replica is removed");
+    visit("slow_node_timeout", slow_node_timeout, "Time after which a slow replica is suspended");
     visit("flap_window", flap_window,
           "A node that leaves the view this soon after its admission is readmitted with backoff");
     visit("max_readmission_delay", max_readmission_delay,

@@ -59,7 +59,8 @@ TEST_P(DiskScenarioTest, Case19LastReplicaStanding) {
     stall_disks({kB}, kIndefinitely);
     ASSERT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
     run_for(100ms);
-    cut_power({kB});
+    cut_power(witnesses_ + Nodes{kB});
+    start_nodes(witnesses_);
     start_nodes(restarts_b_first ? Nodes{kB} : cluster_->list_peers(kB));
     run_for(5s);
     EXPECT_FALSE(is_live(kA));
@@ -138,7 +139,7 @@ TEST_P(DiskScenarioTest, Case23SyncError) {
       disk.get_conditions().failing_sync_count = 1;
     }
   });
-  wait_until_failed({kA});
+  wait_until_removed({kA});
   ASSERT_TRUE(has_failed);
   ASSERT_FALSE(contains_write(disk.get_durable_image(), write));
 
@@ -214,7 +215,7 @@ TEST_P(DiskScenarioTest, Case30ResendAfterTheEpochWasLost) {
 TEST_P(DiskScenarioTest, LearnerIsAdmittedOnlyWithAWatermark) {
   start_cluster();
   crash_nodes({kB});
-  wait_until_failed({kB});
+  wait_until_removed({kB});
   const auto is_for_b = [](const FrameEvent& event, const auto&) {
     return event.receiver.node == kB;
   };
@@ -240,14 +241,14 @@ TEST_P(DiskScenarioTest, DeclarationEndsTheWaitForTheWatermarkOfAFailedNode) {
   options_.config.topology.group_count = 1;
   start_cluster();
   crash_nodes({kB});
-  wait_until_failed({kB});
+  wait_until_removed({kB});
   start_nodes({kB});
   wait_until("the admission", [&] { return is_live(kB); });
   // B becomes the last replica before its watermark covers the admission.
   get_simulation().pause_thread({kB, kLogLane}, kIndefinitely);
   run_for(20ms);  // B learns that it is a voter.
   crash_nodes(cluster_->list_peers(kB));
-  wait_until_failed(cluster_->list_peers(kB));
+  wait_until_removed(cluster_->list_peers(kB));
   run_for(20ms);  // B syncs that view to its voter state.
   crash_nodes({kB});
   restart_with_empty_disk(kA);

@@ -9,7 +9,7 @@ TEST_P(ScenarioTest, Case02EvictedNodeResumes) {
   // The second client can reach only A, so it does not learn of the eviction.
   get_network().partition_hosts({clients_[1]}, peers_ + witnesses_);
   pause_nodes({kA});
-  wait_until_failed({kA});
+  wait_until_removed({kA});
   Call write = commit_write();
   const int& queued_count = count_deliveries<ExecuteRequest>(
       [&](const FrameEvent& event, const auto&) { return event.sender.node == clients_[1]; });
@@ -57,7 +57,6 @@ TEST_P(ScenarioTest, Case13RetryStorm) {
 }
 
 TEST_P(ScenarioTest, Case32PromotionWhileThePrimaryStillCommits) {
-  options_.config.membership.suspension_timeout = 10s;
   start_cluster();
   pause_nodes({kB});
   wait_until("the suspension", [&] { return get_monitor().is_suspended(kB); });
@@ -68,8 +67,8 @@ TEST_P(ScenarioTest, Case32PromotionWhileThePrimaryStillCommits) {
   }
   get_network().partition_hosts({kB}, cluster_->list_peers(kB));
   get_network().partition_hosts({clients_[1]}, witnesses_ + Nodes{kB});
-  const int& fetch_count =
-      count_deliveries<FetchResponse>([](const auto&, const auto&) { return true; });
+  const int& fetch_count = count_deliveries<FetchResponse>(
+      [&](const auto&, const auto&) { return get_view().get_group(kB).is_promoting; });
   resume_nodes({kB});
 
   history::OperationId last_commit = 0;
@@ -87,10 +86,14 @@ TEST_P(ScenarioTest, Case32PromotionWhileThePrimaryStillCommits) {
 
 TEST_P(ScenarioTest, Case33WitnessPausesAndThePeersOfBothDie) {
   options_.config.topology.group_count = 3;
-  options_.config.membership.suspension_timeout = 5s;
   start_cluster();
   const NodeId witness = first_side_[1];
+  // The next witnesses cannot store the older records, so the promotion needs the former ones.
+  for (const NodeId node : witnesses_) {
+    get_simulation().pause_thread({node, kWitnessStoreLane}, kIndefinitely);
+  }
   pause_nodes({kA});
+  run_for(1s);
   ASSERT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
   ASSERT_NE(find_member(get_view().get_group(kA).witnesses, witness), nullptr);
   pause_nodes({witness});
@@ -107,10 +110,31 @@ TEST_P(ScenarioTest, Case33WitnessPausesAndThePeersOfBothDie) {
   EXPECT_GT(get_counter("replication_former_witness_fetches_total"), 0);
 }
 
-// The nodes of the second group then hold two separate parts of the log that A has missed.
+TEST_P(ScenarioTest, WitnessLogSurvivesTheRestartOfEveryWitnessInTurn) {
+  options_.config.topology.group_count = 3;
+  options_.config.replication.retained_log_bytes = 256;
+  options_.config.replication.catch_up_log_bytes = 1 * kKiB;
+  start_cluster();
+  pause_nodes({kA});
+  ASSERT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
+  for (NodeId node = first_side_[1]; node.value <= 3 * GetParam(); ++node.value) {
+    crash_nodes({node});
+    run_for(100ms);
+    start_nodes({node});
+    wait_until("the release of the former witnesses",
+               [&] { return is_live(node) && get_view().get_group(kA).former_witnesses.empty(); });
+  }
+  Call write = commit_write();
+  crash_nodes(peers_);
+  resume_nodes({kA});
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+  expect_transfer_count(1);
+  EXPECT_EQ(get_view().get_generation(), 1);
+  EXPECT_GT(get_counter("replication_backfilled_pieces_total"), 0);
+}
+
 TEST_P(ScenarioTest, Case33WitnessesReturnToTheirFirstGroup) {
   options_.config.topology.group_count = 3;
-  options_.config.membership.suspension_timeout = 5s;
   start_cluster();
   pause_nodes({kA});
   ASSERT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
@@ -122,7 +146,7 @@ TEST_P(ScenarioTest, Case33WitnessesReturnToTheirFirstGroup) {
     run_for(200ms);
   }
   Call write = commit_write();
-  ASSERT_EQ(get_view().get_group(kA).former_witnesses.size(), 2);
+  ASSERT_EQ(get_counter("witness_replacements_total"), 2);
   ASSERT_NE(find_member(get_view().get_group(kA).witnesses, first_side_[1]), nullptr);
   crash_nodes(second_side_);
   resume_nodes({kA});
@@ -134,7 +158,6 @@ TEST_P(ScenarioTest, Case33WitnessesReturnToTheirFirstGroup) {
 
 TEST_P(ScenarioTest, WitnessesAreReplacedDuringAPromotion) {
   options_.config.topology.group_count = 3;
-  options_.config.membership.suspension_timeout = 5s;
   start_cluster();
   pause_nodes({kA});
   Call write = commit_write();
@@ -151,21 +174,24 @@ TEST_P(ScenarioTest, WitnessesAreReplacedDuringAPromotion) {
   EXPECT_EQ(get_view().get_generation(), 1);
 }
 
-TEST_P(ScenarioTest, Case33WithTwoGroupsBeforeTheExclusionTimeout) {
+TEST_P(ScenarioTest, Case33WithTwoGroupsAndTheLossOfOneGroupsPeers) {
   start_cluster();
   pause_nodes({kA});
-  Call write = commit_write();
+  ASSERT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
   pause_nodes({first_side_[1]});
-  run_for(300ms);
-  crash_nodes(second_side_);
+  Call write = commit_write();
+  EXPECT_LT(Duration(write.end_time - write.start_time), 60ms);
+  crash_nodes(peers_);
   run_for(3s);
   resume_nodes(first_side_);
   run_for(2s);
   EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+  expect_transfer_count(1);
   EXPECT_EQ(get_view().get_generation(), 1);
 }
 
-TEST_P(ScenarioTest, Case33WithTwoGroupsAfterTheExclusionTimeout) {
+// Every node that holds the last commits crashes, so only the durable ones remain.
+TEST_P(ScenarioTest, Case33WithTwoGroupsAndTheLossOfAllPeers) {
   start_cluster();
   pause_nodes({kA});
   wait_until("the suspension", [&] { return get_monitor().is_suspended(kA); });

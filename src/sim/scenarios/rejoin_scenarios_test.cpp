@@ -80,7 +80,7 @@ TEST_P(ScenarioTest, Case17StaleJoinMessage) {
   start_cluster();
   Call write = commit_write();
   crash_nodes({kA});
-  wait_until_failed({kA});
+  wait_until_removed({kA});
   const int& held_count = intercept_frames<WorkerReport>(FrameAction::kHold, has_ready_learner);
   restart_with_empty_disk(kA);
   wait_until("the ready reports", [&] { return held_count >= std::ssize(peers_); });
@@ -138,14 +138,16 @@ TEST_P(ScenarioTest, Case28CopiedPieceArrivesAfterADelete) {
 TEST_P(ScenarioTest, Case31TermChangesAfterTheReadyReport) {
   start_cluster();
   crash_nodes({kA});
-  wait_until_failed({kA});
-  const Term term = get_view().get_group(kA).term;
+  wait_until_removed({kA});
   // The first ballot to admit A proves that every primary has reported it ready.
   run_for(10ms);
   const int& ballot_count = intercept_frames<VoteRequest>(
-      FrameAction::kHold, [](const auto&, const auto&) { return true; });
+      FrameAction::kHold, [&](const auto&, const VoteRequest& request) {
+        return !get_monitor().is_suspended(kA) && request.instance.view == get_view().number;
+      });
   start_nodes({kA});
   wait_until("the ballot", [&] { return ballot_count > 0; });
+  const Term term = get_view().get_group(kA).term;
   get_simulation().pause_thread(get_worker_endpoint(kA, 0), kIndefinitely);
   // In a group of 2, B is the only possible primary, and the stalled learner ends its term.
   if (GetParam() > 2) {

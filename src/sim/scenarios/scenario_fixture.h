@@ -59,7 +59,7 @@ class ScenarioTest : public testing::TestWithParam<std::uint16_t> {
   void wait_until(const std::string& description, const std::function<bool()>& condition,
                   Duration timeout = 15s);
   void wait_for_increment(const std::string& counter, std::int64_t from = 0);
-  void wait_until_failed(const Nodes& nodes);
+  void wait_until_removed(const Nodes& nodes);
   void wait_until_healthy();
 
   // These act on each of `nodes`.

@@ -34,7 +34,6 @@ ScenarioTest::ScenarioTest() {
   options_.config.topology = {.group_count = 2, .replica_count = GetParam()};
   options_.config.replication.copy_piece_bytes = 256;
   options_.config.replication.learner_window_bytes = 1 * kKiB;
-  options_.config.membership.suspension_timeout = 1s;
   options_.config.durability.log_segment_bytes = 64 * kKiB;
   options_.config.durability.disk_io_bytes = 16 * kKiB;
   options_.config.durability.checkpoint_interval = 1s;
@@ -94,12 +93,10 @@ void ScenarioTest::wait_for_increment(const std::string& counter, std::int64_t f
   });
 }
 
-void ScenarioTest::wait_until_failed(const Nodes& nodes) {
+void ScenarioTest::wait_until_removed(const Nodes& nodes) {
   for (const NodeId node : nodes) {
-    wait_until(fmt::format("a view without node {}", node), [&] {
-      return find_member(get_view().get_group(node).live, node) == nullptr &&
-             !get_monitor().is_suspended(node);
-    });
+    wait_until(fmt::format("a view in which node {} is not live", node),
+               [&] { return find_member(get_view().get_group(node).live, node) == nullptr; });
   }
 }
 
@@ -159,7 +156,7 @@ void ScenarioTest::power_cycle_cluster() {
 void ScenarioTest::serve_from(NodeId node) {
   wait_until_healthy();
   crash_nodes(cluster_->list_peers(node));
-  wait_until_failed(cluster_->list_peers(node));
+  wait_until_removed(cluster_->list_peers(node));
 }
 
 void ScenarioTest::release_frames() {

@@ -34,7 +34,7 @@ TEST_P(ScenarioTest, Case03ArbitratorRestart) {
   const int& request_count =
       count_deliveries<VoteRequest>([](const FrameEvent& event, const VoteRequest& request) {
         return event.receiver.node == kArbitratorId && request.proposal &&
-               request.proposal->view.get_group(kA).get_ack_set().size() == 1;
+               request.proposal->view.get_group(kA).live.size() == 1;
       });
   wait_until("the request", [&] { return request_count > 0; });
   const int& grant_count =
@@ -43,7 +43,7 @@ TEST_P(ScenarioTest, Case03ArbitratorRestart) {
       });
   wait_until("the grant", [&] { return grant_count > 0; });
   cut_power({kArbitratorId});
-  wait_until_failed(second_side_);
+  wait_until_removed(second_side_);
   commit_write();
 
   // The arbitrator has only its vote: it never learned that the view was chosen.
@@ -92,7 +92,7 @@ TEST_P(ScenarioTest, Case06RestartDuringASplit) {
   start_cluster();
   get_network().partition_hosts(first_side_ + Nodes{kArbitratorId, clients_[0]},
                                 second_side_ + Nodes{clients_[1]});
-  wait_until_failed(second_side_);
+  wait_until_removed(second_side_);
   crash_nodes(second_side_);
   start_nodes(second_side_);
   run_for(10s);
@@ -110,7 +110,7 @@ TEST_P(ScenarioTest, Case07CorrelatedFailure) {
     run_for(1ms);
   }
   const TimePoint crash_time = get_simulation().get_time();
-  wait_until_failed(first_side_);
+  wait_until_removed(first_side_);
   EXPECT_EQ(read_field(key_, history::kStamp), write.id);
   EXPECT_LT(get_simulation().get_time() - crash_time, 500ms);
 }
@@ -120,7 +120,7 @@ TEST_P(ScenarioTest, Case35TwoVotersForgetAChosenView) {
   const NodeId old_disk_node = first_side_[1];
   const DiskImage old_image = get_disk(old_disk_node).get_durable_image();
   get_network().partition_hosts(first_side_ + Nodes{kArbitratorId}, second_side_);
-  wait_until_failed(second_side_);
+  wait_until_removed(second_side_);
   commit_write();
   // Connections time out, so that no frame about the chosen view arrives after the heal.
   crash_nodes(first_side_);
@@ -146,18 +146,18 @@ TEST_P(ScenarioTest, Case35TwoVotersForgetAChosenView) {
   get_disk(old_disk_node).set_image(images[1]);
 }
 
-TEST_P(ScenarioTest, Case36FailedNodeKeepsItsMemory) {
+TEST_P(ScenarioTest, Case36ExcludedNodeKeepsItsMemory) {
   start_cluster();
   const Incarnation incarnation = get_simulation().get_incarnation(kB);
   isolate_nodes(peers_);
-  wait_until_failed(peers_);
+  wait_until_removed(peers_);
   Call write = commit_write({.is_durable = true});
   crash_nodes({kA});
   get_network().heal_partitions();
   start_nodes({kA});
   serve_from(kB);
   EXPECT_EQ(get_simulation().get_incarnation(kB), incarnation);
-  EXPECT_EQ(get_view().get_generation(), 2);
+  EXPECT_EQ(get_view().get_generation(), 1);
   EXPECT_EQ(read_field(key_, history::kStamp), write.id);
 }
 

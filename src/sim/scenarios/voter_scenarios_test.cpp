@@ -91,7 +91,7 @@ TEST_P(VoterScenarioTest, RestartedVotersDoNotReplaceAProvisionalViewWithinItsGe
 TEST_P(VoterScenarioTest, LastReplicaWithAStalledDiskAdmitsItsPeerAndIsFailed) {
   start_cluster();
   crash_nodes(peers_);
-  wait_until_failed(peers_);
+  wait_until_removed(peers_);
   stall_disks({kA}, 10s);
   start_nodes(peers_);
   wait_until(

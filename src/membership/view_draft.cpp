@@ -1,0 +1,41 @@
+#include "membership/view_draft.h"
+
+#include <fmt/format.h>
+
+#include "common/errors.h"
+
+namespace tessdb {
+
+ViewDraft::ViewDraft(const ClusterFacts& facts)
+    : facts_(facts), health_(select_connected_set(facts)), next_(facts.get_view()) {
+  ++next_.number.value;
+}
+
+const NodeHealth& ViewDraft::get_health(Member member) const {
+  static constexpr NodeHealth kReplacedProcess{Fault::kStopped, false};
+  const NodeHealth& health = health_[member.node.value];
+  return health.is_connected && facts_.find_report(member) == nullptr ? kReplacedProcess : health;
+}
+
+bool ViewDraft::is_healthy(Member member) const {
+  const NodeHealth& health = get_health(member);
+  return health.is_connected && health.fault == Fault::kNone &&
+         !facts_.find_report(member)->is_draining;
+}
+
+bool ViewDraft::has_connected(const std::vector<Member>& members) const {
+  return std::ranges::any_of(members,
+                             [&](Member member) { return get_health(member).is_connected; });
+}
+
+void ViewDraft::mark_connected(Member member) {
+  TESSDB_CHECK(facts_.find_report(member) != nullptr, "node {} has not answered", member.node);
+  health_[member.node.value] = {Fault::kNone, true};
+}
+
+Proposal ViewDraft::take_proposal() {
+  TESSDB_CHECK(is_well_formed(next_), "planned the groups {}", format_groups(next_));
+  return {std::move(next_), fmt::format("{}", fmt::join(causes_, "; "))};
+}
+
+}  // namespace tessdb

@@ -1,0 +1,121 @@
+#include "replication/log_fetcher.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "common/errors.h"
+
+namespace tessdb {
+namespace {
+
+// The rounds of requests for which a silent witness may still have the missing records.
+constexpr std::uint32_t kMaxStalledRoundCount = 20;
+
+}  // namespace
+
+LogFetcher::LogFetcher(ReplicationContext& context, PartitionId partition, ReplicaLog& log,
+                       LogState state, TimePoint start_time)
+    : context_(context),
+      partition_(partition),
+      log_(log),
+      witness_sets_(get_group().list_witness_sets()),
+      witnesses_(get_group().list_log_holders()),
+      state_(std::min(state, LogState::kBlocked)),
+      request_time_(start_time) {
+  TESSDB_CHECK(log.is_complete() && !witness_sets_.empty());
+}
+
+bool LogFetcher::handle_response(Member sender, const FetchResponse& response) {
+  if (response.term != get_group().term || !contains_member(witnesses_, sender)) {
+    return false;
+  }
+  Answer& answer = answers_[sender];
+  answer.tail = response.tail;
+  // Only a more recent log may replace uncommitted records: it has all committed ones of this log.
+  const bool has_changed =
+      response.tail > log_.get_tail() && log_.merge_piece(response.piece, response.commit_lsn);
+  if (has_changed) {
+    for (auto& [witness, other_answer] : answers_) {
+      other_answer.is_exhausted = false;
+    }
+    if (!contains_member(get_group().witnesses, sender)) {
+      context_.count_event("replication_former_witness_fetches_total",
+                           "Log pieces that a replica fetched from a former witness");
+    }
+    state_ = LogState::kBehind;
+    stalled_round_count_ = 0;
+    source_ = response.tail > log_.get_tail() ? std::optional(sender) : std::nullopt;
+    needs_next_piece_ = true;
+  } else if (response.requester_tail == log_.get_tail()) {
+    answer.is_exhausted = true;
+    needs_next_piece_ |= source_ == sender;
+    source_ = source_ == sender ? std::nullopt : source_;
+  }
+  update_state();
+  return has_changed;
+}
+
+// A set holds every record that was committed from its term until the next set's term. A primary
+// had all earlier commits when it wrote a record, so the term of the tail ends the search.
+bool LogFetcher::has_all_commits() const {
+  const LogPosition tail = log_.get_tail();
+  const Term first_unknown_term =
+      std::max(tail.term, get_group().get_suspension_term(context_.get_self()));
+  const auto is_included = [&](Member witness) {
+    const auto answer = answers_.find(witness);
+    return answer != answers_.end() && answer->second.tail <= tail;
+  };
+  for (const WitnessSet& set : std::views::reverse(witness_sets_)) {
+    if (std::ranges::none_of(set.members, is_included)) {
+      return false;
+    }
+    if (set.term <= first_unknown_term) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool LogFetcher::is_exhausted(Member witness) const {
+  const auto answer = answers_.find(witness);
+  return answer != answers_.end() && answer->second.is_exhausted;
+}
+
+void LogFetcher::update_state() {
+  const auto is_exhausted = [this](Member witness) { return this->is_exhausted(witness); };
+  if (has_all_commits()) {
+    state_ = LogState::kCurrent;
+  } else if (std::ranges::all_of(witnesses_, is_exhausted)) {
+    state_ = LogState::kUnusable;
+  } else if (stalled_round_count_ > kMaxStalledRoundCount &&
+             std::ranges::any_of(get_group().witnesses, is_exhausted)) {
+    state_ = LogState::kBlocked;
+  }
+}
+
+void LogFetcher::send_request(Member witness) const {
+  context_.send_unless_backlogged(witness.node,
+                                  FetchRequest{partition_, get_group().term, log_.summarize()});
+}
+
+TimePoint LogFetcher::poll(TimePoint now) {
+  // A promoted node does not wait for its disk, because its group does not serve meanwhile.
+  if (log_.is_backlogged() && !contains_member(get_group().live, context_.get_self())) {
+    return kNever;
+  }
+  if (!needs_next_piece_ && now < request_time_) {
+    return request_time_;
+  }
+  if (!std::exchange(needs_next_piece_, false)) {
+    source_.reset();
+    ++stalled_round_count_;
+    update_state();
+  }
+  for (const Member witness : source_ ? std::vector{*source_} : witnesses_) {
+    send_request(witness);
+  }
+  request_time_ = now + context_.settings.retransmit_interval;
+  return request_time_;
+}
+
+}  // namespace tessdb
