@@ -77,6 +77,8 @@ void add_step_reads(const Step& step, const OperationResult& result, Operation& 
     set_invalid(operation, fmt::format("key {} has {} rows", step.key, result.get_row_count()));
   } else if (step.kind == StepKind::kReadField) {
     add_read(operation, step.key, step.field, result.get_value(0));
+  } else if (step.kind == StepKind::kFollowStamp) {
+    add_row_reads(result, operation);
   } else if (step.kind == StepKind::kReadRow || step.kind == StepKind::kLookupAlias) {
     add_row_reads(result, operation);
     if (step.kind == StepKind::kReadRow ? result.get_value(0) != ValueView(step.key)
@@ -84,6 +86,17 @@ void add_step_reads(const Step& step, const OperationResult& result, Operation& 
       set_invalid(operation, "a read returned another row than the requested one");
     }
   }
+}
+
+// Keeps the value of the last operation's key, but makes it depend on the previous operation.
+void derive_last_key(Program& program) {
+  const std::uint32_t index = program.operations.size() - 1;
+  if (index == 0) {
+    OperationBuilder(program, index).only_if(true);
+    return;
+  }
+  Expression& key = program.operations.back().key.values.front();
+  key = key + OperationBuilder(program, index - 1).get_row_count() * 0;
 }
 
 }  // namespace
@@ -97,6 +110,9 @@ Statement::Statement(std::vector<Step> steps, OperationId id) : steps_(std::move
       add_account_step(program, step);
     } else {
       add_item_step(program, step);
+    }
+    if (step.has_derived_key) {
+      derive_last_key(program);
     }
   }
   for (const Key key : list_keys(writes_)) {
@@ -113,6 +129,11 @@ void Statement::describe_request(Operation& operation) const {
 void Statement::describe_success(const TransactionResult& result, Operation& operation) const {
   std::size_t index = 0;
   for (const Step& step : steps_) {
+    if (step.kind == StepKind::kFollowStamp &&
+        result[index].get_value(0) !=
+            ValueView(result[index - 1].get_value(1 + kStamp).get_int64() % step.value)) {
+      set_invalid(operation, "a read followed another reference than the one that it returned");
+    }
     add_step_reads(step, result[index++], operation);
   }
   for (const Key key : list_keys(writes_)) {
@@ -179,6 +200,11 @@ Expression Statement::bind_key(Key key) {
 void Statement::add_read_step(Program& program, const Step& step) {
   if (step.kind == StepKind::kLookupAlias) {
     return_row(program.read(kAccountTable, by_unique_key("alias", {bind_value(step.value)})));
+    return;
+  }
+  if (step.kind == StepKind::kFollowStamp) {
+    const OperationBuilder source(program, program.operations.size() - 1);
+    return_row(program.read(kAccountTable, {source.get_column("stamp") % bind_value(step.value)}));
     return;
   }
   const Expression key = bind_key(step.key);

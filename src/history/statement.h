@@ -14,6 +14,7 @@ enum class StepKind : std::uint8_t {
   kReadRow,
   kReadItems,    // By prefix, at most `value` rows.
   kLookupAlias,  // Reads the row with the alias `value`; has no key.
+  kFollowStamp,  // Reads the row whose key is the stamp of the previous step's row modulo `value`.
   kDebit,        // Aborts if the balance is below `value`.
   kCredit,
   kSetStamp,
@@ -30,6 +31,7 @@ struct Step {
   Key key = 0;
   std::int64_t value = 0;
   Field field = kFirstItem;
+  bool has_derived_key = false;  // Only the execution of the previous step reveals the key.
 };
 
 // Translates steps into a Program, and its result into the reads and writes of an Operation.

@@ -44,6 +44,10 @@ void Workload::start_transaction(const OperationCallback& callback) {
     name = !has_writes ? "read" : has_reads ? "read_write" : "write";
     for (const Key key : draw_distinct_keys(has_reads ? random_.draw_element({1, 1, 2, 3}) : 0)) {
       steps.push_back(draw_read_step(key));
+      // Stamps change all the time, so these references do too.
+      for (bool is_row = steps.back().kind == StepKind::kReadRow; is_row && random_.draw_bool();) {
+        steps.push_back({StepKind::kFollowStamp, 0, options_.key_count});
+      }
     }
     for (const Key key : draw_distinct_keys(has_writes ? random_.draw_element({1, 1, 1, 3}) : 0)) {
       steps.push_back(draw_write_step(key));
@@ -51,6 +55,11 @@ void Workload::start_transaction(const OperationCallback& callback) {
       if (steps.back().kind == StepKind::kSetAlias) {
         break;
       }
+    }
+  }
+  if (random_.draw_bool(0.4)) {
+    for (Step& step : steps) {
+      step.has_derived_key = random_.draw_bool(0.7);
     }
   }
   client_.execute_steps(name, std::move(steps), draw_request_options(), callback);
@@ -64,6 +73,9 @@ void Workload::start_optimistic_transaction(const OperationCallback& callback) {
     statements.push_back({draw_read_step(key)});
   }
   statements.push_back({draw_write_step(random_.draw_element(keys))});
+  for (std::vector<Step>& steps : statements) {
+    steps.front().has_derived_key = random_.draw_bool(0.1);
+  }
   const bool previews_write = random_.draw_bool(0.3);
   client_.run_optimistic(std::move(statements), previews_write, draw_request_options(), callback);
 }
@@ -88,7 +100,10 @@ void Workload::start_global_operation(const OperationCallback& callback) {
   if (percentile < 35 || !options_.has_global_writes) {
     client_.read_snapshot(options_.key_count, callback);
   } else if (percentile < 85) {
-    client_.execute_steps("write_reference", {{StepKind::kSetStamp, kReferenceKey}},
+    client_.execute_steps("write_reference",
+                          {{.kind = StepKind::kSetStamp,
+                            .key = kReferenceKey,
+                            .has_derived_key = random_.draw_bool(0.3)}},
                           draw_request_options(), callback);
   } else if (percentile < 95) {
     client_.add_column(random_.draw_element({kAccountTable, kItemTable, kReferenceTable}),
