@@ -12,10 +12,10 @@ namespace tessdb::bench {
 
 struct RunOptions {
   std::string workload = "telco";
-  LoadOptions load;              // A thread_count of 0 selects one that suits the rate.
-  std::size_t client_count = 0;  // Client instances; at least one for each thread.
-  double zipf_exponent = 0.9;
-  double second_zipf_exponent = 0;  // For a transaction's second subscriber.
+  LoadOptions load;                     // A thread_count of 0 selects one that suits the rate.
+  std::size_t client_count = 0;         // Client instances; at least one for each thread.
+  std::optional<double> zipf_exponent;  // Each workload has its own default.
+  double second_zipf_exponent = 0;      // For a transaction's second subscriber.
   bool checks_ledger = true;
   bool counts_by_group = false;  // Each interval counts the transactions that touch each group.
 };

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "bench/charging/dataset.h"
 #include "bench/tatp/dataset.h"
 #include "bench/telco/dataset.h"
 #include "common/errors.h"
@@ -11,6 +12,7 @@ namespace tessdb::bench {
 const std::vector<DatasetKind>& list_dataset_kinds() {
   static const std::vector<DatasetKind> kinds = {
       {"telco", {"telco", "hot_debit", "hot_debit_insert"}, telco::create_dataset},
+      {"charging", {"charging"}, charging::create_dataset},
       {"tatp", {"tatp"}, tatp::create_dataset}};
   return kinds;
 }

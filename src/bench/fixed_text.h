@@ -37,4 +37,10 @@ template <unsigned kBase, std::size_t kDigitCount, typename Integer>
   }
 }
 
+inline FixedText<14> make_phone_number(char area_digit, std::uint32_t index) {
+  FixedText<14> number{{'+', '1', '5', '5', area_digit}};
+  write_digits<10, 9>(index, &number.characters[5]);
+  return number;
+}
+
 }  // namespace tessdb::bench

@@ -43,8 +43,25 @@ class WorkloadDriver : public Driver {
   virtual std::optional<Verdict> check_result(const Request& request,
                                               const TransactionResult& result) = 0;
 
+  // Called for a transaction that may have committed, or that committed without results.
+  virtual void record_unknown_outcome(const Request& /*request*/,
+                                      const TransactionResult& /*result*/) {}
+
   void execute(const Request& request, const PreparedTransaction& transaction,
                Parameters parameters) {
+    context_.clients.choose_client().execute_async(transaction, parameters, get_options(request),
+                                                   track_request(request));
+  }
+
+  // The timeout is what remains of that of `request`. The result is valid until the next call.
+  const TransactionOptions& get_options(const Request& request) {
+    const Duration age = std::max<Duration>(last_result_time_ - request.scheduled_time, 0s);
+    options_.timeout = std::max<Duration>(context_.timeout - age, 1us);
+    return options_;
+  }
+
+  // Counts `request` as pending until the returned callback receives its result.
+  TransactionCallback track_request(const Request& request) {
     if (free_indexes_.empty()) {
       free_indexes_.push_back(requests_.size());
       requests_.emplace_back();
@@ -52,11 +69,7 @@ class WorkloadDriver : public Driver {
     const std::uint32_t index = free_indexes_.back();
     free_indexes_.pop_back();
     requests_[index] = request;
-    const Duration age = std::max<Duration>(last_result_time_ - request.scheduled_time, 0s);
-    options_.timeout = std::max<Duration>(context_.timeout - age, 1us);
-    context_.clients.choose_client().execute_async(
-        transaction, parameters, options_,
-        [this, index](const TransactionResult& result) { handle_result(index, result); });
+    return [this, index](const TransactionResult& result) { handle_result(index, result); };
   }
 
   static Verdict judge_answer(bool is_right) {
@@ -101,6 +114,9 @@ class WorkloadDriver : public Driver {
                                                : check_result(request, result);
     if (!verdict) {
       return;
+    }
+    if (*verdict == Verdict::kUnknownOutcome) {
+      record_unknown_outcome(request, result);
     }
     completions_[completion_count_++] = {
         request.scheduled_time, static_cast<std::uint8_t>(request.type), *verdict, request.groups};

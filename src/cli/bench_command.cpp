@@ -40,8 +40,9 @@ void add_run_options(CLI::App& command, bench::RunOptions& options) {
   add_workload_option(command, options.workload);
   bench::add_load_options(command, options.load);
   const CLI::Validator exponent_range = CLI::Range(0.0, 3.0).description("");
-  command.add_option("--zipf", options.zipf_exponent, "Zipf exponent of the telco subscriber")
-      ->check(exponent_range);
+  command.add_option("--zipf", options.zipf_exponent, "Zipf exponent of the subscriber or device")
+      ->check(exponent_range)
+      ->default_str("telco 0.9, charging 0.8");
   command
       .add_option("--second-zipf", options.second_zipf_exponent,
                   "Zipf exponent of a second subscriber; 0 is uniform")
@@ -50,7 +51,7 @@ void add_run_options(CLI::App& command, bench::RunOptions& options) {
       ->check(CLI::Range(1, 100'000).description(""))
       ->default_str("threads");
   command.add_flag("--count-by-group", options.counts_by_group,
-                   "Count the telco transactions that touch each group in --interval-file");
+                   "Count the transactions that touch each group in --interval-file");
   command.add_flag_callback(
       "--no-ledger", [&options] { options.checks_ledger = false; },
       "Skip the ledger check and its two table scans");

@@ -20,6 +20,7 @@ void Statistics::record_transaction(Duration transaction_latency, Verdict verdic
   const bool is_late = transaction_latency > kLateThreshold;
   late_count += is_late;
   if (groups) {
+    std::ranges::sort(*groups);
     for (const std::uint16_t group :
          std::span(groups->begin(), std::unique(groups->begin(), groups->end()))) {
       GroupCounts& counts = by_group[group];

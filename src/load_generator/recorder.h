@@ -20,8 +20,8 @@ inline constexpr Duration kLateThreshold = 5ms;
 
 enum class Verdict : std::uint8_t { kRightAnswer, kWrongAnswer, kError, kUnknownOutcome };
 
-// The groups that a transaction touches. Both are equal if it touches only one.
-using TouchedGroups = std::array<std::uint16_t, 2>;
+// The groups that a transaction touches. Elements may repeat.
+using TouchedGroups = std::array<std::uint16_t, 4>;
 
 struct GroupCounts {
   std::uint64_t count = 0;

@@ -12,6 +12,8 @@ SHARES_BY_WORKLOAD = {
     "tatp": {"get_subscriber_data": 35, "get_new_destination": 10, "get_access_data": 35,
              "update_subscriber_data": 2, "update_location": 14, "insert_call_forwarding": 2,
              "delete_call_forwarding": 2},
+    "charging": {"start_session": 18, "update_session": 44, "end_session": 18, "get_balance": 10,
+                 "route_forwarded_call": 10},
     "hot_debit": {"hot_debit": 100},
     "hot_debit_insert": {"hot_debit_insert": 100},
 }

@@ -1,12 +1,31 @@
 #include "bench/telco/dataset.h"
 
-#include "bench/telco/account_scan.h"
-#include "bench/telco/money_audit.h"
-#include "bench/telco/run.h"
+#include "bench/money/account_scan.h"
+#include "bench/money/money_audit.h"
+#include "bench/telco/driver.h"
 #include "bench/telco/transactions.h"
 
 namespace tessdb::bench::telco {
 namespace {
+
+const MoneyTables kMoneyTables{"subscriber", "call_session", "imsi", "telco_ledger"};
+
+class TelcoRun final : public LedgerRun {
+ public:
+  TelcoRun(const RunOptions& options, Population population)
+      : LedgerRun(options, kMoneyTables), population_(population) {}
+
+  [[nodiscard]] std::span<const std::string_view> get_type_names() const override {
+    return kTransactionNames;
+  }
+  std::unique_ptr<Driver> create_driver(const DriverContext& context) override {
+    return std::make_unique<TelcoDriver>(context, options_, population_,
+                                         thread_totals_[context.thread_index]);
+  }
+
+ private:
+  const Population population_;
+};
 
 class TelcoDataset final : public Dataset {
  public:
@@ -14,7 +33,7 @@ class TelcoDataset final : public Dataset {
 
   [[nodiscard]] std::vector<TableSchema> get_schemas() const override {
     std::vector<TableSchema> schemas = make_schemas();
-    schemas.push_back(SharedLedger::make_schema());
+    schemas.push_back(SharedLedger::make_schema(kMoneyTables.ledger_table));
     return schemas;
   }
 
@@ -29,8 +48,12 @@ class TelcoDataset final : public Dataset {
   }
 
   Result<CheckResults> verify_tables(Client& client) const override {
-    TESSDB_ASSIGN_OR_RETURN(audit, scan_accounts<MoneyAudit>(client));
-    CheckResults checks = audit.check_invariants(population_);
+    MoneyAudit::Totals expected;
+    for (std::uint32_t rank = 0; rank < population_.get_subscriber_count(); ++rank) {
+      expected.add_owner(population_.get_by_rank(rank).get_initial_balance());
+    }
+    TESSDB_ASSIGN_OR_RETURN(audit, scan_accounts<MoneyAudit>(client, kMoneyTables));
+    CheckResults checks = audit.check_invariants(kMoneyTables, expected);
     checks.emplace_back("unique_index_matches", transfer::retry_interrupted_scan([&] {
                           return check_unique_index(client, "subscriber", "imsi", "msisdn");
                         }));

@@ -2,16 +2,31 @@
 
 #include "bench/telco/answer_check.h"
 #include "bench/telco/transactions.h"
+#include "common/errors.h"
 
 namespace tessdb::bench::telco {
 namespace {
 
 using enum TransactionType;
 
-constexpr std::size_t kMaxUnknownCount = 1 << 17;
+constexpr double kDefaultZipfExponent = 0.9;
 
 bool is_debit(TransactionType type) {
   return type == kReserveCredit || type == kTransferCredit || type >= kHotDebit;
+}
+
+// Returns the amount that add_transaction needs for the committed `request`.
+Result<std::int64_t> find_amount(Client& client, const Request& request) {
+  if (request.type != TransactionType::kReserveCredit || request.subscriber.is_funded()) {
+    return request.amount;
+  }
+  Program program;
+  program.read("call_session", {request.subscriber.get_imsi(), request.row_id})
+      .returning_columns({"granted"});
+  const TransactionResult result = client.execute(program);
+  TESSDB_RETURN_IF_ERROR(result.get_status());
+  // If the session is missing, any positive amount makes the ledger check fail.
+  return result[0].has_row() ? result[0].get_value(0).get_int64() : request.amount;
 }
 
 }  // namespace
@@ -19,7 +34,8 @@ bool is_debit(TransactionType type) {
 TelcoDriver::TelcoDriver(const DriverContext& context, const RunOptions& options,
                          Population population, ThreadTotals& totals)
     : WorkloadDriver(context),
-      generator_(population, options.zipf_exponent, options.second_zipf_exponent),
+      generator_(population, options.zipf_exponent.value_or(kDefaultZipfExponent),
+                 options.second_zipf_exponent),
       totals_(totals),
       hot_subscriber_(population.get_by_rank(0)),
       counts_by_group_(options.counts_by_group),
@@ -71,7 +87,7 @@ TouchedGroups TelcoDriver::find_touched_groups(const Request& request) const {
   } else if (request.has_second_subscriber()) {
     second = find_group(request.second_subscriber.get_imsi());
   }
-  return {first.value, second.value};
+  return {first.value, first.value, second.value, second.value};
 }
 
 void TelcoDriver::send_request(const Request& request) {
@@ -130,7 +146,7 @@ Verdict TelcoDriver::check_commit(const Request& request, const TransactionResul
     amount = values_[0].get_int64();
     generator_.open_session(request, amount, result.get_epoch().generation);
   }
-  totals_.ledger.add_transaction(request, amount);
+  add_transaction(totals_.ledger, request, amount);
   return Verdict::kRightAnswer;
 }
 
@@ -146,14 +162,17 @@ Verdict TelcoDriver::check_error(const Request& request, const TransactionResult
   const Verdict verdict = judge_error(result.get_code());
   if (verdict == Verdict::kError && request.type == kSettleCall) {
     generator_.open_session(request, request.granted, request.generation);
-  } else if (verdict == Verdict::kUnknownOutcome) {
-    if (result.get_id() && totals_.unknown_transactions.size() < kMaxUnknownCount) {
-      totals_.unknown_transactions.push_back({*result.get_id(), request});
-    } else {
-      totals_.is_complete = false;
-    }
   }
   return verdict;
+}
+
+void TelcoDriver::record_unknown_outcome(const Request& request, const TransactionResult& result) {
+  totals_.add_unknown_transaction(result.get_id(),
+                                  [request](Client& client, Ledger& ledger) -> Status {
+                                    TESSDB_ASSIGN_OR_RETURN(amount, find_amount(client, request));
+                                    add_transaction(ledger, request, amount);
+                                    return {};
+                                  });
 }
 
 }  // namespace tessdb::bench::telco

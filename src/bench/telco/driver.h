@@ -1,24 +1,9 @@
 #pragma once
 
-#include "bench/bench.h"
+#include "bench/money/ledger_run.h"
 #include "bench/telco/ledger.h"
-#include "bench/workload_driver.h"
 
 namespace tessdb::bench::telco {
-
-// What one thread's transactions did to the money.
-struct alignas(64) ThreadTotals {
-  struct UnknownTransaction {
-    TransactionId id;
-    Request request;
-  };
-
-  Ledger ledger;
-  std::vector<UnknownTransaction> unknown_transactions;  // Not in `ledger` yet.
-  bool is_complete = true;  // False if `unknown_transactions` reached its size limit.
-  std::uint64_t debit_count = 0;
-  std::uint64_t insufficient_balance_count = 0;
-};
 
 // Runs the workloads telco, hot_debit and hot_debit_insert on one thread.
 class TelcoDriver final : public WorkloadDriver<Request> {
@@ -36,6 +21,7 @@ class TelcoDriver final : public WorkloadDriver<Request> {
 
   std::optional<Verdict> check_result(const Request& request,
                                       const TransactionResult& result) override;
+  void record_unknown_outcome(const Request& request, const TransactionResult& result) override;
   Verdict check_commit(const Request& request, const TransactionResult& result);
   Verdict check_error(const Request& request, const TransactionResult& result);
 

@@ -20,7 +20,7 @@ void draw_and_record_request(benchmark::State& state) {
     if (request.type == TransactionType::kReserveCredit) {
       generator.open_session(request, request.amount, 1);
     }
-    ledger.add_transaction(request, request.amount);
+    add_transaction(ledger, request, request.amount);
     statistics.record_transaction(Duration(std::llrint(random.generate_exponential(1e6))),
                                   Verdict::kRightAnswer);
   }

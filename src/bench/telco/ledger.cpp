@@ -2,30 +2,23 @@
 
 namespace tessdb::bench::telco {
 
-void Ledger::add_transaction(const Request& request, std::int64_t amount) {
+void add_transaction(Ledger& ledger, const Request& request, std::int64_t amount) {
   const std::int64_t imsi = request.subscriber.get_imsi();
   switch (request.type) {
     case TransactionType::kReserveCredit:
-      add_amount(imsi, Account::kBalance, -amount);
-      add_amount(imsi, Account::kReserved, amount);
-      add_amount(imsi, Account::kGranted, amount);
+      ledger.add_grant(imsi, amount);
       break;
-    case TransactionType::kSettleCall: {
-      const std::int64_t used = std::min<std::int64_t>(amount, request.granted);
-      add_amount(imsi, Account::kGranted, -request.granted);
-      add_amount(imsi, Account::kReserved, -request.granted);
-      add_amount(imsi, Account::kSpent, used);
-      add_amount(imsi, Account::kBalance, request.granted - used);
+    case TransactionType::kSettleCall:
+      ledger.add_grant(imsi, -request.granted);
+      ledger.add_charge(imsi, std::min<std::int64_t>(amount, request.granted));
       break;
-    }
     case TransactionType::kTransferCredit:
-      add_amount(imsi, Account::kBalance, -amount);
-      add_amount(request.second_subscriber.get_imsi(), Account::kBalance, amount);
+      ledger.add_amount(imsi, Account::kBalance, -amount);
+      ledger.add_amount(request.second_subscriber.get_imsi(), Account::kBalance, amount);
       break;
     case TransactionType::kHotDebit:
     case TransactionType::kHotDebitInsert:
-      add_amount(imsi, Account::kBalance, -amount);
-      add_amount(imsi, Account::kSpent, amount);
+      ledger.add_charge(imsi, amount);
       break;
     default:
       break;

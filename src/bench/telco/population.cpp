@@ -1,7 +1,5 @@
 #include "bench/telco/population.h"
 
-#include <boost/integer/mod_inverse.hpp>
-
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
@@ -11,12 +9,6 @@ namespace tessdb::bench::telco {
 namespace {
 
 constexpr std::size_t kChecksumSize = sizeof(XXH64_hash_t);
-
-inline FixedText<14> make_phone_number(char area_digit, std::uint32_t index) {
-  FixedText<14> number{{'+', '1', '5', '5', area_digit}};
-  write_digits<10, 9>(index, &number.characters[5]);
-  return number;
-}
 
 XXH64_hash_t compute_checksum(std::string_view profile, std::uint32_t index) {
   profile.remove_prefix(kChecksumSize);
@@ -50,10 +42,5 @@ bool Subscriber::is_profile_intact(std::string_view profile) const {
   return profile.size() > kChecksumSize &&
          load_unaligned<XXH64_hash_t>(profile.data()) == compute_checksum(profile, index);
 }
-
-Population::Population(std::uint32_t subscriber_count)
-    : subscriber_count_(subscriber_count),
-      inverse_multiplier_(
-          boost::integer::mod_inverse<std::int64_t>(kMultiplier, subscriber_count)) {}
 
 }  // namespace tessdb::bench::telco

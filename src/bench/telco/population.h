@@ -4,6 +4,7 @@
 // subscriber index, so a generator needs no memory for each subscriber.
 
 #include "bench/fixed_text.h"
+#include "bench/rank_permutation.h"
 #include "load_generator/random.h"
 
 namespace tessdb::bench::telco {
@@ -34,26 +35,20 @@ struct Subscriber {
   [[nodiscard]] bool is_profile_intact(std::string_view profile) const;
 };
 
-// A fixed permutation between ranks and indexes, so that busy rows are not adjacent in memory and
-// all generators agree on which rows are busy.
 class Population {
  public:
-  // Precondition: 2 <= subscriber_count <= 1,000,000,000.
-  explicit Population(std::uint32_t subscriber_count);
+  explicit Population(std::uint32_t subscriber_count) : permutation_(subscriber_count) {}
 
-  [[nodiscard]] std::uint32_t get_subscriber_count() const { return subscriber_count_; }
+  [[nodiscard]] std::uint32_t get_subscriber_count() const { return permutation_.get_count(); }
   [[nodiscard]] Subscriber get_by_rank(std::uint32_t rank) const {
-    return {static_cast<std::uint32_t>(rank * kMultiplier % subscriber_count_), rank};
+    return {permutation_.get_index(rank), rank};
   }
   [[nodiscard]] Subscriber get_by_index(std::uint32_t index) const {
-    return {index, static_cast<std::uint32_t>(index * inverse_multiplier_ % subscriber_count_)};
+    return {index, permutation_.get_rank(index)};
   }
 
  private:
-  static constexpr std::uint64_t kMultiplier = 2'654'435'761;  // A prime above every count.
-
-  std::uint32_t subscriber_count_;
-  std::uint64_t inverse_multiplier_;
+  RankPermutation permutation_;
 };
 
 }  // namespace tessdb::bench::telco

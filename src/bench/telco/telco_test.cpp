@@ -2,8 +2,9 @@
 
 #include <set>
 
+#include "bench/money/money_audit.h"
 #include "bench/telco/answer_check.h"
-#include "bench/telco/money_audit.h"
+#include "bench/telco/ledger.h"
 #include "bench/telco/transactions.h"
 
 namespace tessdb::bench::telco {
@@ -91,10 +92,10 @@ TEST(LedgerTest, EqualsTheChangeOfTheAccountsAndDependsOnTheSubscriber) {
   const Subscriber payer{.index = 1};
   const Subscriber payee{.index = 2};
   Ledger transactions;
-  transactions.add_transaction({.subscriber = payer, .type = kReserveCredit}, 30);
-  transactions.add_transaction({.subscriber = payer, .granted = 30, .type = kSettleCall}, 12);
-  transactions.add_transaction(
-      {.subscriber = payer, .second_subscriber = payee, .type = kTransferCredit}, 5);
+  add_transaction(transactions, {.subscriber = payer, .type = kReserveCredit}, 30);
+  add_transaction(transactions, {.subscriber = payer, .granted = 30, .type = kSettleCall}, 12);
+  add_transaction(transactions,
+                  {.subscriber = payer, .second_subscriber = payee, .type = kTransferCredit}, 5);
 
   Ledger change;
   change.add_amount(payer.get_imsi(), Account::kBalance, -17);
@@ -111,15 +112,17 @@ TEST(LedgerTest, EqualsTheChangeOfTheAccountsAndDependsOnTheSubscriber) {
 std::vector<std::string> list_failed_checks(const std::map<Account, std::int64_t>& amounts) {
   const Population population(200);
   MoneyAudit audit;
+  MoneyAudit::Totals expected;
   for (std::uint32_t index = 0; index < population.get_subscriber_count(); ++index) {
     const Subscriber subscriber = population.get_by_index(index);
     audit.add_amount(subscriber.get_imsi(), Account::kBalance, subscriber.get_initial_balance());
+    expected.add_owner(subscriber.get_initial_balance());
   }
   for (const auto& [account, amount] : amounts) {
     audit.add_amount(Subscriber::kFirstImsi, account, amount);
   }
   std::vector<std::string> names;
-  for (const auto& [name, status] : audit.check_invariants(population)) {
+  for (const auto& [name, status] : audit.check_invariants({"subscriber"}, expected)) {
     if (!status.is_ok()) {
       names.push_back(name);
     }

@@ -1,11 +1,9 @@
-#include "bench/telco/shared_ledger.h"
+#include "bench/money/shared_ledger.h"
 
-#include "bench/telco/account_scan.h"
+#include "bench/money/account_scan.h"
 
-namespace tessdb::bench::telco {
+namespace tessdb::bench {
 namespace {
-
-constexpr char kTable[] = "telco_ledger";
 
 struct Series {
   std::int64_t id = 0;
@@ -20,9 +18,9 @@ Timestamp get_wall_time() {
 }
 
 // `executor` is a Client or an OptimisticTransaction.
-Result<Series> read_series(auto& executor) {
+Result<Series> read_series(auto& executor, const std::string& table) {
   Program program;
-  program.read(kTable, {0})
+  program.read(table, {0})
       .returning_columns({"series_id", "generator_count", "expiry_time", "checksum"});
   const TransactionResult result = executor.execute(program);
   TESSDB_RETURN_IF_ERROR(result.get_status());
@@ -38,9 +36,10 @@ Result<Series> read_series(auto& executor) {
   return series;
 }
 
-void write_series(OptimisticTransaction& transaction, const Series& series) {
+void write_series(OptimisticTransaction& transaction, const std::string& table,
+                  const Series& series) {
   Program program;
-  program.upsert(kTable, {0})
+  program.upsert(table, {0})
       .set("series_id", series.id)
       .set("generator_count", series.generator_count)
       .set("expiry_time", series.expiry_time)
@@ -55,8 +54,8 @@ std::string_view to_string(LedgerCheck check) {
   return kNames[static_cast<int>(check)];
 }
 
-TableSchema SharedLedger::make_schema() {
-  return {.name = kTable,
+TableSchema SharedLedger::make_schema(const std::string& table) {
+  return {.name = table,
           .columns = {{"id", ValueType::kInt64, false},
                       {"series_id", ValueType::kInt64, false},
                       {"generator_count", ValueType::kInt64, false},
@@ -68,11 +67,12 @@ TableSchema SharedLedger::make_schema() {
 Status SharedLedger::join_series(Client& client, Duration max_run_duration, bool is_checked) {
   // If another generator starts during the scan, the commit conflicts and this one joins it.
   const auto join = [&](OptimisticTransaction& transaction) -> Status {
-    TESSDB_ASSIGN_OR_RETURN(series, read_series(transaction));
-    if (series.generator_count == 0 || series.expiry_time < get_wall_time()) {
+    TESSDB_ASSIGN_OR_RETURN(series, read_series(transaction, tables_.ledger_table));
+    has_started_series_ = series.generator_count == 0 || series.expiry_time < get_wall_time();
+    if (has_started_series_) {
       series = {.id = generate_unique_number()};
       if (is_checked) {
-        TESSDB_ASSIGN_OR_RETURN(database, scan_accounts<Ledger>(client));
+        TESSDB_ASSIGN_OR_RETURN(database, scan_accounts<Ledger>(client, tables_));
         series.checksum = database.get_checksum();
       }
     }
@@ -81,7 +81,7 @@ Status SharedLedger::join_series(Client& client, Duration max_run_duration, bool
         std::max(series.expiry_time,
                  get_wall_time() + std::chrono::ceil<std::chrono::seconds>(max_run_duration));
     series_id_ = series.id;
-    write_series(transaction, series);
+    write_series(transaction, tables_.ledger_table, series);
     return {};
   };
   const TransactionResult result = client.run_optimistic(join, {.timeout = 10min});
@@ -93,7 +93,7 @@ Result<LedgerCheck> SharedLedger::leave_series(Client& client,
                                                std::optional<std::uint64_t> checksum) const {
   Series series;
   const auto leave = [&](OptimisticTransaction& transaction) -> Status {
-    TESSDB_ASSIGN_OR_RETURN(stored_series, read_series(transaction));
+    TESSDB_ASSIGN_OR_RETURN(stored_series, read_series(transaction, tables_.ledger_table));
     series = stored_series;
     const bool is_member = series.id == series_id_;
     series.generator_count -= is_member;
@@ -101,7 +101,7 @@ Result<LedgerCheck> SharedLedger::leave_series(Client& client,
         is_member && series.read_generation == generation_ && series.checksum && checksum
             ? std::optional(*series.checksum + *checksum)
             : std::nullopt;
-    write_series(transaction, series);
+    write_series(transaction, tables_.ledger_table, series);
     return {};
   };
   TESSDB_RETURN_IF_ERROR(client.run_optimistic(leave).get_status());
@@ -111,13 +111,13 @@ Result<LedgerCheck> SharedLedger::leave_series(Client& client,
   if (series.generator_count > 0) {
     return LedgerCheck::kDeferred;
   }
-  TESSDB_ASSIGN_OR_RETURN(database, scan_accounts<Ledger>(client));
+  TESSDB_ASSIGN_OR_RETURN(database, scan_accounts<Ledger>(client, tables_));
   if (database.get_checksum() == series.checksum) {
     return LedgerCheck::kPassed;
   }
   // The scan may have seen the transactions of a new series.
-  TESSDB_ASSIGN_OR_RETURN(current_series, read_series(client));
+  TESSDB_ASSIGN_OR_RETURN(current_series, read_series(client, tables_.ledger_table));
   return current_series.id == series_id_ ? LedgerCheck::kFailed : LedgerCheck::kSkipped;
 }
 
-}  // namespace tessdb::bench::telco
+}  // namespace tessdb::bench

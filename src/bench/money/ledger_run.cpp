@@ -1,19 +1,19 @@
-#include "bench/telco/run.h"
+#include "bench/money/ledger_run.h"
 
 #include <thread>
 
 #include "bench/call_window.h"
 #include "bench/table_checks.h"
 
-namespace tessdb::bench::telco {
+namespace tessdb::bench {
 namespace {
 
 using UnknownTransactions = std::vector<ThreadTotals::UnknownTransaction>;
 
-// Appends those of `transactions` that committed to `committed_requests`. Returns those whose query
+// Appends those of `transactions` that committed to `commits`. Returns those whose query
 // was refused for overload.
 Result<UnknownTransactions> query_outcomes(Client& client, const UnknownTransactions& transactions,
-                                           std::vector<Request>& committed_requests) {
+                                           UnknownTransactions& commits) {
   UnknownTransactions refused_transactions;
   CallWindow window(client, 4096);
   for (const ThreadTotals::UnknownTransaction& transaction : transactions) {
@@ -30,7 +30,7 @@ Result<UnknownTransactions> query_outcomes(Client& client, const UnknownTransact
       } else if (*outcome == Outcome::kExpired) {
         status = Status(ErrorCode::kExpired, to_string(transaction.id));
       } else if (*outcome == Outcome::kCommitted) {
-        committed_requests.push_back(transaction.request);
+        commits.push_back(transaction);
       }
       window.end_call(status);
     });
@@ -40,14 +40,13 @@ Result<UnknownTransactions> query_outcomes(Client& client, const UnknownTransact
 }
 
 // Returns those of `transactions` that committed.
-Result<std::vector<Request>> find_committed_requests(Client& client,
-                                                     UnknownTransactions transactions) {
+Result<UnknownTransactions> find_commits(Client& client, UnknownTransactions transactions) {
   constexpr int kMaxRoundCount = 100;
-  std::vector<Request> committed_requests;
+  UnknownTransactions commits;
   for (int round_count = 0; round_count < kMaxRoundCount; ++round_count) {
-    TESSDB_ASSIGN_OR_RETURN(refused, query_outcomes(client, transactions, committed_requests));
+    TESSDB_ASSIGN_OR_RETURN(refused, query_outcomes(client, transactions, commits));
     if (refused.empty()) {
-      return committed_requests;
+      return commits;
     }
     transactions = std::move(refused);
     std::this_thread::sleep_for(100ms);
@@ -56,34 +55,25 @@ Result<std::vector<Request>> find_committed_requests(Client& client,
                     transactions.size());
 }
 
-// Returns the amount that Ledger::add_transaction needs for the committed `request`.
-Result<std::int64_t> find_amount(Client& client, const Request& request) {
-  if (request.type != TransactionType::kReserveCredit || request.subscriber.is_funded()) {
-    return request.amount;
-  }
-  Program program;
-  program.read("call_session", {request.subscriber.get_imsi(), request.row_id})
-      .returning_columns({"granted"});
-  const TransactionResult result = client.execute(program);
-  TESSDB_RETURN_IF_ERROR(result.get_status());
-  // If the session is missing, any positive amount makes the ledger check fail.
-  return result[0].has_row() ? result[0].get_value(0).get_int64() : request.amount;
-}
-
 }  // namespace
 
-Status TelcoRun::begin_run(Client& client) {
+void ThreadTotals::add_unknown_transaction(const std::optional<TransactionId>& id,
+                                           CommitRecorder record_commit) {
+  constexpr std::size_t kMaxUnknownCount = 1 << 17;
+  if (unknown_transactions.size() == kMaxUnknownCount) {
+    is_complete = false;
+  } else if (id) {
+    unknown_transactions.push_back({*id, std::move(record_commit)});
+  }
+}
+
+Status LedgerRun::begin_run(Client& client) {
   const LoadOptions& load = options_.load;
   return shared_ledger_.join_series(client, load.warm_up + load.duration + load.timeout + 1min,
                                     options_.checks_ledger);
 }
 
-std::unique_ptr<Driver> TelcoRun::create_driver(const DriverContext& context) {
-  return std::make_unique<TelcoDriver>(context, options_, population_,
-                                       thread_totals_[context.thread_index]);
-}
-
-void TelcoRun::finish_run(Client& client, Report& report) {
+void LedgerRun::finish_run(Client& client, Report& report) {
   std::uint64_t debit_count = 0;
   std::uint64_t insufficient_balance_count = 0;
   for (const ThreadTotals& totals : thread_totals_) {
@@ -109,21 +99,20 @@ void TelcoRun::finish_run(Client& client, Report& report) {
   }
 }
 
-Result<std::uint64_t> TelcoRun::complete_ledger(Client& client) {
+Result<std::uint64_t> LedgerRun::complete_ledger(Client& client) {
   std::uint64_t checksum = 0;
   for (ThreadTotals& totals : thread_totals_) {
     if (!totals.is_complete) {
       return make_error(ErrorCode::kLimitExceeded, "a thread has more than {} unknown outcomes",
                         totals.unknown_transactions.size());
     }
-    TESSDB_ASSIGN_OR_RETURN(requests, find_committed_requests(client, totals.unknown_transactions));
-    for (const Request& request : requests) {
-      TESSDB_ASSIGN_OR_RETURN(amount, find_amount(client, request));
-      totals.ledger.add_transaction(request, amount);
+    TESSDB_ASSIGN_OR_RETURN(commits, find_commits(client, totals.unknown_transactions));
+    for (const ThreadTotals::UnknownTransaction& commit : commits) {
+      TESSDB_RETURN_IF_ERROR(commit.record_commit(client, totals.ledger));
     }
     checksum += totals.ledger.get_checksum();
   }
   return checksum;
 }
 
-}  // namespace tessdb::bench::telco
+}  // namespace tessdb::bench

@@ -1,9 +1,10 @@
 #pragma once
 
+#include "bench/money/ledger.h"
 #include "common/time.h"
 #include "tessdb/client.h"
 
-namespace tessdb::bench::telco {
+namespace tessdb::bench {
 
 enum class LedgerCheck : std::uint8_t {
   kPassed,
@@ -15,11 +16,13 @@ enum class LedgerCheck : std::uint8_t {
 std::string_view to_string(LedgerCheck check);
 
 // Checks that the ledgers of the generators equal the change in the database. Generators whose runs
-// overlap, on any hosts, form a series through the only row of the table telco_ledger: the first
+// overlap, on any hosts, form a series through the only row of the ledger table: the first
 // stores the database's checksum, each adds its ledger, and the last compares the sum.
 class SharedLedger {
  public:
-  static TableSchema make_schema();
+  explicit SharedLedger(MoneyTables tables) : tables_(std::move(tables)) {}
+
+  static TableSchema make_schema(const std::string& table);
 
   // Call before the first transaction. If this generator is killed, its series is abandoned after
   // `max_run_duration`. Without `is_checked`, a new series needs no scan and ends in kSkipped.
@@ -28,9 +31,14 @@ class SharedLedger {
   // Call after the last transaction, with this generator's Ledger checksum if it is complete.
   Result<LedgerCheck> leave_series(Client& client, std::optional<std::uint64_t> checksum) const;
 
+  // Returns true if no other generator was running when this one joined.
+  [[nodiscard]] bool has_started_series() const { return has_started_series_; }
+
  private:
+  MoneyTables tables_;
+  bool has_started_series_ = false;
   std::int64_t series_id_ = 0;
   std::uint32_t generation_ = 0;
 };
 
-}  // namespace tessdb::bench::telco
+}  // namespace tessdb::bench

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "bench/charging/optimistic_transactions.h"
+#include "bench/charging/request_generator.h"
+#include "bench/money/ledger_run.h"
+
+namespace tessdb::bench::charging {
+
+// Runs the charging workload on one thread.
+class ChargingDriver final : public WorkloadDriver<Request> {
+ public:
+  // `optimistic_transactions` and `totals` outlive the driver. It takes over `sessions`.
+  ChargingDriver(const DriverContext& context, const RunOptions& options, Population population,
+                 std::vector<Session> sessions,
+                 const OptimisticTransactions& optimistic_transactions, ThreadTotals& totals);
+
+  void start_transaction(TimePoint scheduled_time) override;
+
+ private:
+  [[nodiscard]] TouchedGroups find_touched_groups(const Request& request) const;
+
+  std::optional<Verdict> check_result(const Request& request,
+                                      const TransactionResult& result) override;
+  void record_unknown_outcome(const Request& request, const TransactionResult& result) override;
+  Verdict check_commit(const Request& request, const TransactionResult& result);
+  Verdict check_error(const Request& request, const TransactionResult& result);
+
+  const Population population_;
+  RequestGenerator generator_;
+  const OptimisticTransactions& optimistic_transactions_;
+  ThreadTotals& totals_;
+  const bool counts_by_group_;
+  const Duration wall_clock_offset_ = get_wall_clock_offset();
+  RequestPayload payload_;
+  std::vector<ValueView> answer_;
+};
+
+}  // namespace tessdb::bench::charging
