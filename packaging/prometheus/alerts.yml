@@ -10,7 +10,8 @@ groups:
           summary: "{{ $labels.instance }} does not answer scrapes"
 
       - alert: TessdbNotServing
-        expr: max by (job) (tessdb_serving and on (instance) tessdb_node_id > 0) == 0
+        # Also true if no data node answers scrapes, which leaves no series to compare.
+        expr: absent(tessdb_serving == 1 and on (instance) tessdb_node_id > 0)
         for: 10s
         labels: {severity: critical}
         annotations:
@@ -49,11 +50,19 @@ groups:
           summary: "The disk of {{ $labels.instance }} fails, stalls or lags"
 
       - alert: TessdbMemoryHigh
-        expr: max by (instance) (tessdb_memory_used_bytes / (tessdb_memory_limit_bytes > 0)) > 0.85
+        expr: max by (instance) (tessdb_fullest_partition_memory_percent) > 85
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory limit"
+          summary: "A partition of {{ $labels.instance }} uses {{ $value }}% of its memory"
+
+      - alert: TessdbMemoryFull
+        # The maximum over a minute keeps the alert active while deletes free a little space.
+        expr: max by (instance) (max_over_time(tessdb_fullest_partition_memory_percent[1m])) >= 99
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "A partition of {{ $labels.instance }} uses {{ $value }}% of its memory and refuses writes"
 
       - alert: TessdbOldPrepare
         expr: max by (instance) (tessdb_oldest_prepare_age_milliseconds) > 5000
@@ -68,3 +77,30 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} rejects connections"
+
+      - alert: TessdbCertificateExpiring
+        expr: min by (instance) (tessdb_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+
+      - alert: TessdbClockSkew
+        expr: abs(tessdb_clock_error_milliseconds) > 5000
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from the cluster's by {{ $value }} ms"
+
+      - alert: TessdbGatewayDisconnected
+        expr: time() - tessdb_gateway_last_contact_timestamp_seconds > 10
+        for: 20s
+        labels: {severity: critical}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} reaches no serving node"
+
+      - alert: TessdbGatewayConnectionsHigh
+        expr: tessdb_gateway_connections / tessdb_gateway_max_connections > 0.85
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} has {{ $value | humanizePercentage }} of its connection limit"

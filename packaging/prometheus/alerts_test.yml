@@ -5,6 +5,12 @@ tests:
   - interval: 10s
     input_series:
       - {series: 'tessdb_serving{job="tessdb",instance="a",thread="control"}', values: 1x40}
+      - {series: 'tessdb_node_id{job="tessdb",instance="a",thread="main"}', values: 1x40}
+      - {series: 'tessdb_gateway_connections{instance="g"}', values: 10x6 99x33}
+      - {series: 'tessdb_gateway_max_connections{instance="g"}', values: 100x40}
+      - {series: 'tessdb_gateway_last_contact_timestamp_seconds{instance="g"}', values: 0+10x6 60x33}
+      - {series: 'tessdb_certificate_expiry_timestamp_seconds{instance="a"}', values: 2592100x40}
+      - {series: 'tessdb_clock_error_milliseconds{instance="a"}', values: 0x6 -9000x33}
       - series: tessdb_durable_epoch_lag_milliseconds{job="tessdb",instance="a",thread="control"}
         values: 100x6 3000x33
       - {series: 'tessdb_disk_unhealthy{instance="a",thread="control"}', values: 0x6 1x33}
@@ -17,7 +23,29 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 6m
         exp_samples:
+          - {labels: '{alertname="TessdbClockSkew"}', value: 1}
           - {labels: '{alertname="TessdbConnectionsRejected"}', value: 1}
           - {labels: '{alertname="TessdbDiskUnhealthy"}', value: 1}
           - {labels: '{alertname="TessdbDurableEpochLag"}', value: 1}
+          - {labels: '{alertname="TessdbCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="TessdbGatewayConnectionsHigh"}', value: 1}
+          - {labels: '{alertname="TessdbGatewayDisconnected"}', value: 1}
           - {labels: '{alertname="TessdbOldPrepare"}', value: 1}
+  - name: All processes are down
+    interval: 10s
+    input_series:
+      - {series: 'up{job="tessdb",instance="a"}', values: 0x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 1m
+        exp_samples: [{labels: '{alertname="TessdbNotServing"}', value: 1}]
+  - name: One partition is full, or holds more than a lowered limit
+    interval: 10s
+    input_series:
+      - {series: 'tessdb_fullest_partition_memory_percent{instance="a",thread="worker-0"}', values: 10x10}
+      - {series: 'tessdb_fullest_partition_memory_percent{instance="a",thread="worker-1"}', values: 100x10}
+      - {series: 'tessdb_fullest_partition_memory_percent{instance="b",thread="worker-0"}', values: 250x10}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing",severity="critical",alertname="TessdbMemoryFull"})
+        eval_time: 1m
+        exp_samples: [{value: 2}]

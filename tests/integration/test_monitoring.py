@@ -11,6 +11,7 @@ import pytest
 from harness.bench import load_workload, run_workload
 from harness.cluster import ARBITRATOR
 from harness.programs import PROJECT_DIRECTORY, kill_program, run_program, start_program
+from harness.sql_servers import open_gateway
 from harness.waiting import wait_until
 
 RULES_PATH = PROJECT_DIRECTORY / "packaging/prometheus/alerts.yml"
@@ -84,7 +85,9 @@ def test_alerts_follow_the_state_of_the_cluster(start_cluster, free_port):
     result = cluster.run_command("bench", "load", "--workload", "tatp", "--subscribers", 1_000_000,
                                  check=False)
     assert "out_of_memory" in result.stderr
-    prometheus.wait_for_alerts("TessdbMemoryHigh")
+    prometheus.wait_for_alerts("TessdbMemoryHigh", "TessdbMemoryFull")
+    cluster.kill_nodes(*cluster.process_ids)
+    wait_until(lambda: prometheus.run_query('ALERTS{alertname="TessdbNotServing"}'))
 
 
 def test_rules_pass_their_unit_tests():
@@ -92,12 +95,17 @@ def test_rules_pass_their_unit_tests():
     assert "SUCCESS" in result.stdout
 
 
-def test_rules_use_exported_metrics_and_have_runbook_sections(cluster):
+def test_rules_use_exported_metrics_and_have_runbook_sections(cluster, free_port):
     rules = RULES_PATH.read_text()
     documentation = (PROJECT_DIRECTORY / "docs/monitoring.md").read_text()
     load_workload(cluster, 100)
     run_workload(cluster, 100, 0.1)
-    _, metrics = fetch_url(cluster.get_metrics_port(1), "/metrics")
+    with open_gateway(cluster, arguments=["--metrics-port", free_port]) as gateway:
+        gateway.run_psql("SELECT 1")
+        wait_until(lambda: "last_contact" in fetch_url(free_port, "/metrics")[1])
+        metrics = "".join(fetch_url(port, "/metrics")[1]
+                          for port in (cluster.get_metrics_port(1), free_port))
+    assert re.search(r"tessdb_gateway_statements_total\S+ 1\n", metrics)
     used_names = set(re.findall(r"tessdb_\w+", rules + documentation))
     assert used_names - set(re.findall(r"tessdb_\w+", metrics)) == set()
     runbook = (PROJECT_DIRECTORY / "docs/runbook.md").read_text()
