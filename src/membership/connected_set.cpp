@@ -51,7 +51,12 @@ class ConnectedSetSelector {
     if (!health_[accuser.node.value].is_connected) {
       return;
     }
-    for (const Suspicion& suspicion : facts_.find_report(accuser)->suspicions) {
+    const NodeReport& report = *facts_.find_report(accuser);
+    for (const Suspicion& suspicion : report.suspicions) {
+      // To a node that loses packets, healthy peers are often silent for a moment.
+      if (report.has_lossy_link && suspicion.fault == Fault::kSilent) {
+        continue;
+      }
       const NodeId node = suspicion.suspect.node;
       const Member* listed = find_member(view_, node);
       if (node == kArbitratorId || listed == nullptr || *listed != suspicion.suspect) {

@@ -23,11 +23,13 @@ HeartbeatExchange::HeartbeatExchange(const ActorContext& context, PeerTable& pee
       settings_(context.config.membership),
       peers_(peers),
       links_(peers.get_peers().size()),
+      loss_detector_(settings_, links_.size() - 1),
       heartbeat_counter_(context.metrics.get_counter(
           "control_heartbeats_total", "Heartbeats that the control thread received")) {}
 
 void HeartbeatExchange::handle_heartbeat(Member sender, Heartbeat& heartbeat, TimePoint now) {
   heartbeat_counter_.add();
+  loss_detector_.record_run(now);
   if (!heartbeat.answered_probe) {
     handle_probe(sender, heartbeat, now);
   } else if (start_time_ && heartbeat.answered_probe->incarnation == context_.incarnation) {
@@ -63,7 +65,7 @@ TimePoint HeartbeatExchange::poll(TimePoint now) {
     }
     send_probes(targets, now);
   }
-  return next_probe_time_;
+  return std::min(next_probe_time_, loss_detector_.record_run(now));
 }
 
 void HeartbeatExchange::publish_report(TimePoint now) {
@@ -93,6 +95,12 @@ void HeartbeatExchange::handle_reply(Member sender, Heartbeat& reply, TimePoint 
   }
   if (reply.report.is_proposer) {
     proposer_time_ = std::max(proposer_time_, probe_time);
+  }
+  if (peers_.get_fault(sender.node) == Fault::kUnreachable) {
+    loss_detector_.record_heal(now);
+  }
+  if (!reply.was_stalled && !reply.report.has_lossy_link) {
+    loss_detector_.record_reply(sender.node, probe_time, now);
   }
   links_[sender.node.value].may_reconnect = true;
   peers_.record_reply(sender, probe_time);
@@ -154,6 +162,7 @@ NodeSet HeartbeatExchange::choose_periodic_targets(TimePoint now) {
   const NodeId self = context_.self.node;
   const std::optional<View>& view = peers_.get_view();
   const bool is_settled = view && !is_supervising(now) && is_leader_working(now) &&
+                          !loss_detector_.has_late_reply(now) &&
                           get_node_state(*view, {self, context_.incarnation}) == NodeState::kLive;
   NodeSet targets = is_settled ? make_node_set(topology) : list_report_receivers(now);
   if (is_settled) {
@@ -218,6 +227,7 @@ Heartbeat HeartbeatExchange::make_heartbeat(TimePoint now) {
                       .sequence = ++sequence_,
                       .time = now - *start_time_,
                       .has_undecided_vote = peers_.get_self().has_undecided_vote,
+                      .was_stalled = loss_detector_.was_stalled(now),
                       .report = peers_.get_self().report};
   // The arbitrator may reach both sides of a split, so its evidence says nothing about either.
   if (context_.self.node != kArbitratorId &&

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "membership/loss_detector.h"
 #include "membership/peer_table.h"
 
 namespace tessdb {
@@ -17,7 +18,7 @@ class HeartbeatExchange {
   void handle_heartbeat(Member sender, Heartbeat& heartbeat, TimePoint now);
   void handle_link_failure(NodeId node, LinkFailure failure, std::string_view reason,
                            TimePoint now);
-  // Sends the periodic probes if they are due. Returns the time of the next ones.
+  // Sends the periodic probes if they are due. Returns the time of the next call.
   TimePoint poll(TimePoint now);
 
   // Sends the own report, after a change, to the nodes that act on it.
@@ -28,6 +29,7 @@ class HeartbeatExchange {
   [[nodiscard]] bool is_supervising(TimePoint now) const;
   // Returns true if the evidence of a quorum is older than it is without a fault.
   [[nodiscard]] bool is_quorum_evidence_stale(TimePoint now) const;
+  [[nodiscard]] bool has_lossy_link(TimePoint now) const { return loss_detector_.is_lossy(now); }
   // Returns the time at which the evidence of a connected quorum expires.
   [[nodiscard]] TimePoint get_quorum_deadline() const {
     return quorum_time_ + settings_.quorum_timeout;
@@ -64,6 +66,7 @@ class HeartbeatExchange {
   TimePoint quorum_time_ = TimePoint::min();         // Also from the probes of a peer.
   TimePoint proposer_time_ = TimePoint::min();       // Of the last probe that a proposer answered.
   std::vector<Link> links_;                          // Indexed by NodeId.
+  LossDetector loss_detector_;
   Metric& heartbeat_counter_;
 };
 

@@ -137,7 +137,9 @@ TimePoint LocalReplica::hold_learners(const View& view, NodeReport& report, Time
     if (find_member(group.live, node) != nullptr) {
       continue;
     }
-    const TimePoint readmission_time = flap_damper_.get_readmission_time(node);
+    // A node that loses packets is itself the cause of its peers' suspensions.
+    const TimePoint readmission_time =
+        report.has_lossy_link ? now : flap_damper_.get_readmission_time(node);
     if (readmission_time > now) {
       deadline = std::min(deadline, readmission_time);
     }
@@ -145,7 +147,7 @@ TimePoint LocalReplica::hold_learners(const View& view, NodeReport& report, Time
       held_nodes.push_back(node);
     }
   }
-  if (report.has_bad_disk || report.is_draining) {
+  if (report.has_bad_disk || report.is_draining || report.yields_to_peer) {
     held_nodes.push_back(self_.node);
   }
   std::erase_if(report.replication.ready_learners, [&](const WorkerReport::ReadyLearner& ready) {

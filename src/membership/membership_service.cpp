@@ -249,6 +249,7 @@ TimePoint MembershipService::update_report(TimePoint now) {
                     .is_empty = !get_view() && !has_data_files_,
                     .has_bad_disk = !acceptor_.get_disk_status().is_ok(),
                     .is_draining = intent_.is_draining,
+                    .has_lossy_link = heartbeats_.has_lossy_link(now),
                     .declared_stopped = intent_.declared_stopped,
                     .requested_version = intent_.requested_version};
   TimePoint deadline = kNever;
@@ -257,6 +258,12 @@ TimePoint MembershipService::update_report(TimePoint now) {
   }
   if (get_view() && replica_) {
     report.suspicions = peers_.list_suspicions();
+    report.yields_to_peer =
+        report.has_lossy_link &&
+        std::ranges::any_of(get_view()->get_group(context_.self.node).live, [&](Member member) {
+          return member.node != context_.self.node &&
+                 !peers_.get_peer(member.node).report.has_lossy_link;
+        });
     deadline = replica_->update_report(*get_view(), report, now);
     view_changer_.fill_report(report);
   } else if (get_view() && is_fence_requested()) {

@@ -32,6 +32,7 @@ struct Heartbeat {
   // The sender gets no replies. They use a separate connection, which the receiver must reset.
   bool is_receiver_unreachable = false;
   bool has_undecided_vote = false;  // The sender has accepted a successor of its view.
+  bool was_stalled = false;  // A delay of this reply may be the sender's, and not the network's.
   NodeReport report;
 };
 

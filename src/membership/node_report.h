@@ -49,6 +49,8 @@ struct NodeReport {
   bool has_complete_disk = false;
   bool has_bad_disk = false;
   bool is_draining = false;
+  bool has_lossy_link = false;  // By its own LossDetector.
+  bool yields_to_peer = false;  // It has a lossy link, and a live peer has none.
   // Present once the node has stopped serving and acknowledging in `view`, for a cluster recovery.
   // The arbitrator sets only the watermark.
   std::optional<DiskSummary> fenced_disk;

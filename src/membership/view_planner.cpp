@@ -159,9 +159,13 @@ class ViewPlanner {
                peer_report->has_complete_memory && peer_report->has_complete_disk &&
                !peer_report->has_bad_disk;
       };
-      if (report != nullptr && (report->is_draining || report->has_bad_disk) &&
+      if (report != nullptr &&
+          (report->is_draining || report->has_bad_disk || report->yields_to_peer) &&
           std::ranges::any_of(group.live, can_take_over)) {
-        remove_live_node(group_id, member, report->is_draining ? "drained" : "bad disk");
+        remove_live_node(group_id, member,
+                         report->is_draining    ? "drained"
+                         : report->has_bad_disk ? "bad disk"
+                                                : "packet loss");
       }
     }
   }
@@ -198,7 +202,8 @@ class ViewPlanner {
   // Returns false for a learner that the following view would have to remove again.
   [[nodiscard]] bool is_admissible(Member learner) const {
     const NodeReport* report = facts_.find_report(learner);
-    if (report == nullptr || report->has_bad_disk || report->is_draining) {
+    if (report == nullptr || report->has_bad_disk || report->is_draining ||
+        report->yields_to_peer) {
       return false;
     }
     return std::ranges::none_of(list_voters(view_), [&](Member voter) {

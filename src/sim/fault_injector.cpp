@@ -9,6 +9,7 @@ namespace tessdb::sim {
 const std::vector<FaultInjector::FaultType>& FaultInjector::list_fault_types() {
   static const std::vector<FaultType> types = {
       {"delay", "delay_packets", 2, &FaultInjector::delay_packets},
+      {"delay", "lose_packets", 2, &FaultInjector::lose_packets},
       {"delay", "delay_threads", 3, &FaultInjector::delay_threads},
       {"link", "break_connections", 4, &FaultInjector::break_connections},
       {"link", "delay_failure_reports", 3, &FaultInjector::delay_failure_reports},

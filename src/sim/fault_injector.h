@@ -70,6 +70,7 @@ class FaultInjector {
   void set_disk_flag(NodeId target, bool DiskConditions::*flag);
 
   bool delay_packets(NodeId target);
+  bool lose_packets(NodeId target);
   bool delay_threads(NodeId target);
   bool break_connections(NodeId target);
   // Breaks connections of `target` or of a client, which reconnects before the failure reports.

@@ -44,6 +44,14 @@ bool FaultInjector::delay_packets(NodeId /*target*/) {
   return true;
 }
 
+bool FaultInjector::lose_packets(NodeId target) {
+  NetworkConditions& conditions = network_.get_conditions();
+  conditions.lossy_host = target;
+  conditions.loss_probability = random_.draw_element({0.01, 0.1, 0.3});
+  schedule_action(4 * draw_fault_duration(), [&conditions] { conditions.loss_probability = 0; });
+  return true;
+}
+
 bool FaultInjector::break_connections(NodeId target) {
   network_.break_connections(target, random_.draw_element({0.2, 1.0}));
   return true;

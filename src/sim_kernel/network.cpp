@@ -158,6 +158,12 @@ void Network::enqueue_packet(Socket& socket, ByteView frames, bool is_held) {
       random_.draw_bool(conditions_.delay_probability)) {
     latency += random_.draw_duration(conditions_.delay);
   }
+  const bool is_lossy = !is_local && conditions_.loss_probability > 0 &&
+                        (socket.peer_host.node == conditions_.lossy_host ||
+                         socket.owner->get_endpoint().node == conditions_.lossy_host);
+  if (is_lossy && random_.draw_bool(conditions_.loss_probability)) {
+    latency += random_.draw_duration(conditions_.retransmission_delay);
+  }
   socket.packets.push_back({scheduler_.get_time() + latency, std::string(frames), is_held});
   socket.packet_bytes += frames.size();
   schedule_delivery(socket);

@@ -24,6 +24,10 @@ struct NetworkConditions {
   DurationRange local_latency{1us, 20us};  // Between the threads of one process.
   double delay_probability = 0;            // Of an additional `delay`, for each packet.
   DurationRange delay{1ms, 30ms};
+  // With this probability, a packet from or to `lossy_host` is late by `retransmission_delay`.
+  NodeId lossy_host;
+  double loss_probability = 0;
+  DurationRange retransmission_delay{100ms, 220ms};
   DurationRange connect_timeout{100ms, 500ms};
   // A connection fails when a partition has blocked one of its packets for this long.
   DurationRange retransmission_timeout{500ms, 5s};

@@ -7,9 +7,11 @@ import pytest
 from harness import network_scenarios as scenarios
 from harness.bench import BackgroundLoad, load_workload
 from harness.history import History, Split
+from harness.logs import read_view_changes
 from harness.network import CLIENT_HOSTS
 from harness.programs import CommandError
 from harness.trial import Trial
+from harness.waiting import wait_until
 
 # The history checker requires the losing side to refuse from 3 s after the start of a split.
 SPLIT_HOLD_SECONDS = 3.5
@@ -52,3 +54,16 @@ def test_readmission_does_not_wait_for_tcp_retransmissions(start_cluster):
     cluster.wait_until_healthy()
     time.sleep(0.5)  # The node receives requests as a primary again.
     assert load.stop()["longest_stall_ms"] < 2500
+
+
+def test_lossy_node_stays_out_until_its_link_is_good(start_cluster, under_load):
+    cluster = start_cluster(partitionable=True, node_count=6)
+    with under_load(cluster, node_id=3) as trial, trial.drop_packets(3, percent=5):
+        wait_until(lambda: "loses packets" in cluster.get_log_path(3).read_text(), "the diagnosis")
+        cluster.wait_for_status(
+            lambda status: [node["id"] for node in status["nodes"] if not node["primary_count"]]
+            == [3], "a view without exactly node 3")
+        start_time = time.time()
+        time.sleep(12)  # Longer than max_readmission_delay.
+        assert not [event for event in read_view_changes(cluster)
+                    if event.unix_time > start_time and "resumed node 3" in event.text]

@@ -58,7 +58,7 @@ def test_search_reports_a_rate_that_long_runs_sustain(capacity):
 
 
 def test_intervals_belong_to_the_preceding_event():
-    intervals = [{"unix_time": time, "latency_ms": {"max": 10 * time}, "late_count": 1,
+    intervals = [{"unix_time": time, "latency_ms": {"max": 10 * time, "p99": 1}, "late_count": 1,
                   "count": 10, "error_count": 0, "unknown_count": 0,
                   "groups": {"1": {"count": 5, "late_count": time % 2}}} for time in (1, 2, 3, 4)]
     figures = summarize_phases(intervals, [{"name": "kill", "unix_time": 1.5},
