@@ -12,7 +12,7 @@ namespace tessdb::bench {
 const std::vector<DatasetKind>& list_dataset_kinds() {
   static const std::vector<DatasetKind> kinds = {
       {"telco", {"telco", "hot_debit", "hot_debit_insert"}, telco::create_dataset},
-      {"charging", {"charging"}, charging::create_dataset},
+      {"charging", {"charging", "hot_fleet", "hot_fleet_moves"}, charging::create_dataset},
       {"tatp", {"tatp"}, tatp::create_dataset}};
   return kinds;
 }

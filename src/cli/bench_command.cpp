@@ -32,7 +32,10 @@ CLI::App& add_report_command(CLI::App& group, const std::string& name,
 }
 
 void add_workload_option(CLI::App& command, std::string& workload) {
-  command.add_option("--workload", workload, "The hot_ workloads use the tables of telco")
+  command
+      .add_option(
+          "--workload", workload,
+          "The hot_debit workloads use the tables of telco, and hot_fleet those of charging")
       ->check(CLI::IsMember(bench::list_workload_names()));
 }
 
@@ -50,6 +53,8 @@ void add_run_options(CLI::App& command, bench::RunOptions& options) {
   command.add_option("--clients", options.client_count, "Client library instances")
       ->check(CLI::Range(1, 100'000).description(""))
       ->default_str("threads");
+  command.add_flag("--optimistic", options.is_optimistic,
+                   "Run charging as optimistic transactions instead of one request each");
   command.add_flag("--count-by-group", options.counts_by_group,
                    "Count the transactions that touch each group in --interval-file");
   command.add_flag_callback(

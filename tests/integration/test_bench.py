@@ -58,6 +58,28 @@ def test_telco_on_other_topologies(start_cluster, options):
     assert verify_database(cluster)["passed"]
 
 
+@pytest.mark.parametrize("arguments", [[], ["--optimistic"]], ids=str)
+def test_charging_takes_over_its_sessions_and_balances_its_ledger(cluster, arguments):
+    load_workload(cluster, 20_000, "charging")
+    for workload in ("charging", "hot_fleet", "hot_fleet_moves", "charging"):
+        report = run_without_failure(cluster, "--workload", workload, "--threads", 2, *arguments,
+                                     duration_seconds=2)
+        assert report["ledger_check"] == "passed"
+        assert ("move_session" in report["transactions"]) == (workload == "hot_fleet_moves")
+    assert 0 < report["insufficient_balance_count"] / report["debit_count"] <= 0.02
+    assert verify_database(cluster)["passed"]
+
+
+def test_charging_detects_a_wrong_tariff(cluster):
+    load_workload(cluster, 1000, "charging")
+    rows = "".join(f"{plan_id},0,51\n" for plan_id in range(200))
+    cluster.run_command("import", "tariff", "-", "--on-conflict", "replace",
+                        input=f"plan_id,zone,unit_price\n{rows}")
+
+    with pytest.raises(CommandError, match='"wrong_answer":"start_session'):
+        run_workload(cluster, 2000, 1, "--workload", "charging")
+
+
 def test_runs_can_repeat_with_one_seed(cluster):
     load_workload(cluster, 1000)
     for arguments in ([], [], ["--zipf", 0.99, "--second-zipf", 0.99],

@@ -12,6 +12,8 @@ class ChargingRun final : public LedgerRun {
  public:
   ChargingRun(const RunOptions& options, Population population)
       : LedgerRun(options, kMoneyTables),
+        mix_(
+            static_cast<Mix>(std::ranges::find(kWorkloadNames, options.workload) - kWorkloadNames)),
         population_(population),
         sessions_by_thread_(options.load.thread_count) {}
 
@@ -21,9 +23,16 @@ class ChargingRun final : public LedgerRun {
 
   // The open sessions belong to the first of concurrent generators. The others start their own.
   Status begin_run(Client& client) override {
+    if (mix_ != Mix::kCharging && population_.get_device_count() < kMinFleetDeviceCount) {
+      return make_error(ErrorCode::kFailedPrecondition, "{} devices are loaded; {} needs {}",
+                        population_.get_device_count(), options_.workload, kMinFleetDeviceCount);
+    }
     TESSDB_RETURN_IF_ERROR(LedgerRun::begin_run(client));
     if (is_only_generator()) {
       TESSDB_ASSIGN_OR_RETURN(sessions, scan_sessions(client));
+      if (mix_ != Mix::kCharging) {
+        select_fleet_sessions(sessions);
+      }
       for (std::vector<Session>& share : sessions_by_thread_) {
         share.reserve(2 * sessions.size() / sessions_by_thread_.size());
       }
@@ -36,11 +45,20 @@ class ChargingRun final : public LedgerRun {
 
   std::unique_ptr<Driver> create_driver(const DriverContext& context) override {
     return std::make_unique<ChargingDriver>(
-        context, options_, population_, std::move(sessions_by_thread_[context.thread_index]),
-        optimistic_transactions_, thread_totals_[context.thread_index]);
+        context, options_, mix_, population_, std::move(sessions_by_thread_[context.thread_index]),
+        options_.is_optimistic ? &optimistic_transactions_ : nullptr,
+        thread_totals_[context.thread_index]);
   }
 
  private:
+  void select_fleet_sessions(std::vector<Session>& sessions) const {
+    std::erase_if(sessions, [&](const Session& session) {
+      return mix_ == Mix::kFleet ? session.account_id != get_fleet_account_id(0)
+                                 : !is_moving_fleet_account(session.account_id);
+    });
+  }
+
+  const Mix mix_;
   const Population population_;
   const OptimisticTransactions optimistic_transactions_;
   std::vector<std::vector<Session>> sessions_by_thread_;

@@ -1,9 +1,21 @@
 #include "bench/charging/driver.h"
 
+#include "bench/charging/programs.h"
+
 namespace tessdb::bench::charging {
 namespace {
 
 using enum TransactionType;
+
+constexpr Duration kMoveInterval = 10ms;
+
+const OperationResult& find_answer(const TransactionResult& result) {
+  std::size_t index = 0;
+  while (index + 1 < result.size() && !result[index].is_return()) {
+    ++index;
+  }
+  return result[index];
+}
 
 // A cluster recovery may have discarded changes of the session that were not durable.
 bool may_be_outdated(const Request& request, const TransactionResult& result) {
@@ -13,17 +25,24 @@ bool may_be_outdated(const Request& request, const TransactionResult& result) {
 
 }  // namespace
 
-ChargingDriver::ChargingDriver(const DriverContext& context, const RunOptions& options,
+ChargingDriver::ChargingDriver(const DriverContext& context, const RunOptions& options, Mix mix,
                                Population population, std::vector<Session> sessions,
-                               const OptimisticTransactions& optimistic_transactions,
+                               const OptimisticTransactions* optimistic_transactions,
                                ThreadTotals& totals)
     : WorkloadDriver(context),
+      mix_(mix),
       population_(population),
-      generator_(population, options.zipf_exponent.value_or(kDefaultZipfExponent),
+      generator_(mix, population, options.zipf_exponent.value_or(kDefaultZipfExponent),
                  std::move(sessions)),
       optimistic_transactions_(optimistic_transactions),
       totals_(totals),
-      counts_by_group_(options.counts_by_group) {}
+      counts_by_group_(options.counts_by_group),
+      next_move_time_(mix == Mix::kMovingFleet && context.thread_index == 0 ? TimePoint()
+                                                                            : kNever) {
+  while (programs_.size() < std::size(kTransactionNames)) {
+    programs_.emplace_back(make_program(static_cast<TransactionType>(programs_.size())));
+  }
+}
 
 void ChargingDriver::start_transaction(TimePoint scheduled_time) {
   Request request = generator_.draw_request(scheduled_time, context_.random);
@@ -36,8 +55,41 @@ void ChargingDriver::start_transaction(TimePoint scheduled_time) {
   } else if (request.has_session()) {
     context_.random.fill_bytes(payload_.state.characters);
   }
-  optimistic_transactions_.execute_request(context_.clients.choose_client(), request, payload_,
-                                           get_options(request), track_request(request));
+  if (optimistic_transactions_ != nullptr) {
+    optimistic_transactions_->execute_request(context_.clients.choose_client(), request, payload_,
+                                              get_options(request), track_request(request));
+  } else {
+    send_request(request);
+  }
+  // A move races with the update of its session, which was just sent.
+  if (scheduled_time >= next_move_time_ && request.type == kUpdateSession) [[unlikely]] {
+    next_move_time_ = scheduled_time + kMoveInterval;
+    request.type = kMoveSession;
+    send_request(request);
+  }
+}
+
+void ChargingDriver::send_request(const Request& request) {
+  const auto send = [&](Parameters parameters) {
+    execute(request, programs_[static_cast<int>(request.type)], parameters);
+  };
+  const std::string_view session_key = request.session.key.get_view();
+  const Bytes state{payload_.state.get_view()};
+  switch (request.type) {
+    case kStartSession:
+      return send(
+          {session_key, request.device.get_imsi(), request.zone, request.requested_units, state});
+    case kUpdateSession:
+      return send(
+          {session_key, request.sequence, request.used_units, request.requested_units, state});
+    case kEndSession:
+      return send({session_key, request.used_units, payload_.expires_at});
+    case kGetBalance:
+    case kRouteForwardedCall:
+      return send({request.device.get_msisdn().get_view()});
+    case kMoveSession:
+      return send({session_key, get_fleet_account_id(0), get_fleet_account_id(1)});
+  }
 }
 
 // A call that is forwarded more than once also touches groups that are not listed.
@@ -64,8 +116,15 @@ std::optional<Verdict> ChargingDriver::check_result(const Request& request,
   return result.is_ok() ? check_commit(request, result) : check_error(request, result);
 }
 
-Verdict ChargingDriver::check_commit(const Request& request, const TransactionResult& result) {
-  result[result.size() - 1].read_values(answer_);
+Verdict ChargingDriver::check_commit(Request request, const TransactionResult& result) {
+  find_answer(result).read_values(answer_);
+  if (request.type == kMoveSession) [[unlikely]] {
+    return check_move(request);
+  }
+  // The ledger check shows whether the answers named the accounts that were charged.
+  if (mix_ == Mix::kMovingFleet && !answer_.empty() && is_moving_fleet_account(answer_[0])) {
+    request.session.account_id = answer_[0].get_int64();
+  }
   Session session = request.has_session() ? apply_request(request, totals_.ledger) : Session();
   if (!is_answer_right(population_, request, session, answer_)) {
     return may_be_outdated(request, result) ? Verdict::kError : Verdict::kWrongAnswer;
@@ -76,6 +135,15 @@ Verdict ChargingDriver::check_commit(const Request& request, const TransactionRe
   if (request.type == kStartSession || request.type == kUpdateSession) {
     generator_.add_idle_session(session);
   }
+  return Verdict::kRightAnswer;
+}
+
+Verdict ChargingDriver::check_move(const Request& request) {
+  if (!is_answer_right(population_, request, {}, answer_)) {
+    return Verdict::kWrongAnswer;
+  }
+  totals_.ledger.add_grant(answer_[0].get_int64(), -answer_[1].get_int64());
+  totals_.ledger.add_grant(answer_[2].get_int64(), answer_[1].get_int64());
   return Verdict::kRightAnswer;
 }
 
@@ -98,7 +166,9 @@ Verdict ChargingDriver::check_error(const Request& request, const TransactionRes
 // The session stays in the table until a later run takes it over.
 void ChargingDriver::record_unknown_outcome(const Request& request,
                                             const TransactionResult& result) {
-  if (request.has_session()) {
+  if (mix_ == Mix::kMovingFleet) {
+    totals_.is_complete = false;  // Only the answer would have named the account.
+  } else if (request.has_session()) {
     totals_.add_unknown_transaction(result.get_id(), [request](Client& /*client*/, Ledger& ledger) {
       apply_request(request, ledger);
       return Status();

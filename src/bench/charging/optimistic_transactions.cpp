@@ -1,5 +1,7 @@
 #include "bench/charging/optimistic_transactions.h"
 
+#include "common/errors.h"
+
 namespace tessdb::bench::charging {
 namespace {
 
@@ -37,7 +39,7 @@ Expression add_reservation(Program& program, const Expression& account_id,
   return requested;
 }
 
-Program make_start_session(bool allows_partial_grant) {
+Program make_start_statement(bool allows_partial_grant) {
   const Expression session_key = parameter(0), account_id = parameter(1), plan_id = parameter(2),
                    zone = parameter(3), units = parameter(4), state = parameter(5);
   Program program;
@@ -60,7 +62,7 @@ Program make_start_session(bool allows_partial_grant) {
   return program;
 }
 
-Program make_update_session(bool allows_partial_grant) {
+Program make_update_statement(bool allows_partial_grant) {
   const Expression session_key = parameter(0), account_id = parameter(1), released = parameter(2),
                    cost = parameter(3), requested = parameter(4), sequence = parameter(5),
                    state = parameter(6);
@@ -79,7 +81,7 @@ Program make_update_session(bool allows_partial_grant) {
   return program;
 }
 
-Program make_end_session() {
+Program make_end_statement() {
   const Expression session_key = parameter(0), account_id = parameter(1), released = parameter(2),
                    cost = parameter(3), expires_at = parameter(4);
   Program program;
@@ -125,6 +127,8 @@ class OptimisticTransactions::Call {
       case kRouteForwardedCall:
         return read_row<&Call::follow_forwarding>(statements_.read_device_by_msisdn_,
                                                   request_.device.get_msisdn().get_view());
+      case kMoveSession:
+        TESSDB_CHECK(false, "move_session has no optimistic form");
     }
   }
 
@@ -212,9 +216,9 @@ OptimisticTransactions::OptimisticTransactions()
       read_session_(make_read("data_session", {parameter(0)},
                               {"account_id", "granted", "unit_price", "sequence"})),
       read_balance_(make_read("account", {parameter(0)}, {"account_id", "balance"})),
-      start_session_{make_start_session(false), make_start_session(true)},
-      update_session_{make_update_session(false), make_update_session(true)},
-      end_session_(make_end_session()) {}
+      start_session_{make_start_statement(false), make_start_statement(true)},
+      update_session_{make_update_statement(false), make_update_statement(true)},
+      end_session_(make_end_statement()) {}
 
 void OptimisticTransactions::execute_request(Client& client, const Request& request,
                                              const RequestPayload& payload,

@@ -15,6 +15,7 @@ namespace tessdb::bench::charging {
 inline constexpr std::int64_t kPlanCount = 200;
 inline constexpr std::int64_t kZoneCount = 20;
 inline constexpr std::uint32_t kFleetCount = 10;
+inline constexpr std::uint32_t kMinFleetDeviceCount = 1000;  // Gives each fleet one device.
 inline constexpr std::uint32_t kDevicesPerOpenSession = 4;
 inline constexpr int kMaxForwardCount = 3;
 
@@ -56,7 +57,7 @@ class Population {
   [[nodiscard]] Device get_by_index(std::uint32_t index) const {
     return {index, permutation_.get_rank(index)};
   }
-  // Returns a uniformly chosen device of a fleet. Precondition: there are at least 1,000 devices.
+  // Returns a uniformly chosen device of a fleet. Precondition: kMinFleetDeviceCount exist.
   [[nodiscard]] Device draw_fleet_device(std::uint32_t fleet_index, Random& random) const;
 
   // A tenth of the devices forward their calls.

@@ -8,9 +8,13 @@ using enum TransactionType;
 
 std::string to_string(const Request& request) {
   const std::string_view name = kTransactionNames[static_cast<int>(request.type)];
-  return request.has_session()
+  return request.has_session() || request.type == kMoveSession
              ? fmt::format("{} for session_key {}", name, request.session.key.get_view())
              : fmt::format("{} for msisdn {}", name, request.device.get_msisdn().get_view());
+}
+
+bool is_moving_fleet_account(ValueView account_id) {
+  return account_id == get_fleet_account_id(0) || account_id == get_fleet_account_id(1);
 }
 
 Session apply_request(const Request& request, Ledger& ledger) {
@@ -51,6 +55,9 @@ bool is_answer_right(const Population& population, const Request& request,
     case kRouteForwardedCall:
       return !answer.empty() &&
              answer[0] == population.find_final_target(device).get_msisdn().get_view();
+    case kMoveSession:
+      return answer.size() == 3 && is_moving_fleet_account(answer[0]) && !answer[1].is_null() &&
+             is_moving_fleet_account(answer[2]) && answer[0] != answer[2];
   }
   return false;
 }

@@ -21,10 +21,21 @@ enum class TransactionType : std::uint8_t {
   kEndSession,
   kGetBalance,
   kRouteForwardedCall,
+  kMoveSession,  // Moves a session and its grant to another account. Not part of the mix.
 };
 
-inline constexpr std::string_view kTransactionNames[] = {
-    "start_session", "update_session", "end_session", "get_balance", "route_forwarded_call"};
+inline constexpr std::string_view kTransactionNames[] = {"start_session",        "update_session",
+                                                         "end_session",          "get_balance",
+                                                         "route_forwarded_call", "move_session"};
+
+enum class Mix : std::uint8_t {
+  kCharging,
+  kFleet,        // Only update_session, for the sessions of one fleet account.
+  kMovingFleet,  // Likewise, while 100 sessions a second move between two fleet accounts.
+};
+
+// Indexed by Mix.
+inline constexpr std::string_view kWorkloadNames[] = {"charging", "hot_fleet", "hot_fleet_moves"};
 
 // The generator's copy of a data_session row. Only the key is ever sent.
 struct Session {
@@ -53,6 +64,9 @@ struct Request {
 
 std::string to_string(const Request& request);
 
+// Returns true for the two accounts between which move_session alternates.
+bool is_moving_fleet_account(ValueView account_id);
+
 // Returns the session after a committed `request` that has one, and adds its changes to `ledger`.
 // An ended session has no grant. Precondition: the account is funded.
 Session apply_request(const Request& request, Ledger& ledger);
@@ -62,6 +76,7 @@ Session apply_request(const Request& request, Ledger& ledger);
 //   end_session                     account_id, the amount of the usage
 //   get_balance                     account_id, balance
 //   route_forwarded_call            the msisdn of the final target
+//   move_session                    the old account_id, granted, the new account_id
 // `updated_session` is the result of apply_request. `answer` may have further values.
 bool is_answer_right(const Population& population, const Request& request,
                      const Session& updated_session, std::span<const ValueView> answer);

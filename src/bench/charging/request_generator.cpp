@@ -18,14 +18,16 @@ constexpr std::uint64_t kUpdatesPerRepetition = 50;
 
 }  // namespace
 
-RequestGenerator::RequestGenerator(Population population, double zipf_exponent,
+RequestGenerator::RequestGenerator(Mix mix, Population population, double zipf_exponent,
                                    std::vector<Session> sessions)
-    : population_(population),
+    : mix_(mix),
+      population_(population),
       ranks_(population.get_device_count(), zipf_exponent),
       idle_sessions_(std::move(sessions)) {}
 
 Request RequestGenerator::draw_request(TimePoint scheduled_time, Random& random) {
-  Request request{.scheduled_time = scheduled_time, .type = kMix.draw_type(random)};
+  Request request{.scheduled_time = scheduled_time,
+                  .type = mix_ == Mix::kCharging ? kMix.draw_type(random) : kUpdateSession};
   if (request.type == kEndSession && missing_session_count_ >= 2) {
     missing_session_count_ -= 2;
     request.type = kStartSession;
@@ -40,7 +42,8 @@ Request RequestGenerator::draw_request(TimePoint scheduled_time, Random& random)
     request.used_units = static_cast<std::int32_t>(random.generate_between(0, kMaxUnitCount));
     return request;
   }
-  request.device = population_.get_by_rank(ranks_.draw_rank(random));
+  request.device = mix_ == Mix::kCharging ? population_.get_by_rank(ranks_.draw_rank(random))
+                                          : population_.draw_fleet_device(0, random);
   if (request.type == kStartSession) {
     request.zone = static_cast<std::int32_t>(random.generate_below(kZoneCount));
     request.session = {.key = generate_session_key(key_random_),

@@ -11,7 +11,8 @@ namespace tessdb::bench::charging {
 // request.
 class RequestGenerator {
  public:
-  RequestGenerator(Population population, double zipf_exponent, std::vector<Session> sessions);
+  RequestGenerator(Mix mix, Population population, double zipf_exponent,
+                   std::vector<Session> sessions);
 
   // Draws start_session in place of a request that needs a session while none is idle.
   Request draw_request(TimePoint scheduled_time, Random& random);
@@ -23,6 +24,7 @@ class RequestGenerator {
  private:
   Session take_idle_session(Random& random);
 
+  Mix mix_;
   Population population_;
   ZipfDistribution ranks_;
   std::vector<Session> idle_sessions_;

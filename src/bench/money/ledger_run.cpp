@@ -103,7 +103,8 @@ Result<std::uint64_t> LedgerRun::complete_ledger(Client& client) {
   std::uint64_t checksum = 0;
   for (ThreadTotals& totals : thread_totals_) {
     if (!totals.is_complete) {
-      return make_error(ErrorCode::kLimitExceeded, "a thread has more than {} unknown outcomes",
+      return make_error(ErrorCode::kLimitExceeded,
+                        "a thread could track only {} of its unknown outcomes",
                         totals.unknown_transactions.size());
     }
     TESSDB_ASSIGN_OR_RETURN(commits, find_commits(client, totals.unknown_transactions));

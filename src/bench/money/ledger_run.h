@@ -21,7 +21,7 @@ struct alignas(64) ThreadTotals {
 
   Ledger ledger;
   std::vector<UnknownTransaction> unknown_transactions;  // Not in `ledger` yet.
-  bool is_complete = true;  // False if `unknown_transactions` reached its size limit.
+  bool is_complete = true;  // False if an unknown outcome is not in `unknown_transactions`.
   std::uint64_t debit_count = 0;
   std::uint64_t insufficient_balance_count = 0;
 };
