@@ -189,7 +189,7 @@ void ControlDurability::announce_epoch(EpochLeader& leader, TimePoint now) {
       send_to_peer(node, announcement);
     }
   }
-  if (has_single_live_node(view_)) {
+  if (has_single_counted_disk(view_)) {
     send_to_peer(kArbitratorId, announcement);
   }
   handle_announcement(std::move(announcement), now);

@@ -40,6 +40,10 @@ class DiskChannel {
   [[nodiscard]] bool is_backlogged() const {
     return backlog_bytes_ > get_settings().disk_backlog_bytes;
   }
+  [[nodiscard]] bool is_overflowing() const {
+    return backlog_bytes_ >
+           get_settings().disk_backlog_bytes + context_.config.replication.catch_up_log_bytes;
+  }
 
  private:
   ActorContext context_;

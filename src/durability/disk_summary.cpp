@@ -60,7 +60,7 @@ bool covers_durable_epoch(const View& latest_view, const DiskSummaries& summarie
 
 bool has_authoritative_watermark(const View& view, NodeId node, const DiskSummary& summary) {
   return summary.watermark_state == WatermarkState::kValid &&
-         find_member(view.get_group(node).live, node) != nullptr &&
+         find_member(view.get_group(node).list_counted_disks(), node) != nullptr &&
          summary.covered_term >= view.live_since[node.value];
 }
 

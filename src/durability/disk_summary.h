@@ -54,8 +54,8 @@ Epoch choose_restart_epoch(const View& latest_view, const DiskSummaries& summari
 // it is false, recovery waits for more disks or for an operator who accepts the loss.
 bool covers_durable_epoch(const View& latest_view, const DiskSummaries& summaries);
 
-// Returns true if `node` is live in `view` and no epoch above the watermark of `summary` can have
-// been reported durable in the generation of `view`.
+// Returns true if the disk of `node` counts in `view` and no epoch above the watermark of `summary`
+// can have been reported durable in the generation of `view`.
 bool has_authoritative_watermark(const View& view, NodeId node, const DiskSummary& summary);
 
 }  // namespace tessdb

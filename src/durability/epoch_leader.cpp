@@ -91,7 +91,7 @@ bool EpochLeader::is_durable_replica(Member member, Epoch watermark) const {
 // complete disk, and the peer's report does not describe a disk that has been lost.
 bool EpochLeader::can_skip_disk(Member member, Epoch watermark) const {
   const std::optional<Epoch>& unhealthy_since = nodes_[member.node.value].unhealthy_since;
-  const std::vector<Member>& live = view_.get_group(member.node).live;
+  const std::vector<Member> live = view_.get_group(member.node).list_counted_disks();
   return unhealthy_since && get_report(member).announced >= unhealthy_since &&
          std::ranges::none_of(live,
                               [&](Member peer) { return is_durable_replica(peer, watermark); }) &&
@@ -108,7 +108,7 @@ std::optional<Epoch> EpochLeader::find_watermark(Epoch announced, Epoch watermar
       continue;
     }
     Epoch last_restorable;
-    for (const Member& member : group.live) {
+    for (const Member& member : group.list_counted_disks()) {
       const EpochReport& report = get_report(member);
       if (!can_skip_disk(member, watermark)) {
         candidate = std::min(candidate, report.closed);
@@ -128,7 +128,7 @@ std::optional<Epoch> EpochLeader::find_watermark(Epoch announced, Epoch watermar
       const Seal& seal = group.seal.value();
       return seal.state == SealState::kSealed && candidate >= seal.epoch;
     }
-    return std::any_of(group.live.begin(), group.live.end(), [&](const Member& member) {
+    return std::ranges::any_of(group.list_counted_disks(), [&](const Member& member) {
       const EpochReport& report = get_report(member);
       return report.term == group.term && report.disk.can_restore(candidate);
     });
@@ -142,9 +142,9 @@ std::optional<Epoch> EpochLeader::find_watermark(Epoch announced, Epoch watermar
 // closed keeps the result within the terms that this leader knows.
 Epoch EpochLeader::find_durable_epoch(Epoch watermark) const {
   Epoch durable =
-      has_single_live_node(view_) ? std::min(watermark, arbitrator_watermark_) : watermark;
+      has_single_counted_disk(view_) ? std::min(watermark, arbitrator_watermark_) : watermark;
   for (const GroupView& group : view_.groups) {
-    for (const Member& member : group.live) {
+    for (const Member& member : group.list_counted_disks()) {
       const EpochReport& report = get_report(member);
       durable = std::min({durable, report.disk.watermark, report.closed});
     }

@@ -17,7 +17,7 @@ void PartitionStore::reset(const View& view) {
   restorer_.cancel();
   checkpointer_.cancel();
   state_.clear();
-  is_state_complete_ = false;
+  is_state_complete_ = is_skipping_records_ = false;
   restore_result_.reset();
   next_entry_.entry.generation = view.get_generation();
 }
@@ -76,11 +76,30 @@ void PartitionStore::send_buffered_records() {
   LogEntry& entry = next_entry_.entry;
   entry.last_lsn = committed_.lsn;
   entry.records = {buffered_records_.get_view()};
-  channel_.send_entry(next_entry_);
+  update_skipping();
+  if (!is_skipping_records_) {
+    channel_.send_entry(next_entry_);
+  }
   buffered_records_.clear();
   entry.first_lsn = committed_.lsn + 1;
   entry.closed_epoch = {};
   next_entry_.attributes = {};
+}
+
+// The records after the gap start a new image, for which the log lane requests a checkpoint.
+void PartitionStore::update_skipping() {
+  if (is_skipping_records_ && !channel_.is_backlogged()) {
+    is_skipping_records_ = false;
+    next_entry_.entry.image = ImageId{generate_id()};
+  } else if (!is_skipping_records_ && !is_disk_counted_ && is_state_complete_ &&
+             channel_.is_overflowing()) {
+    is_skipping_records_ = true;
+    checkpointer_.cancel();
+    channel_.get_context()
+        .metrics
+        .get_counter("log_gaps_total", "Times that a partition skipped records for a lagging disk")
+        .add();
+  }
 }
 
 void PartitionStore::handle_revocation() {
@@ -125,7 +144,7 @@ TimePoint PartitionStore::poll(TimePoint now) {
 }
 
 void PartitionStore::start_checkpoint(TimePoint now) {
-  if (!is_state_complete_) {
+  if (!is_state_complete_ || is_skipping_records_) {
     channel_.send_to_log_lane(CheckpointEnded{get_partition(), std::nullopt});
   } else if (!checkpointer_.is_active()) {  // Otherwise the active one answers the request.
     checkpointer_.start_scan(make_checkpoint_header(), now);

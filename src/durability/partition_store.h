@@ -21,6 +21,10 @@ class PartitionStore final : public ReplicaStore {
   void finish_copy() override;
   [[nodiscard]] bool is_backlogged() const override { return channel_.is_backlogged(); }
 
+  // While no durable epoch waits for the disk, records that it cannot keep up with are skipped. A
+  // checkpoint then replaces them.
+  void set_disk_counted(bool is_counted) { is_disk_counted_ = is_counted; }
+
   [[nodiscard]] PartitionId get_partition() const { return channel_.get_partition(); }
   [[nodiscard]] Epoch get_epoch() const { return state_.get_epoch(); }
   // Precondition: `message` comes from a disk lane and names this partition.
@@ -32,6 +36,7 @@ class PartitionStore final : public ReplicaStore {
   void finish_restore(const Result<RestoredImage>& outcome);
   void continue_image(ImageId image, LogPosition position);
   void send_buffered_records();
+  void update_skipping();
   void start_checkpoint(TimePoint now);
   CheckpointHeader make_checkpoint_header();
   std::uint64_t generate_id();
@@ -43,6 +48,8 @@ class PartitionStore final : public ReplicaStore {
   std::uint64_t id_count_ = 0;
 
   bool is_state_complete_ = false;  // False before and during a restore or a copy.
+  bool is_disk_counted_ = true;
+  bool is_skipping_records_ = false;
   std::optional<Result<LogPosition>> restore_result_;
   LogPosition applied_;
   LogPosition committed_;

@@ -2,6 +2,7 @@
 
 #include "durability/epoch_messages.h"
 #include "durability/partition_store.h"
+#include "protocol/local_messages.h"
 
 namespace tessdb {
 
@@ -14,6 +15,14 @@ ReplicaStore& WorkerDurability::add_partition(PartitionId partition, ReplicatedS
 }
 
 void WorkerDurability::handle_message(const Message& message, TimePoint now) {
+  dispatch_message<InstallView>(message, [&](const InstallView& install) {
+    const bool is_counted =
+        contains_member(install.view.get_group(context_.self.node).list_counted_disks(),
+                        {context_.self.node, context_.incarnation});
+    for (const auto& store : stores_) {
+      store->set_disk_counted(is_counted);
+    }
+  });
   if (message.type == StopFence::kType) {
     auto echo = Decoder(message.payload).read<StopFence>();
     for (const auto& store : stores_) {

@@ -57,9 +57,12 @@ Blocker describe_missing_quorum(const ClusterFacts& facts) {
 }
 
 Blocker describe_unavailable_groups(const ClusterFacts& facts) {
-  if (has_single_live_node(facts.get_view()) && facts.get_node(kArbitratorId).report == nullptr) {
-    return {"no epoch becomes durable until the arbitrator or a second data node runs",
-            {kArbitratorId}};
+  if (has_single_counted_disk(facts.get_view()) &&
+      facts.get_node(kArbitratorId).report == nullptr) {
+    return {
+        "no epoch becomes durable until the arbitrator or a second data node with a working disk "
+        "runs",
+        {kArbitratorId}};
   }
   Blocker blocker;
   std::vector<GroupId> groups;

@@ -67,6 +67,7 @@ void check_group_change(const ClusterFacts& facts, const View& view, const Group
                         const GroupView& group) {
   check_witness_rules(facts, view, previous, group);
   EXPECT_TRUE(group == previous || group.term == view.number);
+  EXPECT_FALSE(group.list_counted_disks().empty());
   EXPECT_TRUE(!group.is_promoting || group.live.size() == 1);
   EXPECT_TRUE(std::ranges::any_of(previous.get_ack_set(), [&](Member member) {
     return contains_member(group.get_ack_set(), member);

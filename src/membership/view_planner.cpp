@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/errors.h"
+#include "membership/disk_planner.h"
 #include "membership/version_planner.h"
 #include "membership/view_draft.h"
 #include "membership/witness_planner.h"
@@ -28,6 +29,7 @@ class ViewPlanner {
                             &ViewPlanner::admit_learners, &ViewPlanner::complete_promotion}) {
       apply_to_groups(step);
     }
+    plan_bad_disks(draft_);
     plan_witnesses(draft_);
     apply_to_groups(&ViewPlanner::finish_group);
     choose_leader();
@@ -153,19 +155,11 @@ class ViewPlanner {
     }
     for (const Member member : std::vector(group.live)) {
       const NodeReport* report = facts_.find_report(member);
-      const auto can_take_over = [&](Member peer) {
-        const NodeReport* peer_report = facts_.find_report(peer);
-        return peer != member && get_health(peer).is_connected &&
-               peer_report->has_complete_memory && peer_report->has_complete_disk &&
-               !peer_report->has_bad_disk;
-      };
-      if (report != nullptr &&
-          (report->is_draining || report->has_bad_disk || report->yields_to_peer) &&
-          std::ranges::any_of(group.live, can_take_over)) {
-        remove_live_node(group_id, member,
-                         report->is_draining    ? "drained"
-                         : report->has_bad_disk ? "bad disk"
-                                                : "packet loss");
+      if (report != nullptr && (report->is_draining || report->yields_to_peer) &&
+          std::ranges::any_of(group.live, [&](Member peer) {
+            return peer != member && can_take_over(draft_, peer);
+          })) {
+        remove_live_node(group_id, member, report->is_draining ? "drained" : "packet loss");
       }
     }
   }

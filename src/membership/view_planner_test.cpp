@@ -163,12 +163,16 @@ TEST(ViewPlannerTest, DrainNeedsAPeerWithACompleteDisk) {
   EXPECT_EQ(facts.change_view(), "2");
 }
 
-TEST(ViewPlannerTest, FailsABadDiskOnlyInFavorOfAGoodOne) {
+TEST(ViewPlannerTest, ExcludesABadDiskOnlyWhileAGoodOneIsLive) {
   TestFacts facts(1, 2);
   facts.get_report(1).has_bad_disk = facts.get_report(2).has_bad_disk = true;
   EXPECT_EQ(facts.change_view(), "unchanged");
   facts.get_report(1).has_bad_disk = false;
-  EXPECT_EQ(facts.change_view(), "1");
+  EXPECT_EQ(facts.change_view(), "b2 1");
+  facts.get_report(2).has_bad_disk = true;
+  facts.silence_node(1, 2, Fault::kStopped);
+  EXPECT_EQ(facts.change_view(), "2");
+  EXPECT_EQ(facts.get_view().live_since[2], facts.get_view().number);
 }
 
 TEST(ViewPlannerTest, AdmitsANewArbitratorWithoutChangingATerm) {

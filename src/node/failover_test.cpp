@@ -325,11 +325,15 @@ TEST_P(FailoverTest, ArbitratorIsReplacedOnline) {
   EXPECT_EQ(cluster.get_counter("service_interruptions_total"), 0);
 }
 
-TEST_P(FailoverTest, NodeWithAStalledDiskIsFailedAndReturns) {
+TEST_P(FailoverTest, NodeWithAStalledDiskStaysLiveAndStopsCountingForDurability) {
   TestCluster cluster(2, 2, GetParam());
   cluster.form_cluster();
   cluster.get_disk(1).get_conditions().stalled_until = cluster.get_simulation().get_time() + 6s;
-  EXPECT_TRUE(cluster.wait_for_groups(3, "2 s1 w3 w4 | 3 4", 4s));
+  EXPECT_TRUE(cluster.wait_for_groups(3, "b1 2 | 3 4", 4s));
+  const Epoch durable_epoch = cluster.get_status(3).durable_epoch;
+  cluster.run_for(500ms);
+  EXPECT_GT(cluster.get_status(3).durable_epoch, durable_epoch);
+  EXPECT_FALSE(cluster.get_status(1).has_complete_disk);
   EXPECT_TRUE(cluster.wait_for_groups(3, "1 2 | 3 4", 8s));
 }
 

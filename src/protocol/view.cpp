@@ -33,6 +33,7 @@ bool is_well_formed(const GroupView& group, GroupId group_id, const Topology& to
   const auto is_in_group = [&](NodeId node) { return is_replica({node}); };
   const auto is_live = [&](NodeId node) { return find_member(group.live, node) != nullptr; };
   return std::all_of(group.live.begin(), group.live.end(), is_replica) &&
+         contains_members(group.live, group.bad_disks) &&
          std::all_of(group.suspended.begin(), group.suspended.end(), is_replica) &&
          std::ranges::all_of(group.list_witness_sets(), is_foreign_set) &&
          group.primaries.size() == topology.get_partitions_per_group() &&
@@ -72,6 +73,12 @@ std::vector<Member> GroupView::get_replicas() const {
   std::vector<Member> replicas = live;
   replicas.insert(replicas.end(), suspended.begin(), suspended.end());
   return replicas;
+}
+
+std::vector<Member> GroupView::list_counted_disks() const {
+  std::vector<Member> members = live;
+  std::erase_if(members, [&](Member member) { return contains_member(bad_disks, member); });
+  return members;
 }
 
 std::vector<WitnessSet> GroupView::list_witness_sets() const {
@@ -125,12 +132,12 @@ Status make_offline_error(const View& view, PartitionId partition) {
                     view.topology.get_group(partition), partition);
 }
 
-bool has_single_live_node(const View& view) {
-  std::size_t live_count = 0;
+bool has_single_counted_disk(const View& view) {
+  std::size_t disk_count = 0;
   for (const GroupView& group : view.groups) {
-    live_count += group.live.size();
+    disk_count += group.list_counted_disks().size();
   }
-  return live_count == 1;
+  return disk_count == 1;
 }
 
 std::string format_groups(const View& view) {
@@ -147,7 +154,8 @@ std::string format_groups(const View& view) {
     if (group.is_offline()) {
       words.emplace_back(group.is_sealed() ? "offline" : "sealing");
     }
-    append_members("", group.live);
+    append_members("b", group.bad_disks);
+    append_members("", group.list_counted_disks());
     append_members("s", group.suspended);
     append_members("w", group.witnesses);
   }

@@ -72,6 +72,8 @@ struct GroupView {
   [[nodiscard]] std::vector<Member> get_ack_set() const;
   // Returns the live replicas followed by the suspended ones.
   [[nodiscard]] std::vector<Member> get_replicas() const;
+  // Returns the live replicas without those in `bad_disks`.
+  [[nodiscard]] std::vector<Member> list_counted_disks() const;
   // Returns the former witnesses followed by the current ones, if there are any.
   [[nodiscard]] std::vector<WitnessSet> list_witness_sets() const;
   // Returns each member of list_witness_sets once.
@@ -91,8 +93,8 @@ struct View {
   NodeId leader;  // A live node. It announces epochs and is the first to propose views.
   Member arbitrator;
   std::vector<GroupView> groups;  // Indexed by GroupId.
-  // Indexed by NodeId: the view that last made the node live, or 0 if that view started the
-  // generation.
+  // Indexed by NodeId: the view that last made the node live or its disk count again, or 0 if that
+  // view started the generation.
   std::vector<Term> live_since;
   // Processes write only the messages, records and files of this version. It never decreases.
   ProtocolVersion active_version = get_supported_versions().max;
@@ -124,11 +126,11 @@ std::vector<GroupId> list_offline_groups(const View& view);
 // Returns the error of a request that needs `partition`, whose group is offline.
 Status make_offline_error(const View& view, PartitionId partition);
 
-// Returns true if the whole cluster has one live data node.
-bool has_single_live_node(const View& view);
+// Returns true if the disk of only one data node in the whole cluster counts for durable epochs.
+bool has_single_counted_disk(const View& view);
 
-// Returns a text such as "1 2 | 3 s4 w1 w2": the live nodes, suspended nodes and witnesses of each
-// group.
+// Returns a text such as "b1 2 | 3 s4 w1 w2": the live nodes ("b" with a bad disk), suspended nodes
+// and witnesses of each group.
 std::string format_groups(const View& view);
 
 // Returns true if every node ID and vector size in `view` fits its topology, so that the accessors

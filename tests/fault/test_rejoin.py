@@ -79,10 +79,13 @@ def test_joiner_dies_during_copy(with_slow_copy):
 
 
 def test_partial_copy_never_serves_after_the_source_dies(with_slow_copy):
-    with with_slow_copy(allow_errors=True, expect_recovery=True) as trial:
+    with with_slow_copy(allow_errors=True, expect_recovery=False) as trial:
         start_copy(trial)
         trial.kill_nodes(SOURCE)
-        trial.wait_for_refusal([JOINER, 3, 4])
+        trial.cluster.wait_for_status(
+            lambda status: "waiting for node 2" in status["nodes"][2]["reason"],
+            "the cluster to wait for the source")
+        trial.wait_for_refusal([JOINER])
         assert trial.cluster.get_status()["nodes"][JOINER - 1]["state"] == "joining"
         trial.restart_nodes(SOURCE)
         kill_source(trial)

@@ -12,25 +12,26 @@ REVERSIBLE_FAULTS = [LoopDisk.exhaust_space, LoopDisk.stall_writes]
 NO_CHECKPOINTS = {"durability.checkpoint_interval": "3600s"}  # They would free disk space.
 
 
-def wait_for_eviction(cluster, node_id):
-    cluster.wait_for_status(lambda status: status["nodes"][node_id - 1]["state"] != "live",
-                            f"the eviction of node {node_id}")
+def wait_until_disk_is_excluded(cluster, node_id):
+    cluster.wait_for_status(lambda status: not status["nodes"][node_id - 1]["complete_disk"],
+                            f"the exclusion of the disk of node {node_id}")
     cluster.wait_for_durable_epochs(50)
+    assert cluster.get_status()["nodes"][node_id - 1]["state"] == "live"
 
 
 @pytest.mark.parametrize("inject_fault", REVERSIBLE_FAULTS)
-def test_a_node_with_a_bad_disk_is_evicted_and_later_rejoins(with_power_control, inject_fault):
+def test_a_node_with_a_bad_disk_stays_live_and_is_later_complete(with_power_control, inject_fault):
     with with_power_control(NO_CHECKPOINTS, expect_recovery=False,
                             allow_errors=False) as (cluster, power):
         with inject_fault(power.disks[1]):
-            wait_for_eviction(cluster, 1)
+            wait_until_disk_is_excluded(cluster, 1)
         kill_peers(cluster, 1)
 
 
-def test_a_node_with_io_errors_is_evicted_and_rejoins_after_a_restart(with_power_control):
+def test_a_node_with_io_errors_stays_live_and_rejoins_after_a_restart(with_power_control):
     with with_power_control(expect_recovery=False, allow_errors=False) as (cluster, power):
         power.disks[1].shut_down()
-        wait_for_eviction(cluster, 1)
+        wait_until_disk_is_excluded(cluster, 1)
         cluster.kill_nodes(1)
         power.disks[1].remount()
         cluster.start_nodes(1)

@@ -124,7 +124,8 @@ TEST_P(DiskScenarioTest, Case22DiskStall) {
   wait_until(
       "a durable epoch", [&] { return get_monitor().get_durable_epoch() >= write.epoch; },
       disk_timeout);
-  EXPECT_FALSE(is_live(kA));
+  EXPECT_TRUE(is_live(kA));
+  EXPECT_TRUE(has_bad_disk(kA));
 }
 
 TEST_P(DiskScenarioTest, Case23SyncError) {
@@ -139,7 +140,7 @@ TEST_P(DiskScenarioTest, Case23SyncError) {
       disk.get_conditions().failing_sync_count = 1;
     }
   });
-  wait_until_removed({kA});
+  wait_until("the exclusion of the disk", [&] { return has_bad_disk(kA); });
   ASSERT_TRUE(has_failed);
   ASSERT_FALSE(contains_write(disk.get_durable_image(), write));
 
@@ -226,6 +227,26 @@ TEST_P(DiskScenarioTest, LearnerIsAdmittedOnlyWithAWatermark) {
   EXPECT_FALSE(is_live(kB));
   release_frames();
   wait_until("the admission", [&] { return is_live(kB); });
+}
+
+TEST_P(DiskScenarioTest, StalledDiskSkipsRecordsAndIsRepairedByACheckpoint) {
+  options_.config.topology.group_count = 1;
+  options_.config.durability.disk_backlog_bytes = 4 * kKiB;
+  options_.config.replication.catch_up_log_bytes = 4 * kKiB;
+  start_cluster();
+  stall_disks({kB}, 4s);
+  Call first_write = commit_write({.is_durable = true});
+  EXPECT_TRUE(is_live(kB));
+  EXPECT_EQ(read_field(key_, history::kStamp), first_write.id);
+  wait_until("a gap in the log", [&] { return get_counter("log_gaps_total") > 0; });
+  wait_until_healthy();
+  EXPECT_EQ(get_counter("replication_copies_total"), 0);
+  serve_from(kB);
+  Call write = commit_write({.is_durable = true});
+  cut_power(cluster_->list_processes());
+  start_nodes(cluster_->list_processes());
+  wait_until_healthy();
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
 }
 
 TEST_P(DiskScenarioTest, RecoveryWaitsForANodeThatStillReadsItsDisk) {

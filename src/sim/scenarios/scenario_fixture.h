@@ -59,6 +59,9 @@ class ScenarioTest : public testing::TestWithParam<std::uint16_t> {
   void wait_until(const std::string& description, const std::function<bool()>& condition,
                   Duration timeout = 15s);
   void wait_for_increment(const std::string& counter, std::int64_t from = 0);
+  bool has_bad_disk(NodeId node) {
+    return find_member(get_view().get_group(node).bad_disks, node) != nullptr;
+  }
   void wait_until_removed(const Nodes& nodes);
   void wait_until_healthy();
 

@@ -88,14 +88,14 @@ TEST_P(VoterScenarioTest, RestartedVotersDoNotReplaceAProvisionalViewWithinItsGe
   EXPECT_EQ(read_field(key_, history::kStamp), write.id);
 }
 
-TEST_P(VoterScenarioTest, LastReplicaWithAStalledDiskAdmitsItsPeerAndIsFailed) {
+TEST_P(VoterScenarioTest, LastReplicaWithAStalledDiskAdmitsItsPeerAndStopsCounting) {
   start_cluster();
   crash_nodes(peers_);
   wait_until_removed(peers_);
   stall_disks({kA}, 10s);
   start_nodes(peers_);
   wait_until(
-      "the replacement", [&] { return is_live(kB) && !is_live(kA); }, 5s);
+      "the replacement", [&] { return is_live(kB) && has_bad_disk(kA); }, 5s);
 }
 
 }  // namespace
