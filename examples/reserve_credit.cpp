@@ -1,10 +1,7 @@
 // Reserves prepaid credit for three calls, each in one round trip.
 // Usage: reserve_credit CLUSTER_TOML
 
-#include <tessdb/client.h>
-
-#include <cstdlib>
-#include <iostream>
+#include "example_support.h"
 
 using namespace tessdb;
 
@@ -24,13 +21,6 @@ PreparedTransaction prepare_reservation() {
   return program;
 }
 
-void exit_on_error(const Status& status) {
-  if (!status.is_ok()) {
-    std::cerr << to_string(status) << '\n';
-    std::exit(EXIT_FAILURE);
-  }
-}
-
 void create_subscriber(Client& client, std::int64_t imsi, std::int64_t balance) {
   exit_on_error(client.create_table({.name = "example_subscriber",
                                      .columns = {{"imsi"}, {"balance"}, {"reserved"}},
@@ -47,13 +37,8 @@ void create_subscriber(Client& client, std::int64_t imsi, std::int64_t balance) 
 }  // namespace
 
 int main(int argc, char** argv) {
-  if (argc != 2) {
-    std::cerr << "Usage: reserve_credit CLUSTER_TOML\n";
-    return EXIT_FAILURE;
-  }
-  const Result<std::unique_ptr<Client>> connection = Client::connect(argv[1]);
-  exit_on_error(connection.get_status());
-  Client& client = **connection;
+  const std::unique_ptr<Client> connection = connect_or_exit(argc, argv);
+  Client& client = *connection;
   constexpr std::int64_t kImsi = 262010000000001;
   create_subscriber(client, kImsi, 100);
 

@@ -28,6 +28,10 @@ struct SchemaSnapshot {
 };
 
 struct ClientComponents;
+class AsyncOptimisticTransaction;
+
+// It must call its second argument exactly once. The transaction is valid until then.
+using OptimisticBody = std::function<void(AsyncOptimisticTransaction&, StatusCallback)>;
 
 // The asynchronous calls of Client. Each runs its callback exactly once, and never from within the
 // call itself. A callback must not block or throw; it may start further asynchronous calls.
@@ -43,11 +47,21 @@ class AsyncClient {
   // first transactions wait for both.
   void warm_up_async(StatusCallback callback);
 
+  // Fails if no parameters could make `program` valid under the current schema: for an unknown
+  // name, a malformed operation, an exceeded limit or a type error.
+  void prepare_async(const Program& program, ResultCallback<PreparedTransaction> callback);
+
   // Executes `transaction` atomically, at most once. Failovers are retried until the timeout.
   void execute_async(const PreparedTransaction& transaction, Parameters parameters,
                      const TransactionOptions& options, TransactionCallback callback) {
     submit({transaction, parameters, options}, std::move(callback));
   }
+
+  // Calls `body` on the thread that runs callbacks, and commits once `body` has passed a success to
+  // its own callback. After kConflict it starts again, with a randomized backoff. The timeout of
+  // `options` covers all calls of all attempts. `options` must have no ID.
+  void run_optimistic_async(OptimisticBody body, const TransactionOptions& options,
+                            TransactionCallback callback);
 
   // Creates an ID for TransactionOptions::id, without a round trip. Use it within a few minutes.
   // It works for any write, and is fastest for `transaction` with these `parameters`.
@@ -55,7 +69,7 @@ class AsyncClient {
                                    ResultCallback<TransactionId> callback);
   // Returns the final, durable outcome of any client's transaction. One that has not executed yet
   // is aborted.
-  void get_outcome_async(const TransactionId& id, ResultCallback<Outcome> callback);
+  void get_outcome_async(const TransactionId& id, std::function<void(OutcomeResult)> callback);
 
   void get_durable_epoch_async(ResultCallback<Epoch> callback);
   void get_epoch_status_async(Epoch epoch, ResultCallback<EpochStatus> callback);
@@ -101,6 +115,7 @@ class AsyncClient {
 
  protected:
   friend class AsyncOptimisticTransaction;
+  friend class OptimisticRunner;
 
   virtual void submit(const Submission& submission, TransactionCallback&& callback) = 0;
   // Runs `task` later, on the thread that runs callbacks.

@@ -44,11 +44,12 @@ class Client final : public AsyncClient {
   // The blocking forms of the calls that AsyncClient documents. In a callback they fail with
   // kFailedPrecondition. A caller-driven client runs the callbacks of other calls meanwhile.
   Status warm_up();
+  Result<PreparedTransaction> prepare(const Program& program);
   TransactionResult execute(const PreparedTransaction& transaction, Parameters parameters = {},
                             const TransactionOptions& options = {});
   Result<TransactionId> create_transaction_id(const PreparedTransaction& transaction = {},
                                               Parameters parameters = {});
-  Result<Outcome> get_outcome(const TransactionId& id);
+  OutcomeResult get_outcome(const TransactionId& id);
   Result<Epoch> get_durable_epoch();
   Result<EpochStatus> get_epoch_status(Epoch epoch);
   Status wait_until_durable(Epoch epoch);
@@ -72,7 +73,8 @@ class Client final : public AsyncClient {
                      const std::function<Status(const ScanPage&)>& visit_page);
 
   // Calls `body` and commits, unless it returns an error. After kConflict it starts again, with a
-  // randomized backoff, until the timeout of `options`. `options` must have no ID.
+  // randomized backoff, until the timeout of `options`, which covers all calls of all attempts.
+  // `options` must have no ID.
   TransactionResult run_optimistic(const std::function<Status(OptimisticTransaction&)>& body,
                                    const TransactionOptions& options = {});
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <memory>
 
 #include "tessdb/async_client.h"
@@ -34,10 +35,14 @@ class AsyncOptimisticTransaction {
   void commit_async(TransactionCallback callback);
 
  private:
+  friend class Client;
+  friend class OptimisticRunner;
   class State;
 
   AsyncClient* client_;
   TransactionOptions options_;
+  // Of run_optimistic. It replaces the timeout of `options_`.
+  std::optional<std::chrono::steady_clock::time_point> deadline_;
   std::shared_ptr<State> state_;
 };
 

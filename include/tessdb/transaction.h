@@ -21,7 +21,8 @@ namespace tessdb {
 class PreparedProgram;
 
 // A Program in its wire format. Immutable, thread-safe and cheap to copy. It works with any client
-// and across schema changes, because names are resolved when it is executed.
+// and across schema changes, because names are resolved when it is executed. Client::prepare also
+// checks the program against the current schema.
 class PreparedTransaction {
  public:
   // A transaction without operations.
@@ -131,6 +132,7 @@ class [[nodiscard]] TransactionResult {
  private:
   friend class TransactionCall;
   friend class ReadSnapshot;
+  friend class OutcomeQuery;
   friend class AsyncOptimisticTransaction;
 
   struct Summary {
@@ -157,6 +159,22 @@ class [[nodiscard]] TransactionResult {
 using TransactionCallback = std::function<void(const TransactionResult&)>;
 
 enum class Outcome : std::uint8_t { kCommitted, kAborted, kExpired };
+
+// The answer of get_outcome.
+class [[nodiscard]] OutcomeResult : public Result<Outcome> {
+ public:
+  explicit OutcomeResult(const Status& error) : Result(error), result_(error) {}
+  OutcomeResult(Outcome outcome, TransactionResult result)
+      : Result(outcome), result_(std::move(result)) {}
+
+  // Returns what the execution returned or would have returned, while the home retains it.
+  // Afterwards a commit has no results, and an abort has the code kAborted.
+  const TransactionResult& get_transaction_result() const { return result_; }
+
+ private:
+  TransactionResult result_;
+};
+
 enum class EpochStatus : std::uint8_t { kDurable, kPending, kLost };
 
 // Both return the lower-case name, such as "committed" or "durable".

@@ -1,7 +1,10 @@
 #include "tessdb/async_client.h"
 
 #include "client/client_components.h"
+#include "client/optimistic_runner.h"
+#include "client/outcome_query.h"
 #include "common/errors.h"
+#include "program/program_check.h"
 #include "program/sequences.h"
 
 namespace tessdb {
@@ -153,19 +156,30 @@ void AsyncClient::create_transaction_id_async(const PreparedTransaction& transac
       }));
 }
 
-void AsyncClient::get_outcome_async(const TransactionId& id, ResultCallback<Outcome> callback) {
+void AsyncClient::prepare_async(const Program& program,
+                                ResultCallback<PreparedTransaction> callback) {
+  post(make_catalog_task(std::move(callback),
+                         [transaction = PreparedTransaction(program)](
+                             const Catalog& catalog) -> Result<PreparedTransaction> {
+                           TESSDB_ASSIGN_OR_RETURN(
+                               compiled, compile_program(transaction.get_encoding(), catalog));
+                           TESSDB_RETURN_IF_ERROR(check_program(*compiled));
+                           return transaction;
+                         }));
+}
+
+void AsyncClient::run_optimistic_async(OptimisticBody body, const TransactionOptions& options,
+                                       TransactionCallback callback) {
+  post([runner = std::make_shared<OptimisticRunner>(
+            *this, std::move(body), options, std::move(callback))](ClientComponents& client) {
+    runner->start(client);
+  });
+}
+
+void AsyncClient::get_outcome_async(const TransactionId& id,
+                                    std::function<void(OutcomeResult)> callback) {
   post([id, callback = std::move(callback)](ClientComponents& client) {
-    client.dispatcher.submit_query<OutcomeReply>(
-        {id.home, client.context.compute_deadline()}, OutcomeRequest{{}, id.session, id.sequence},
-        [callback](const Result<OutcomeReply>& reply) {
-          if (!reply.is_ok()) {
-            callback(reply.get_status());
-          } else if (reply->outcome == ErrorCode::kOk) {
-            callback(Outcome::kCommitted);
-          } else {
-            callback(reply->outcome == ErrorCode::kAborted ? Outcome::kAborted : Outcome::kExpired);
-          }
-        });
+    OutcomeQuery::submit(client, id, callback);
   });
 }
 

@@ -4,14 +4,12 @@
 
 #include "client/client_components.h"
 #include "client/driver_handle.h"
+#include "client/optimistic_runner.h"
 #include "common/errors.h"
 #include "program/key_encoding.h"
 
 namespace tessdb {
 namespace {
-
-constexpr Duration kFirstConflictDelay = 100us;
-constexpr Duration kMaxConflictDelay = 20ms;
 
 // Calls the asynchronous `method` of `object` and returns a copy of what its callback receives.
 template <typename T, typename Object, typename Method, typename... Arguments>
@@ -66,6 +64,11 @@ Status Client::warm_up() {
   return call_and_wait<Status>(get_driver(), this, &Client::warm_up_async);
 }
 
+Result<PreparedTransaction> Client::prepare(const Program& program) {
+  return call_and_wait<Result<PreparedTransaction>>(get_driver(), this, &Client::prepare_async,
+                                                    program);
+}
+
 TransactionResult Client::execute(const PreparedTransaction& transaction, Parameters parameters,
                                   const TransactionOptions& options) {
   return call_and_wait<TransactionResult>(get_driver(), this, &Client::execute_async, transaction,
@@ -78,8 +81,8 @@ Result<TransactionId> Client::create_transaction_id(const PreparedTransaction& t
       get_driver(), this, &Client::create_transaction_id_async, transaction, parameters);
 }
 
-Result<Outcome> Client::get_outcome(const TransactionId& id) {
-  return call_and_wait<Result<Outcome>>(get_driver(), this, &Client::get_outcome_async, id);
+OutcomeResult Client::get_outcome(const TransactionId& id) {
+  return call_and_wait<OutcomeResult>(get_driver(), this, &Client::get_outcome_async, id);
 }
 
 Result<Epoch> Client::get_durable_epoch() {
@@ -174,25 +177,23 @@ Result<Epoch> Client::scan(std::vector<ScanQuery> queries,
 TransactionResult Client::run_optimistic(const std::function<Status(OptimisticTransaction&)>& body,
                                          const TransactionOptions& options) {
   using Clock = std::chrono::steady_clock;
-  if (options.id) {
-    return TransactionResult(
-        {ErrorCode::kInvalidArgument, "options.id is set, but each attempt needs its own ID"});
+  if (const Status status = check_optimistic_options(options); !status.is_ok()) {
+    return TransactionResult(status);
   }
-  TransactionOptions attempt_options = options;
-  attempt_options.timeout = resolve_timeout(options.timeout, get_driver().get_options());
-  const TimePoint deadline = Clock::now() + attempt_options.timeout;
+  const TimePoint deadline =
+      Clock::now() + resolve_timeout(options.timeout, get_driver().get_options());
   std::minstd_rand random(deadline.time_since_epoch().count());
-  for (std::uint32_t retry_count = 0;; ++retry_count) {
-    OptimisticTransaction transaction(*this, attempt_options);
+  for (ConflictRetries retries(deadline);;) {
+    OptimisticTransaction transaction(*this, options);
+    transaction.deadline_ = deadline;
     const Status status = body(transaction);
     TransactionResult result = status.is_ok() ? transaction.commit() : TransactionResult(status);
-    const Duration delay =
-        compute_backoff(retry_count, kFirstConflictDelay, kMaxConflictDelay, random());
-    attempt_options.timeout = deadline - Clock::now() - delay;
-    if (result.get_code() != ErrorCode::kConflict || attempt_options.timeout <= 0ns) {
+    const std::optional<TimePoint> retry_time =
+        retries.schedule_retry(result.get_code(), Clock::now(), random());
+    if (!retry_time) {
       return result;
     }
-    std::this_thread::sleep_for(delay);
+    std::this_thread::sleep_until(*retry_time);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "client/call_scheduler.h"
 #include "client/client_core.h"
@@ -44,6 +45,8 @@ struct ClientComponents {
   CallScheduler scheduler{*this};
   ValueGenerator value_generator{*this};
   std::list<SchemaChangeCall> schema_changes;
+  // They run in the first poll from their time on, or when the client is destroyed.
+  std::multimap<TimePoint, std::function<void()>> delayed_tasks;
 };
 
 }  // namespace tessdb

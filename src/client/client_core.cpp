@@ -32,6 +32,11 @@ void ClientCore::run_tasks() {
   for (const auto& task : std::exchange(tasks_, {})) {
     task(*components_);
   }
+  auto& delayed_tasks = components_->delayed_tasks;
+  while (!delayed_tasks.empty() && (delayed_tasks.begin()->first <= components_->context.now ||
+                                    components_->context.is_closing())) {
+    delayed_tasks.extract(delayed_tasks.begin()).mapped()();
+  }
 }
 
 void ClientCore::start_calls(TimePoint now) {
@@ -45,7 +50,8 @@ TimePoint ClientCore::get_next_poll_time() const {
       client.context.now,
       std::min({tasks_.empty() ? next_timer_time_ : client.context.now,
                 client.router.get_next_poll_time(), client.dispatcher.get_next_poll_time(),
-                client.scheduler.get_next_batch_time()}));
+                client.scheduler.get_next_batch_time(),
+                client.delayed_tasks.empty() ? kNever : client.delayed_tasks.begin()->first}));
 }
 
 void ClientCore::handle_message(const Message& message, TimePoint now) {

@@ -11,13 +11,15 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
   // The last step of a call. It receives the status of the steps before it.
   using FinalStep = void (State::*)(const Status&);
 
-  void start_call(AsyncClient& client, const TransactionOptions& options, FinalStep final_step,
+  void start_call(const AsyncOptimisticTransaction& transaction, FinalStep final_step,
                   TransactionCallback callback) {
-    client_ = &client;
-    options_ = options;
+    client_ = transaction.client_;
+    options_ = transaction.options_;
+    deadline_ = transaction.deadline_;
     final_step_ = final_step;
     callback_ = std::move(callback);
-    client.post([self = shared_from_this()](ClientComponents& components) {
+    client_->post([self = shared_from_this()](ClientComponents& components) {
+      self->context_ = &components.context;
       self->load_catalog(components);
     });
   }
@@ -47,7 +49,7 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
       combined.append(statement);
     }
     client_->submit(
-        {combined.prepare_transaction(), combined.get_parameters(), options_, read_set_},
+        {combined.prepare_transaction(), combined.get_parameters(), update_timeout(), read_set_},
         std::move(callback_));
   }
 
@@ -55,6 +57,14 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
   Status error;                                 // Fails all later calls.
 
  private:
+  const TransactionOptions& update_timeout() {
+    if (deadline_) {
+      // A timeout of zero would select the default.
+      options_.timeout = *deadline_ > context_->now ? *deadline_ - context_->now : -1ns;
+    }
+    return options_;
+  }
+
   // A computed default needs a current catalog, because a sequence may have been replaced.
   void load_catalog(ClientComponents& components) {
     catalog_ = components.catalog.get_catalog();
@@ -84,7 +94,7 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
       value_counts.push_back(sources.size() - first_index);
     }
     components.value_generator.generate_values(
-        std::move(sources), components.context.compute_deadline(options_.timeout),
+        std::move(sources), components.context.compute_deadline(update_timeout().timeout),
         [self = shared_from_this(), value_counts](const Result<std::vector<Value>>& values) {
           if (!values.is_ok()) {
             self->error = values.get_status();
@@ -110,17 +120,17 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
 
   // Runs `statement` without writing, and adds its reads to the transaction.
   void evaluate(const OptimisticStatement& statement, TransactionCallback handle_result) {
-    client_->submit(
-        {statement.prepare_transaction(), statement.get_parameters(), options_, read_set_, true},
-        [self = shared_from_this(),
-         handle_result = std::move(handle_result)](const TransactionResult& result) {
-          self->read_set_ += result.read_set_;
-          self->read_epoch_ = std::max(self->read_epoch_, result.get_epoch());
-          if (result.get_code() == ErrorCode::kConflict) {
-            self->error = result.get_status();
-          }
-          handle_result(result);
-        });
+    client_->submit({statement.prepare_transaction(), statement.get_parameters(), update_timeout(),
+                     read_set_, true},
+                    [self = shared_from_this(),
+                     handle_result = std::move(handle_result)](const TransactionResult& result) {
+                      self->read_set_ += result.read_set_;
+                      self->read_epoch_ = std::max(self->read_epoch_, result.get_epoch());
+                      if (result.get_code() == ErrorCode::kConflict) {
+                        self->error = result.get_status();
+                      }
+                      handle_result(result);
+                    });
   }
 
   void finish_evaluation(const TransactionResult& result) {
@@ -134,7 +144,9 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
   Epoch read_epoch_;
   // Of the current call.
   AsyncClient* client_ = nullptr;
+  const ClientContext* context_ = nullptr;
   TransactionOptions options_;
+  std::optional<TimePoint> deadline_;
   Catalog catalog_;
   FinalStep final_step_ = nullptr;
   TransactionCallback callback_;
@@ -164,14 +176,13 @@ void AsyncOptimisticTransaction::execute_async(const PreparedTransaction& statem
          callback = std::move(callback)](ClientComponents& /*components*/) { callback(result); });
   }
   state_->statements.push_back(std::move(*created));
-  state_->start_call(*client_, options_, &State::evaluate_last_statement, std::move(callback));
+  state_->start_call(*this, &State::evaluate_last_statement, std::move(callback));
 }
 
 void AsyncOptimisticTransaction::commit_async(TransactionCallback callback) {
-  const TransactionOptions options = options_;
-  options_.id.reset();
   std::exchange(state_, std::make_shared<State>())
-      ->start_call(*client_, options, &State::commit, std::move(callback));
+      ->start_call(*this, &State::commit, std::move(callback));
+  options_.id.reset();
 }
 
 }  // namespace tessdb

@@ -35,6 +35,20 @@ void WriteSession::finish_transaction(const TransactionId& id) {
     home.window.pop_front();
     ++home.first_unfinished;
   }
+  if (!delays_acknowledgements_) {
+    home.releasable_below = home.next_releasable_below = home.first_unfinished;
+  }
+}
+
+void WriteSession::advance_acknowledgement_delay() {
+  for (Home& home : homes_) {
+    home.releasable_below = std::exchange(home.next_releasable_below, home.first_unfinished);
+  }
+}
+
+bool WriteSession::is_holding_back() const {
+  return std::ranges::any_of(
+      homes_, [](const Home& home) { return home.releasable_below < home.first_unfinished; });
 }
 
 void WriteSession::mark_unused(const TransactionId& id) {
@@ -44,13 +58,13 @@ void WriteSession::mark_unused(const TransactionId& id) {
 
 std::uint32_t WriteSession::take_acknowledgement(PartitionId home) {
   Home& state = homes_[home.value];
-  state.acknowledged_below = state.first_unfinished;
+  state.acknowledged_below = state.releasable_below;
   state.is_idle = false;
   return state.acknowledged_below;
 }
 
 bool WriteSession::has_new_acknowledgement(PartitionId home) const {
-  return homes_[home.value].acknowledged_below < homes_[home.value].first_unfinished;
+  return homes_[home.value].acknowledged_below < homes_[home.value].releasable_below;
 }
 
 const std::shared_ptr<WriteSession>& SessionManager::get_open_session(SessionKind kind) {
@@ -59,7 +73,8 @@ const std::shared_ptr<WriteSession>& SessionManager::get_open_session(SessionKin
       session->get_id().opening_epoch.generation < context_.latest_epoch.generation ||
       context_.now - session->get_opening_time() >= kSessionLifetime) [[unlikely]] {
     session = std::make_shared<WriteSession>(SessionId{context_.latest_epoch, context_.random()},
-                                             context_.now, router_.get_partition_count());
+                                             context_.now, router_.get_partition_count(),
+                                             kind == SessionKind::kApplication);
     std::erase_if(sessions_, [this](const std::shared_ptr<WriteSession>& old_session) {
       return old_session.use_count() == 1 &&
              context_.now - old_session->get_opening_time() >= 2 * kSessionLifetime;
@@ -83,6 +98,13 @@ TimePoint SessionManager::poll() {
   if (context_.now >= next_poll_time_ || context_.is_closing()) {
     next_poll_time_ = kNever;
     for (const std::shared_ptr<WriteSession>& session : sessions_) {
+      // A client that is destroyed has not crashed, so it holds nothing back.
+      for (int count = context_.is_closing() ? 2 : 1; count > 0; --count) {
+        session->advance_acknowledgement_delay();
+      }
+      if (session->is_holding_back()) {
+        next_poll_time_ = context_.now + kAcknowledgementInterval;
+      }
       send_acknowledgements(*session);
     }
   }

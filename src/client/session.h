@@ -11,8 +11,12 @@ namespace tessdb {
 // Assigns dense sequence numbers for each home, and tracks which of them may still be sent.
 class WriteSession {
  public:
-  WriteSession(SessionId id, TimePoint opening_time, std::size_t partition_count)
-      : id_(id), opening_time_(opening_time), homes_(partition_count) {}
+  WriteSession(SessionId id, TimePoint opening_time, std::size_t partition_count,
+               bool delays_acknowledgements)
+      : id_(id),
+        opening_time_(opening_time),
+        homes_(partition_count),
+        delays_acknowledgements_(delays_acknowledgements) {}
 
   [[nodiscard]] const SessionId& get_id() const { return id_; }
   [[nodiscard]] TimePoint get_opening_time() const { return opening_time_; }
@@ -30,6 +34,9 @@ class WriteSession {
   // Returns the sequence below which all are finished, and records that the home is told so.
   std::uint32_t take_acknowledgement(PartitionId home);
   [[nodiscard]] bool has_new_acknowledgement(PartitionId home) const;
+  // With `delays_acknowledgements`, a finished sequence is acknowledged only after two calls.
+  void advance_acknowledgement_delay();
+  [[nodiscard]] bool is_holding_back() const;
   // Returns true if take_acknowledgement was not called for `home` since the previous call.
   bool mark_idle(PartitionId home) { return std::exchange(homes_[home.value].is_idle, true); }
 
@@ -39,6 +46,8 @@ class WriteSession {
   struct Home {
     std::uint32_t first_unfinished = 0;
     std::uint32_t acknowledged_below = 0;
+    std::uint32_t releasable_below = 0;
+    std::uint32_t next_releasable_below = 0;
     bool is_idle = false;
     boost::circular_buffer<SequenceState> window;  // Starts at `first_unfinished`.
   };
@@ -47,10 +56,13 @@ class WriteSession {
   TimePoint opening_time_;
   bool is_closed_ = false;
   std::vector<Home> homes_;
+  bool delays_acknowledgements_;
 };
 
 // IDs that the application requests have sessions of their own, because one that is never used
-// blocks the acknowledgement of all later results of its session and home.
+// blocks the acknowledgement of all later results of its session and home. Their results are also
+// acknowledged at least kAcknowledgementInterval late, so that get_outcome finds them if the
+// application crashes before it has stored them.
 enum class SessionKind : std::uint8_t { kAutomatic, kApplication };
 
 // Opens and rotates sessions, and acknowledges results that no later write acknowledges.

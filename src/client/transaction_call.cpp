@@ -125,7 +125,8 @@ void TransactionCall::abandon(Status cause) {
 
 void TransactionCall::handle_outcome_reply(const OutcomeReply& reply) {
   if (reply.outcome == ErrorCode::kOk) {
-    complete_without_results(reply.epoch);
+    std::optional<ExecuteReply> retained = decode<ExecuteReply>(reply.execute_reply.bytes);
+    retained ? handle_execute_reply(*retained) : complete_without_results(reply.epoch);
   } else if (reply.outcome == ErrorCode::kAborted && session_ &&
              reply.epoch.generation > id_->session.opening_epoch.generation) {
     // An abort would promise that nobody has read the write. A later call with the same ID, which
@@ -162,6 +163,11 @@ void TransactionCall::complete(Status status) {
 }
 
 void TransactionCall::complete(TransactionResult& result) {
+  if (result.get_code() == ErrorCode::kOutcomeUnknown && session_) [[unlikely]] {
+    // The ID stays unacknowledged, so that get_outcome finds its results. That would also retain
+    // those of all later IDs of the session.
+    std::exchange(session_, nullptr)->close();
+  }
   release_id();
   result.summary_.id = id_;
   callback_(result);

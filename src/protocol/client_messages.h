@@ -201,6 +201,8 @@ struct OutcomeReply {
   RequestId request_id = 0;
   ErrorCode outcome{};  // kOk if the transaction committed, kAborted or kExpired.
   Epoch epoch{};        // The partition's current one, which is durable.
+  // While the results are retained: the transaction's encoded ExecuteReply. Otherwise empty.
+  TrailingBytes execute_reply{};
 };
 
 // Each partition holds all rows of a reference table.

@@ -172,8 +172,16 @@ void OutcomeService::handle_outcome_request(const Requester& requester,
                                        "IDs without an outcome that get_outcome aborted");
     }
   }
+  const std::optional<RetainedReply> retained =
+      outcome == ErrorCode::kExpired ? std::nullopt
+                                     : outcomes.find_reply(request.session, request.sequence);
+  const std::string execute_reply =
+      retained ? encode_to_string(
+                     EncodedExecuteReply{requester.request_id, retained->epoch, {retained->reply}})
+               : std::string();
   primary_.replies.queue_durable_reply(
-      requester, OutcomeReply{requester.request_id, outcome, primary_.state.get_epoch()},
+      requester,
+      OutcomeReply{requester.request_id, outcome, primary_.state.get_epoch(), {execute_reply}},
       primary_.state.get_epoch());
 }
 

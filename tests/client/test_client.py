@@ -48,3 +48,9 @@ def test_server_limits(start_cluster):
 def test_reserve_credit_example(cluster):
     result = run_program([BUILD_DIRECTORY / "reserve_credit", cluster.config_path])
     assert result.stdout == "call 1: granted 60\ncall 2: granted 40\ncall 3: no credit\n"
+
+
+def test_update_session_example(cluster):
+    result = run_program([BUILD_DIRECTORY / "update_session", cluster.config_path])
+    assert result.stdout == ("update 1: granted 60\nupdate 1: granted 60\n"
+                             "update 2: granted 50\nupdate 3: granted 0\n")

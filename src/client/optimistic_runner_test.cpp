@@ -1,0 +1,63 @@
+#include "client/test_fixture.h"
+#include "tessdb/optimistic_transaction.h"
+
+namespace tessdb {
+namespace {
+
+using testing::ElementsAre;
+
+class OptimisticRunnerTest : public ClientCoreFixture {
+ protected:
+  // Reads, and then writes.
+  void start_optimistic(const TransactionOptions& options) {
+    client->run_optimistic_async(
+        [this](AsyncOptimisticTransaction& transaction, const StatusCallback& done) {
+          transaction.execute_async(read_, {7}, [&, done](const TransactionResult& result) {
+            transaction.write(debit_, {7});
+            done(result.get_status());
+          });
+        },
+        options, [this](const TransactionResult& result) { results_.push_back(result); });
+  }
+  void report_conflict(const Send& send) {
+    deliver(send.receiver, ExecuteReply{.request_id = send->header.request_id,
+                                        .epoch = epochs.announced,
+                                        .status = {ErrorCode::kConflict, "changed"}});
+  }
+};
+
+TEST_F(OptimisticRunnerTest, AllCallsOfAllAttemptsShareOneDeadline) {
+  start_optimistic({.timeout = 100ms});
+  commit(take_send(10ms));
+  report_conflict(take_send(10ms));
+  commit(take_send(10ms));
+  EXPECT_LE(take_send(1ms)->header.timeout_milliseconds, 70);
+  run_for(65ms);
+  EXPECT_TRUE(results_.empty());
+  run_for(10ms);
+  EXPECT_THAT(get_codes(), ElementsAre(ErrorCode::kOutcomeUnknown));
+}
+
+TEST_F(OptimisticRunnerTest, DestructionCompletesACallDuringItsBackoff) {
+  start_optimistic({});
+  report_conflict(take_send(1ms));
+  run_for();
+  client->cancel_calls();
+  EXPECT_THAT(get_codes(), ElementsAre(ErrorCode::kCancelled));
+}
+
+TEST_F(OptimisticRunnerTest, DestructionCompletesACallDuringItsRead) {
+  start_optimistic({});
+  take_send(1ms);
+  client->cancel_calls();
+  EXPECT_THAT(get_codes(), ElementsAre(ErrorCode::kCancelled));
+}
+
+TEST_F(OptimisticRunnerTest, RefusesAnId) {
+  start_optimistic({.id = TransactionId{}});
+  run_for();
+  EXPECT_THAT(get_codes(), ElementsAre(ErrorCode::kInvalidArgument));
+}
+
+}  // namespace
+}  // namespace tessdb

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "client/client_components.h"
+
+namespace tessdb {
+
+// Implements AsyncClient::get_outcome_async.
+class OutcomeQuery {
+ public:
+  static void submit(ClientComponents& client, const TransactionId& id,
+                     const std::function<void(OutcomeResult)>& callback);
+
+ private:
+  static OutcomeResult describe_outcome(const TransactionId& id, const OutcomeReply& reply);
+};
+
+}  // namespace tessdb
