@@ -39,7 +39,10 @@ void DecisionService::handle_contention() {
 DecisionService::Delivery& DecisionService::add_delivery(const AttemptId& attempt) {
   Delivery& delivery = deliveries_[attempt];
   auto& participants = delivery.participants;
-  for (const PrepareLocation& prepare : primary_.state.get_decisions().at(attempt).prepares) {
+  const Decision& decision = primary_.state.get_decisions().at(attempt);
+  delivery.effect_size = decision.remote_effects.size();
+  effect_bytes_ += delivery.effect_size;
+  for (const PrepareLocation& prepare : decision.prepares) {
     participants.push_back(prepare.partition);
   }
   std::sort(participants.begin(), participants.end());
@@ -59,6 +62,7 @@ void DecisionService::handle_acknowledgement(const CommitAcknowledgement& acknow
       std::remove(participants.begin(), participants.end(), acknowledgement.participant),
       participants.end());
   if (participants.empty()) {
+    effect_bytes_ -= delivery->second.effect_size;
     deliveries_.erase(delivery);
     acknowledged_.attempts.push_back(acknowledgement.attempt);
   }

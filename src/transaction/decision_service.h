@@ -20,6 +20,11 @@ class DecisionService {
   void start_delivery(const AttemptId& attempt);
   // Reports that a transaction waits for a lock of one of this home's attempts.
   void handle_contention();
+  // Returns true if a decision with `remote_write_size` bytes may be logged. Undelivered decisions
+  // are part of each epoch's close record, which must fit one message.
+  [[nodiscard]] bool has_capacity(std::size_t remote_write_size) const {
+    return remote_write_size == 0 || effect_bytes_ + remote_write_size <= kMaxNodePayloadSize / 2;
+  }
   void handle_acknowledgement(const CommitAcknowledgement& acknowledgement);
   // Precondition: this primary is not running request.attempt.
   void answer_participant(const ResolutionRequest& request);
@@ -35,6 +40,7 @@ class DecisionService {
  private:
   struct Delivery {
     absl::InlinedVector<PartitionId, 4> participants;  // Those yet to acknowledge.
+    std::size_t effect_size = 0;
     TimePoint send_time;
     Barrier barrier = 0;  // Of the last send.
   };
@@ -46,6 +52,7 @@ class DecisionService {
   PrimaryPartition& primary_;
   boost::unordered_flat_map<AttemptId, Delivery> deliveries_;
   ForgetDecisionsRecord acknowledged_;
+  std::size_t effect_bytes_ = 0;  // The sum of Delivery::effect_size.
   TimePoint next_check_time_;
   std::uint32_t immediate_commit_count_ = 0;  // The next commits that must not be deferred.
 };

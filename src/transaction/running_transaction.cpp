@@ -205,6 +205,9 @@ std::size_t RunningTransaction::get_max_parallel_step_count() const {
 }
 
 void RunningTransaction::finish_write(const Effects& home_effects, ByteView remote_writes) {
+  if (!decisions_.has_capacity(remote_writes.size())) [[unlikely]] {
+    return retry_attempt();
+  }
   const Attempt::Totals& totals = attempt_->get_totals();
   const std::span<const PrepareLocation> committed_prepares(
       totals.prepares.data(), totals.failure.is_set() ? 0 : totals.prepares.size());
@@ -219,6 +222,9 @@ void RunningTransaction::finish_write(const Effects& home_effects, ByteView remo
 
 void RunningTransaction::finish_delegated_write(ByteView write_set, ByteView remote_writes) {
   const Attempt::Totals& totals = attempt_->get_totals();
+  if (!decisions_.has_capacity(remote_writes.size() + totals.results.size())) [[unlikely]] {
+    return retry_attempt();
+  }
   primary_.advance_epoch(totals.epoch);
   outcomes_.finish_delegated_write(
       request_.get_delegated_identity().value(), totals.get_result(), write_set,

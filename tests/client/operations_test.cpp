@@ -155,12 +155,9 @@ TEST_F(OperationsTest, AbandonedScansDoNotExhaustTheServersLimit) {
 TEST_F(OperationsTest, ACommitWhoseResultsWereFreedIsASuccess) {
   insert_accounts(1);
   const PreparedTransaction credit = make_update({0}, "balance", column("balance") + 1);
-  const auto execute_with_new_id = [&] {
-    return client_->execute(credit, {}, {.id = *client_->create_transaction_id(credit)});
-  };
-  const TransactionResult first = execute_with_new_id();
+  const TransactionResult first = client_->execute(credit);
   EXPECT_TRUE(first.has_results());
-  EXPECT_THAT(execute_with_new_id(), IsOk());  // It acknowledges the first result.
+  EXPECT_THAT(client_->execute(credit), IsOk());  // It acknowledges the first result.
   const TransactionResult repeated = client_->execute(credit, {}, {.id = first.get_id()});
   EXPECT_THAT(repeated, IsOk());
   EXPECT_FALSE(repeated.has_results());

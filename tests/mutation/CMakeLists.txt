@@ -81,3 +81,17 @@ tessdb_add_mutant(repeated_prepare
   REPLACEMENT "false"
   FAULTS link
   EXPECTED "src/partition/partition_state.cpp:[0-9]+: check failed: is_applied")
+
+tessdb_add_mutant(unvalidated_reference
+  SOURCE transaction/dependent_read.cpp
+  ORIGINAL "access.read.version > last_round_version_"
+  REPLACEMENT "false"
+  FAULTS delay,pause
+  EXPECTED "serializability")
+
+tessdb_add_mutant(unlocked_id
+  SOURCE transaction/outcome_service.cpp
+  ORIGINAL "prepares.get_holders(hash_identity(identity)).empty()"
+  REPLACEMENT "true"
+  FAULTS crash,pause
+  EXPECTED "P[2346]")
