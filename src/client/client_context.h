@@ -3,17 +3,11 @@
 #include <algorithm>
 #include <random>
 
+#include "common/backoff.h"
 #include "protocol/actor.h"
 #include "tessdb/client_options.h"
 
 namespace tessdb {
-
-// Returns a delay for retry number `retry_count`, from 0, with exponential growth and jitter.
-inline Duration compute_backoff(std::uint32_t retry_count, Duration first_delay, Duration max_delay,
-                                std::uint64_t random_value) {
-  const Duration limit = std::min(max_delay, first_delay * (1 << std::min(retry_count, 20U)));
-  return limit - Duration(random_value % (limit.count() / 2 + 1));
-}
 
 inline constexpr Duration kMaxTimeout = 24h * 365;
 

@@ -81,6 +81,7 @@ void DependentTransaction::store_outcome() {
   if (totals.failure.is_set()) {
     return;
   }
+  TESSDB_CHECK(!lacks_rows(), "a prediction is not an outcome");
   const WorkEvaluator& evaluator = environment_.evaluator;
   totals.failure = evaluator.get_failure();
   if ((get_fields().flags & kReturnReadSetFlag) != 0) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/errors.h"
+
 namespace tessdb {
 namespace {
 
@@ -293,6 +295,7 @@ void Participant::resolve_prepare(const Prepare& prepare, const std::optional<De
       record.write_set = remote_writes_.get_view();
       if (find_initiator(record.id.attempt) == primary_.id) {
         record.outcome = find_initiator_outcome(*decision);
+        TESSDB_CHECK(record.outcome.has_value(), "the decision of a handoff has no outcome");
       }
     }
   }

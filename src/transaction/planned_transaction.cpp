@@ -99,6 +99,7 @@ bool PlannedTransaction::evaluate_home(const LocalWork& work) {
 }
 
 bool PlannedTransaction::maintain_indexes() {
+  TESSDB_CHECK(!environment_.evaluator.get_failure().is_set());
   const std::optional<IndexPrediction::Routes> routes = index_prediction_.route_changes(
       environment_.evaluator.get_output().index_changes,
       get_attempt().get_totals().index_changes.get_view(), primary_.id, environment_.topology);

@@ -1,16 +1,17 @@
 #include "transaction/running_transaction.h"
 
+#include "common/backoff.h"
 #include "common/errors.h"
 
 namespace tessdb {
 namespace {
 
 constexpr std::size_t kMaxRequesterCount = 16;
-constexpr std::uint32_t kMaxBackoffDoublings = 6;
+constexpr int kMaxBackoffFactor = 64;
 constexpr std::uint32_t kMaxTimeoutDoublings = 5;
 
-Duration double_repeatedly(Duration base, std::uint32_t count, std::uint32_t max_count) {
-  return base * (1U << std::min(count, max_count));
+Duration double_timeout(Duration base, std::uint32_t count) {
+  return base * (1U << std::min(count, kMaxTimeoutDoublings));
 }
 
 }  // namespace
@@ -81,8 +82,8 @@ void RunningTransaction::handle_lock_release() { advance_attempt(); }
 void RunningTransaction::handle_blocking_report() {
   if (attempt_->has_pending_votes() &&
       environment_.now - step_send_time_ >=
-          double_repeatedly(environment_.add_pacing_delay(environment_.settings.stall_timeout),
-                            timeout_count_, kMaxTimeoutDoublings)) {
+          double_timeout(environment_.add_pacing_delay(environment_.settings.stall_timeout),
+                         timeout_count_)) {
     environment_.count_event("stalled_attempts_total",
                              "Attempts that released their locks because a participant stalled");
     abandon_stalled_attempt();
@@ -137,10 +138,9 @@ void RunningTransaction::start_vote_timer() {
   step_send_time_ = environment_.now;
   // A probe is small, so it is repeated at the base timeout however often it is lost.
   const std::uint32_t doublings = phase_ == Phase::kProbesSent ? 0 : timeout_count_;
-  wake_time_ =
-      environment_.now +
-      double_repeatedly(environment_.add_pacing_delay(environment_.settings.attempt_timeout),
-                        doublings, kMaxTimeoutDoublings);
+  wake_time_ = environment_.now +
+               double_timeout(environment_.add_pacing_delay(environment_.settings.attempt_timeout),
+                              doublings);
 }
 
 bool RunningTransaction::run_phase() {
@@ -293,9 +293,10 @@ void RunningTransaction::retry_attempt() {
   }
   abort_attempt();
   environment_.metrics.retries.add();
-  const Duration backoff = double_repeatedly(environment_.settings.retry_backoff,
-                                             attempt_count_ - 1, kMaxBackoffDoublings);
-  wake_time_ = environment_.now + backoff / 2 + Duration(environment_.random() % backoff.count());
+  const Duration first_delay = environment_.settings.retry_backoff;
+  wake_time_ =
+      environment_.now + compute_backoff(attempt_count_ - 1, first_delay,
+                                         kMaxBackoffFactor * first_delay, environment_.random());
 }
 
 void RunningTransaction::abandon_stalled_attempt() {

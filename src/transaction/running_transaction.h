@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/errors.h"
 #include "transaction/attempt.h"
 #include "transaction/decision_service.h"
 #include "transaction/handoff_registry.h"
@@ -94,8 +95,10 @@ class RunningTransaction {
   [[nodiscard]] std::uint64_t get_number() const { return number_; }
   [[nodiscard]] const TransactionAge& get_age() const { return age_; }
   [[nodiscard]] const ExecuteRequest& get_fields() const { return request_.get_fields(); }
-  // Precondition: an attempt is running.
-  [[nodiscard]] Attempt& get_attempt() const { return *attempt_; }
+  [[nodiscard]] Attempt& get_attempt() const {
+    TESSDB_CHECK(attempt_ != nullptr);
+    return *attempt_;
+  }
 
   PrimaryPartition& primary_;
   WorkerEnvironment& environment_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/errors.h"
 #include "protocol/client_messages.h"
 #include "transaction/program_registry.h"
 
@@ -29,8 +30,10 @@ class TransactionRequest {
   // Returns the encoded ExecuteRequest or CatalogChange.
   [[nodiscard]] ByteView get_payload() const { return payload_.get_view(); }
   [[nodiscard]] bool changes_catalog() const { return program_ == nullptr; }
-  // Precondition: !changes_catalog().
-  [[nodiscard]] InternedProgram& get_program() const { return *program_; }
+  [[nodiscard]] InternedProgram& get_program() const {
+    TESSDB_CHECK(!changes_catalog());
+    return *program_;
+  }
 
  private:
   Buffer payload_;

@@ -23,6 +23,10 @@ std::string patch_request(AccountCluster& cluster, ByteView patches) {
   read.fields.flags = kReturnReadSetFlag;
   Program program = make_transfer(cluster.ids[0], cluster.ids[2], 1);
   program.update("account", {cluster.ids[3]}).set("phone", "1");
+  if (patches.size() % 2 == 1) {
+    const Expression id = program.read("account", {cluster.ids[1]}).get_column("id");
+    program.update("account", {id + 1}).set("note", cast_to_text(id));
+  }
   TestRequest request = cluster.build_request(program);
   if (const auto reply = cluster.find_answer<ExecuteReply>(cluster.send_request(read))) {
     request.read_set = reply->read_set;
@@ -41,8 +45,8 @@ void run_input(ByteView input) {
   for (Decoder decoder(input); !decoder.get_remainder().empty();) {
     const auto selector = decoder.read<std::uint8_t>();
     const auto bytes = decoder.read<ByteView>();
-    decode_as_each<StepRequest, Vote, Resolution, CommitAcknowledgement, ResolutionRequest,
-                   ReplicaDigestRequest, ReplicaDigestReply>(bytes);
+    decode_as_each<StepRequest, Vote, Resolution, CommitAcknowledgement, ResolutionRequest, Handoff,
+                   RowAccess, FetchedRows, ReplicaDigestRequest, ReplicaDigestReply>(bytes);
     const PartitionId partition{static_cast<std::uint16_t>(selector / 32 % 4)};
     SentFrame frame{kClient, cluster.get_primary(partition).endpoint,
                     make_message_type(MessageFamily::kClient, selector % 32), std::string(bytes)};
