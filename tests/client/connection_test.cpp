@@ -76,6 +76,22 @@ TEST_F(ConnectionTest, AForkedProcessGetsErrorsAndLeavesTheParentsClientIntact) 
   EXPECT_EQ(read_value({0}), 106);
 }
 
+TEST_F(ConnectionTest, ClosedClientsBlockNobodyAndKeepTheirOutcomes) {
+  insert_accounts(1);
+  const PreparedTransaction credit = make_update({0}, "balance", column("balance") + 1);
+  std::vector<TransactionId> ids;
+  for (int count = 0; count < 20; ++count) {
+    const TransactionResult result = connect()->execute(credit);
+    ASSERT_THAT(result, IsOk());
+    ids.push_back(result.get_id().value());
+  }
+  for (const TransactionId& id : {ids.front(), ids.back()}) {
+    EXPECT_EQ(*client_->get_outcome(id), Outcome::kCommitted);
+    EXPECT_THAT(client_->execute(credit, {}, {.id = id}), IsOk());
+  }
+  EXPECT_EQ(read_value({0}), 120);
+}
+
 TEST_F(ConnectionTest, ThreadsShareAClientWhileScansSeeExactSums) {
   constexpr int kThreadCount = 4;
   constexpr int kTransferCount = 1000;

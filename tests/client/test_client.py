@@ -39,6 +39,11 @@ def test_memory_limit(start_cluster, worker_count):
     run_cluster_tests(cluster, "MemoryLimitTest.*")
 
 
+def test_closed_clients_do_not_count_as_sessions(start_cluster):
+    cluster = start_cluster(node_count=2, settings={"transaction.max_session_count": 8})
+    run_cluster_tests(cluster, "ConnectionTest.ClosedClients*")
+
+
 def test_server_limits(start_cluster):
     cluster = start_cluster(node_count=2,
                             settings={**LONG_TIMEOUTS, "network.max_client_connections": 4})

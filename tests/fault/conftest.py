@@ -1,4 +1,4 @@
-"""Runs the telco workload and history recorders during a fault test, and checks them afterwards."""
+"""Runs a workload and history recorders during a fault test, and checks them afterwards."""
 
 import contextlib
 import os
@@ -16,17 +16,18 @@ LOAD_FACTOR = int(os.getenv("TESSDB_FAULT_LOAD_FACTOR", "1"))
 
 @contextlib.contextmanager
 def check_guarantees_under_load(cluster, node_id=None, *, subscriber_count=2000,
-                                allow_errors=False, expect_recovery=False):
+                                allow_errors=False, expect_recovery=False, workload="telco"):
     """Yield a Trial that is aimed at `node_id`, or else at the leader.
 
     With `allow_errors`, the fault may make requests of CLIENT_HOSTS[0] fail. With
     `expect_recovery`, a group loses its memory, so commits after the durable epoch may be lost.
     """
-    load_workload(cluster, subscriber_count)
+    load_workload(cluster, subscriber_count, workload)
     history = History(cluster)
     for host in CLIENT_HOSTS:
         history.start_recorder(host, 300 * LOAD_FACTOR)
-    load = BackgroundLoad(cluster, 1000 * LOAD_FACTOR, "--warm-up", 0.2, host=CLIENT_HOSTS[0])
+    load = BackgroundLoad(cluster, 1000 * LOAD_FACTOR, "--warm-up", 0.2, "--workload", workload,
+                          host=CLIENT_HOSTS[0])
     cluster.wait_until_healthy()
     trial = Trial(cluster, node_id or cluster.get_status()["leader"], hold_seconds=0.5)
 

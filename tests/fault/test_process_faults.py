@@ -29,6 +29,14 @@ def test_fault_with_four_workers(start_cluster, under_load, scenario):
         scenario(trial)
 
 
+@pytest.mark.parametrize("scenario", [scenarios.kill_node, scenarios.pause_node])
+def test_fault_is_hidden_from_the_charging_workload(start_cluster, under_load, scenario):
+    cluster = start_cluster(node_count=6)
+    with under_load(cluster, workload="charging") as trial:
+        scenario(trial)
+        cluster.wait_until_healthy()
+
+
 @pytest.mark.parametrize("pause_seconds", [0.01, 0.3, 6])
 def test_pause_of_one_node_is_hidden(start_cluster, under_load, two_groups, pause_seconds):
     with under_load(start_cluster(**two_groups)) as trial:
