@@ -82,6 +82,12 @@ class AsyncClient {
   void add_column_async(std::string table, ColumnSchema column, TransactionCallback callback);
   void truncate_table_async(std::string table, bool restarts_sequences,
                             TransactionCallback callback);
+  // These two complete once the index or key is ready, while writes continue. If existing rows
+  // violate a unique key, it is dropped again. Repeating a call resumes an interrupted build.
+  void create_index_async(std::string table, IndexSchema index, TransactionCallback callback);
+  void add_unique_key_async(std::string table, UniqueKeySchema key, TransactionCallback callback);
+  // Drops an index or a unique key.
+  void drop_index_async(std::string table, std::string name, TransactionCallback callback);
   // Opens every table with this TableSchema::restore_id to programs.
   void finish_restore_async(std::uint64_t restore_id, TransactionCallback callback);
 

@@ -57,6 +57,9 @@ class Client final : public AsyncClient {
   Status drop_table(std::string table);
   Status add_column(std::string table, ColumnSchema column);
   Status truncate_table(std::string table, bool restarts_sequences = false);
+  Status create_index(std::string table, IndexSchema index);
+  Status add_unique_key(std::string table, UniqueKeySchema key);
+  Status drop_index(std::string table, std::string name);
   Status finish_restore(std::uint64_t restore_id);
   Result<std::int64_t> allocate_sequence_values(std::string table, std::string column,
                                                 std::uint32_t count = 1);

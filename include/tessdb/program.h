@@ -35,6 +35,8 @@ enum class KeyKind : std::uint8_t {
   kValues,      // One row.
   kAssignment,  // One row. Its value is the key's only value if the guard is not true.
   kList,        // The key's values are a list and the number of values in each of its rows.
+  // An index or the primary key, in any number of partitions.
+  kRange,
 };
 enum class ConditionAction : std::uint8_t { kAbort, kSkip, kConflict, kExceedLimit };
 
@@ -47,12 +49,18 @@ struct KeySelector {
   KeySelector(std::vector<Expression> primary_key) : values(std::move(primary_key)) {}
 
   KeyKind kind = KeyKind::kPrimary;
-  std::string unique_key;
+  std::string unique_key;  // For kRange, the name of the index, if any.
   std::vector<Expression> values;
 };
 
 // The rows whose primary key starts with `prefix`, in key order. It covers the partition key.
 KeySelector by_prefix(std::vector<Expression> prefix);
+// The rows whose values in the index `name` start with `prefix`, in the order of the index. It
+// involves all partitions, unless the index and `prefix` begin with the partition key.
+KeySelector by_index(std::string name, std::vector<Expression> prefix = {});
+// The rows of all partitions in primary key order. Without an index on exactly the primary key, it
+// may examine every row, and conflicts with every write to the table.
+KeySelector by_key_range(std::vector<Expression> prefix = {});
 // The row with these values in the unique key `name`. The operation must precede every operation of
 // its program that inserts into the table or sets a column of that key.
 KeySelector by_unique_key(std::string name, std::vector<Expression> values);
@@ -87,6 +95,8 @@ struct Operation {
   Expression guard{};
   // Makes the operation a return: if it has a row, this many of the next operations are skipped.
   std::optional<std::uint32_t> skipped_operation_count{};
+  std::vector<Expression> end_key{};
+  bool is_end_exclusive = false;
 };
 
 struct Program;
@@ -127,13 +137,16 @@ class OperationBuilder {
   OperationBuilder expect_version(Expression version);
   OperationBuilder expect_result(Expression fingerprint);
 
-  // For by_prefix. The limit counts rows that pass the conditions; null means no limit.
+  // The next six are for by_prefix, by_index and by_key_range.
+  // The limit counts rows that pass the conditions; null means no limit.
   OperationBuilder limit_rows(Expression row_limit);
   OperationBuilder order_descending();
-  // For by_prefix. `key_values` continue the prefix. Rows that precede them in the operation's
-  // order are not examined.
+  // `key_values` continue the prefix. Rows before the start or after the end, in the operation's
+  // order, are not examined. With a bound, a row whose next index column is null is not either.
   OperationBuilder start_at(std::vector<Expression> key_values);
   OperationBuilder start_after(std::vector<Expression> key_values);
+  OperationBuilder end_at(std::vector<Expression> key_values);
+  OperationBuilder end_before(std::vector<Expression> key_values);
 
   // Makes this operation's partition coordinate the transaction, instead of that of the first
   // write whose key uses a result, or else of the first write. Choose the most contended row: the

@@ -1,6 +1,7 @@
 #include "tessdb/async_client.h"
 
 #include "client/client_components.h"
+#include "client/index_builder.h"
 #include "client/optimistic_runner.h"
 #include "client/outcome_query.h"
 #include "common/errors.h"
@@ -121,7 +122,8 @@ void contact_partitions(ClientComponents& client, const StatusCallback& callback
   }
 }
 
-// Returns a task that calls run(client, callback) once the view, an epoch and a catalog are known.
+// Returns a task that calls run(client, callback) once the view, an epoch and a catalog are
+// known.
 template <typename Callback, typename Run>
 Task make_connected_task(Callback callback, Run run) {
   return [callback = std::move(callback), run](ClientComponents& client) {
@@ -217,6 +219,25 @@ void AsyncClient::truncate_table_async(std::string table, bool restarts_sequence
                                        TransactionCallback callback) {
   post(make_schema_change_task(TruncateTable{std::move(table), restarts_sequences},
                                std::move(callback)));
+}
+
+void AsyncClient::create_index_async(std::string table, IndexSchema index,
+                                     TransactionCallback callback) {
+  post([=, this](ClientComponents& client) {
+    build_index(*this, client, CreateIndex{table, index}, table, index.name, callback);
+  });
+}
+
+void AsyncClient::add_unique_key_async(std::string table, UniqueKeySchema key,
+                                       TransactionCallback callback) {
+  post([=, this](ClientComponents& client) {
+    build_index(*this, client, AddUniqueKey{table, key}, table, key.name, callback);
+  });
+}
+
+void AsyncClient::drop_index_async(std::string table, std::string name,
+                                   TransactionCallback callback) {
+  post(make_schema_change_task(DropIndex{std::move(table), std::move(name)}, std::move(callback)));
 }
 
 void AsyncClient::finish_restore_async(std::uint64_t restore_id, TransactionCallback callback) {

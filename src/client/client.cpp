@@ -122,6 +122,24 @@ Status Client::truncate_table(std::string table, bool restarts_sequences) {
       .get_status();
 }
 
+Status Client::create_index(std::string table, IndexSchema index) {
+  return call_and_wait<TransactionResult>(get_driver(), this, &Client::create_index_async,
+                                          std::move(table), std::move(index))
+      .get_status();
+}
+
+Status Client::add_unique_key(std::string table, UniqueKeySchema key) {
+  return call_and_wait<TransactionResult>(get_driver(), this, &Client::add_unique_key_async,
+                                          std::move(table), std::move(key))
+      .get_status();
+}
+
+Status Client::drop_index(std::string table, std::string name) {
+  return call_and_wait<TransactionResult>(get_driver(), this, &Client::drop_index_async,
+                                          std::move(table), std::move(name))
+      .get_status();
+}
+
 Status Client::finish_restore(std::uint64_t restore_id) {
   return call_and_wait<TransactionResult>(get_driver(), this, &Client::finish_restore_async,
                                           restore_id)

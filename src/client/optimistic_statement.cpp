@@ -28,7 +28,7 @@ struct RowRange {
 
 RowRange get_row_range(const Operation& operation, const OptimisticStatement& statement) {
   RowRange range{operation.table, {}};
-  if (operation.key.kind != KeyKind::kUnique) {
+  if (operation.key.kind != KeyKind::kUnique && operation.key.kind != KeyKind::kRange) {
     for (const Expression& value : operation.key.values) {
       range.key_prefix.push_back(get_constant(value, statement));
     }

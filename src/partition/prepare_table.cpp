@@ -21,6 +21,9 @@ bool PrepareTable::add_prepare(const std::shared_ptr<const Prepare>& prepare) {
   for (const Lock& lock : record.locks) {
     holders_by_key_[lock.key_hash].push_back({prepare.get(), lock.is_exclusive});
   }
+  if (!record.ranges.empty()) {
+    range_holders_.push_back(prepare.get());
+  }
   catalog_change_count_ += record.effects.catalog_change.empty() ? 0 : 1;
   reserved_bytes_ += record.reserved_bytes;
   return true;
@@ -41,6 +44,9 @@ std::shared_ptr<const Prepare> PrepareTable::remove_prepare(const PrepareId& id)
     if (holders.empty()) {
       holders_by_key_.erase(entry);
     }
+  }
+  if (!prepare->record.ranges.empty()) {
+    std::erase(range_holders_, prepare);
   }
   catalog_change_count_ -= prepare->record.effects.catalog_change.empty() ? 0 : 1;
   reserved_bytes_ -= prepare->record.reserved_bytes;

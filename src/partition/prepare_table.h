@@ -48,6 +48,8 @@ class PrepareTable {
     }
     return {found->second.data(), found->second.size()};
   }
+  // Returns the prepares that have read a range.
+  [[nodiscard]] std::span<const Prepare* const> get_range_holders() const { return range_holders_; }
   [[nodiscard]] std::size_t get_locked_key_count() const { return holders_by_key_.size(); }
   // Returns true while a catalog change is prepared. It excludes all other transactions.
   [[nodiscard]] bool is_catalog_locked() const { return catalog_change_count_ > 0; }
@@ -57,6 +59,7 @@ class PrepareTable {
  private:
   PrepareMap prepares_;
   boost::unordered_flat_map<std::uint64_t, absl::InlinedVector<LockHolder, 1>> holders_by_key_;
+  std::vector<const Prepare*> range_holders_;
   std::uint32_t catalog_change_count_ = 0;
   std::uint64_t reserved_bytes_ = 0;
 };

@@ -87,6 +87,8 @@ struct PrepareRecord {
   LockList locks;  // At most one for each key.
   std::uint64_t reserved_bytes = 0;
   Effects effects;
+  ByteView ranges;       // Encoded RowReads of the ranges that must not change.
+  ByteView open_writes;  // Encoded OpenWrites.
 };
 
 // Ends a prepare and releases its locks.

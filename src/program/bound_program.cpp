@@ -72,7 +72,8 @@ Status BoundProgram::route_operations(ByteView hints, const Topology& topology) 
 Status BoundProgram::route_operation(std::size_t operation_index, const Topology& topology) {
   const CompiledOperation& operation = program_->operations[operation_index];
   OperationRoute& route = routes_[operation_index];
-  route.is_known = !operation.has_derived_key && operation.has_table();
+  route.is_known =
+      !operation.has_derived_key && operation.has_table() && !operation.spans_partitions;
   route.is_write = operation.is_write();
   route.is_reference = operation.table->schema.is_reference;
   key_.clear();

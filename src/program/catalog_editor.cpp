@@ -141,6 +141,10 @@ class CatalogEditor {
 
   template <typename Element>
   Status start_build(Element added, std::vector<Element>& elements, std::vector<TableId>& ids) {
+    if (schema_.restore_id != 0) {
+      return make_error(ErrorCode::kFailedPrecondition, "table '{}' is being restored",
+                        schema_.name);
+    }
     added.is_ready = false;
     if (const auto index = find_name(elements, added.name);
         index && encode_to_string(elements[*index]) == encode_to_string(added)) {

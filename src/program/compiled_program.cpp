@@ -6,6 +6,7 @@
 #include "common/errors.h"
 #include "program/computed_defaults.h"
 #include "program/conversion.h"
+#include "program/index_key.h"
 #include "program/key_encoding.h"
 #include "program/program_errors.h"
 #include "tessdb/limits.h"
@@ -21,7 +22,7 @@ Status make_invalid(std::string message) {
 Status check_structure(const Operation& operation) {
   const OperationKind kind = operation.kind;
   const bool can_insert = kind == OperationKind::kInsert || kind == OperationKind::kUpsert;
-  if (kind > OperationKind::kErase || operation.key.kind > KeyKind::kList) {
+  if (kind > OperationKind::kErase || operation.key.kind > KeyKind::kRange) {
     return make_invalid("the operation kind or key kind is unknown");
   }
   if (can_insert && operation.key.kind != KeyKind::kPrimary) {
@@ -33,10 +34,11 @@ Status check_structure(const Operation& operation) {
   if (!operation.conflict_assignments.empty() && kind != OperationKind::kUpsert) {
     return make_invalid("set_on_conflict requires an upsert");
   }
-  if (operation.key.kind != KeyKind::kPrefix &&
+  if (operation.key.kind != KeyKind::kPrefix && operation.key.kind != KeyKind::kRange &&
       (!operation.row_limit.is_empty() || !operation.start_key.empty() ||
-       operation.is_descending)) {
-    return make_invalid("limit_rows, order_descending, start_at and start_after require by_prefix");
+       !operation.end_key.empty() || operation.is_descending)) {
+    return make_invalid(
+        "limit_rows, order_descending and bounds require by_prefix, by_index or by_key_range");
   }
   if (operation.key.kind == KeyKind::kScan &&
       (kind != OperationKind::kRead || operation.returns_version ||
@@ -88,6 +90,22 @@ Result<const UniqueKey*> find_unique_key(const Table& table, std::string_view na
                     table.schema.name, name.substr(0, kMaxNameSize));
 }
 
+// An empty `name` selects the index on the primary key, or null if there is none.
+Result<const Index*> find_range_index(const Table& table, std::string_view name) {
+  for (std::size_t position = 0; position < table.indexes.size(); ++position) {
+    const Index& index = table.indexes[position];
+    if (name.empty() ? index.is_key_order && index.is_ready
+                     : table.schema.indexes[position].name == name) {
+      return &index;
+    }
+  }
+  if (name.empty()) {
+    return nullptr;
+  }
+  return make_error(ErrorCode::kUnknownColumn, "table '{}' has no index '{}'", table.schema.name,
+                    name.substr(0, kMaxNameSize));
+}
+
 Result<const Table*> resolve_table(const Catalog& catalog, const Operation& operation) {
   if (!CompiledOperation{.key_kind = operation.key.kind}.has_table()) {
     TESSDB_RETURN_IF_ERROR(check_tableless_structure(operation));
@@ -121,21 +139,29 @@ class OperationCompiler {
     operation_.returns_version = source_.returns_version;
     operation_.reads_version = source_.returns_version || !source_.expected_version.is_empty();
     operation_.is_start_exclusive = source_.is_start_exclusive;
+    operation_.is_end_exclusive = source_.is_end_exclusive;
     operation_.is_descending = source_.is_descending;
     operation_.returns_all_columns = source_.returns_all_columns;
     operation_.skipped_operation_count = source_.skipped_operation_count;
-    TESSDB_RETURN_IF_ERROR(!operation_.has_table() ? compile_tableless_key()
-                           : is_key_assigned()     ? compile_assigned_key()
-                                                   : compile_key());
+    TESSDB_RETURN_IF_ERROR(!operation_.has_table()                  ? compile_tableless_key()
+                           : is_key_assigned()                      ? compile_assigned_key()
+                           : operation_.key_kind == KeyKind::kRange ? compile_range()
+                                                                    : compile_key());
     TESSDB_RETURN_IF_ERROR(compile_options());
     TESSDB_RETURN_IF_ERROR(compile_conditions());
+    const ColumnMask selecting_columns = operation_.read_columns;
     TESSDB_RETURN_IF_ERROR(compile_assignments(source_.assignments, ExpressionScope::kRow,
                                                is_key_assigned(), operation_.assignments));
     TESSDB_RETURN_IF_ERROR(compile_assignments(source_.conflict_assignments,
                                                ExpressionScope::kNewRow, false,
                                                operation_.conflict_assignments));
     TESSDB_RETURN_IF_ERROR(compile_returned_values());
+    if (operation_.key_kind == KeyKind::kRange && operation_.reads_version) {
+      return make_invalid("a range has no version; use expect_result");
+    }
+    operation_.range_columns = operation_.is_write() ? selecting_columns : operation_.read_columns;
     if (operation_.is_write()) {
+      operation_.moved_indexes = find_moved_indexes();
       // Checks, unique keys and the row size limit can depend on any column.
       operation_.read_columns = ~ColumnMask{0};
     }
@@ -211,7 +237,61 @@ class OperationCompiler {
   }
 
   [[nodiscard]] const std::vector<std::uint16_t>& get_key_columns() const {
-    return operation_.unique_key != nullptr ? operation_.unique_key->columns : table_.key_columns;
+    return operation_.unique_key != nullptr ? operation_.unique_key->columns
+           : operation_.index != nullptr    ? operation_.index->columns
+                                            : table_.key_columns;
+  }
+
+  [[nodiscard]] std::uint32_t find_moved_indexes() const {
+    static_assert(kMaxIndexCount <= 32);
+    std::uint32_t moved_indexes = 0;
+    for (std::size_t position = 0; position < table_.indexes.size(); ++position) {
+      const auto is_indexed = [&](const CompiledAssignment& assignment) {
+        return table_.indexes[position].used_columns[assignment.column_index];
+      };
+      if (operation_.can_insert() || std::ranges::any_of(operation_.assignments, is_indexed)) {
+        moved_indexes |= 1U << position;
+      }
+    }
+    return moved_indexes;
+  }
+
+  Status compile_range() {
+    TESSDB_ASSIGN_OR_RETURN(index, find_range_index(table_, source_.key.unique_key));
+    operation_.index = index;
+    const std::vector<std::uint16_t>& columns = get_key_columns();
+    const std::size_t prefix_length = source_.key.values.size();
+    if (prefix_length + get_bound_length() > columns.size()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "prefix has {} values and a bound has {}; expected at most {} in total",
+                        prefix_length, get_bound_length(), columns.size());
+    }
+    const auto partition_key = std::span(table_.key_columns).first(table_.partition_key_length);
+    operation_.spans_partitions =
+        prefix_length < partition_key.size() ||
+        !std::equal(partition_key.begin(), partition_key.end(), columns.begin());
+    for (std::size_t column_index = 0; column_index < kMaxColumnCount; ++column_index) {
+      if (!is_key_order(index) && index->used_columns[column_index]) {
+        operation_.read_columns |= get_column_bit(column_index);
+      }
+    }
+    for (const Expression& value : source_.key.values) {
+      TESSDB_RETURN_IF_ERROR(add_key_value(value));
+    }
+    return {};
+  }
+
+  [[nodiscard]] std::size_t get_bound_length() const {
+    return std::max(source_.start_key.size(), source_.end_key.size());
+  }
+
+  Status compile_bound(const std::vector<Expression>& values, std::vector<ExpressionId>& roots) {
+    for (const Expression& source : values) {
+      const Expression value =
+          normalize_key_value(source, get_key_columns()[operation_.key.size() + roots.size()]);
+      TESSDB_RETURN_IF_ERROR(compile_list({&value, 1}, ExpressionScope::kResults, roots));
+    }
+    return {};
   }
 
   Status add_key_value(const Expression& source) {
@@ -256,13 +336,12 @@ class OperationCompiler {
       return make_error(ErrorCode::kInvalidArgument, "key has {} values; expected {}",
                         key.values.size(), max_length);
     }
-    if (key.kind == KeyKind::kPrefix &&
-        (key.values.size() < table_.partition_key_length ||
-         key.values.size() + source_.start_key.size() > max_length)) {
+    if (key.kind == KeyKind::kPrefix && (key.values.size() < table_.partition_key_length ||
+                                         key.values.size() + get_bound_length() > max_length)) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "prefix has {} values and start key has {}; expected at least {} in the "
+                        "prefix has {} values and a bound has {}; expected at least {} in the "
                         "prefix and at most {} in total",
-                        key.values.size(), source_.start_key.size(), table_.partition_key_length,
+                        key.values.size(), get_bound_length(), table_.partition_key_length,
                         max_length);
     }
     for (const Expression& value : key.values) {
@@ -304,7 +383,8 @@ class OperationCompiler {
         *target = root;
       }
     }
-    return compile_list(source_.start_key, ExpressionScope::kResults, operation_.start_key);
+    TESSDB_RETURN_IF_ERROR(compile_bound(source_.start_key, operation_.start_key));
+    return compile_bound(source_.end_key, operation_.end_key);
   }
 
   Status compile_conditions() {
@@ -412,8 +492,8 @@ Status add_operation(const Operation& source, CompiledProgram& program,
                                       (!unique_key.is_ready && operation.is_write());
   }
   program.omits_computed_defaults |= omits_computed_default(source, *table);
-  program.is_dependent |=
-      operation.has_derived_key || operation.guard != kNoExpression || !operation.has_table();
+  program.is_dependent |= operation.has_derived_key || operation.guard != kNoExpression ||
+                          !operation.has_table() || operation.key_kind == KeyKind::kRange;
   program.is_read_only &= !operation.is_write();
   program.is_scan |= operation.key_kind == KeyKind::kScan;
   program.writes_reference_table |= operation.is_write() && table->schema.is_reference;

@@ -46,11 +46,16 @@ struct CompiledOperation {
   bool has_hint = false;             // It is one of unique_key_operations.
   bool returns_all_columns = false;
   bool is_start_exclusive = false;
+  bool is_end_exclusive = false;
   bool is_descending = false;
+  bool spans_partitions = false;  // It is a range of several partition keys.
   const Table* table = nullptr;
   const UniqueKey* unique_key = nullptr;  // For KeyKind::kUnique.
+  const Index* index = nullptr;           // For KeyKind::kRange; null for key order without one.
   ColumnMask read_columns = 0;
-  std::uint32_t value_count = 0;  // Of each row of the result.
+  ColumnMask range_columns = 0;     // Of a range: those that select and order the rows to write.
+  std::uint32_t moved_indexes = 0;  // As in OpenWrite.
+  std::uint32_t value_count = 0;    // Of each row of the result.
   std::optional<std::uint32_t> skipped_operation_count;
   ExpressionId guard = kNoExpression;
   ExpressionId expected_version = kNoExpression;
@@ -58,6 +63,7 @@ struct CompiledOperation {
   ExpressionId row_limit = kNoExpression;
   std::vector<ExpressionId> key;
   std::vector<ExpressionId> start_key;
+  std::vector<ExpressionId> end_key;
   std::vector<CompiledCondition> conditions;
   std::vector<CompiledAssignment> assignments;
   std::vector<CompiledAssignment> conflict_assignments;
@@ -78,8 +84,8 @@ struct CompiledProgram {
   std::uint32_t home_operation = 0;
   std::uint32_t parameter_count = 0;
   bool has_fixed_home = false;  // The program names its home, or uses results of its operations.
-  // It has a derived key, a guard, a loop or an operation without a table, so it is dependent
-  // whatever its parameters are. See BoundProgram::is_dependent.
+  // It has a derived key, a range, a guard, a loop or an operation without a table, so it is
+  // dependent whatever its parameters are. See BoundProgram::is_dependent.
   bool is_dependent = false;
   bool is_read_only = true;
   bool is_scan = false;

@@ -12,8 +12,8 @@ void rewrite_nodes(Expression& expression, NodeRewriter rewrite) {
 
 void rewrite_nodes(Operation& operation, NodeRewriter rewrite) {
   const auto visit = [&](Expression& expression) { rewrite_nodes(expression, rewrite); };
-  for (auto* expressions :
-       {&operation.key.values, &operation.start_key, &operation.returned_values}) {
+  for (auto* expressions : {&operation.key.values, &operation.start_key, &operation.end_key,
+                            &operation.returned_values}) {
     std::ranges::for_each(*expressions, visit);
   }
   std::ranges::for_each(operation.conditions, visit, &Condition::predicate);

@@ -48,6 +48,15 @@ KeySelector by_prefix(std::vector<Expression> prefix) {
   return selector;
 }
 
+KeySelector by_index(std::string name, std::vector<Expression> prefix) {
+  KeySelector selector(std::move(prefix));
+  selector.kind = KeyKind::kRange;
+  selector.unique_key = std::move(name);
+  return selector;
+}
+
+KeySelector by_key_range(std::vector<Expression> prefix) { return by_index({}, std::move(prefix)); }
+
 KeySelector by_unique_key(std::string name, std::vector<Expression> values) {
   KeySelector selector(std::move(values));
   selector.kind = KeyKind::kUnique;
@@ -140,6 +149,18 @@ OperationBuilder OperationBuilder::start_at(std::vector<Expression> key_values) 
 OperationBuilder OperationBuilder::start_after(std::vector<Expression> key_values) {
   start_at(std::move(key_values));
   get_operation().is_start_exclusive = true;
+  return *this;
+}
+
+OperationBuilder OperationBuilder::end_at(std::vector<Expression> key_values) {
+  get_operation().end_key = std::move(key_values);
+  get_operation().is_end_exclusive = false;
+  return *this;
+}
+
+OperationBuilder OperationBuilder::end_before(std::vector<Expression> key_values) {
+  end_at(std::move(key_values));
+  get_operation().is_end_exclusive = true;
   return *this;
 }
 

@@ -18,6 +18,7 @@ struct RowRead {
   std::uint64_t key_hash = 0;  // As in OperationRoute.
   RowVersion version = 0;
   ByteView key;
+  bool is_range = false;  // Then `is_prefix` is set, and `key` is an encoded RangeRead.
 };
 
 // An element of ExecuteRequest::read_set. It names the partition because each one has its own

@@ -176,8 +176,10 @@ Status build_indexes(Table& table, const TableIds& ids) {
                         schema.name);
     }
     TESSDB_ASSIGN_OR_RETURN(columns, resolve_key(table, "index", schema.columns));
-    Index index{
-        .id = ids.indexes[table.indexes.size()], .columns = columns, .is_ready = schema.is_ready};
+    Index index{.id = ids.indexes[table.indexes.size()],
+                .columns = columns,
+                .is_key_order = columns == table.key_columns && schema.predicate.is_empty(),
+                .is_ready = schema.is_ready};
     for (const std::uint16_t column_index : columns) {
       index.types.push_back(table.layout.get_type(column_index));
       index.used_columns.set(column_index);

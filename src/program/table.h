@@ -31,6 +31,7 @@ struct Index {
   std::vector<ValueType> types;               // Of `columns`.
   ExpressionId predicate = kNoExpression;     // In Table::expressions.
   std::bitset<kMaxColumnCount> used_columns;  // By `columns` and `predicate`.
+  bool is_key_order = false;  // It has all rows, and its columns are the primary key.
   bool is_ready = true;
 };
 

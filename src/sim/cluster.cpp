@@ -55,12 +55,18 @@ Status Cluster::start() {
   while (client_hosts_.size() < options_.client_count) {
     client_hosts_.push_back(add_client(options_.client));
   }
+  const auto draw_client = [this](Random& random) -> LoadClient& {
+    return get_client(random.draw_element(client_hosts_));
+  };
   if (options_.has_expiry_workload) {
     expiry_workload_.emplace(simulation_.get_scheduler(), simulation_.get_random().draw_bits(),
-                             [this](Random& random) -> LoadClient& {
-                               return get_client(random.draw_element(client_hosts_));
-                             });
+                             draw_client);
     expiry_workload_->start_writes();
+  }
+  if (options_.has_range_workload) {
+    range_workload_.emplace(simulation_.get_scheduler(), simulation_.get_random().draw_bits(),
+                            draw_client);
+    range_workload_->start_transactions();
   }
   return {};
 }
@@ -75,6 +81,10 @@ Status Cluster::create_tables() {
   };
   if (options_.has_expiry_workload) {
     ExpiryWorkload::create_table(get_client(loader).get_library(), set_result);
+    TESSDB_RETURN_IF_ERROR(wait_for_result());
+  }
+  if (options_.has_range_workload) {
+    RangeWorkload::create_tables(get_client(loader).get_library(), set_result);
     TESSDB_RETURN_IF_ERROR(wait_for_result());
   }
   history::create_workload_tables(get_client(loader).get_library(), get_key_count(), set_result);
@@ -162,6 +172,9 @@ Status Cluster::finish() {
   if (expiry_workload_) {
     expiry_workload_->stop_writes();
   }
+  if (range_workload_) {
+    range_workload_->stop_transactions();
+  }
   for (const NodeId host : client_hosts_) {
     wait_for_client([&client = get_client(host)] { return client.is_idle(); });
   }
@@ -184,6 +197,9 @@ Status Cluster::run_final_checks() {
   TESSDB_RETURN_IF_ERROR(write_all_keys());
   if (expiry_workload_) {
     TESSDB_RETURN_IF_ERROR(expiry_workload_->check_rows());
+  }
+  if (range_workload_) {
+    TESSDB_RETURN_IF_ERROR(range_workload_->check_invariants());
   }
   const NodeId verifier = add_client(kVerifierOptions);
   TESSDB_RETURN_IF_ERROR(check_history(verifier));

@@ -7,6 +7,7 @@
 #include "sim/expiry_workload.h"
 #include "sim/load_client.h"
 #include "sim/operator_client.h"
+#include "sim/range_workload.h"
 #include "sim/tracer.h"
 
 namespace tessdb::sim {
@@ -20,6 +21,7 @@ struct ClusterOptions {
   history::Key reserved_key_count = 0;  // Keys after the workload's, for scripted operations.
   double max_clock_error = 0;           // The largest relative error of a process's clock rate.
   bool has_expiry_workload = false;
+  bool has_range_workload = false;
   TraceLevel trace_level = TraceLevel::kNone;
 };
 
@@ -97,6 +99,7 @@ class Cluster {
   OperatorClient operator_;
   std::vector<NodeId> client_hosts_;
   std::optional<ExpiryWorkload> expiry_workload_;
+  std::optional<RangeWorkload> range_workload_;
 };
 
 }  // namespace tessdb::sim

@@ -167,7 +167,9 @@ std::set<std::string> list_fault_classes() {
 
 RunResult run_seed(std::uint64_t seed, const RunOptions& options) {
   Random random(seed);
-  Cluster cluster(draw_cluster_options(random, options));
+  ClusterOptions cluster_options = draw_cluster_options(random, options);
+  cluster_options.has_range_workload = seed % 4 == 0;
+  Cluster cluster(cluster_options);
   log_config(cluster.get_simulation().get_config());
   if (const Status status = cluster.start(); !status.is_ok()) {
     return {make_error(status.get_code(), "the start failed: {}", status), {}};

@@ -189,6 +189,7 @@ Status Executor::fetch_rows(const RowStore& store, ByteView accesses, RowVersion
                                                          kMaxResultsSize, output_.results);
     add_read(output_, access.read);
   });
+  TESSDB_RETURN_IF_ERROR(workspace_->fetcher.take_error());
   if (!is_well_formed) {
     return {ErrorCode::kCorruption, "the accesses of a step are malformed"};
   }

@@ -4,6 +4,8 @@
 #include "program/program_errors.h"
 #include "program/result_codec.h"
 #include "protocol/encoded_sequence.h"
+#include "storage/range_bounds.h"
+#include "storage/range_merger.h"
 
 namespace tessdb {
 namespace {
@@ -93,6 +95,8 @@ class OperationRunner {
         return run_by_unique_key();
       case KeyKind::kPrefix:
         return run_by_prefix();
+      case KeyKind::kRange:
+        return run_by_range();
       case KeyKind::kValues:
       case KeyKind::kAssignment:
         return run_without_table();
@@ -217,8 +221,9 @@ class OperationRunner {
     const bool has_prefix = evaluator_.evaluate_key(operation_.key, table_.key_types, state_.key);
     const ByteView prefix = copy_key();
     const std::int64_t row_limit = evaluate_row_limit();
-    const std::optional<KeyRange> range =
-        has_prefix && row_limit != 0 ? evaluate_range(prefix) : std::nullopt;
+    const std::optional<KeyRange> range = has_prefix && row_limit != 0
+                                              ? evaluate_bounds(operation_, evaluator_, state_.key)
+                                              : std::nullopt;
     if (evaluator_.has_failed()) {
       return;
     }
@@ -232,10 +237,7 @@ class OperationRunner {
     }
     bool needs_more_rows = true;
     state_.overlay.visit_range(table_, *source, *range, [&](const RowState& row) {
-      if (++state_.examined_row_count > kMaxExaminedRowCount) {
-        evaluator_.set_error(make_limit_error("examined row count", state_.examined_row_count,
-                                              kMaxExaminedRowCount));
-      } else if (row.get_image().is_present()) {
+      if (count_examined_row(state_) && row.get_image().is_present()) {
         process_row(row);
       }
       return needs_more_rows = !evaluator_.has_failed() && result_.row_count < row_limit;
@@ -244,6 +246,49 @@ class OperationRunner {
       state_.locator.extend_last_range();
       evaluator_.set_error(make_missing_rows_error());
     }
+  }
+
+  void run_by_range() {
+    const std::int64_t row_limit = evaluate_row_limit();
+    std::optional<KeyRange> bounds = evaluate_bounds(operation_, evaluator_, state_.key);
+    if (!bounds || evaluator_.has_failed()) {
+      return;
+    }
+    std::optional<std::uint64_t> key_hash;
+    if (!operation_.spans_partitions) {
+      state_.key.clear();
+      evaluator_.evaluate_key(std::span(operation_.key).first(table_.partition_key_length),
+                              table_.key_types, state_.key);
+      key_hash = hash_partition_key(state_.key.get_view());
+    }
+    std::int64_t missing_count = 0;
+    const bool is_complete =
+        RangeMerger(*store_.find_table(table_.id), operation_, *std::move(bounds), key_hash, state_)
+            .visit_rows(row_limit, [&](const RowState& row) {
+              if (!operation_.is_write()) {
+                process_row(row);
+              } else if (!write_range_row(row)) {
+                ++missing_count;
+              }
+              return !evaluator_.has_failed() && result_.row_count + missing_count < row_limit;
+            });
+    if (!is_complete || missing_count > 0) {
+      evaluator_.set_error(make_missing_rows_error());
+    }
+  }
+
+  // A range takes no exclusive lock and lacks some columns, so a row that passes the conditions is
+  // opened by itself. Returns false if it must be fetched.
+  bool write_range_row(const RowState& row) {
+    inputs_.row = inputs_.new_row = row.get_image();
+    if (!evaluator_.check_conditions(operation_)) {
+      result_.is_skipped = true;
+      return true;
+    }
+    const ByteView key = evaluator_.get_arena().copy_bytes(row.key);
+    const std::optional<RowState> opened = open_row(key, table_.hash_key(key));
+    opened ? process_row(*opened) : evaluator_.clear_error();
+    return opened.has_value();
   }
 
   std::optional<RangeAccess> describe_range(const std::optional<KeyRange>& range,
@@ -269,23 +314,6 @@ class OperationRunner {
     return limit.is_null() ? INT64_MAX : limit.get_bits();
   }
 
-  // Precondition: state_.key is `prefix`. Returns std::nullopt for an empty range.
-  std::optional<KeyRange> evaluate_range(ByteView prefix) {
-    KeyRange range{std::string(prefix), get_prefix_successor(prefix), operation_.is_descending};
-    if (operation_.start_key.empty()) {
-      return range;
-    }
-    const auto types = std::span(table_.key_types).subspan(operation_.key.size());
-    if (!evaluator_.evaluate_key(operation_.start_key, types, state_.key)) {
-      return std::nullopt;
-    }
-    const ByteView start = state_.key.get_view();
-    std::string& bound = range.is_descending ? range.upper : range.lower;
-    bound = operation_.is_start_exclusive == range.is_descending ? std::string(start)
-                                                                 : get_prefix_successor(start);
-    return bound.empty() && !range.is_descending ? std::nullopt : std::optional(std::move(range));
-  }
-
   ByteView copy_key() { return evaluator_.get_arena().copy_bytes(state_.key.get_view()); }
 
   [[nodiscard]] std::uint64_t get_key_hash(ByteView key) const {
@@ -300,7 +328,7 @@ class OperationRunner {
     const std::optional<RowSource> source = open_rows(
         *store_.find_table(table_.id),
         {table_.id, is_prefix, operation_.reads_version, operation_.read_columns, key_hash, 0, key},
-        operation_.is_write(), range, state_, output_);
+        operation_.is_write(), range, state_, output_, operation_.moved_indexes);
     inputs_.row_version = source ? source->get_version() : 0;
     return source;
   }
@@ -504,7 +532,7 @@ std::uint32_t run_operation(const RowStore& store, const BoundProgram& program,
 
 std::optional<RowSource> open_rows(const TableStore& table, RowRead read, bool is_write,
                                    const std::optional<RangeAccess>& range, ExecutionState& state,
-                                   ExecutionOutput& output) {
+                                   ExecutionOutput& output, std::uint32_t moved_indexes) {
   if (!state.is_dependent) [[likely]] {
     const RowSource source(table, read);
     read.version = source.get_version();
@@ -516,12 +544,21 @@ std::optional<RowSource> open_rows(const TableStore& table, RowRead read, bool i
               .is_exclusive = is_write,
               .is_reference = table.get_table().schema.is_reference,
               .reserved_bytes = is_write ? kDefaultReservedBytes : 0,
+              .moved_indexes = moved_indexes,
               .read = read,
               .range = range});
   if (!source) {
     state.evaluator.set_error(make_missing_rows_error());
   }
   return source;
+}
+
+bool count_examined_row(ExecutionState& state) {
+  if (++state.examined_row_count > kMaxExaminedRowCount) {
+    state.evaluator.set_error(
+        make_limit_error("examined row count", state.examined_row_count, kMaxExaminedRowCount));
+  }
+  return !state.evaluator.has_failed();
 }
 
 void skip_operation(const CompiledOperation& operation, std::uint32_t operation_index,

@@ -28,7 +28,10 @@ std::uint32_t run_operation(const RowStore& store, const BoundProgram& program,
 // std::nullopt, with an error in state.evaluator, if a dependent execution lacks them.
 std::optional<RowSource> open_rows(const TableStore& table, RowRead read, bool is_write,
                                    const std::optional<RangeAccess>& range, ExecutionState& state,
-                                   ExecutionOutput& output);
+                                   ExecutionOutput& output, std::uint32_t moved_indexes = 0);
+
+// Returns false, with an error in state.evaluator, beyond kMaxExaminedRowCount or after any error.
+bool count_examined_row(ExecutionState& state);
 
 // Adds the result of an operation that a return has skipped.
 void skip_operation(const CompiledOperation& operation, std::uint32_t operation_index,

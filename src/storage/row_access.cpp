@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "program/program_errors.h"
 #include "storage/row_locator.h"
 
 namespace tessdb {
@@ -19,6 +20,7 @@ void merge_accesses(std::vector<RowAccess>& accesses) {
     RowAccess& merged = accesses[count - 1];
     merged.is_exclusive |= access.is_exclusive;
     merged.reserved_bytes = std::max(merged.reserved_bytes, access.reserved_bytes);
+    merged.moved_indexes |= access.moved_indexes;
     merged.read.reads_version |= access.read.reads_version;
     merged.read.columns |= access.read.columns;
     if (merged.range && access.range) {
@@ -36,7 +38,9 @@ RowVersion RowFetcher::fetch_rows(const RowStore& store, FetchedRows fetched,
     const RowSource source(*table, read);
     const Row* row = source.get_row();
     read.version = source.get_version();
-    if (const std::optional<RangeAccess>& range = fetched.access.range) {
+    if (read.is_range && fetched.access.range) {
+      append_range(*table, read, size_limit - std::min(size_limit, output.size()));
+    } else if (const std::optional<RangeAccess>& range = fetched.access.range) {
       std::uint32_t row_count = 0;
       fetched.is_truncated = !table->visit_range(
           {std::string(range->lower), std::string(range->upper), range->is_descending},
@@ -54,6 +58,27 @@ RowVersion RowFetcher::fetch_rows(const RowStore& store, FetchedRows fetched,
   fetched.rows = rows_.get_view();
   encode(output, fetched);
   return read.version;
+}
+
+void RowFetcher::append_range(const TableStore& table, const RowRead& read,
+                              std::size_t size_limit) {
+  const TableRange range(table, read.key);
+  if (error_.is_ok()) {
+    error_ =
+        examined_row_count_ <= kMaxEvaluationStepCount
+            ? range.check_range()
+            : make_limit_error("examined row count", examined_row_count_, kMaxEvaluationStepCount);
+  }
+  if (!error_.is_ok()) {
+    return;
+  }
+  std::size_t row_count = 0;
+  range.visit_rows([&](const Row& row) {
+    if (++row_count; rows_.size() <= size_limit) {
+      append_row(table.get_table(), row, read.columns);
+    }
+  });
+  examined_row_count_ += range.count_examined_rows(row_count);
 }
 
 void RowFetcher::append_row(const Table& table, const Row& row, ColumnMask columns) {

@@ -24,9 +24,11 @@ struct RowAccess {
   bool is_exclusive = false;
   bool is_reference = false;         // Each partition has a copy of the row.
   std::uint32_t reserved_bytes = 0;  // For the growth that a write may cause.
+  std::uint32_t moved_indexes = 0;   // As in OpenWrite.
   RowVersion partition_version = 0;  // As in ReadSetEntry. Set by the partition, like read.version.
   RowRead read;
-  std::optional<RangeAccess> range;
+  std::optional<RangeAccess>
+      range;  // If read.is_range, it has no bounds: it only requests the rows.
 };
 
 inline constexpr TableId kLockOnlyTableId{0};
@@ -65,9 +67,18 @@ class RowFetcher {
   RowVersion fetch_rows(const RowStore& store, FetchedRows fetched, std::size_t size_limit,
                         Buffer& output);
 
+  // Returns and clears the error of a range.
+  Status take_error() {
+    examined_row_count_ = 0;
+    return std::exchange(error_, {});
+  }
+
  private:
+  void append_range(const TableStore& table, const RowRead& read, std::size_t size_limit);
   void append_row(const Table& table, const Row& row, ColumnMask columns);
 
+  Status error_;
+  std::size_t examined_row_count_ = 0;  // By ranges, since take_error.
   Buffer rows_;
   std::vector<ValueView> values_;
 };

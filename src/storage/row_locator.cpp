@@ -72,6 +72,7 @@ const RowLocator::Entry* RowLocator::find_entry(const RowAccess& access) const {
     const RowAccess& fetched = entry->fetched.access;
     if ((fetched.is_exclusive || !access.is_exclusive) &&
         (access.read.columns & ~fetched.read.columns) == 0 &&
+        (access.moved_indexes & ~fetched.moved_indexes) == 0 &&
         (best == nullptr || entry->rows.size() > best->rows.size())) {
       best = &*entry;
     }

@@ -3,6 +3,7 @@
 #include <span>
 
 #include "storage/row_access.h"
+#include "storage/table_range.h"
 #include "storage/table_store.h"
 
 namespace tessdb {
@@ -14,7 +15,9 @@ class RowSource {
   RowSource(const TableStore& table, const RowRead& read)
       : table_(&table),
         row_(read.is_prefix ? nullptr : table.find_row(read.key)),
-        version_(row_ != nullptr ? row_->version : table.get_stripe_version(read.key_hash)) {}
+        version_(row_ != nullptr ? row_->version
+                 : read.is_range ? TableRange(table, read.key).get_version()
+                                 : table.get_stripe_version(read.key_hash)) {}
   RowSource(const FetchedRows& fetched, std::span<const Row* const> rows)
       : row_(rows.empty() || fetched.access.read.is_prefix ? nullptr : rows.front()),
         version_(fetched.access.read.version),
@@ -27,6 +30,7 @@ class RowSource {
   // Returns false if `visit` ended the iteration or the rows are truncated.
   // Precondition: `range` is the range of the access.
   bool visit_range(const KeyRange& range, RowVisitor visit) const;
+  [[nodiscard]] std::span<const Row* const> get_fetched_rows() const { return fetched_rows_; }
   [[nodiscard]] bool is_truncated() const { return is_truncated_; }
 
  private:

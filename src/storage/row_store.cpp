@@ -2,6 +2,7 @@
 
 #include "common/errors.h"
 #include "storage/snapshot_piece.h"
+#include "storage/table_range.h"
 #include "storage/table_store.h"
 
 namespace tessdb {
@@ -45,8 +46,10 @@ void RowStore::set_catalog(Catalog catalog) {
     }
   }
   table_cache_ = {};
+  changed_tables_.clear();
   for (const auto& table : tables_) {
     if (!table->is_dropped()) {
+      changed_tables_.push_back(table->get_id());
       table_cache_[table->get_id().value % table_cache_.size()] = table.get();
     }
   }
@@ -63,7 +66,7 @@ void RowStore::attach_table(const std::shared_ptr<const Table>& table) {
     allocators_ = std::make_unique<StoreAllocators>();
   }
   tables_.insert(tables_.begin() + index,
-                 std::make_unique<TableStore>(table, *allocators_, hash_seed_));
+                 std::make_unique<TableStore>(table, *allocators_, hash_seed_, index_bytes_));
 }
 
 void RowStore::release_dropped_tables() {
@@ -120,6 +123,17 @@ bool RowStore::free_garbage(std::size_t row_limit) {
   return !garbage_.empty();
 }
 
+bool RowStore::update_indexes(std::size_t row_limit) {
+  while (!changed_tables_.empty()) {
+    TableStore* table = find_mutable_table(changed_tables_.back());
+    if (table != nullptr && table->get_indexes().run_background_step(row_limit)) {
+      return true;
+    }
+    changed_tables_.pop_back();
+  }
+  return false;
+}
+
 bool RowStore::compact_rows(std::uint64_t memory_limit) {
   const std::size_t free_share_divisor =
       get_allocated_bytes() > memory_limit ? kUrgentFreeShareDivisor : kFreeShareDivisor;
@@ -131,9 +145,9 @@ bool RowStore::compact_rows(std::uint64_t memory_limit) {
 std::uint64_t RowStore::free_garbage_rows(std::size_t row_limit) {
   TableStore& table = *garbage_.back();
   const std::uint64_t initial_bytes = table.get_logical_bytes();
-  table.free_rows(row_limit);
+  const bool has_remainder = table.free_rows(row_limit);
   const std::uint64_t freed_bytes = initial_bytes - table.get_logical_bytes();
-  if (table.get_row_count() == 0) {
+  if (!has_remainder) {
     garbage_.pop_back();
   }
   return freed_bytes;
@@ -162,6 +176,9 @@ std::optional<RowVersion> RowStore::get_current_version(const RowRead& read) con
   if (table == nullptr) {
     return std::nullopt;
   }
+  if (read.is_range) [[unlikely]] {
+    return TableRange(*table, read.key).get_version();
+  }
   const Row* row = read.is_prefix ? nullptr : table->find_row(read.key);
   return row != nullptr ? row->version : table->get_stripe_version(read.key_hash);
 }
@@ -180,7 +197,7 @@ std::uint64_t RowStore::get_used_bytes() const {
   for (const auto& table : garbage_) {
     allowance += table->get_logical_bytes();  // It is freed as fast as rows are added.
   }
-  return std::max(logical_bytes_ + allowance, allocated_bytes) - allowance;
+  return std::max(logical_bytes_ + allowance, allocated_bytes) - allowance + index_bytes_;
 }
 
 std::uint64_t RowStore::get_row_count() const {

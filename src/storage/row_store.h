@@ -39,6 +39,9 @@ class RowStore {
   void clear();
   // Frees up to `row_limit` discarded rows and returns true if more remain. Call it in each poll.
   bool free_garbage(std::size_t row_limit = 1024);
+  // Adds about `row_limit` rows to a new index, or frees as many entries of a dropped one. Returns
+  // true if work remains. Call it in each poll.
+  bool update_indexes(std::size_t row_limit = 512);
   // Moves a bounded number of rows if free blocks take much memory, and sooner above
   // `memory_limit`. It counts as a mutation. Returns true if work remains. Call it in each poll.
   bool compact_rows(std::uint64_t memory_limit);
@@ -54,7 +57,7 @@ class RowStore {
   // Returns the memory that the store holds, including free blocks and garbage.
   [[nodiscard]] std::uint64_t get_allocated_bytes() const;
   // Returns what counts toward the memory limit: the logical size, or the allocated size less an
-  // allowance for free blocks if that is higher.
+  // allowance for free blocks if that is higher, plus the size of the indexes.
   [[nodiscard]] std::uint64_t get_used_bytes() const;
   // Includes the rows of hidden tables.
   [[nodiscard]] std::uint64_t get_row_count() const;
@@ -81,6 +84,8 @@ class RowStore {
   std::uint64_t hash_seed_;
   Catalog catalog_;
   std::uint64_t logical_bytes_ = 0;
+  std::uint64_t index_bytes_ = 0;
+  std::vector<TableId> changed_tables_;  // Those that may have work for update_indexes.
   std::unique_ptr<StoreAllocators> allocators_;
   std::vector<std::unique_ptr<TableStore>> tables_;  // Ordered by ID.
   std::vector<std::unique_ptr<TableStore>> garbage_;

@@ -17,21 +17,29 @@ std::size_t get_stored_column_count(const Row& row) {
   return RowLayout::get_stored_column_count(row.get_body().data());
 }
 
+std::unique_ptr<RowIndex> create_row_index(const Table& table, StoreAllocators& allocators,
+                                           std::uint64_t hash_seed) {
+  if (table.is_ordered()) {
+    return std::make_unique<OrderedIndex>(allocators.pinned);
+  }
+  // Seed 0 would give hash_partition_key, whose low bits are not uniform within a partition.
+  return std::make_unique<HashIndex>(allocators.movable, hash_seed | 1);
+}
+
 }  // namespace
 
 TableStore::TableStore(std::shared_ptr<const Table> table, StoreAllocators& allocators,
-                       std::uint64_t hash_seed)
-    : BlockOwner(allocators.movable), id_(table->id), table_(std::move(table)) {
-  if (table_->is_ordered()) {
-    index_ = std::make_unique<OrderedIndex>(allocators.pinned);
-  } else {
-    // Seed 0 would give hash_partition_key, whose low bits are not uniform within a partition.
-    index_ = std::make_unique<HashIndex>(allocator_, hash_seed | 1);
-  }
+                       std::uint64_t hash_seed, std::uint64_t& index_bytes)
+    : BlockOwner(allocators.movable),
+      id_(table->id),
+      index_(create_row_index(*table, allocators, hash_seed)),
+      indexes_(*index_, index_bytes) {
+  set_table(std::move(table));
 }
 
 void TableStore::set_table(std::shared_ptr<const Table> table) {
   table_ = std::move(table);
+  indexes_.set_table(*table_);
   is_dropped_ = false;
 }
 
@@ -59,9 +67,13 @@ RowVersion& TableStore::get_stripe(ByteView key) {
 
 bool TableStore::apply_write(const RowWrite& write, RowVersion version, Buffer* undo) {
   const std::size_t undo_offset = undo != nullptr ? undo->size() : 0;
-  const std::optional<RowVersion> previous_version = change_row(write, version, undo);
+  const std::optional<RowVersion> previous_version = change_indexed_row(write, version, undo);
   if (!previous_version) {
     return false;
+  }
+  last_write_version_ = version;
+  if (*previous_version == 0 && write.kind != WriteKind::kPut) [[unlikely]] {
+    untracked_version_ = std::max(untracked_version_, version);
   }
   UndoState state{*previous_version};
   // The stripe changes even if the row is absent, so replay over a fuzzy snapshot converges.
@@ -76,14 +88,15 @@ bool TableStore::apply_write(const RowWrite& write, RowVersion version, Buffer* 
 }
 
 void TableStore::revert_write(const RowWrite& inverse, const UndoState& state) {
-  TESSDB_CHECK(change_row(inverse, state.row_version, nullptr).has_value());
+  TESSDB_CHECK(change_indexed_row(inverse, state.row_version, nullptr).has_value());
   if (state.stripe_version) {
     get_stripe(inverse.key) = *state.stripe_version;
   }
 }
 
 bool TableStore::install_row(ByteView key, ByteView body, RowVersion version) {
-  return change_row({WriteKind::kPut, id_, key, body}, version, nullptr).has_value();
+  untracked_version_ = std::max(untracked_version_, version);
+  return change_indexed_row({WriteKind::kPut, id_, key, body}, version, nullptr).has_value();
 }
 
 TableStore::StripeVersions TableStore::list_stripe_versions() const {
@@ -103,11 +116,14 @@ bool TableStore::install_stripe_versions(const StripeVersions& versions) {
     }
     stripe_versions_.resize(kStripeCount);
     stripe_versions_[index] = version;
+    untracked_version_ = std::max(untracked_version_, version);
   }
   return true;
 }
 
-void TableStore::free_rows(std::size_t row_limit) {
+bool TableStore::free_rows(std::size_t row_limit) {
+  indexes_.drop_all();
+  const bool has_entries = indexes_.run_background_step(row_limit);
   std::vector<const Row*> rows;
   index_->visit_rows(free_cursor_, [&](const Row& row) {
     rows.push_back(&row);
@@ -116,6 +132,7 @@ void TableStore::free_rows(std::size_t row_limit) {
   for (const Row* row : rows) {
     destroy_row(index_->remove_row(row->get_key()));
   }
+  return has_entries || row_count_ > 0;
 }
 
 void TableStore::replace_block(const void* old_address, void* new_address) {
@@ -138,6 +155,16 @@ void TableStore::destroy_row(Row* row) {
   --row_count_;
   logical_bytes_ -= get_logical_row_size(row->key_size, row->body_size);
   allocator_.deallocate(row);
+}
+
+std::optional<RowVersion> TableStore::change_indexed_row(const RowWrite& write, RowVersion version,
+                                                         Buffer* undo) {
+  const bool changes_entries = !indexes_.empty() && indexes_.begin_write(write);
+  const std::optional<RowVersion> previous_version = change_row(write, version, undo);
+  if (changes_entries) {
+    indexes_.finish_write(write.key, version);
+  }
+  return previous_version;
 }
 
 std::optional<RowVersion> TableStore::change_row(const RowWrite& write, RowVersion version,

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "storage/ordered_index.h"
+#include "storage/table_indexes.h"
 #include "storage/write_set.h"
 
 namespace tessdb {
@@ -24,11 +25,13 @@ class TableStore final : private BlockOwner {
   using StripeVersions = std::vector<std::pair<std::uint16_t, RowVersion>>;
 
   TableStore(std::shared_ptr<const Table> table, StoreAllocators& allocators,
-             std::uint64_t hash_seed);
+             std::uint64_t hash_seed, std::uint64_t& index_bytes);
 
   [[nodiscard]] TableId get_id() const { return id_; }
   [[nodiscard]] const Table& get_table() const { return *table_; }
   [[nodiscard]] const RowIndex& get_index() const { return *index_; }
+  [[nodiscard]] const TableIndexes& get_indexes() const { return indexes_; }
+  TableIndexes& get_indexes() { return indexes_; }
   [[nodiscard]] std::uint64_t get_row_count() const { return row_count_; }
   [[nodiscard]] std::uint64_t get_logical_bytes() const { return logical_bytes_; }
 
@@ -47,6 +50,12 @@ class TableStore final : private BlockOwner {
   // Returns null while all stripes have version 0.
   [[nodiscard]] const RowVersion* find_stripe(std::uint64_t key_hash) const;
   [[nodiscard]] RowVersion get_stripe_version(std::uint64_t key_hash) const;
+  // Returns at least the version of each write of which the indexes have no trace, because a
+  // snapshot already had its effect.
+  [[nodiscard]] RowVersion get_untracked_version() const { return untracked_version_; }
+  [[nodiscard]] RowVersion get_last_write_version() const {
+    return std::max(last_write_version_, untracked_version_);
+  }
 
   // Appends one undo entry to `undo` unless it is null. Returns false, without any effect, if
   // `write` is malformed.
@@ -63,8 +72,9 @@ class TableStore final : private BlockOwner {
   [[nodiscard]] StripeVersions list_stripe_versions() const;
   bool install_stripe_versions(const StripeVersions& versions);
 
-  // Frees about `row_limit` rows. Precondition: the table receives no further writes.
-  void free_rows(std::size_t row_limit);
+  // Frees about `row_limit` rows. Returns true if anything remains.
+  // Precondition: the table receives no further writes.
+  bool free_rows(std::size_t row_limit);
 
  private:
   void replace_block(const void* old_address, void* new_address) override;
@@ -74,6 +84,8 @@ class TableStore final : private BlockOwner {
   // These return the row's previous version, or std::nullopt if `write` is malformed. They append
   // the inverse write to `undo` unless it is null.
   std::optional<RowVersion> change_row(const RowWrite& write, RowVersion version, Buffer* undo);
+  std::optional<RowVersion> change_indexed_row(const RowWrite& write, RowVersion version,
+                                               Buffer* undo);
   std::optional<RowVersion> update_row(const RowWrite& write, RowVersion version, Buffer* undo);
   bool decode_column_writes(ByteView payload);
   void append_inverse_update(const Row& row, Buffer& undo);
@@ -83,6 +95,9 @@ class TableStore final : private BlockOwner {
   bool is_dropped_ = false;
   std::unique_ptr<RowIndex> index_;
   std::shared_ptr<const Table> table_;
+  TableIndexes indexes_;
+  RowVersion last_write_version_ = 0;
+  RowVersion untracked_version_ = 0;
   std::uint64_t row_count_ = 0;
   std::uint64_t logical_bytes_ = 0;
   std::vector<RowVersion> stripe_versions_;  // Empty while all are 0.

@@ -17,7 +17,8 @@ bool is_read_changed(const RowRead& read, ByteView write_set) {
   bool is_changed = false;
   visit_writes(write_set, [&](const RowWrite& write) {
     if (write.table == read.table &&
-        (read.is_prefix ? write.key.starts_with(read.key) : write.key == read.key)) {
+        (read.is_prefix ? read.is_range || write.key.starts_with(read.key)
+                        : write.key == read.key)) {
       is_changed |= write.kind != WriteKind::kUpdate || read.reads_version ||
                     (get_written_columns(write.payload) & read.columns) != 0;
     }

@@ -37,6 +37,15 @@ struct RemoteWrite {
   ByteView write_set;
 };
 
+// A row or a prefix that a prepare has locked for writes that arrive only with the decision.
+struct OpenWrite {
+  TableId table;
+  bool is_prefix = false;
+  // A bit for each of the table's indexes, by position, in which the row may get another entry.
+  std::uint32_t moved_indexes = 0;
+  ByteView key;
+};
+
 // Returns true if `write_set` may change the existence, a column or the version that `read` reads.
 bool is_read_changed(const RowRead& read, ByteView write_set);
 

@@ -124,6 +124,7 @@ bool DependentWrite::hand_off(PartitionId decider) {
       make_handoff_attempt(decider, environment_.get_term(decider), primary_.id,
                            {primary_.log.get_term(), primary_.state.get_last_position().lsn});
   PrepareRecord record{{attempt}, get_age(), collect_locks(work, true)};
+  evaluator.describe_footprint(work, true, record);
   // New prepares queue behind a waiting catalog change, which would otherwise starve.
   if (!primary_.state.get_prepare_table().empty() && primary_.waiters.has_waiters(kCatalogKey)) {
     wait_for_key(kCatalogKey);

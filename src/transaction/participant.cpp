@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/errors.h"
+#include "transaction/range_conflicts.h"
 
 namespace tessdb {
 namespace {
@@ -37,7 +38,11 @@ std::optional<Lock> find_blocked_lock(const PrimaryPartition& primary,
       return lock;
     }
   }
-  return std::nullopt;
+  RangeConflictFinder finder(primary.state, record.id.attempt);
+  visit_encoded<RowRead>(record.ranges, [&](const RowRead& read) { finder.check_read(read); });
+  finder.check_writes({}, record.open_writes);
+  const std::optional<std::uint64_t> blocked_key = finder.get_blocked_key();
+  return blocked_key ? std::optional(Lock{*blocked_key}) : std::nullopt;
 }
 
 void decline_step(WorkerEnvironment& environment, const StepRequest& step, VoteKind kind) {
@@ -224,6 +229,7 @@ void Participant::run_read(const StepRequest& step, const LocalWork& work) {
 
 void Participant::run_prepare(const StepRequest& step, const LocalWork& work) {
   PrepareRecord record{step.id, step.age, collect_locks(work, step.kind == StepKind::kPrepare)};
+  primary_.environment.evaluator.describe_footprint(work, step.kind == StepKind::kPrepare, record);
   if (const std::optional<Lock> lock = find_blocked_lock(primary_, record)) {
     wait_for_key(step, lock->key_hash, lock->is_exclusive);
     return;
@@ -236,6 +242,11 @@ void Participant::run_prepare(const StepRequest& step, const LocalWork& work) {
     if (step.kind == StepKind::kPrepare && !vote.failure.is_set()) {
       record.reserved_bytes = std::max<std::int64_t>(output.memory_growth, 0);
       record.effects = {output.write_set.get_view(), step.catalog_change};
+    }
+    RangeConflictFinder finder(primary_.state, step.id.attempt);
+    finder.check_writes(record.effects.write_set);
+    if (const std::optional<std::uint64_t> blocked_key = finder.get_blocked_key()) {
+      return wait_for_key(step, *blocked_key, false);
     }
     vote.position = primary_.append_record(record);
   }

@@ -1,6 +1,7 @@
 #include "transaction/work_evaluator.h"
 
 #include "program/program_errors.h"
+#include "transaction/range_conflicts.h"
 
 namespace tessdb {
 namespace {
@@ -101,15 +102,23 @@ std::optional<std::uint64_t> WorkEvaluator::evaluate_unless_blocked(const Partit
     }
   }
   evaluate(state, work);
-  if (is_write || prepares.empty()) {
+  if (prepares.empty()) {
     return std::nullopt;
   }
-  PendingWriteFinder finder(prepares);
-  work.visit_validated_reads([&](const RowRead& read) { finder.check_read(read); });
-  for (const RowRead& read : get_output().reads) {
-    finder.check_read(read);
+  RangeConflictFinder range_finder(state);
+  if (is_write) {
+    work.visit_validated_reads([&](const RowRead& read) { range_finder.check_read(read); });
+    range_finder.check_writes(get_output().write_set.get_view());
+    return range_finder.get_blocked_key();
   }
-  return finder.get_changed_key();
+  PendingWriteFinder finder(prepares);
+  const auto check_read = [&](const RowRead& read) {
+    finder.check_read(read);
+    range_finder.check_read(read);
+  };
+  work.visit_validated_reads(check_read);
+  std::ranges::for_each(get_output().reads, check_read);
+  return finder.get_changed_key() ? finder.get_changed_key() : range_finder.get_blocked_key();
 }
 
 std::optional<Lock> WorkEvaluator::evaluate_dependent(const PartitionState& state,
@@ -122,6 +131,7 @@ std::optional<Lock> WorkEvaluator::evaluate_dependent(const PartitionState& stat
       executor_.execute_dependent(work.program, {rows, work.read_set, get_memory_limit(state)}));
   const PrepareTable& prepares = state.get_prepare_table();
   PendingWriteFinder finder(prepares);
+  RangeConflictFinder range_finder(state);
   for (const RowAccess& access : get_output().accesses) {
     if (access.partition != work.partition) {
       continue;
@@ -133,8 +143,32 @@ std::optional<Lock> WorkEvaluator::evaluate_dependent(const PartitionState& stat
     if (is_write ? is_lock_blocked(prepares, lock) : finder.get_changed_key().has_value()) {
       return lock;
     }
+    range_finder.check_read(access.read);
   }
-  return std::nullopt;
+  range_finder.check_writes(is_write ? get_output().write_set.get_view() : ByteView());
+  const std::optional<std::uint64_t> blocked_key = range_finder.get_blocked_key();
+  return blocked_key ? std::optional(Lock{*blocked_key}) : std::nullopt;
+}
+
+void WorkEvaluator::describe_footprint(const LocalWork& work, bool allows_exclusive,
+                                       PrepareRecord& record) {
+  ranges_.clear();
+  open_writes_.clear();
+  const auto add_range = [&](const RowRead& read) {
+    if (read.is_range) {
+      encode(ranges_, read);
+    }
+  };
+  work.visit_validated_reads(add_range);
+  visit_encoded<RowAccess>(work.accesses, [&](const RowAccess& access) {
+    const RowRead& read = access.read;
+    add_range(read);
+    if (access.is_exclusive && allows_exclusive && read.table != kLockOnlyTableId) {
+      encode(open_writes_, OpenWrite{read.table, read.is_prefix, access.moved_indexes, read.key});
+    }
+  });
+  record.ranges = ranges_.get_view();
+  record.open_writes = open_writes_.get_view();
 }
 
 void WorkEvaluator::clear_output() {

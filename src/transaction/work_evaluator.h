@@ -72,6 +72,8 @@ class WorkEvaluator {
   std::optional<Lock> evaluate_dependent(const PartitionState& state, const Topology& topology,
                                          const LocalWork& work, bool is_write);
   void clear_output();
+  // Sets the ranges and the open writes of `record`, valid until the next call.
+  void describe_footprint(const LocalWork& work, bool allows_exclusive, PrepareRecord& record);
 
   [[nodiscard]] const Failure& get_failure() const { return failure_; }
   [[nodiscard]] bool has_stale_hint() const {
@@ -94,6 +96,8 @@ class WorkEvaluator {
   std::uint64_t memory_limit_;
   Executor executor_;
   Failure failure_;
+  Buffer ranges_;
+  Buffer open_writes_;
   RowVersion partition_version_ = 0;  // At the last evaluation.
 };
 
