@@ -42,7 +42,7 @@ void LogArchive::prepend_piece(LogPiece piece) {
 }
 
 LogArchive::Piece* LogArchive::find_piece(Lsn lsn) {
-  if (lsn <= get_base().lsn || lsn > end_.lsn) {
+  if (!contains(lsn)) {
     return nullptr;
   }
   return &*std::prev(std::ranges::partition_point(

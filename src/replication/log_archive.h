@@ -27,8 +27,11 @@ class LogArchive {
   // Precondition: `piece` has records and ends at get_base().
   void prepend_piece(LogPiece piece);
 
+  // Like reset, but reports the loss with `reason`.
+  void drop_all_pieces(std::string_view reason) { drop_oldest_pieces(pieces_.size(), reason); }
+
   // Calls `callback` with the piece that contains `lsn`, at once or after a disk read. Replaces an
-  // earlier callback of `reader` that still waits. Precondition: base < `lsn` <= end.
+  // earlier callback of `reader` that still waits. Precondition: contains(lsn).
   void read_piece(Lsn lsn, NodeId reader, PieceCallback callback);
 
   // Handles the replies of the witness lane.
@@ -39,6 +42,7 @@ class LogArchive {
     return pieces_.empty() ? end_ : pieces_.front().contents.base;
   }
   [[nodiscard]] LogPosition get_end() const { return end_; }
+  [[nodiscard]] bool contains(Lsn lsn) const { return lsn > get_base().lsn && lsn <= end_.lsn; }
   [[nodiscard]] std::uint64_t get_total_bytes() const { return total_bytes_; }
   [[nodiscard]] std::uint64_t get_memory_bytes() const { return memory_bytes_; }
   // Returns true if a piece was dropped since the last reset, so older records are useless.

@@ -50,6 +50,8 @@ void Witness::handle_message(Member sender, const Message& message, TimePoint no
     return;
   }
   if (follower_) {
+    dispatch_message<StreamStart>(
+        message, [&](const StreamStart& start) { log_.prepare_start(start.start); });
     follower_->handle_message(sender, message, now);
     if (log_.handle_restart() && !get_group().former_witnesses.empty()) {
       backfill_ = Backfill{};
@@ -66,6 +68,9 @@ void Witness::handle_message(Member sender, const Message& message, TimePoint no
 TimePoint Witness::poll(TimePoint now) {
   const TimePoint deadline =
       follower_ ? std::min(follower_->poll(now), poll_backfill(now)) : kNever;
+  if (!backfill_) {
+    log_.discard_earlier_archives();
+  }
   return std::min(deadline, log_.poll(now));
 }
 
@@ -127,7 +132,8 @@ TimePoint Witness::poll_backfill(TimePoint now) {
   std::vector<Member> holders = get_group().list_log_holders();
   holders.push_back(context_.get_primary(partition_));
   std::erase_if(holders, [&](Member holder) {
-    return holder == context_.get_self() || contains_member(backfill_->exhausted_holders, holder);
+    return (holder == context_.get_self() && !log_.has_earlier_archives()) ||
+           contains_member(backfill_->exhausted_holders, holder);
   });
   const LogArchive& archive = log_.get_archive();
   const bool has_waited = backfill_->request_time != TimePoint::min();

@@ -156,6 +156,31 @@ TEST_P(ScenarioTest, Case33WitnessesReturnToTheirFirstGroup) {
   EXPECT_EQ(get_view().get_generation(), 1);
 }
 
+TEST_P(ScenarioTest, WitnessesThatReturnAfterAGapKeepTheOnlyCopyOfTheOlderLog) {
+  options_.config.topology.group_count = 3;
+  options_.config.replication.retained_log_bytes = 256;
+  options_.config.replication.catch_up_log_bytes = 1 * kKiB;
+  start_cluster();
+  for (const NodeId node : witnesses_) {
+    get_simulation().pause_thread({node, kWitnessStoreLane}, kIndefinitely);
+  }
+  pause_nodes({kA});
+  ASSERT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
+  // The primary forgets the transfer before the first replacement.
+  run_for(2s);
+  for (const NodeId witness : {first_side_[1], first_side_[2]}) {
+    pause_nodes({witness}, 100ms);
+    run_for(1s);
+  }
+  ASSERT_EQ(get_counter("witness_replacements_total"), 2);
+  Call write = commit_write();
+  crash_nodes(peers_);
+  resume_nodes({kA});
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+  expect_transfer_count(1);
+  EXPECT_EQ(get_view().get_generation(), 1);
+}
+
 TEST_P(ScenarioTest, WitnessesAreReplacedDuringAPromotion) {
   options_.config.topology.group_count = 3;
   start_cluster();
