@@ -223,7 +223,7 @@ struct Program {
   void assign(Expression& variable, Expression value);
 
   // Applies only_if(predicate) to each operation that `add_operations` adds.
-  void when(const Expression& predicate, const std::function<void()>& add_operations);
+  void when(Expression predicate, const std::function<void()>& add_operations);
   // Repeats the operations that `add_operations` adds for each row of `source`. It calls
   // `add_operations` `max_row_count` times. More rows abort the transaction with kLimitExceeded.
   void for_each_row(const OperationBuilder& source, std::uint32_t max_row_count,

@@ -241,8 +241,8 @@ void Program::assign(Expression& variable, Expression value) {
                  .get_result(0);
 }
 
-void Program::when(const Expression& predicate, const std::function<void()>& add_operations) {
-  const Expression outer_guard = predicate;  // The body may assign to `predicate`.
+void Program::when(Expression predicate, const std::function<void()>& add_operations) {
+  const Expression outer_guard = std::move(predicate);  // A copy: the body may assign variables.
   const std::size_t first_index = operations.size();
   add_operations();
   for (Operation& operation : std::span(operations).subspan(first_index)) {

@@ -78,7 +78,7 @@ class TypeChecker {
   }
 
   void check_required_columns(const CompiledOperation& operation) {
-    for (std::uint16_t index = 0; index < table_->schema.columns.size(); ++index) {
+    for (std::size_t index = 0; index < table_->schema.columns.size(); ++index) {
       const ColumnSchema& column = table_->schema.columns[index];
       if (!column.is_nullable && column.default_value.is_null() &&
           column.computed_default.is_empty() &&

@@ -55,9 +55,12 @@ void Participant::handle_step(const StepRequest& step) {
   if (primary_.state.get_prepare_table().get_prepares().contains(step.id)) {
     primary_.environment.count_event("duplicate_prepares_total",
                                      "Ignored requests for a prepare that exists");
-  } else if (primary_.environment.is_offline(step.id.attempt.home)) {
-    decline_step(primary_.environment, step);
-  } else if (step.kind == StepKind::kProbe) {
+    return;
+  }
+  if (primary_.environment.is_offline(step.id.attempt.home)) {
+    return decline_step(primary_.environment, step);
+  }
+  if (step.kind == StepKind::kProbe) {
     primary_.replies.queue_message(step.coordinator, Vote{step.id, step.kind});
   } else if (must_wait_for_catalog(step)) {
     wait_for_key(step, kCatalogKey, takes_locks(step.kind));
