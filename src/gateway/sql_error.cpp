@@ -28,13 +28,16 @@ constexpr auto kSqlstateByErrorCode = std::to_array<std::pair<ErrorCode, std::st
     {ErrorCode::kUnavailable, sqlstate::kCannotConnectNow},
     {ErrorCode::kDeadlineExceeded, sqlstate::kQueryCanceled},
     {ErrorCode::kOutcomeUnknown, sqlstate::kTransactionResolutionUnknown},
-    {ErrorCode::kResultsDiscarded, sqlstate::kTransactionResolutionUnknown},
 });
 
 std::string_view get_sqlstate(const Status& status) {
   if (status.get_code() == ErrorCode::kOverflow &&
       status.get_message().find(kTextTooLongMessage) != std::string::npos) {
     return sqlstate::kStringDataRightTruncation;
+  }
+  if (status.get_code() == ErrorCode::kOverflow &&
+      (status.get_message().ends_with("timestamp") || status.get_message().ends_with("of date"))) {
+    return sqlstate::kDatetimeFieldOverflow;
   }
   for (const auto& [error_code, code] : kSqlstateByErrorCode) {
     if (error_code == status.get_code()) {

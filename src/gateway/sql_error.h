@@ -38,15 +38,20 @@ inline constexpr std::string_view kInvalidStatementName = "26000";
 inline constexpr std::string_view kInvalidAuthorization = "28000";
 inline constexpr std::string_view kInvalidPassword = "28P01";
 inline constexpr std::string_view kInvalidCursorName = "34000";
+inline constexpr std::string_view kInvalidSavepoint = "3B001";
 inline constexpr std::string_view kSerializationFailure = "40001";
 inline constexpr std::string_view kInsufficientPrivilege = "42501";
 inline constexpr std::string_view kSyntaxError = "42601";
 inline constexpr std::string_view kDuplicateColumn = "42701";
 inline constexpr std::string_view kAmbiguousColumn = "42702";
 inline constexpr std::string_view kUndefinedColumn = "42703";
+inline constexpr std::string_view kUndefinedObject = "42704";
+inline constexpr std::string_view kDuplicateAlias = "42712";
 inline constexpr std::string_view kAmbiguousFunction = "42725";
 inline constexpr std::string_view kGroupingError = "42803";
 inline constexpr std::string_view kDatatypeMismatch = "42804";
+inline constexpr std::string_view kWrongObjectType = "42809";
+inline constexpr std::string_view kCannotCoerce = "42846";
 inline constexpr std::string_view kUndefinedFunction = "42883";
 inline constexpr std::string_view kUndefinedTable = "42P01";
 inline constexpr std::string_view kUndefinedParameter = "42P02";
@@ -88,6 +93,16 @@ class SqlError : public std::runtime_error {
   std::string hint;
   std::string_view routine;
   int position = 0;  // Of a character of the query, from 1; 0 if unknown.
+};
+
+// A conflict that concerns only the running statement, which can therefore start again.
+class StatementConflict : public SqlError {
+ public:
+  explicit StatementConflict(std::string cause)
+      : SqlError(sqlstate::kSerializationFailure,
+                 "could not serialize access due to concurrent update") {
+    detail = std::move(cause);
+  }
 };
 
 [[noreturn]] void throw_unsupported(std::string_view construct, std::string hint = {});

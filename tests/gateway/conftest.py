@@ -5,7 +5,8 @@ import contextlib
 import psycopg
 import pytest
 
-from harness.sql_servers import open_gateway
+from gateway.comparison import Comparison
+from harness.sql_servers import open_gateway, open_postgres
 
 
 @pytest.fixture(scope="module")
@@ -37,3 +38,17 @@ def connection(connect):
                        "balance bigint NOT NULL DEFAULT 0 CHECK (balance >= 0))")
     connection.execute("INSERT INTO account VALUES (1, '+1', 100), (2, '+2', 100)")
     return connection
+
+
+@pytest.fixture(scope="module")
+def postgres():
+    with open_postgres() as server:
+        yield server
+
+
+@pytest.fixture
+def compare(connect, postgres):
+    """Return a Comparison of two new sessions without tables."""
+    with psycopg.connect(postgres.get_connection_string(), autocommit=True) as reference:
+        reference.execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public")
+        yield Comparison(reference, connect())

@@ -10,9 +10,10 @@ import random
 SCHEMA = (
     "CREATE TABLE item (id int PRIMARY KEY, code varchar(4) UNIQUE, amount int NOT NULL DEFAULT 7 "
     "CHECK (amount > -50), small smallint, big bigint, ratio float8, label text DEFAULT 'x', "
-    "padded char(3), flag boolean, data bytea, moment timestamptz)",
+    "padded char(3), flag boolean, data bytea, moment timestamptz, price numeric(6,2), "
+    "level real, day date, address inet, local timestamp(0))",
     "CREATE TABLE entry (id int, position int, amount bigint, label text, "
-    "PRIMARY KEY (id, position)){partition_option}",
+    "PRIMARY KEY (id, position)) | WITH (partition_key = 'id')",
     "CREATE TABLE event (id int, amount int, label text)",
 )
 LITERALS = {
@@ -25,12 +26,19 @@ LITERALS = {
     "padded": ["'a'", "'ab '", "'äöü   '", "NULL"],
     "flag": ["true", "false", "'yes'", "NULL"],
     "data": [r"'\x00ff'", "'ab'", r"'\001\\'", "''", "NULL"],
-    "moment": ["'2024-02-29 12:00:00.25+02'", "'1999-12-31'", "'2030-01-01T00:00:00Z'", "NULL"],
+    "moment": ["'2024-02-29 12:00:00.25+02'", "'1999-12-31'", "'2030-01-01T00:00:00Z'", "NULL",
+               "'2024-03-09 02:30'", "'infinity'", "'0044-03-15 12:00 BC'", "'12345-06-07'"],
+    "price": ["0", "1.005", "-9999.99", "'12.5'", "2.5::float8", "NULL"],
+    "level": ["0.1", "-3", "1234567", "'NaN'", "1e-5", "NULL"],
+    "day": ["'2024-01-31'", "'0001-01-01'", "'-infinity'", "'2024-11-03 23:00'", "NULL"],
+    "address": ["'10.0.0.1'", "'10.0.0.0/8'", "'2001:DB8::0:1'", "'::/0'", "NULL"],
+    "local": ["'2024-03-10 02:30:00.5'", "'2024-11-03 01:30'", "'1999-12-31 23:59:59.5'", "NULL"],
 }
 INVALID_LITERALS = {
     "code": ["'abcde'"], "amount": ["NULL", "-50", "2147483648", "'x'", "true"],
     "small": ["32768", "'40000'"], "padded": ["'abcd'"], "flag": ["1", "'maybe'"],
-    "data": [r"'\x0'"], "moment": ["'noon'"], "missing": ["1"],
+    "data": [r"'\x0'"], "moment": ["'noon'"], "missing": ["1"], "price": ["10000", "'x'"],
+    "level": ["1e39"], "day": ["'2023-02-29'"], "address": ["'10.0.0.256'"],
 }
 FALLIBLE_EXPRESSIONS = [
     "amount * 100000000", "small + small", "-small", "abs(big)", "big - amount", "100 / amount",
@@ -39,6 +47,16 @@ FALLIBLE_EXPRESSIONS = [
     "data || 'z'", "moment + interval '1 day 2 hours'", "moment < '2000-01-01'", "flag::int",
     "flag::text", "coalesce(small, big)", "nullif(small, 0)", "coalesce(flag, 1)", "NOT amount",
     "greatest(ratio, 1)", "ratio > 0.05", "other.id", "count(*) + id",
+    "price * amount", "price / 3", "price % 0.7", "-price", "price::int", "price + ratio",
+    "price * level", "level + level", "nullif(level, 'NaN')::numeric(9,2)",
+    "level::text", "abs(price)",
+    "day + 1", "day - '2000-01-01'", "day + interval '1 month'", "day < moment", "moment::date",
+    "moment::timestamp", "local::timestamptz", "moment - interval '1 day'", "local > moment",
+    "moment + interval '1 year 1 mon'", "moment::text", "extract(epoch FROM local)",
+    "moment AT TIME ZONE 'Asia/Kolkata'", "local AT TIME ZONE 'Europe/Berlin'", "address::text",
+    "address < '10.0.0.1'", "big << small", "small >> 1", "amount & big", "upper(label)",
+    "coalesce(padded, 'x ')", "greatest(padded, 'ab')", "CASE WHEN flag THEN padded END",
+    "label::int", "amount = ANY ('{1,40,NULL}')", "code <> ALL (ARRAY['a', 'b'])",
 ]
 
 
@@ -51,8 +69,17 @@ class StatementGenerator:
         """Return SQL and its text parameters."""
         self.parameters = []
         makers = [self.make_item_insert, self.make_item_update, self.make_item_select,
-                  self.make_multirow_insert, self.make_keyed_write, self.make_keyed_select]
+                  self.make_multirow_insert, self.make_keyed_write, self.make_keyed_select,
+                  self.make_join, self.make_chained_write]
         return self.choose(*makers * 10, *[self.make_scan] * allows_scan)(), self.parameters
+
+    def make_transaction_control(self, state):
+        if state == "IDLE":
+            return self.choose("BEGIN", "BEGIN; SAVEPOINT a")
+        if state == "INERROR":
+            return self.choose("COMMIT", "ROLLBACK", "ROLLBACK TO a", "ROLLBACK TO a")
+        return self.choose("COMMIT", "COMMIT", "ROLLBACK", "SAVEPOINT a", "SAVEPOINT b",
+                           "ROLLBACK TO a", "ROLLBACK TO b", "RELEASE a")
 
     def choose(self, *options):
         return self.random.choice(options)
@@ -76,7 +103,9 @@ class StatementGenerator:
             "b": (["true", "(amount > 0)", "(label IS NULL)"],
                   ["(<i> < <i>)", "(<i> >= <i>)", "(<t> <> <t>)", "(<t> <= <t>)", "(<b> AND <b>)",
                    "(<b> OR <b>)", "(NOT <b>)", "(<i> IN (<i>, <i>))", "(<i> NOT IN (1, <i>))",
-                   "(<i> BETWEEN <i> AND <i>)", "(<i> NOT BETWEEN 0 AND 2)", "(<b> IS NOT TRUE)",
+                   "(<i> BETWEEN <i> AND <i>)", "(<i> NOT BETWEEN 0 AND 2)",
+                   "(<i> = ANY ('{0,2}'))", "(lower(<t>) = 'b')",
+                   "(<b> IS NOT TRUE)",
                    "(<b> IS UNKNOWN)", "(<t> IS DISTINCT FROM <t>)"]),
         }[kind]
         if depth == 0 or self.random.random() < 0.3:
@@ -122,7 +151,9 @@ class StatementGenerator:
     def make_item_update(self):
         values = self.choose(self.make_item_values(), self.choose(
             {"amount": "amount - 30"}, {"small": "big"}, {"code": "code || 'x'"},
-            {"amount": "ratio"}, {"padded": "label", "label": "padded"}, {"amount": "small"}))
+            {"amount": "ratio"}, {"padded": "label", "label": "padded"}, {"amount": "small"},
+            {"moment": "moment + interval '1 day'"}, {"local": "moment"}, {"big": "amount << 3"},
+            {"price": "price + 0.255"}))
         assignments = ", ".join(f"{column} = {value}" for column, value in values.items())
         return f"UPDATE item SET {assignments} WHERE {self.make_item_key()}{self.make_returning()}"
 
@@ -146,7 +177,8 @@ class StatementGenerator:
         if table == "item":
             key = self.choose(self.make_item_key, lambda: "code IN ('a', 'c', 'a')")()
         else:
-            key = f"id IN ({self.make_key()}, {self.make_key()})" + self.choose(
+            key = self.choose("id IN ({}, {})", "id = ANY (ARRAY[{}::int, {}::int])").format(
+                self.make_key(), self.make_key()) + self.choose(
                 "", "", " AND position = 1", " AND position > 2", " AND 4 >= position",
                 " AND (position = 0 OR position = 3)")
         return table, key + self.choose("", f" AND {self.make_expression('b')}")
@@ -165,12 +197,44 @@ class StatementGenerator:
         order = self.choose("", "label DESC, ", "amount NULLS FIRST, ", "1, ")
         return self.choose(
             f"SELECT {self.make_targets()} {source}",
+            f"SELECT DISTINCT label, amount % 3 {source}",
+            f"SELECT label, count(DISTINCT amount), sum(id * 0.5) {source} GROUP BY label",
+            f"SELECT amount % 2 AS odd, max(label) {source} GROUP BY odd HAVING count(*) > 1",
             f"SELECT count(*), count(label), sum(amount) + 1, min(label), max(id) {source}",
             f"SELECT {self.make_targets()} {source} ORDER BY {order}{table}.{tie_breaker}"
             f"{direction}, {table}.id LIMIT {self.choose(1, 2, 'ALL')} OFFSET {self.choose(0, 1)}")
 
     def make_keyed_select(self):
         return self.make_select(*self.make_keyed_source())
+
+    def make_join(self):
+        kind = self.choose("", "LEFT")
+        condition = self.choose("", " AND e.amount < i.amount", " AND lower(e.label) <> i.label")
+        source = self.choose(
+            f"item i {kind} JOIN entry e ON e.id = i.id{condition} WHERE i.id",
+            f"entry e {kind} JOIN item i ON i.id = e.position{condition} WHERE e.id",
+            f"entry e {kind} JOIN item i ON i.code = e.label{condition} WHERE e.id",
+            f"item i {kind} JOIN entry e USING (id, label) WHERE i.id",
+            "item i, entry e WHERE i.id = e.position AND e.id")
+        targets = self.choose("*", "i.code, e.amount + i.amount", "count(e.id), min(i.label)")
+        return (f"SELECT {targets} FROM {source} IN ({self.make_key()}, 1, 2)"
+                + self.choose("", " AND (e.amount IS NULL OR i.amount > 0)"))
+
+    def make_chained_write(self):
+        key = self.make_key()
+        return self.choose(
+            f"WITH d AS (UPDATE item SET amount = amount - 9 WHERE id = {key} RETURNING *) "
+            "INSERT INTO event SELECT id, amount, label FROM d RETURNING amount + 1",
+            f"WITH d AS (UPDATE item SET amount = amount + 1 WHERE id = {key} RETURNING *) "
+            "UPDATE entry e SET amount = d.amount, label = d.code FROM d "
+            "WHERE e.id = d.id AND position = 1 RETURNING e.*, d.flag",
+            f"WITH d AS (DELETE FROM entry WHERE id = {key} RETURNING amount) "
+            "SELECT count(*), sum(amount) FROM d",
+            f"WITH f AS (SELECT position FROM entry WHERE id = {key} ORDER BY 1 DESC LIMIT 1 "
+            "FOR UPDATE) UPDATE item SET small = 1 FROM f WHERE id = f.position RETURNING f.*",
+            f"DELETE FROM item USING entry e WHERE e.id = {key} AND item.id = e.position % 2",
+            f"INSERT INTO entry SELECT position, id + 8, amount FROM entry WHERE id = {key} "
+            "ON CONFLICT DO NOTHING")
 
     def make_scan(self):
         return self.make_select(self.choose("item", "entry", "event"), self.make_expression("b"))

@@ -1,6 +1,7 @@
 import contextlib
 import datetime
 import decimal
+import ipaddress
 import random
 import socket
 import struct
@@ -23,7 +24,9 @@ def test_values_survive_text_and_binary_formats(connect, placeholder, is_binary)
     zone = datetime.timezone(datetime.timedelta(hours=-3, minutes=-30))
     values = {"bool": True, "int2": -2**15, "int4": 2**31 - 1, "int8": decimal.Decimal(-10**18),
               "float8": 0.1, "text": "ä\n'", "bytea": b"\0\xff", "timestamp": moment,
-              "timestamptz": moment.replace(tzinfo=zone), "varchar": None}
+              "timestamptz": moment.replace(tzinfo=zone), "varchar": None,
+              "numeric": decimal.Decimal("-0.00120"), "float4": 0.5, "date": moment.date(),
+              "inet": ipaddress.ip_interface("2001:db8::1/64")}
     connection = connect()
     connection.execute(f"CREATE TABLE t ({', '.join(f'c_{name} {name}' for name in values)})")
     insertion = f"INSERT INTO t VALUES ({', '.join([placeholder] * len(values))}) RETURNING *"
@@ -96,10 +99,9 @@ def test_startup_option_cannot_forge_a_log_line(connect, shared_cluster):
 def test_deeply_nested_statement_is_refused(connection):
     for prefix, repeated in [("SELECT 1", "+1"), ("SELECT 1, 2", " UNION SELECT 1, 2"),
                              ("SELECT 1", "::int"), ("SELECT t.or", "+t.or")]:
-        for count in (900, 100_000):
-            with pytest.raises((errors.StatementTooComplex, errors.FeatureNotSupported)) as failure:
-                connection.execute(prefix + repeated * count)
-        assert "tokens deep" in str(failure.value)
+        with pytest.raises(errors.StatementTooComplex, match="tokens deep"):
+            connection.execute(prefix + repeated * 100_000)
+    assert connection.execute(f"SELECT {'(' * 600}1{'::int8)' * 300}{')' * 300}").fetchone() == (1,)
 
 
 def wait_for_disconnection(session):
@@ -137,34 +139,33 @@ def test_passwords_and_roles(connection, connect, shared_cluster):
 
 def test_unsupported_constructs_are_named(connection):
     constructs = {
-        "SELECT * FROM account JOIN account b USING (id)": "JOIN",
-        "SELECT DISTINCT id FROM account": "DISTINCT",
-        "SELECT id FROM account GROUP BY id": "GROUP BY",
-        "SELECT count(*) FROM account HAVING true": "HAVING",
         "SELECT count(*) FILTER (WHERE true) FROM account": "FILTER",
+        "SELECT * FROM account FULL JOIN account b USING (id)": "FULL JOIN",
+        "SELECT * FROM account JOIN account b USING (balance)": "JOIN without a key",
+        "SELECT DISTINCT ON (id) id FROM account": "DISTINCT ON",
+        "SELECT id FROM account GROUP BY ROLLUP (id)": "ROLLUP",
+        "WITH RECURSIVE a AS (SELECT 1) SELECT 1": "RECURSIVE",
+        "WITH a AS (DELETE FROM account WHERE id = 1) SELECT 1 FROM account WHERE id = 1": "WITH",
+        "SELECT 1 < ANY ('{1}')": "< ANY",
+        "EXPLAIN ANALYZE SELECT 1": "analyze",
+        "SELECT '2024-01-01 12:00 CET'::timestamptz": "abbreviation",
         "SELECT (SELECT 1)": "subquery",
         "SELECT 1 UNION SELECT 2": "UNION",
-        "WITH a AS (SELECT 1) SELECT 1": "WITH",
         "SELECT 1 FROM account WHERE id = 1 FOR UPDATE SKIP LOCKED": "SKIP LOCKED",
         "SELECT 1 FROM account WHERE phone LIKE 'a%'": "LIKE",
-        "SELECT balance * 0.1 FROM account": "numeric",
         "SELECT avg(id) FROM account": "avg",
         "SELECT * FROM pg_class": "pg_class",
         "SELECT * FROM account; SELECT 1": "without a key",
         "DELETE FROM account": "without a key",
         "UPDATE account SET id = 3 WHERE id = 1": "primary key",
-        "INSERT INTO account SELECT 5": "INSERT with SELECT",
-        "SAVEPOINT a": "SAVEPOINT",
         "COMMIT AND CHAIN": "CHAIN",
         "TRUNCATE account": "TRUNCATE",
         "CREATE INDEX ON account (balance)": "CREATE INDEX",
-        "CREATE TABLE t (id serial)": "serial",
         "CREATE TABLE t (id int REFERENCES account)": "FOREIGN KEY",
         "CREATE TABLE t (id int UNIQUE DEFERRABLE)": "DEFERRABLE",
         "CREATE TEMP TABLE t (id int)": "TEMPORARY",
         "COPY account TO STDOUT (FORMAT binary)": "binary",
         "COPY account TO 'account.csv'": "server file",
-        "SET TIME ZONE 'Asia/Tokyo'": "TimeZone",
     }
     for sql, construct in constructs.items():
         with pytest.raises(errors.FeatureNotSupported, match=construct):
@@ -179,6 +180,21 @@ def test_oversized_statements_change_nothing(connection):
         with pytest.raises(errors.StatementTooComplex):
             connection.execute(f"SELECT {expression}")
     assert connection.execute("SELECT count(*) FROM account").fetchall() == [(2,)]
+
+
+def test_long_key_lists_are_linear(connection):
+    keys = list(range(32_000))
+    for sql, parameters in [(f"id IN {tuple(keys)}", None), ("id = ANY (%s)", [keys]),
+                            (f"id IN {tuple(keys)} AND balance IN {tuple(keys)}", None)]:
+        assert connection.execute(f"SELECT 1 FROM account WHERE {sql}", parameters).rowcount == 2
+
+
+@pytest.mark.parametrize("prefix, term", [
+    ("SELECT 1", "$1 = ''"), ("SELECT 1 FROM account", "phone = $1 || 'a'")])
+def test_repeated_large_parameter_is_refused(connection, prefix, term):
+    sql = f"{prefix} WHERE {' OR '.join([term] * 16_000)}"
+    result = connection.pgconn.exec_params(sql.encode(), [b"x" * 250_000])
+    assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"54000"
 
 
 @pytest.mark.parametrize("packet, sqlstate", [

@@ -118,6 +118,37 @@ def test_autocommit_statements_retry_conflicts(connection, connect):
         assert sum(balance for rows in deleted_rows for (balance,) in rows) == 200
 
 
+@pytest.mark.parametrize("key", ["id = 1", "phone = '+1'"])
+def test_select_for_update_never_conflicts(connection, connect, key):
+    def charge_repeatedly(session):
+        for _ in range(25):
+            with session.transaction():
+                balance = query_value(
+                    session, f"SELECT balance FROM account WHERE {key} FOR UPDATE")
+                session.execute("UPDATE account SET balance = %s WHERE id = 1", [balance + 1])
+            session.execute(ADD_CREDIT, [1, 1])
+
+    with concurrent.futures.ThreadPoolExecutor(8) as pool:
+        list(pool.map(charge_repeatedly, [connect() for _ in range(8)]))
+    assert query_value(connection, READ_BALANCE, 1) == 100 + 8 * 25 * 2
+
+
+def test_stalled_client_loses_its_lock(connection, connect):
+    with pytest.raises(errors.SerializationFailure), connection.transaction():
+        connection.execute(f"{READ_BALANCE} FOR UPDATE", [1])
+        connect().execute(ADD_CREDIT, [5, 1])
+        connection.execute("UPDATE account SET balance = 0 WHERE id = 1")
+    assert query_value(connection, READ_BALANCE, 1) == 105
+
+
+def test_result_of_a_rolled_back_write_is_still_validated(connection, connect):
+    with pytest.raises(errors.SerializationFailure), connection.transaction():
+        with connection.transaction(force_rollback=True):
+            assert query_value(connection, f"{ADD_CREDIT} RETURNING balance", 1, 1) == 101
+        connection.execute(ADD_CREDIT, [1, 2])
+        connect().execute(ADD_CREDIT, [5, 1])
+
+
 def test_outcome_and_epoch_functions(connection, connect):
     connection.execute("SET tessdb.wait_for_durability = on")
     with connection.transaction():

@@ -12,22 +12,31 @@ namespace {
 using Rows = std::vector<std::vector<Value>>;
 
 std::string format_literal(ValueView value) {
-  if (value.get_type() < ValueType::kTimestamp) {
+  if (value.get_type() < ValueType::kTimestamp || value.get_type() == ValueType::kDecimal) {
     return tessdb::to_string(value);
   }
   Buffer text;
-  append_text_value(text, get_default_sql_type(value.get_type()), value);
+  append_text_value(text, SqlType(ColumnType{value.get_type()}), value, {});
   return "'" + absl::StrReplaceAll(std::string(text.get_view()), {{"'", "''"}}) + "'";
 }
 
 std::string format_node(const ExpressionNode& node, std::span<const std::string> operands) {
   static const std::map<Opcode, std::string_view> kPatterns = {
-      {Opcode::kParameter, "now()"},     {Opcode::kNot, "(NOT {})"},
-      {Opcode::kIsNull, "({} IS NULL)"}, {Opcode::kEqual, "({} = {})"},
-      {Opcode::kNotEqual, "({} <> {})"}, {Opcode::kAnd, "({} AND {})"},
-      {Opcode::kOr, "({} OR {})"},       {Opcode::kConcatenate, "({} || {})"},
-      {Opcode::kLength, "length({})"},   {Opcode::kIsDistinct, "({} IS DISTINCT FROM {})"},
-      {Opcode::kCheckRange, "{}"},       {Opcode::kToDouble, "{}"}};
+      {Opcode::kCurrentTime, "now()"},
+      {Opcode::kNextValue, "nextval()"},
+      {Opcode::kCast, "{}"},
+      {Opcode::kTrimSpaces, "{}"},
+      {Opcode::kNot, "(NOT {})"},
+      {Opcode::kIsNull, "({} IS NULL)"},
+      {Opcode::kEqual, "({} = {})"},
+      {Opcode::kNotEqual, "({} <> {})"},
+      {Opcode::kAnd, "({} AND {})"},
+      {Opcode::kOr, "({} OR {})"},
+      {Opcode::kConcatenate, "({} || {})"},
+      {Opcode::kLength, "length({})"},
+      {Opcode::kIsDistinct, "({} IS DISTINCT FROM {})"},
+      {Opcode::kCheckRange, "{}"},
+      {Opcode::kToDouble, "{}"}};
   if (node.opcode == Opcode::kLiteral || node.opcode == Opcode::kColumn) {
     return node.opcode == Opcode::kColumn ? tessdb::to_string(node.value)
                                           : format_literal(node.value);
@@ -74,9 +83,11 @@ void add_properties(const SqlTable& table, Rows& rows) {
 void add_columns(const SqlTable& table, Rows& rows) {
   for (const std::uint16_t index : table.visible_columns) {
     const SqlColumn& column = table.columns[index];
-    const std::string default_text = format_expression(column.default_value);
+    const ColumnSchema& schema = table.get_schema().columns[index];
+    const std::string default_text = format_expression(
+        schema.computed_default.is_empty() ? schema.default_value : schema.computed_default);
     rows.push_back({column.name, to_string(column.type), default_text == "null" ? "" : default_text,
-                    table.get_schema().columns[index].is_nullable ? "f" : "t", Value(), "", ""});
+                    schema.is_nullable ? "f" : "t", Value(), "", ""});
   }
 }
 

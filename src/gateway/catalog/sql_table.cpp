@@ -3,53 +3,26 @@
 #include "gateway/sql_error.h"
 #include "gateway/types/value_format.h"
 #include "program/codecs.h"
-#include "program/expression_rewriting.h"
+#include "program/column_type.h"
 #include "tessdb/limits.h"
 
 namespace tessdb::gateway {
-namespace {
-
-constexpr std::pair<SqlTypeId, TypeVariant> kTypeVariants[] = {
-    {SqlTypeId::kInt2, TypeVariant::kInt16},
-    {SqlTypeId::kInt4, TypeVariant::kInt32},
-    {SqlTypeId::kVarchar, TypeVariant::kVarchar},
-    {SqlTypeId::kChar, TypeVariant::kChar},
-    {SqlTypeId::kTimestamp, TypeVariant::kLocalTimestamp}};
-
-SqlColumn describe_column(const ColumnSchema& schema) {
-  SqlColumn column{schema.name, get_default_sql_type(schema.type), schema.default_value};
-  for (const auto& [id, variant] : kTypeVariants) {
-    if (variant == schema.modifier.variant) {
-      column.type = {id,
-                     schema.type == ValueType::kText ? schema.modifier.precision.value_or(0) : 0};
-    }
-  }
-  if (!schema.computed_default.is_empty() && schema.name != kRowIdColumn) {
-    column.default_value = schema.computed_default;
-    rewrite_nodes(column.default_value, [](ExpressionNode& node) {
-      node.opcode = node.opcode == Opcode::kCurrentTime ? Opcode::kParameter : node.opcode;
-    });
-  }
-  return column;
-}
-
-}  // namespace
-
-TypeModifier get_type_modifier(SqlType type) {
-  TypeModifier modifier{.precision = type.length > 0 ? std::optional(type.length) : std::nullopt};
-  for (const auto& [id, variant] : kTypeVariants) {
-    modifier.variant = id == type.id ? variant : modifier.variant;
-  }
-  return modifier;
-}
 
 SqlTable::SqlTable(const TableSchema& schema) : definition(get_or_throw(build_table({}, schema))) {
   for (const ColumnSchema& column : get_schema().columns) {
     if (column.name != kRowIdColumn) {
       visible_columns.push_back(columns.size());
     }
-    columns.push_back(describe_column(column));
+    columns.push_back({column.name, SqlType(column.get_type())});
   }
+}
+
+const std::vector<std::uint16_t>& SqlTable::get_primary_key_columns() const {
+  const std::vector<UniqueKeySchema>& keys = get_schema().unique_keys;
+  const auto key = std::ranges::find_if(
+      keys, [](const auto& candidate) { return candidate.is_primary && candidate.is_ready; });
+  return key == keys.end() ? definition->key_columns
+                           : definition->unique_keys[key - keys.begin()].columns;
 }
 
 std::uint16_t SqlTable::resolve_column(std::string_view name) const {
@@ -121,24 +94,26 @@ std::string get_relation_name(const ParseNode& relation) {
 }
 
 SqlType resolve_type(const ParseNode& type_name) {
-  type_name.allow_fields({"names", "typmods", "typemod"});
+  type_name.allow_fields({"names", "typmods", "typemod", "arrayBounds"});
   const std::string name = type_name.get_builtin_name("names");
   SqlType type = find_type_by_name(name).value_or(SqlType());
-  if (type == SqlTypeId::kUnknown || name != type.get_info().internal_name) {
+  if (type == SqlTypeId::kUnknown) {
     throw_unsupported("the type " + name);
   }
-  const std::vector<ParseNode> modifiers = type_name.get_list("typmods");
-  if (modifiers.empty()) {
-    return type;
+  std::vector<std::uint32_t> modifiers;
+  for (const ParseNode& modifier : type_name.get_list("typmods")) {
+    modifiers.push_back(
+        parse_text_value(SqlTypeId::kInt4, modifier.get_constant_text(), {}).get_int64());
   }
-  if (modifiers.size() > 1 || (type != SqlTypeId::kVarchar && type != SqlTypeId::kChar)) {
-    throw_unsupported("a precision or other modifier of the type " + name);
+  if (!modifiers.empty()) {
+    if (!type.is_storable() || modifiers.size() > (type == SqlTypeId::kNumeric ? 2 : 1)) {
+      throw_unsupported("this modifier of the type " + name);
+    }
+    type.precision = modifiers[0];
+    type.scale = modifiers.size() > 1 ? modifiers[1] : 0;
+    throw_if_error(check_column_type(type.get_column_type()));
   }
-  type.length = parse_text_value(SqlTypeId::kInt4, modifiers[0].get_constant_text()).get_int64();
-  if (type.length < 1 || type.length > kMaxRowSize) {
-    throw SqlError(sqlstate::kInvalidParameterValue, "length for type {} must be from 1 to {}",
-                   name, kMaxRowSize);
-  }
+  type.is_array = static_cast<bool>(type_name["arrayBounds"]);
   return type;
 }
 

@@ -12,11 +12,7 @@ namespace tessdb::gateway {
 struct SqlColumn {
   std::string name;
   SqlType type;
-  // A literal, or an expression in which parameter(0) is the transaction's start time.
-  Expression default_value;
 };
-
-TypeModifier get_type_modifier(SqlType type);
 
 // A table as SQL sees it. Immutable.
 struct SqlTable {
@@ -29,6 +25,8 @@ struct SqlTable {
   [[nodiscard]] std::string get_primary_key_name() const {
     return get_schema().annotation.empty() ? get_name() + "_pkey" : get_schema().annotation;
   }
+  // Returns the columns that SQL knows as the primary key, or else the hidden key.
+  [[nodiscard]] const std::vector<std::uint16_t>& get_primary_key_columns() const;
   // Both throw SqlError. The second rejects duplicates, and returns all columns for no names.
   [[nodiscard]] std::uint16_t resolve_column(std::string_view name) const;
   [[nodiscard]] std::vector<std::uint16_t> resolve_columns(

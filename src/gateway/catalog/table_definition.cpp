@@ -4,18 +4,19 @@
 
 #include <set>
 
-#include "gateway/planner/expression_translator.h"
+#include "gateway/expression/expression_translator.h"
+#include "gateway/expression/stored_expression.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/value_format.h"
-#include "program/expression_rewriting.h"
 
 namespace tessdb::gateway {
 namespace {
 
 bool is_computed(const Expression& expression) {
   const std::vector<ExpressionNode>& nodes = expression.get_nodes();
-  return std::any_of(nodes.begin(), nodes.end(),
-                     [](const ExpressionNode& node) { return node.opcode == Opcode::kParameter; });
+  return std::any_of(nodes.begin(), nodes.end(), [](const ExpressionNode& node) {
+    return node.opcode == Opcode::kCurrentTime;
+  });
 }
 
 // A key or check, with the column in whose definition it stands, if any.
@@ -24,20 +25,75 @@ struct PendingConstraint {
   std::vector<std::string> columns;
 };
 
-ColumnSchema translate_column(const ParseNode& definition,
+// Returns std::nullopt unless `type_name` is serial or one of its variants.
+std::optional<SqlType> find_serial_type(const ParseNode& type_name) {
+  constexpr std::pair<std::string_view, SqlTypeId> kTypes[] = {
+      {"smallserial", SqlTypeId::kInt2}, {"serial2", SqlTypeId::kInt2},
+      {"serial", SqlTypeId::kInt4},      {"serial4", SqlTypeId::kInt4},
+      {"bigserial", SqlTypeId::kInt8},   {"serial8", SqlTypeId::kInt8}};
+  for (const auto& [name, type] : kTypes) {
+    if (name == type_name.get_builtin_name("names")) {
+      type_name.allow_fields({"names", "typemod"});
+      return type;
+    }
+  }
+  return std::nullopt;
+}
+
+void set_default(const ParseNode& node, const TimeContext& time, ColumnSchema& column) {
+  if (!column.computed_default.is_empty()) {
+    throw SqlError(sqlstate::kSyntaxError, "multiple default values specified for column \"{}\"",
+                   column.name);
+  }
+  TranslationContext context{time};
+  NameScope scope;
+  ExpressionTranslator translator(context, scope);
+  const Expression value =
+      export_expression(*translator.convert_for_column(translator.translate_node(node),
+                                                       {column.name, SqlType(column.get_type())}),
+                        "DEFAULT");
+  if (is_computed(value)) {
+    column.computed_default = value;
+  } else {
+    column.default_value = value.get_nodes()[0].value;
+  }
+}
+
+// Translates a CHECK or the predicate of an index.
+Expression translate_condition(const ParseNode& node, const SqlTable& table,
+                               const TimeContext& time, std::string_view clause) {
+  NamedValues columns;
+  for (const std::uint16_t index : table.visible_columns) {
+    const auto& [name, type] = table.columns[index];
+    columns.push_back({name, make_column(1, index, type, name)});
+  }
+  TranslationContext context{time};
+  NameScope scope;
+  scope.add_relation(table.get_name(), std::move(columns));
+  Expression condition = export_expression(
+      *ExpressionTranslator(context, scope).translate_predicate(node, clause), clause);
+  if (is_computed(condition)) {
+    throw_unsupported(fmt::format("the current time in {}", clause));
+  }
+  return condition;
+}
+
+ColumnSchema translate_column(const ParseNode& definition, const TimeContext& time,
                               std::vector<PendingConstraint>& pending) {
   if (definition.get_type() != "ColumnDef") {
     definition.reject_node();
   }
   definition.allow_fields({"colname", "typeName", "is_local", "constraints"});
-  const SqlType type = resolve_type(definition["typeName"]);
-  if (type == SqlTypeId::kNumeric || type == SqlTypeId::kInterval) {
-    throw_unsupported("a column of type " + to_string(type),
-                      "Store whole units, such as cents, in a bigint.");
+  const std::optional<SqlType> serial_type = find_serial_type(definition["typeName"]);
+  const SqlType type = serial_type ? *serial_type : resolve_type(definition["typeName"]);
+  if (!type.is_storable()) {
+    throw_unsupported("a column of type " + to_string(type));
   }
   ColumnSchema column{.name = std::string(definition.get_text("colname")),
                       .type = type.get_info().value_type,
-                      .modifier = get_type_modifier(type)};
+                      .is_nullable = !serial_type,
+                      .modifier = type.get_column_type().modifier,
+                      .computed_default = serial_type ? next_value() : Expression()};
   if (column.name == kRowIdColumn) {
     throw SqlError(sqlstate::kDuplicateColumn, "column name \"{}\" is reserved", column.name);
   }
@@ -46,18 +102,7 @@ ColumnSchema translate_column(const ParseNode& definition,
     if (kind == "CONSTR_NOTNULL") {
       column.is_nullable = false;
     } else if (kind == "CONSTR_DEFAULT") {
-      const Expression value =
-          ExpressionTranslator(nullptr)
-              .translate_assignment(constraint["raw_expr"], {column.name, type})
-              .expression;
-      if (is_computed(value)) {
-        column.computed_default = value;
-        rewrite_nodes(column.computed_default, [](ExpressionNode& node) {
-          node = node.opcode == Opcode::kParameter ? ExpressionNode{Opcode::kCurrentTime} : node;
-        });
-      } else {
-        column.default_value = evaluate_constant(value);
-      }
+      set_default(constraint["raw_expr"], time, column);
     } else if (kind != "CONSTR_NULL") {
       pending.push_back({constraint, {column.name}});
     }
@@ -67,7 +112,8 @@ ColumnSchema translate_column(const ParseNode& definition,
 
 class TableBuilder {
  public:
-  explicit TableBuilder(const ParseNode& statement) : statement_(statement) {}
+  TableBuilder(const ParseNode& statement, const TimeContext& time)
+      : statement_(statement), time_(time) {}
 
   TableSchema build_schema() {
     statement_.allow_fields({"relation", "tableElts", "options", "oncommit", "if_not_exists"});
@@ -99,7 +145,7 @@ class TableBuilder {
         constraints_.push_back({element, element.get_names("keys")});
         continue;
       }
-      schema_.columns.push_back(translate_column(element, constraints_));
+      schema_.columns.push_back(translate_column(element, time_, constraints_));
       if (const std::string& name = schema_.columns.back().name;
           !column_names.insert(name).second) {
         throw SqlError(sqlstate::kDuplicateColumn, "column \"{}\" is defined more than once", name);
@@ -128,13 +174,7 @@ class TableBuilder {
   }
 
   void add_check(const ParseNode& node, const SqlTable& table) {
-    ExpressionTranslator translator(nullptr);
-    translator.set_table(table, statement_["relation"]);
-    const Expression condition =
-        translator.translate_predicate(node["raw_expr"], "CHECK").expression;
-    if (is_computed(condition)) {
-      throw_unsupported("the current time in CHECK");
-    }
+    const Expression condition = translate_condition(node["raw_expr"], table, time_, "CHECK");
     std::set<std::string> columns;
     for (const ExpressionNode& operand : condition.get_nodes()) {
       if (operand.opcode == Opcode::kColumn) {
@@ -167,27 +207,28 @@ class TableBuilder {
     } else if (name == "expiry_column") {
       schema_.expiry_column = value;
     } else if (name == "reference") {
-      schema_.is_reference = parse_text_value(SqlTypeId::kBool, value).get_bool();
-    } else {
+      schema_.is_reference = parse_bool(value);
+    } else if (name != "fillfactor") {  // It concerns pages, which tables do not have.
       throw_unsupported(fmt::format("the table option {}", name),
                         "The options are partition_key, expiry_column and reference.");
     }
   }
 
   ParseNode statement_;
+  TimeContext time_;
   TableSchema schema_;
   std::vector<PendingConstraint> constraints_;
   std::map<std::string, int> name_counts_;
 };
 
-AddColumn translate_alteration(const ParseNode& statement) {
+AddColumn translate_alteration(const ParseNode& statement, const TimeContext& time) {
   const std::vector<ParseNode> commands = statement.get_list("cmds");
   if (statement.get_text("objtype") != "OBJECT_TABLE" || commands.size() != 1 ||
       commands[0].get_text("subtype") != "AT_AddColumn") {
     throw_unsupported("ALTER other than ALTER TABLE with one ADD COLUMN");
   }
   std::vector<PendingConstraint> constraints;
-  const ColumnSchema column = translate_column(commands[0]["def"], constraints);
+  const ColumnSchema column = translate_column(commands[0]["def"], time, constraints);
   if (!constraints.empty() || !column.computed_default.is_empty() ||
       (!column.is_nullable && column.default_value.is_null())) {
     throw_unsupported(
@@ -214,12 +255,12 @@ DropTable translate_removal(const ParseNode& statement) {
 
 }  // namespace
 
-CatalogChange translate_definition(const ParseNode& statement) {
+CatalogChange translate_definition(const ParseNode& statement, const TimeContext& time) {
   if (statement.get_type() == "CreateStmt") {
-    return CreateTable{TableBuilder(statement).build_schema()};
+    return CreateTable{TableBuilder(statement, time).build_schema()};
   }
   return statement.get_type() == "DropStmt" ? CatalogChange(translate_removal(statement))
-                                            : translate_alteration(statement);
+                                            : translate_alteration(statement, time);
 }
 
 }  // namespace tessdb::gateway

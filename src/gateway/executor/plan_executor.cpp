@@ -1,254 +1,193 @@
 #include "gateway/executor/plan_executor.h"
 
-#include <set>
-
-#include "security/crypto.h"
+#include "gateway/executor/row_pipeline.h"
 
 namespace tessdb::gateway {
 namespace {
 
-constexpr std::size_t kHiddenKeySize = 16;
+using Mode = SqlTransaction::Mode;
 
-class PlanRunner : PlanExecution {
+class PlanExecutor {
  public:
-  PlanRunner(const PlanExecution& execution, SlotValues slots)
-      : PlanExecution(execution), slots_(std::move(slots)), pipeline_(plan, slots_, sink) {}
+  PlanExecutor(const Plan& plan, const ExecutionContext& context)
+      : plan_(plan), context_(context) {}
 
-  std::uint64_t run_statement() {
-    if (!plan.table) {
-      run_without_table();
-    } else if (plan.kind == StatementKind::kInsert) {
-      add_insertions();
-    } else if (pipeline_.is_complete()) {
-      return 0;  // LIMIT 0.
-    } else if (plan.key_kind == KeyKind::kScan) {
-      run_scan();
-    } else {
-      add_keyed_steps(0);
+  std::uint64_t run_queries(RowSink sink) {
+    for (const Query& query : std::span(plan_.queries).first(plan_.queries.size() - 1)) {
+      RowBuffer rows(query.output.columns.size());
+      run_query(query, [&](RowView row) {
+        rows.add_row(row);
+        check_buffer_size(rows.get_byte_count(), "a WITH query");
+      });
+      results_.push_back(std::move(rows));
+      context_.transaction.finish_query();
     }
-    return finish_statement();
-  }
-
-  std::uint64_t run_insertions(SlotSource read_slots) {
-    while (std::optional<SlotValues> slots = read_slots()) {
-      slots_ = std::move(*slots);
-      add_insertions();
-    }
-    return finish_statement();
+    return run_query(plan_.get_main_query(), sink);
   }
 
  private:
-  using Mode = SqlTransaction::Mode;
-
-  std::uint64_t finish_statement() {
-    // Sorting and aggregation can fail, which must not happen after earlier writes have committed.
-    const bool commits =
-        ends_transaction && (plan.kind != StatementKind::kSelect || transaction.is_empty());
-    flush_steps(commits ? Mode::kCommit : Mode::kDryRun);
-    return pipeline_.finish_rows();
+  std::uint64_t run_query(const Query& query, RowSink sink) {
+    RowPipeline pipeline(query, context_.evaluator, sink);
+    RowBuffer rows(query.row_width);
+    if (!pipeline.is_complete() && context_.evaluator.check_predicates(query.filter, {})) {
+      rows.add_null_row();
+    }
+    for (const Source& source : query.sources) {
+      if (&source == &query.sources.back() && !query.write) {
+        join_source(query, source, rows, [&](RowView row) {
+          pipeline.add_row(row);
+          return !pipeline.is_complete();
+        });
+        return pipeline.finish_rows();
+      }
+      RowBuffer joined_rows(query.row_width);
+      join_source(query, source, rows, [&](RowView row) {
+        joined_rows.add_row(row);
+        check_buffer_size(joined_rows.get_byte_count(), query.write ? "the write" : "the join");
+        return true;
+      });
+      rows = std::move(joined_rows);
+    }
+    if (query.write) {
+      write_rows(query, rows, pipeline);
+    } else if (rows.size() > 0) {
+      pipeline.add_row(rows[0]);
+    }
+    return pipeline.finish_rows();
   }
 
-  // Without a table, the filter and each returned value are single slots.
-  void run_without_table() {
-    const auto read_slot = [&](const Expression& expression) -> ValueView {
-      return slots_[plan.operation->slots[expression.get_nodes().front().index]];
+  // `consume` returns false if it needs no more rows.
+  void join_source(const Query& query, const Source& source, const RowBuffer& inputs,
+                   absl::FunctionRef<bool(RowView)> consume) {
+    ExpressionEvaluator& evaluator = context_.evaluator;
+    std::vector<bool> is_matched(source.is_outer ? inputs.size() : 0);
+    const auto consume_joined = [&](RowView row) {
+      return !evaluator.check_predicates(source.filter, row) || consume(row);
     };
-    const Operation& operation = plan.operation->operation;
-    if (operation.conditions.empty() ||
-        read_slot(operation.conditions[0].predicate) == ValueView(true)) {
-      std::vector<ValueView> row(operation.returned_values.size());
-      std::transform(operation.returned_values.begin(), operation.returned_values.end(),
-                     row.begin(), read_slot);
-      pipeline_.add_row(row);
+    const auto consume_candidate = [&](std::size_t input_index, RowView row) {
+      if (!evaluator.check_predicates(source.join_filter, row)) {
+        return true;
+      }
+      if (source.is_outer) {
+        is_matched[input_index] = true;
+      }
+      return consume_joined(row);
+    };
+    if (source.read) {
+      read_table(query, source, inputs, consume_candidate);
+    } else {
+      read_query_result(source, inputs, consume_candidate);
     }
-  }
-
-  void run_scan() {
-    if (!ends_transaction || !transaction.is_empty()) {
-      throw_unsupported("a SELECT without a key in a transaction of several statements",
-                        "Run it alone in autocommit mode, or compare all columns of the partition "
-                        "key or of a unique key with = or IN.");
-    }
-    std::vector<ScanQuery> queries(1);
-    plan.operation->append_to_program(queries[0].program, 0);
-    queries[0].parameters = plan.operation->gather_values(slots_);
-    cluster.refresh_schema(task);
-    cluster.schema.check_current(*plan.table);
-    const auto cursor =
-        cluster.call_client<ScanCursor>(task, &AsyncClient::open_scan_async, queries);
-    for (ScanPage page; !page.is_last && !pipeline_.is_complete();) {
-      page = cluster.call_client<ScanPage>(task, &AsyncClient::read_scan_page_async, cursor);
-      pipeline_.add_result(page.rows);
-    }
-  }
-
-  // Adds a step for each distinct combination of the key values from `position` on.
-  void add_keyed_steps(std::size_t position) {
-    const bool is_unique_key = plan.key_kind == KeyKind::kUnique;
-    if (position == plan.key_values.size()) {
-      return is_unique_key ? add_unique_key_steps() : add_step(plan.operation);
-    }
-    const ColumnConstraint& constraint = plan.key_values[position];
-    const SlotIndex first_slot = is_unique_key ? plan.row_slots : plan.key_slots;
-    std::set<std::string> seen_values;
-    for (const SlotIndex slot : constraint.values) {
-      slots_[first_slot + constraint.column_index] = slots_[slot];
-      if (constraint.values.size() == 1 ||
-          seen_values
-              .insert(encode_key(slots_, first_slot, {&constraint.column_index, 1}).value_or(""))
-              .second) {
-        add_keyed_steps(position + 1);
+    for (std::size_t index = 0; index < is_matched.size(); ++index) {
+      if (!is_matched[index]) {
+        consume_joined(inputs[index]);
       }
     }
   }
 
-  void add_unique_key_steps() {
-    // The pending steps of this statement do not count: it selects its rows before it writes any.
-    const bool has_several_keys = std::any_of(
-        plan.key_values.begin(), plan.key_values.end(),
-        [](const ColumnConstraint& constraint) { return constraint.values.size() > 1; });
-    if (!transaction.get_steps().has_added_unique_entries(*plan.table) &&
-        !(plan.adds_unique_entries && has_several_keys)) {
-      return add_step(plan.operation);
+  void read_table(const Query& query, const Source& source, const RowBuffer& inputs,
+                  RowConsumer consume) {
+    // The only request of an autocommit statement needs no validation.
+    const bool is_only_request = context_.ends_transaction && context_.transaction.is_empty() &&
+                                 plan_.queries.size() == 1 && query.sources.size() == 1 &&
+                                 !query.write;
+    TableExecutor executor(*source.read, context_, inputs, consume);
+    if (is_only_request && inputs.size() > 0 && source.read->access.kind == KeyKind::kScan) {
+      return executor.scan_snapshot();
     }
-    for (const PrimaryKey& key : list_candidates(plan.finders[0])) {
-      if (selected_keys_.insert(set_primary_key(key)).second) {
-        add_step(plan.operation_by_primary_key);
-      }
+    // The gateway itself retries a statement that is a whole transaction.
+    if (query.locks_rows && !context_.is_whole_transaction) {
+      executor.enable_row_locks();
     }
+    for (std::size_t index = 0; index < inputs.size(); ++index) {
+      executor.add_keyed_steps(index);
+    }
+    executor.flush_steps(is_only_request ? Mode::kCommit : Mode::kDryRun);
   }
 
-  // Returns rows among which is the one, if any, that has the unique key value in the row slots.
-  std::vector<PrimaryKey> list_candidates(const UniqueKeyFinder& finder) {
-    Step lookup(plan, finder.lookup, slots_);
-    lookup.precedes_writes = true;
-    lookup.needed.clear();
-    std::vector<PrimaryKey> keys = transaction.get_steps().list_written_keys(
-        get_unique_value_footprints(plan, finder.unique_key_index, slots_));
-    if (std::optional<PrimaryKey> key = read_primary_key({std::move(lookup)})) {
-      keys.push_back(std::move(*key));
-    }
-    return keys;
-  }
-
-  std::optional<PrimaryKey> read_primary_key(std::vector<Step> steps) {
-    std::optional<PrimaryKey> key;
-    transaction.execute_steps(std::move(steps), Mode::kDryRun, [&](const OperationResult& result) {
-      for (const ResultRow& row : result.get_rows()) {
-        key.emplace(row.begin(), row.end());
-      }
-    });
-    return key;
-  }
-
-  // Returns the encoding of `key`.
-  std::string set_primary_key(const PrimaryKey& key) {
-    const std::vector<std::uint16_t>& columns = plan.table->definition->key_columns;
-    for (std::size_t index = 0; index < columns.size(); ++index) {
-      slots_[plan.key_slots + columns[index]] = key[index];
-    }
-    return encode_key(slots_, plan.key_slots, columns).value_or("");
-  }
-
-  void add_insertions() {
-    for (const std::vector<SlotIndex>& row : plan.inserted_rows) {
-      for (std::size_t index = 0; index < row.size(); ++index) {
-        slots_[plan.row_slots + index] = slots_[row[index]];
-      }
-      PrimaryKey key;
-      for (const std::uint16_t column_index : plan.table->definition->key_columns) {
-        const bool is_hidden = plan.table->columns[column_index].name == kRowIdColumn;
-        key.push_back(is_hidden ? Value(Bytes{generate_random_bytes(kHiddenKeySize)})
-                                : slots_[plan.row_slots + column_index]);
-      }
-      if (plan.conflict_operation) {
-        add_conflict_handling_step(key);
-      } else {
-        set_primary_key(key);
-        add_step(plan.operation);
-      }
-    }
-  }
-
-  // The cluster handles a conflict on the primary key. For one on a unique key, the operation is
-  // directed at the conflicting row, which turns it into a conflict on the primary key.
-  void add_conflict_handling_step(const PrimaryKey& proposed_key) {
-    const std::optional<PrimaryKey> conflicting_key = find_unique_conflict();
-    const std::string key = set_primary_key(conflicting_key.value_or(proposed_key));
-    const bool handles_conflict = conflicting_key || plan.handles_primary_key_conflict;
-    if (!selected_keys_.insert(key).second && handles_conflict &&
-        plan.conflict_operation->operation.kind == OperationKind::kUpsert) {
-      flush_steps(Mode::kDryRun);
-      if (affected_keys_.contains(key)) {
-        throw SqlError(sqlstate::kCardinalityViolation,
-                       "ON CONFLICT DO UPDATE command cannot affect row a second time");
-      }
-    }
-    add_step(handles_conflict ? plan.conflict_operation : plan.operation);
-    pending_keys_.push_back(key);
-    pending_footprints_.insert(steps_.back().provided.begin(), steps_.back().provided.end());
-  }
-
-  std::optional<PrimaryKey> find_unique_conflict() {
-    for (const UniqueKeyFinder& finder : plan.finders) {
-      for (const Footprint footprint :
-           get_unique_value_footprints(plan, finder.unique_key_index, slots_)) {
-        if (pending_footprints_.contains(footprint)) {
-          flush_steps(Mode::kDryRun);
+  void read_query_result(const Source& source, const RowBuffer& inputs, RowConsumer consume) {
+    const RowBuffer& result = results_[source.query_index];
+    std::vector<ValueView> row;
+    for (std::size_t input_index = 0; input_index < inputs.size(); ++input_index) {
+      row.assign(inputs[input_index].begin(), inputs[input_index].end());
+      for (std::size_t index = 0; index < result.size(); ++index) {
+        context_.task.yield_periodically();
+        std::ranges::copy(result[index], row.begin() + static_cast<std::ptrdiff_t>(source.offset));
+        if (!consume(input_index, row)) {
+          return;
         }
       }
-      std::vector<Step> verifications;
-      for (const PrimaryKey& key : list_candidates(finder)) {
-        set_primary_key(key);
-        verifications.emplace_back(plan, finder.verification, slots_);
+    }
+  }
+
+  void write_rows(const Query& query, const RowBuffer& inputs, RowPipeline& pipeline) {
+    const auto consume = [&](std::size_t /*input_index*/, RowView row) {
+      pipeline.add_row(row);
+      return true;
+    };
+    TableExecutor executor(*query.write, context_, inputs, consume);
+    context_.evaluator.expect_rows(inputs.size() * query.inserted_rows.size());
+    for (std::size_t index = 0; index < inputs.size(); ++index) {
+      if (query.kind != StatementKind::kInsert) {
+        executor.add_keyed_steps(index);
       }
-      if (std::optional<PrimaryKey> key = read_primary_key(std::move(verifications))) {
-        return key;
+      for (const ExpressionList& values : query.inserted_rows) {
+        executor.add_insertion(index, values);
       }
     }
-    return std::nullopt;
+    if (!executor.has_added_step()) {
+      query.write->operation->check_constants(context_.evaluator);
+    }
+    // Computing a value can fail, which must not happen after the commit.
+    const bool commits = context_.ends_transaction && &query == &plan_.get_main_query() &&
+                         std::ranges::all_of(query.output.values, [](const auto& value) {
+                           return value->kind == SqlExpression::Kind::kColumn;
+                         });
+    executor.flush_steps(commits ? Mode::kCommit : Mode::kDryRun);
   }
 
-  void add_step(const TemplatePointer& operation) {
-    byte_count_ += steps_.emplace_back(plan, operation, slots_).get_byte_count();
-    SqlTransaction::check_size(steps_.size(), byte_count_);
-  }
-
-  void flush_steps(Mode mode) {
-    auto key = pending_keys_.begin();
-    transaction.execute_steps(std::exchange(steps_, {}), mode, [&](const OperationResult& result) {
-      pipeline_.add_result(result);
-      if (key != pending_keys_.end()) {
-        if (result.has_row()) {
-          affected_keys_.insert(*key);
-        }
-        ++key;
-      }
-    });
-    pending_keys_.clear();
-    pending_footprints_.clear();
-  }
-
-  SlotValues slots_;
-  RowPipeline pipeline_;
-  std::vector<Step> steps_;  // Not executed yet.
-  std::size_t byte_count_ = 0;
-  std::set<std::string> selected_keys_;
-
-  // For ON CONFLICT.
-  std::vector<std::string> pending_keys_;  // Parallel to `steps_`.
-  std::set<Footprint> pending_footprints_;
-  std::set<std::string> affected_keys_;
+  const Plan& plan_;
+  const ExecutionContext& context_;
+  std::vector<RowBuffer> results_;  // Of the queries before the main one.
 };
 
 }  // namespace
 
-std::uint64_t execute_plan(const PlanExecution& execution, SlotValues slots) {
-  return PlanRunner(execution, std::move(slots)).run_statement();
+std::uint64_t execute_plan(const Plan& plan, const ExecutionContext& context, RowSink sink) {
+  const bool has_write = plan.has_write();
+  if (!has_write && !plan.locks_rows()) {
+    return PlanExecutor(plan, context).run_queries(sink);
+  }
+  // The statement can start again as long as the client has none of its rows.
+  RowBuffer rows(plan.get_main_query().output.columns.size());
+  const std::uint64_t row_count = PlanExecutor(plan, context).run_queries([&](RowView row) {
+    rows.add_row(row);
+    if (!context.transaction.get_commit_epoch()) {
+      check_buffer_size(rows.get_byte_count(), "the result");
+    }
+  });
+  if (has_write && context.ends_transaction) {
+    context.transaction.commit();
+  }
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    sink(rows[index]);
+  }
+  return row_count;
 }
 
-std::uint64_t execute_insertions(const PlanExecution& execution, SlotSource read_slots) {
-  return PlanRunner(execution, {}).run_insertions(read_slots);
+std::uint64_t execute_insertions(const Plan& plan, const ExecutionContext& context,
+                                 absl::FunctionRef<bool()> read_record) {
+  const Query& query = plan.get_main_query();
+  RowBuffer inputs(query.row_width);
+  inputs.add_null_row();
+  const auto ignore_row = [](std::size_t /*input_index*/, RowView /*row*/) { return true; };
+  TableExecutor executor(*query.write, context, inputs, ignore_row);
+  std::uint64_t row_count = 0;
+  for (; read_record(); ++row_count) {
+    executor.add_insertion(0, query.inserted_rows[0]);
+  }
+  executor.flush_steps(context.ends_transaction ? Mode::kCommit : Mode::kDryRun);
+  return row_count;
 }
 
 }  // namespace tessdb::gateway

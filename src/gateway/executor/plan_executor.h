@@ -1,25 +1,16 @@
 #pragma once
 
-#include "gateway/executor/row_pipeline.h"
-#include "gateway/executor/sql_transaction.h"
+#include "gateway/executor/table_executor.h"
 
 namespace tessdb::gateway {
 
-struct PlanExecution {
-  const Plan& plan;
-  ClusterContext& cluster;
-  SessionTask& task;
-  SqlTransaction& transaction;
-  // The statement is the last of its transaction, so its last request may be the commit.
-  bool ends_transaction = false;
-  RowSink sink;
-};
-
-// Returns the next row's slot values for COPY FROM, or std::nullopt at the end.
-using SlotSource = absl::FunctionRef<std::optional<SlotValues>()>;
-
 // Both return the number of returned or written rows. Errors throw SqlError.
-std::uint64_t execute_plan(const PlanExecution& execution, SlotValues slots);
-std::uint64_t execute_insertions(const PlanExecution& execution, SlotSource read_slots);
+
+// If the plan writes and ends its transaction, it commits before it passes a row to `sink`.
+std::uint64_t execute_plan(const Plan& plan, const ExecutionContext& context, RowSink sink);
+// Runs the plan of COPY FROM. `read_record` gives the evaluator the next record as its parameters,
+// or returns false.
+std::uint64_t execute_insertions(const Plan& plan, const ExecutionContext& context,
+                                 absl::FunctionRef<bool()> read_record);
 
 }  // namespace tessdb::gateway

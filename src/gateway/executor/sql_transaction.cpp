@@ -5,59 +5,56 @@
 namespace tessdb::gateway {
 namespace {
 
-constexpr std::size_t kMaxTransactionBytes = 16 * kMiB;
 constexpr std::size_t kMaxCachedProgramSize = 16 * kKiB;
 constexpr std::size_t kMaxCachedProgramCount = 1024;
 // Up to this many observations cost less to repeat than the second round trip of a snapshot miss.
 constexpr std::size_t kMaxRepeatedObservationCount = 16;
-
-void record_result(Step& step, const OperationResult& result) {
-  step.fingerprint = result.get_fingerprint().data;
-  if (step.adds_unique_entries) {
-    for (const ResultRow& row : result.get_rows()) {
-      step.written_keys.emplace_back(row.end() - std::ssize(step.table->get_schema().primary_key),
-                                     row.end());
-    }
-  }
-}
-
 }  // namespace
 
 SqlTransaction::SqlTransaction(ClusterContext& cluster, SessionTask& task)
     : cluster_(cluster),
       task_(task),
-      start_time_(std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now())) {
-}
+      start_time_(std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now())),
+      row_locks_(cluster.row_locks, RowLockTable::Mode::kExclusive, task) {}
 
-void SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVisitor visit) {
+bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVisitor visit) {
   if (steps.empty()) {
-    return;
+    return true;
   }
   bool has_observation = false;
   for (Step& step : steps) {
+    if (steps_.has_dependency(step, statement_begin_, query_begin_)) {
+      throw_unsupported("access to rows that a WITH query of the same statement may have written");
+    }
     has_observation |= step.is_observation;
-    byte_count_ += step.get_byte_count();
     steps_.add_step(std::move(step));
   }
-  check_size(steps_.size(), byte_count_);
+  check_transaction_size(steps_.size(), steps_.get_byte_count());
   const Evaluation evaluation = mode == Mode::kCommit
                                     ? submit_steps(steps_.select_all_steps(), mode)
                                     : evaluate_new_steps(has_observation);
   check_result(evaluation);
   const auto& [selection, result] = evaluation;
   if (!result.has_results()) {
-    throw_if_failed({ErrorCode::kResultsDiscarded, "its results are no longer stored"},
-                    result.get_id());
+    id_ = result.get_id();
+    return false;
   }
   for (std::size_t index = 0; index < selection.size(); ++index) {
     if (selection[index].is_new()) {
       if (mode == Mode::kDryRun) {
-        record_result(*selection[index].step, result[index]);
-        byte_count_ += selection[index].step->fingerprint.size();
+        steps_.record_result(*selection[index].step, result[index]);
       }
       visit(result[index]);
     }
   }
+  return true;
+}
+
+void SqlTransaction::throw_results_discarded() const {
+  SqlError error(sqlstate::kTransactionResolutionUnknown,
+                 "transaction {} committed, but its results are no longer stored", *id_);
+  error.detail = tessdb::to_string(*id_);
+  throw std::move(error);
 }
 
 void SqlTransaction::commit() {
@@ -68,10 +65,57 @@ void SqlTransaction::commit() {
   check_result(submit_steps(steps_.select_all_steps(), Mode::kCommit));
 }
 
-void SqlTransaction::discard_steps() {
-  steps_ = {};
-  snapshot_ = {};
-  byte_count_ = 0;
+void SqlTransaction::discard_statement() {
+  steps_.remove_steps(statement_begin_);
+  query_begin_ = statement_begin_;
+  if (is_empty()) {
+    snapshot_ = {};
+  }
+}
+
+void SqlTransaction::discard_unexecuted_steps() {
+  for (Step& step : steps_.remove_steps(std::min(statement_begin_, steps_.size()))) {
+    if (!step.fingerprint.empty()) {
+      steps_.add_step(std::move(step));
+    }
+  }
+}
+
+// A result that depends on an undone write cannot be computed again. So the rows from which it was
+// computed are read instead, atomically with a last check of that result.
+void SqlTransaction::roll_back_steps(std::size_t step_count) {
+  std::vector<Step> undone = steps_.remove_steps(step_count);
+  std::set<std::string_view> written_tables;
+  std::vector<Step> dependent_steps;
+  for (Step& step : undone) {
+    if (step.is_write()) {
+      written_tables.insert(step.table->get_name());
+    }
+    if (step.precedes_writes || !written_tables.contains(step.table->get_name())) {
+      steps_.add_step(std::move(step));
+      continue;
+    }
+    if (step.is_observation) {
+      steps_.add_step(step.make_covering_read());
+    }
+    dependent_steps.push_back(std::move(step));
+  }
+  if (std::ranges::none_of(dependent_steps, &Step::is_observation)) {
+    return;
+  }
+  const std::size_t kept_count = steps_.size();
+  for (Step& step : dependent_steps) {
+    steps_.add_step(std::move(step));
+  }
+  begin_statement();
+  const Evaluation evaluation = submit_steps(steps_.select_all_steps(), Mode::kDryRun);
+  check_result(evaluation);
+  for (std::size_t index = 0; index < evaluation.selection.size(); ++index) {
+    if (evaluation.selection[index].is_new()) {
+      steps_.record_result(*evaluation.selection[index].step, evaluation.result[index]);
+    }
+  }
+  steps_.remove_steps(kept_count);
 }
 
 TransactionId SqlTransaction::get_or_create_id() {
@@ -80,14 +124,6 @@ TransactionId SqlTransaction::get_or_create_id() {
                                               PreparedTransaction(), Parameters());
   }
   return *id_;
-}
-
-void SqlTransaction::check_size(std::size_t step_count, std::size_t byte_count) {
-  if (step_count > kMaxOperationCount || byte_count > kMaxTransactionBytes) {
-    throw_if_error({ErrorCode::kLimitExceeded,
-                    fmt::format("the transaction exceeds {} rows or keys, or {} bytes",
-                                kMaxOperationCount, kMaxTransactionBytes)});
-  }
 }
 
 SqlTransaction::Evaluation SqlTransaction::evaluate_new_steps(bool has_observation) {
@@ -141,7 +177,7 @@ PreparedTransaction SqlTransaction::prepare_program(const Selection& selection,
   std::uint32_t parameter_count = 0;
   for (const SelectedStep& selected : selection) {
     selected.get_template().append_to_program(program, parameter_count);
-    parameter_count += selected.get_template().slots.size();
+    parameter_count += selected.get_template().arguments.size();
     if (!selected.is_new()) {
       program.operations.back().expected_result = parameter(parameter_count++);
     }
@@ -163,17 +199,23 @@ SqlTransaction::Evaluation SqlTransaction::submit_steps(Selection selection, Mod
       selection.empty() ? PreparedTransaction()
                         : prepare_program(selection, choose_home(selection, mode));
   std::vector<ValueView> parameters;
+  std::vector<Footprint> written_keys;
   bool has_write = id_.has_value();
   for (const SelectedStep& selected : selection) {
-    const std::vector<Value>& values =
-        selected.uses_probe ? selected.step->probe_values : selected.step->values;
-    parameters.insert(parameters.end(), values.begin(), values.end());
+    const auto values = selected.step->values.begin();
+    parameters.insert(parameters.end(), values,
+                      values + std::ssize(selected.get_template().arguments));
     if (!selected.is_new()) {
       parameters.emplace_back(Bytes{selected.step->fingerprint});
     }
     has_write |= selected.step->is_write();
+    if (selected.step->is_write() && mode == Mode::kCommit) {
+      written_keys.push_back(selected.step->lock_key);
+    }
   }
   const bool is_commit = has_write && mode == Mode::kCommit;
+  RowLockSet commit_locks(cluster_.row_locks, RowLockTable::Mode::kCommit, task_);
+  commit_locks.acquire_locks(std::move(written_keys));
   options.waits_for_durability = is_commit && waits_for_durability_;
   options.id = is_commit ? id_ : std::nullopt;
   options.is_dry_run = has_write && !is_commit;
@@ -203,23 +245,23 @@ SqlTransaction::Evaluation SqlTransaction::submit_steps(Selection selection, Mod
   }
 }
 
-void SqlTransaction::check_result(const Evaluation& evaluation) {
+void SqlTransaction::check_result(const Evaluation& evaluation) const {
   const auto& [selection, result] = evaluation;
   const std::uint32_t index = result.get_failed_operation().value_or(selection.size());
   // This step succeeded before, so only a concurrent transaction can have made it fail.
   if (index < selection.size() && !selection[index].is_new() &&
       result.get_code() != ErrorCode::kLimitExceeded) {
-    SqlError error(sqlstate::kSerializationFailure,
-                   "could not serialize access due to concurrent update");
-    error.detail = result.get_status().get_message();
-    throw std::move(error);
+    const StatementConflict conflict(result.get_status().get_message());
+    if (selection[index].step->index >= statement_begin_) {
+      throw StatementConflict(conflict);
+    }
+    throw SqlError(conflict);
   }
   throw_if_failed(result.get_status(), result.get_id());
 }
 
 void throw_if_failed(const Status& status, const std::optional<TransactionId>& id) {
-  const ErrorCode code = status.get_code();
-  if (id && (code == ErrorCode::kOutcomeUnknown || code == ErrorCode::kResultsDiscarded)) {
+  if (id && status.get_code() == ErrorCode::kOutcomeUnknown) {
     SqlError error(sqlstate::kTransactionResolutionUnknown,
                    "the outcome of transaction {} is unknown: {}", *id, status.get_message());
     error.detail = tessdb::to_string(*id);

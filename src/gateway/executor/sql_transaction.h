@@ -13,7 +13,8 @@ namespace tessdb::gateway {
 // that is just its row count. A long transaction skips that check for a statement whose rows have
 // not changed since the last one.
 //
-// Errors throw SqlError; the transaction must then be discarded.
+// Errors throw SqlError; the transaction must then be discarded, or be rolled back to an earlier
+// step.
 class SqlTransaction {
  public:
   enum class Mode : bool { kDryRun, kCommit };
@@ -22,11 +23,25 @@ class SqlTransaction {
   SqlTransaction(ClusterContext& cluster, SessionTask& task);
 
   // Visits the result of each of `steps` in order. With kCommit, commits the whole transaction.
-  void execute_steps(std::vector<Step> steps, Mode mode, ResultVisitor visit);
+  // Returns false if it has committed, but the cluster no longer has its results.
+  bool execute_steps(std::vector<Step> steps, Mode mode, ResultVisitor visit);
+  // Throws 08007 after execute_steps has returned false.
+  [[noreturn]] void throw_results_discarded() const;
   // Does nothing if the transaction has committed or has nothing to write.
   void commit();
-  // Forgets the steps, but keeps the ID and the start time.
-  void discard_steps();
+  // Takes the gateway's locks until the transaction ends. Returns true if one of them is new.
+  bool lock_rows(std::vector<Footprint> keys) { return row_locks_.acquire_locks(std::move(keys)); }
+
+  void begin_statement() { statement_begin_ = query_begin_ = steps_.size(); }
+  // Ends a WITH query. The statement's other queries must not depend on its writes.
+  void finish_query() { query_begin_ = steps_.size(); }
+  // Forgets the steps of the current statement, whose results the client must not have received.
+  void discard_statement();
+  // Forgets the steps that an error has left without a result.
+  void discard_unexecuted_steps();
+  // Undoes the writes of the steps from `step_count` on. What they have revealed is still
+  // validated.
+  void roll_back_steps(std::size_t step_count);
 
   [[nodiscard]] bool is_empty() const { return steps_.size() == 0; }
   [[nodiscard]] bool has_id() const { return id_.has_value(); }
@@ -35,9 +50,6 @@ class SqlTransaction {
   [[nodiscard]] std::optional<Epoch> get_commit_epoch() const { return commit_epoch_; }
   void set_waits_for_durability(bool is_enabled) { waits_for_durability_ = is_enabled; }
   [[nodiscard]] const StepList& get_steps() const { return steps_; }
-
-  // Throws 54000 if these counts exceed the limits of a transaction.
-  static void check_size(std::size_t step_count, std::size_t byte_count);
 
  private:
   struct Evaluation {
@@ -49,14 +61,16 @@ class SqlTransaction {
   std::uint32_t choose_home(const Selection& selection, Mode mode);
   PreparedTransaction prepare_program(const Selection& selection, std::uint32_t home);
   Evaluation submit_steps(Selection selection, Mode mode, TransactionOptions options = {});
-  static void check_result(const Evaluation& evaluation);
+  void check_result(const Evaluation& evaluation) const;
 
   ClusterContext& cluster_;
   SessionTask& task_;
   Timestamp start_time_;
   StepList steps_;
-  ReadSnapshot snapshot_;  // A state in which all observations hold.
-  std::size_t byte_count_ = 0;
+  ReadSnapshot snapshot_;            // A state in which all observations hold.
+  std::size_t statement_begin_ = 0;  // Indexes of steps.
+  std::size_t query_begin_ = 0;
+  RowLockSet row_locks_;
   std::optional<TransactionId> id_;
   std::optional<Epoch> commit_epoch_;
   bool waits_for_durability_ = false;

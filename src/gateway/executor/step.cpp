@@ -19,43 +19,43 @@ enum class WriteScope : std::uint8_t {
   kUniqueValue,
 };
 
-Footprint make_footprint(const Plan& plan, WriteScope scope,
+Footprint make_footprint(const TableOperation& plan, WriteScope scope,
                          const std::optional<std::string>& key = {}) {
   std::size_t hash = static_cast<std::size_t>(scope);
-  boost::hash_combine(hash, plan.table->get_name());
+  boost::hash_combine(hash, plan.target.table->get_name());
   boost::hash_combine(hash, key);
   return hash;
 }
 
-void add_row_footprints(const Plan& plan, const SlotValues& slots, Step& step) {
+void add_row_footprints(const TableOperation& plan, RowView row, Step& step) {
   const KeyKind key_kind = step.operation->operation.key.kind;
   const Footprint any_write = make_footprint(plan, WriteScope::kAny);
   const Footprint unique_key_write = make_footprint(plan, WriteScope::kByUniqueKey);
   if (key_kind == KeyKind::kUnique) {
     step.provided = {any_write, unique_key_write};
     step.needed = {any_write};
-    step.partition_key =
-        get_unique_value_footprints(plan, plan.finders[0].unique_key_index, slots)[0];
+    step.lock_key = step.partition_key =
+        get_unique_value_footprints(plan, plan.finders[0].unique_key_index, row)[0];
     return;
   }
-  const Table& table = *plan.table->definition;
+  const Table& table = *plan.target.table->definition;
   const auto partition_key = encode_key(
-      slots, plan.key_slots, std::span(table.key_columns).first(table.partition_key_length));
+      row, plan.target.offset, std::span(table.key_columns).first(table.partition_key_length));
   const Footprint prefix_write = make_footprint(plan, WriteScope::kByPrefix, partition_key);
   step.partition_key = make_footprint(plan, WriteScope::kInPartitionKey, partition_key);
   if (key_kind == KeyKind::kPrefix) {
     step.provided = {any_write, step.partition_key, prefix_write};
     step.needed = {unique_key_write, step.partition_key};
+    step.lock_key = step.partition_key;
     return;
   }
-  const Footprint row_write = make_footprint(plan, WriteScope::kByPrimaryKey,
-                                             encode_key(slots, plan.key_slots, table.key_columns));
+  const Footprint row_write = step.lock_key = get_row_footprint(plan, row);
   step.provided = {any_write, step.partition_key, row_write};
   step.needed = {unique_key_write, prefix_write, row_write};
 }
 
 // A write that adds an entry to a unique key depends on the other changes of that entry.
-void add_unique_footprints(const Plan& plan, const SlotValues& slots, Step& step) {
+void add_unique_footprints(const TableOperation& plan, RowView row, Step& step) {
   const Footprint any_change = make_footprint(plan, WriteScope::kAnyUniqueChange);
   if (plan.kind == StatementKind::kDelete || plan.updates_unique_columns) {
     step.provided.insert(step.provided.end(),
@@ -65,9 +65,11 @@ void add_unique_footprints(const Plan& plan, const SlotValues& slots, Step& step
     }
   } else if (plan.kind == StatementKind::kInsert) {
     step.provided.push_back(any_change);
-    for (std::size_t index = 0; index < plan.table->get_schema().unique_keys.size(); ++index) {
-      const Footprints footprints = get_unique_value_footprints(plan, index, slots);
-      if (encode_key(slots, plan.row_slots, plan.table->definition->unique_keys[index].columns)) {
+    for (std::size_t index = 0; index < plan.target.table->get_schema().unique_keys.size();
+         ++index) {
+      const Footprints footprints = get_unique_value_footprints(plan, index, row);
+      if (encode_key(row, plan.variable_offset,
+                     plan.target.table->definition->unique_keys[index].columns)) {
         step.provided.push_back(footprints[0]);
         step.needed.insert(step.needed.end(), footprints.begin(), footprints.end());
       }
@@ -77,37 +79,51 @@ void add_unique_footprints(const Plan& plan, const SlotValues& slots, Step& step
 
 }  // namespace
 
-Step::Step(const Plan& plan, TemplatePointer source, const SlotValues& slots)
-    : table(plan.table), operation(std::move(source)), values(operation->gather_values(slots)) {
-  add_row_footprints(plan, slots, *this);
+Step::Step(const TableOperation& plan, TemplatePointer source, ExpressionEvaluator& evaluator,
+           RowView row)
+    : table(plan.target.table),
+      operation(std::move(source)),
+      values(operation->compute_arguments(evaluator, row)) {
+  add_row_footprints(plan, row, *this);
   if (operation->operation.kind == OperationKind::kRead) {
     provided.clear();
     return;
   }
   if (!table->get_schema().unique_keys.empty()) {
-    add_unique_footprints(plan, slots, *this);
+    add_unique_footprints(plan, row, *this);
   }
   adds_unique_entries = plan.adds_unique_entries;
   is_observation = plan.kind != StatementKind::kInsert || operation != plan.operation;
   if (plan.row_count_probe && operation == plan.operation) {
     probe = plan.row_count_probe;
-    probe_values = probe->gather_values(slots);
   }
 }
 
+Step Step::make_covering_read() const {
+  Step read = *this;
+  read.operation = operation->make_covering_read();
+  read.values.resize(read.operation->arguments.size());
+  read.probe = nullptr;
+  read.adds_unique_entries = false;
+  read.provided.clear();
+  read.fingerprint.clear();
+  read.written_keys.clear();
+  return read;
+}
+
 std::size_t Step::get_byte_count() const {
-  std::size_t byte_count = 0;
+  std::size_t byte_count = fingerprint.size();
   for (const Value& value : values) {
     byte_count += std::max(sizeof(std::int64_t), value.get_view().get_string_size());
   }
   return byte_count;
 }
 
-std::optional<std::string> encode_key(const SlotValues& slots, SlotIndex first_slot,
+std::optional<std::string> encode_key(RowView row, std::size_t offset,
                                       std::span<const std::uint16_t> columns) {
   Buffer key;
   for (const std::uint16_t column_index : columns) {
-    const Value& value = slots[first_slot + column_index];
+    const ValueView value = row[offset + column_index];
     if (value.is_null()) {
       return std::nullopt;
     }
@@ -116,11 +132,17 @@ std::optional<std::string> encode_key(const SlotValues& slots, SlotIndex first_s
   return std::string(key.get_view());
 }
 
-Footprints get_unique_value_footprints(const Plan& plan, std::size_t unique_key_index,
-                                       const SlotValues& slots) {
-  const UniqueKey& unique_key = plan.table->definition->unique_keys[unique_key_index];
+Footprint get_row_footprint(const TableOperation& plan, RowView row) {
+  return make_footprint(
+      plan, WriteScope::kByPrimaryKey,
+      encode_key(row, plan.target.offset, plan.target.get_definition().key_columns));
+}
+
+Footprints get_unique_value_footprints(const TableOperation& plan, std::size_t unique_key_index,
+                                       RowView row) {
+  const UniqueKey& unique_key = plan.target.table->definition->unique_keys[unique_key_index];
   return {make_footprint(plan, WriteScope::kUniqueValue,
-                         encode_key(slots, plan.row_slots, unique_key.columns)),
+                         encode_key(row, plan.variable_offset, unique_key.columns)),
           make_footprint(plan, WriteScope::kUnknownUniqueChange)};
 }
 

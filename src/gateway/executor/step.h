@@ -2,7 +2,7 @@
 
 #include <boost/container/small_vector.hpp>
 
-#include "gateway/planner/plan.h"
+#include "gateway/planner/table_operation.h"
 
 namespace tessdb::gateway {
 
@@ -14,17 +14,19 @@ using PrimaryKey = std::vector<Value>;
 
 // One operation of a SQL transaction, with its parameter values.
 struct Step {
-  // `source` belongs to `plan`, and `slots` holds its key or row.
-  Step(const Plan& plan, TemplatePointer source, const SlotValues& slots);
+  // `source` belongs to `plan`, and `row` holds its key or variables.
+  Step(const TableOperation& plan, TemplatePointer source, ExpressionEvaluator& evaluator,
+       RowView row);
 
+  // Returns a new step that reads everything on which the result of this one depends.
+  [[nodiscard]] Step make_covering_read() const;
   [[nodiscard]] bool is_write() const { return !provided.empty(); }
   [[nodiscard]] std::size_t get_byte_count() const;
 
   SqlTablePointer table;
   TemplatePointer operation;
   std::vector<Value> values;
-  TemplatePointer probe;  // Null, or Plan::row_count_probe.
-  std::vector<Value> probe_values;
+  TemplatePointer probe;  // Null, or TableOperation::row_count_probe. It takes the first values.
   bool adds_unique_entries = false;
   bool precedes_writes = false;  // It runs before all other steps.
   // False if the result is the same whenever the step succeeds, so that it reveals no data.
@@ -34,6 +36,9 @@ struct Step {
   Footprints provided;
   Footprints needed;
   Footprint partition_key = 0;
+  Footprint lock_key = 0;  // Of its key, for the RowLockTable.
+
+  std::uint32_t index = 0;  // In its StepList.
 
   // These are set when the step has been executed.
   std::string fingerprint;
@@ -41,11 +46,13 @@ struct Step {
 };
 
 // Returns the encoded values of `columns`, or std::nullopt if one is null.
-std::optional<std::string> encode_key(const SlotValues& slots, SlotIndex first_slot,
+std::optional<std::string> encode_key(RowView row, std::size_t offset,
                                       std::span<const std::uint16_t> columns);
 
-// Returns the footprints of the steps that may give a row the unique key value in Plan::row_slots.
-Footprints get_unique_value_footprints(const Plan& plan, std::size_t unique_key_index,
-                                       const SlotValues& slots);
+// Returns the footprint of the row whose primary key is in the target's columns.
+Footprint get_row_footprint(const TableOperation& plan, RowView row);
+// Returns the footprints of the steps that may give a row the unique key value of the variables.
+Footprints get_unique_value_footprints(const TableOperation& plan, std::size_t unique_key_index,
+                                       RowView row);
 
 }  // namespace tessdb::gateway

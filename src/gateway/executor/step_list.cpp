@@ -21,7 +21,46 @@ void StepList::add_step(Step step) {
     tables_with_added_entries_.emplace(step.table->get_name());
   }
   observation_count_ += step.is_observation ? 1 : 0;
+  byte_count_ += step.get_byte_count();
+  step.index = steps_.size();
   steps_.push_back(std::move(step));
+}
+
+std::vector<Step> StepList::remove_steps(std::size_t index) {
+  const auto begin = steps_.begin() + static_cast<std::ptrdiff_t>(index);
+  std::vector<Step> removed(std::make_move_iterator(begin), std::make_move_iterator(steps_.end()));
+  steps_.erase(begin, steps_.end());
+  for (const Step& step : removed) {
+    for (const Footprint footprint : step.provided) {
+      const auto entry = providers_.find(footprint);
+      entry->second.pop_back();
+      if (entry->second.empty()) {
+        providers_.erase(entry);
+      }
+    }
+    observation_count_ -= step.is_observation ? 1 : 0;
+    byte_count_ -= step.get_byte_count();
+  }
+  return removed;
+}
+
+bool StepList::has_dependency(const Step& step, std::size_t begin, std::size_t end) const {
+  return begin < end && std::ranges::any_of(step.needed, [&](Footprint footprint) {
+           const std::span<const std::uint32_t> providers = get_providers(footprint);
+           const auto first = std::ranges::lower_bound(providers, begin);
+           return first != providers.end() && *first < end;
+         });
+}
+
+void StepList::record_result(Step& step, const OperationResult& result) {
+  step.fingerprint = result.get_fingerprint().data;
+  byte_count_ += step.fingerprint.size();
+  if (step.adds_unique_entries) {
+    for (const ResultRow& row : result.get_rows()) {
+      step.written_keys.emplace_back(row.end() - std::ssize(step.table->get_schema().primary_key),
+                                     row.end());
+    }
+  }
 }
 
 std::vector<PrimaryKey> StepList::list_written_keys(const Footprints& footprints) const {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "gateway/executor/step.h"
+#include "tessdb/result_set.h"
 
 namespace tessdb::gateway {
 
@@ -25,15 +26,23 @@ using Selection = std::vector<SelectedStep>;
 class StepList {
  public:
   void add_step(Step step);
+  // Removes and returns the steps from `index` on.
+  std::vector<Step> remove_steps(std::size_t index);
 
   [[nodiscard]] std::size_t size() const { return steps_.size(); }
   [[nodiscard]] std::size_t get_observation_count() const { return observation_count_; }
+  [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
+  // Returns true if `step` depends on one of the steps from `begin` to before `end`.
+  [[nodiscard]] bool has_dependency(const Step& step, std::size_t begin, std::size_t end) const;
   [[nodiscard]] bool has_write() const { return !providers_.empty(); }
   [[nodiscard]] bool has_added_unique_entries(const SqlTable& table) const {
     return tables_with_added_entries_.contains(table.get_name());
   }
   // Returns the rows that got unique key entries from the steps that provide one of `footprints`.
   [[nodiscard]] std::vector<PrimaryKey> list_written_keys(const Footprints& footprints) const;
+
+  // Stores what a dry run of `step` returned.
+  void record_result(Step& step, const OperationResult& result);
 
   // Selects the steps that have not been executed, and those on which they depend.
   Selection select_new_steps() { return select_with_dependencies({}); }
@@ -50,6 +59,7 @@ class StepList {
 
   std::vector<Step> steps_;
   std::size_t observation_count_ = 0;
+  std::size_t byte_count_ = 0;
   boost::unordered_flat_map<Footprint, boost::container::small_vector<std::uint32_t, 2>> providers_;
   std::set<std::string, std::less<>> tables_with_added_entries_;
 };

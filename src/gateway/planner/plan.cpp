@@ -1,94 +1,63 @@
 #include "gateway/planner/plan.h"
 
-#include "gateway/planner/planner.h"
+#include "gateway/planner/query_planner.h"
 #include "gateway/sql_error.h"
-#include "program/codecs.h"
-#include "program/expression_rewriting.h"
 
 namespace tessdb::gateway {
 namespace {
 
-using PlanFunction = void (Planner::*)(const ParseNode&);
-
-PlanFunction find_plan_function(const ParseNode& statement) {
-  constexpr std::pair<std::string_view, PlanFunction> kFunctions[] = {
-      {"SelectStmt", &Planner::plan_select},
-      {"InsertStmt", &Planner::plan_insert},
-      {"UpdateStmt", &Planner::plan_update},
-      {"DeleteStmt", &Planner::plan_delete}};
-  for (const auto& [type, function] : kFunctions) {
-    if (type == statement.get_type()) {
-      return function;
+void plan_with_queries(const ParseNode& clause, PlanningState& state) {
+  clause.allow_fields({"ctes"});
+  for (const ParseNode& item : clause.get_list("ctes")) {
+    item.allow_fields({"ctename", "ctequery", "ctematerialized"});
+    if (item["ctequery"]["withClause"]) {
+      throw_unsupported("a nested WITH");
     }
+    Query query = QueryPlanner(state).plan_query(item["ctequery"]);
+    query.name = item.get_text("ctename");
+    if (std::ranges::count(state.plan.queries, query.name, &Query::name) > 0) {
+      throw SqlError(sqlstate::kDuplicateAlias, "WITH query name \"{}\" specified more than once",
+                     query.name);
+    }
+    state.plan.queries.push_back(std::move(query));
   }
-  return nullptr;
-}
-
-std::shared_ptr<const Plan> build_plan(PlanFunction function, const ParseNode& statement,
-                                       const SchemaCache& schema,
-                                       std::vector<SqlType> parameter_types) {
-  auto plan = std::make_shared<Plan>();
-  std::vector<SqlType>& types = plan->slots.parameter_types;
-  types = std::move(parameter_types);
-  Planner planner(schema, *plan);
-  (planner.*function)(statement);
-  if (const auto unknown = std::find(types.begin(), types.end(), SqlType());
-      unknown != types.end()) {
-    throw SqlError(sqlstate::kIndeterminateDatatype,
-                   "could not determine data type of parameter ${}", unknown - types.begin() + 1);
-  }
-  return plan;
 }
 
 }  // namespace
 
-OperationTemplate::OperationTemplate(Operation source) : operation(std::move(source)) {
-  std::map<SlotIndex, std::uint32_t> parameter_by_slot;
-  rewrite_nodes(operation, [&](ExpressionNode& node) {
-    if (node.opcode != Opcode::kParameter) {
-      return;
-    }
-    const auto [entry, is_new] = parameter_by_slot.emplace(node.index, slots.size());
-    if (is_new) {
-      slots.push_back(node.index);
-    }
-    node.index = entry->second;
-  });
-  encoding = encode_to_string(Program{{operation}});
+bool Plan::has_write() const {
+  return std::ranges::any_of(queries, [](const Query& query) { return query.write.has_value(); });
 }
 
-void OperationTemplate::append_to_program(Program& program, std::uint32_t first_parameter) const {
-  rewrite_nodes(program.operations.emplace_back(operation), [&](ExpressionNode& node) {
-    node.index += node.opcode == Opcode::kParameter ? first_parameter : 0;
-  });
-}
+bool Plan::locks_rows() const { return std::ranges::any_of(queries, &Query::locks_rows); }
 
-std::vector<Value> OperationTemplate::gather_values(const SlotValues& slot_values) const {
-  std::vector<Value> values;
-  values.reserve(slots.size());
-  for (const SlotIndex slot : slots) {
-    values.push_back(slot_values[slot]);
-  }
-  return values;
+bool is_plannable(const ParseNode& statement) {
+  const std::string_view type = statement.get_type();
+  return type == "SelectStmt" || type == "InsertStmt" || type == "UpdateStmt" ||
+         type == "DeleteStmt";
 }
-
-bool is_plannable(const ParseNode& statement) { return find_plan_function(statement) != nullptr; }
 
 std::shared_ptr<const Plan> plan_statement(const ParseNode& statement, const SchemaCache& schema,
-                                           std::vector<SqlType> parameter_types) {
-  if (!is_plannable(statement)) {
-    statement.reject_node();
+                                           TranslationContext context) {
+  if (statement.get_type() == "CopyStmt") {
+    statement.allow_fields({"relation", "query", "attlist", "is_from", "options"});
+    if (statement["query"]) {
+      return plan_statement(statement["query"], schema, std::move(context));
+    }
   }
-  return build_plan(find_plan_function(statement), statement, schema, std::move(parameter_types));
-}
-
-std::shared_ptr<const Plan> plan_copy(const ParseNode& statement, const SchemaCache& schema) {
-  statement.allow_fields({"relation", "query", "attlist", "is_from", "options"});
-  if (statement["query"]) {
-    return plan_statement(statement["query"], schema, {});
+  auto plan = std::make_shared<Plan>();
+  PlanningState state{schema, context, *plan};
+  plan_with_queries(statement["withClause"], state);
+  Query query = QueryPlanner(state, true).plan_query(statement);
+  plan->queries.push_back(std::move(query));
+  const std::vector<SqlType>& types = context.parameter_types;
+  if (const auto unknown = std::ranges::find(types, SqlType()); unknown != types.end()) {
+    throw SqlError(sqlstate::kIndeterminateDatatype,
+                   "could not determine data type of parameter ${}", unknown - types.begin() + 1);
   }
-  return build_plan(statement["is_from"] ? &Planner::plan_copy_from : &Planner::plan_copy_to,
-                    statement, schema, {});
+  plan->parameter_types = std::move(context.parameter_types);
+  plan->assumes_utc = context.assumes_utc;
+  return plan;
 }
 
 }  // namespace tessdb::gateway

@@ -14,11 +14,14 @@ class PlanTest : public testing::Test {
         "CREATE TABLE t (a int, b int, c int UNIQUE, d int, PRIMARY KEY (a, b)) WITH "
         "(partition_key = a)");
     schema_.update_tables(
-        {1}, {std::get<CreateTable>(translate_definition(tree.get_statements()[0])).schema});
+        {1}, {std::get<CreateTable>(translate_definition(tree.get_statements()[0], {})).schema});
   }
 
-  std::shared_ptr<const Plan> plan_sql(const std::string& sql) const {
-    return plan_statement(ParseTree(sql).get_statements()[0], schema_, {});
+  // Returns the statement's write, or else its first read.
+  TableOperation plan_sql(const std::string& sql) const {
+    const Query query =
+        plan_statement(ParseTree(sql).get_statements()[0], schema_, {})->get_main_query();
+    return query.write ? *query.write : query.sources[0].read.value();
   }
 
   SchemaCache schema_;
@@ -34,24 +37,24 @@ TEST_F(PlanTest, ChoosesTheNarrowestKey) {
       {"a = b", KeyKind::kScan},
       {"a = 1::float8", KeyKind::kScan}};
   for (const auto& [predicate, expected] : cases) {
-    EXPECT_EQ(plan_sql("SELECT * FROM t WHERE " + predicate)->key_kind, expected) << predicate;
+    EXPECT_EQ(plan_sql("SELECT * FROM t WHERE " + predicate).access.kind, expected) << predicate;
   }
 }
 
 TEST_F(PlanTest, PushesTheLimitDownOnlyInKeyOrder) {
   const Operation ordered =
       plan_sql("SELECT d FROM t WHERE a = 1 AND b < 9 ORDER BY b DESC LIMIT 1")
-          ->operation->operation;
+          .operation->operation;
   EXPECT_TRUE(ordered.is_descending);
   EXPECT_EQ(ordered.start_key.size(), 1);
   EXPECT_FALSE(ordered.row_limit.is_empty());
   EXPECT_TRUE(plan_sql("SELECT d FROM t WHERE a = 1 ORDER BY d LIMIT 1")
-                  ->operation->operation.row_limit.is_empty());
+                  .operation->operation.row_limit.is_empty());
 }
 
 TEST_F(PlanTest, LiteralsDoNotChangeTheProgram) {
-  EXPECT_EQ(plan_sql("UPDATE t SET d = d + 1 WHERE c = 1")->operation->encoding,
-            plan_sql("UPDATE t SET d = d + -7 WHERE c = 3")->operation->encoding);
+  EXPECT_EQ(plan_sql("UPDATE t SET d = d + 1 WHERE c = 1").operation->encoding,
+            plan_sql("UPDATE t SET d = d + -7 WHERE c = 3").operation->encoding);
 }
 
 TEST_F(PlanTest, ReadsNegativeIntegerLiterals) {

@@ -1,165 +1,240 @@
-#include "gateway/planner/planner.h"
+// The members of QueryPlanner that plan SELECT.
+
+#include "gateway/planner/query_planner.h"
 #include "gateway/sql_error.h"
 
 namespace tessdb::gateway {
 namespace {
 
 void check_select_clauses(const ParseNode& statement) {
-  statement.allow_fields({"targetList", "fromClause", "whereClause", "sortClause", "limitCount",
-                          "limitOffset", "limitOption", "lockingClause", "op"});
+  statement.allow_fields({"withClause", "distinctClause", "targetList", "fromClause", "whereClause",
+                          "groupClause", "havingClause", "sortClause", "limitCount", "limitOffset",
+                          "limitOption", "lockingClause", "op"});
   if (statement.get_text("limitOption") == "LIMIT_OPTION_WITH_TIES") {
     throw_unsupported("WITH TIES");
   }
-  // The commit validates every read, which gives FOR UPDATE and FOR SHARE their guarantee.
+  if (statement["distinctClause"] && statement.get_list("distinctClause")[0]) {
+    throw_unsupported("DISTINCT ON");
+  }
   for (const ParseNode& locking : statement.get_list("lockingClause")) {
     if (locking.get_text("waitPolicy") != "LockWaitBlock" || locking["lockedRels"]) {
       throw_unsupported("a locking clause with OF, NOWAIT or SKIP LOCKED");
     }
   }
-  const std::vector<ParseNode> relations = statement.get_list("fromClause");
-  if (relations.size() > 1) {
-    throw_unsupported("JOIN");
-  }
-  if (!relations.empty() && relations[0].get_type() != "RangeVar") {
-    relations[0].reject_node();
+}
+
+bool contains_aggregate(const ExpressionPointer& value) {
+  return (value->sources & kAggregateSource) != 0;
+}
+
+ExpressionList::const_iterator find_expression(const ExpressionList& values,
+                                               const ExpressionPointer& value) {
+  return std::ranges::find_if(values, [&](const ExpressionPointer& candidate) {
+    return is_same_expression(*candidate, *value);
+  });
+}
+
+void check_ordered_type(const ExpressionPointer& value, std::string_view clause) {
+  if (!value->type.is_storable()) {
+    throw_unsupported(fmt::format("{} with a value of type {}", clause, to_string(value->type)));
   }
 }
 
 }  // namespace
 
-void Planner::plan_select(const ParseNode& statement) {
+void QueryPlanner::plan_select(const ParseNode& statement) {
   check_select_clauses(statement);
-  for (const ParseNode& relation : statement.get_list("fromClause")) {
-    open_table(relation, StatementKind::kSelect, OperationKind::kRead);
+  from_.add_items(statement.get_list("fromClause"));
+  output_.is_distinct = static_cast<bool>(statement["distinctClause"]);
+  translator_.collect_aggregates(&output_.aggregates);
+  translate_targets(statement.get_list("targetList"));
+  translator_.collect_aggregates(nullptr);
+  from_.add_condition(statement["whereClause"]);
+  translate_group_keys(statement.get_list("groupClause"));
+  translator_.collect_aggregates(&output_.aggregates);
+  if (statement["havingClause"]) {
+    output_.group_filter = {translator_.translate_predicate(statement["havingClause"], "HAVING")};
   }
-  plan_.returns_rows = true;
-  translator_.get_scope().aggregates = &plan_.output.aggregates;
-  std::vector<TypedExpression> values = translate_targets(statement.get_list("targetList"));
-  plan_sort_keys(statement.get_list("sortClause"), values);
-  translator_.get_scope().aggregates = nullptr;
-  plan_row_selection(statement["whereClause"]);
-  plan_.output.limit = translate_row_count(statement["limitCount"], "LIMIT");
-  plan_.output.offset = translate_row_count(statement["limitOffset"], "OFFSET");
-  if (!plan_.table || !plan_.output.aggregates.empty()) {
-    plan_computed_row(values);
-  } else {
-    push_down_order(values);
-    add_returned_values(std::move(values));
+  translate_sort_keys(statement.get_list("sortClause"));
+  translator_.collect_aggregates(nullptr);
+  output_.limit = translate_row_count(statement["limitCount"], "LIMIT");
+  output_.offset = translate_row_count(statement["limitOffset"], "OFFSET");
+  output_.is_grouped =
+      !output_.aggregates.empty() || !output_.group_keys.empty() || !output_.group_filter.empty();
+  for (const ParseNode& locking : statement.get_list("lockingClause")) {
+    if (output_.is_grouped || output_.is_distinct) {
+      throw_unsupported("a locking clause with DISTINCT, GROUP BY or an aggregate");
+    }
+    // The commit validates every read, which is all that the shared modes promise.
+    query_.locks_rows |= locking.get_text("strength").ends_with("UPDATE");
   }
-  finish_operation();
+  finish_select();
 }
 
-void Planner::plan_copy_to(const ParseNode& statement) {
-  open_table(statement["relation"], StatementKind::kSelect, OperationKind::kRead);
-  plan_.returns_rows = true;
-  for (const std::uint16_t column_index :
-       plan_.table->resolve_columns(statement.get_names("attlist"))) {
-    const SqlColumn& source = plan_.table->columns[column_index];
-    plan_.output.columns.push_back({source.name, source.type});
-    operation_.returned_values.push_back(column(source.name));
+void QueryPlanner::plan_copy_to(const ParseNode& statement) {
+  const TableReference table = from_.add_table(statement["relation"]);
+  for (const std::uint16_t index : table.table->resolve_columns(statement.get_names("attlist"))) {
+    add_output_column(table.table->columns[index].name, table.reference_column(index));
   }
-  plan_row_selection({});
-  finish_operation();
+  finish_select();
 }
 
-// Appends to `values` the sort expressions that are not output columns.
-void Planner::plan_sort_keys(const std::vector<ParseNode>& sort_clause,
-                             std::vector<TypedExpression>& values) {
-  for (const ParseNode& item : sort_clause) {
+void QueryPlanner::finish_select() {
+  query_.returns_rows = true;
+  ExpressionList needed_values = output_.group_keys;
+  if (output_.is_grouped) {
+    for (const ExpressionList& values : {output_.values, output_.group_filter}) {
+      std::ranges::for_each(values, [this](const auto& value) { check_grouping(value); });
+    }
+    for (const Aggregate& aggregate : output_.aggregates) {
+      needed_values.push_back(aggregate.argument);
+    }
+  }
+  pad_output_values();
+  from_.plan_joins();
+  if (OperationDraft* read = from_.find_single_read(); read != nullptr && !output_.is_grouped) {
+    push_down_order(*read);
+    push_down_output(*read);
+  }
+  needed_values.insert(needed_values.end(), output_.values.begin(), output_.values.end());
+  needed_values.insert(needed_values.end(), output_.group_filter.begin(),
+                       output_.group_filter.end());
+  from_.build_sources(std::move(needed_values), query_);
+}
+
+void QueryPlanner::translate_sort_keys(const std::vector<ParseNode>& items) {
+  for (const ParseNode& item : items) {
     if (item["useOp"]) {
       throw_unsupported("ORDER BY with USING");
     }
-    const std::size_t value_index = find_output_column(item["node"]).value_or(values.size());
-    if (value_index == values.size()) {
-      values.push_back(translator_.resolve_unknown(translator_.translate_node(item["node"])));
+    ExpressionPointer value = find_output_value(item["node"]);
+    value = value ? value : translator_.resolve_unknown(translator_.translate_node(item["node"]));
+    check_ordered_type(value, "ORDER BY");
+    const std::size_t value_index = find_expression(output_.values, value) - output_.values.begin();
+    if (value_index == output_.values.size()) {
+      if (output_.is_distinct) {
+        throw SqlError(sqlstate::kInvalidColumnReference,
+                       "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+      }
+      output_.values.push_back(std::move(value));
     }
     const bool is_descending = item.get_text("sortby_dir") == "SORTBY_DESC";
     const std::string_view nulls = item.get_text("sortby_nulls");
-    plan_.output.sort_keys.push_back(
+    output_.sort_keys.push_back(
         {value_index, is_descending,
          nulls.ends_with("DEFAULT") ? is_descending : nulls.ends_with("FIRST")});
   }
 }
 
-std::optional<std::size_t> Planner::find_output_column(const ParseNode& node) const {
-  const std::vector<OutputColumn>& columns = plan_.output.columns;
-  if (node.get_type() == "A_Const") {
-    const std::int64_t position = node["ival"].get_integer("ival");
-    if (position < 1 || position > std::ssize(columns)) {
-      throw SqlError(node["ival"] ? sqlstate::kInvalidColumnReference : sqlstate::kSyntaxError,
-                     "a constant in ORDER BY must be a position in the select list");
+// Unlike in ORDER BY, a column of a source takes precedence over an output column.
+void QueryPlanner::translate_group_keys(const std::vector<ParseNode>& items) {
+  for (const ParseNode& item : items) {
+    const std::vector<std::string> names = item.get_names("fields");
+    const bool is_source_column =
+        names.size() == 1 && find_named_value(scope_.get_unqualified_columns(), names[0]);
+    ExpressionPointer value = is_source_column ? nullptr : find_output_value(item);
+    value = value ? value : translator_.resolve_unknown(translator_.translate_node(item));
+    check_ordered_type(value, "GROUP BY");
+    if (contains_aggregate(value)) {
+      throw SqlError(sqlstate::kGroupingError, "aggregate functions are not allowed in GROUP BY");
     }
-    return position - 1;
+    output_.group_keys.push_back(std::move(value));
   }
-  const std::vector<std::string> names = node.get_names("fields");
-  for (std::size_t index = 0; names.size() == 1 && index < columns.size(); ++index) {
-    if (columns[index].name == names[0]) {
-      return index;
-    }
-  }
-  return std::nullopt;
 }
 
-std::optional<SlotIndex> Planner::translate_row_count(const ParseNode& node,
-                                                      std::string_view clause) {
-  if (!node) {
-    return std::nullopt;
+// Returns null unless `node` is the position or the name of an output column.
+ExpressionPointer QueryPlanner::find_output_value(const ParseNode& node) const {
+  if (node.get_type() == "A_Const") {
+    const std::int64_t position = node["ival"].get_integer("ival");
+    if (position < 1 || position > std::ssize(output_.columns)) {
+      throw SqlError(node["ival"] ? sqlstate::kInvalidColumnReference : sqlstate::kSyntaxError,
+                     "a constant in ORDER BY or GROUP BY must be a position in the select list");
+    }
+    return output_.values[position - 1];
   }
-  const TypedExpression count =
+  const std::vector<std::string> names = node.get_names("fields");
+  if (names.size() != 1) {
+    return nullptr;
+  }
+  NamedValues columns;
+  for (const OutputColumn& column : output_.columns) {
+    columns.push_back({column.name, output_.values[columns.size()]});
+  }
+  return find_named_value(columns, names[0]);
+}
+
+void QueryPlanner::check_grouping(const ExpressionPointer& value) const {
+  if ((value->sources & ~kAggregateSource) == 0 ||
+      find_expression(output_.group_keys, value) != output_.group_keys.end()) {
+    return;
+  }
+  if (value->kind == SqlExpression::Kind::kColumn &&
+      !from_.is_determined_by(*value, output_.group_keys)) {
+    throw SqlError(
+        sqlstate::kGroupingError,
+        "column \"{}\" must appear in the GROUP BY clause or be used in an aggregate function",
+        value->value.get_string());
+  }
+  for (const ExpressionPointer& operand : value->operands) {
+    check_grouping(operand);
+  }
+}
+
+ExpressionPointer QueryPlanner::translate_row_count(const ParseNode& node,
+                                                    std::string_view clause) {
+  if (!node) {
+    return nullptr;
+  }
+  ExpressionPointer count =
       translator_.convert_type(translator_.translate_node(node), SqlTypeId::kInt8,
                                CastContext::kAssignment, fmt::format("argument of {}", clause));
-  if (!count.is_constant) {
+  if (count->sources != 0) {
     throw SqlError(sqlstate::kInvalidColumnReference, "argument of {} must not contain variables",
                    clause);
   }
-  return plan_.slots.add_expression(count.expression);
+  return count;
 }
 
-void Planner::plan_computed_row(const std::vector<TypedExpression>& values) {
-  for (const TypedExpression& value : values) {
-    for (const ExpressionNode& node : value.expression.get_nodes()) {
-      if (node.opcode == Opcode::kColumn) {
-        throw SqlError(sqlstate::kGroupingError,
-                       "column \"{}\" must be used in an aggregate function",
-                       node.value.get_string());
-      }
-    }
-    plan_.output.computed_columns.push_back(
-        plan_.slots.compile_expression(translator_.get_server_expression(value)));
-  }
-  plan_.output.sort_keys.clear();
-  for (const Aggregate& aggregate : plan_.output.aggregates) {
-    operation_.returned_values.push_back(aggregate.argument);
-  }
-}
-
-// If the requested order is the key order of a prefix, the cluster can stop at the limit.
-void Planner::push_down_order(const std::vector<TypedExpression>& values) {
-  if (plan_.key_kind != KeyKind::kPrefix) {
+// If the requested order is that of the access path, the cluster can stop at the limit.
+void QueryPlanner::push_down_order(OperationDraft& draft) {
+  AccessPath& access = draft.result.access;
+  if (access.ordered_columns.empty() || output_.is_distinct) {
     return;
   }
-  const std::vector<std::uint16_t>& key_columns = get_definition().key_columns;
-  const auto prefix_end = key_columns.begin() + std::ssize(plan_.key_values);
-  auto next_column = prefix_end;
-  for (const SortKey& key : plan_.output.sort_keys) {
-    const auto position =
-        std::find(key_columns.begin(), key_columns.end(), values[key.value_index].column_index);
-    if (position < next_column || next_column == key_columns.end()) {
+  const TableReference& table = draft.result.target;
+  auto next_column = access.ordered_columns.begin();
+  bool is_descending = false;
+  for (const SortKey& key : output_.sort_keys) {
+    const SqlExpression& value = *output_.values[key.value_index];
+    const auto is_column = [&](std::uint16_t index) {
+      return value.kind == SqlExpression::Kind::kColumn && value.index == table.offset + index;
+    };
+    if (next_column == access.ordered_columns.end() ||
+        std::ranges::any_of(access.key_columns, is_column, &KeyColumn::column_index)) {
       continue;
     }
-    if (position != next_column++ ||
-        (position != prefix_end && key.is_descending != operation_.is_descending)) {
+    const bool has_other_nulls = key.has_nulls_first != key.is_descending &&
+                                 table.table->get_schema().columns[*next_column].is_nullable;
+    if (!is_column(*next_column) || has_other_nulls ||
+        (next_column != access.ordered_columns.begin() && key.is_descending != is_descending)) {
       return;
     }
-    operation_.is_descending = key.is_descending;
+    is_descending = key.is_descending;
+    ++next_column;
   }
-  if (plan_.output.limit) {
-    const auto clamp_count = [](SlotIndex slot) {
-      return maximum(0, minimum(parameter(slot), INT32_MAX));
+  access.is_descending = is_descending;
+  if (output_.limit) {
+    const auto clamp_count = [](const ExpressionPointer& count) {
+      const SqlType type = SqlTypeId::kInt8;
+      return make_operator(
+          Opcode::kMaximum, type,
+          {make_literal(0, type),
+           make_operator(Opcode::kMinimum, type, {count, make_literal(INT32_MAX, type)})});
     };
-    const Expression offset = plan_.output.offset ? clamp_count(*plan_.output.offset) : 0;
-    operation_.row_limit =
-        parameter(plan_.slots.add_expression(clamp_count(*plan_.output.limit) + offset));
+    draft.row_limit = output_.offset
+                          ? make_operator(Opcode::kAdd, SqlTypeId::kInt8,
+                                          {clamp_count(output_.limit), clamp_count(output_.offset)})
+                          : clamp_count(output_.limit);
   }
 }
 

@@ -16,7 +16,7 @@ constexpr auto kWords = std::to_array<std::string_view>({
     "LIMIT", "AND", "OR", "NOT", "IN (", "BETWEEN", "IS", "NULL", "CASE WHEN", "THEN", "END",
     "sum(", "count(*)", "coalesce(", "now()", "::", "int", "text", "float8", "varchar(", "$1",
     "CREATE TABLE u (", "PRIMARY KEY", "UNIQUE", "CHECK (", "DEFAULT", "ALTER TABLE t ADD",
-    "DROP TABLE", "COPY t", "FROM STDIN", "WITH ("});
+    "DROP TABLE", "COPY t", "FROM STDIN", "WITH (", "LEFT JOIN t u ON", "GROUP BY", "DISTINCT", "= ANY (", "WITH w AS ("});
 // clang-format on
 
 void translate_sql(std::string_view input) {
@@ -34,10 +34,10 @@ void translate_sql(std::string_view input) {
   for (const ParseNode& statement : tree.get_statements()) {
     const std::string_view type = statement.get_type();
     if (type == "CreateStmt" || type == "AlterTableStmt" || type == "DropStmt") {
-      translate_definition(statement);
+      translate_definition(statement, {});
     } else if (type == "CopyStmt") {
       const CopyFormat format(statement.get_list("options"));
-      plan_copy(statement, schema);
+      plan_statement(statement, schema, {});
     } else {
       plan_statement(statement, schema, {});
     }
@@ -58,12 +58,12 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
     return 0;
   }
   const auto selector = static_cast<std::uint8_t>(data[0]);
-  const auto type = static_cast<SqlTypeId>(selector / 2);
+  const SqlType type(static_cast<SqlTypeId>(selector / 4), selector % 4 >= 2);
   const std::string_view input(data + 1, size - 1);
   try {
-    if (type <= SqlTypeId::kInterval) {
-      selector % 2 == 0 ? parse_text_value(type, input) : parse_binary_value(type, input);
-    } else if (selector < 40) {
+    if (type.id <= SqlTypeId::kInterval) {
+      selector % 2 == 0 ? parse_text_value(type, input, {}) : parse_binary_value(type, input);
+    } else if (selector < 76) {
       read_copy_data(selector % 2 == 0, input);
     } else {
       translate_sql(input);

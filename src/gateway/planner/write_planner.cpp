@@ -1,6 +1,7 @@
-#include "gateway/planner/planner.h"
+// The members of QueryPlanner that plan INSERT, UPDATE and DELETE.
+
+#include "gateway/planner/query_planner.h"
 #include "gateway/sql_error.h"
-#include "program/expression_rewriting.h"
 
 namespace tessdb::gateway {
 namespace {
@@ -14,225 +15,272 @@ std::vector<std::string> get_target_names(const std::vector<ParseNode>& targets)
   return names;
 }
 
-bool contains_name(const std::vector<std::string>& names, const std::string& name) {
-  return std::find(names.begin(), names.end(), name) != names.end();
-}
+bool is_default(const ParseNode& node) { return node.get_type() == "SetToDefault"; }
 
-}  // namespace
-
-void Planner::plan_insert(const ParseNode& statement) {
-  statement.allow_fields(
-      {"relation", "cols", "selectStmt", "onConflictClause", "returningList", "override"});
-  if (statement.get_text("override") != "OVERRIDING_NOT_SET") {
-    throw_unsupported("OVERRIDING");
-  }
-  open_table(statement["relation"], StatementKind::kInsert, OperationKind::kInsert);
-  plan_inserted_values(statement);
-  plan_insertion(statement);
-  if (const ParseNode clause = statement["onConflictClause"]) {
-    plan_conflict_operation(clause);
-    plan_conflict_targets(clause);
+void check_value_count(std::size_t count, std::size_t expected_count) {
+  if (count != expected_count) {
+    throw SqlError(sqlstate::kSyntaxError, "a row of INSERT has {} expressions; expected {}", count,
+                   expected_count);
   }
 }
 
-void Planner::plan_copy_from(const ParseNode& statement) {
-  open_table(statement["relation"], StatementKind::kInsert, OperationKind::kInsert);
-  const std::vector<std::uint16_t> columns =
-      plan_.table->resolve_columns(statement.get_names("attlist"));
-  std::vector<Expression> values;
-  for (const std::uint16_t column_index : columns) {
-    const SqlColumn& target = plan_.table->columns[column_index];
-    const TypedExpression field{parameter(plan_.slots.add_parameter(values.size())),
-                                target.type.id};
-    plan_.slots.parameter_types.push_back(field.type);
-    values.push_back(
-        translator_.convert_type(field, target.type, CastContext::kAssignment, target.name)
-            .expression);
-  }
-  add_inserted_row(columns, values);
-  plan_insertion(statement);
-}
-
-void Planner::plan_update(const ParseNode& statement) {
-  statement.allow_fields({"relation", "targetList", "whereClause", "returningList"});
-  open_table(statement["relation"], StatementKind::kUpdate, OperationKind::kUpdate);
-  plan_row_selection(statement["whereClause"]);
-  operation_.assignments = translate_assignments(statement.get_list("targetList"));
-  finish_keyed_write(statement);
-}
-
-void Planner::plan_delete(const ParseNode& statement) {
-  statement.allow_fields({"relation", "whereClause", "returningList"});
-  open_table(statement["relation"], StatementKind::kDelete, OperationKind::kErase);
-  plan_row_selection(statement["whereClause"]);
-  finish_keyed_write(statement);
-}
-
-void Planner::plan_inserted_values(const ParseNode& statement) {
-  const std::vector<std::uint16_t> columns =
-      plan_.table->resolve_columns(get_target_names(statement.get_list("cols")));
-  const ParseNode source = statement["selectStmt"];
-  if (!source) {
-    return add_inserted_row(columns, {});
-  }
-  if (!source["valuesLists"]) {
-    throw_unsupported("INSERT with SELECT");
-  }
-  source.allow_fields({"valuesLists", "limitOption", "op"});
-  const std::vector<ParseNode> rows = source.get_list("valuesLists");
-  const std::size_t expected_count =
-      statement["cols"] ? columns.size()
-                        : std::min(columns.size(), rows[0].get_list("items").size());
-  for (const ParseNode& row : rows) {
-    const std::vector<ParseNode> items = row.get_list("items");
-    if (items.size() != expected_count) {
-      throw SqlError(sqlstate::kSyntaxError, "a row of INSERT has {} expressions; expected {}",
-                     items.size(), expected_count);
-    }
-    std::vector<Expression> values(items.size());
-    for (std::size_t index = 0; index < items.size(); ++index) {
-      values[index] =
-          translator_.translate_assignment(items[index], plan_.table->columns[columns[index]])
-              .expression;
-    }
-    add_inserted_row(columns, values);
-  }
-}
-
-// `values` belong to the first of `columns`. All other columns get their defaults.
-void Planner::add_inserted_row(const std::vector<std::uint16_t>& columns,
-                               const std::vector<Expression>& values) {
-  constexpr SlotIndex kUnassigned = UINT32_MAX;
-  std::vector<SlotIndex> row(plan_.table->columns.size(), kUnassigned);
-  for (std::size_t index = 0; index < values.size(); ++index) {
-    row[columns[index]] = plan_.slots.add_expression(values[index]);
-  }
-  for (std::size_t index = 0; index < row.size(); ++index) {
-    if (row[index] == kUnassigned) {
-      const auto [entry, is_new] = default_slots_.emplace(index, 0);
-      if (is_new) {
-        entry->second = plan_.slots.add_expression(
-            translator_.translate_assignment({}, plan_.table->columns[index]).expression);
-      }
-      row[index] = entry->second;
-    }
-  }
-  plan_.inserted_rows.push_back(std::move(row));
-}
-
-void Planner::plan_insertion(const ParseNode& statement) {
-  const TableSchema& schema = plan_.table->get_schema();
-  operation_.key = select_primary_key();
-  for (std::size_t index = 0; index < schema.columns.size(); ++index) {
-    if (!contains_name(schema.primary_key, schema.columns[index].name)) {
-      operation_.assignments.push_back(
-          {schema.columns[index].name, parameter(plan_.row_slots + index)});
-    }
-  }
-  plan_.adds_unique_entries = !schema.unique_keys.empty();
-  plan_returning(statement);
-  finish_operation();
-}
-
-void Planner::plan_conflict_targets(const ParseNode& clause) {
-  const ParseNode target = clause["infer"];
+void choose_conflict_targets(const ParseNode& target, OperationDraft& draft) {
   target.allow_fields({"indexElems", "conname"});
+  const SqlTable& table = *draft.result.target.table;
   const std::vector<std::string> names = get_target_names(target.get_list("indexElems"));
-  const std::vector<std::uint16_t> columns = plan_.table->resolve_columns(names);
+  const std::vector<std::uint16_t> columns = table.resolve_columns(names);
   const auto is_target = [&](const std::string& name, const std::vector<std::uint16_t>& key) {
     return !target || (names.empty() ? target.get_text("conname") == name
-                                     : std::is_permutation(columns.begin(), columns.end(),
-                                                           key.begin(), key.end()));
+                                     : std::ranges::is_permutation(columns, key));
   };
-  const Table& table = get_definition();
-  plan_.handles_primary_key_conflict =
-      is_target(plan_.table->get_primary_key_name(), table.key_columns);
-  for (std::size_t index = 0; index < table.unique_keys.size(); ++index) {
-    if (is_target(table.schema.unique_keys[index].name, table.unique_keys[index].columns)) {
-      add_finder(index);
+  const Table& definition = *table.definition;
+  draft.result.conflict->handles_primary_key =
+      is_target(table.get_primary_key_name(), definition.key_columns);
+  for (std::size_t index = 0; index < definition.unique_keys.size(); ++index) {
+    const UniqueKeySchema& key = definition.schema.unique_keys[index];
+    if (key.is_ready && is_target(key.name, definition.unique_keys[index].columns)) {
+      draft.add_finder(index);
     }
   }
-  if (!plan_.handles_primary_key_conflict && plan_.finders.empty()) {
+  if (!draft.result.conflict->handles_primary_key && draft.result.finders.empty()) {
     throw SqlError(sqlstate::kInvalidColumnReference,
                    "there is no unique constraint matching the ON CONFLICT specification");
   }
 }
 
-void Planner::plan_conflict_operation(const ParseNode& clause) {
-  Operation operation = operation_;
-  // Reading the proposed row makes the cluster check its constraints even if it is then skipped.
-  Expression may_write =
-      !is_null(new_column(plan_.table->get_schema().primary_key[0])) && !row_exists();
+}  // namespace
+
+void QueryPlanner::plan_insert(const ParseNode& statement) {
+  statement.allow_fields({"withClause", "relation", "cols", "selectStmt", "onConflictClause",
+                          "returningList", "override"});
+  if (statement.get_text("override") != "OVERRIDING_NOT_SET") {
+    throw_unsupported("OVERRIDING");
+  }
+  OperationDraft draft = start_insertion(statement["relation"]);
+  translate_inserted_rows(statement, *draft.result.target.table);
+  from_.declare_table(draft.result.target, statement["relation"]);
+  translate_returning(statement);
+  if (const ParseNode clause = statement["onConflictClause"]) {
+    translate_conflict_clause(clause, draft);
+  }
+  from_.plan_joins();
+  from_.build_sources({}, query_);
+  finish_write(std::move(draft));
+}
+
+void QueryPlanner::plan_copy_from(const ParseNode& statement) {
+  OperationDraft draft = start_insertion(statement["relation"]);
+  const SqlTable& table = *draft.result.target.table;
+  const std::vector<std::uint16_t> columns = table.resolve_columns(statement.get_names("attlist"));
+  ExpressionList values;
+  std::vector<SqlType>& types = state_.context.parameter_types;
+  types.clear();
+  for (const std::uint16_t column_index : columns) {
+    const SqlType type = table.columns[column_index].type;
+    types.push_back(type.get_category() == TypeCategory::kString ? SqlTypeId::kText : type.id);
+    values.push_back(make_parameter(values.size(), types.back()));
+  }
+  add_inserted_row(table, columns, values);
+  finish_write(std::move(draft));
+}
+
+OperationDraft QueryPlanner::start_insertion(const ParseNode& relation) {
+  query_.kind = StatementKind::kInsert;
+  OperationDraft draft{{.kind = query_.kind, .target = from_.open_table(relation)}};
+  const Table& table = draft.result.target.get_definition();
+  defaults_.resize(table.schema.columns.size());
+  draft.result.variable_offset = scope_.allocate_entries(defaults_.size());
+  draft.result.access.kind = KeyKind::kPrimary;
+  draft.result.adds_unique_entries = !table.unique_keys.empty();
+  for (std::size_t index = 0; index < defaults_.size(); ++index) {
+    check_expiry_assignment(*draft.result.target.table, index);
+    if (std::ranges::count(table.key_columns, index) == 0) {
+      draft.assignments.push_back(
+          {static_cast<std::uint16_t>(index), draft.reference_variable(index)});
+    }
+  }
+  return draft;
+}
+
+void QueryPlanner::translate_inserted_rows(const ParseNode& statement, const SqlTable& table) {
+  const std::vector<std::uint16_t> columns =
+      table.resolve_columns(get_target_names(statement.get_list("cols")));
+  const auto get_expected_count = [&](std::size_t count) {
+    return statement["cols"] ? columns.size() : std::min(columns.size(), count);
+  };
+  const ParseNode source = statement["selectStmt"];
+  if (!source) {
+    return add_inserted_row(table, columns, {});
+  }
+  if (source["withClause"]) {
+    throw_unsupported("a nested WITH");
+  }
+  ExpressionList values;
+  if (!source["valuesLists"]) {
+    std::vector<SqlType> types(columns.size());
+    std::ranges::transform(columns, types.begin(),
+                           [&](auto index) { return table.columns[index].type; });
+    Query query = QueryPlanner(state_).plan_query(source, std::move(types));
+    state_.plan.queries.push_back(std::move(query));
+    for (const NamedValue& column : from_.add_query_result(state_.plan.queries.size() - 1, "")) {
+      values.push_back(column.value);
+    }
+    check_value_count(values.size(), get_expected_count(values.size()));
+    return add_inserted_row(table, columns, values);
+  }
+  source.allow_fields({"valuesLists", "limitOption", "op"});
+  const std::vector<ParseNode> rows = source.get_list("valuesLists");
+  check_transaction_size(rows.size(), 0);
+  const std::size_t expected_count = get_expected_count(rows[0].get_list("items").size());
+  for (const ParseNode& row : rows) {
+    values.clear();
+    for (const ParseNode& item : row.get_list("items")) {
+      values.push_back(is_default(item) ? nullptr : translator_.translate_node(item));
+    }
+    check_value_count(values.size(), expected_count);
+    add_inserted_row(table, columns, values);
+  }
+}
+
+// `values` belong to the first of `columns`. The other columns, and null pointers, get defaults.
+void QueryPlanner::add_inserted_row(const SqlTable& table,
+                                    const std::vector<std::uint16_t>& columns,
+                                    const ExpressionList& values) {
+  ExpressionList& row = query_.inserted_rows.emplace_back(table.columns.size());
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    if (values[index]) {
+      row[columns[index]] =
+          translator_.convert_for_column(values[index], table.columns[columns[index]]);
+    }
+  }
+  for (std::size_t index = 0; index < row.size(); ++index) {
+    if (!row[index] && !defaults_[index]) {
+      defaults_[index] = translator_.make_default(table, index);
+    }
+    row[index] = row[index] ? row[index] : defaults_[index];
+  }
+}
+
+void QueryPlanner::translate_conflict_clause(const ParseNode& clause, OperationDraft& draft) {
+  const TableReference& target = draft.result.target;
+  ConflictHandling& conflict = draft.result.conflict.emplace();
+  for (const CheckSchema& check : target.table->get_schema().checks) {
+    conflict.checks.push_back(
+        target.import_condition(check.condition, draft.result.variable_offset));
+  }
   if (clause.get_text("action") == "ONCONFLICT_UPDATE") {
     if (!clause["infer"]) {
       throw SqlError(sqlstate::kSyntaxError,
                      "ON CONFLICT DO UPDATE requires columns or a constraint name");
     }
-    translator_.get_scope().excluded_row = plan_.row_slots;
-    operation.kind = OperationKind::kUpsert;
-    operation.conflict_assignments = translate_assignments(clause.get_list("targetList"));
-    const ParseNode where_clause = clause["whereClause"];
-    may_write = where_clause
-                    ? may_write || translator_.get_server_expression(
-                                       translator_.translate_predicate(where_clause, "WHERE"))
-                    : true;
+    NamedValues excluded;
+    for (const std::uint16_t index : target.table->visible_columns) {
+      excluded.push_back({target.table->columns[index].name, draft.reference_variable(index)});
+    }
+    scope_.add_relation("excluded", std::move(excluded));
+    draft.conflict_assignments = translate_assignments(clause.get_list("targetList"), draft);
+    if (clause["whereClause"]) {
+      draft.conflict_filter = translator_.translate_predicate(clause["whereClause"], "WHERE");
+    }
   }
-  operation.conditions.push_back({std::move(may_write), ConditionAction::kSkip});
-  plan_.conflict_operation = std::make_shared<OperationTemplate>(std::move(operation));
+  choose_conflict_targets(clause["infer"], draft);
 }
 
-std::vector<Assignment> Planner::translate_assignments(const std::vector<ParseNode>& targets) {
-  const TableSchema& schema = plan_.table->get_schema();
-  const std::vector<std::string> names = get_target_names(targets);
-  std::vector<Assignment> assignments;
-  for (const std::string& name : names) {
-    const SqlColumn& target = plan_.table->columns[plan_.table->resolve_column(name)];
-    if (contains_name(schema.primary_key, name)) {
+// If the cluster can evaluate all of it, the statement is one operation for each key. Otherwise it
+// reads the rows first, and then writes each by its primary key.
+void QueryPlanner::plan_update_or_delete(const ParseNode& statement) {
+  statement.allow_fields({"withClause", "relation", "targetList", "fromClause", "usingClause",
+                          "whereClause", "returningList"});
+  query_.kind = statement["targetList"] ? StatementKind::kUpdate : StatementKind::kDelete;
+  const TableReference target = from_.add_table(statement["relation"]);
+  OperationDraft draft{{.kind = query_.kind, .target = target}};
+  from_.add_items(statement.get_list(statement["targetList"] ? "fromClause" : "usingClause"));
+  from_.add_condition(statement["whereClause"]);
+  translate_returning(statement);
+  draft.assignments = translate_assignments(statement.get_list("targetList"), draft);
+  from_.plan_joins();
+
+  bool are_assignments_pushable = true;
+  ExpressionList needed_values;
+  const auto need_other_sources = [&](const ExpressionPointer& value) {
+    ExpressionList columns;
+    collect_columns(value, columns);
+    std::ranges::copy_if(columns, std::back_inserter(needed_values),
+                         [&](const auto& column) { return column->sources != target.source; });
+  };
+  for (const auto& [column_index, value] : draft.assignments) {
+    are_assignments_pushable &= value->is_pushable(target.source);
+    value->is_pushable(target.source) ? need_other_sources(value) : needed_values.push_back(value);
+  }
+  std::ranges::for_each(output_.values, need_other_sources);
+
+  if (OperationDraft* read = from_.find_single_read();
+      read != nullptr && are_assignments_pushable && read->result.access.is_in_one_partition()) {
+    draft.result.access = std::move(read->result.access);
+    draft.result.variable_offset = read->result.variable_offset;
+    draft.filter = std::move(read->filter);
+    return finish_write(std::move(draft));
+  }
+  draft.result.access.kind = KeyKind::kPrimary;
+  for (const std::uint16_t column_index : target.get_definition().key_columns) {
+    needed_values.push_back(target.reference_column(column_index));
+    draft.result.access.key_columns.push_back({column_index, {needed_values.back()}});
+  }
+  from_.build_sources(std::move(needed_values), query_);
+  finish_write(std::move(draft));
+}
+
+std::vector<ColumnAssignment> QueryPlanner::translate_assignments(
+    const std::vector<ParseNode>& targets, OperationDraft& draft) {
+  const SqlTable& table = *draft.result.target.table;
+  std::vector<ColumnAssignment> assignments;
+  for (const std::string& name : get_target_names(targets)) {
+    const std::uint16_t column_index = table.resolve_column(name);
+    if (std::ranges::count(table.definition->key_columns, column_index) > 0) {
       throw_unsupported("UPDATE of a primary key column",
                         "Delete the row and insert it again in one transaction.");
     }
-    if (std::count(names.begin(), names.end(), name) > 1) {
+    if (std::ranges::count(assignments, column_index, &ColumnAssignment::column_index) > 0) {
       throw SqlError(sqlstate::kSyntaxError, "multiple assignments to same column \"{}\"", name);
     }
-    for (const UniqueKeySchema& unique_key : schema.unique_keys) {
-      plan_.updates_unique_columns |= contains_name(unique_key.columns, name);
+    check_expiry_assignment(table, column_index);
+    for (const UniqueKey& key : table.definition->unique_keys) {
+      draft.result.updates_unique_columns |= std::ranges::count(key.columns, column_index) > 0;
     }
-    TypedExpression value =
-        translator_.translate_assignment(targets[assignments.size()]["val"], target);
-    assignments.push_back({name, translator_.get_server_expression(std::move(value))});
+    const ParseNode node = targets[assignments.size()]["val"];
+    assignments.push_back(
+        {column_index, is_default(node)
+                           ? translator_.make_default(table, column_index)
+                           : translator_.convert_for_column(translator_.translate_node(node),
+                                                            table.columns[column_index])});
   }
-  plan_.adds_unique_entries |= plan_.updates_unique_columns;
+  draft.result.adds_unique_entries |= draft.result.updates_unique_columns;
   return assignments;
 }
 
-void Planner::plan_returning(const ParseNode& statement) {
-  plan_.returns_rows = static_cast<bool>(statement["returningList"]);
-  const Opcode source = plan_.kind == StatementKind::kDelete ? Opcode::kColumn : Opcode::kNewColumn;
-  for (TypedExpression& value : translate_targets(statement.get_list("returningList"))) {
-    operation_.returned_values.push_back(translator_.get_server_expression(std::move(value)));
-    rewrite_nodes(operation_.returned_values.back(), [&](ExpressionNode& node) {
-      node.opcode = node.opcode == Opcode::kColumn ? source : node.opcode;
-    });
-  }
-  if (plan_.adds_unique_entries) {
-    for (const std::string& name : plan_.table->get_schema().primary_key) {
-      operation_.returned_values.push_back(new_column(name));
-    }
+// The cluster would read the session's local time as UTC, and could delete the row hours early.
+void QueryPlanner::check_expiry_assignment(const SqlTable& table,
+                                           std::uint16_t column_index) const {
+  const SqlColumn& column = table.columns[column_index];
+  if (column_index == table.definition->expiry_column && column.type.id == SqlTypeId::kTimestamp &&
+      !state_.context.assumes_utc) {
+    throw_unsupported(fmt::format("writing the expiry column \"{}\" of type timestamp without time "
+                                  "zone in a time zone other than UTC",
+                                  column.name),
+                      "Use timestamptz for the column, or run SET TIME ZONE 'UTC'.");
   }
 }
 
-void Planner::finish_keyed_write(const ParseNode& statement) {
-  plan_returning(statement);
-  if (plan_.key_kind == KeyKind::kScan) {
-    throw_unsupported("UPDATE or DELETE without a key",
-                      "Compare all columns of the partition key or of a unique key with = or IN.");
-  }
-  finish_operation();
-  if (operation_.returned_values.empty()) {
-    operation_.kind = OperationKind::kRead;
-    operation_.assignments.clear();
-    plan_.row_count_probe = std::make_shared<OperationTemplate>(std::move(operation_));
-  }
+void QueryPlanner::translate_returning(const ParseNode& statement) {
+  query_.returns_rows = static_cast<bool>(statement["returningList"]);
+  translate_targets(statement.get_list("returningList"));
+  pad_output_values();
+}
+
+void QueryPlanner::finish_write(OperationDraft draft) {
+  push_down_output(draft);
+  draft.fetch_columns(output_.values);
+  query_.write = std::move(draft).build_operation();
 }
 
 }  // namespace tessdb::gateway

@@ -53,7 +53,7 @@ CopyFormat::CopyFormat(const std::vector<ParseNode>& options) {
     if (name == "format" && (value == "csv" || value == "text")) {
       is_csv_ = value == "csv";
     } else if (name == "header" && value != "match") {
-      has_header_ = parse_text_value(SqlTypeId::kBool, value).get_bool();
+      has_header_ = parse_bool(value);
     } else if (name == "delimiter" || name == "null") {
       (name == "null" ? null_text : delimiter) = value;
     } else {
@@ -124,7 +124,7 @@ std::optional<std::string> CopyFormat::consume_field(std::string_view& input) co
 }
 
 void CopyFormat::append_record(Buffer& output, const std::vector<OutputColumn>& columns,
-                               std::span<const ValueView> values) const {
+                               std::span<const ValueView> values, absl::TimeZone zone) const {
   Buffer text;
   for (std::size_t index = 0; index < values.size(); ++index) {
     output.append({&delimiter_, index > 0});
@@ -132,7 +132,7 @@ void CopyFormat::append_record(Buffer& output, const std::vector<OutputColumn>& 
       output.append(null_text_);
     } else {
       text.clear();
-      append_text_value(text, columns[index].type, values[index]);
+      append_text_value(text, columns[index].type, values[index], zone);
       append_field(output, text.get_view());
     }
   }

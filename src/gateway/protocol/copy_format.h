@@ -19,7 +19,7 @@ class CopyFormat {
   // Removes the first record from `input`. Returns std::nullopt at the end of the data.
   std::optional<Fields> consume_record(std::string_view& input);
   void append_record(Buffer& output, const std::vector<OutputColumn>& columns,
-                     std::span<const ValueView> values) const;
+                     std::span<const ValueView> values, absl::TimeZone zone) const;
 
  private:
   void consume_line_ending(std::string_view& input);

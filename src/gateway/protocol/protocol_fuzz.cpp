@@ -92,7 +92,8 @@ class SimulatedGateway {
 
   void serve_session(ByteView input) {
     check_framing(run_connection(input, [this](ClientStream& stream, SessionTask& task) {
-      ClusterContext context(get_client());
+      RowLockTable row_locks;
+      ClusterContext context(get_client(), row_locks);
       SqlSession session(context, task, {.role = Role::kAdmin});
       QueryProtocol(stream, session).serve_messages();
     }));

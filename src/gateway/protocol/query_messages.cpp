@@ -30,7 +30,8 @@ void check_format_count(const std::vector<bool>& formats, std::size_t value_coun
   }
 }
 
-std::vector<Value> read_parameters(WireReader& reader, const std::vector<SqlType>& types) {
+std::vector<Value> read_parameters(WireReader& reader, const std::vector<SqlType>& types,
+                                   const TimeContext& time) {
   const std::vector<bool> formats = read_formats(reader);
   std::vector<Value> values(reader.read_integer<std::uint16_t>());
   if (values.size() != types.size()) {
@@ -42,8 +43,9 @@ std::vector<Value> read_parameters(WireReader& reader, const std::vector<SqlType
   for (std::size_t index = 0; index < values.size(); ++index) {
     if (const auto size = reader.read_integer<std::uint32_t>(); size != UINT32_MAX) {
       const ByteView bytes = reader.read_bytes(size);
-      values[index] = is_binary_format(formats, index) ? parse_binary_value(types[index], bytes)
-                                                       : parse_text_value(types[index], bytes);
+      values[index] = is_binary_format(formats, index)
+                          ? parse_binary_value(types[index], bytes)
+                          : parse_text_value(types[index], bytes, time);
     }
   }
   return values;
@@ -61,16 +63,17 @@ std::pair<bool, std::string> read_target(WireReader reader) {
 void append_empty_message(Buffer& output, char type) { const WireMessage message(output, type); }
 
 void append_data_row(Buffer& output, const std::vector<OutputColumn>& columns,
-                     const std::vector<bool>& formats, std::span<const ValueView> row) {
+                     const std::vector<bool>& formats, std::span<const ValueView> row,
+                     absl::TimeZone zone) {
   WireMessage message(output, backend::kDataRow);
   message.add_integer<std::uint16_t>(row.size());
   for (std::size_t index = 0; index < row.size(); ++index) {
     message.add_integer<std::uint32_t>(UINT32_MAX);  // The size of null.
     if (!row[index].is_null()) {
       const std::size_t offset = output.size();
-      const auto append_value =
-          is_binary_format(formats, index) ? append_binary_value : append_text_value;
-      append_value(output, columns[index].type, row[index]);
+      is_binary_format(formats, index)
+          ? append_binary_value(output, columns[index].type, row[index])
+          : append_text_value(output, columns[index].type, row[index], zone);
       const auto size = static_cast<std::uint32_t>(output.size() - offset);
       store_unaligned(output.data() + offset - sizeof(size), boost::endian::native_to_big(size));
     }
@@ -88,7 +91,7 @@ void append_row_description(Buffer& output, const std::vector<OutputColumn>& col
         .add_integer<std::uint16_t>(0)  // and no column number.
         .add_integer<std::uint32_t>(type.get_info().oid)
         .add_integer<std::int16_t>(type.get_info().size)
-        .add_integer<std::uint32_t>(type.length > 0 ? type.length + 4 : UINT32_MAX)
+        .add_integer<std::int32_t>(type.get_typmod())
         .add_integer<std::uint16_t>(is_binary_format(formats, index));
   }
 }

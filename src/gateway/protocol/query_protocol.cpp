@@ -130,7 +130,8 @@ void QueryProtocol::handle_bind(ByteView payload) {
   WireReader reader(payload);
   const std::string name(reader.read_string());
   Portal portal{get_statement(reader.read_string())};
-  portal.parameters = read_parameters(reader, portal.statement->parameter_types);
+  portal.parameters =
+      read_parameters(reader, portal.statement->parameter_types, session_.get_time_context());
   portal.result_formats = read_formats(reader);
   portal.byte_count = payload.size() + portal.parameters.size() * sizeof(Value);
   reader.expect_end();
@@ -155,7 +156,7 @@ void QueryProtocol::handle_describe(WireReader reader) {
       WireMessage message(output_, backend::kParameterDescription);
       message.add_integer<std::uint16_t>(portal.statement->parameter_types.size());
       for (const SqlType type : portal.statement->parameter_types) {
-        message.add_integer<std::uint32_t>(type.get_info().oid);
+        message.add_integer<std::uint32_t>(type.get_oid());
       }
     }
     return send_description(portal);
@@ -268,7 +269,8 @@ void QueryProtocol::send_row(std::span<const ValueView> row) {
     send_description(portal);
   }
   const std::size_t row_offset = output_.size();
-  append_data_row(output_, *portal.statement->columns, portal.result_formats, row);
+  append_data_row(output_, *portal.statement->columns, portal.result_formats, row,
+                  session_.get_settings().get_time_zone());
   if (portal.row_quota > 0) {
     --portal.row_quota;
     return stream_.flush_if_full();
@@ -278,7 +280,7 @@ void QueryProtocol::send_row(std::span<const ValueView> row) {
       portal.waiting_rows.emplace_back(output_.get_view().substr(row_offset)).size();
   output_.truncate(row_offset);
   // The results of a write are bounded by the cluster, and it may have committed already.
-  if (portal.statement->node.get_type() == "SelectStmt") {
+  if (portal.statement->plan && !portal.statement->plan->has_write()) {
     check_session_size(0);
   }
 }
@@ -303,7 +305,7 @@ std::string QueryProtocol::receive_copy_data(std::size_t column_count) {
        message = stream_.read_message()) {
     if (message.type == frontend::kCopyData) {
       if (data.append(message.payload).size() > kMaxMessageSize) {
-        SqlTransaction::check_size(0, data.size());
+        check_transaction_size(0, data.size());
       }
     } else if (message.type == frontend::kCopyFail) {
       throw SqlError(sqlstate::kQueryCanceled, "COPY from stdin failed: {}",

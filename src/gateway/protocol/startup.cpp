@@ -111,7 +111,7 @@ StartupRequest parse_startup_message(WireReader reader, Buffer& output) {
       add_command_line_settings(value, request);
     } else if (name.starts_with("_pq_.")) {
       extensions.push_back(name);
-    } else if (name != "TimeZone") {  // JDBC always proposes its own, and accepts the reported one.
+    } else {
       request.settings.emplace_back(name, value);
     }
   }

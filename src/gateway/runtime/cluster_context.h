@@ -5,7 +5,7 @@
 
 #include "common/metrics.h"
 #include "gateway/catalog/sql_table.h"
-#include "gateway/runtime/session_task.h"
+#include "gateway/runtime/row_locks.h"
 #include "gateway/sql_error.h"
 #include "tessdb/async_client.h"
 
@@ -24,7 +24,8 @@ class WriteFrequencySketch {
 
 // What the sessions of one thread share.
 struct ClusterContext {
-  explicit ClusterContext(AsyncClient& client) : client(client) {}
+  ClusterContext(AsyncClient& client, RowLockTable& row_locks)
+      : client(client), row_locks(row_locks) {}
 
   // Calls an AsyncClient method whose last parameter is a ResultCallback<T>. Throws its error.
   template <typename T, typename Method, typename... Arguments>
@@ -37,6 +38,7 @@ struct ClusterContext {
   void refresh_schema(SessionTask& task);
 
   AsyncClient& client;
+  RowLockTable& row_locks;  // Of the whole gateway.
   MetricRegistry metrics;
   Metric& statement_count =
       metrics.get_counter("gateway_statements_total", "Executed SQL statements");

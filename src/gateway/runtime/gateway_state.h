@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "common/config.h"
-#include "gateway/runtime/session_task.h"
+#include "gateway/runtime/row_locks.h"
 #include "security/tls.h"
 #include "security/user_store.h"
 
@@ -52,6 +52,7 @@ struct GatewayState {
   std::optional<TlsContext> tls;
   ChannelBinding channel_binding;  // Of `tls`.
   CancelRegistry cancel_registry;
+  RowLockTable row_locks;
   std::atomic<std::uint32_t> connection_count = 0;
   std::atomic<std::uint32_t> unauthenticated_count = 0;
   std::atomic<std::int64_t> rejection_count = 0;

@@ -41,7 +41,9 @@ class ConnectionSlot {
 class GatewayWorker::Session {
  public:
   Session(GatewayWorker& worker, FileDescriptor socket, const SocketAddress& peer)
-      : task(worker.ready_tasks_, [this] { run_session(); }),
+      : task(
+            worker.ready_tasks_, [this] { run_session(); },
+            [this, &worker] { worker.request_wake(&task); }),
         stream(std::move(socket), task),
         gateway_(worker.gateway_),
         cluster_(worker.cluster_),
@@ -143,7 +145,7 @@ class GatewayWorker::Session {
 GatewayWorker::GatewayWorker(GatewayState& gateway, std::unique_ptr<Client> client, Poller poller)
     : gateway_(gateway),
       client_(std::move(client)),
-      cluster_(*client_),
+      cluster_(*client_, gateway.row_locks),
       poller_(std::move(poller)),
       wake_event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)),
       thread_([this](const std::stop_token& stop) { run_loop(stop); }) {}
@@ -153,6 +155,12 @@ GatewayWorker::~GatewayWorker() = default;
 void GatewayWorker::add_connection(FileDescriptor socket, const SocketAddress& peer) {
   const std::lock_guard lock(mutex_);
   new_connections_.emplace_back(std::move(socket), peer);
+  eventfd_write(wake_event_.get(), 1);
+}
+
+void GatewayWorker::request_wake(SessionTask* task) {
+  const std::lock_guard lock(mutex_);
+  requested_wakes_.push_back(task);
   eventfd_write(wake_event_.get(), 1);
 }
 
@@ -178,6 +186,7 @@ void GatewayWorker::run_loop(const std::stop_token& stop) {
       if (event.data.ptr == nullptr) {
         has_replies = true;
       } else if (event.data.ptr == this) {
+        wake_requested_tasks();
         start_new_sessions();
       } else {
         static_cast<ClientStream*>(event.data.ptr)->handle_events(event.events);
@@ -187,6 +196,15 @@ void GatewayWorker::run_loop(const std::stop_token& stop) {
     if (has_replies || client_->get_next_poll_time() <= read_clock()) {
       client_->poll();
       run_ready_sessions();
+    }
+  }
+}
+
+void GatewayWorker::wake_requested_tasks() {
+  const std::lock_guard lock(mutex_);
+  for (SessionTask* task : std::exchange(requested_wakes_, {})) {
+    if (sessions_.contains(task)) {
+      task->wake();
     }
   }
 }

@@ -31,6 +31,9 @@ class GatewayWorker {
   class Session;
 
   void run_loop(const std::stop_token& stop);
+  // Thread-safe. The task may end before the request is served.
+  void request_wake(SessionTask* task);
+  void wake_requested_tasks();
   void start_new_sessions();
   void run_ready_sessions();
 
@@ -45,6 +48,7 @@ class GatewayWorker {
   std::unordered_map<SessionTask*, std::unique_ptr<Session>> sessions_;
   std::mutex mutex_;
   std::vector<std::pair<FileDescriptor, SocketAddress>> new_connections_;  // Guarded by `mutex_`.
+  std::vector<SessionTask*> requested_wakes_;                              // Likewise.
   std::jthread thread_;
 };
 

@@ -6,8 +6,11 @@
 
 namespace tessdb::gateway {
 
-SessionTask::SessionTask(std::vector<SessionTask*>& ready_queue, std::function<void()> body)
-    : ready_queue_(ready_queue), fiber_(ParseTree::kParserStackSize + (2 << 20), std::move(body)) {}
+SessionTask::SessionTask(std::vector<SessionTask*>& ready_queue, std::function<void()> body,
+                         std::function<void()> request_wake)
+    : ready_queue_(ready_queue),
+      fiber_(ParseTree::kParserStackSize + (2 << 20), std::move(body)),
+      request_wake_(std::move(request_wake)) {}
 
 void SessionTask::wake() {
   if (!std::exchange(is_ready_, true)) {
@@ -53,7 +56,16 @@ void SessionTask::check_interrupts() {
 
 void SessionTask::sleep_for(Duration duration) {
   for (const TimePoint end = read_clock() + duration; read_clock() < end; check_interrupts()) {
-    wait_for_wake(std::min(end, statement_deadline_));
+    wait_interruptibly(end);
+  }
+}
+
+void SessionTask::yield_periodically() {
+  constexpr std::uint32_t kIterationsPerYield = 2048;
+  if (++iteration_count_ % kIterationsPerYield == 0) {
+    wake();
+    wait_for_wake();
+    check_interrupts();
   }
 }
 

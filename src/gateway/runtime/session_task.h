@@ -11,13 +11,16 @@
 namespace tessdb::gateway {
 
 // The fiber of one connection. Its code blocks by waiting here, while the thread serves others.
-// Only request_cancel is thread-safe.
+// Only request_cancel and wake_from_any_thread are thread-safe.
 class SessionTask {
  public:
   // `wake` appends the task to `ready_queue`, whose owner then calls `run`.
-  SessionTask(std::vector<SessionTask*>& ready_queue, std::function<void()> body);
+  // `request_wake` is thread-safe, and makes that owner call `wake` soon.
+  SessionTask(std::vector<SessionTask*>& ready_queue, std::function<void()> body,
+              std::function<void()> request_wake = {});
 
   void wake();
+  void wake_from_any_thread() const { request_wake_(); }
   // Wakes the task if a wait may have ended by a cancellation or by the passing of time.
   void wake_if_due(TimePoint now);
   void run();
@@ -28,6 +31,10 @@ class SessionTask {
 
   // Returns after the next `wake`, which may have any cause, or soon after `wake_time`.
   void wait_for_wake(TimePoint wake_time = kNever);
+  // Also returns at the statement's timeout.
+  void wait_interruptibly(TimePoint wake_time) {
+    wait_for_wake(std::min(wake_time, statement_deadline_));
+  }
   // Discards earlier cancel requests. A `timeout` of zero is none.
   void begin_statement(Duration timeout);
   // Returns zero if the statement has no timeout.
@@ -35,6 +42,8 @@ class SessionTask {
   // These throw 57014 once the statement is cancelled or its timeout has passed.
   void check_interrupts();
   void sleep_for(Duration duration);
+  // Call it in each iteration of a long loop, so that the thread's other sessions can run.
+  void yield_periodically();
 
   enum class Interruptible : bool { kNo, kYes };
 
@@ -60,6 +69,8 @@ class SessionTask {
  private:
   std::vector<SessionTask*>& ready_queue_;
   Fiber fiber_;
+  std::function<void()> request_wake_;
+  std::uint32_t iteration_count_ = 0;
   bool is_ready_ = false;
   std::atomic<bool> is_cancel_requested_ = false;
   TimePoint wake_time_ = kNever;

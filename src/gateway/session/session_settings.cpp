@@ -16,6 +16,7 @@ enum class SettingKind : std::uint8_t {
   kAnyText,
   kFlag,
   kDuration,
+  kZoneName,
   kChoice,  // One of the accepted values.
   kFixed,   // Every accepted value is satisfied by the initial one.
 };
@@ -49,7 +50,7 @@ constexpr SettingInfo kSettings[] = {
     {"server_version_num", "150000", kFixed},
     {"standard_conforming_strings", "on", kFixed, true, "|on|true|"},
     {"statement_timeout", "0", kDuration},
-    {"TimeZone", "UTC", kFixed, true, "|utc|etc/utc|gmt|0|"},
+    {"TimeZone", "UTC", kZoneName, true},
     {"transaction_isolation", "serializable", kFixed, false, kIsolationLevels},
     {"transaction_read_only", "off", kFlag},
     {"tessdb.wait_for_durability", "off", kFlag},
@@ -93,16 +94,24 @@ std::string normalize_value(const SettingInfo& info, const std::string& value) {
     case kAnyText:
       return value;
     case kFlag:
-      return parse_text_value(SqlTypeId::kBool, value).get_bool() ? "on" : "off";
+      return parse_bool(word) ? "on" : "off";
     case kDuration:
       return normalize_duration(info, word);
-    default:
-      if (value != info.initial_value &&
-          info.accepted_values.find("|" + word + "|") == std::string_view::npos) {
-        throw_unsupported(fmt::format("{} = '{}'", info.name, value));
+    case kZoneName:
+      if (const std::optional<NamedTimeZone> zone = find_time_zone(value)) {
+        return zone->name;
       }
-      return info.kind == kFixed ? std::string(info.initial_value) : word;
+      throw SqlError(sqlstate::kInvalidParameterValue, R"(invalid value for parameter "{}": "{}")",
+                     info.name, value);
+    case kChoice:
+    case kFixed:
+      break;
   }
+  if (value != info.initial_value &&
+      info.accepted_values.find("|" + word + "|") == std::string_view::npos) {
+    throw_unsupported(fmt::format("{} = '{}'", info.name, value));
+  }
+  return info.kind == kFixed ? std::string(info.initial_value) : word;
 }
 
 }  // namespace
@@ -130,6 +139,13 @@ std::string_view SessionSettings::get_name(Setting setting) {
 
 Duration SessionSettings::get_duration(Setting setting) const {
   return std::chrono::milliseconds(parse_milliseconds(get_value(setting)).value());
+}
+
+absl::TimeZone SessionSettings::get_time_zone() {
+  if (const std::string& name = get_value(Setting::kTimeZone); name != time_zone_.name) {
+    time_zone_ = {name, find_time_zone(name).value().zone};
+  }
+  return time_zone_.zone;
 }
 
 void SessionSettings::set_value(Setting setting, const std::string& value, Scope scope) {
@@ -161,6 +177,14 @@ void SessionSettings::reset_all() {
       reset_value(setting, Scope::kSession);
     }
   }
+}
+
+void SessionSettings::restore_values(const SessionSettings& earlier) {
+  for (std::size_t index = 0; index < values_.size(); ++index) {
+    values_[index].current = earlier.values_[index].current;
+    values_[index].after_commit = earlier.values_[index].after_commit;
+  }
+  has_unreported_changes_ = true;
 }
 
 void SessionSettings::end_transaction(bool is_committed) {

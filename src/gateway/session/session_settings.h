@@ -5,6 +5,7 @@
 
 #include "common/buffer.h"
 #include "common/time.h"
+#include "gateway/types/time_zone.h"
 
 namespace tessdb::gateway {
 
@@ -44,6 +45,7 @@ class SessionSettings {
   }
   [[nodiscard]] bool is_enabled(Setting setting) const { return get_value(setting) == "on"; }
   [[nodiscard]] Duration get_duration(Setting setting) const;
+  absl::TimeZone get_time_zone();
 
   void set_value(Setting setting, const std::string& value, Scope scope);
   void reset_value(Setting setting, Scope scope);
@@ -51,6 +53,8 @@ class SessionSettings {
   void reset_all();
   // From now on, a read-only transaction stays read-only.
   void begin_query() { has_run_query_ = true; }
+  // `earlier` is a copy from the current transaction.
+  void restore_values(const SessionSettings& earlier);
   void end_transaction(bool is_committed);
 
   // Appends a ParameterStatus message for each reported setting that changed since the last call.
@@ -66,6 +70,7 @@ class SessionSettings {
   };
 
   std::array<SettingValues, static_cast<std::size_t>(Setting::kWaitForDurability) + 1> values_;
+  NamedTimeZone time_zone_;  // Caches the result of get_time_zone.
   bool has_run_query_ = false;
   bool is_changed_in_transaction_ = false;
   bool has_unreported_changes_ = true;

@@ -1,7 +1,5 @@
 #include "gateway/session/sql_session.h"
 
-#include <cmath>
-
 #include "gateway/catalog/psql_catalog.h"
 #include "io/poller.h"
 #include "security/user_store.h"
@@ -15,7 +13,8 @@ constexpr int kImmediateRetryCount = 20;
 bool ends_failed_block(const ParseNode& statement) {
   const std::string_view kind =
       statement.get_type() == "TransactionStmt" ? statement.get_text("kind") : "";
-  return kind == "TRANS_STMT_COMMIT" || kind == "TRANS_STMT_ROLLBACK";
+  return kind == "TRANS_STMT_COMMIT" || kind == "TRANS_STMT_ROLLBACK" ||
+         kind == "TRANS_STMT_ROLLBACK_TO";
 }
 
 }  // namespace
@@ -25,9 +24,10 @@ void SqlSession::prepare_statement(SqlStatement& statement) {
   if (statement.node.get_type() == "VariableShowStmt") {
     const Setting setting = SessionSettings::resolve_name(statement.node.get_text("name"));
     statement.columns.emplace().push_back({std::string(SessionSettings::get_name(setting))});
-  } else if (is_plannable(statement.node) && !is_psql_catalog_query(statement.tree->get_sql())) {
+  } else if (statement.node.get_type() == "ExplainStmt" ||
+             (is_plannable(statement.node) && !is_psql_catalog_query(statement.tree->get_sql()))) {
     update_plan(statement);
-    statement.parameter_types = statement.plan->slots.parameter_types;
+    statement.parameter_types = statement.plan->parameter_types;
   }
 }
 
@@ -36,7 +36,7 @@ std::string SqlSession::execute_statement(SqlStatement& statement,
                                           StatementChannel& channel) {
   cluster_.statement_count.add();
   begin_statement(statement);
-  get_transaction();
+  get_transaction().begin_statement();
   const Invocation invocation{statement, parameters, ends_batch && state_ == State::kIdle, channel};
   return statement.plan && is_plannable(statement.node) ? execute_query(invocation)
                                                         : execute_utility(invocation);
@@ -51,7 +51,11 @@ void SqlSession::finish_batch() {
 void SqlSession::fail_transaction() {
   cluster_.error_count.add();
   const bool is_in_block = state_ != State::kIdle;
-  end_transaction(false);
+  if (is_in_block && !savepoints_.empty()) {
+    transaction_->discard_unexecuted_steps();
+  } else {
+    end_transaction(false);
+  }
   state_ = is_in_block ? State::kFailed : State::kIdle;
 }
 
@@ -67,17 +71,23 @@ void SqlSession::begin_statement(const SqlStatement& statement) {
   }
 }
 
+TimeContext SqlSession::get_time_context() {
+  return {settings_.get_time_zone(), get_transaction().get_start_time()};
+}
+
 void SqlSession::update_plan(SqlStatement& statement) {
-  if (statement.plan &&
-      (!statement.plan->table || cluster_.schema.is_current(*statement.plan->table))) {
+  const TimeContext time = get_time_context();
+  if (statement.plan && (time.is_utc() || !statement.plan->assumes_utc) &&
+      std::ranges::all_of(statement.plan->tables,
+                          [&](const auto& table) { return cluster_.schema.is_current(*table); })) {
     return;
   }
-  const bool is_copy = statement.node.get_type() == "CopyStmt";
+  const bool is_explained = statement.node.get_type() == "ExplainStmt";
   std::shared_ptr<const Plan> plan;
   for (bool is_schema_fresh = false;; is_schema_fresh = true) {
     try {
-      plan = is_copy ? plan_copy(statement.node, cluster_.schema)
-                     : plan_statement(statement.node, cluster_.schema, statement.parameter_types);
+      plan = plan_statement(is_explained ? statement.node["query"] : statement.node,
+                            cluster_.schema, {time, time.is_utc(), statement.parameter_types});
       break;
     } catch (const SqlError&) {
       if (is_schema_fresh) {
@@ -86,14 +96,17 @@ void SqlSession::update_plan(SqlStatement& statement) {
     }
     cluster_.refresh_schema(task_);
   }
-  if (plan->returns_rows && !is_copy) {
-    if (statement.is_described && statement.columns != plan->output.columns) {
+  if (is_explained) {
+    statement.columns = {{"QUERY PLAN"}};
+  } else if (const Query& query = plan->get_main_query();
+             query.returns_rows && is_plannable(statement.node)) {
+    if (statement.is_described && statement.columns != query.output.columns) {
       // JDBC prepares the statement again after exactly this message and routine.
       SqlError error(sqlstate::kFeatureNotSupported, "cached plan must not change result type");
       error.routine = "RevalidateCachedQuery";
       throw std::move(error);
     }
-    statement.columns = plan->output.columns;
+    statement.columns = query.output.columns;
   }
   statement.plan = std::move(plan);
 }
@@ -108,7 +121,9 @@ SqlTransaction& SqlSession::get_transaction() {
 
 void SqlSession::end_transaction(bool commits) {
   state_ = State::kIdle;  // A failed commit ends the block too.
+  savepoints_.clear();
   if (transaction_ && commits) {
+    transaction_->begin_statement();
     get_transaction().commit();
   }
   if (transaction_ && transaction_->get_commit_epoch()) {
@@ -133,108 +148,55 @@ void SqlSession::require_write_access(Role role) const {
   }
 }
 
-// A statement can start again after a conflict as long as the client has seen nothing of its
-// transaction, which includes every autocommit statement.
-std::uint64_t SqlSession::run_with_retries(
-    const Invocation& invocation, RowSink sink,
-    absl::FunctionRef<std::uint64_t(const PlanExecution&)> run) {
+// A statement can start again after a conflict as long as the client has seen nothing that the
+// conflict invalidates, which includes every autocommit statement.
+std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink sink,
+                                           PlanRunner run) {
   SqlTransaction& transaction = get_transaction();
-  bool can_retry = transaction.is_empty();
-  const auto send_row = [&](std::span<const ValueView> row) {
-    can_retry = false;
+  const bool is_first = transaction.is_empty();
+  bool has_sent_row = false;
+  const auto send_row = [&](RowView row) {
+    has_sent_row = true;
     sink(row);
   };
   const TimePoint retry_deadline = read_clock() + kRetryDuration;
   for (int attempt = 0;; ++attempt) {
     update_plan(invocation.statement);
     const std::shared_ptr<const Plan> plan = invocation.statement.plan;
-    if (plan->kind != StatementKind::kSelect) {
+    if (plan->has_write()) {
       require_write_access(Role::kWrite);
+    } else if (plan->locks_rows()) {
+      require_role(Role::kWrite);
     }
     try {
-      return run({*plan, cluster_, task_, transaction, invocation.ends_transaction, send_row});
+      ExpressionEvaluator evaluator(*this, invocation.parameters);
+      return run(*plan,
+                 {cluster_, task_, transaction, evaluator, invocation.ends_transaction,
+                  invocation.ends_transaction && is_first},
+                 send_row);
     } catch (const SqlError& error) {
+      const bool is_retryable = is_first
+                                    ? error.code == sqlstate::kSerializationFailure
+                                    : dynamic_cast<const StatementConflict*>(&error) != nullptr;
       const bool has_used_id = transaction.has_id() && invocation.ends_transaction;
-      if (error.code != sqlstate::kSerializationFailure || !can_retry || has_used_id ||
-          read_clock() > retry_deadline) {
+      if (!is_retryable || has_sent_row || has_used_id || read_clock() > retry_deadline) {
         throw;
       }
     }
-    transaction.discard_steps();
+    transaction.discard_statement();
     task_.sleep_for(attempt < kImmediateRetryCount ? 0ms : 1ms);
-  }
-}
-
-SlotValues SqlSession::compute_slots(const Plan& plan, const std::vector<Value>& parameters) {
-  if (parameters.size() < plan.slots.parameter_types.size()) {
-    throw SqlError(sqlstate::kUndefinedParameter, "there is no parameter ${}",
-                   plan.slots.parameter_types.size());
-  }
-  return plan.slots.compute_values(parameters,
-                                   [this](SessionFunction function, const Value& argument) {
-                                     return call_function(function, argument);
-                                   });
-}
-
-Value SqlSession::call_function(SessionFunction function, const Value& argument) {
-  switch (function) {
-    case SessionFunction::kNow:
-      return get_transaction().get_start_time();
-    case SessionFunction::kVersion:
-      return "PostgreSQL " + settings_.get_value(Setting::kServerVersion);
-    case SessionFunction::kCurrentUser:
-      return identity_.user;
-    case SessionFunction::kCurrentDatabase:
-      return identity_.database;
-    case SessionFunction::kCurrentSchema:
-      return "public";
-    case SessionFunction::kUnlockAll:
-      return "";
-    case SessionFunction::kBackendPid:
-      return identity_.process_id;
-    case SessionFunction::kTransactionId:
-      require_role(Role::kWrite);
-      return tessdb::to_string(get_transaction().get_or_create_id());
-    case SessionFunction::kLastCommitEpoch:
-      return last_commit_epoch_ ? Value(tessdb::to_string(*last_commit_epoch_)) : Value();
-    case SessionFunction::kDurableEpoch:
-      return tessdb::to_string(
-          cluster_.call_client<Epoch>(task_, &AsyncClient::get_durable_epoch_async));
-    default:
-      return argument.is_null() ? Value() : call_function_with_argument(function, argument);
-  }
-}
-
-Value SqlSession::call_function_with_argument(SessionFunction function, const Value& argument) {
-  switch (function) {
-    case SessionFunction::kCurrentSetting:
-      return settings_.get_value(SessionSettings::resolve_name(argument.get_string()));
-    case SessionFunction::kOutcome:
-      require_role(Role::kWrite);  // It aborts a transaction that has no outcome yet.
-      return tessdb::to_string(
-          cluster_.call_client<Outcome>(task_, &AsyncClient::get_outcome_async,
-                                        get_or_throw(parse_transaction_id(argument.get_string()))));
-    case SessionFunction::kEpochStatus:
-      return tessdb::to_string(
-          cluster_.call_client<EpochStatus>(task_, &AsyncClient::get_epoch_status_async,
-                                            get_or_throw(parse_epoch(argument.get_string()))));
-    default: {
-      const std::chrono::duration<double> duration(
-          std::fmin(std::fmax(argument.get_double(), 0), INT32_MAX));
-      task_.sleep_for(std::chrono::duration_cast<Duration>(duration));
-      return "";
-    }
   }
 }
 
 std::string SqlSession::execute_query(const Invocation& invocation) {
   constexpr std::array kTagPrefixes = {"SELECT ", "INSERT 0 ", "UPDATE ", "DELETE "};
+  if (const std::size_t count = invocation.statement.plan->parameter_types.size();
+      invocation.parameters.size() < count) {
+    throw SqlError(sqlstate::kUndefinedParameter, "there is no parameter ${}", count);
+  }
   const std::uint64_t row_count = run_with_retries(
-      invocation, [&](std::span<const ValueView> row) { invocation.channel.send_row(row); },
-      [&](const PlanExecution& execution) {
-        return execute_plan(execution, compute_slots(execution.plan, invocation.parameters));
-      });
-  return kTagPrefixes[static_cast<std::size_t>(invocation.statement.plan->kind)] +
+      invocation, [&](RowView row) { invocation.channel.send_row(row); }, execute_plan);
+  return kTagPrefixes[static_cast<std::size_t>(invocation.statement.plan->get_main_query().kind)] +
          std::to_string(row_count);
 }
 

@@ -43,7 +43,7 @@ struct SessionIdentity {
 // Runs the statements of one connection and tracks its transaction. Statements outside BEGIN and
 // COMMIT form an implicit transaction that lasts until finish_batch. Errors throw SqlError, and
 // the caller then calls fail_transaction.
-class SqlSession {
+class SqlSession final : public SessionContext {
  public:
   // The values are those of ReadyForQuery.
   enum class State : char { kIdle = 'I', kInBlock = 'T', kFailed = 'E' };
@@ -62,6 +62,7 @@ class SqlSession {
 
   [[nodiscard]] State get_state() const { return state_; }
   [[nodiscard]] SessionSettings& get_settings() { return settings_; }
+  TimeContext get_time_context() override;
 
  private:
   struct Invocation {
@@ -71,6 +72,15 @@ class SqlSession {
     StatementChannel& channel;
   };
 
+  struct Savepoint {
+    std::string name;
+    std::size_t step_count = 0;
+    SessionSettings settings;
+  };
+
+  using PlanRunner =
+      absl::FunctionRef<std::uint64_t(const Plan&, const ExecutionContext&, RowSink)>;
+
   // sql_session.cpp
   void begin_statement(const SqlStatement& statement);
   void update_plan(SqlStatement& statement);
@@ -78,17 +88,30 @@ class SqlSession {
   void end_transaction(bool commits);
   void require_role(Role role) const;
   void require_write_access(Role role) const;
-  std::uint64_t run_with_retries(const Invocation& invocation, RowSink sink,
-                                 absl::FunctionRef<std::uint64_t(const PlanExecution&)> run);
-  SlotValues compute_slots(const Plan& plan, const std::vector<Value>& parameters);
-  Value call_function(SessionFunction function, const Value& argument);
-  Value call_function_with_argument(SessionFunction function, const Value& argument);
+  std::uint64_t run_with_retries(const Invocation& invocation, RowSink sink, PlanRunner run);
   std::string execute_query(const Invocation& invocation);
+
+  // session_functions.cpp
+  Value call_session_function(SessionFunction function, ValueView argument) override;
+  std::int64_t allocate_sequence_values(const std::string& table, const std::string& column,
+                                        std::size_t count) override;
+
+  // transaction_statements.cpp
+  std::string execute_transaction_control(const Invocation& invocation);
+  std::string execute_savepoint_command(std::string_view kind, const std::string& name);
+  void set_transaction_modes(const std::vector<ParseNode>& modes, bool sets_defaults);
+
+  // definition_statements.cpp
+  std::string execute_definition(const Invocation& invocation);
+
+  // copy_statements.cpp
+  std::string execute_copy(const Invocation& invocation);
+  std::uint64_t copy_from_client(const Invocation& invocation);
+  std::uint64_t copy_to_client(const Invocation& invocation);
 
   // utility_statements.cpp
   std::string execute_utility(const Invocation& invocation);
-  std::string execute_transaction_control(const Invocation& invocation);
-  std::string execute_definition(const Invocation& invocation);
+  std::string execute_explain(const Invocation& invocation);
   std::string execute_set(const Invocation& invocation);
   std::string execute_show(const Invocation& invocation);
   std::string execute_deallocate(const Invocation& invocation);
@@ -96,10 +119,6 @@ class SqlSession {
   std::string execute_close(const Invocation& invocation);
   std::string execute_unlisten(const Invocation& invocation);
   std::string execute_catalog_query(const Invocation& invocation);
-  std::string execute_copy(const Invocation& invocation);
-  std::uint64_t copy_from_client(const Invocation& invocation);
-  std::uint64_t copy_to_client(const Invocation& invocation);
-  void set_transaction_modes(const std::vector<ParseNode>& modes, bool sets_defaults);
   void send_notice(const Invocation& invocation, bool is_warning, const SqlError& notice) const;
 
   ClusterContext& cluster_;
@@ -108,6 +127,7 @@ class SqlSession {
   SessionSettings settings_;
   State state_ = State::kIdle;
   std::optional<SqlTransaction> transaction_;
+  std::vector<Savepoint> savepoints_;
   std::optional<Epoch> last_commit_epoch_;
 };
 

@@ -4,75 +4,97 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 
 namespace tessdb::gateway {
 namespace {
 
+using Category = TypeCategory;
+using Variant = TypeVariant;
+
+// In the order of SqlTypeId.
+// clang-format off
 constexpr auto kTypes = std::to_array<SqlTypeInfo>({
-    {"unknown", "unknown", 705, -2, TypeCategory::kUnknown, ValueType::kText},
-    {"bool", "boolean", 16, 1, TypeCategory::kBool, ValueType::kBool},
-    {"int2", "smallint", 21, 2, TypeCategory::kNumber, ValueType::kInt64},
-    {"int4", "integer", 23, 4, TypeCategory::kNumber, ValueType::kInt64},
-    {"int8", "bigint", 20, 8, TypeCategory::kNumber, ValueType::kInt64},
-    {"numeric", "numeric", 1700, -1, TypeCategory::kNumber, ValueType::kInt64},
-    {"numeric", "numeric", 1700, -1, TypeCategory::kNumber, ValueType::kDouble},
-    {"float8", "double precision", 701, 8, TypeCategory::kNumber, ValueType::kDouble},
-    {"varchar", "character varying", 1043, -1, TypeCategory::kString, ValueType::kText},
-    {"bpchar", "character", 1042, -1, TypeCategory::kString, ValueType::kText},
-    {"text", "text", 25, -1, TypeCategory::kString, ValueType::kText},
-    {"bytea", "bytea", 17, -1, TypeCategory::kBytes, ValueType::kBytes},
-    {"timestamp", "timestamp without time zone", 1114, 8, TypeCategory::kTime,
+    {"unknown", "unknown", 705, 0, -2, Category::kUnknown, ValueType::kNull},
+    {"bool", "boolean", 16, 1000, 1, Category::kBool, ValueType::kBool},
+    {"int2", "smallint", 21, 1005, 2, Category::kNumber, ValueType::kInt64, Variant::kInt16},
+    {"int4", "integer", 23, 1007, 4, Category::kNumber, ValueType::kInt64, Variant::kInt32},
+    {"int8", "bigint", 20, 1016, 8, Category::kNumber, ValueType::kInt64},
+    {"numeric", "numeric", 1700, 1231, -1, Category::kNumber, ValueType::kDecimal},
+    {"float4", "real", 700, 1021, 4, Category::kNumber, ValueType::kDouble, Variant::kFloat32},
+    {"float8", "double precision", 701, 1022, 8, Category::kNumber, ValueType::kDouble},
+    {"varchar", "character varying", 1043, 1015, -1, Category::kString, ValueType::kText,
+     Variant::kVarchar},
+    {"bpchar", "character", 1042, 1014, -1, Category::kString, ValueType::kText, Variant::kChar},
+    {"text", "text", 25, 1009, -1, Category::kString, ValueType::kText},
+    {"bytea", "bytea", 17, 1001, -1, Category::kBytes, ValueType::kBytes},
+    {"inet", "inet", 869, 1041, -1, Category::kNetwork, ValueType::kInet},
+    {"date", "date", 1082, 1182, 4, Category::kTime, ValueType::kDate},
+    {"timestamp", "timestamp without time zone", 1114, 1115, 8, Category::kTime,
+     ValueType::kTimestamp, Variant::kLocalTimestamp},
+    {"timestamptz", "timestamp with time zone", 1184, 1185, 8, Category::kTime,
      ValueType::kTimestamp},
-    {"timestamptz", "timestamp with time zone", 1184, 8, TypeCategory::kTime,
-     ValueType::kTimestamp},
-    {"interval", "interval", 1186, 16, TypeCategory::kInterval, ValueType::kInt64},
+    {"interval", "interval", 1186, 1187, 16, Category::kInterval, ValueType::kBytes},
 });
+// clang-format on
+static_assert(kTypes.size() == static_cast<std::size_t>(SqlTypeId::kInterval) + 1);
+
+// PostgreSQL adds the size of a value's header to most type modifiers.
+constexpr std::int32_t kHeaderSize = 4;
 
 template <typename Predicate>
-std::optional<SqlType> find_type(Predicate is_match, std::uint32_t length = 0) {
+std::optional<SqlType> find_type(Predicate is_match, bool is_array = false) {
   const auto* match = std::find_if(kTypes.begin(), kTypes.end(), is_match);
   if (match == kTypes.end()) {
     return std::nullopt;
   }
-  return SqlType(static_cast<SqlTypeId>(match - kTypes.begin()), length);
+  return SqlType(static_cast<SqlTypeId>(match - kTypes.begin()), is_array);
 }
 
 }  // namespace
 
+SqlType::SqlType(const ColumnType& column_type)
+    : SqlType(find_type([&](const SqlTypeInfo& info) {
+                return info.value_type == column_type.type &&
+                       info.variant == column_type.modifier.variant;
+              }).value()) {
+  precision = column_type.modifier.precision;
+  scale = column_type.modifier.scale;
+}
+
 const SqlTypeInfo& SqlType::get_info() const { return kTypes[static_cast<std::size_t>(id)]; }
 
-std::int64_t SqlType::get_maximum() const {
-  return id == SqlTypeId::kNumeric ? INT64_MAX : INT64_MAX >> (64 - 8 * get_info().size);
+ColumnType SqlType::get_column_type() const {
+  return {get_info().value_type, {get_info().variant, precision, scale}};
+}
+
+std::int32_t SqlType::get_typmod() const {
+  if (!precision) {
+    return -1;
+  }
+  const auto modifier =
+      static_cast<std::int32_t>(id == SqlTypeId::kNumeric ? *precision << 16 | scale : *precision);
+  return modifier + (get_category() == Category::kTime ? 0 : kHeaderSize);
 }
 
 std::string to_string(SqlType type) {
-  const std::string_view name = type.get_info().display_name;
-  return type.length == 0 ? std::string(name) : fmt::format("{}({})", name, type.length);
+  std::string name(type.get_info().display_name);
+  if (type.precision) {
+    name.insert(std::min(name.find(" with"), name.size()),
+                type.id == SqlTypeId::kNumeric ? fmt::format("({},{})", *type.precision, type.scale)
+                                               : fmt::format("({})", *type.precision));
+  }
+  return type.is_array ? name + "[]" : name;
 }
 
 std::optional<SqlType> find_type_by_name(std::string_view name) {
-  std::uint32_t length = 0;
-  if (const std::size_t parenthesis = name.find('('); parenthesis != std::string_view::npos) {
-    std::from_chars(name.begin() + parenthesis + 1, name.end(), length);
-    name = name.substr(0, parenthesis);
-  }
-  return find_type(
-      [&](const SqlTypeInfo& info) {
-        return info.internal_name == name || info.display_name == name;
-      },
-      length);
+  return find_type([&](const SqlTypeInfo& info) { return info.internal_name == name; });
 }
 
 std::optional<SqlType> find_type_by_oid(std::uint32_t oid) {
-  return find_type([&](const SqlTypeInfo& info) { return oid == 0 || info.oid == oid; });
-}
-
-SqlType get_default_sql_type(ValueType type) {
-  using enum SqlTypeId;
-  constexpr std::array kIds = {kUnknown, kBool,  kInt8, kFloat8, kTimestampTz,
-                               kText,    kBytea, kText, kText,   kInt8};
-  return kIds[static_cast<std::size_t>(type)];
+  const auto scalar =
+      find_type([&](const SqlTypeInfo& info) { return oid == 0 || info.oid == oid; });
+  return scalar ? scalar
+                : find_type([&](const SqlTypeInfo& info) { return info.array_oid == oid; }, true);
 }
 
 }  // namespace tessdb::gateway

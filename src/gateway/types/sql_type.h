@@ -14,16 +14,18 @@ enum class SqlTypeId : std::uint8_t {
   kInt2,
   kInt4,
   kInt8,
-  kNumeric,  // Only integers in the range of int8, such as the result of sum(bigint).
-  kDecimal,  // A literal such as 1.5. It is usable only where PostgreSQL converts it to float8.
+  kNumeric,
+  kFloat4,
   kFloat8,
   kVarchar,
   kChar,  // Stored without trailing spaces.
   kText,
   kBytea,
+  kInet,
+  kDate,
   kTimestamp,
   kTimestampTz,
-  kInterval,  // Microseconds.
+  kInterval,  // See datetime.h.
 };
 
 enum class TypeCategory : std::uint8_t {
@@ -32,41 +34,59 @@ enum class TypeCategory : std::uint8_t {
   kNumber,
   kString,
   kBytes,
+  kNetwork,
   kTime,
-  kInterval
+  kInterval,
+  kArray,  // See array_value.h.
 };
 
 struct SqlTypeInfo {
   std::string_view internal_name;
   std::string_view display_name;
   std::uint32_t oid;
+  std::uint32_t array_oid;
   std::int16_t size;  // -1 if it varies.
   TypeCategory category;
   ValueType value_type;
+  TypeVariant variant = TypeVariant::kDefault;
 };
 
 struct SqlType {
-  SqlType(SqlTypeId id = SqlTypeId::kUnknown, std::uint32_t length = 0) : id(id), length(length) {}
+  SqlType(SqlTypeId id = SqlTypeId::kUnknown, bool is_array = false) : id(id), is_array(is_array) {}
+  explicit SqlType(const ColumnType& column_type);
 
   friend bool operator==(const SqlType&, const SqlType&) = default;
+  // For an array, describes the elements.
   [[nodiscard]] const SqlTypeInfo& get_info() const;
-  [[nodiscard]] TypeCategory get_category() const { return get_info().category; }
-  [[nodiscard]] bool is_integer() const {
-    return id >= SqlTypeId::kInt2 && id <= SqlTypeId::kNumeric;
+  [[nodiscard]] TypeCategory get_category() const {
+    return is_array ? TypeCategory::kArray : get_info().category;
   }
-  // Precondition: is_integer(). The minimum is its negation minus 1.
-  [[nodiscard]] std::int64_t get_maximum() const;
+  [[nodiscard]] bool is_integer() const {
+    return id >= SqlTypeId::kInt2 && id <= SqlTypeId::kInt8 && !is_array;
+  }
+  [[nodiscard]] bool is_float() const {
+    return *this == SqlTypeId::kFloat4 || *this == SqlTypeId::kFloat8;
+  }
+  // Returns false for the types that only the gateway knows: arrays and intervals.
+  [[nodiscard]] bool is_storable() const { return !is_array && id != SqlTypeId::kInterval; }
+  [[nodiscard]] SqlType strip_modifier() const { return {id, is_array}; }
+  [[nodiscard]] ColumnType get_column_type() const;
+  [[nodiscard]] std::uint32_t get_oid() const {
+    return is_array ? get_info().array_oid : get_info().oid;
+  }
+  // Returns PostgreSQL's encoding of `precision` and `scale`.
+  [[nodiscard]] std::int32_t get_typmod() const;
 
   SqlTypeId id;
-  std::uint32_t length;  // The n of varchar(n) and char(n), or 0.
+  bool is_array;
+  std::optional<std::uint32_t> precision;  // As in TypeModifier.
+  std::uint32_t scale = 0;
 };
 
 // Returns a name such as "character varying(20)".
 std::string to_string(SqlType type);
-// Accepts an internal name, such as "int4", or the output of to_string.
+// `name` is an internal name, such as "int4".
 std::optional<SqlType> find_type_by_name(std::string_view name);
 std::optional<SqlType> find_type_by_oid(std::uint32_t oid);
-// Returns the type of a column that was not created through SQL.
-SqlType get_default_sql_type(ValueType type);
 
 }  // namespace tessdb::gateway

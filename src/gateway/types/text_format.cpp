@@ -1,37 +1,26 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
-#include <absl/time/time.h>
 
-#include <boost/locale/utf.hpp>
 #include <charconv>
 #include <cmath>
 
 #include "gateway/sql_error.h"
+#include "gateway/types/array_value.h"
+#include "gateway/types/datetime.h"
 #include "gateway/types/value_format.h"
+#include "program/conversion.h"
 
 namespace tessdb::gateway {
 namespace {
 
 [[noreturn]] void throw_invalid_text(SqlType type, std::string_view text) {
-  const bool is_time = type.get_category() >= TypeCategory::kTime;
-  throw SqlError(is_time ? sqlstate::kInvalidDatetimeFormat : sqlstate::kInvalidTextRepresentation,
+  throw SqlError(sqlstate::kInvalidTextRepresentation,
                  "invalid input syntax for type {}: \"{:.100}\"", to_string(type), text);
 }
 
-bool parse_bool(std::string_view text) {
-  const std::string word = absl::AsciiStrToLower({text.data(), text.size()});
-  const auto abbreviates = [&](std::string_view full_word) {
-    return !word.empty() && full_word.starts_with(word);
-  };
-  if (abbreviates("true") || abbreviates("yes") || word == "on" || word == "1") {
-    return true;
-  }
-  if (abbreviates("false") || abbreviates("no") || word == "off" || word == "0") {
-    return false;
-  }
-  throw_invalid_text(SqlTypeId::kBool, text);
+std::string_view strip_spaces(std::string_view text) {
+  const absl::string_view stripped = absl::StripAsciiWhitespace({text.data(), text.size()});
+  return {stripped.data(), stripped.size()};
 }
 
 template <typename Number>
@@ -39,14 +28,10 @@ Number parse_number(SqlType type, std::string_view text) {
   Number number = 0;
   const bool has_plus_sign = text.starts_with('+') && !text.starts_with("+-");
   const auto [end, error] = std::from_chars(text.begin() + has_plus_sign, text.end(), number);
-  if (type == SqlTypeId::kNumeric && (end != text.end() || error != std::errc())) {
-    throw_unsupported("a numeric value that is not a 64-bit integer");
-  }
   if (end != text.end() || error == std::errc::invalid_argument) {
     throw_invalid_text(type, text);
   }
-  if (error != std::errc() ||
-      (type.is_integer() && (number > type.get_maximum() || number < -type.get_maximum() - 1))) {
+  if (error != std::errc()) {
     throw SqlError(sqlstate::kNumericValueOutOfRange,
                    "value \"{:.100}\" is out of range for type {}", text, to_string(type));
   }
@@ -79,88 +64,75 @@ std::string parse_bytea(std::string_view text) {
   return bytes;
 }
 
-// Accepts ISO 8601. As in PostgreSQL, a timestamp without time zone ignores an offset.
-Timestamp parse_timestamp(SqlType type, std::string_view text) {
-  if (text == "infinity" || text == "-infinity") {
-    return text == "infinity" ? Timestamp::max() : Timestamp::min();
+Value parse_numeric(std::string_view text) {
+  Result<Value> value = parse_decimal(text);
+  if (value.is_ok() || value.get_code() == ErrorCode::kOverflow) {
+    return get_or_throw(std::move(value));
   }
-  std::string normalized(text);
-  if (normalized.ends_with("UTC")) {
-    normalized.resize(normalized.size() - 3);
+  if (!std::isfinite(parse_number<double>(SqlTypeId::kNumeric, text))) {
+    throw_unsupported("a numeric value that is NaN or infinite");
   }
-  std::replace(normalized.begin(), normalized.end(), 'T', ' ');
-  const auto parse_time = [&] {
-    absl::Time time;
-    for (const char* format : {"%E4Y-%m-%d %H:%M:%E*S", "%E4Y-%m-%d %H:%M:%E*S %E*z", "%E4Y-%m-%d",
-                               "%E4Y-%m-%d %H:%M", "%E4Y-%m-%d %H:%M %E*z"}) {
-      if (absl::ascii_isdigit(normalized[0]) &&
-          absl::ParseTime(format, normalized, &time, nullptr)) {
-        return Timestamp(
-            std::chrono::microseconds(absl::ToUnixMicros(time + absl::Nanoseconds(500))));
-      }
-    }
+  throw_invalid_text(SqlTypeId::kNumeric, text);
+}
+
+// Removes one element from `input`, which follows a brace or a comma.
+std::optional<std::string> consume_element(SqlType type, std::string_view text,
+                                           std::string_view& input) {
+  const bool is_quoted = input.starts_with('"');
+  const std::string_view terminators = is_quoted ? "\"" : ",}{\"";
+  std::string element;
+  std::size_t index = is_quoted ? 1 : 0;
+  for (; index < input.size() && terminators.find(input[index]) == std::string_view::npos;
+       ++index) {
+    index += input[index] == '\\' && index + 1 < input.size() ? 1 : 0;
+    element += input[index];
+  }
+  if (index == input.size() || index == 0) {
     throw_invalid_text(type, text);
-  };
-  const Timestamp time = parse_time();
-  const std::size_t offset_index = normalized.find_first_of("+-", normalized.find(':'));
-  if (type == SqlTypeId::kTimestampTz || offset_index == std::string::npos) {
-    return time;
   }
-  normalized.resize(offset_index);
-  return parse_time();
+  input.remove_prefix(index + (is_quoted ? 1 : 0));
+  if (is_quoted) {
+    return element;
+  }
+  absl::StripTrailingAsciiWhitespace(&element);
+  return absl::AsciiStrToLower(element) == "null" ? std::nullopt : std::optional(element);
 }
 
-std::int64_t parse_interval(std::string_view text) {
-  using namespace std::chrono_literals;
-  constexpr std::pair<std::string_view, std::chrono::microseconds> kUnits[] = {
-      {"microseconds", 1us}, {"milliseconds", 1ms}, {"seconds", 1s}, {"minutes", 1min},
-      {"hours", 1h},         {"days", 24h},         {"weeks", 168h}};
-  const std::vector<std::string> words =
-      absl::StrSplit(absl::AsciiStrToLower(std::string(text)), ' ', absl::SkipEmpty());
-  std::int64_t total = 0;
-  for (std::size_t index = 0; index < std::max<std::size_t>(words.size(), 1); index += 2) {
-    const auto* unit =
-        std::find_if(std::begin(kUnits), std::end(kUnits), [&](const auto& candidate) {
-          return index + 1 < words.size() &&
-                 (candidate.first == words[index + 1] || candidate.first == words[index + 1] + "s");
-        });
-    if (unit == std::end(kUnits)) {
-      throw_unsupported("this interval",
-                        "Write whole numbers of microseconds to weeks, such as '1 day 2 hours'.");
-    }
-    std::int64_t term = 0;
-    if (__builtin_mul_overflow(parse_number<std::int64_t>(SqlTypeId::kInterval, words[index]),
-                               unit->second.count(), &term) ||
-        __builtin_add_overflow(total, term, &total)) {
-      throw SqlError(sqlstate::kDatetimeFieldOverflow, "interval out of range");
-    }
+Value parse_array(SqlType type, std::string_view text, const TimeContext& context) {
+  if (!text.starts_with('{') || !text.ends_with('}')) {
+    throw_invalid_text(type, text);
   }
-  return total;
+  std::vector<Value> elements;
+  for (std::string_view input = strip_spaces(text.substr(1)); input != "}";) {
+    if (input.starts_with('{')) {
+      throw_unsupported("an array with several dimensions");
+    }
+    if (!elements.empty()) {
+      input = input.starts_with(',') ? strip_spaces(input.substr(1)) : "";
+    }
+    const std::optional<std::string> element = consume_element(type, text, input);
+    elements.push_back(element ? parse_text_value(type.id, *element, context) : Value());
+    check_array_size(elements.size());
+    input = strip_spaces(input);
+  }
+  return make_array(elements);
 }
 
-std::string format_double(double number) {
+template <typename Float>
+std::string format_float(Float number) {
   if (!std::isfinite(number)) {
     return std::isnan(number) ? "NaN" : number > 0 ? "Infinity" : "-Infinity";
   }
-  const bool is_fixed = number == 0 || (std::abs(number) >= 1e-4 && std::abs(number) < 1e15);
+  constexpr Float kFixedLimit = std::same_as<Float, float> ? 1e6 : 1e15;
+  const bool is_fixed =
+      number == 0 || (std::abs(number) >= Float(1e-4) && std::abs(number) < kFixedLimit);
   std::array<char, 32> digits{};
   const auto format = is_fixed ? std::chars_format::fixed : std::chars_format::scientific;
   return {digits.begin(), std::to_chars(digits.begin(), digits.end(), number, format).ptr};
 }
 
-std::string format_timestamp(SqlType type, Timestamp time) {
-  if (time == Timestamp::max() || time == Timestamp::min()) {
-    return time == Timestamp::max() ? "infinity" : "-infinity";
-  }
-  return absl::FormatTime("%E4Y-%m-%d %H:%M:%E*S",
-                          absl::FromUnixMicros(time.time_since_epoch().count()),
-                          absl::UTCTimeZone()) +
-         (type == SqlTypeId::kTimestampTz ? "+00" : "");
-}
-
 void append_padding(Buffer& output, std::string_view text, std::size_t length) {
-  const std::size_t character_count =
-      std::count_if(text.begin(), text.end(), boost::locale::utf::utf_traits<char>::is_lead);
+  const std::size_t character_count = count_characters(text);
   if (character_count < length) {
     std::fill_n(output.extend(length - character_count), length - character_count, ' ');
   }
@@ -169,55 +141,94 @@ void append_padding(Buffer& output, std::string_view text, std::size_t length) {
 }  // namespace
 
 void check_text_encoding(std::string_view text) {
-  namespace utf = boost::locale::utf;
-  for (const char* next = text.begin(); next != text.end();) {
-    const auto first_byte = static_cast<std::uint8_t>(*next);
-    const utf::code_point code_point = utf::utf_traits<char>::decode(next, text.end());
-    if (code_point == 0 || code_point == utf::illegal || code_point == utf::incomplete) {
-      throw SqlError(sqlstate::kCharacterNotInRepertoire,
-                     "invalid byte sequence for encoding \"UTF8\": {:#04x}", first_byte);
-    }
+  if (const std::size_t size = get_valid_text_size(text); size < text.size()) {
+    throw SqlError(sqlstate::kCharacterNotInRepertoire,
+                   "invalid byte sequence for encoding \"UTF8\": {:#04x}",
+                   static_cast<std::uint8_t>(text[size]));
   }
 }
 
-Value parse_text_value(SqlType type, std::string_view text) {
+bool parse_bool(std::string_view text) {
+  const std::string word = absl::AsciiStrToLower({text.data(), text.size()});
+  const auto abbreviates = [&](std::string_view full_word) {
+    return !word.empty() && full_word.starts_with(word);
+  };
+  if (abbreviates("true") || abbreviates("yes") || word == "on" || word == "1") {
+    return true;
+  }
+  if (abbreviates("false") || abbreviates("no") || word == "of" || word == "off" || word == "0") {
+    return false;
+  }
+  throw_invalid_text(SqlTypeId::kBool, text);
+}
+
+Value parse_text_value(SqlType type, std::string_view text, const TimeContext& context) {
   check_text_encoding(text);
-  const absl::string_view stripped = absl::StripAsciiWhitespace({text.data(), text.size()});
-  const std::string_view word(stripped.data(), stripped.size());
-  switch (type.get_category()) {
-    case TypeCategory::kBool:
-      return parse_bool(word);
-    case TypeCategory::kNumber:
-      return type.is_integer() ? Value(parse_number<std::int64_t>(type, word))
-                               : Value(parse_number<double>(type, word));
-    case TypeCategory::kBytes:
-      return Bytes{parse_bytea(text)};
-    case TypeCategory::kTime:
-      return parse_timestamp(type, word);
-    case TypeCategory::kInterval:
-      return parse_interval(word);
-    default:
-      return type.id == SqlTypeId::kChar ? text.substr(0, text.find_last_not_of(' ') + 1) : text;
+  const std::string_view word = strip_spaces(text);
+  if (type.is_array) {
+    return parse_array(type, word, context);
   }
+  switch (type.id) {
+    case SqlTypeId::kBool:
+      return parse_bool(word);
+    case SqlTypeId::kInt2:
+      return parse_number<std::int16_t>(type, word);
+    case SqlTypeId::kInt4:
+      return parse_number<std::int32_t>(type, word);
+    case SqlTypeId::kInt8:
+      return parse_number<std::int64_t>(type, word);
+    case SqlTypeId::kNumeric:
+      return parse_numeric(word);
+    case SqlTypeId::kFloat4:
+      return double{parse_number<float>(type, word)};
+    case SqlTypeId::kFloat8:
+      return parse_number<double>(type, word);
+    case SqlTypeId::kBytea:
+      return Bytes{parse_bytea(text)};
+    case SqlTypeId::kInet:
+      if (Result<Value> address = parse_inet(text); address.is_ok()) {
+        return *std::move(address);
+      }
+      throw_invalid_text(type, text);
+    case SqlTypeId::kDate:
+    case SqlTypeId::kTimestamp:
+    case SqlTypeId::kTimestampTz:
+      return parse_datetime(type, word, context);
+    case SqlTypeId::kInterval:
+      return parse_interval(word).encode_value();
+    case SqlTypeId::kUnknown:
+    case SqlTypeId::kVarchar:
+    case SqlTypeId::kChar:
+    case SqlTypeId::kText:
+      break;
+  }
+  return text;
 }
 
-void append_text_value(Buffer& output, SqlType type, ValueView value) {
+void append_text_value(Buffer& output, SqlType type, ValueView value, absl::TimeZone zone) {
   switch (value.get_type()) {
     case ValueType::kBool:
       return output.append(value.get_bool() ? "t" : "f");
     case ValueType::kDouble:
-      return output.append(format_double(value.get_double()));
+      return output.append(type == SqlTypeId::kFloat4
+                               ? format_float(static_cast<float>(value.get_double()))
+                               : format_float(value.get_double()));
+    case ValueType::kDate:
     case ValueType::kTimestamp:
-      return output.append(format_timestamp(type, value.get_timestamp()));
+      return output.append(format_datetime(type, value, zone));
     case ValueType::kText:
       output.append(value.get_string());
-      return type.id == SqlTypeId::kChar ? append_padding(output, value.get_string(), type.length)
-                                         : void();
+      return type.id == SqlTypeId::kChar
+                 ? append_padding(output, value.get_string(), type.precision.value_or(0))
+                 : void();
     case ValueType::kBytes:
       output.append("\\x");
       return output.append(
           absl::BytesToHexString({value.get_string().data(), value.get_string_size()}));
-    default:
+    case ValueType::kNull:
+    case ValueType::kInt64:
+    case ValueType::kDecimal:
+    case ValueType::kInet:
       return output.append(tessdb::to_string(value));
   }
 }

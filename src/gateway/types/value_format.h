@@ -1,16 +1,19 @@
 #pragma once
 
-// PostgreSQL's text and binary representations of values other than null. Errors throw SqlError.
+// PostgreSQL's text and binary representations of values other than null. Parsing ignores the
+// modifier of a type, and its errors throw SqlError. Only storable types can be appended.
 
 #include "common/buffer.h"
 #include "gateway/types/sql_type.h"
+#include "gateway/types/time_zone.h"
 
 namespace tessdb::gateway {
 
-Value parse_text_value(SqlType type, std::string_view text);
+Value parse_text_value(SqlType type, std::string_view text, const TimeContext& context);
 Value parse_binary_value(SqlType type, ByteView bytes);
+bool parse_bool(std::string_view text);
 
-void append_text_value(Buffer& output, SqlType type, ValueView value);
+void append_text_value(Buffer& output, SqlType type, ValueView value, absl::TimeZone zone);
 void append_binary_value(Buffer& output, SqlType type, ValueView value);
 
 // Throws unless `text` is UTF-8 without a zero byte.

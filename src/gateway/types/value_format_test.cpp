@@ -13,8 +13,8 @@ using enum SqlTypeId;
 std::string normalize_text(SqlType type, std::string_view text) {
   try {
     Buffer binary, output;
-    append_binary_value(binary, type, parse_text_value(type, text));
-    append_text_value(output, type, parse_binary_value(type, binary.get_view()));
+    append_binary_value(binary, type, parse_text_value(type, text, {}));
+    append_text_value(output, type, parse_binary_value(type, binary.get_view()), {});
     return std::string(output.get_view());
   } catch (const SqlError& error) {
     return std::string(error.code);
@@ -30,11 +30,14 @@ TEST(ValueFormatTest, NormalizesOrRejectsText) {
       {kInt8, "1x", "22P02"},
       {kInt8, "9223372036854775808", "22003"},
       {kNumeric, "-9223372036854775808", "-9223372036854775808"},
-      {kNumeric, "1.5", "0A000"},
+      {kNumeric, "-0.000010", "-0.000010"},
+      {kNumeric, "NaN", "0A000"},
+      {kInet, "::1/64", "::1/64"},
+      {kDate, "0044-03-15 BC", "0044-03-15 BC"},
       {kFloat8, "100000000000000", "100000000000000"},
       {kFloat8, "1e15", "1e+15"},
       {kFloat8, "-inf", "-Infinity"},
-      {SqlType(kChar, 3), "\xC3\xA4", "\xC3\xA4  "},
+      {SqlType(ColumnType{ValueType::kText, {TypeVariant::kChar, 3}}), "\xC3\xA4", "\xC3\xA4  "},
       {kText, "\xC3", "22021"},
       {kBytea, R"(a\\\001)", R"(\x615c01)"},
       {kBytea, R"(\9)", "22P02"},

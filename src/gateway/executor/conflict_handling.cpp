@@ -1,0 +1,85 @@
+// The members of TableExecutor that implement ON CONFLICT.
+
+#include "gateway/executor/table_executor.h"
+
+namespace tessdb::gateway {
+
+using Mode = SqlTransaction::Mode;
+
+// The cluster handles a conflict on the primary key. For one on a unique key, the operation is
+// directed at the conflicting row, which turns it into a conflict on the primary key.
+void TableExecutor::add_conflict_handling_step(const PrimaryKey& proposed_key) {
+  const ConflictHandling& conflict = *plan_.conflict;
+  const std::optional<PrimaryKey> conflicting_key = find_unique_conflict();
+  if (conflicting_key) {
+    check_proposed_row();
+  }
+  const std::string key = set_primary_key(conflicting_key.value_or(proposed_key));
+  bool handles_conflict = conflicting_key || conflict.handles_primary_key;
+  if (!selected_keys_.insert(key).second && handles_conflict &&
+      conflict.operation->operation.kind == OperationKind::kUpsert) {
+    flush_steps(Mode::kDryRun);
+    if (affected_keys_.contains(key)) {
+      throw SqlError(sqlstate::kCardinalityViolation,
+                     "ON CONFLICT DO UPDATE command cannot affect row a second time");
+    }
+  }
+  if (handles_conflict && conflict.existing_row_read) {
+    handles_conflict = load_existing_row();
+  }
+  add_step(handles_conflict ? conflict.operation : plan_.operation);
+  pending_keys_.push_back(key);
+  pending_footprints_.insert(steps_.back().provided.begin(), steps_.back().provided.end());
+}
+
+std::optional<PrimaryKey> TableExecutor::find_unique_conflict() {
+  for (const UniqueKeyFinder& finder : plan_.finders) {
+    for (const Footprint footprint :
+         get_unique_value_footprints(plan_, finder.unique_key_index, row_)) {
+      if (pending_footprints_.contains(footprint)) {
+        flush_steps(Mode::kDryRun);
+      }
+    }
+    std::vector<Step> verifications;
+    for (const PrimaryKey& key : list_candidates(finder)) {
+      set_primary_key(key);
+      verifications.emplace_back(plan_, finder.verification, context_.evaluator, row_);
+    }
+    if (std::optional<PrimaryKey> key = read_row(std::move(verifications))) {
+      return key;
+    }
+  }
+  return std::nullopt;
+}
+
+// The cluster sees the proposed row only with the key of the conflicting one.
+void TableExecutor::check_proposed_row() {
+  const TableSchema& schema = table_.schema;
+  for (std::size_t index = 0; index < schema.columns.size(); ++index) {
+    if (!schema.columns[index].is_nullable && row_[plan_.variable_offset + index].is_null()) {
+      throw SqlError(sqlstate::kNotNullViolation,
+                     R"(null value in column "{}" of relation "{}" violates not-null constraint)",
+                     schema.columns[index].name, schema.name);
+    }
+  }
+  for (std::size_t index = 0; index < schema.checks.size(); ++index) {
+    if (context_.evaluator.evaluate_expression(*plan_.conflict->checks[index], row_).get_view() ==
+        ValueView(false)) {
+      throw SqlError(sqlstate::kCheckViolation,
+                     R"(new row for relation "{}" violates check constraint "{}")", schema.name,
+                     schema.checks[index].name);
+    }
+  }
+}
+
+// Returns false if no row has the primary key.
+bool TableExecutor::load_existing_row() {
+  const std::optional<std::vector<Value>> values =
+      read_row({Step(plan_, plan_.conflict->existing_row_read, context_.evaluator, row_)});
+  for (std::size_t index = 0; values && index < values->size(); ++index) {
+    set_entry(plan_.target.offset + index, (*values)[index]);
+  }
+  return values.has_value();
+}
+
+}  // namespace tessdb::gateway

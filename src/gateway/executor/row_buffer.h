@@ -1,0 +1,52 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "gateway/expression/expression_evaluator.h"
+#include "gateway/sql_error.h"
+
+namespace tessdb::gateway {
+
+using RowSink = absl::FunctionRef<void(RowView)>;
+
+// The memory for each intermediate result, and for the rows that wait in the portals of a session.
+inline constexpr std::size_t kMaxBufferedRowBytes = 64 * kMiB;
+
+// `subject`, such as "ORDER BY", names what needs the memory.
+inline void check_buffer_size(std::size_t byte_count, std::string_view subject) {
+  if (byte_count > kMaxBufferedRowBytes) {
+    throw SqlError(sqlstate::kProgramLimitExceeded, "{} needs more than {} bytes of memory",
+                   subject, kMaxBufferedRowBytes);
+  }
+}
+
+// Rows of one width, which own their values.
+class RowBuffer {
+ public:
+  explicit RowBuffer(std::size_t width) : width_(width) {}
+
+  void add_row(RowView row) {
+    for (const ValueView value : row) {
+      values_.push_back(is_string_type(value.get_type())
+                            ? ValueView(value.get_type(), strings_.copy_bytes(value.get_string()))
+                            : value);
+      byte_count_ += sizeof(value) + value.get_string_size();
+    }
+    ++size_;
+  }
+  void add_null_row() { values_.resize(++size_ * width_); }
+
+  [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] std::size_t get_byte_count() const { return byte_count_ + size_; }
+  // Valid until the next row is added.
+  RowView operator[](std::size_t index) const { return {values_.data() + index * width_, width_}; }
+
+ private:
+  std::size_t width_;
+  std::size_t size_ = 0;
+  std::size_t byte_count_ = 0;
+  std::vector<ValueView> values_;
+  ScratchArena strings_;
+};
+
+}  // namespace tessdb::gateway

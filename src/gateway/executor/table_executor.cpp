@@ -1,0 +1,230 @@
+#include "gateway/executor/table_executor.h"
+
+#include "gateway/types/array_value.h"
+
+namespace tessdb::gateway {
+
+using Mode = SqlTransaction::Mode;
+
+void TableExecutor::add_keyed_steps(std::size_t input_index) {
+  if (plan_.access.kind == KeyKind::kScan) {
+    throw_unsupported("a statement without a key, other than an autocommit SELECT of one table",
+                      "Compare all columns of the partition key or of a unique key with = or IN.");
+  }
+  load_input(input_index);
+  if (plan_.kind != StatementKind::kSelect && inputs_.size() > 1 &&
+      !selected_keys_.insert(encode_key(row_, plan_.target.offset, table_.key_columns).value())
+           .second) {
+    return;  // A join has found the row again.
+  }
+  // A row is not compared with a null bound.
+  for (const KeyBound& bound : {plan_.access.lower_bound, plan_.access.upper_bound}) {
+    if (bound.value && context_.evaluator.evaluate_expression(*bound.value, row_).is_null()) {
+      return;
+    }
+  }
+  std::vector<std::vector<Value>> values;
+  for (const KeyColumn& column : plan_.access.key_columns) {
+    if (values.emplace_back(list_key_values(column)).empty()) {
+      return;
+    }
+  }
+  add_key_combinations(values);
+}
+
+void TableExecutor::add_insertion(std::size_t input_index, const ExpressionList& values) {
+  load_input(input_index);
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    set_entry(plan_.variable_offset + index,
+              context_.evaluator.evaluate_expression(*values[index], row_));
+  }
+  PrimaryKey key;
+  for (const std::uint16_t column_index : table_.key_columns) {
+    key.emplace_back(row_[plan_.variable_offset + column_index]);
+  }
+  if (plan_.conflict) {
+    return add_conflict_handling_step(key);
+  }
+  set_primary_key(key);
+  add_step(plan_.operation);
+}
+
+void TableExecutor::flush_steps(Mode mode) {
+  SqlTransaction& transaction = context_.transaction;
+  if (locks_rows_) {
+    std::vector<Footprint> keys(steps_.size());
+    std::ranges::transform(steps_, keys.begin(), &Step::lock_key);
+    transaction.lock_rows(std::move(keys));
+  }
+  std::size_t index = 0;
+  const bool has_results = transaction.execute_steps(
+      std::exchange(steps_, {}), mode, [&](const OperationResult& result) {
+        consume_result(step_inputs_[index], result);
+        if (index < pending_keys_.size() && result.has_row()) {
+          affected_keys_.insert(pending_keys_[index]);
+        }
+        ++index;
+      });
+  if (!has_results) {
+    // Only the result of a plain INSERT follows from its commit.
+    if (plan_.kind != StatementKind::kInsert || plan_.conflict || !plan_.result_indexes.empty()) {
+      transaction.throw_results_discarded();
+    }
+    for (const std::size_t input_index : step_inputs_) {
+      consume_(input_index, inputs_[input_index]);
+    }
+  }
+  step_inputs_.clear();
+  pending_keys_.clear();
+  pending_footprints_.clear();
+  if (transaction.lock_rows(std::exchange(read_rows_, {}))) {
+    throw StatementConflict("a row may have changed before it was locked");
+  }
+}
+
+void TableExecutor::scan_snapshot() {
+  ClusterContext& cluster = context_.cluster;
+  std::vector<ScanQuery> queries(1);
+  plan_.operation->append_to_program(queries[0].program, 0);
+  queries[0].parameters = plan_.operation->compute_arguments(context_.evaluator, inputs_[0]);
+  cluster.refresh_schema(context_.task);
+  cluster.schema.check_current(*plan_.target.table);
+  const auto cursor =
+      cluster.call_client<ScanCursor>(context_.task, &AsyncClient::open_scan_async, queries);
+  ScanPage page;
+  do {
+    page = cluster.call_client<ScanPage>(context_.task, &AsyncClient::read_scan_page_async, cursor);
+  } while (consume_result(0, page.rows) && !page.is_last);
+}
+
+void TableExecutor::load_input(std::size_t input_index) {
+  input_index_ = input_index;
+  row_.assign(inputs_[input_index].begin(), inputs_[input_index].end());
+  entries_.resize(row_.size());
+}
+
+void TableExecutor::set_entry(std::size_t row_index, Value value) {
+  row_[row_index] = entries_[row_index] = std::move(value);
+}
+
+std::string TableExecutor::set_primary_key(const PrimaryKey& key) {
+  for (std::size_t index = 0; index < key.size(); ++index) {
+    set_entry(plan_.target.offset + table_.key_columns[index], key[index]);
+  }
+  return encode_key(row_, plan_.target.offset, table_.key_columns).value_or("");
+}
+
+void TableExecutor::add_step(const TemplatePointer& operation) {
+  context_.task.yield_periodically();
+  byte_count_ += steps_.emplace_back(plan_, operation, context_.evaluator, row_).get_byte_count();
+  step_inputs_.push_back(input_index_);
+  check_transaction_size(steps_.size(), byte_count_);
+}
+
+bool TableExecutor::consume_result(std::size_t input_index, const OperationResult& result) {
+  if (!result.has_row()) {
+    return true;
+  }
+  result.read_values(result_values_);
+  result_row_.assign(inputs_[input_index].begin(), inputs_[input_index].end());
+  for (std::size_t row_index = 0; row_index < result.get_row_count(); ++row_index) {
+    for (std::size_t index = 0; index < plan_.result_indexes.size(); ++index) {
+      result_row_[plan_.result_indexes[index]] =
+          result_values_[row_index * result.get_value_count() + index];
+    }
+    if (locks_rows_ && plan_.access.kind != KeyKind::kPrimary) {
+      read_rows_.push_back(get_row_footprint(plan_, result_row_));
+    }
+    if (!consume_(input_index, result_row_)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// Returns the distinct values other than null, in the order of their first occurrence.
+std::vector<Value> TableExecutor::list_key_values(const KeyColumn& column) {
+  std::vector<Value> values;
+  std::size_t byte_count = 0;
+  for (const ExpressionPointer& expression : column.values) {
+    Value value = context_.evaluator.evaluate_expression(*expression, row_);
+    byte_count += value.get_view().get_string_size();
+    check_transaction_size(0, byte_count);
+    if (expression->type.is_array) {
+      std::ranges::move(list_elements(value), std::back_inserter(values));
+    } else {
+      values.push_back(std::move(value));
+    }
+  }
+  boost::unordered_flat_set<std::string> seen_keys;
+  Buffer key;
+  const bool is_list = values.size() > 1;
+  std::erase_if(values, [&](const Value& value) {
+    if (value.is_null() || !is_list) {
+      return value.is_null();
+    }
+    key.clear();
+    append_grouping_key(key, value);
+    return !seen_keys.emplace(key.get_view()).second;
+  });
+  return values;
+}
+
+// `values` has a list for each of the last key columns.
+void TableExecutor::add_key_combinations(std::span<const std::vector<Value>> values) {
+  const AccessPath& access = plan_.access;
+  if (values.empty()) {
+    return access.kind == KeyKind::kUnique ? add_unique_key_steps() : add_step(plan_.operation);
+  }
+  const std::size_t row_index =
+      (access.kind == KeyKind::kUnique ? plan_.variable_offset : plan_.target.offset) +
+      access.key_columns[access.key_columns.size() - values.size()].column_index;
+  for (const Value& value : values.front()) {
+    row_[row_index] = value;
+    add_key_combinations(values.subspan(1));
+  }
+}
+
+void TableExecutor::add_unique_key_steps() {
+  // The pending steps of this statement do not count: it selects its rows before it writes any.
+  if (!context_.transaction.get_steps().has_added_unique_entries(*plan_.target.table) &&
+      !(plan_.adds_unique_entries && plan_.access.has_several_keys())) {
+    return add_step(plan_.operation);
+  }
+  // An earlier step of this statement may give a row this key, so the row is determined now.
+  std::vector<Step> verifications;
+  for (const PrimaryKey& key : list_candidates(plan_.finders[0])) {
+    set_primary_key(key);
+    verifications.emplace_back(plan_, plan_.finders[0].verification, context_.evaluator, row_);
+  }
+  if (const std::optional<PrimaryKey> key = read_row(std::move(verifications))) {
+    set_primary_key(*key);
+    add_step(plan_.operation_by_primary_key);
+  }
+}
+
+// Returns rows among which is the one, if any, that has the unique key value of the variables.
+std::vector<PrimaryKey> TableExecutor::list_candidates(const UniqueKeyFinder& finder) {
+  Step lookup(plan_, finder.lookup, context_.evaluator, row_);
+  lookup.precedes_writes = true;
+  lookup.needed.clear();
+  std::vector<PrimaryKey> keys = context_.transaction.get_steps().list_written_keys(
+      get_unique_value_footprints(plan_, finder.unique_key_index, row_));
+  if (std::optional<PrimaryKey> key = read_row({std::move(lookup)})) {
+    keys.push_back(std::move(*key));
+  }
+  return keys;
+}
+
+std::optional<std::vector<Value>> TableExecutor::read_row(std::vector<Step> steps) {
+  std::optional<std::vector<Value>> values;
+  context_.transaction.execute_steps(std::move(steps), Mode::kDryRun,
+                                     [&](const OperationResult& result) {
+                                       for (const ResultRow& row : result.get_rows()) {
+                                         values.emplace(row.begin(), row.end());
+                                       }
+                                     });
+  return values;
+}
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <set>
+
+#include "gateway/executor/row_buffer.h"
+#include "gateway/executor/sql_transaction.h"
+#include "gateway/planner/plan.h"
+
+namespace tessdb::gateway {
+
+struct ExecutionContext {
+  ClusterContext& cluster;
+  SessionTask& task;
+  SqlTransaction& transaction;
+  ExpressionEvaluator& evaluator;
+  // The statement is the last of its transaction, so its last request may be the commit.
+  bool ends_transaction = false;
+  bool is_whole_transaction = false;  // It is also the first.
+};
+
+// Receives an input row together with one result row. Returns false if it needs no more rows.
+using RowConsumer = absl::FunctionRef<bool(std::size_t input_index, RowView row)>;
+
+// Turns one TableOperation into the steps of a transaction, for each row of `inputs`. Errors throw
+// SqlError.
+class TableExecutor {
+ public:
+  TableExecutor(const TableOperation& plan, const ExecutionContext& context,
+                const RowBuffer& inputs, RowConsumer consume)
+      : plan_(plan), context_(context), inputs_(inputs), consume_(consume) {}
+
+  // Makes a read take the gateway's locks, and throw StatementConflict if it must be repeated.
+  void enable_row_locks() { locks_rows_ = true; }
+  // For SELECT, UPDATE and DELETE.
+  void add_keyed_steps(std::size_t input_index);
+  // `values` are all columns of the row.
+  void add_insertion(std::size_t input_index, const ExpressionList& values);
+  [[nodiscard]] bool has_added_step() const { return byte_count_ > 0; }
+  // Executes the added steps, and passes their rows on.
+  void flush_steps(SqlTransaction::Mode mode);
+  // Instead of steps, reads the whole table outside the transaction.
+  void scan_snapshot();
+
+ private:
+  void load_input(std::size_t input_index);
+  void set_entry(std::size_t row_index, Value value);
+  // Returns the encoding of `key`.
+  std::string set_primary_key(const PrimaryKey& key);
+  void add_step(const TemplatePointer& operation);
+  // Returns false if the consumer needs no more rows.
+  bool consume_result(std::size_t input_index, const OperationResult& result);
+
+  std::vector<Value> list_key_values(const KeyColumn& column);
+  void add_key_combinations(std::span<const std::vector<Value>> values);
+  void add_unique_key_steps();
+  std::vector<PrimaryKey> list_candidates(const UniqueKeyFinder& finder);
+  std::optional<std::vector<Value>> read_row(std::vector<Step> steps);
+
+  // conflict_handling.cpp
+  void add_conflict_handling_step(const PrimaryKey& proposed_key);
+  std::optional<PrimaryKey> find_unique_conflict();
+  void check_proposed_row();
+  bool load_existing_row();
+
+  const TableOperation& plan_;
+  const Table& table_ = plan_.target.get_definition();
+  const ExecutionContext& context_;
+  const RowBuffer& inputs_;
+  RowConsumer consume_;
+  bool locks_rows_ = false;
+
+  std::size_t input_index_ = 0;
+  std::vector<ValueView> row_;  // The current input, with the key and the variables.
+  std::vector<Value> entries_;  // Owns the values that set_entry stores in `row_`.
+  std::vector<ValueView> result_row_;
+  std::vector<ValueView> result_values_;
+
+  std::vector<Step> steps_;  // Not executed yet.
+  std::vector<std::size_t> step_inputs_;
+  std::size_t byte_count_ = 0;
+  std::set<std::string> selected_keys_;
+  std::vector<Footprint> read_rows_;  // To lock.
+
+  // For ON CONFLICT.
+  std::vector<std::string> pending_keys_;  // Parallel to `steps_`.
+  std::set<Footprint> pending_footprints_;
+  std::set<std::string> affected_keys_;
+};
+
+}  // namespace tessdb::gateway

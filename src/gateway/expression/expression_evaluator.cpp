@@ -1,0 +1,197 @@
+#include "gateway/expression/expression_evaluator.h"
+
+#include "gateway/expression/functions.h"
+#include "gateway/sql_error.h"
+#include "gateway/types/array_value.h"
+#include "program/column_type.h"
+#include "program/key_encoding.h"
+#include "program/operators.h"
+#include "security/crypto.h"
+#include "tessdb/limits.h"
+
+namespace tessdb::gateway {
+namespace {
+
+constexpr std::size_t kBytesPerStep = 16;
+constexpr std::size_t kRandomIdSize = 16;
+
+bool is_true(ValueView value) { return !value.is_null() && value.get_bool(); }
+
+std::string encode_element(ValueView value) {
+  Buffer key;
+  append_key_value(key, value);
+  return std::string(key.get_view());
+}
+
+}  // namespace
+
+Value SessionContext::call_session_function(SessionFunction /*function*/, ValueView /*argument*/) {
+  throw_unsupported("a session function other than now() in a table definition");
+}
+
+std::int64_t SessionContext::allocate_sequence_values(const std::string& /*table*/,
+                                                      const std::string& /*column*/,
+                                                      std::size_t /*count*/) {
+  throw_unsupported("a sequence in a table definition");
+}
+
+Value ExpressionEvaluator::evaluate_expression(const SqlExpression& expression, RowView row) {
+  row_ = row;
+  step_count_ = 0;
+  arena_.clear();
+  return evaluate_node(expression);
+}
+
+bool ExpressionEvaluator::check_predicates(const ExpressionList& predicates, RowView row) {
+  return std::ranges::all_of(predicates, [&](const ExpressionPointer& predicate) {
+    return is_true(evaluate_expression(*predicate, row));
+  });
+}
+
+ValueView ExpressionEvaluator::evaluate_node(const SqlExpression& node) {
+  switch (node.kind) {
+    case SqlExpression::Kind::kLiteral:
+      return node.value;
+    case SqlExpression::Kind::kParameter:
+      return parameters_[node.index];
+    case SqlExpression::Kind::kColumn:
+      return row_[node.index];
+    case SqlExpression::Kind::kOperator:
+      return evaluate_operator(node);
+    case SqlExpression::Kind::kFunction:
+      break;
+  }
+  return evaluate_function(node);
+}
+
+ValueView ExpressionEvaluator::evaluate_operator(const SqlExpression& node) {
+  const ExpressionList& operands = node.operands;
+  if (operands.empty()) {
+    return node.opcode == Opcode::kCurrentTime
+               ? time_.now
+               : keep_value(Bytes{generate_random_bytes(kRandomIdSize)});
+  }
+  if (node.opcode == Opcode::kAnd || node.opcode == Opcode::kOr) {
+    return evaluate_logical(node);
+  }
+  const ValueView left = evaluate_node(*operands[0]);
+  if (node.opcode == Opcode::kIfElse) {
+    return evaluate_node(*operands[is_true(left) ? 1 : 2]);
+  }
+  if (node.opcode == Opcode::kCoalesce) {
+    return left.is_null() ? evaluate_node(*operands[1]) : left;
+  }
+  const ValueView right = operands.size() > 1 ? evaluate_node(*operands[1]) : ValueView();
+  consume_steps(left.get_string_size() + right.get_string_size());
+  if (node.opcode == Opcode::kCheckRange) {
+    if (is_true(compute_operator(Opcode::kLess, left, right)) ||
+        is_true(compute_operator(Opcode::kGreater, left, evaluate_node(*operands[2])))) {
+      throw SqlError(sqlstate::kNumericValueOutOfRange, "value out of range");
+    }
+    return left;
+  }
+  Status error;
+  const ValueView result = apply_operator(node.opcode, left, right, arena_, error);
+  throw_if_error(error);
+  return result;
+}
+
+ValueView ExpressionEvaluator::evaluate_logical(const SqlExpression& node) {
+  const bool deciding_value = node.opcode == Opcode::kOr;
+  bool has_null = false;
+  for (const ExpressionPointer& operand : node.operands) {
+    const ValueView value = evaluate_node(*operand);
+    if (value == ValueView(deciding_value)) {
+      return value;
+    }
+    has_null |= value.is_null();
+  }
+  return has_null ? ValueView() : ValueView(!deciding_value);
+}
+
+ValueView ExpressionEvaluator::evaluate_function(const SqlExpression& node) {
+  if (node.function == SqlFunction::kIsElement) {
+    return find_element(node);
+  }
+  if (node.function == SqlFunction::kNextValue) {
+    return take_sequence_value(node);
+  }
+  std::vector<ValueView> arguments;
+  for (const ExpressionPointer& operand : node.operands) {
+    consume_steps(arguments.emplace_back(evaluate_node(*operand)).get_string_size());
+  }
+  if (node.function != SqlFunction::kMakeArray &&
+      std::ranges::any_of(arguments, &ValueView::is_null)) {
+    return {};
+  }
+  return keep_value(call_function(node, arguments, time_, session_));
+}
+
+ValueView ExpressionEvaluator::find_element(const SqlExpression& node) {
+  const SqlExpression& array = *node.operands[1];
+  const auto [entry, is_new] = element_sets_.try_emplace(&node);
+  ElementSet& elements = entry->second;
+  if (is_new || !array.is_constant()) {
+    const ValueView value = evaluate_node(array);
+    elements = {.has_null = value.is_null()};
+    for (const Value& element : list_elements(value)) {
+      element.is_null() ? void(elements.has_null = true)
+                        : void(elements.keys.insert(encode_element(element)));
+    }
+  }
+  const ValueView value = evaluate_node(*node.operands[0]);
+  consume_steps(value.get_string_size());
+  if (!value.is_null() && elements.keys.contains(encode_element(value))) {
+    return true;
+  }
+  return elements.has_null || (value.is_null() && !elements.keys.empty()) ? ValueView()
+                                                                          : ValueView(false);
+}
+
+std::int64_t ExpressionEvaluator::take_sequence_value(const SqlExpression& node) {
+  SequenceRange& range = sequence_ranges_[&node];
+  if (range.count == 0) {
+    range = {session_.allocate_sequence_values(std::string(node.operands[0]->value.get_string()),
+                                               std::string(node.operands[1]->value.get_string()),
+                                               expected_row_count_),
+             expected_row_count_};
+  }
+  --range.count;
+  return range.next++;
+}
+
+ValueView ExpressionEvaluator::keep_value(ValueView value) {
+  consume_steps(value.get_string_size());
+  return is_string_type(value.get_type())
+             ? ValueView(value.get_type(), arena_.copy_bytes(value.get_string()))
+             : value;
+}
+
+void ExpressionEvaluator::consume_steps(std::size_t byte_count) {
+  step_count_ += 1 + byte_count / kBytesPerStep;
+  if (step_count_ > kMaxEvaluationStepCount) {
+    throw SqlError(sqlstate::kProgramLimitExceeded,
+                   "an expression needs more than {} evaluation steps", kMaxEvaluationStepCount);
+  }
+}
+
+Value compute_operator(Opcode opcode, ValueView left, ValueView right) {
+  ScratchArena arena;
+  Status error;
+  Value result = apply_operator(opcode, left, right, arena, error);
+  throw_if_error(error);
+  return result;
+}
+
+Value compute_cast(ValueView value, SqlType type) {
+  return compute_operator(Opcode::kCast, value, pack_column_type(type.get_column_type()));
+}
+
+void append_grouping_key(Buffer& key, ValueView value) {
+  key.append(value.is_null() ? "0" : "1");
+  if (!value.is_null()) {
+    append_key_value(key, value);
+  }
+}
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <map>
+
+#include "gateway/expression/sql_expression.h"
+#include "gateway/types/time_zone.h"
+#include "program/scratch_arena.h"
+
+namespace tessdb::gateway {
+
+// The columns of all tables of a query, and its variables. Entries that are not used are null.
+using RowView = std::span<const ValueView>;
+
+// What expressions need from their session. The defaults suit a table definition.
+class SessionContext {
+ public:
+  virtual ~SessionContext() = default;
+
+  virtual TimeContext get_time_context() { return {}; }
+  // `argument` is null only if the function has none.
+  virtual Value call_session_function(SessionFunction function, ValueView argument);
+  // Returns the first of `count` consecutive values.
+  virtual std::int64_t allocate_sequence_values(const std::string& table, const std::string& column,
+                                                std::size_t count);
+};
+
+// Evaluates the expressions of one execution of a statement. Errors throw SqlError.
+class ExpressionEvaluator {
+ public:
+  ExpressionEvaluator(SessionContext& session, std::span<const Value> parameters)
+      : session_(session), time_(session.get_time_context()), parameters_(parameters) {}
+
+  Value evaluate_expression(const SqlExpression& expression, RowView row = {});
+  // Returns true if no predicate is false or null.
+  bool check_predicates(const ExpressionList& predicates, RowView row);
+  void set_parameters(std::span<const Value> parameters) { parameters_ = parameters; }
+  // Sequence values are then allocated `row_count` at a time.
+  void expect_rows(std::size_t row_count) {
+    expected_row_count_ = std::max<std::size_t>(row_count, 1);
+  }
+
+ private:
+  struct ElementSet {
+    boost::unordered_flat_set<std::string> keys;
+    bool has_null = false;
+  };
+
+  struct SequenceRange {
+    std::int64_t next = 0;
+    std::size_t count = 0;
+  };
+
+  ValueView evaluate_node(const SqlExpression& node);
+  ValueView evaluate_operator(const SqlExpression& node);
+  ValueView evaluate_logical(const SqlExpression& node);
+  ValueView evaluate_function(const SqlExpression& node);
+  ValueView find_element(const SqlExpression& node);
+  std::int64_t take_sequence_value(const SqlExpression& node);
+  ValueView keep_value(ValueView value);
+  void consume_steps(std::size_t byte_count);
+
+  SessionContext& session_;
+  TimeContext time_;
+  std::span<const Value> parameters_;
+  RowView row_;
+  ScratchArena arena_;
+  std::size_t step_count_ = 0;
+  std::size_t expected_row_count_ = 1;
+  std::map<const SqlExpression*, ElementSet> element_sets_;
+  std::map<const SqlExpression*, SequenceRange> sequence_ranges_;
+};
+
+// Both apply an operator of the cluster. Errors throw SqlError.
+Value compute_operator(Opcode opcode, ValueView left, ValueView right);
+Value compute_cast(ValueView value, SqlType type);
+// Equal values, and nulls, have equal encodings.
+void append_grouping_key(Buffer& key, ValueView value);
+
+}  // namespace tessdb::gateway

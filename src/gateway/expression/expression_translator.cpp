@@ -1,0 +1,282 @@
+#include "gateway/expression/expression_translator.h"
+
+#include <charconv>
+
+#include "gateway/expression/stored_expression.h"
+#include "gateway/sql_error.h"
+#include "gateway/types/value_format.h"
+
+namespace tessdb::gateway {
+namespace {
+
+using enum SqlTypeId;
+
+// A longer IN list becomes an array, whose elements are found by hashing.
+constexpr std::size_t kMaxComparedListSize = 16;
+
+ExpressionPointer negate_if(bool is_negated, ExpressionPointer predicate) {
+  return is_negated ? make_operator(Opcode::kNot, kBool, {std::move(predicate)}) : predicate;
+}
+
+}  // namespace
+
+ExpressionPointer ExpressionTranslator::translate_node(const ParseNode& node) {
+  using Self = ExpressionTranslator;
+  static constexpr std::pair<std::string_view, ExpressionPointer (Self::*)(const ParseNode&)>
+      kTranslators[] = {{"A_Const", &Self::translate_constant},
+                        {"ParamRef", &Self::translate_parameter},
+                        {"ColumnRef", &Self::translate_column},
+                        {"A_Expr", &Self::translate_operator},
+                        {"TypeCast", &Self::translate_cast},
+                        {"A_ArrayExpr", &Self::translate_array},
+                        {"BoolExpr", &Self::translate_boolean_operator},
+                        {"NullTest", &Self::translate_null_test},
+                        {"BooleanTest", &Self::translate_boolean_test},
+                        {"CaseExpr", &Self::translate_case},
+                        {"CoalesceExpr", &Self::translate_variadic},
+                        {"MinMaxExpr", &Self::translate_variadic},
+                        {"FuncCall", &Self::translate_function},
+                        {"SQLValueFunction", &Self::translate_keyword_function}};
+  for (const auto& [type, translate] : kTranslators) {
+    if (type == node.get_type()) {
+      return (this->*translate)(node);
+    }
+  }
+  node.reject_node();
+}
+
+ExpressionPointer ExpressionTranslator::translate_predicate(const ParseNode& node,
+                                                            std::string_view clause) {
+  return convert_type(translate_node(node), kBool, CastContext::kImplicit,
+                      fmt::format("argument of {}", clause));
+}
+
+ExpressionPointer ExpressionTranslator::convert_for_column(ExpressionPointer value,
+                                                           const SqlColumn& column) {
+  return convert_type(std::move(value), column.type, CastContext::kAssignment,
+                      fmt::format("value for column \"{}\"", column.name));
+}
+
+ExpressionPointer ExpressionTranslator::make_default(const SqlTable& table,
+                                                     std::uint16_t column_index) {
+  const ColumnSchema& column = table.get_schema().columns[column_index];
+  const SqlType type = table.columns[column_index].type;
+  if (column.computed_default.is_empty()) {
+    return make_literal(column.default_value, type);
+  }
+  const auto import_leaf = [&](const ExpressionNode& node) {
+    if (node.opcode == Opcode::kNextValue) {
+      return make_function(
+          SqlFunction::kNextValue, kInt8,
+          {make_literal(table.get_name(), kText), make_literal(column.name, kText)});
+    }
+    if (node.opcode == Opcode::kRandomId) {
+      return make_operator(node.opcode, kBytea, {});
+    }
+    const bool is_local = type.id == kTimestamp || type.id == kDate;
+    return convert_time_zone(make_operator(node.opcode, kTimestampTz, {}),
+                             is_local ? kTimestamp : kTimestampTz);
+  };
+  return make_cast(import_expression(column.computed_default, import_leaf), type);
+}
+
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static)
+ExpressionPointer ExpressionTranslator::translate_constant(const ParseNode& node) {
+  if (node["isnull"]) {
+    return make_literal({}, kUnknown);
+  }
+  const std::string text = node.get_constant_text();
+  if (node["sval"]) {
+    return make_literal(text, kUnknown);
+  }
+  if (node["boolval"]) {
+    return make_literal(text == "true", kBool);
+  }
+  std::int64_t number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error == std::errc() && end == text.data() + text.size()) {
+    return make_literal(number, std::in_range<std::int32_t>(number) ? kInt4 : kInt8);
+  }
+  return make_literal(parse_text_value(kNumeric, text, {}), kNumeric);
+}
+
+ExpressionPointer ExpressionTranslator::translate_parameter(const ParseNode& node) {
+  const std::int64_t number = node.get_integer("number");
+  if (number < 1 || number > UINT16_MAX) {
+    throw SqlError(sqlstate::kUndefinedParameter, "there is no parameter ${}", number);
+  }
+  std::vector<SqlType>& types = context_.parameter_types;
+  types.resize(std::max<std::size_t>(types.size(), number));
+  return reference_parameter(number - 1);
+}
+
+ExpressionPointer ExpressionTranslator::translate_column(const ParseNode& node) {
+  const std::vector<std::string> names = node.get_names("fields");
+  if (names.size() > 2 || names.back().empty()) {
+    throw_unsupported(names.size() > 2 ? "a column name with a schema" : "* in an expression");
+  }
+  return scope_.resolve_column(names);
+}
+
+ExpressionPointer ExpressionTranslator::translate_cast(const ParseNode& node) {
+  const SqlType type = resolve_type(node["typeName"]);
+  if (type.precision && (type.get_category() == TypeCategory::kString || type.is_array)) {
+    throw_unsupported("a cast to a type with a length", "Cast to text or varchar.");
+  }
+  if (type.is_array && node["arg"].get_type() == "A_ArrayExpr") {
+    return make_array(translate_list(node["arg"].get_list("elements")), type.id);
+  }
+  return convert_type(translate_node(node["arg"]), type, CastContext::kExplicit, "CAST");
+}
+
+ExpressionPointer ExpressionTranslator::translate_array(const ParseNode& node) {
+  ExpressionList elements = translate_list(node.get_list("elements"));
+  if (elements.empty()) {
+    throw SqlError(sqlstate::kIndeterminateDatatype, "cannot determine type of empty array");
+  }
+  const SqlType type = unify_types(elements, "ARRAY");
+  return make_array(std::move(elements), type.strip_modifier());
+}
+
+ExpressionPointer ExpressionTranslator::make_array(ExpressionList elements, SqlType element_type) {
+  if (!element_type.is_storable()) {
+    throw_unsupported("an array of arrays or intervals");
+  }
+  for (ExpressionPointer& element : elements) {
+    element = convert_type(std::move(element), element_type, CastContext::kExplicit, "ARRAY");
+  }
+  return make_function(SqlFunction::kMakeArray, {element_type.id, true}, std::move(elements));
+}
+
+ExpressionPointer ExpressionTranslator::translate_operator(const ParseNode& node) {
+  const std::string_view kind = node.get_text("kind").substr(std::strlen("AEXPR_"));
+  const std::string name = node.get_builtin_name("name");
+  if (kind == "IN" || kind == "BETWEEN" || kind == "NOT_BETWEEN") {
+    return translate_list_operator(node, kind);
+  }
+  const bool is_membership =
+      (kind == "OP_ANY" && name == "=") || (kind == "OP_ALL" && name == "<>");
+  if (kind != "OP" && kind != "NULLIF" && !kind.ends_with("DISTINCT") && !is_membership) {
+    throw_unsupported(kind.starts_with("OP_") ? fmt::format("{} {}", name, kind.substr(3))
+                                              : std::string(kind));
+  }
+  if (!node["lexpr"]) {
+    return apply_sign(name, translate_node(node["rexpr"]));
+  }
+  const ExpressionList operands = translate_list({node["lexpr"], node["rexpr"]});
+  if (is_membership) {
+    return negate_if(name == "<>", test_membership(operands[0], operands[1]));
+  }
+  ExpressionPointer result = apply_binary_operator(
+      kind.ends_with("DISTINCT") ? "IS DISTINCT FROM" : name, operands[0], operands[1]);
+  if (kind != "NULLIF") {
+    return negate_if(kind == "NOT_DISTINCT", std::move(result));
+  }
+  // The result has the type of the operator's first operand. Some pairs need no conversion.
+  const SqlType first = operands[0]->type;
+  const SqlType second = operands[1]->type;
+  const bool keeps_type = (first.is_integer() && second.is_integer()) || first.is_float() ||
+                          first.get_category() == TypeCategory::kTime;
+  ExpressionPointer value = keeps_type ? operands[0] : result->operands[0];
+  const SqlType type = value->type.id == kVarchar ? kText : value->type;
+  return make_operator(Opcode::kIfElse, type,
+                       {std::move(result), make_literal({}, type), std::move(value)});
+}
+
+ExpressionPointer ExpressionTranslator::translate_list_operator(const ParseNode& node,
+                                                                std::string_view kind) {
+  const std::string name = node.get_builtin_name("name");
+  const ExpressionPointer left = translate_node(node["lexpr"]);
+  ExpressionList items = translate_list(node["rexpr"].get_list("items"));
+  std::optional<SqlType> type = left->type;
+  for (const ExpressionPointer& item : items) {
+    type = type && item->is_constant() ? find_common_type(*type, item->type) : std::nullopt;
+  }
+  if (type && items.size() > kMaxComparedListSize) {
+    ExpressionPointer array =
+        make_array(std::move(items), *type == kUnknown ? kText : type->strip_modifier());
+    return negate_if(name != "=", test_membership(left, std::move(array)));
+  }
+  for (ExpressionPointer& item : items) {
+    const std::string_view bound = &item == items.data() ? ">=" : "<=";
+    if (type && *type != kUnknown && kind == "IN" && items.size() > 1) {
+      item = convert_type(std::move(item), type->strip_modifier(), CastContext::kImplicit, "IN");
+    }
+    item = apply_binary_operator(
+        kind == "IN" ? name : bound,
+        left->kind == SqlExpression::Kind::kParameter ? reference_parameter(left->index) : left,
+        item);
+  }
+  return negate_if(kind == "NOT_BETWEEN",
+                   reduce_operands(name == "=" ? Opcode::kOr : Opcode::kAnd, kBool, items));
+}
+
+ExpressionPointer ExpressionTranslator::translate_boolean_operator(const ParseNode& node) {
+  const std::string_view kind = node.get_text("boolop");
+  const std::string_view name = kind.substr(0, kind.find('_'));
+  ExpressionList operands;
+  for (const ParseNode& argument : node.get_list("args")) {
+    operands.push_back(translate_predicate(argument, name));
+  }
+  return negate_if(name == "NOT",
+                   reduce_operands(name == "OR" ? Opcode::kOr : Opcode::kAnd, kBool, operands));
+}
+
+ExpressionPointer ExpressionTranslator::translate_null_test(const ParseNode& node) {
+  return negate_if(node.get_text("nulltesttype") == "IS_NOT_NULL",
+                   make_operator(Opcode::kIsNull, kBool, {translate_node(node["arg"])}));
+}
+
+ExpressionPointer ExpressionTranslator::translate_boolean_test(const ParseNode& node) {
+  const std::string_view test = node.get_text("booltesttype");
+  const Value expected = test.ends_with("UNKNOWN") ? Value() : Value(test.ends_with("TRUE"));
+  return negate_if(
+      !test.starts_with("IS_NOT"),
+      make_operator(Opcode::kIsDistinct, kBool,
+                    {translate_predicate(node["arg"], "IS"), make_literal(expected, kBool)}));
+}
+
+ExpressionPointer ExpressionTranslator::translate_case(const ParseNode& node) {
+  const ExpressionPointer subject =
+      node["arg"] ? resolve_unknown(translate_node(node["arg"])) : nullptr;
+  ExpressionList conditions;
+  ExpressionList results;
+  for (const ParseNode& branch : node.get_list("args")) {
+    conditions.push_back(subject
+                             ? apply_binary_operator("=", subject, translate_node(branch["expr"]))
+                             : translate_predicate(branch["expr"], "CASE/WHEN"));
+    results.push_back(translate_node(branch["result"]));
+  }
+  // As in PostgreSQL, ELSE comes first in the choice of the type.
+  results.insert(results.begin(), node["defresult"] ? translate_node(node["defresult"])
+                                                    : make_literal({}, kUnknown));
+  const SqlType type = unify_types(results, "CASE");
+  ExpressionPointer result = results.front();
+  for (std::size_t index = conditions.size(); index-- > 0;) {
+    result = make_operator(Opcode::kIfElse, type, {conditions[index], results[index + 1], result});
+  }
+  return result;
+}
+
+ExpressionPointer ExpressionTranslator::translate_variadic(const ParseNode& node) {
+  const std::string_view name =
+      node["op"] ? node.get_text("op").substr(std::strlen("IS_")) : "COALESCE";
+  const Opcode extremum = name == "LEAST" ? Opcode::kMinimum : Opcode::kMaximum;
+  ExpressionList operands = translate_list(node.get_list("args"));
+  const SqlType type = unify_types(operands, name);
+  if (node["op"] && !type.is_storable()) {
+    throw_unsupported(fmt::format("{} of type {}", name, to_string(type)));
+  }
+  return reduce_operands(node["op"] ? extremum : Opcode::kCoalesce, type, operands);
+}
+
+ExpressionList ExpressionTranslator::translate_list(const std::vector<ParseNode>& nodes) {
+  ExpressionList values;
+  values.reserve(nodes.size());
+  for (const ParseNode& node : nodes) {
+    values.push_back(translate_node(node));
+  }
+  return values;
+}
+
+}  // namespace tessdb::gateway

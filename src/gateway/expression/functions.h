@@ -1,0 +1,12 @@
+#pragma once
+
+#include "gateway/expression/expression_evaluator.h"
+
+namespace tessdb::gateway {
+
+// Computes the function of `node`, which is not one that needs the state of the evaluator. Errors
+// throw SqlError.
+Value call_function(const SqlExpression& node, std::span<const ValueView> arguments,
+                    const TimeContext& time, SessionContext& session);
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,235 @@
+// The members of TypeRules that resolve operators.
+
+#include <algorithm>
+
+#include "gateway/expression/type_rules.h"
+#include "gateway/sql_error.h"
+#include "gateway/types/datetime.h"
+
+namespace tessdb::gateway {
+namespace {
+
+using enum SqlTypeId;
+
+constexpr std::pair<std::string_view, Opcode> kArithmeticOperators[] = {{"+", Opcode::kAdd},
+                                                                        {"-", Opcode::kSubtract},
+                                                                        {"*", Opcode::kMultiply},
+                                                                        {"/", Opcode::kDivide},
+                                                                        {"%", Opcode::kModulo}};
+constexpr std::pair<std::string_view, Opcode> kComparisonOperators[] = {
+    {"=", Opcode::kEqual},
+    {"<>", Opcode::kNotEqual},
+    {"<", Opcode::kLess},
+    {"<=", Opcode::kLessOrEqual},
+    {">", Opcode::kGreater},
+    {">=", Opcode::kGreaterOrEqual},
+    {"IS DISTINCT FROM", Opcode::kIsDistinct}};
+constexpr std::pair<std::string_view, SqlFunction> kBitwiseOperators[] = {
+    {"<<", SqlFunction::kShiftLeft},
+    {">>", SqlFunction::kShiftRight},
+    {"&", SqlFunction::kBitwiseAnd},
+    {"|", SqlFunction::kBitwiseOr}};
+
+template <typename T, std::size_t kSize>
+std::optional<T> find_operator(const std::pair<std::string_view, T> (&operators)[kSize],
+                               std::string_view name) {
+  const auto* entry = std::ranges::find(operators, name, &std::pair<std::string_view, T>::first);
+  return entry == std::end(operators) ? std::nullopt : std::optional(entry->second);
+}
+
+[[noreturn]] void throw_undefined_operator(std::string_view name, SqlType left, SqlType right) {
+  throw SqlError(sqlstate::kUndefinedFunction, "operator does not exist: {} {} {}",
+                 to_string(left.strip_modifier()), name, to_string(right.strip_modifier()));
+}
+
+[[noreturn]] void throw_unsupported_operator(std::string_view name, SqlType left, SqlType right) {
+  throw_unsupported(fmt::format("the operator {} {} {}", to_string(left), name, to_string(right)));
+}
+
+// The cluster computes in 64 bits.
+ExpressionPointer compute_number(Opcode opcode, SqlType type, ExpressionList operands) {
+  ExpressionPointer result = make_operator(opcode, type, std::move(operands));
+  return type.get_info().variant == TypeVariant::kDefault ? result : make_cast(result, type);
+}
+
+ExpressionPointer multiply_interval(ExpressionPointer interval, ExpressionPointer factor) {
+  return make_function(SqlFunction::kMultiplyInterval, kInterval,
+                       {std::move(interval), std::move(factor)});
+}
+
+}  // namespace
+
+ExpressionPointer TypeRules::convert_operand(ExpressionPointer value, SqlType type) {
+  return value->type.strip_modifier() == type
+             ? value
+             : convert_type(std::move(value), type, CastContext::kImplicit, "operand");
+}
+
+SqlType TypeRules::choose_operand_type(std::string_view name, SqlType left, SqlType right) {
+  const std::optional<SqlType> type = find_common_type(left, right);
+  if (!type) {
+    throw_undefined_operator(name, left, right);
+  }
+  if (!type->is_storable()) {
+    throw_unsupported_operator(name, left, right);
+  }
+  if (*type == kFloat4 && left != right && left != kUnknown && right != kUnknown) {
+    return kFloat8;
+  }
+  return *type == kUnknown ? kText : type->id;
+}
+
+ExpressionPointer TypeRules::apply_binary_operator(std::string_view name, ExpressionPointer left,
+                                                   ExpressionPointer right) {
+  if (const auto opcode = find_operator(kComparisonOperators, name)) {
+    const SqlType type = choose_operand_type(name, left->type, right->type);
+    return make_operator(
+        *opcode, kBool,
+        {convert_operand(std::move(left), type), convert_operand(std::move(right), type)});
+  }
+  if (const auto opcode = find_operator(kArithmeticOperators, name)) {
+    return apply_arithmetic(*opcode, name, std::move(left), std::move(right));
+  }
+  if (const auto function = find_operator(kBitwiseOperators, name)) {
+    return apply_bitwise_operator(*function, name, std::move(left), std::move(right));
+  }
+  if (name != "||") {
+    throw_unsupported(fmt::format("the operator {}", name));
+  }
+  return apply_concatenation(std::move(left), std::move(right));
+}
+
+ExpressionPointer TypeRules::apply_arithmetic(Opcode opcode, std::string_view name,
+                                              ExpressionPointer left, ExpressionPointer right) {
+  if (left->type == kUnknown && right->type == kUnknown) {
+    throw SqlError(sqlstate::kAmbiguousFunction, "operator is not unique: unknown {} unknown",
+                   name);
+  }
+  for (const SqlType type : {left->type, right->type}) {
+    if (type.get_category() == TypeCategory::kTime || type == kInterval) {
+      return apply_time_arithmetic(opcode, name, std::move(left), std::move(right));
+    }
+    if (type == kInet) {
+      throw_unsupported_operator(name, left->type, right->type);
+    }
+  }
+  const SqlType type = choose_operand_type(name, left->type, right->type);
+  if (type.get_category() != TypeCategory::kNumber ||
+      (type.is_float() && opcode == Opcode::kModulo)) {
+    throw_undefined_operator(name, type, type);
+  }
+  return compute_number(
+      opcode, type,
+      {convert_operand(std::move(left), type), convert_operand(std::move(right), type)});
+}
+
+ExpressionPointer TypeRules::apply_time_arithmetic(Opcode opcode, std::string_view name,
+                                                   ExpressionPointer left,
+                                                   ExpressionPointer right) {
+  const auto is_time = [](const ExpressionPointer& value) {
+    return value->type.get_category() == TypeCategory::kTime;
+  };
+  if ((opcode == Opcode::kAdd && is_time(right)) ||
+      (opcode == Opcode::kMultiply && right->type == kInterval)) {
+    std::swap(left, right);
+  }
+  const SqlType other = right->type;
+  if (opcode == Opcode::kMultiply && left->type == kInterval) {
+    return multiply_interval(std::move(left), convert_operand(std::move(right), kFloat8));
+  }
+  if (!is_time(left) || (opcode != Opcode::kAdd && opcode != Opcode::kSubtract)) {
+    throw_unsupported_operator(name, left->type, other);
+  }
+  if (left->type == kDate && (other == kInt2 || other == kInt4)) {
+    return make_operator(opcode, kDate, {std::move(left), std::move(right)});
+  }
+  if (other == kInterval || (other == kUnknown && opcode == Opcode::kAdd && left->type != kDate)) {
+    return shift_time(opcode, std::move(left), convert_operand(std::move(right), kInterval));
+  }
+  if (opcode == Opcode::kAdd) {
+    throw_undefined_operator(name, left->type, other);
+  }
+  const SqlType type = choose_operand_type(name, left->type, other);
+  ExpressionList operands = {convert_operand(std::move(left), type),
+                             convert_operand(std::move(right), type)};
+  return type == kDate ? compute_number(opcode, kInt4, std::move(operands))
+                       : make_function(SqlFunction::kSubtractTimes, kInterval, std::move(operands));
+}
+
+// The cluster can add an interval whose length is known.
+ExpressionPointer TypeRules::shift_time(Opcode opcode, ExpressionPointer time,
+                                        ExpressionPointer interval) {
+  const SqlType type = std::max(time->type.id, kTimestamp);
+  time = convert_operand(std::move(time), type);
+  if (interval->kind == SqlExpression::Kind::kLiteral && !interval->value.is_null()) {
+    const auto [microseconds, days, months] = Interval::decode_value(interval->value);
+    if (months == 0 && (days == 0 || type == kTimestamp || context_.assumes_utc)) {
+      const Interval length =
+          Interval::from_parts(microseconds + __int128{days} * kMicrosecondsPerDay, 0, 0);
+      return make_operator(opcode, type,
+                           {std::move(time), make_literal(length.microseconds, kInt8)});
+    }
+  }
+  if (opcode == Opcode::kSubtract) {
+    interval = apply_sign("-", std::move(interval));
+  }
+  return make_function(SqlFunction::kAddInterval, type, {std::move(time), std::move(interval)});
+}
+
+ExpressionPointer TypeRules::apply_bitwise_operator(SqlFunction function, std::string_view name,
+                                                    ExpressionPointer left,
+                                                    ExpressionPointer right) {
+  const bool is_shift = function == SqlFunction::kShiftLeft || function == SqlFunction::kShiftRight;
+  SqlType type = choose_operand_type(name, left->type, right->type);
+  if (!type.is_integer() || (is_shift && right->type == kInt8)) {
+    throw_unsupported_operator(name, left->type, right->type);
+  }
+  type = is_shift && left->type != kUnknown ? left->type : type;
+  return make_function(function, type,
+                       {convert_operand(std::move(left), type),
+                        convert_operand(std::move(right), is_shift ? kInt4 : type)});
+}
+
+ExpressionPointer TypeRules::apply_concatenation(ExpressionPointer left, ExpressionPointer right) {
+  const auto is_string = [](SqlType type) {
+    return type == kUnknown || type.get_category() == TypeCategory::kString;
+  };
+  const SqlType type =
+      find_common_type(left->type, right->type) == SqlType(kBytea) ? kBytea : kText;
+  if (type == kText && !is_string(left->type) && !is_string(right->type)) {
+    throw_undefined_operator("||", left->type, right->type);
+  }
+  return make_operator(Opcode::kConcatenate, type,
+                       {convert_type(std::move(left), type, CastContext::kAssignment, "||"),
+                        convert_type(std::move(right), type, CastContext::kAssignment, "||")});
+}
+
+ExpressionPointer TypeRules::apply_sign(std::string_view name, ExpressionPointer operand) {
+  const SqlType type = operand->type.strip_modifier();
+  if (name != "-" && name != "+") {
+    throw_unsupported(fmt::format("the operator {}", name));
+  }
+  if (type == kInterval && name == "-") {
+    return multiply_interval(std::move(operand), make_literal(-1.0, kFloat8));
+  }
+  if (type.get_category() != TypeCategory::kNumber) {
+    throw SqlError(type == kUnknown ? sqlstate::kAmbiguousFunction : sqlstate::kUndefinedFunction,
+                   "operator does not exist: {} {}", name, to_string(type));
+  }
+  return name == "+" ? relabel_type(operand, type)
+                     : compute_number(Opcode::kNegate, type, {std::move(operand)});
+}
+
+ExpressionPointer TypeRules::test_membership(ExpressionPointer value, ExpressionPointer array) {
+  if (array->type != kUnknown && !array->type.is_array) {
+    throw SqlError(sqlstate::kWrongObjectType, "op ANY/ALL (array) requires array on right side");
+  }
+  SqlTypeId type = choose_operand_type("=", value->type, array->type.id).id;
+  // There is no operator for varchar.
+  type = type == kVarchar && array->type == kUnknown ? kText : type;
+  return make_function(
+      SqlFunction::kIsElement, kBool,
+      {convert_operand(std::move(value), type), convert_operand(std::move(array), {type, true})});
+}
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,143 @@
+#include "gateway/expression/sql_expression.h"
+
+#include <algorithm>
+
+#include "gateway/sql_error.h"
+#include "program/column_type.h"
+#include "tessdb/limits.h"
+
+namespace tessdb::gateway {
+namespace {
+
+using Kind = SqlExpression::Kind;
+
+// BETWEEN, IN, NULLIF and abs repeat an operand, so nesting them multiplies the node count.
+constexpr std::size_t kMaxNodeCount = 2 << 20;
+constexpr std::size_t kMaxDepth = 1000;
+// The levels that the planner may add above an expression that it pushes down.
+constexpr std::size_t kReservedDepth = 24;
+
+ExpressionPointer finish_node(SqlExpression node) {
+  for (const ExpressionPointer& operand : node.operands) {
+    node.sources |= operand->sources;
+    node.function_sources |=
+        node.kind == Kind::kFunction ? operand->sources : operand->function_sources;
+    node.is_volatile |= operand->is_volatile;
+    node.node_count += operand->node_count;
+    node.depth = std::max(node.depth, operand->depth + 1);
+    if (node.node_count > kMaxNodeCount || node.depth > kMaxDepth) {
+      throw SqlError(sqlstate::kStatementTooComplex,
+                     "an expression has more than {} nodes or {} levels", kMaxNodeCount, kMaxDepth);
+    }
+  }
+  return std::make_shared<const SqlExpression>(std::move(node));
+}
+
+}  // namespace
+
+bool SqlExpression::is_pushable(SourceSet source) const {
+  return (function_sources & source) == 0 && !is_volatile &&
+         (sources == 0 || depth + kReservedDepth < kMaxExpressionDepth);
+}
+
+ExpressionPointer make_literal(Value value, SqlType type) {
+  return finish_node({.type = type, .value = std::move(value)});
+}
+
+ExpressionPointer make_parameter(std::uint32_t index, SqlType type) {
+  return finish_node({.kind = Kind::kParameter, .type = type, .index = index});
+}
+
+ExpressionPointer make_column(SourceSet source, std::size_t row_index, SqlType type,
+                              std::string_view name) {
+  return finish_node({.kind = Kind::kColumn,
+                      .type = type,
+                      .index = static_cast<std::uint32_t>(row_index),
+                      .value = name,
+                      .sources = source});
+}
+
+ExpressionPointer make_operator(Opcode opcode, SqlType type, ExpressionList operands) {
+  return finish_node({.kind = Kind::kOperator,
+                      .type = type,
+                      .opcode = opcode,
+                      .operands = std::move(operands),
+                      .is_volatile = opcode == Opcode::kRandomId});
+}
+
+ExpressionPointer make_function(SqlFunction function, SqlType type, ExpressionList operands) {
+  return finish_node({.kind = Kind::kFunction,
+                      .type = type,
+                      .function = function,
+                      .operands = std::move(operands),
+                      .is_volatile = function == SqlFunction::kNextValue});
+}
+
+ExpressionPointer make_session_call(SessionFunction function, SqlType type,
+                                    ExpressionList operands) {
+  return finish_node({.kind = Kind::kFunction,
+                      .type = type,
+                      .index = static_cast<std::uint32_t>(function),
+                      .operands = std::move(operands),
+                      .is_volatile = function == SessionFunction::kSleep ||
+                                     function == SessionFunction::kOutcome});
+}
+
+ExpressionPointer make_cast(ExpressionPointer value, SqlType type) {
+  return make_operator(
+      Opcode::kCast, type,
+      {std::move(value), make_literal(pack_column_type(type.get_column_type()), {})});
+}
+
+ExpressionPointer relabel_type(const ExpressionPointer& value, SqlType type) {
+  if (value->type == type) {
+    return value;
+  }
+  auto copy = std::make_shared<SqlExpression>(*value);
+  copy->type = type;
+  return copy;
+}
+
+ExpressionPointer reduce_operands(Opcode opcode, SqlType type,
+                                  std::span<const ExpressionPointer> operands) {
+  if (operands.size() == 1) {
+    return operands.front();
+  }
+  const std::size_t half = operands.size() / 2;
+  return make_operator(opcode, type,
+                       {reduce_operands(opcode, type, operands.first(half)),
+                        reduce_operands(opcode, type, operands.subspan(half))});
+}
+
+void flatten_operator(Opcode opcode, const ExpressionPointer& expression,
+                      ExpressionList& operands) {
+  if (!expression->is_operator(opcode)) {
+    return operands.push_back(expression);
+  }
+  for (const ExpressionPointer& operand : expression->operands) {
+    flatten_operator(opcode, operand, operands);
+  }
+}
+
+void collect_columns(const ExpressionPointer& expression, ExpressionList& columns) {
+  if (expression->kind == Kind::kColumn) {
+    columns.push_back(expression);
+  } else if (expression->sources != 0) {
+    for (const ExpressionPointer& operand : expression->operands) {
+      collect_columns(operand, columns);
+    }
+  }
+}
+
+bool is_same_expression(const SqlExpression& left, const SqlExpression& right) {
+  return left.kind == right.kind && left.opcode == right.opcode &&
+         left.function == right.function && left.index == right.index &&
+         left.node_count == right.node_count && left.value.get_view() == right.value.get_view() &&
+         (left.kind != Kind::kFunction || left.type == right.type) &&
+         std::ranges::equal(left.operands, right.operands,
+                            [](const auto& first, const auto& second) {
+                              return is_same_expression(*first, *second);
+                            });
+}
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,20 @@
+#pragma once
+
+// Conversions from and to the expressions of a TableSchema: defaults, checks and index predicates.
+
+#include <absl/functional/function_ref.h>
+
+#include "gateway/expression/sql_expression.h"
+
+namespace tessdb::gateway {
+
+// Evaluates the constant parts. `subject`, such as "CHECK", names the expression in the 0A000 error
+// for one that the cluster cannot evaluate.
+Expression export_expression(const SqlExpression& expression, std::string_view subject);
+
+// `import_leaf` converts the leaves other than literals. The operators get no types.
+ExpressionPointer import_expression(
+    const Expression& expression,
+    absl::FunctionRef<ExpressionPointer(const ExpressionNode&)> import_leaf);
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,70 @@
+#pragma once
+
+// PostgreSQL's type rules: conversions, common types and operators. Errors throw SqlError.
+
+#include "gateway/expression/sql_expression.h"
+#include "gateway/types/time_zone.h"
+
+namespace tessdb::gateway {
+
+enum class CastContext : std::uint8_t { kImplicit, kAssignment, kExplicit };
+
+// What the translation of one statement depends on and infers.
+struct TranslationContext {
+  TimeContext time;  // For literals.
+  // The expressions may assume that the time zone is UTC, so the cluster can evaluate more of them.
+  bool assumes_utc = true;
+  // The types of $1, $2 and so on. Translation infers those that are kUnknown.
+  std::vector<SqlType> parameter_types{};
+};
+
+// The members are defined in type_rules.cpp and operator_rules.cpp.
+class TypeRules {
+ public:
+  explicit TypeRules(TranslationContext& context) : context_(context) {}
+
+  // `subject` names the value in a 42804 error.
+  ExpressionPointer convert_type(ExpressionPointer value, SqlType target, CastContext context,
+                                 std::string_view subject);
+  // Gives a value of unknown type the type text.
+  ExpressionPointer resolve_unknown(ExpressionPointer value);
+  // Converts the branches of `construct`, such as "COALESCE", to their common type and returns it.
+  SqlType unify_types(std::span<ExpressionPointer> values, std::string_view construct);
+
+  // `name` is a symbol such as "+" or "<>", or "IS DISTINCT FROM".
+  ExpressionPointer apply_binary_operator(std::string_view name, ExpressionPointer left,
+                                          ExpressionPointer right);
+  static ExpressionPointer apply_sign(std::string_view name, ExpressionPointer operand);
+  // Returns `value = ANY (array)`.
+  ExpressionPointer test_membership(ExpressionPointer value, ExpressionPointer array);
+
+ protected:
+  // Returns std::nullopt if the categories differ.
+  static std::optional<SqlType> find_common_type(SqlType left, SqlType right);
+  ExpressionPointer reference_parameter(std::uint32_t index) const;
+  ExpressionPointer convert_time_zone(ExpressionPointer value, SqlType target) const;
+
+  TranslationContext& context_;
+
+ private:
+  ExpressionPointer assign_type(const ExpressionPointer& value, SqlType target);
+  // Returns null if `context` allows no such conversion.
+  ExpressionPointer convert_base_type(ExpressionPointer value, SqlType target, CastContext context);
+  ExpressionPointer convert_time(ExpressionPointer value, SqlType target) const;
+  ExpressionPointer convert_operand(ExpressionPointer value, SqlType type);
+  static SqlType choose_operand_type(std::string_view name, SqlType left, SqlType right);
+  ExpressionPointer apply_arithmetic(Opcode opcode, std::string_view name, ExpressionPointer left,
+                                     ExpressionPointer right);
+  ExpressionPointer apply_time_arithmetic(Opcode opcode, std::string_view name,
+                                          ExpressionPointer left, ExpressionPointer right);
+  ExpressionPointer shift_time(Opcode opcode, ExpressionPointer time, ExpressionPointer interval);
+  ExpressionPointer apply_bitwise_operator(SqlFunction function, std::string_view name,
+                                           ExpressionPointer left, ExpressionPointer right);
+  ExpressionPointer apply_concatenation(ExpressionPointer left, ExpressionPointer right);
+};
+
+// Values of type char are computed without trailing spaces. Returns the expression that has those
+// which PostgreSQL outputs, if the type of `value` does not tell their number.
+ExpressionPointer restore_padding(const ExpressionPointer& value);
+
+}  // namespace tessdb::gateway

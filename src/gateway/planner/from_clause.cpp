@@ -1,0 +1,270 @@
+#include "gateway/planner/from_clause.h"
+
+#include "gateway/sql_error.h"
+
+namespace tessdb::gateway {
+namespace {
+
+// The result of a WITH query is in memory, so joining others to it is cheapest.
+constexpr int kQueryResultRank = INT_MAX;
+// A larger condition is not repeated in the operation of each key.
+constexpr std::size_t kMaxRepeatedNodeCount = 128;
+
+std::string get_alias(const ParseNode& relation) {
+  return std::string(relation["alias"] ? relation["alias"].get_text("aliasname")
+                                       : relation.get_text("relname"));
+}
+
+}  // namespace
+
+SourceSet FromClause::allocate_source() {
+  if (source_count_ == kMaxSourceCount) {
+    throw SqlError(sqlstate::kProgramLimitExceeded, "the query has more than {} tables",
+                   source_count_);
+  }
+  return SourceSet{1} << source_count_++;
+}
+
+TableReference FromClause::open_table(const ParseNode& relation) {
+  SqlTablePointer table = state_.plan.tables.emplace_back(state_.schema.resolve_table(relation));
+  const std::size_t offset = scope_.allocate_entries(table->columns.size());
+  return {std::move(table), allocate_source(), offset};
+}
+
+void FromClause::declare_table(const TableReference& table, const ParseNode& relation) {
+  NamedValues columns;
+  for (const std::uint16_t index : table.table->visible_columns) {
+    columns.push_back({table.table->columns[index].name, table.reference_column(index)});
+  }
+  scope_.add_relation(get_alias(relation), std::move(columns));
+}
+
+TableReference FromClause::add_table(const ParseNode& relation) {
+  TableReference table = open_table(relation);
+  declare_table(table, relation);
+  items_.push_back({{get_alias(relation)}, table.source, OperationDraft{{.target = table}}});
+  return table;
+}
+
+NamedValues FromClause::add_query_result(std::size_t query_index, const std::string& alias) {
+  const Query& query = state_.plan.queries[query_index];
+  if (!query.returns_rows) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   "WITH query \"{}\" does not have a RETURNING clause", query.name);
+  }
+  const std::size_t offset = scope_.allocate_entries(query.output.columns.size());
+  items_.push_back(
+      {{.alias = alias, .query_index = query_index, .offset = offset}, allocate_source()});
+  NamedValues columns;
+  for (const auto& [name, type] : query.output.columns) {
+    columns.push_back({name, make_column(items_.back().bit, offset + columns.size(), type, name)});
+  }
+  return columns;
+}
+
+void FromClause::add_items(const std::vector<ParseNode>& items) {
+  for (const ParseNode& item : items) {
+    add_item(item);
+  }
+}
+
+void FromClause::add_item(const ParseNode& node) {
+  if (node.get_type() == "JoinExpr") {
+    return add_join(node);
+  }
+  if (node.get_type() != "RangeVar") {
+    node.reject_node();
+  }
+  const std::vector<Query>& queries = state_.plan.queries;
+  const auto query = std::ranges::find(queries, get_relation_name(node), &Query::name);
+  if (query == queries.end() || node["schemaname"]) {
+    add_table(node);
+  } else {
+    scope_.add_relation(get_alias(node),
+                        add_query_result(query - queries.begin(), get_alias(node)));
+  }
+}
+
+void FromClause::add_join(const ParseNode& node) {
+  const std::string_view type = node.get_text("jointype").substr(std::strlen("JOIN_"));
+  if ((type != "INNER" && type != "LEFT") || node["isNatural"]) {
+    throw_unsupported(fmt::format("{} JOIN", node["isNatural"] ? "NATURAL" : type));
+  }
+  if (node["rarg"].get_type() == "JoinExpr") {
+    throw_unsupported("a JOIN as the right operand of a JOIN");
+  }
+  node.allow_fields({"jointype", "larg", "rarg", "usingClause", "quals"});
+  const std::size_t left_begin = scope_.get_unqualified_columns().size();
+  add_item(node["larg"]);
+  const std::size_t right_begin = scope_.get_unqualified_columns().size();
+  add_item(node["rarg"]);
+  Item& item = items_.back();
+  item.source.is_outer = type == "LEFT";
+  if (node["quals"] || node["usingClause"]) {
+    flatten_operator(Opcode::kAnd,
+                     node["quals"]
+                         ? translator_.translate_predicate(node["quals"], "JOIN/ON")
+                         : merge_columns(node.get_names("usingClause"), left_begin, right_begin),
+                     item.source.is_outer ? item.outer_conjuncts : conjuncts_);
+  }
+}
+
+// Replaces each pair of columns of USING by one, and returns the join condition.
+ExpressionPointer FromClause::merge_columns(const std::vector<std::string>& names,
+                                            std::size_t left_begin, std::size_t right_begin) {
+  NamedValues& columns = scope_.get_unqualified_columns();
+  NamedValues merged_columns;
+  ExpressionList equalities;
+  for (const std::string& name : names) {
+    ExpressionList pair = {
+        find_named_value(std::span(columns).first(right_begin).subspan(left_begin), name),
+        find_named_value(std::span(columns).subspan(right_begin), name)};
+    if (!pair[0] || !pair[1]) {
+      throw SqlError(sqlstate::kUndefinedColumn,
+                     "column \"{}\" specified in USING clause does not exist in {} table", name,
+                     pair[0] ? "right" : "left");
+    }
+    if (find_named_value(merged_columns, name)) {
+      throw SqlError(sqlstate::kDuplicateColumn,
+                     "column name \"{}\" appears more than once in USING clause", name);
+    }
+    equalities.push_back(translator_.apply_binary_operator("=", pair[0], pair[1]));
+    translator_.unify_types(pair, "JOIN/USING");
+    merged_columns.push_back({name, pair[0]});
+  }
+  const auto begin = columns.begin() + static_cast<std::ptrdiff_t>(left_begin);
+  columns.erase(std::remove_if(begin, columns.end(),
+                               [&](const NamedValue& column) {
+                                 return std::ranges::count(names, column.name) > 0;
+                               }),
+                columns.end());
+  columns.insert(columns.begin() + static_cast<std::ptrdiff_t>(left_begin), merged_columns.begin(),
+                 merged_columns.end());
+  return reduce_operands(Opcode::kAnd, SqlTypeId::kBool, equalities);
+}
+
+void FromClause::add_condition(const ParseNode& where_clause) {
+  if (where_clause) {
+    flatten_operator(Opcode::kAnd, translator_.translate_predicate(where_clause, "WHERE"),
+                     conjuncts_);
+  }
+}
+
+AccessPath FromClause::choose_path(const Item& item, SourceSet known_sources) const {
+  if (!item.draft) {
+    return {.rank = kQueryResultRank};
+  }
+  return choose_access_path(item.draft->result.target,
+                            item.source.is_outer ? item.outer_conjuncts : conjuncts_,
+                            known_sources);
+}
+
+// Always takes the source with the best key next. A left join stays after all that precede it.
+void FromClause::plan_joins() {
+  SourceSet known_sources = 0;
+  for (auto next = items_.begin(); next != items_.end(); ++next) {
+    auto best = next;
+    AccessPath best_path = choose_path(*next, known_sources);
+    for (auto item = next + 1; item != items_.end(); ++item) {
+      if (item->source.is_outer) {
+        continue;
+      }
+      if (AccessPath path = choose_path(*item, known_sources); path.rank > best_path.rank) {
+        best = item;
+        best_path = std::move(path);
+      }
+    }
+    std::rotate(next, best, best + 1);
+    if (next->draft) {
+      if (best_path.rank == 0 && next != items_.begin()) {
+        throw_unsupported(
+            fmt::format("a JOIN without a key or index of \"{}\"", next->source.alias),
+            "Compare the columns of a key or an index with =.");
+      }
+      TableOperation& read = next->draft->result;
+      read.access = std::move(best_path);
+      if (read.access.kind != KeyKind::kPrimary) {
+        read.variable_offset = scope_.allocate_entries(read.target.table->columns.size());
+      }
+    }
+    known_sources |= next->bit;
+    assign_conjuncts(*next, known_sources, next + 1 == items_.end());
+  }
+}
+
+void FromClause::assign_conjuncts(Item& item, SourceSet known_sources, bool is_last) {
+  const auto is_waiting = [&](const ExpressionPointer& conjunct) {
+    return (conjunct->sources & ~known_sources) != 0 || (conjunct->is_volatile && !is_last);
+  };
+  const auto ready_begin = std::stable_partition(conjuncts_.begin(), conjuncts_.end(), is_waiting);
+  const ExpressionList ready_conjuncts(ready_begin, conjuncts_.end());
+  conjuncts_.erase(ready_begin, conjuncts_.end());
+  if (item.source.is_outer) {
+    item.source.filter = ready_conjuncts;
+  }
+  for (const ExpressionPointer& conjunct :
+       item.source.is_outer ? item.outer_conjuncts : ready_conjuncts) {
+    if ((conjunct->sources & ~known_sources) != 0) {
+      throw SqlError(sqlstate::kUndefinedTable, "the ON clause refers to a table outside its join");
+    }
+    const AccessPath* access = item.draft ? &item.draft->result.access : nullptr;
+    if (access != nullptr && std::ranges::count(access->implied_conjuncts, conjunct) > 0) {
+      continue;
+    }
+    const bool is_pushed =
+        access != nullptr && conjunct->is_pushable(item.bit) &&
+        (conjunct->node_count <= kMaxRepeatedNodeCount || !access->has_several_keys());
+    (is_pushed ? item.draft->filter : item.source.join_filter).push_back(conjunct);
+  }
+}
+
+OperationDraft* FromClause::find_single_read() {
+  return items_.size() == 1 && items_[0].draft && items_[0].source.join_filter.empty()
+             ? &*items_[0].draft
+             : nullptr;
+}
+
+bool FromClause::is_determined_by(const SqlExpression& column, const ExpressionList& keys) const {
+  const auto item = std::ranges::find(items_, column.sources, &Item::bit);
+  if (!item->draft) {
+    return false;
+  }
+  const TableReference& table = item->draft->result.target;
+  return std::ranges::all_of(table.table->get_primary_key_columns(), [&](std::uint16_t index) {
+    return std::ranges::any_of(keys, [&](const ExpressionPointer& key) {
+      return is_same_expression(*key, *table.reference_column(index));
+    });
+  });
+}
+
+void FromClause::build_sources(ExpressionList needed_values, Query& query) {
+  const auto add_needed = [&](const ExpressionList& values) {
+    needed_values.insert(needed_values.end(), values.begin(), values.end());
+  };
+  query.filter = conjuncts_;
+  query.sources.resize(items_.size());
+  for (std::size_t index = items_.size(); index-- > 0;) {
+    Item& item = items_[index];
+    add_needed(item.source.join_filter);
+    add_needed(item.source.filter);
+    if (item.draft) {
+      TableOperation& read = item.draft->result;
+      if (query.locks_rows && read.access.kind != KeyKind::kPrimary) {
+        for (const std::uint16_t column_index : read.target.get_definition().key_columns) {
+          needed_values.push_back(read.target.reference_column(column_index));
+        }
+      }
+      item.draft->fetch_columns(needed_values);
+      // The arguments of this read come from the sources before it.
+      add_needed(item.draft->filter);
+      add_needed(read.access.implied_conjuncts);
+      for (const KeyBound& bound : {read.access.lower_bound, read.access.upper_bound}) {
+        add_needed(bound.value ? ExpressionList{bound.value} : ExpressionList());
+      }
+      item.source.read = std::move(*item.draft).build_operation();
+    }
+    query.sources[index] = std::move(item.source);
+  }
+}
+
+}  // namespace tessdb::gateway

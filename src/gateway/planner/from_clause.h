@@ -1,0 +1,67 @@
+#pragma once
+
+#include "gateway/planner/plan.h"
+
+namespace tessdb::gateway {
+
+// What the queries of one statement share while it is planned.
+struct PlanningState {
+  const SchemaCache& schema;
+  TranslationContext& context;
+  Plan& plan;
+};
+
+// The sources of one query and its conditions. Errors throw SqlError.
+class FromClause {
+ public:
+  FromClause(PlanningState& state, NameScope& scope, ExpressionTranslator& translator)
+      : state_(state), scope_(scope), translator_(translator) {}
+
+  // Gives the table of a RangeVar its entries in the row.
+  TableReference open_table(const ParseNode& relation);
+  // Makes its columns visible.
+  void declare_table(const TableReference& table, const ParseNode& relation);
+
+  // These add sources, and make their columns visible.
+  TableReference add_table(const ParseNode& relation);
+  void add_items(const std::vector<ParseNode>& items);
+  // Returns its columns.
+  NamedValues add_query_result(std::size_t query_index, const std::string& alias);
+  void add_condition(const ParseNode& where_clause);
+
+  // Chooses the order of the sources and their keys, and assigns each condition to a source.
+  void plan_joins();
+  // Returns the read of the only source if that is a table and the cluster evaluates all of its
+  // conditions, and otherwise null. Precondition: plan_joins has run.
+  OperationDraft* find_single_read();
+  // Returns true if `keys` include the primary key of the table of `column`.
+  [[nodiscard]] bool is_determined_by(const SqlExpression& column,
+                                      const ExpressionList& keys) const;
+  // Adds the sources to `query`. They fetch the columns that `needed_values` refer to.
+  void build_sources(ExpressionList needed_values, Query& query);
+
+ private:
+  struct Item {
+    Source source;
+    SourceSet bit = 0;
+    std::optional<OperationDraft> draft{};
+    ExpressionList outer_conjuncts{};  // The ON clause of a left join.
+  };
+
+  SourceSet allocate_source();
+  void add_item(const ParseNode& node);
+  void add_join(const ParseNode& node);
+  ExpressionPointer merge_columns(const std::vector<std::string>& names, std::size_t left_begin,
+                                  std::size_t right_begin);
+  [[nodiscard]] AccessPath choose_path(const Item& item, SourceSet known_sources) const;
+  void assign_conjuncts(Item& item, SourceSet known_sources, bool is_last);
+
+  PlanningState& state_;
+  NameScope& scope_;
+  ExpressionTranslator& translator_;
+  std::size_t source_count_ = 0;
+  std::vector<Item> items_;
+  ExpressionList conjuncts_;  // Of WHERE and of inner joins, until they are assigned.
+};
+
+}  // namespace tessdb::gateway

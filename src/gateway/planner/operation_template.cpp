@@ -1,0 +1,161 @@
+#include "gateway/planner/operation_template.h"
+
+#include "gateway/sql_error.h"
+#include "program/codecs.h"
+#include "program/expression_rewriting.h"
+#include "tessdb/limits.h"
+
+namespace tessdb::gateway {
+namespace {
+
+using Kind = SqlExpression::Kind;
+using Test = OperationTemplate::Branch::Test;
+
+// Returns the test of the first operand on which the evaluation of another one depends.
+std::optional<Test> find_branch_test(Opcode opcode, std::size_t operand_index) {
+  if (opcode == Opcode::kIfElse) {
+    return operand_index == 1 ? Test::kIsTrue : Test::kIsNotTrue;
+  }
+  if (opcode == Opcode::kAnd || opcode == Opcode::kOr) {
+    return opcode == Opcode::kAnd ? Test::kIsNotFalse : Test::kIsNotTrue;
+  }
+  return opcode == Opcode::kCoalesce ? std::optional(Test::kIsNull) : std::nullopt;
+}
+
+bool passes_test(Test test, ValueView value) {
+  switch (test) {
+    case Test::kIsTrue:
+      return value == ValueView(true);
+    case Test::kIsNotTrue:
+      return value != ValueView(true);
+    case Test::kIsNotFalse:
+      return value != ValueView(false);
+    case Test::kIsNull:
+      break;
+  }
+  return value.is_null();
+}
+
+}  // namespace
+
+void OperationTemplate::append_to_program(Program& program, std::uint32_t first_parameter) const {
+  rewrite_nodes(program.operations.emplace_back(operation), [&](ExpressionNode& node) {
+    node.index += node.opcode == Opcode::kParameter ? first_parameter : 0;
+  });
+}
+
+std::vector<Value> OperationTemplate::compute_arguments(ExpressionEvaluator& evaluator,
+                                                        RowView row) const {
+  std::vector<Value> values;
+  values.reserve(arguments.size());
+  std::size_t byte_count = 0;
+  for (const Argument& argument : arguments) {
+    std::optional<std::uint32_t> branch = argument.branch;
+    while (branch &&
+           passes_test(branches[*branch].test, values[branches[*branch].argument_index])) {
+      branch = branches[*branch].parent;
+    }
+    values.push_back(branch ? Value() : evaluator.evaluate_expression(*argument.value, row));
+    byte_count += values.back().get_view().get_string_size();
+    check_transaction_size(1, byte_count);
+  }
+  return values;
+}
+
+void OperationTemplate::check_constants(ExpressionEvaluator& evaluator) const {
+  for (const Argument& argument : arguments) {
+    if (argument.value->is_constant() && !argument.branch) {
+      evaluator.evaluate_expression(*argument.value);
+    }
+  }
+}
+
+TemplatePointer OperationTemplate::make_covering_read() const {
+  auto read = std::make_shared<OperationTemplate>(*this);
+  read->arguments.resize(key_argument_count);
+  Operation& result = read->operation;
+  result.kind = OperationKind::kRead;
+  result.conditions = {};
+  result.assignments = result.conflict_assignments = {};
+  result.returned_values = {};
+  result.row_limit = {};
+  result.returns_all_columns = true;
+  read->encoding = encode_to_string(Program{{result}});
+  return read;
+}
+
+void check_transaction_size(std::size_t operation_count, std::size_t byte_count) {
+  if (operation_count > kMaxOperationCount || byte_count > kMaxTransactionBytes) {
+    throw_if_error({ErrorCode::kLimitExceeded,
+                    fmt::format("the transaction exceeds {} rows or keys, or {} bytes",
+                                kMaxOperationCount, kMaxTransactionBytes)});
+  }
+}
+
+TemplateBuilder::TemplateBuilder(SourceSet source, OperationKind kind, const std::string& table)
+    : source_(source) {
+  result_.operation.kind = kind;
+  result_.operation.table = table;
+}
+
+Expression TemplateBuilder::add_argument(const ExpressionPointer& value) {
+  return parameter(find_argument(value, std::nullopt));
+}
+
+Expression TemplateBuilder::lower_expression(const ExpressionPointer& value, Opcode column_opcode) {
+  if (!value->is_pushable(source_)) {
+    return add_argument(value);
+  }
+  std::vector<ExpressionNode> nodes;
+  append_nodes(value, column_opcode, std::nullopt, nodes);
+  return Expression(std::move(nodes));
+}
+
+TemplatePointer TemplateBuilder::build_template() const {
+  auto result = std::make_shared<OperationTemplate>(result_);
+  result->encoding = encode_to_string(Program{{result->operation}});
+  return result;
+}
+
+std::uint32_t TemplateBuilder::find_argument(const ExpressionPointer& value,
+                                             std::optional<std::uint32_t> branch) {
+  const std::uint32_t index = result_.arguments.size();
+  if (value->kind == Kind::kParameter || value->kind == Kind::kColumn) {
+    const auto [entry, is_new] = leaf_arguments_.try_emplace({value->kind, value->index}, index);
+    if (!is_new) {
+      return entry->second;
+    }
+    branch.reset();
+  }
+  result_.arguments.push_back({value, branch});
+  return index;
+}
+
+void TemplateBuilder::append_nodes(const ExpressionPointer& value, Opcode column_opcode,
+                                   std::optional<std::uint32_t> branch,
+                                   std::vector<ExpressionNode>& nodes) {
+  if (value->kind == Kind::kColumn && value->sources == source_) {
+    return nodes.push_back({column_opcode, 0, value->value});
+  }
+  if (value->sources == 0 || value->kind != Kind::kOperator) {
+    return nodes.push_back({Opcode::kParameter, find_argument(value, branch)});
+  }
+  const ExpressionList& operands = value->operands;
+  append_nodes(operands[0], column_opcode, branch, nodes);
+  const bool is_first_an_argument = nodes.back().opcode == Opcode::kParameter;
+  const std::uint32_t first_argument = nodes.back().index;
+  for (std::size_t index = 1; index < operands.size(); ++index) {
+    const std::optional<Test> test = find_branch_test(value->opcode, index);
+    if (value->opcode == Opcode::kCast) {
+      nodes.push_back({Opcode::kLiteral, 0, operands[index]->value});
+    } else if (test && is_first_an_argument) {
+      result_.branches.push_back({branch, first_argument, *test});
+      append_nodes(operands[index], column_opcode, result_.branches.size() - 1, nodes);
+    } else {
+      append_nodes(operands[index], column_opcode, branch, nodes);
+    }
+  }
+  nodes.push_back({value->opcode});
+}
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+
+#include "gateway/expression/expression_evaluator.h"
+#include "tessdb/program.h"
+
+namespace tessdb::gateway {
+
+// An operation for the cluster, and the expressions with which the gateway computes its parameters.
+// Literals are parameters too, so statements that differ only in them send the same program.
+struct OperationTemplate {
+  // A branch of CASE, COALESCE, AND or OR whose condition is an argument. If the branch is not
+  // taken, its arguments are not evaluated, because they may fail.
+  struct Branch {
+    enum class Test : std::uint8_t { kIsTrue, kIsNotTrue, kIsNotFalse, kIsNull };
+
+    std::optional<std::uint32_t> parent;
+    std::uint32_t argument_index = 0;
+    Test test = Test::kIsTrue;
+  };
+
+  struct Argument {
+    ExpressionPointer value;
+    std::optional<std::uint32_t> branch;
+  };
+
+  // Appends the operation to `program`, with its parameters from `first_parameter` on.
+  void append_to_program(Program& program, std::uint32_t first_parameter) const;
+  std::vector<Value> compute_arguments(ExpressionEvaluator& evaluator, RowView row) const;
+  // As in PostgreSQL, an invalid constant is an error even if no row is selected.
+  void check_constants(ExpressionEvaluator& evaluator) const;
+  // Returns a read of all columns of all rows that the key covers. It takes the key's arguments.
+  [[nodiscard]] std::shared_ptr<const OperationTemplate> make_covering_read() const;
+
+  Operation operation;
+  std::vector<Argument> arguments;
+  std::vector<Branch> branches;
+  std::size_t key_argument_count = 0;  // The arguments of the key and its bounds come first.
+  std::string encoding;
+};
+
+using TemplatePointer = std::shared_ptr<const OperationTemplate>;
+
+// The most bytes of arguments of a transaction.
+inline constexpr std::size_t kMaxTransactionBytes = 16 * kMiB;
+
+// Throws 54000 if these counts exceed the limits of a transaction.
+void check_transaction_size(std::size_t operation_count, std::size_t byte_count);
+
+class TemplateBuilder {
+ public:
+  // The operation's row is that of `source`.
+  TemplateBuilder(SourceSet source, OperationKind kind, const std::string& table);
+
+  [[nodiscard]] Operation& get_operation() { return result_.operation; }
+  // The gateway evaluates all of `value`.
+  Expression add_argument(const ExpressionPointer& value);
+  // The cluster evaluates `value` if it can, and reads the columns with `column_opcode`.
+  Expression lower_expression(const ExpressionPointer& value,
+                              Opcode column_opcode = Opcode::kColumn);
+  // Call it once the key and its bounds are set.
+  void finish_key() { result_.key_argument_count = result_.arguments.size(); }
+  [[nodiscard]] TemplatePointer build_template() const;
+
+ private:
+  std::uint32_t find_argument(const ExpressionPointer& value, std::optional<std::uint32_t> branch);
+  void append_nodes(const ExpressionPointer& value, Opcode column_opcode,
+                    std::optional<std::uint32_t> branch, std::vector<ExpressionNode>& nodes);
+
+  SourceSet source_;
+  OperationTemplate result_;
+  std::map<std::pair<SqlExpression::Kind, std::uint32_t>, std::uint32_t> leaf_arguments_;
+};
+
+}  // namespace tessdb::gateway

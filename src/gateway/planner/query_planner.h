@@ -1,0 +1,63 @@
+#pragma once
+
+#include "gateway/planner/from_clause.h"
+
+namespace tessdb::gateway {
+
+// Builds one Query. Errors throw SqlError.
+class QueryPlanner {
+ public:
+  // The rows of the main query go to the client.
+  explicit QueryPlanner(PlanningState& state, bool is_main = false)
+      : state_(state), is_main_(is_main) {}
+
+  // Output columns of unknown type get `expected_types`.
+  Query plan_query(const ParseNode& statement, std::vector<SqlType> expected_types = {}) &&;
+
+ private:
+  // query_planner.cpp
+  void add_output_column(const std::string& name, ExpressionPointer value);
+  void translate_targets(const std::vector<ParseNode>& targets);
+  void pad_output_values();
+  // Lets the cluster compute the output values that it can, so that a transaction depends on those
+  // and not on the columns in them.
+  void push_down_output(OperationDraft& draft);
+
+  // select_planner.cpp
+  void plan_select(const ParseNode& statement);
+  void plan_copy_to(const ParseNode& statement);
+  void translate_sort_keys(const std::vector<ParseNode>& items);
+  void translate_group_keys(const std::vector<ParseNode>& items);
+  [[nodiscard]] ExpressionPointer find_output_value(const ParseNode& node) const;
+  void check_grouping(const ExpressionPointer& value) const;
+  ExpressionPointer translate_row_count(const ParseNode& node, std::string_view clause);
+  void push_down_order(OperationDraft& draft);
+  void finish_select();
+
+  // write_planner.cpp
+  void plan_insert(const ParseNode& statement);
+  void plan_copy_from(const ParseNode& statement);
+  void plan_update_or_delete(const ParseNode& statement);
+  OperationDraft start_insertion(const ParseNode& relation);
+  void translate_inserted_rows(const ParseNode& statement, const SqlTable& table);
+  void add_inserted_row(const SqlTable& table, const std::vector<std::uint16_t>& columns,
+                        const ExpressionList& values);
+  void translate_conflict_clause(const ParseNode& clause, OperationDraft& draft);
+  std::vector<ColumnAssignment> translate_assignments(const std::vector<ParseNode>& targets,
+                                                      OperationDraft& draft);
+  void check_expiry_assignment(const SqlTable& table, std::uint16_t column_index) const;
+  void translate_returning(const ParseNode& statement);
+  void finish_write(OperationDraft draft);
+
+  PlanningState& state_;
+  bool is_main_;
+  std::vector<SqlType> expected_types_;
+  NameScope scope_;
+  ExpressionTranslator translator_{state_.context, scope_};
+  FromClause from_{state_, scope_, translator_};
+  Query query_;
+  OutputPlan& output_ = query_.output;
+  ExpressionList defaults_;  // Of the columns of an INSERT; null until one is needed.
+};
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,219 @@
+#include "gateway/planner/table_operation.h"
+
+namespace tessdb::gateway {
+namespace {
+
+constexpr OperationKind get_operation_kind(StatementKind kind) {
+  switch (kind) {
+    case StatementKind::kInsert:
+      return OperationKind::kInsert;
+    case StatementKind::kUpdate:
+      return OperationKind::kUpdate;
+    case StatementKind::kDelete:
+      return OperationKind::kErase;
+    case StatementKind::kSelect:
+      break;
+  }
+  return OperationKind::kRead;
+}
+
+// Builds the templates of one draft.
+class TemplateFactory {
+ public:
+  explicit TemplateFactory(const OperationDraft& draft)
+      : draft_(draft), plan_(draft.result), table_(plan_.target.get_definition()) {}
+
+  [[nodiscard]] TemplateBuilder select_by_primary_key(std::size_t length = SIZE_MAX) const {
+    TemplateBuilder builder = start_read();
+    for (const std::uint16_t column_index :
+         std::span(table_.key_columns).first(std::min(length, table_.key_columns.size()))) {
+      builder.get_operation().key.values.push_back(
+          builder.add_argument(plan_.target.reference_column(column_index)));
+    }
+    builder.finish_key();
+    return builder;
+  }
+
+  [[nodiscard]] TemplateBuilder select_by_unique_key(std::size_t unique_key_index) const {
+    TemplateBuilder builder = start_read();
+    std::vector<Expression> values;
+    for (const std::uint16_t column_index : table_.unique_keys[unique_key_index].columns) {
+      values.push_back(builder.add_argument(draft_.reference_variable(column_index)));
+    }
+    builder.get_operation().key =
+        by_unique_key(table_.schema.unique_keys[unique_key_index].name, std::move(values));
+    builder.finish_key();
+    return builder;
+  }
+
+  // Selects by primary key, and skips the row unless it has the values of the unique key.
+  [[nodiscard]] TemplateBuilder select_candidate(std::size_t unique_key_index) const {
+    TemplateBuilder builder = select_by_primary_key();
+    for (const std::uint16_t column_index : table_.unique_keys[unique_key_index].columns) {
+      builder.get_operation().conditions.push_back(
+          {column(table_.schema.columns[column_index].name) ==
+               builder.add_argument(draft_.reference_variable(column_index)),
+           ConditionAction::kSkip});
+    }
+    return builder;
+  }
+
+  [[nodiscard]] TemplateBuilder select_by_access_path() const {
+    const AccessPath& access = plan_.access;
+    if (access.kind == KeyKind::kUnique) {
+      return select_by_unique_key(access.unique_key_index);
+    }
+    TemplateBuilder builder = select_by_primary_key(
+        access.kind == KeyKind::kPrimary ? SIZE_MAX : access.key_columns.size());
+    Operation& operation = builder.get_operation();
+    operation.key.kind = access.kind;
+    operation.is_descending = access.is_descending;
+    if (const KeyBound& start = access.is_descending ? access.upper_bound : access.lower_bound;
+        start.value) {
+      operation.start_key = {builder.add_argument(start.value)};
+      operation.is_start_exclusive = start.is_exclusive;
+    }
+    builder.finish_key();
+    return builder;
+  }
+
+  [[nodiscard]] TemplateBuilder add_filter(TemplateBuilder builder) const {
+    if (!draft_.filter.empty()) {
+      const ExpressionPointer filter =
+          reduce_operands(Opcode::kAnd, SqlTypeId::kBool, draft_.filter);
+      builder.get_operation().conditions.push_back(
+          {row_exists() && builder.lower_expression(filter), ConditionAction::kSkip});
+    }
+    if (draft_.row_limit) {
+      builder.get_operation().row_limit = builder.add_argument(draft_.row_limit);
+    }
+    return builder;
+  }
+
+  [[nodiscard]] TemplateBuilder add_effects(TemplateBuilder builder) const {
+    Operation& operation = builder.get_operation();
+    operation.kind = get_operation_kind(plan_.kind);
+    operation.assignments = lower_assignments(draft_.assignments, builder);
+    const bool returns_new_row =
+        plan_.kind == StatementKind::kInsert || plan_.kind == StatementKind::kUpdate;
+    for (const ExpressionPointer& value : draft_.returned_values) {
+      operation.returned_values.push_back(
+          builder.lower_expression(value, returns_new_row ? Opcode::kNewColumn : Opcode::kColumn));
+    }
+    if (plan_.adds_unique_entries) {
+      for (const std::string& name : table_.schema.primary_key) {
+        operation.returned_values.push_back(new_column(name));
+      }
+    }
+    return builder;
+  }
+
+  [[nodiscard]] TemplateBuilder add_conflict_handling(TemplateBuilder builder) const {
+    Operation& operation = builder.get_operation();
+    // Reading the proposed row makes the cluster check its constraints even if it is then skipped.
+    Expression may_write = !is_null(new_column(table_.schema.primary_key[0])) && !row_exists();
+    if (!draft_.conflict_assignments.empty()) {
+      operation.kind = OperationKind::kUpsert;
+      operation.conflict_assignments = lower_assignments(draft_.conflict_assignments, builder);
+      may_write = draft_.conflict_filter
+                      ? may_write || builder.lower_expression(draft_.conflict_filter)
+                      : true;
+    }
+    operation.conditions.push_back({std::move(may_write), ConditionAction::kSkip});
+    return builder;
+  }
+
+  [[nodiscard]] TemplatePointer return_primary_key(TemplateBuilder builder) const {
+    for (const std::string& name : table_.schema.primary_key) {
+      builder.get_operation().returned_values.push_back(column(name));
+    }
+    return builder.build_template();
+  }
+
+ private:
+  [[nodiscard]] TemplateBuilder start_read() const {
+    return {plan_.target.source, OperationKind::kRead, table_.schema.name};
+  }
+
+  std::vector<Assignment> lower_assignments(const std::vector<ColumnAssignment>& assignments,
+                                            TemplateBuilder& builder) const {
+    std::vector<Assignment> lowered;
+    for (const auto& [column_index, value] : assignments) {
+      lowered.push_back(
+          {table_.schema.columns[column_index].name, builder.lower_expression(value)});
+    }
+    return lowered;
+  }
+
+  const OperationDraft& draft_;
+  const TableOperation& plan_;
+  const Table& table_;
+};
+
+bool needs_existing_row(const OperationDraft& draft) {
+  const SourceSet source = draft.result.target.source;
+  return (draft.conflict_filter && !draft.conflict_filter->is_pushable(source)) ||
+         std::ranges::any_of(draft.conflict_assignments, [&](const ColumnAssignment& assignment) {
+           return !assignment.value->is_pushable(source);
+         });
+}
+
+}  // namespace
+
+void OperationDraft::add_result(ExpressionPointer value, std::size_t row_index) {
+  returned_values.push_back(std::move(value));
+  result.result_indexes.push_back(row_index);
+}
+
+void OperationDraft::fetch_columns(const ExpressionList& values) {
+  ExpressionList columns;
+  for (const ExpressionPointer& value : values) {
+    collect_columns(value, columns);
+  }
+  for (const ExpressionPointer& column : columns) {
+    if (column->sources == result.target.source &&
+        std::ranges::count(result.result_indexes, column->index) == 0) {
+      add_result(column, column->index);
+    }
+  }
+}
+
+void OperationDraft::add_finder(std::size_t unique_key_index) {
+  const TemplateFactory factory(*this);
+  result.finders.push_back(
+      {unique_key_index, factory.return_primary_key(factory.select_by_unique_key(unique_key_index)),
+       factory.return_primary_key(factory.select_candidate(unique_key_index))});
+}
+
+ExpressionPointer OperationDraft::reference_variable(std::uint16_t column_index) const {
+  return make_column(kVariableSource, result.variable_offset + column_index,
+                     result.target.table->columns[column_index].type);
+}
+
+TableOperation OperationDraft::build_operation() && {
+  const TemplateFactory factory(*this);
+  const TemplateBuilder selection = factory.add_filter(factory.select_by_access_path());
+  const TemplateBuilder complete = factory.add_effects(selection);
+  result.operation = complete.build_template();
+  if ((result.kind == StatementKind::kUpdate || result.kind == StatementKind::kDelete) &&
+      result.operation->operation.returned_values.empty()) {
+    result.row_count_probe = selection.build_template();
+  }
+  if (result.access.kind == KeyKind::kUnique) {
+    add_finder(result.access.unique_key_index);
+    result.operation_by_primary_key =
+        factory
+            .add_effects(
+                factory.add_filter(factory.select_candidate(result.access.unique_key_index)))
+            .build_template();
+  }
+  if (result.conflict) {
+    result.conflict->operation = factory.add_conflict_handling(complete).build_template();
+    if (needs_existing_row(*this)) {
+      result.conflict->existing_row_read = result.operation->make_covering_read();
+    }
+  }
+  return std::move(result);
+}
+
+}  // namespace tessdb::gateway

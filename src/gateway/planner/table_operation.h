@@ -1,0 +1,76 @@
+#pragma once
+
+#include "gateway/planner/access_path.h"
+#include "gateway/planner/operation_template.h"
+
+namespace tessdb::gateway {
+
+enum class StatementKind : std::uint8_t { kSelect, kInsert, kUpdate, kDelete };
+
+// Finds a row by a unique key after the transaction may have changed that key. Both operations
+// return the primary key.
+struct UniqueKeyFinder {
+  std::size_t unique_key_index = 0;
+  TemplatePointer lookup;        // By the unique key, before the transaction's writes.
+  TemplatePointer verification;  // By primary key; skips a row that has other values.
+};
+
+// ON CONFLICT.
+struct ConflictHandling {
+  TemplatePointer operation;  // Replaces that of the insertion.
+  bool handles_primary_key = false;
+  // Reads the existing row, if the gateway must compute a value from it.
+  TemplatePointer existing_row_read;
+  ExpressionList checks;  // Of the proposed row; parallel to those of the table.
+};
+
+// A read or write of one table. It runs `operation` once for each key or inserted row.
+//
+// Before it computes the arguments of a template, the executor stores the primary key or its prefix
+// in the columns of `target`, and the values of a unique key or the inserted row at
+// `variable_offset`.
+struct TableOperation {
+  StatementKind kind = StatementKind::kSelect;
+  TableReference target;
+  std::size_t variable_offset = 0;
+  AccessPath access;
+  TemplatePointer operation;
+  std::vector<std::uint32_t> result_indexes;  // Where each returned value is stored in the row.
+  // For a write that returns no values: a read with the same result. It validates the row count
+  // without depending on the written columns.
+  TemplatePointer row_count_probe;
+  TemplatePointer operation_by_primary_key;  // For KeyKind::kUnique.
+  // For KeyKind::kUnique, that key. For ON CONFLICT, the unique keys on which it applies.
+  std::vector<UniqueKeyFinder> finders;
+  // If a write can add an entry to a unique key, its returned values end with the primary key.
+  bool adds_unique_entries = false;
+  bool updates_unique_columns = false;
+  std::optional<ConflictHandling> conflict;
+};
+
+struct ColumnAssignment {
+  std::uint16_t column_index = 0;
+  ExpressionPointer value;
+};
+
+// Collects the parts of a TableOperation, and builds its templates.
+struct OperationDraft {
+  // The cluster computes `value`, and the executor stores it at `row_index`.
+  void add_result(ExpressionPointer value, std::size_t row_index);
+  // Adds the target's columns that `values` refer to.
+  void fetch_columns(const ExpressionList& values);
+  void add_finder(std::size_t unique_key_index);
+  [[nodiscard]] ExpressionPointer reference_variable(std::uint16_t column_index) const;
+  TableOperation build_operation() &&;
+
+  TableOperation result;
+  ExpressionList filter{};  // Pushable.
+  ExpressionPointer row_limit{};
+  std::vector<ColumnAssignment> assignments{};
+  ExpressionList returned_values{};
+  // For ON CONFLICT. DO NOTHING has no assignments.
+  std::vector<ColumnAssignment> conflict_assignments{};
+  ExpressionPointer conflict_filter{};
+};
+
+}  // namespace tessdb::gateway

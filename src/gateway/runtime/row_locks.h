@@ -1,0 +1,67 @@
+#pragma once
+
+#include <array>
+#include <list>
+#include <mutex>
+#include <unordered_map>
+
+#include "gateway/runtime/session_task.h"
+
+namespace tessdb::gateway {
+
+// The locks of SELECT ... FOR UPDATE, among the sessions of one gateway. They only prevent
+// conflicts; correctness comes from the validation at the commit. So a lock can be taken from its
+// owner, which happens when others have waited for kLockLease, and that also ends deadlocks.
+// Thread-safe.
+class RowLockTable {
+ public:
+  static constexpr Duration kLockLease = 1s;
+
+  enum class Mode : bool {
+    kCommit,  // Held while a write of the row is in flight. It excludes only kExclusive.
+    kExclusive,
+  };
+
+  // Waits in arrival order. Returns false, without an effect, if `task` owns the lock already.
+  // Throws 57014 if the statement is cancelled.
+  bool acquire_lock(std::uint64_t key, Mode mode, SessionTask& task);
+  void release_lock(std::uint64_t key, Mode mode, const SessionTask& task);
+
+ private:
+  struct Lock {
+    const SessionTask* owner = nullptr;
+    std::size_t commit_count = 0;
+    TimePoint grant_time;
+    std::list<SessionTask*> waiters;
+  };
+
+  struct alignas(64) Shard {
+    // Wakes the first waiter, or removes a lock that is not in use.
+    void pass_on_lock(std::uint64_t key, Lock& lock);
+
+    std::mutex mutex;
+    std::unordered_map<std::uint64_t, Lock> locks;
+  };
+
+  std::array<Shard, 256> shards_;
+};
+
+// Releases the locks that it has acquired when it is destroyed.
+class RowLockSet {
+ public:
+  RowLockSet(RowLockTable& table, RowLockTable::Mode mode, SessionTask& task)
+      : table_(table), mode_(mode), task_(task) {}
+  RowLockSet(const RowLockSet&) = delete;
+  ~RowLockSet();
+
+  // Returns true if one of the locks is new.
+  bool acquire_locks(std::vector<std::uint64_t> keys);
+
+ private:
+  RowLockTable& table_;
+  RowLockTable::Mode mode_;
+  SessionTask& task_;
+  std::vector<std::uint64_t> keys_;
+};
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,31 @@
+#pragma once
+
+// Arrays exist only in the gateway, as the operand of ANY and ALL. They have one dimension. An
+// array is a value of type bytes that holds its encoded elements.
+
+#include <vector>
+
+#include "gateway/sql_error.h"
+#include "program/codecs.h"
+
+namespace tessdb::gateway {
+
+inline void check_array_size(std::size_t element_count) {
+  constexpr std::size_t kMaxElementCount = 1 << 20;
+  if (element_count > kMaxElementCount) {
+    throw SqlError(sqlstate::kProgramLimitExceeded, "the array has more than {} elements",
+                   kMaxElementCount);
+  }
+}
+
+inline Value make_array(const std::vector<Value>& elements) {
+  return Bytes{encode_to_string(elements)};
+}
+
+// A null array has no elements.
+inline std::vector<Value> list_elements(ValueView array) {
+  return array.is_null() ? std::vector<Value>()
+                         : decode<std::vector<Value>>(array.get_string()).value();
+}
+
+}  // namespace tessdb::gateway

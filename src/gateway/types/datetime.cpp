@@ -1,0 +1,86 @@
+#include "gateway/types/datetime.h"
+
+#include "common/buffer.h"
+#include "gateway/sql_error.h"
+
+namespace tessdb::gateway {
+namespace {
+
+// The first day of the Julian date, 4714-11-24 BC.
+constexpr std::int64_t kMinMicroseconds = -2'440'588 * kMicrosecondsPerDay;
+
+absl::Time convert_to_absl(Timestamp time) {
+  return absl::FromUnixMicros(time.time_since_epoch().count());
+}
+
+Timestamp shift_time(Timestamp time, __int128 microseconds) {
+  return is_finite(time) ? make_timestamp(time.time_since_epoch().count() + microseconds) : time;
+}
+
+// The day is at most the last of the resulting month.
+Timestamp add_months(Timestamp local_time, std::int32_t months) {
+  const absl::CivilDay day = absl::ToCivilDay(convert_to_absl(local_time), absl::UTCTimeZone());
+  const absl::CivilMonth month = absl::CivilMonth(day) + months;
+  const absl::CivilDay result =
+      std::min(absl::CivilDay(month) + (day.day() - 1), absl::CivilDay(month + 1) - 1);
+  return shift_time(local_time, __int128{result - day} * kMicrosecondsPerDay);
+}
+
+}  // namespace
+
+Interval Interval::decode_value(ValueView value) {
+  return load_unaligned<Interval>(value.get_string().data());
+}
+
+Interval Interval::from_parts(__int128 microseconds, __int128 days, __int128 months) {
+  const Interval interval{static_cast<std::int64_t>(microseconds), static_cast<std::int32_t>(days),
+                          static_cast<std::int32_t>(months)};
+  if (interval.microseconds != microseconds || interval.days != days || interval.months != months) {
+    throw SqlError(sqlstate::kDatetimeFieldOverflow, "interval out of range");
+  }
+  return interval;
+}
+
+Interval Interval::multiply_by(std::int64_t factor) const {
+  const __int128 wide_factor = factor;
+  return from_parts(microseconds * wide_factor, days * wide_factor, months * wide_factor);
+}
+
+Value Interval::encode_value() const {
+  return Bytes{{reinterpret_cast<const char*>(this), sizeof(*this)}};
+}
+
+Timestamp make_timestamp(__int128 microseconds_since_1970) {
+  if (microseconds_since_1970 < kMinMicroseconds || microseconds_since_1970 >= INT64_MAX) {
+    throw SqlError(sqlstate::kDatetimeFieldOverflow, "timestamp out of range");
+  }
+  return Timestamp(std::chrono::microseconds(static_cast<std::int64_t>(microseconds_since_1970)));
+}
+
+Timestamp convert_to_local_time(Timestamp time, absl::TimeZone zone) {
+  return shift_time(time, zone.At(convert_to_absl(time)).offset * kMicrosecondsPerSecond);
+}
+
+Timestamp convert_from_local_time(Timestamp local_time, absl::TimeZone zone) {
+  const absl::CivilSecond civil =
+      absl::ToCivilSecond(convert_to_absl(local_time), absl::UTCTimeZone());
+  const absl::TimeZone::TimeInfo meanings = zone.At(civil);
+  return shift_time(local_time,
+                    absl::ToInt64Microseconds(std::max(meanings.pre, meanings.post) -
+                                              absl::FromCivil(civil, absl::UTCTimeZone())));
+}
+
+Timestamp add_interval(Timestamp time, Interval interval, absl::TimeZone zone) {
+  if (interval.months != 0) {
+    time = convert_from_local_time(add_months(convert_to_local_time(time, zone), interval.months),
+                                   zone);
+  }
+  if (interval.days != 0) {
+    time = convert_from_local_time(shift_time(convert_to_local_time(time, zone),
+                                              __int128{interval.days} * kMicrosecondsPerDay),
+                                   zone);
+  }
+  return shift_time(time, interval.microseconds);
+}
+
+}  // namespace tessdb::gateway

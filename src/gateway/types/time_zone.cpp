@@ -1,0 +1,74 @@
+#include "gateway/types/time_zone.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include <cmath>
+#include <filesystem>
+#include <map>
+#include <regex>
+
+namespace tessdb::gateway {
+namespace {
+
+constexpr std::size_t kMaxNameSize = 64;
+constexpr int kMaxOffsetHours = 23;
+
+// Maps the lower-case names to their spelling. Only these are passed to the library, which would
+// open any path.
+std::map<std::string, std::string> list_zone_names() {
+  const std::filesystem::path root = "/usr/share/zoneinfo";
+  std::map<std::string, std::string> names = {{"utc", "UTC"}};
+  std::error_code error;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(root, error)) {
+    const std::string name = entry.path().lexically_relative(root);
+    if (absl::ascii_isupper(name[0]) && entry.is_regular_file(error)) {
+      names.emplace(absl::AsciiStrToLower(name), name);
+    }
+  }
+  return names;
+}
+
+std::optional<NamedTimeZone> find_named_zone(const std::string& text) {
+  static const std::map<std::string, std::string> kNames = list_zone_names();
+  const auto entry = kNames.find(absl::AsciiStrToLower(text));
+  absl::TimeZone zone;
+  if (entry == kNames.end() || !absl::LoadTimeZone(entry->second, &zone)) {
+    return std::nullopt;
+  }
+  absl::TimeZone::CivilTransition transition;
+  const bool is_utc = zone.At(absl::UnixEpoch()).offset == 0 &&
+                      !zone.NextTransition(absl::InfinitePast(), &transition);
+  return NamedTimeZone{entry->second, is_utc ? absl::UTCTimeZone() : zone};
+}
+
+std::optional<NamedTimeZone> parse_posix_zone(const std::string& text) {
+  static const std::regex kPattern(R"((?:[A-Za-z]{3,}|<[^>]*>)?([+-]?)(\d\d?)(?::([0-5]\d))?)");
+  std::smatch match;
+  if (!std::regex_match(text, match, kPattern) || std::stoi(match[2]) > kMaxOffsetHours) {
+    return std::nullopt;
+  }
+  const int minutes = std::stoi(match[2]) * 60 + (match[3].matched ? std::stoi(match[3]) : 0);
+  return NamedTimeZone{absl::AsciiStrToUpper(text),
+                       absl::FixedTimeZone(match[1] == "-" ? minutes * 60 : -minutes * 60)};
+}
+
+}  // namespace
+
+std::optional<NamedTimeZone> find_time_zone(std::string_view text) {
+  if (text.size() > kMaxNameSize) {
+    return std::nullopt;
+  }
+  std::string name(text);
+  if (double hours = 0; absl::SimpleAtod(name, &hours) && std::abs(hours) <= kMaxOffsetHours) {
+    const std::int64_t minutes = std::llround(std::abs(hours) * 60);
+    const std::string offset = fmt::format(
+        fmt::runtime(minutes % 60 == 0 ? "{:02}" : "{:02}:{:02}"), minutes / 60, minutes % 60);
+    name = hours < 0 ? fmt::format("<-{0}>+{0}", offset) : fmt::format("<+{0}>-{0}", offset);
+  }
+  const std::optional<NamedTimeZone> zone = find_named_zone(name);
+  return zone ? zone : parse_posix_zone(name);
+}
+
+}  // namespace tessdb::gateway

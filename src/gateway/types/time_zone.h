@@ -1,0 +1,29 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <optional>
+#include <string>
+
+#include "tessdb/value.h"
+
+namespace tessdb::gateway {
+
+struct NamedTimeZone {
+  std::string name;  // As SHOW prints it.
+  absl::TimeZone zone;
+};
+
+// Accepts a name of the IANA database in any case, a number of hours east of UTC, or a POSIX zone
+// without daylight saving time, such as "GMT-03:00", whose offset is west of UTC.
+std::optional<NamedTimeZone> find_time_zone(std::string_view text);
+
+// What the meaning of a time depends on.
+struct TimeContext {
+  [[nodiscard]] bool is_utc() const { return zone == absl::UTCTimeZone(); }
+
+  absl::TimeZone zone;
+  Timestamp now;  // The start of the transaction.
+};
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,124 @@
+"""Compares chosen statements with PostgreSQL 15."""
+
+import psycopg
+import pytest
+
+pytestmark = pytest.mark.sanitizer
+
+
+@pytest.mark.parametrize("statement", [
+    "RESET ALL", "DISCARD ALL", "SET TRANSACTION READ WRITE", "SET transaction_read_only = off",
+    "BEGIN READ WRITE", "SET default_transaction_read_only = off"])
+def test_read_only_transaction_stays_read_only(compare, statement):
+    compare("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1), (2)")
+    for first_query in (["SELECT 1"], []):
+        compare("BEGIN READ ONLY", *first_query, statement, "DELETE FROM t WHERE id = 1", "COMMIT",
+                "SELECT * FROM t")
+
+
+def test_durations_are_rounded_to_milliseconds(compare):
+    for value in ("600.6", "'1.5s'", "'2 min'", "'900500us'", "'1d'", "0.4", "-1", "'1 week'"):
+        compare(f"SET statement_timeout = {value}", "SHOW statement_timeout")
+    compare("SET statement_timeout = 0.6; SELECT pg_sleep(10)")
+
+
+@pytest.mark.parametrize("options", ["", "CSV"])
+def test_copy_line_endings(compare, options):
+    compare("CREATE TABLE t (a text)")
+    for data in ("a\nb\rc\n", "a\r\nb\nc", "a\rb\n", "a\r\nb\r\n", "a\rb", "a\n\\.\nb", "a\\.b\n"):
+        sqlstates = []
+        for connection in compare.connections:
+            try:
+                with connection.cursor().copy(f"COPY t FROM STDIN {options}") as copy:
+                    copy.write(data)
+                sqlstates.append(None)
+            except psycopg.Error as error:
+                sqlstates.append(error.sqlstate)
+        assert sqlstates[0] == sqlstates[1], data
+        compare("SELECT * FROM t")
+
+
+@pytest.mark.parametrize("zone", [
+    "'UTC'", "'america/new_york'", "'Asia/Kolkata'", "'Australia/Lord_Howe'", "'GMT-03:30'", "-7"])
+def test_time_zones(compare, zone):
+    compare.create_tables("CREATE TABLE t (id int PRIMARY KEY, at timestamptz, local timestamp)")
+    compare(f"SET TIME ZONE {zone}", "SHOW TimeZone")
+    times = ["2024-03-10 02:30", "2024-11-03 01:30", "2024-03-09 12:00:00.000001", "2024-01-31",
+             "1850-01-01 00:00+00", "0001-01-01 BC", "10000-01-01 24:00", "infinity", "epoch",
+             "2024-07-01T12:00:00 Europe/Berlin", "2024-07-01 12:00-0330", "2024-02-30", "noon"]
+    for id, time in enumerate(times):
+        compare((f"INSERT INTO t VALUES ({id}, $1, $2) RETURNING *", time, time),
+                f"SELECT at::timestamp, local::timestamptz, at = local, at::date, at::text "
+                f"FROM t WHERE id = {id}",
+                f"UPDATE t SET at = at + interval '1 day', local = at - interval '1 month 1 hour' "
+                f"WHERE id = {id} RETURNING *",
+                (f"UPDATE t SET at = local - $1::interval WHERE id = {id} RETURNING at", "1 day"),
+                f"INSERT INTO t VALUES ({id}) ON CONFLICT (id) "
+                "DO UPDATE SET at = t.at + interval '2 days' RETURNING at")
+    compare("SELECT * FROM t", is_binary=True)
+    compare("SELECT localtimestamp = now(), current_date = now()::date, 'now' = now()",
+            "SELECT to_timestamp(1700000000.5), extract(epoch FROM interval '1 year 2 days 0:1')",
+            "SELECT extract(epoch FROM '2024-03-11'::timestamptz - '2024-03-09')",
+            "SELECT '2024-01-01'::timestamp + 2 * interval '1.5 hours'",
+            "SET TIME ZONE 'Mars/Olympus'", "SET TIME ZONE '../../../etc/localtime'",
+            "BEGIN; SET LOCAL TIME ZONE 'Asia/Tokyo'; SELECT 'epoch'::timestamptz", "COMMIT",
+            "SELECT 'epoch'::timestamptz")
+
+
+def test_time_zone_of_the_startup_message_applies_to_defaults_and_expiry(connect):
+    connection = connect(options="-c TimeZone=America/New_York")
+    connection.execute("CREATE TABLE t (id int PRIMARY KEY, local timestamp DEFAULT now(), "
+                       "expiry timestamptz) WITH (expiry_column = expiry)")
+    assert connection.execute(
+        "INSERT INTO t (id, expiry) VALUES (1, '2999-01-01 12:00') "
+        "RETURNING local = localtimestamp, (expiry AT TIME ZONE 'UTC')::text"
+    ).fetchall() == [(True, "2999-01-01 17:00:00")]
+    connection.execute("CREATE TABLE u (expiry timestamp) WITH (expiry_column = expiry)")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="expiry column"):
+        connection.execute("INSERT INTO u VALUES (now() + interval '1 hour')")
+
+
+def test_proposed_row_is_checked_before_a_conflict_is_handled(compare):
+    compare.create_tables("CREATE TABLE t (id int PRIMARY KEY CHECK (id > 0), u int UNIQUE, "
+                          "n int NOT NULL)", "INSERT INTO t VALUES (1, 1, 1)")
+    for row in ("NULL, 1, 2", "-1, 1, 2", "2, 1, NULL", "2, 1, 2"):
+        for action in ("NOTHING", "UPDATE SET n = t.n + 1"):
+            compare(f"INSERT INTO t VALUES ({row}) ON CONFLICT (u) DO {action}", "SELECT * FROM t")
+
+
+def test_branches_that_are_not_taken_cannot_fail(compare):
+    compare.create_tables("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)")
+    for value in ("0", "4", None):
+        compare(*[(f"SELECT {expression} FROM t WHERE id = 1", value) for expression in (
+            "CASE WHEN $1 = 0 THEN id ELSE 100 / $1 END",
+            "CASE WHEN $1 <> 0 THEN CASE WHEN id = 1 THEN 100 / $1 END END",
+            "coalesce($1, id, 1 / $1)", "$1 = 0 OR id = 100 / $1", "$1 <> 0 AND id = 100 / $1",
+            "CASE WHEN $1 = 9 THEN pg_sleep(600)::text END")])
+
+
+def test_expressions(compare):
+    compare.create_tables("CREATE TABLE t (id int PRIMARY KEY, n int, c char(5), d char(2))",
+                          "INSERT INTO t VALUES (1, 2, 'ab', 'ab'), (2, 1, NULL, 'z')")
+    statements = [f"SELECT {expression} FROM t" for expression in (
+        "coalesce(c, 'x')", "coalesce(c, d)", "least(d, c)", "nullif(c, 'z')", "max(c)",
+        "CASE id WHEN 1 THEN c ELSE 'y  ' END", "c::bpchar", "coalesce(c, 'x') || '.'",
+        "1e-300::float8 * 1e-300", "1e-300::float8 / 1e300", "1e-300 * 1e-300", "0.1 + 0.2",
+        "'infinity'::timestamp - interval '1 day'", "sum(n::bigint) / 2", "- /* c */ 5",
+        "'294246-01-01'::timestamp + interval '50 years'", "10000.00001, 0.0, 100000000::numeric",
+        "id = ANY ('{}'), NULL::int = ANY ('{1}'), id = ANY (NULL)", "id = ANY (n)",
+        r"""c = ANY ('{"ab ", "x\"y", null}')""", "id = ANY ('{1,}')", "id = ANY ('{a}')",
+        f"n IN {tuple(range(2, 40))}, n NOT IN (NULL, {', '.join(map(str, range(2, 40)))})")]
+    statements += ["SELECT id AS a, n AS a FROM t ORDER BY a", "SELECT id, id FROM t ORDER BY id",
+                   "SELECT n FROM t GROUP BY id", "SELECT id FROM t GROUP BY n",
+                   "SELECT DISTINCT n FROM t ORDER BY id", "SELECT 1 FROM t a, t a",
+                   "SELECT n FROM t a JOIN t b USING (id)", "SELECT * FROM t WHERE id = 1.0",
+                   "SELECT * FROM t WHERE id = 1.5", "SELECT * FROM t WHERE id = 5000000000",
+                   ("SELECT n FROM t WHERE id = ANY ($1)", "{2,2,7,NULL}")]
+    compare(*statements)
+    compare(*statements, is_binary=True)
+
+
+def test_serial_columns(compare):
+    compare.create_tables("CREATE TABLE t (id serial PRIMARY KEY, big bigserial, n int)")
+    compare("INSERT INTO t (n) VALUES (1), (2) RETURNING *", "INSERT INTO t DEFAULT VALUES",
+            "INSERT INTO t VALUES (DEFAULT, NULL)", "SELECT * FROM t")
