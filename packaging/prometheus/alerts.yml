@@ -17,6 +17,13 @@ groups:
         annotations:
           summary: "No data node accepts requests"
 
+      - alert: TessdbGroupOffline
+        expr: max by (offline_group) (tessdb_group_offline and on (instance) tessdb_serving == 1) == 1
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "Group {{ $labels.offline_group }} is offline until one of its nodes is started"
+
       - alert: TessdbRedundancyLost
         expr: >
           tessdb_group_live_replicas < on (instance) tessdb_group_configured_replicas

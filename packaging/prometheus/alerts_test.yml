@@ -6,6 +6,7 @@ tests:
     input_series:
       - {series: 'tessdb_serving{job="tessdb",instance="a",thread="control"}', values: 1x40}
       - {series: 'tessdb_node_id{job="tessdb",instance="a",thread="main"}', values: 1x40}
+      - {series: 'tessdb_group_offline{instance="a",offline_group="3"}', values: 0x6 1x33}
       - {series: 'tessdb_gateway_connections{instance="g"}', values: 10x6 99x33}
       - {series: 'tessdb_gateway_max_connections{instance="g"}', values: 100x40}
       - {series: 'tessdb_gateway_last_contact_timestamp_seconds{instance="g"}', values: 0+10x6 60x33}
@@ -30,6 +31,7 @@ tests:
           - {labels: '{alertname="TessdbCertificateExpiring"}', value: 1}
           - {labels: '{alertname="TessdbGatewayConnectionsHigh"}', value: 1}
           - {labels: '{alertname="TessdbGatewayDisconnected"}', value: 1}
+          - {labels: '{alertname="TessdbGroupOffline"}', value: 1}
           - {labels: '{alertname="TessdbOldPrepare"}', value: 1}
   - name: All processes are down
     interval: 10s

@@ -86,6 +86,7 @@ void ControlDurability::install_view(const View& view, TimePoint now) {
   view_ = view;
   if (is_new_generation) {
     start_generation();
+    extend_announcement_deadline(now);
   }
   if (view_.leader != context_.self.node) {
     leader_.reset();
@@ -103,7 +104,6 @@ void ControlDurability::start_generation() {
             .watermark = restart_epoch,
             .durable = restart_epoch};
   leader_.reset();
-  announcement_deadline_ = kNever;
   is_frozen_ = false;
   fenced_worker_count_ = 0;
   exit_time_ = kNever;
@@ -135,10 +135,14 @@ void ControlDurability::handle_announcement(EpochAnnouncement announcement, Time
   known_.watermark = std::max(known_.watermark, announcement.watermark);
   known_.durable = std::max(known_.durable, announcement.durable);
   enter_stop_phase(announcement.stop_phase, now);
-  announcement_deadline_ = now + kMaxSilentEpochCount * settings_.epoch_interval;
+  extend_announcement_deadline(now);
   needs_watermark_sync_ = true;
   closed_at_announcement_ = disk_.closed_epoch;
   ++unanswered_announcement_count_;
+}
+
+void ControlDurability::extend_announcement_deadline(TimePoint now) {
+  announcement_deadline_ = now + kMaxSilentEpochCount * settings_.epoch_interval;
 }
 
 void ControlDurability::handle_report(Member sender, EpochReport report, TimePoint now) {

@@ -50,6 +50,7 @@ class ControlDurability final : public Actor {
   [[nodiscard]] bool has_view() const { return view_.number != ViewNumber{}; }
   void start_generation();
   void handle_announcement(EpochAnnouncement announcement, TimePoint now);
+  void extend_announcement_deadline(TimePoint now);
   void handle_report(Member sender, EpochReport report, TimePoint now);
   void handle_fence_echo(const StopFence& echo);
   void enter_stop_phase(StopPhase phase, TimePoint now);

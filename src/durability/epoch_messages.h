@@ -22,7 +22,7 @@ enum class StopPhase : std::uint8_t {
 
 // Writes stop after this many epochs without a report of a group, or without an announcement. That
 // bounds the commits that a cluster recovery discards.
-inline constexpr int kMaxSilentEpochCount = 5;
+inline constexpr int kMaxSilentEpochCount = 4;
 
 // Leader to every data node, and to the arbitrator while only one data node is live.
 struct EpochAnnouncement {

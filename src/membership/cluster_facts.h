@@ -16,6 +16,8 @@ struct NodeFacts {
   bool has_undecided_vote = false;
   // Another process has answered at the address of the incarnation that the view lists.
   bool is_replaced = false;
+  bool is_refusing = false;  // Its port refuses connections.
+  bool is_overdue = false;   // The listed process has not answered for control_timeout.
   std::string_view failure_domain;
 };
 

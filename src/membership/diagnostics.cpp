@@ -82,6 +82,26 @@ Blocker describe_unavailable_groups(const ClusterFacts& facts) {
   return blocker;
 }
 
+std::string describe_return(const View& view, NodeId node, const NodeReport& report) {
+  const WorkerReport& replication = report.replication;
+  const PartitionId holder = view.get_group(node).seal.value().partitions.front().holder;
+  if (replication.is_at_seal) {
+    return report.has_bad_disk ? "the group is offline, and this node's disk does not work"
+                               : "the group returns when this node reaches all others";
+  }
+  if (replication.log_state == LogState::kRestoring) {
+    return "the group is offline while this node restores its disk";
+  }
+  if (view.get_group(holder).is_offline()) {
+    return fmt::format("the group is offline, and so is group {}, which holds the end of its log",
+                       view.topology.get_group(holder));
+  }
+  return replication.log_state <= LogState::kBehind
+             ? "the group is offline while this node fetches its log"
+             : "the group is offline, and this node's disk ends before the records that other "
+               "groups hold; start the node that stopped last";
+}
+
 std::vector<NodeId> list_nodes_to_declare(const NodeStatus& status,
                                           const std::vector<Member>& running_processes) {
   if (!status.allows_declaration || !status.view) {

@@ -16,6 +16,9 @@ Blocker describe_missing_quorum(const ClusterFacts& facts);
 // Names the nodes that may still hold the rows of a group of which no replica answers.
 Blocker describe_unavailable_groups(const ClusterFacts& facts);
 
+// Returns why the sealed group of `node` has not returned with that node, whose report is `report`.
+std::string describe_return(const View& view, NodeId node, const NodeReport& report);
+
 // Returns the arguments of the declaration that ends the wait of `status`, or nothing if none does
 // or if an awaited process is among `running_processes`.
 std::vector<NodeId> list_nodes_to_declare(const NodeStatus& status,

@@ -76,6 +76,9 @@ TimePoint LocalReplica::update_report(const View& view, NodeReport& report, Time
   }
   report.replication = workers_.merge_reports(group.term);
   record_replication(group, report.replication, now);
+  report.sealed_logs = workers_.collect_sealed_logs(view);
+  report.is_return_durable = group.seal && !group.is_offline() &&
+                             durability_.get_epochs().durable >= group.seal->resume_epoch;
   report.has_complete_memory = has_complete_memory_;
   report.has_complete_disk = has_complete_memory_ && durability_.is_durable_replica(self_.node);
   report.has_bad_disk |= durability_.has_unhealthy_disk(self_.node);

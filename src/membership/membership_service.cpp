@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "membership/diagnostics.h"
 #include "membership/view_metrics.h"
 
 namespace tessdb {
@@ -103,6 +104,9 @@ NodeStatus MembershipService::get_status(TimePoint now) const {
     status.state = NodeState::kJoining;
     status.is_serving = false;
     status.reason = "the group is restoring its partitions";
+  }
+  if (replica_ && get_view() && get_view()->get_group(context_.self.node).is_sealed()) {
+    status.reason = describe_return(*get_view(), context_.self.node, report);
   }
   if (!acceptor_.get_disk_status().is_ok()) {
     status.reason = fmt::format("the voter state is inaccessible: {}", acceptor_.get_disk_status());
@@ -238,6 +242,7 @@ void MembershipService::update_replica(TimePoint now) {
     replica_->start_fence(view);
   }
   const bool has_log_source =
+      view.get_group(context_.self.node).is_sealed() ||
       std::ranges::any_of(view.get_group(context_.self.node).get_ack_set(), [&](Member member) {
         return peers_.get_peer(member.node).incarnation == member.incarnation;
       });

@@ -57,6 +57,9 @@ struct NodeReport {
   std::vector<Member> declared_stopped;  // By a running command of the operator.
   VersionRange supported_versions = get_supported_versions();
   ProtocolVersion requested_version;  // By a running `cluster finalize`.
+  // The copies that this node has completed as a holder, for groups that are being sealed.
+  std::vector<PartitionSeal> sealed_logs;
+  bool is_return_durable = false;  // The resume epoch of this node's group is durable.
   // The remaining fields are set only by nodes that probe every process.
   bool is_proposer = false;  // It reaches a quorum.
   bool requests_fence = false;

@@ -101,6 +101,7 @@ void PeerTable::record_periodic_probes(const NodeSet& targets) {
   for (std::size_t index = 0; index < peers_.size(); ++index) {
     Peer& peer = peers_[index];
     peer.unanswered_count = targets[index] ? peer.unanswered_count + 1 : 0;
+    peer.absence_count = peer.is_replaced ? peer.absence_count + 1 : peer.unanswered_count;
     peer.is_refusing = peer.is_refusing && targets[index];
   }
   has_changed_ = true;
@@ -152,6 +153,9 @@ ClusterFacts PeerTable::collect_facts(TimePoint since) const {
          .report = has_answered ? &peer.report : nullptr,
          .has_undecided_vote = peer.has_undecided_vote,
          .is_replaced = peer.is_replaced,
+         .is_refusing = peer.is_refusing,
+         .is_overdue =
+             peer.absence_count * settings_.control_heartbeat_interval > settings_.control_timeout,
          .failure_domain = nodes.size() < config_.processes.size()
                                ? std::string_view(config_.processes[nodes.size()].failure_domain)
                                : std::string_view()});

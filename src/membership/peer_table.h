@@ -22,6 +22,7 @@ class PeerTable {
     bool has_undecided_vote = false;
     // Periodic probes since the last reply. A count does not grow while this thread is paused.
     std::uint32_t unanswered_count = 0;
+    std::uint32_t absence_count = 0;  // The same, but a later incarnation does not reset it.
     bool is_refusing = false;
     std::string rejection;  // The reason of a failed handshake.
     bool is_replaced = false;

@@ -218,7 +218,10 @@ std::optional<Proposal> ViewChanger::plan_from_fresh_replies(const View& expecte
   std::optional<Proposal> plan = plan_view(peers_.collect_facts(since));
   attempts_.promised_at = std::min(attempts_.promised_at, now);
   const TimePoint reply_deadline = attempts_.promised_at + settings_.worker_heartbeat_interval;
-  if (plan && plan->view != expected && now < reply_deadline) {
+  // A node that refused the last probe may have started since, and can then avert an outage.
+  const bool starts_outage =
+      list_offline_groups(expected).size() > list_offline_groups(*peers_.get_view()).size();
+  if (plan && (plan->view != expected || starts_outage) && now < reply_deadline) {
     deadline_ = reply_deadline;
     return std::nullopt;
   }

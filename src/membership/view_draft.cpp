@@ -28,6 +28,26 @@ bool ViewDraft::has_connected(const std::vector<Member>& members) const {
                              [&](Member member) { return get_health(member).is_connected; });
 }
 
+bool ViewDraft::is_admissible(Member process) const {
+  const NodeReport* report = facts_.find_report(process);
+  if (report == nullptr || report->has_bad_disk || report->is_draining) {
+    return false;
+  }
+  return std::ranges::none_of(list_voters(facts_.get_view()), [&](Member voter) {
+    return is_connected(voter) &&
+           (has_suspicion(*report, voter.node, Fault::kUnreachable) ||
+            has_suspicion(*facts_.find_report(voter), process.node, Fault::kUnreachable));
+  });
+}
+
+void ViewDraft::make_live(Member member, std::string_view action) {
+  GroupView& group = next_.groups[next_.topology.get_group(member.node).value];
+  std::erase_if(group.suspended, [&](Member other) { return other.node == member.node; });
+  group.live.insert(std::ranges::upper_bound(group.live, member), member);
+  next_.live_since[member.node.value] = next_.number;
+  add_cause(fmt::format("{} node {}", action, member.node));
+}
+
 void ViewDraft::mark_connected(Member member) {
   TESSDB_CHECK(facts_.find_report(member) != nullptr, "node {} has not answered", member.node);
   health_[member.node.value] = {Fault::kNone, true};

@@ -23,6 +23,10 @@ class ViewDraft {
   // Returns true if `member` is connected, no node suspects it, and it does not intend to leave.
   [[nodiscard]] bool is_healthy(Member member) const;
   [[nodiscard]] bool has_connected(const std::vector<Member>& members) const;
+  // Returns false for a process that the following view would have to remove again.
+  [[nodiscard]] bool is_admissible(Member process) const;
+  // Adds `member` to the live nodes of its group. `action` starts the cause.
+  void make_live(Member member, std::string_view action);
   // Call for a process that the next view makes live.
   void mark_connected(Member member);
 

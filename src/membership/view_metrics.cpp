@@ -7,6 +7,12 @@ namespace {
 
 void count_group_changes(MetricRegistry& metrics, const GroupView& previous,
                          const GroupView& next) {
+  if (previous.is_sealed() != next.is_sealed()) {
+    (next.is_sealed() ? metrics.get_counter("group_outages_total", "Groups that were sealed")
+                      : metrics.get_counter("group_returns_total", "Sealed groups that returned"))
+        .add();
+    return;
+  }
   const std::vector<Member> next_replicas = next.get_replicas();
   for (const Member member : previous.get_replicas()) {
     if (!contains_member(next_replicas, member)) {

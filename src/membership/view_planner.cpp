@@ -4,6 +4,7 @@
 
 #include "common/errors.h"
 #include "membership/disk_planner.h"
+#include "membership/offline_planner.h"
 #include "membership/version_planner.h"
 #include "membership/view_draft.h"
 #include "membership/witness_planner.h"
@@ -29,6 +30,7 @@ class ViewPlanner {
                             &ViewPlanner::admit_learners, &ViewPlanner::complete_promotion}) {
       apply_to_groups(step);
     }
+    plan_offline_groups(draft_);
     plan_bad_disks(draft_);
     plan_witnesses(draft_);
     apply_to_groups(&ViewPlanner::finish_group);
@@ -58,13 +60,6 @@ class ViewPlanner {
                                   bool WorkerReport::*flag) const {
     return std::ranges::any_of(
         members, [&](Member member) { return facts_.get_replication_report(member).*flag; });
-  }
-
-  void make_live(GroupView& group, Member member, std::string_view action) {
-    std::erase_if(group.suspended, [&](Member other) { return other.node == member.node; });
-    group.live.insert(std::ranges::upper_bound(group.live, member), member);
-    next_.live_since[member.node.value] = next_.number;
-    draft_.add_cause(fmt::format("{} node {}", action, member.node));
   }
 
   // Without witnesses, only a cluster of one group gives up a node that may have its memory.
@@ -122,7 +117,7 @@ class ViewPlanner {
       remove_live_node(group_id, member,
                        is_lost(member) ? to_string(get_health(member).fault) : "it lacks records");
     }
-    make_live(group, *candidate, "promoted");
+    draft_.make_live(*candidate, "promoted");
     group.is_promoting = true;
     draft_.mark_connected(*candidate);
   }
@@ -165,15 +160,15 @@ class ViewPlanner {
   }
 
   void admit_learners(GroupId group_id, GroupView& group) {
-    if (group.is_promoting || group != view_.groups[group_id.value]) {
+    if (group.is_promoting || group.is_offline() || group != view_.groups[group_id.value]) {
       return;
     }
     for (const NodeId node : list_group_nodes(view_.topology, group_id)) {
       const Member learner{node, facts_.get_node(node).incarnation};
       if (find_member(group.live, node) == nullptr && is_ready(group_id, learner) &&
-          is_admissible(learner)) {
-        make_live(group, learner,
-                  contains_member(group.suspended, learner) ? "resumed" : "admitted");
+          draft_.is_admissible(learner) && !facts_.find_report(learner)->yields_to_peer) {
+        draft_.make_live(learner,
+                         contains_member(group.suspended, learner) ? "resumed" : "admitted");
         draft_.mark_connected(learner);
       }
     }
@@ -193,20 +188,6 @@ class ViewPlanner {
     return true;
   }
 
-  // Returns false for a learner that the following view would have to remove again.
-  [[nodiscard]] bool is_admissible(Member learner) const {
-    const NodeReport* report = facts_.find_report(learner);
-    if (report == nullptr || report->has_bad_disk || report->is_draining ||
-        report->yields_to_peer) {
-      return false;
-    }
-    return std::ranges::none_of(list_voters(view_), [&](Member voter) {
-      return get_health(voter).is_connected &&
-             (has_suspicion(*report, voter.node, Fault::kUnreachable) ||
-              has_suspicion(*facts_.find_report(voter), learner.node, Fault::kUnreachable));
-    });
-  }
-
   void complete_promotion(GroupId group_id, GroupView& group) {
     if (group.is_promoting && group.live == view_.groups[group_id.value].live &&
         has_reported(group.live, &WorkerReport::is_started)) {
@@ -217,6 +198,11 @@ class ViewPlanner {
 
   void finish_group(GroupId group_id, GroupView& group) {
     const GroupView& previous = view_.groups[group_id.value];
+    if (group.is_sealed()) {
+      // No replica acts on a later term, and reports about the seal must stay valid.
+      group.term = previous.is_sealed() ? previous.term : next_.number;
+      return;
+    }
     std::erase_if(group.suspension_terms, [&](const auto& entry) {
       return !contains_member(group.suspended, entry.first) &&
              !(group.is_promoting && contains_member(group.live, entry.first));

@@ -56,6 +56,9 @@ class WitnessPlanner {
   }
 
   [[nodiscard]] std::vector<Member> choose_witnesses() const {
+    if (group_.is_sealed()) {
+      return {};
+    }
     std::vector<Member> remaining = group_.witnesses;
     std::erase_if(remaining, [&](Member witness) { return !is_live(witness); });
     const bool has_fault = std::ranges::any_of(group_.witnesses, [&](Member witness) {
@@ -101,13 +104,15 @@ class WitnessPlanner {
   // more nodes, and then the next group in order.
   [[nodiscard]] std::vector<Member> find_best_witnesses(bool (ViewDraft::*is_eligible)(Member)
                                                             const) const {
+    const std::vector<Member> holders =
+        group_.witnesses.empty() ? group_.list_log_holders() : group_.witnesses;
     const auto get_rank = [&](const std::vector<Member>& members) {
       const GroupId witness_group = next_.topology.get_group(members.front().node);
       return std::tuple(
           is_whole_group(members),
           std::ranges::any_of(members,
                               [&](Member member) { return is_in_other_failure_domain(member); }),
-          std::ranges::find_first_of(members, group_.witnesses) != members.end(),
+          std::ranges::find_first_of(members, holders) != members.end(),
           -static_cast<std::int64_t>(count_other_witnessed_groups(witness_group)), members.size());
     };
     std::vector<Member> best;

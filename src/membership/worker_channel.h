@@ -24,6 +24,8 @@ class WorkerChannel {
   // Combines the reports for `term`. A worker that has not reported on it counts as restoring.
   [[nodiscard]] WorkerReport merge_reports(Term term) const;
   [[nodiscard]] std::vector<Suspicion> list_suspicions() const;
+  // Returns the reported copies for the groups that `view` is sealing, and forgets the others.
+  const std::vector<PartitionSeal>& collect_sealed_logs(const View& view);
 
  private:
   struct WorkerState {
@@ -42,6 +44,7 @@ class WorkerChannel {
   ActorContext context_;
   std::vector<WorkerState> workers_;
   std::vector<NodeId> held_learners_;
+  std::vector<PartitionSeal> sealed_logs_;
 };
 
 }  // namespace tessdb

@@ -158,16 +158,16 @@ TEST_P(FailoverTest, SideWithALiveNodeOfEveryGroupWinsASplit) {
   EXPECT_TRUE(cluster.wait_for_live_nodes({2, 4, 6}, 150ms));
 }
 
-TEST_P(FailoverTest, SuspendedNodeIsPromotedLongAfterItsPeerDied) {
+TEST_P(FailoverTest, SuspendedNodeServesLongAfterItsPeerDied) {
   TestCluster cluster(2, 2, GetParam());
   cluster.form_cluster();
   cluster.pause_node(2, 8s);
   ASSERT_TRUE(cluster.wait_for_groups(3, "1 s2 w3 w4 | 3 4", 50ms));
   cluster.crash_nodes({1});
   cluster.run_for(7s);
-  EXPECT_THAT(cluster.get_status(3).awaited_nodes, ElementsAre(NodeId{1}, NodeId{2}));
+  EXPECT_THAT(list_offline_groups(cluster.get_view(3)), ElementsAre(GroupId{0}));
   EXPECT_TRUE(cluster.wait_until_serving({2, 3, 4}, 2s));
-  EXPECT_EQ(cluster.get_counter("node_promotions_total"), 1);
+  EXPECT_EQ(cluster.get_counter("group_returns_total"), 1);
   EXPECT_EQ(cluster.get_view(2).get_generation(), 1);
 }
 

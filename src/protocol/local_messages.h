@@ -62,6 +62,9 @@ struct WorkerReport {
   std::vector<ReadyLearner> ready_learners;
   // Every partition of this worker is live and has committed its term-start record.
   bool is_started = false;
+  Epoch start_epoch;  // The highest epoch of these partitions when `is_started` became true.
+  // The group is sealed, and the log of every partition of this worker ends exactly at its seal.
+  bool is_at_seal = false;
   // A required learner stalls commits. Any view that changes the term releases the requirement.
   bool needs_new_term = false;
   // The view lists this node as live but it cannot restore its data, so it must be failed.

@@ -56,7 +56,7 @@ struct Seal {
   Term term;                              // The view that set kSealing.
   std::vector<PartitionSeal> partitions;  // Indexed by Topology::get_index_in_group.
   Epoch epoch;                            // The highest of `partitions`.
-  Term return_term;                       // The view that set kReturning.
+  Term return_term;                       // The view that set kReturning, and then kResumed.
   // Above every watermark that left the group out. The group commits and closes no earlier epoch.
   Epoch resume_epoch;
 

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "common/errors.h"
+#include "replication/seal_fetcher.h"
 
 namespace tessdb {
 namespace {
@@ -59,8 +60,15 @@ bool LogFetcher::handle_response(Member sender, const FetchResponse& response) {
 // had all earlier commits when it wrote a record, so the term of the tail ends the search.
 bool LogFetcher::has_all_commits() const {
   const LogPosition tail = log_.get_tail();
-  const Term first_unknown_term =
+  Term first_unknown_term =
       std::max(tail.term, get_group().get_suspension_term(context_.get_self()));
+  // The seal commits records that a witness may lack, and the next commit follows the return.
+  if (const PartitionSeal* seal = find_complete_seal(context_.view, partition_)) {
+    if (tail < seal->end) {
+      return false;
+    }
+    first_unknown_term = std::max(first_unknown_term, get_group().seal.value().return_term);
+  }
   const auto is_included = [&](Member witness) {
     const auto answer = answers_.find(witness);
     return answer != answers_.end() && answer->second.tail <= tail;

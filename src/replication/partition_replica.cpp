@@ -40,6 +40,14 @@ void PartitionReplica::assign_role(TimePoint now) {
     // The stream is ahead of this view, or add_to_report asks for a view without this node.
     return;
   }
+  if (precedes_return(context_.view, partition_, log_)) {
+    clear_role(now);
+    truncate_to_seal(context_.view, partition_, log_);
+  }
+  if (group.is_offline()) {
+    clear_role(now);
+    return;
+  }
   catch_up_lsn_.reset();
   if (group.live.size() < context_.view.topology.replica_count) {
     catch_up_lsn_ = log_.get_buffer().get_base().lsn;
@@ -110,6 +118,11 @@ void PartitionReplica::handle_message(Member sender, const Message& message, Tim
       fetched_state_ = LogState::kCurrent;
     }
   }
+  dispatch_message<SealedLogResponse>(message, [&](const SealedLogResponse& response) {
+    if (!has_stream() && seal_fetcher_.handle_response(response) && follower_) {
+      follower_->open_stream();
+    }
+  });
   if (fetcher_) {
     dispatch_message<FetchResponse>(message, [&](const FetchResponse& response) {
       handle_fetch_response(sender, response, now);
@@ -132,10 +145,11 @@ void PartitionReplica::handle_fetch_response(Member sender, const FetchResponse&
 // A primary that has the records starts the stream within one round trip.
 void PartitionReplica::update_fetcher(TimePoint now) {
   const GroupView& group = get_group();
-  const bool can_fetch = !group.witnesses.empty() && log_.is_complete() &&
-                         log_.get_tail().term <= group.term && !is_live();
-  if (!fetcher_ && can_fetch && !(follower_ && follower_->has_stream())) {
-    const bool is_urgent = group.is_promoting || fetched_state_ != LogState::kCurrent;
+  const bool can_fetch = !group.list_witness_sets().empty() && !is_at_seal() &&
+                         log_.is_complete() && log_.get_tail().term <= group.term && !is_live();
+  if (!fetcher_ && can_fetch && !has_stream()) {
+    const bool is_urgent =
+        group.is_promoting || group.is_offline() || fetched_state_ != LogState::kCurrent;
     fetcher_.emplace(context_, partition_, log_, fetched_state_,
                      is_urgent ? now : now + context_.settings.retransmit_interval);
   }
@@ -151,12 +165,27 @@ void PartitionReplica::stop_fetcher() {
   }
 }
 
+bool PartitionReplica::is_at_seal() const {
+  return get_group().is_sealed() && log_.is_complete() &&
+         log_.get_tail() == context_.view.get_seal(partition_).end &&
+         log_.get_commit_lsn() == log_.get_tail().lsn;
+}
+
 LogState PartitionReplica::get_log_state() const {
   if (!log_.is_complete()) {
     return is_restoring() ? LogState::kRestoring : LogState::kUnusable;
   }
+  if (is_at_seal()) {
+    return LogState::kCurrent;
+  }
+  if (seal_fetcher_.can_fetch()) {
+    return LogState::kBehind;
+  }
   if (fetcher_) {
     return fetcher_->get_state();
+  }
+  if (get_group().is_sealed()) {
+    return LogState::kUnusable;  // No witness is left.
   }
   return !is_live() && log_.lacks_committed_records() ? LogState::kBehind : LogState::kCurrent;
 }
@@ -175,11 +204,12 @@ TimePoint PartitionReplica::poll(TimePoint now) {
   if (primary_) {
     return primary_->poll(now);
   }
-  if (!follower_ || !follower_->has_stream()) {
-    update_fetcher(now);
+  if (has_stream()) {
+    return follower_->poll(now);
   }
-  return std::min(fetcher_ ? fetcher_->poll(now) : kNever,
-                  follower_ ? follower_->poll(now) : kNever);
+  update_fetcher(now);
+  return std::min({fetcher_ && !is_at_seal() ? fetcher_->poll(now) : kNever,
+                   seal_fetcher_.poll(now), follower_ ? follower_->poll(now) : kNever});
 }
 
 void PartitionReplica::trim_log() {
@@ -199,6 +229,8 @@ void PartitionReplica::add_to_report(WorkerReport& report) const {
   const bool is_listed = is_live();
   report.is_started &= is_listed && log_.is_complete() &&
                        log_.get_buffer().get_position(log_.get_commit_lsn()).term >= term_;
+  report.is_at_seal &= is_at_seal();
+  report.start_epoch = std::max(report.start_epoch, log_.get_state().get_epoch());
   report.has_lost_data |= is_listed && !log_.is_complete() && !is_restoring();
   report.log_state = std::max(report.log_state, get_log_state());
   if (primary_) {

@@ -5,6 +5,7 @@
 #include "replication/follower.h"
 #include "replication/log_fetcher.h"
 #include "replication/primary.h"
+#include "replication/seal_fetcher.h"
 
 namespace tessdb {
 
@@ -39,6 +40,8 @@ class PartitionReplica {
   [[nodiscard]] bool is_live() const {
     return contains_member(get_group().live, context_.get_self());
   }
+  [[nodiscard]] bool has_stream() const { return follower_ && follower_->has_stream(); }
+  [[nodiscard]] bool is_at_seal() const;
   [[nodiscard]] LogState get_log_state() const;
   void poll_restore(TimePoint now);
   void assign_role(TimePoint now);
@@ -62,6 +65,7 @@ class PartitionReplica {
   std::optional<Primary> primary_;
   std::optional<Follower> follower_;
   std::optional<LogFetcher> fetcher_;
+  SealFetcher seal_fetcher_{context_, partition_, log_};
   LogState fetched_state_ = LogState::kCurrent;  // Of the last fetcher, until a stream starts.
 };
 

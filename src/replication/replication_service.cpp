@@ -123,9 +123,15 @@ void ReplicationService::send_report(TimePoint now) {
   constexpr Duration kProgressInterval = 100ms;
   WorkerReport report{.term = context_.view.get_group(context_.actor.self.node).term,
                       .is_started = true,
+                      .is_at_seal = true,
                       .backfilled_groups = list_backfilled_groups()};
   for (const auto& replica : replicas_) {
     replica->add_to_report(report);
+  }
+  if (!report.is_started) {
+    report.start_epoch = {};
+  } else if (sent_report_.is_started && sent_report_.term == report.term) {
+    report.start_epoch = sent_report_.start_epoch;
   }
   if (now < next_progress_time_) {
     report.copied_bytes = sent_report_.copied_bytes;

@@ -1,6 +1,9 @@
 #include "replication/witness.h"
 
 #include <algorithm>
+#include <ranges>
+
+#include "replication/seal_fetcher.h"
 
 namespace tessdb {
 
@@ -26,7 +29,11 @@ bool Witness::install_view() {
 void Witness::update_role() {
   const GroupView& group = get_group();
   const bool is_new_set = std::exchange(witness_term_, group.witness_term) != group.witness_term;
-  if (!contains_member(group.witnesses, context_.get_self())) {
+  if (precedes_return(context_.view, partition_, log_.get_recent_log())) {
+    follower_.reset();
+    truncate_to_seal(context_.view, partition_, log_.get_recent_log());
+  }
+  if (group.is_offline() || !contains_member(group.witnesses, context_.get_self())) {
     follower_.reset();
   } else if (!is_new_set && follower_ && follower_->can_continue()) {
     follower_->start_term();
@@ -59,6 +66,8 @@ void Witness::handle_message(Member sender, const Message& message, TimePoint no
   }
   dispatch_message<FetchRequest>(
       message, [&](const FetchRequest& request) { answer_fetch_request(sender, request); });
+  dispatch_message<WitnessTailRequest>(
+      message, [&](const WitnessTailRequest& request) { answer_holder(sender, request); });
   dispatch_message<BackfillRequest>(
       message, [&](const BackfillRequest& request) { answer_backfill_request(sender, request); });
   dispatch_message<BackfillResponse>(
@@ -89,6 +98,37 @@ void Witness::answer_fetch_request(Member sender, const FetchRequest& request) {
                   [this, sender, response](const LogPiece& piece) mutable {
                     response.piece = piece;
                     context_.send(sender.node, response);
+                  });
+}
+
+// Nothing commits without a current witness, and a primary had all earlier commits when it wrote
+// the last record of this log.
+bool Witness::has_all_commits() const {
+  const std::vector<WitnessSet> sets = get_group().list_witness_sets();
+  for (const WitnessSet& set : std::views::reverse(sets)) {
+    if (!contains_member(set.members, context_.get_self())) {
+      return false;
+    }
+    if (set.term <= log_.get_tail().term) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void Witness::answer_holder(Member sender, const WitnessTailRequest& request) {
+  const std::optional<Seal>& seal = get_group().seal;
+  if (!seal || seal->state != SealState::kSealing || seal->term != request.log.seal_term ||
+      log_.get_tail().term >= seal->term || !has_all_commits()) {
+    return;
+  }
+  const Lsn last_lsn = request.last_lsn.value_or(log_.get_tail().lsn);
+  log_.read_piece(last_lsn, ReadDirection::kBackward, sender.node,
+                  [this, sender, request, last_lsn](const LogPiece& piece) {
+                    context_.send(
+                        sender.node,
+                        WitnessTailResponse{
+                            request.holder, request.log, last_lsn, piece.base, {piece.records}});
                   });
 }
 

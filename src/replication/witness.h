@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "protocol/seal_messages.h"
 #include "replication/follower.h"
 #include "replication/witness_log.h"
 
@@ -36,6 +37,8 @@ class Witness {
   [[nodiscard]] const GroupView& get_group() const { return context_.view.get_group(partition_); }
   void update_role();
   void answer_fetch_request(Member sender, const FetchRequest& request);
+  [[nodiscard]] bool has_all_commits() const;
+  void answer_holder(Member sender, const WitnessTailRequest& request);
   void answer_backfill_request(Member sender, const BackfillRequest& request);
   void handle_backfill_response(Member sender, BackfillResponse& response);
   TimePoint poll_backfill(TimePoint now);

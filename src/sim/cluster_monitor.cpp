@@ -136,8 +136,9 @@ bool ClusterMonitor::has_survivor(const View& view, const GroupView& group) cons
 }
 
 void ClusterMonitor::check_recovery_cause(const View& previous, const View& view) {
-  if (std::ranges::all_of(previous.groups,
-                          [&](const GroupView& group) { return has_survivor(previous, group); })) {
+  if (std::ranges::all_of(previous.groups, [&](const GroupView& group) {
+        return group.is_sealed() || has_survivor(previous, group);
+      })) {
     report_violation(fmt::format(
         "P1: view {} starts a cluster recovery although a node of each group has survived",
         view.number));
@@ -152,7 +153,8 @@ void ClusterMonitor::check_witness_rule(const View& view) {
     if (!std::ranges::all_of(group.witnesses, is_live)) {
       report_violation(fmt::format("P5: view {} has a witness that is no voter", view.number));
     }
-    if (group.witnesses.empty() && (group.is_promoting || !group.suspended.empty())) {
+    if (group.witnesses.empty() && !group.is_sealed() &&
+        (group.is_promoting || !group.suspended.empty())) {
       report_violation(fmt::format("P1: view {} suspends a node without witnesses", view.number));
     }
   }

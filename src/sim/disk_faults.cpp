@@ -130,8 +130,9 @@ void FaultInjector::restore_current_disk() {
   }
   const NodeId node = removed_disk_->node;
   const View& view = monitor_.get_view();
-  if (view.get_generation() == monitor_.get_views().at(removed_disk_->view).get_generation() &&
-      (view.live_since[node.value] <= removed_disk_->view || view.get_group(node).is_promoting)) {
+  if (view.get_group(node).is_offline() ||
+      (view.get_generation() == monitor_.get_views().at(removed_disk_->view).get_generation() &&
+       (view.live_since[node.value] <= removed_disk_->view || view.get_group(node).is_promoting))) {
     spdlog::info("put the current disk of node {} back", node);
     simulation_.crash_process(node);
     simulation_.get_disk(node).set_image(removed_disk_->image);

@@ -25,6 +25,7 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::list_fault_types() {
       {"crash", "crash_peers_of_suspended_node", 4, &FaultInjector::crash_peers_of_suspended_node},
       {"crash", "crash_peers_after_transient_fault", 3,
        &FaultInjector::crash_peers_after_transient_fault},
+      {"offline", "take_group_offline", 8, &FaultInjector::take_group_offline},
       {"pause", "pause_processes", 8, &FaultInjector::pause_processes},
       {"pause", "pause_thread", 6, &FaultInjector::pause_thread},
       {"pause", "pause_client", 1, &FaultInjector::pause_client},

@@ -58,7 +58,8 @@ class FaultInjector {
   // Runs `action` after `delay`, unless the faults have ended.
   void schedule_action(Duration delay, std::function<void()> action);
   void schedule_restart(NodeId node);
-  void schedule_heal();
+  void schedule_heal(Duration delay);
+  void schedule_heal() { schedule_heal(draw_fault_duration()); }
   // Returns `target`, its peers, its group, one node of each group or all processes.
   std::vector<NodeId> draw_targets(NodeId target);
   void stop_processes(NodeId target, bool cuts_power);
@@ -89,6 +90,12 @@ class FaultInjector {
   bool crash_processes(NodeId target);
   bool crash_peers_of_suspended_node(NodeId target);
   bool crash_peers_after_transient_fault(NodeId target);
+  // Stops the peers of `target` and then `target`, and adds faults in random states of the seal.
+  bool take_group_offline(NodeId target);
+  void stop_nodes_for(const std::vector<NodeId>& nodes, Duration duration);
+  void stop_group_in_turn(NodeId last_node);
+  // `group` is the group of `target`, and has a seal.
+  void disturb_offline_group(NodeId target, const GroupView& group);
   bool pause_processes(NodeId target);
   bool pause_thread(NodeId target);
   bool pause_client(NodeId target);

@@ -5,8 +5,8 @@
 
 namespace tessdb::sim {
 
-void FaultInjector::schedule_heal() {
-  schedule_action(draw_fault_duration(), [this, number = ++partition_number_] {
+void FaultInjector::schedule_heal(Duration delay) {
+  schedule_action(delay, [this, number = ++partition_number_] {
     if (number == partition_number_) {
       spdlog::info("heal the network");
       network_.heal_partitions();

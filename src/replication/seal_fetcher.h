@@ -1,0 +1,38 @@
+#pragma once
+
+#include "protocol/seal_messages.h"
+#include "replication/replica_log.h"
+#include "replication/replication_context.h"
+
+namespace tessdb {
+
+// Returns the seal of `partition` if it is complete, or else nullptr.
+const PartitionSeal* find_complete_seal(const View& view, PartitionId partition);
+
+// Returns true if `log` belongs to a sealed partition and has no record from after its return.
+bool precedes_return(const View& view, PartitionId partition, const ReplicaLog& log);
+
+// Commits the records of `log` that the seal is known to contain, and discards the others.
+// Precondition: precedes_return, and no uncommitted record is applied.
+void truncate_to_seal(const View& view, PartitionId partition, ReplicaLog& log);
+
+// Extends the log of a replica to its partition's seal, from the holder's copy.
+class SealFetcher {
+ public:
+  SealFetcher(ReplicationContext& context, PartitionId partition, ReplicaLog& log)
+      : context_(context), partition_(partition), log_(log) {}
+
+  // Returns true if the log ends before the seal, and an online holder has the next record.
+  [[nodiscard]] bool can_fetch() const;
+  // Returns true if `response` changed the log.
+  bool handle_response(const SealedLogResponse& response);
+  TimePoint poll(TimePoint now);
+
+ private:
+  ReplicationContext& context_;
+  PartitionId partition_;
+  ReplicaLog& log_;
+  TimePoint request_time_ = TimePoint::min();
+};
+
+}  // namespace tessdb
