@@ -3,23 +3,16 @@
 namespace tessdb {
 namespace {
 
-// Counters are halved after this many executions, so uniform traffic keeps them at about 4 to 8.
-constexpr std::uint32_t kDecayInterval = 4096;
 // A counter up to this value is treated as noise.
 constexpr std::uint16_t kNoiseLevel = 24;
 
 }  // namespace
 
 PartitionId HomeSelector::choose_home(const BoundProgram& program) {
-  if (++execution_count_ % kDecayInterval == 0) {
-    for (std::uint16_t& counter : counters_) {
-      counter /= 2;
-    }
-  }
   const std::span<const OperationRoute> routes = program.get_routes();
   // One key is sampled. The multiplicative hash keeps the choice independent of periodic traffic.
-  const std::uint32_t fraction = execution_count_ * 2654435761U;
-  ++get_counter(routes[fraction * routes.size() >> 32]);
+  const std::uint32_t fraction = ++execution_count_ * 2654435761U;
+  frequencies_.record_key(get_sketch_key(routes[fraction * routes.size() >> 32]));
 
   PartitionId home = program.get_home();
   if (program.get_partitions().size() == 1 || program.get_program().has_fixed_home) {
@@ -27,8 +20,9 @@ PartitionId HomeSelector::choose_home(const BoundProgram& program) {
   }
   std::uint16_t highest_count = kNoiseLevel;
   for (const OperationRoute& route : routes) {
-    if (!route.is_reference && get_counter(route) > highest_count) {
-      highest_count = get_counter(route);
+    const std::uint16_t count = frequencies_.get_estimate(get_sketch_key(route));
+    if (!route.is_reference && count > highest_count) {
+      highest_count = count;
       home = route.partition;
     }
   }

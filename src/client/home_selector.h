@@ -1,8 +1,8 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 
+#include "common/frequency_sketch.h"
 #include "program/bound_program.h"
 
 namespace tessdb {
@@ -16,13 +16,12 @@ class HomeSelector {
   PartitionId choose_home(const BoundProgram& program);
 
  private:
-  static constexpr std::size_t kCounterCount = 1024;
-
-  std::uint16_t& get_counter(const OperationRoute& route) {
-    return counters_[(route.key_hash / kSlotCount) % kCounterCount];
+  // The low bits select the slot, which keys of one partition have in common.
+  static std::uint64_t get_sketch_key(const OperationRoute& route) {
+    return route.key_hash / kSlotCount;
   }
 
-  std::array<std::uint16_t, kCounterCount> counters_{};
+  FrequencySketch<1024, 4096> frequencies_;  // Uniform traffic keeps its estimates at about 4 to 8.
   std::uint32_t execution_count_ = 0;
 };
 

@@ -1,1 +1,1 @@
-tessdb_add_component(replication DEPENDS tessdb_protocol TEST_DEPENDS tessdb_sim_kernel)
+tessdb_add_component(replication DEPENDS tessdb_partition TEST_DEPENDS tessdb_sim_kernel)

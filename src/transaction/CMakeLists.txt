@@ -1,1 +1,1 @@
-tessdb_add_component(transaction DEPENDS tessdb_partition)
+tessdb_add_component(transaction DEPENDS tessdb_replication)
