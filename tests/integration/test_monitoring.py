@@ -75,9 +75,9 @@ def test_alerts_follow_the_state_of_the_cluster(start_cluster, free_port):
 
     cluster.kill_nodes(1)
     prometheus.wait_for_alerts("TessdbProcessDown", "TessdbRedundancyLost")
-    cluster.kill_nodes(2)
+    cluster.kill_nodes(2, 3, ARBITRATOR)
     wait_until(lambda: prometheus.run_query('ALERTS{alertname="TessdbNotServing"}'))
-    cluster.start_nodes(1, 2)
+    cluster.start_nodes(1, 2, 3, ARBITRATOR)
     cluster.wait_until_live()
     cluster.kill_nodes(ARBITRATOR)
     prometheus.wait_for_alerts("TessdbProcessDown", "TessdbArbitratorLost")
