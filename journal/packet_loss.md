@@ -1,0 +1,30 @@
+# A node that loses packets
+
+## Problem
+
+With 5% loss on one of 24 nodes at 250,000 tx/s, release 0.1.0 changed its view 60 times in 32 s, failed
+nodes twice, and stalled requests for up to 1.9 s. Each retransmission timeout is a silence of 200 ms.
+The node was readmitted soon afterwards, and often the healthy peer was suspended instead, because both
+ends of a lossy path see the same silence.
+
+## Options
+
+| Option | Judgement |
+|---|---|
+| A longer memory in the flap damper | Not built: it cannot tell which end is at fault, and would keep the healthy peer out |
+| Retransmission counts from `TCP_INFO` | Not built: it misses inbound loss, and a split makes both sides look lossy |
+| Gaps between worker heartbeats | Not built: log traffic repairs most losses at once, and a worker has only one peer |
+| Each control thread counts late replies from different processes | Built. These connections are quiet, so every loss costs 100 ms or more |
+
+## Wrong guesses
+
+- **One split is one event.** After a heal, the connections leave TCP's backoff one by one, so the late replies did
+  not overlap, and ten splits in 30 s suspended four healthy nodes. A heal now discards the evidence, and each
+  connection must deliver a timely reply before it counts again.
+- **The diagnosis is enough.** In the second before it, the lossy node can get its healthy peer suspended. It then
+  saw that peer stall as a learner and delayed its readmission, for 46 s in the simulator at 10%. A node that has
+  diagnosed its own loss now applies no backoff. The admission still needs a moment without a retransmission: in one
+  of six seeds, with every tenth packet 100 to 220 ms late, that took 19 s.
+
+A paused rack also delays the replies of many processes. So each reply says whether its thread has just resumed,
+and the control thread now wakes at least every 50 ms to know that.
