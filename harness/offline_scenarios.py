@@ -84,8 +84,8 @@ def kill_three_groups_of_stopped_rack(trial: Trial) -> None:
         trial.kill_nodes(*cluster.get_peers(target), event_name="kill_last")
         _hold_outage(trial, *targets[:count])
     trial.record_event("return")
-    cluster.start_nodes(*rack)
-    _wait_for_return(trial, [peer for target in targets for peer in cluster.get_peers(target)])
+    cluster.start_nodes(*(peer for target in targets for peer in cluster.get_peers(target)))
+    _wait_for_return(trial, rack)
 
 
 def kill_group_at_once(trial: Trial) -> None:
