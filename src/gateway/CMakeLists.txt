@@ -12,5 +12,6 @@ tessdb_add_component(gateway DEPENDS
   tessdb_program
   tessdb_security
   tessdb_server
+  tessdb_text
   TEST_DEPENDS tessdb_sim
 )

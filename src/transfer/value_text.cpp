@@ -1,35 +1,21 @@
 #include "transfer/value_text.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <absl/strings/numbers.h>
 #include <absl/time/civil_time.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "common/errors.h"
 #include "program/conversion.h"
+#include "text/scalar_text.h"
+#include "text/time_text.h"
 
 namespace tessdb::transfer {
 namespace {
 
-constexpr std::string_view kBytesPrefix = "\\x";
-
 Status make_parse_error(std::string_view text, std::string_view expected) {
   return make_error(ErrorCode::kInvalidArgument, "the value is {}; expected {}",
                     quote_excerpt(text), expected);
-}
-
-// Like std::from_chars, but it accepts a plus sign and requires the whole text.
-template <typename Number>
-std::optional<Number> parse_number(std::string_view text) {
-  if (text.starts_with('+') && !text.starts_with("+-")) {
-    text.remove_prefix(1);
-  }
-  Number number{};
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
-  return error == std::errc() && end == text.end() ? std::optional(number) : std::nullopt;
 }
 
 // Returns true if the period in a valid number could be a thousands separator.
@@ -57,7 +43,9 @@ Result<ValueView> parse_fraction(ValueType type, std::string_view text,
   }
   std::optional<ValueView> number;
   if (type == ValueType::kDouble) {
-    number = parse_number<double>(normalized);
+    if (double parsed = 0; text::parse_number(normalized, parsed) == std::errc()) {
+      number = parsed;
+    }
   } else if (const auto decimal = store_value(parse_decimal(normalized), scratch);
              decimal.is_ok()) {
     number = *decimal;
@@ -73,126 +61,51 @@ Result<ValueView> parse_fraction(ValueType type, std::string_view text,
   return *number;
 }
 
-// A year of fewer than four digits could be a day or a month.
-bool starts_with_year(std::string_view text) {
-  return text.find('-', 1) >= 4 && text.find('\0') == std::string_view::npos;
-}
-
-Result<ValueView> parse_date(std::string_view text) {
-  // A spreadsheet may add midnight to a date.
-  for (const char* format : {"%Y-%m-%d", "%Y-%m-%d 00:00:00", "%Y-%m-%d%ET00:00:00"}) {
-    if (absl::Time time;
-        starts_with_year(text) && absl::ParseTime(format, std::string(text), &time, nullptr)) {
-      return ValueView(Date{absl::ToCivilDay(time, absl::UTCTimeZone()) - absl::CivilDay()});
-    }
+// A time without an offset must have exactly one meaning in `zone`.
+Result<ValueView> convert_to_timestamp(const text::DatetimeFields& fields, std::string_view text,
+                                       const std::optional<absl::TimeZone>& zone) {
+  if (!zone) {
+    return make_parse_error(text, "an offset such as Z or +01:00, or --time-zone");
   }
-  return make_parse_error(text, "a date such as 2024-01-31");
-}
-
-Result<ValueView> convert_time(absl::Time time, std::string_view text) {
-  const std::int64_t microseconds = absl::ToUnixMicros(time);
-  if (absl::FromUnixMicros(microseconds) != time) {
-    return make_parse_error(text, "a timestamp that fits 64 bits of whole microseconds");
+  const absl::CivilSecond local_time =
+      absl::CivilSecond(fields.day) + fields.time_of_day / text::kMicrosecondsPerSecond;
+  const absl::TimeZone::TimeInfo instant = zone->At(local_time);
+  if (instant.kind != absl::TimeZone::TimeInfo::UNIQUE) {
+    return make_parse_error(
+        text, fmt::format("an offset, because {} skips or repeats this time", zone->name()));
+  }
+  const std::int64_t microseconds = absl::ToUnixMicros(
+      instant.pre + absl::Microseconds(fields.time_of_day % text::kMicrosecondsPerSecond));
+  if (is_infinite_time(microseconds)) {
+    return make_parse_error(text, "a timestamp that fits 64 bits of microseconds");
   }
   return ValueView(ValueType::kTimestamp, microseconds);
 }
 
-// `civil_time` has the fields of the local time when it is read in UTC.
-Result<ValueView> convert_local_time(absl::Time civil_time, std::string_view text,
-                                     const std::optional<absl::TimeZone>& time_zone) {
-  if (!time_zone) {
-    return make_parse_error(text, "an offset such as Z or +01:00, or --time-zone");
-  }
-  const absl::TimeZone::CivilInfo fields = absl::UTCTimeZone().At(civil_time);
-  const absl::TimeZone::TimeInfo instant = time_zone->At(fields.cs);
-  if (instant.kind != absl::TimeZone::TimeInfo::UNIQUE) {
+Result<ValueView> parse_datetime(const ColumnType& type, std::string_view text,
+                                 const TextConventions& conventions) {
+  const bool is_date = type.type == ValueType::kDate;
+  text::TimeScanner scanner(text);
+  const std::optional<std::int64_t> infinity = read_infinity(scanner);
+  const text::DatetimeFields fields = infinity ? text::DatetimeFields() : read_datetime(scanner);
+  // A spreadsheet may add midnight to a date. Any other time would be lost.
+  if (scanner.get_error() != ErrorCode::kOk || !fields.zone_name.empty() ||
+      (is_date && fields.time_of_day != 0)) {
     return make_parse_error(
-        text, fmt::format("an offset, because {} skips or repeats this time", time_zone->name()));
+        text, is_date ? "a date such as 2024-01-31" : "a timestamp such as 2024-01-31T12:30:00Z");
   }
-  return convert_time(instant.pre + fields.subsecond, text);
-}
-
-Result<ValueView> parse_timestamp(std::string_view text,
-                                  const std::optional<absl::TimeZone>& time_zone) {
-  constexpr std::size_t kDateSize = std::string_view("YYYY-MM-DD").size();
-  std::string normalized(text);
-  if (normalized.size() > kDateSize && normalized[kDateSize] == ' ') {
-    normalized[kDateSize] = 'T';
+  if (infinity || is_date) {
+    return ValueView(type.type, infinity.value_or(fields.day - text::kEpochDay));
   }
-  absl::Time time;
-  const auto matches = [&](const char* format) {
-    return absl::ParseTime(format, normalized, &time, nullptr);
-  };
-  if (starts_with_year(text)) {
-    if (matches("%Y-%m-%d%ET%H:%M:%E*S %Ez") || matches("%Y-%m-%d%ET%H:%M %Ez")) {
-      return convert_time(time, text);
-    }
-    if (matches("%Y-%m-%d%ET%H:%M:%E*S") || matches("%Y-%m-%d%ET%H:%M") || matches("%Y-%m-%d")) {
-      return convert_local_time(time, text, time_zone);
-    }
-  }
-  return make_parse_error(text, "a timestamp such as 2024-01-31T12:30:00Z");
-}
-
-// As in SQL, the date and the time count as they are written, whatever offset follows them.
-Result<ValueView> parse_local_timestamp(std::string_view text) {
-  TESSDB_RETURN_IF_ERROR(parse_timestamp(text, absl::UTCTimeZone()).get_status());
-  return parse_timestamp(text.substr(0, text.find_first_of("+-Zz", text.find(':'))),
-                         absl::UTCTimeZone());
-}
-
-// The two hexadecimal loops have no branch or table, so that the compiler vectorizes them. Bytes
-// columns make up most of a typical file.
-Result<ValueView> parse_bytes(std::string_view text, Buffer& scratch) {
-  constexpr std::string_view kExpected = "\\x followed by pairs of hexadecimal digits";
-  if (!text.starts_with(kBytesPrefix) || text.size() % 2 != 0) {
-    return make_parse_error(text, kExpected);
-  }
-  const std::string_view digits = text.substr(kBytesPrefix.size());
-  scratch.clear();
-  char* bytes = scratch.extend(digits.size() / 2);
-  std::uint8_t is_invalid = 0;
-  const auto decode_digit = [&is_invalid](std::uint8_t digit) -> std::uint8_t {
-    is_invalid |= (static_cast<std::uint8_t>(digit - '0') > 9) &
-                  (static_cast<std::uint8_t>((digit | 0x20) - 'a') > 5);
-    return (digit & 0xF) + 9 * (digit >> 6);
-  };
-  for (std::size_t index = 0; index < digits.size() / 2; ++index) {
-    const std::uint8_t high = decode_digit(digits[2 * index]);
-    bytes[index] = static_cast<char>(high << 4 | decode_digit(digits[2 * index + 1]));
-  }
-  if (is_invalid != 0) {
-    return make_parse_error(text, kExpected);
-  }
-  return ValueView(Bytes{scratch.get_view()});
-}
-
-void append_bytes_text(Buffer& output, ByteView bytes) {
-  output.append(kBytesPrefix);
-  char* digits = output.extend(2 * bytes.size());
-  const auto encode_digit = [](std::uint8_t value) {
-    return static_cast<char>(value + (value < 10 ? '0' : 'a' - 10));
-  };
-  for (std::size_t index = 0; index < bytes.size(); ++index) {
-    const auto byte = static_cast<std::uint8_t>(bytes[index]);
-    digits[2 * index] = encode_digit(byte >> 4);
-    digits[2 * index + 1] = encode_digit(byte & 0xF);
-  }
+  // As in SQL, a local timestamp counts as it is written, whatever offset follows it.
+  const bool is_local = type.modifier.variant == TypeVariant::kLocalTimestamp;
+  return convert_to_timestamp(fields, text,
+                              is_local      ? absl::UTCTimeZone()
+                              : fields.zone ? fields.zone
+                                            : conventions.time_zone);
 }
 
 bool is_utf8(std::string_view text) { return get_valid_text_size(text) == text.size(); }
-
-void append_time_text(Buffer& output, ValueView value) {
-  if (is_infinite_time(value.get_bits())) {
-    return output.append(value.get_bits() < 0 ? "-infinity" : "infinity");
-  }
-  output.append(
-      value.get_type() == ValueType::kDate
-          ? absl::FormatTime("%E4Y-%m-%d", absl::UnixEpoch() + absl::Hours(24) * value.get_bits(),
-                             absl::UTCTimeZone())
-          : absl::FormatTime("%E4Y-%m-%d%ET%H:%M:%E*SZ", absl::FromUnixMicros(value.get_bits()),
-                             absl::UTCTimeZone()));
-}
 
 }  // namespace
 
@@ -200,13 +113,13 @@ Result<ValueView> parse_value(const ColumnType& type, std::string_view text,
                               const TextConventions& conventions, Buffer& scratch) {
   switch (type.type) {
     case ValueType::kBool:
-      if (bool flag = false; absl::SimpleAtob({text.data(), text.size()}, &flag)) {
-        return ValueView(flag);
+      if (const std::optional<bool> flag = text::parse_bool(text)) {
+        return ValueView(*flag);
       }
       return make_parse_error(text, "true or false");
     case ValueType::kInt64:
-      if (const auto number = parse_number<std::int64_t>(text)) {
-        return ValueView(*number);
+      if (std::int64_t number = 0; text::parse_number(text, number) == std::errc()) {
+        return ValueView(number);
       }
       return make_parse_error(text, "a 64-bit integer in plain digits");
     case ValueType::kDouble:
@@ -214,15 +127,12 @@ Result<ValueView> parse_value(const ColumnType& type, std::string_view text,
       return parse_fraction(type.type, text, conventions.decimal_separator, scratch);
     case ValueType::kTimestamp:
     case ValueType::kDate:
-      if (text == "infinity" || text == "-infinity") {
-        return ValueView(type.type, text == "infinity" ? INT64_MAX : INT64_MIN);
-      }
-      return type.type == ValueType::kDate ? parse_date(text)
-             : type.modifier.variant == TypeVariant::kLocalTimestamp
-                 ? parse_local_timestamp(text)
-                 : parse_timestamp(text, conventions.time_zone);
+      return parse_datetime(type, text, conventions);
     case ValueType::kBytes:
-      return parse_bytes(text, scratch);
+      if (text::parse_bytes(text, scratch)) {
+        return ValueView(Bytes{scratch.get_view()});
+      }
+      return make_parse_error(text, "\\x followed by pairs of hexadecimal digits");
     case ValueType::kInet:
       if (const auto inet = store_value(parse_inet(text), scratch); inet.is_ok()) {
         return inet;
@@ -247,10 +157,11 @@ void append_value_text(Buffer& output, ValueView value) {
     case ValueType::kInet:
       return output.append(value.get_string());
     case ValueType::kBytes:
-      return append_bytes_text(output, value.get_string());
+      return text::append_bytes_text(output, value.get_string());
     case ValueType::kTimestamp:
     case ValueType::kDate:
-      return append_time_text(output, value);
+      return output.append(
+          text::format_datetime(value, text::TimeStyle::kUniversal, absl::UTCTimeZone()));
     case ValueType::kBool:
     case ValueType::kInt64:
     case ValueType::kDouble:

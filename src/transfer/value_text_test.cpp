@@ -37,6 +37,9 @@ TEST(ValueTextTest, ExtremeValuesRoundTrip) {
                                                       Bytes{all_bytes},
                                                       Bytes{""},
                                                       {kTimestamp, -1},
+                                                      {kTimestamp, INT64_MIN + 1},
+                                                      {kTimestamp, INT64_MAX - 1},
+                                                      Date{INT32_MIN},
                                                       {kDecimal, "-0.50"},
                                                       {kInet, "::1/64"},
                                                       Date{-1},
@@ -65,7 +68,7 @@ TEST(ValueTextTest, RejectsMalformedAndAmbiguousText) {
       {kText, {"M\xFCller", "\xC3"}},
       {kTimestamp,
        {"", "1700000000", "01/02/2024", "01-02-03T00:00:00Z", "2024-01-31 12:30:00",
-        "2024-02-30T00:00:00Z", "2024-01-31T12:30:00.0000001Z", "infinite-future"}}};
+        "2024-02-30T00:00:00Z", "2024-01-31 12:30 CET", "infinite-future"}}};
   for (const auto& [type, texts] : texts_by_type) {
     for (const std::string_view text : texts) {
       EXPECT_EQ(normalize(type, text), "error") << text;

@@ -5,11 +5,12 @@
 
 #include "gateway/types/sql_type.h"
 #include "gateway/types/time_zone.h"
+#include "text/time_text.h"
 
 namespace tessdb::gateway {
 
-inline constexpr std::int64_t kMicrosecondsPerSecond = 1'000'000;
-inline constexpr std::int64_t kMicrosecondsPerDay = 86'400 * kMicrosecondsPerSecond;
+using text::kMicrosecondsPerDay;
+using text::kMicrosecondsPerSecond;
 
 // The length of a day or a month depends on the time to which it is added.
 struct Interval {

@@ -1,5 +1,4 @@
 #include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 
 #include <charconv>
 #include <cmath>
@@ -9,6 +8,7 @@
 #include "gateway/types/datetime.h"
 #include "gateway/types/value_format.h"
 #include "program/conversion.h"
+#include "text/scalar_text.h"
 
 namespace tessdb::gateway {
 namespace {
@@ -26,9 +26,8 @@ std::string_view strip_spaces(std::string_view text) {
 template <typename Number>
 Number parse_number(SqlType type, std::string_view text) {
   Number number = 0;
-  const bool has_plus_sign = text.starts_with('+') && !text.starts_with("+-");
-  const auto [end, error] = std::from_chars(text.begin() + has_plus_sign, text.end(), number);
-  if (end != text.end() || error == std::errc::invalid_argument) {
+  const std::errc error = text::parse_number(text, number);
+  if (error == std::errc::invalid_argument) {
     throw_invalid_text(type, text);
   }
   if (error != std::errc()) {
@@ -40,13 +39,13 @@ Number parse_number(SqlType type, std::string_view text) {
 
 std::string parse_bytea(std::string_view text) {
   std::string bytes;
-  if (text.starts_with("\\x")) {
-    std::remove_copy_if(text.begin() + 2, text.end(), std::back_inserter(bytes),
-                        absl::ascii_isspace);
-    if (bytes.size() % 2 != 0 || !std::all_of(bytes.begin(), bytes.end(), absl::ascii_isxdigit)) {
+  if (text.starts_with(text::kBytesPrefix)) {
+    std::remove_copy_if(text.begin(), text.end(), std::back_inserter(bytes), absl::ascii_isspace);
+    Buffer decoded;
+    if (!text::parse_bytes(bytes, decoded)) {
       throw SqlError(sqlstate::kInvalidParameterValue, "invalid hexadecimal data for type bytea");
     }
-    return absl::HexStringToBytes(bytes);
+    return std::string(decoded.get_view());
   }
   for (const char* next = text.begin(); next != text.end();) {
     auto byte = static_cast<std::uint8_t>(*next++);
@@ -149,15 +148,8 @@ void check_text_encoding(std::string_view text) {
 }
 
 bool parse_bool(std::string_view text) {
-  const std::string word = absl::AsciiStrToLower({text.data(), text.size()});
-  const auto abbreviates = [&](std::string_view full_word) {
-    return !word.empty() && full_word.starts_with(word);
-  };
-  if (abbreviates("true") || abbreviates("yes") || word == "on" || word == "1") {
-    return true;
-  }
-  if (abbreviates("false") || abbreviates("no") || word == "of" || word == "off" || word == "0") {
-    return false;
+  if (const std::optional<bool> value = text::parse_bool(text)) {
+    return *value;
   }
   throw_invalid_text(SqlTypeId::kBool, text);
 }
@@ -222,9 +214,7 @@ void append_text_value(Buffer& output, SqlType type, ValueView value, absl::Time
                  ? append_padding(output, value.get_string(), type.precision.value_or(0))
                  : void();
     case ValueType::kBytes:
-      output.append("\\x");
-      return output.append(
-          absl::BytesToHexString({value.get_string().data(), value.get_string_size()}));
+      return text::append_bytes_text(output, value.get_string());
     case ValueType::kNull:
     case ValueType::kInt64:
     case ValueType::kDecimal:
