@@ -14,7 +14,10 @@ struct TableOptions {
   TableSchema schema;
   std::vector<std::string> columns;
   std::vector<std::string> unique_keys;
-  std::string new_column;
+  std::vector<std::string> indexes;
+  std::string argument;  // A column, an index or a unique key.
+  std::vector<std::string> filters;
+  bool restarts_sequences = false;
   bool prints_json = false;
 };
 
@@ -27,12 +30,37 @@ Status create_table(Client& client, const TableOptions& options) {
   for (const std::string& text : options.unique_keys) {
     schema.unique_keys.push_back(transfer::parse_unique_key(text));
   }
+  for (const std::string& text : options.indexes) {
+    schema.indexes.push_back(transfer::parse_index(text));
+  }
   return client.create_table(std::move(schema));
 }
 
 Status add_column(Client& client, const TableOptions& options) {
-  TESSDB_ASSIGN_OR_RETURN(column, transfer::parse_column(options.new_column));
+  TESSDB_ASSIGN_OR_RETURN(column, transfer::parse_column(options.argument));
   return client.add_column(options.schema.name, std::move(column));
+}
+
+Status create_index(Client& client, const TableOptions& options) {
+  TESSDB_ASSIGN_OR_RETURN(table, client.describe_table(options.schema.name));
+  IndexSchema index = transfer::parse_index(options.argument);
+  for (const std::string& text : options.filters) {
+    TESSDB_ASSIGN_OR_RETURN(filter, transfer::parse_filter(table, text));
+    index.predicate = index.predicate.is_empty() ? filter : index.predicate && filter;
+  }
+  return client.create_index(table.name, std::move(index));
+}
+
+Status add_unique_key(Client& client, const TableOptions& options) {
+  return client.add_unique_key(options.schema.name, transfer::parse_unique_key(options.argument));
+}
+
+Status drop_index(Client& client, const TableOptions& options) {
+  return client.drop_index(options.schema.name, options.argument);
+}
+
+Status truncate_table(Client& client, const TableOptions& options) {
+  return client.truncate_table(options.schema.name, options.restarts_sequences);
 }
 
 Status drop_table(Client& client, const TableOptions& options) {
@@ -56,6 +84,9 @@ nlohmann::ordered_json convert_to_json(const TableSchema& table) {
                               {"primary_key", table.primary_key},
                               {"partition_key", transfer::get_partition_key(table)},
                               {"unique_keys", nlohmann::json::object()},
+                              {"indexes", nlohmann::json::object()},
+                              {"being_built", nlohmann::json::array()},
+                              {"being_restored", table.restore_id != 0},
                               {"checks", nlohmann::json::array()},
                               {"reference", table.is_reference},
                               {"expiry_column", nullptr}};
@@ -64,6 +95,16 @@ nlohmann::ordered_json convert_to_json(const TableSchema& table) {
   }
   for (const UniqueKeySchema& key : table.unique_keys) {
     json["unique_keys"][key.name] = key.columns;
+    if (!key.is_ready) {
+      json["being_built"].push_back(key.name);
+    }
+  }
+  for (const IndexSchema& index : table.indexes) {
+    json["indexes"][index.name] = {{"columns", index.columns},
+                                   {"partial", !index.predicate.is_empty()}};
+    if (!index.is_ready) {
+      json["being_built"].push_back(index.name);
+    }
   }
   for (const CheckSchema& check : table.checks) {
     json["checks"].push_back(check.name);
@@ -83,7 +124,12 @@ Status describe_table(Client& client, const TableOptions& options) {
   const auto print_line = [](std::string_view label, const auto& value) {
     fmt::print("{:<17}{}\n", label, value);
   };
-  print_line(table.is_reference ? "reference table" : "table", table.name);
+  const auto format_index = [](const auto& index) {
+    return fmt::format("{}={}{}", index.name, fmt::join(index.columns, ","),
+                       index.is_ready ? "" : " (being built)");
+  };
+  print_line(table.is_reference ? "reference table" : "table",
+             table.name + (table.restore_id != 0 ? " (being restored)" : ""));
   for (const ColumnSchema& column : table.columns) {
     print_line("column", transfer::format_column(column));
   }
@@ -92,7 +138,10 @@ Status describe_table(Client& client, const TableOptions& options) {
     print_line("partition key", fmt::to_string(fmt::join(transfer::get_partition_key(table), ",")));
   }
   for (const UniqueKeySchema& key : table.unique_keys) {
-    print_line("unique key", fmt::format("{}={}", key.name, fmt::join(key.columns, ",")));
+    print_line("unique key", format_index(key));
+  }
+  for (const IndexSchema& index : table.indexes) {
+    print_line(index.predicate.is_empty() ? "index" : "partial index", format_index(index));
   }
   for (const CheckSchema& check : table.checks) {
     print_line("check", check.name);
@@ -128,6 +177,8 @@ void add_create_options(CLI::App& command, TableOptions& options) {
                   "Leading primary key columns that determine the partition; by default all");
   command.add_option("--unique-key", options.unique_keys, "[NAME=]COLUMN[,COLUMN...]")
       ->allow_extra_args(false);
+  command.add_option("--index", options.indexes, "[NAME=]COLUMN[,COLUMN...]")
+      ->allow_extra_args(false);
   command.add_flag("--reference", options.schema.is_reference, "Store all rows in every partition");
   command.add_option("--expiry-column", options.schema.expiry_column,
                      "Timestamp column after whose time a row is deleted");
@@ -146,13 +197,29 @@ void add_table_command(CLI::App& app) {
       add_client_command(group, "drop", "Delete a table and its rows", options, drop_table);
   CLI::App& alter =
       add_client_command(group, "add-column", "Add a column to a table", options, add_column);
-  for (CLI::App* command : {&create, &describe, &drop, &alter}) {
+  CLI::App& truncate =
+      add_client_command(group, "truncate", "Delete all rows of a table", options, truncate_table);
+  CLI::App& index =
+      add_client_command(group, "create-index", "Build an ordered index", options, create_index);
+  CLI::App& unique_key =
+      add_client_command(group, "add-unique-key", "Build a unique key", options, add_unique_key);
+  CLI::App& index_removal =
+      add_client_command(group, "drop-index", "Drop an index or a unique key", options, drop_index);
+  for (CLI::App* command :
+       {&create, &describe, &drop, &alter, &truncate, &index, &unique_key, &index_removal}) {
     command->add_option("TABLE", options->schema.name, "Table name")->required();
   }
   add_create_options(create, *options);
   add_json_flag(describe, options->prints_json);
   add_json_flag(list, options->prints_json);
-  alter.add_option("COLUMN", options->new_column, "NAME:TYPE[:not-null][=DEFAULT]")->required();
+  truncate.add_flag("--restart-sequences", options->restarts_sequences, "Start them at 1 again");
+  for (CLI::App* command : {&index, &unique_key}) {
+    command->add_option("COLUMNS", options->argument, "[NAME=]COLUMN[,COLUMN...]")->required();
+  }
+  index.add_option("--where", options->filters, "Index only the rows that pass every filter")
+      ->allow_extra_args(false);
+  index_removal.add_option("NAME", options->argument, "Name of the index or key")->required();
+  alter.add_option("COLUMN", options->argument, "NAME:TYPE[:not-null][=DEFAULT]")->required();
 }
 
 }  // namespace tessdb

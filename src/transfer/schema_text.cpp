@@ -135,6 +135,11 @@ UniqueKeySchema parse_unique_key(const std::string& text) {
   return {sides.size() == 2 ? sides[0] : absl::StrJoin(columns, "_"), columns};
 }
 
+IndexSchema parse_index(const std::string& text) {
+  UniqueKeySchema key = parse_unique_key(text);
+  return {std::move(key.name), std::move(key.columns)};
+}
+
 Result<Expression> parse_filter(const TableSchema& table, const std::string& text) {
   static const std::map<std::string, Opcode> kOpcodeBySymbol{
       {"=", Opcode::kEqual},        {"!=", Opcode::kNotEqual}, {"<", Opcode::kLess},

@@ -23,6 +23,7 @@ std::string format_column(const ColumnSchema& column);
 
 // Parses "[NAME=]COLUMN[,COLUMN...]". The default name joins the columns with underscores.
 UniqueKeySchema parse_unique_key(const std::string& text);
+IndexSchema parse_index(const std::string& text);
 
 // Parses "COLUMN OPERATOR VALUE" with one of = != < <= > >=, or "COLUMN is [not] null". The value
 // may be in single quotes.

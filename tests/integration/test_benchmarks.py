@@ -36,6 +36,12 @@ def test_operation_benchmark_prints_both_tables():
     assert len(re.findall(r"\| `erase` \| [\d.,]+ / [\d.,]+ \|", output)) == 2
 
 
+def test_index_benchmark_checks_its_answers(tmp_path):
+    _, results = run_benchmark("indexes", tmp_path, "--duration", 0.001)
+    assert [build["name"] for build in results["builds"]] == ["index", "unique key"]
+    assert any("local_lookup" in case["name"] for case in results["cases"])
+
+
 def test_fault_benchmark_sees_the_stall_of_a_paused_group(tmp_path):
     last_line, results = run_benchmark("faults", tmp_path, "--trials", 1,
                                        "--scenario", "pause_group")

@@ -95,3 +95,17 @@ tessdb_add_mutant(unlocked_id
   REPLACEMENT "true"
   FAULTS crash,pause
   EXPECTED "P[2346]")
+
+tessdb_add_mutant(unlocked_range
+  SOURCE transaction/range_conflicts.cpp
+  ORIGINAL "blocked_key_ = read.key_hash"
+  REPLACEMENT "blocked_key_.reset()"
+  FAULTS pause
+  EXPECTED "ranges")
+
+tessdb_add_mutant(unnoticed_range_removal
+  SOURCE storage/secondary_index.cpp
+  ORIGINAL "std::max(gap_version, version)"
+  REPLACEMENT "0"
+  FAULTS pause
+  EXPECTED "ranges")

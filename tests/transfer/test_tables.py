@@ -24,6 +24,36 @@ def test_table_lifecycle(cluster):
     assert cluster.run_json_command("table", "list") == {"tables": []}
 
 
+def test_indexes_and_unique_keys_survive_a_crash_and_a_backup(cluster, tmp_path):
+    def run_table_command(name, *arguments, **options):
+        return cluster.run_command("table", name, "call", *arguments, **options)
+
+    run_table_command("create", "--column", "id:int64", "--column", "peer:text",
+                      "--column", "seconds:int32", "--primary-key", "id", "--index", "peer")
+    rows = "".join(f"{number},+49{number},{number % 7}\n" for number in range(5000))
+    cluster.run_command("import", "call", "-", input="id,peer,seconds\n" + rows)
+    run_table_command("create-index", "long=seconds,id", "--where", "seconds > 5")
+    run_table_command("add-unique-key", "one_peer=peer")
+    assert "unique key" in run_table_command("add-unique-key", "seconds", check=False).stderr
+    run_table_command("drop-index", "peer")
+    description = cluster.run_json_command("table", "describe", "call")
+    assert description["indexes"] == {"long": {"columns": ["seconds", "id"], "partial": True}}
+    assert (description["unique_keys"], description["being_built"]) == ({"one_peer": ["peer"]}, [])
+
+    cluster.run_command("backup", tmp_path / "backup")
+    cluster.kill_nodes(*cluster.process_ids)
+    cluster.start_nodes(*cluster.process_ids)
+    cluster.wait_until_live()
+    assert cluster.run_json_command("table", "describe", "call") == description
+    run_table_command("truncate")
+    assert cluster.run_json_command("scan", "call", "--count")["row_count"] == 0
+    run_table_command("drop")
+    cluster.run_command("restore", tmp_path / "backup")
+    assert cluster.run_json_command("table", "describe", "call") == description
+    duplicate = cluster.run_command("import", "call", "-", input="id,peer\n-1,+497\n", check=False)
+    assert "call.one_peer" in duplicate.stderr
+
+
 @pytest.fixture(scope="module")
 def numbers(shared_cluster):
     """Return a cluster with the table `numbers`, whose label is null in the odd rows."""
