@@ -71,7 +71,9 @@ void Coordinator::update_transaction(std::uint64_t number, Update&& update) {
   if (const auto& identity = transaction.get_request().get_fields().identity) {
     numbers_by_id_.erase(get_id(*identity));
   }
-  request_bytes_ -= transaction.get_request().get_payload().size();
+  Load& load = get_load(transaction.get_request());
+  --load.transaction_count;
+  load.request_bytes -= transaction.get_request().get_payload().size();
   entries_.erase(number);
 }
 
@@ -104,7 +106,7 @@ void Coordinator::start_transaction(const Requester* requester, TransactionReque
                        });
     return;
   }
-  if (!has_capacity(request)) {
+  if (!has_capacity(request, own_load_)) {
     refuse_as_overloaded(requester);
     return;
   }
@@ -124,7 +126,9 @@ void Coordinator::add_transaction(std::uint64_t number,
   if (const auto& identity = request.get_fields().identity) {
     numbers_by_id_.emplace(get_id(*identity), number);
   }
-  request_bytes_ += request.get_payload().size();
+  Load& load = get_load(request);
+  ++load.transaction_count;
+  load.request_bytes += request.get_payload().size();
   entries_[number].transaction = std::move(transaction);
 }
 
@@ -142,7 +146,8 @@ void Coordinator::handle_handoff(const Handoff& handoff) {
       attempt.term > home_.primary.log.get_term()) {
     return;  // The initiator will ask.
   }
-  const bool is_admitted = home_.handoffs.is_open(attempt) && has_capacity(*request) &&
+  const bool is_admitted = home_.handoffs.is_open(attempt) &&
+                           has_capacity(*request, delegated_load_) &&
                            environment.serving_status.is_ok();
   home_.handoffs.close_attempt(attempt);
   if (!is_admitted) {
@@ -254,10 +259,10 @@ std::optional<std::uint64_t> Coordinator::find_running(const AttemptId& attempt)
                                                                                    : std::nullopt;
 }
 
-bool Coordinator::has_capacity(const ExecuteRequest& request) const {
+bool Coordinator::has_capacity(const ExecuteRequest& request, const Load& load) const {
   const TransactionSettings& settings = home_.primary.environment.settings;
-  return is_below_limit(entries_.size(), settings.max_running_transactions, request) &&
-         is_below_limit(request_bytes_, settings.running_transaction_bytes, request);
+  return is_below_limit(load.transaction_count, settings.max_running_transactions, request) &&
+         is_below_limit(load.request_bytes, settings.running_transaction_bytes, request);
 }
 
 void Coordinator::refuse_as_overloaded(const Requester* requester) {
@@ -268,7 +273,7 @@ void Coordinator::refuse_as_overloaded(const Requester* requester) {
         make_error(ErrorCode::kOverloaded,
                    "partition {} has {} transactions of {} bytes that wait for locks or votes; "
                    "max_running_transactions is {} and running_transaction_bytes is {}",
-                   home_.primary.id, entries_.size(), request_bytes_,
+                   home_.primary.id, own_load_.transaction_count, own_load_.request_bytes,
                    settings.max_running_transactions, settings.running_transaction_bytes));
   }
 }

@@ -46,13 +46,21 @@ class Coordinator {
     TimePoint timer_time = kNever;  // Its key in `timers_`; at most the transaction's wake time.
   };
 
+  struct Load {
+    std::size_t transaction_count = 0;
+    std::size_t request_bytes = 0;
+  };
+
+  Load& get_load(const TransactionRequest& request) {
+    return request.get_delegated_identity() ? delegated_load_ : own_load_;
+  }
   [[nodiscard]] TransactionId get_id(const WriteIdentity& identity) const {
     return {identity.session, home_.primary.id, identity.sequence};
   }
   // Returns the number of the transaction that runs `attempt` here.
   [[nodiscard]] std::optional<std::uint64_t> find_running(const AttemptId& attempt) const;
   void add_transaction(std::uint64_t number, std::unique_ptr<RunningTransaction> transaction);
-  [[nodiscard]] bool has_capacity(const ExecuteRequest& request) const;
+  [[nodiscard]] bool has_capacity(const ExecuteRequest& request, const Load& load) const;
   void refuse_as_overloaded(const Requester* requester);
   // Calls `update` with the transaction, and then reschedules or removes it.
   template <typename Update>
@@ -65,7 +73,10 @@ class Coordinator {
   boost::unordered_flat_map<std::uint64_t, Entry> entries_;
   boost::unordered_flat_map<TransactionId, std::uint64_t> numbers_by_id_;  // Of writes.
   absl::btree_set<std::pair<TimePoint, std::uint64_t>> timers_;
-  std::size_t request_bytes_ = 0;
+  // Handoffs have their own limits. If waiting transactions could exclude them, every partition
+  // would wait for decisions that none admits.
+  Load own_load_;
+  Load delegated_load_;
 };
 
 }  // namespace tessdb

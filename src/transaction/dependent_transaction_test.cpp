@@ -350,6 +350,21 @@ TEST_F(DependentTransactionTest, RefusesAChainAboveTheRoundLimit) {
   EXPECT_EQ(follow_chain(kMaxFetchRoundCount + 2), ErrorCode::kLimitExceeded);
 }
 
+struct DependentOverloadTest : DependentTransactionTest {
+  DependentOverloadTest() : DependentTransactionTest({.max_running_transactions = 1}) {}
+};
+
+TEST_F(DependentOverloadTest, FullPartitionsStillDecideEachOthersHandoffs) {
+  const std::int64_t other_session_id = allocate_key({2});
+  set_account(other_session_id, ids[1]);
+  hold_messages<Handoff>();
+  const RequestId first = send_program(make_grant(session_id, 30));
+  const RequestId second = send_program(make_grant(other_session_id, 20));
+  release_held_frames();
+  EXPECT_EQ(get_last_value(first) + get_last_value(second), 50);
+  EXPECT_EQ(sum_counter("attempt_retries_total"), 0);
+}
+
 struct DependentMemoryTest : DependentTransactionTest {
   DependentMemoryTest() : DependentTransactionTest({.memory_limit_bytes = 128 * kKiB}) {}
 };

@@ -146,7 +146,12 @@ bool DependentWrite::hand_off(PartitionId decider) {
 
   environment_.metrics.handoffs.add();
   abort_attempt();
-  delegation_ = {attempt, environment_.add_pacing_delay(environment_.settings.stall_timeout)};
+  // A decider ignores a handoff while its view is older than the initiator's. At other times a
+  // query would only add to the load that has delayed the decision.
+  const TransactionSettings& settings = environment_.settings;
+  const bool is_view_recent = environment_.now < environment_.view_time + settings.attempt_timeout;
+  delegation_ = {attempt, environment_.add_pacing_delay(is_view_recent ? settings.stall_timeout
+                                                                       : settings.attempt_timeout)};
   handoffs_.add_attempt(attempt, get_number());
   set_wake_time(environment_.now + delegation_->query_interval);
   return true;

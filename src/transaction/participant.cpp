@@ -1,17 +1,12 @@
 #include "transaction/participant.h"
 
 #include <algorithm>
+#include <map>
 
 #include "common/errors.h"
 #include "transaction/range_conflicts.h"
 
 namespace tessdb {
-namespace {
-
-// The interval between requests about one prepare grows to this multiple of resolve_interval.
-constexpr int kMaxResolveIntervalFactor = 16;
-
-}  // namespace
 
 LockList collect_locks(const LocalWork& work, bool allows_exclusive) {
   LockList locks;
@@ -113,62 +108,6 @@ void Participant::resolve_from_seals() {
           {primary_.id, attempt, is_committed ? std::optional(decision->second) : std::nullopt});
     }
   }
-}
-
-TimePoint Participant::poll() {
-  WorkerEnvironment& environment = primary_.environment;
-  const PrepareTable& prepares = primary_.state.get_prepare_table();
-  const bool is_view_changed = std::exchange(is_view_changed_, false);
-  for (const AttemptId& attempt : primary_.waiters.take_new_blocking_attempts()) {
-    if (primary_.waiters.is_blocking(attempt)) {
-      // The home may have deferred the commit.
-      request_resolution(attempt, LockContention::kNew);
-    }
-  }
-  if (prepares.empty()) {
-    prepare_times_.clear();
-    return kNever;
-  }
-  const TimePoint now = environment.now;
-  if (now < next_check_time_ && !is_view_changed) {
-    return next_check_time_;
-  }
-  const Duration interval = environment.add_pacing_delay(environment.settings.resolve_interval);
-  next_check_time_ = now + interval;
-  const TimePoint overdue_time =
-      now + environment.add_pacing_delay(environment.settings.attempt_timeout);
-  std::map<AttemptId, PrepareTimes> previous_times = std::exchange(prepare_times_, {});
-  for (const auto& entry : prepares.get_prepares()) {
-    const AttemptId& attempt = entry.first.attempt;
-    prepare_times_.insert(previous_times.extract(attempt));
-    PrepareTimes& times =
-        prepare_times_.try_emplace(attempt, PrepareTimes{now, overdue_time}).first->second;
-    const Duration age = now - times.first_seen;
-    const bool is_blocking = primary_.waiters.is_blocking(attempt);
-    if (is_view_changed || now >= times.next_request || (is_blocking && age >= interval)) {
-      times.next_request = now + std::min(age, interval * kMaxResolveIntervalFactor);
-      request_resolution(attempt,
-                         is_blocking ? LockContention::kPersistent : LockContention::kNone);
-    }
-  }
-  return next_check_time_;
-}
-
-void Participant::request_resolution(const AttemptId& attempt, LockContention contention) const {
-  if (primary_.environment.is_offline(attempt.home)) {
-    return;
-  }
-  primary_.environment.context.transport.send(
-      primary_.environment.get_primary_endpoint(attempt.home),
-      ResolutionRequest{attempt, primary_.id, contention});
-}
-
-Duration Participant::get_oldest_prepare_age() const {
-  Duration oldest_age{};
-  for (const auto& [attempt, times] : prepare_times_) {
-    oldest_age = std::max(oldest_age, primary_.environment.now - times.first_seen);
-  }
-  return oldest_age;
 }
 
 bool Participant::bind_step(const StepRequest& step, LocalWork& work) {

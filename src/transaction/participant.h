@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <vector>
 
 #include "transaction/primary_partition.h"
@@ -8,7 +7,7 @@
 namespace tessdb {
 
 // The participant of two-phase commit at one primary. It never decides a prepare by itself: it
-// asks the home's current primary until it gets a Resolution, or reads the seal of an offline home.
+// waits for a Resolution, which PrepareMonitor asks for, or reads the seal of an offline home.
 class Participant {
  public:
   explicit Participant(PrimaryPartition& primary) : primary_(primary) {}
@@ -20,20 +19,7 @@ class Participant {
   // Resolves the prepares whose home is sealed: with its decision, or else by an abort.
   void resolve_from_seals();
 
-  // Makes the next poll ask about every prepare, because a home may have a new primary.
-  void handle_view_change() { is_view_changed_ = true; }
-  // Asks about the prepares that are overdue or block others. Returns the time of the next call.
-  TimePoint poll();
-
-  // The result is too low by at most `resolve_interval`, and restarts after a failover.
-  [[nodiscard]] Duration get_oldest_prepare_age() const;
-
  private:
-  struct PrepareTimes {
-    TimePoint first_seen;
-    TimePoint next_request;
-  };
-
   // Returns false if this partition cannot run `step` now, or cannot decode it.
   bool bind_step(const StepRequest& step, LocalWork& work);
   [[nodiscard]] bool must_wait_for_catalog(const StepRequest& step) const;
@@ -43,7 +29,6 @@ class Participant {
   Vote build_vote(const StepRequest& step);
   void wait_for_key(const StepRequest& step, std::uint64_t key_hash, bool excludes_others);
 
-  void request_resolution(const AttemptId& attempt, LockContention contention) const;
   void resolve_prepare(const Prepare& prepare, const std::optional<Decision>& decision);
 
   PrimaryPartition& primary_;
@@ -52,10 +37,6 @@ class Participant {
   Buffer encoded_index_changes_;
   Buffer read_set_;
   Buffer remote_writes_;
-
-  std::map<AttemptId, PrepareTimes> prepare_times_;  // As of the last check.
-  TimePoint next_check_time_;
-  bool is_view_changed_ = true;
 };
 
 // Returns the strongest lock of each key.

@@ -82,7 +82,7 @@ void PartitionServer::handle_notification(const Message& message) {
 void PartitionServer::handle_view_change() {
   coordinator_.handle_route_change(std::nullopt);
   decisions_.handle_view_change();
-  participant_.handle_view_change();
+  prepare_monitor_.handle_view_change();
   participant_.resolve_from_seals();
   seal_holder_.handle_view_change();
 }
@@ -101,8 +101,8 @@ TimePoint PartitionServer::poll() {
   primary_.replies.release_confirmed_messages();
   answer_hint_requests();
   batch_.execute_requests();
-  const TimePoint wake_time =
-      std::min({row_expirer_.poll(), poll_coordinator(), participant_.poll(), decisions_.poll()});
+  const TimePoint wake_time = std::min(
+      {row_expirer_.poll(), poll_coordinator(), prepare_monitor_.poll(), decisions_.poll()});
   epoch_logger_.close_epochs(decisions_);
   answer_catalog_requests();
   return std::min({wake_time, scans_.poll(), digests_.poll(), seal_holder_.poll()});

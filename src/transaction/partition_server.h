@@ -3,6 +3,7 @@
 #include "transaction/digest_service.h"
 #include "transaction/epoch_logger.h"
 #include "transaction/participant.h"
+#include "transaction/prepare_monitor.h"
 #include "transaction/request_batch.h"
 #include "transaction/row_expirer.h"
 #include "transaction/scan_service.h"
@@ -34,7 +35,7 @@ class PartitionServer {
   TimePoint poll();
 
   [[nodiscard]] Duration get_oldest_prepare_age() const {
-    return participant_.get_oldest_prepare_age();
+    return prepare_monitor_.get_oldest_prepare_age();
   }
   [[nodiscard]] std::size_t get_running_transaction_count() const {
     return coordinator_.get_transaction_count();
@@ -55,6 +56,7 @@ class PartitionServer {
   HandoffRegistry handoffs_{primary_};
   Coordinator coordinator_{{primary_, outcomes_, decisions_, handoffs_}};
   Participant participant_{primary_};
+  PrepareMonitor prepare_monitor_{primary_};
   RequestBatch batch_{primary_, outcomes_, coordinator_};
   ScanService scans_{primary_, outcomes_};
   DigestService digests_{primary_};

@@ -292,6 +292,7 @@ void TransactionService::handle_local_message(const Message& message) {
 
 void TransactionService::install_view(const View& view) {
   environment_->view = view;
+  environment_->view_time = environment_->now;
   forwarder_->handle_view_change();
   visit_servers(std::mem_fn(&PartitionServer::handle_view_change));
 }

@@ -79,8 +79,9 @@ struct WorkerEnvironment {
   BoundProgram bound_program;
   AccessBatch access_batch;
 
-  TimePoint now;  // Of the current call into the service.
-  View view;      // Its number is 0 before the first InstallView.
+  TimePoint now;        // Of the current call into the service.
+  View view;            // Its number is 0 before the first InstallView.
+  TimePoint view_time;  // At which `view` was installed.
   EpochUpdate epochs;
   std::optional<std::chrono::microseconds> cluster_time_offset;  // Of the last ClusterTimeUpdate.
   Status serving_status;  // An error while the node refuses all requests.
