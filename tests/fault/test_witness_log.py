@@ -1,0 +1,54 @@
+"""Node 1 is absent for longer than the log in memory lasts, so it needs the witnesses' files."""
+
+import pytest
+
+from harness.waiting import wait_until
+
+ABSENT_NODE, PEER = 1, 2
+SMALL_MEMORY_LOG = {"replication.retained_log_bytes": "16KiB",
+                    "replication.catch_up_log_bytes": "16KiB",
+                    "replication.uncommitted_log_bytes": "256KiB",
+                    "replication.copy_piece_bytes": "8KiB"}
+
+
+def count_witness_files(cluster, node_ids):
+    return sum(len(list(cluster.get_data_directory(node_id).glob("witness.*")))
+               for node_id in node_ids)
+
+
+def wait_for_spilled_log(cluster, byte_count):
+    wait_until(lambda: cluster.sum_metric("witness_log_disk_bytes") > byte_count,
+               f"{byte_count} bytes of witness logs on disk")
+
+
+@pytest.mark.parametrize("is_peer_killed", [False, True])
+def test_restarted_node_catches_up_from_the_files_of_later_witnesses(start_cluster, under_load,
+                                                                     is_peer_killed):
+    cluster = start_cluster(node_count=6, settings=SMALL_MEMORY_LOG)
+    with under_load(cluster, allow_errors=is_peer_killed) as trial:
+        trial.kill_nodes(ABSENT_NODE)
+        wait_for_spilled_log(cluster, 2 << 20)
+        trial.kill_nodes(3)
+        wait_until(lambda: "released the former witnesses of group 0"
+                   in cluster.get_log_path(5).read_text(), "the backfill")
+        if is_peer_killed:
+            trial.kill_nodes(PEER)
+            cluster.start_nodes(ABSENT_NODE)
+            trial.wait_for_failover([PEER, 3])
+        trial.restart_nodes(3, PEER if is_peer_killed else ABSENT_NODE)
+        assert cluster.sum_metric("replication_copies_total") == 0
+        wait_until(lambda: count_witness_files(cluster, cluster.node_ids) == 0,
+                   "the removal of the witness files")
+
+
+def test_node_is_copied_after_the_witness_log_has_reached_its_limit(start_cluster, under_load):
+    cluster = start_cluster(
+        settings=SMALL_MEMORY_LOG | {"replication.min_witness_log_bytes": "64KiB"})
+    with under_load(cluster, subscriber_count=200) as trial:
+        with trial.pause_nodes(ABSENT_NODE):
+            wait_until(lambda: cluster.sum_metric("witness_log_overflows_total") > 200,
+                       "the overflow of the witness log")
+        assert cluster.sum_metric("replication_copies_total") > 0
+        trial.kill_nodes(PEER)
+        trial.wait_for_failover([PEER])
+        trial.restart_nodes(PEER)
