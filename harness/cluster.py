@@ -162,8 +162,8 @@ class Cluster:
         return status
 
     def sum_metric(self, name: str) -> int:
-        """Return the sum of a metric over the data nodes that answer."""
-        return sum(node["metrics"][name] for node in self.get_status("--metrics")["nodes"]
+        """Return the sum of a metric over the data nodes that answer. An unused counter is 0."""
+        return sum(node["metrics"].get(name, 0) for node in self.get_status("--metrics")["nodes"]
                    if node["pid"])
 
     def wait_for_status(self, predicate: Callable[[Json], object], description: str) -> None:

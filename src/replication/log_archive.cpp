@@ -102,7 +102,8 @@ void LogArchive::handle_read(const WitnessPieceRead& read) {
     if (piece == nullptr || piece->id != read.id) {
       pending.callback({});
     } else if (!read.records.bytes.empty()) {
-      pending.callback({piece->contents.base, std::string(read.records.bytes)});
+      pending.callback(
+          {piece->contents.base, std::string(read.records.bytes), piece->contents.last_lsn});
     } else {
       const auto unreadable = std::ranges::find(pieces_, read.id, &Piece::id);
       drop_oldest_pieces(unreadable - pieces_.begin() + 1, "a read failed");

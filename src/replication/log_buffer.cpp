@@ -112,15 +112,14 @@ RecordRange LogBuffer::read(Lsn after_lsn, Lsn last_lsn, std::size_t max_bytes) 
           after_lsn + (end - first)};
 }
 
-std::pair<LogPiece, Lsn> LogBuffer::copy_records(Lsn after_lsn, Lsn last_lsn,
-                                                 std::size_t target_bytes) const {
-  LogPiece piece{get_position(after_lsn)};
-  while (after_lsn < last_lsn && piece.records.size() < target_bytes) {
-    const RecordRange range = read(after_lsn, last_lsn, target_bytes - piece.records.size());
+LogPiece LogBuffer::copy_records(Lsn after_lsn, Lsn last_lsn, std::size_t target_bytes) const {
+  LogPiece piece{.base = get_position(after_lsn), .last_lsn = after_lsn};
+  while (piece.last_lsn < last_lsn && piece.records.size() < target_bytes) {
+    const RecordRange range = read(piece.last_lsn, last_lsn, target_bytes - piece.records.size());
     piece.records.append(range.bytes);
-    after_lsn = range.last_lsn;
+    piece.last_lsn = range.last_lsn;
   }
-  return {std::move(piece), after_lsn};
+  return piece;
 }
 
 LogPiece LogBuffer::copy_piece(Lsn lsn, ReadDirection direction, std::size_t target_bytes) const {
@@ -128,14 +127,14 @@ LogPiece LogBuffer::copy_piece(Lsn lsn, ReadDirection direction, std::size_t tar
     return {};
   }
   if (direction == ReadDirection::kForward) {
-    return copy_records(lsn - 1, get_tail().lsn, target_bytes).first;
+    return copy_records(lsn - 1, get_tail().lsn, target_bytes);
   }
   const auto earlier_lsns = std::views::iota(base_.lsn, lsn - 1);
   const auto first = std::ranges::partition_point(earlier_lsns, [&](Lsn after_lsn) {
     return count_bytes_after(after_lsn) - count_bytes_after(lsn) > target_bytes;
   });
   const Lsn after_lsn = first == earlier_lsns.end() ? lsn - 1 : *first;
-  return copy_records(after_lsn, lsn, std::numeric_limits<std::size_t>::max()).first;
+  return copy_records(after_lsn, lsn, std::numeric_limits<std::size_t>::max());
 }
 
 LogPosition LogBuffer::get_position(Lsn lsn) const {

@@ -29,6 +29,7 @@ struct RecordRange {
 struct LogPiece {
   LogPosition base;
   std::string records;
+  Lsn last_lsn = 0;
 };
 
 enum class ReadDirection : std::uint8_t { kForward, kBackward };
@@ -55,10 +56,8 @@ class LogBuffer {
   // Precondition: base <= `after_lsn` < `last_lsn` <= tail.
   [[nodiscard]] RecordRange read(Lsn after_lsn, Lsn last_lsn, std::size_t max_bytes) const;
 
-  // Like read, but copies across chunks until it has about `target_bytes`. Also returns the last
-  // LSN.
-  [[nodiscard]] std::pair<LogPiece, Lsn> copy_records(Lsn after_lsn, Lsn last_lsn,
-                                                      std::size_t target_bytes) const;
+  // Like read, but copies across chunks until it has about `target_bytes`.
+  [[nodiscard]] LogPiece copy_records(Lsn after_lsn, Lsn last_lsn, std::size_t target_bytes) const;
   // Returns about `target_bytes` of records that start (kForward) or end (kBackward) with `lsn`, or
   // none if the buffer lacks `lsn`.
   [[nodiscard]] LogPiece copy_piece(Lsn lsn, ReadDirection direction,

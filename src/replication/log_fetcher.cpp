@@ -12,6 +12,12 @@ namespace {
 // The rounds of requests for which a silent witness may still have the missing records.
 constexpr std::uint32_t kMaxStalledRoundCount = 20;
 
+// A witness sends the pieces of a window that it has in memory within one turn of its event loop.
+std::uint64_t get_window_bytes(const ReplicationSettings& settings) {
+  constexpr std::size_t kMaxWindowPieceCount = 16;
+  return std::min(settings.learner_window_bytes, kMaxWindowPieceCount * settings.copy_piece_bytes);
+}
+
 }  // namespace
 
 LogFetcher::LogFetcher(ReplicationContext& context, PartitionId partition, ReplicaLog& log,
@@ -26,7 +32,7 @@ LogFetcher::LogFetcher(ReplicationContext& context, PartitionId partition, Repli
   TESSDB_CHECK(log.is_complete() && !witness_sets_.empty());
 }
 
-bool LogFetcher::handle_response(Member sender, const FetchResponse& response) {
+bool LogFetcher::handle_response(Member sender, const FetchResponse& response, TimePoint now) {
   if (response.term != get_group().term || !contains_member(witnesses_, sender)) {
     return false;
   }
@@ -46,8 +52,10 @@ bool LogFetcher::handle_response(Member sender, const FetchResponse& response) {
     state_ = LogState::kBehind;
     stalled_round_count_ = 0;
     source_ = response.tail > log_.get_tail() ? std::optional(sender) : std::nullopt;
-    needs_next_piece_ = true;
-  } else if (response.requester_tail == log_.get_tail()) {
+    needs_next_piece_ = !response.has_next_piece;
+    request_time_ = now + context_.settings.retransmit_interval;
+  } else if (response.requester_tail == log_.get_tail() &&
+             response.requester_commit_lsn == log_.get_commit_lsn()) {
     answer.is_exhausted = true;
     needs_next_piece_ |= source_ == sender;
     source_ = source_ == sender ? std::nullopt : source_;
@@ -101,11 +109,6 @@ void LogFetcher::update_state() {
   }
 }
 
-void LogFetcher::send_request(Member witness) const {
-  context_.send_unless_backlogged(witness.node,
-                                  FetchRequest{partition_, get_group().term, log_.summarize()});
-}
-
 TimePoint LogFetcher::poll(TimePoint now) {
   // A promoted node does not wait for its disk, because its group does not serve meanwhile.
   if (log_.is_backlogged() && !contains_member(get_group().live, context_.get_self())) {
@@ -119,8 +122,10 @@ TimePoint LogFetcher::poll(TimePoint now) {
     ++stalled_round_count_;
     update_state();
   }
+  const FetchRequest request{partition_, get_group().term, log_.summarize(),
+                             source_ ? get_window_bytes(context_.settings) : 0};
   for (const Member witness : source_ ? std::vector{*source_} : witnesses_) {
-    send_request(witness);
+    context_.send_unless_backlogged(witness.node, request);
   }
   request_time_ = now + context_.settings.retransmit_interval;
   return request_time_;

@@ -19,7 +19,7 @@ class LogFetcher {
              TimePoint start_time);
 
   // Returns true if `response` changed the log.
-  bool handle_response(Member sender, const FetchResponse& response);
+  bool handle_response(Member sender, const FetchResponse& response, TimePoint now);
   TimePoint poll(TimePoint now);
 
   // Returns true if the log has every record that was committed before the current term. The
@@ -35,7 +35,6 @@ class LogFetcher {
 
   [[nodiscard]] const GroupView& get_group() const { return context_.view.get_group(partition_); }
   [[nodiscard]] bool is_exhausted(Member witness) const;
-  void send_request(Member witness) const;
   void update_state();
 
   ReplicationContext& context_;
@@ -47,7 +46,7 @@ class LogFetcher {
   LogState state_;
   TimePoint request_time_;
   std::uint32_t stalled_round_count_ = 0;
-  // The witness that sent the last piece. It alone is asked for the next one.
+  // The witness that sent the last piece. It alone is asked for the next ones.
   std::optional<Member> source_;
   bool needs_next_piece_ = false;
 };

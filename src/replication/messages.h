@@ -79,6 +79,7 @@ struct FetchRequest {
   PartitionId partition;
   Term term;
   LogSummary log;
+  std::uint64_t window_bytes = 0;  // The witness sends further pieces until they reach this size.
 };
 
 struct FetchResponse {
@@ -86,8 +87,10 @@ struct FetchResponse {
   PartitionId partition;
   Term term;
   LogPosition requester_tail;
+  Lsn requester_commit_lsn = 0;
   LogPosition tail;
   Lsn commit_lsn = 0;
+  bool has_next_piece = false;  // Another response to the same request follows.
   LogPiece piece;  // Contains the first record that the requester lacks, if the witness has it.
 };
 

@@ -132,7 +132,7 @@ void PartitionReplica::handle_message(Member sender, const Message& message, Tim
 
 void PartitionReplica::handle_fetch_response(Member sender, const FetchResponse& response,
                                              TimePoint now) {
-  if (fetcher_->handle_response(sender, response) && follower_) {
+  if (fetcher_->handle_response(sender, response, now) && follower_) {
     follower_->open_stream();
   }
   if (is_live() && fetcher_->has_all_commits()) {

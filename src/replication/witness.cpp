@@ -64,8 +64,9 @@ void Witness::handle_message(Member sender, const Message& message, TimePoint no
       backfill_ = Backfill{};
     }
   }
-  dispatch_message<FetchRequest>(
-      message, [&](const FetchRequest& request) { answer_fetch_request(sender, request); });
+  dispatch_message<FetchRequest>(message, [&](const FetchRequest& request) {
+    send_fetched_pieces(sender, request, log_.find_common_lsn(request.log));
+  });
   dispatch_message<WitnessTailRequest>(
       message, [&](const WitnessTailRequest& request) { answer_holder(sender, request); });
   dispatch_message<BackfillRequest>(
@@ -83,21 +84,32 @@ TimePoint Witness::poll(TimePoint now) {
   return std::min(deadline, log_.poll(now));
 }
 
-void Witness::answer_fetch_request(Member sender, const FetchRequest& request) {
+void Witness::send_fetched_pieces(Member requester, FetchRequest request, Lsn after_lsn) {
   // If the stream is ahead of the installed view, a later view has ended the requester's term.
   if (request.term != get_group().term || log_.get_tail().term > request.term) {
     return;
   }
-  FetchResponse response{partition_, request.term, request.log.get_tail(), log_.get_tail(),
-                         log_.get_commit_lsn()};
+  FetchResponse response{.partition = partition_,
+                         .term = request.term,
+                         .requester_tail = request.log.get_tail(),
+                         .requester_commit_lsn = request.log.commit.lsn,
+                         .tail = log_.get_tail(),
+                         .commit_lsn = log_.get_commit_lsn()};
   if (response.tail <= response.requester_tail) {
-    context_.send(sender.node, response);
+    context_.send(requester.node, response);
     return;
   }
-  log_.read_piece(log_.find_common_lsn(request.log) + 1, ReadDirection::kForward, sender.node,
-                  [this, sender, response](const LogPiece& piece) mutable {
+  log_.read_piece(after_lsn + 1, ReadDirection::kForward, requester.node,
+                  [this, requester, request, response](const LogPiece& piece) mutable {
+                    response.has_next_piece = !piece.records.empty() &&
+                                              piece.last_lsn < response.tail.lsn &&
+                                              piece.records.size() < request.window_bytes;
                     response.piece = piece;
-                    context_.send(sender.node, response);
+                    context_.send(requester.node, response);
+                    if (response.has_next_piece) {
+                      request.window_bytes -= piece.records.size();
+                      send_fetched_pieces(requester, std::move(request), piece.last_lsn);
+                    }
                   });
 }
 

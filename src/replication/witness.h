@@ -36,7 +36,7 @@ class Witness {
 
   [[nodiscard]] const GroupView& get_group() const { return context_.view.get_group(partition_); }
   void update_role();
-  void answer_fetch_request(Member sender, const FetchRequest& request);
+  void send_fetched_pieces(Member requester, FetchRequest request, Lsn after_lsn);
   [[nodiscard]] bool has_all_commits() const;
   void answer_holder(Member sender, const WitnessTailRequest& request);
   void answer_backfill_request(Member sender, const BackfillRequest& request);

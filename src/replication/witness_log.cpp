@@ -54,6 +54,7 @@ bool WitnessLog::prepend_piece(LogPiece piece) {
   while (const std::optional<LogRecord> record = consume_log_record(remainder)) {
     if (record->position == get_base()) {
       piece.records.resize(piece.records.size() - remainder.size());
+      piece.last_lsn = record->position.lsn;
       archives_.back().prepend_piece(std::move(piece));
       return true;
     }
@@ -89,9 +90,10 @@ void WitnessLog::archive_records(std::size_t retained_bytes) {
   while (buffer.count_bytes_after(archive.get_end().lsn) -
              buffer.count_bytes_after(get_commit_lsn()) >
          retained_bytes) {
-    auto [piece, last_lsn] = buffer.copy_records(archive.get_end().lsn, get_commit_lsn(),
-                                                 context_.settings.copy_piece_bytes);
-    archive.append_piece(std::move(piece), buffer.get_position(last_lsn));
+    LogPiece piece = buffer.copy_records(archive.get_end().lsn, get_commit_lsn(),
+                                         context_.settings.copy_piece_bytes);
+    const LogPosition last = buffer.get_position(piece.last_lsn);
+    archive.append_piece(std::move(piece), last);
   }
   recent_log_.trim(0, archive.get_end().lsn);
 }
