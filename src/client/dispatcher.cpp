@@ -194,9 +194,13 @@ void Dispatcher::send_request(Slot& slot) {
   slot.route = router_.get_route(slot.partition);
   WorkerLink* link = slot.route.link;
   if (link == nullptr) [[unlikely]] {
-    if (slot.route.is_offline) {
-      views_.verify_subscriptions();  // The group may have returned.
+    // The group may have returned while this client was idle or had no subscription.
+    if (slot.route.is_offline && views_.confirm_view()) {
       fail_request(slot, make_offline_error(*views_.get_view(), slot.partition));
+    } else if (slot.route.is_offline) {
+      const Duration delay =
+          compute_backoff(slot.retry_count++, kFirstRetryDelay, kMaxRetryDelay, context_.random());
+      retries_.add_retry({context_.now + delay, get_request_id(slot)});
     }
     return;
   }

@@ -60,6 +60,7 @@ TEST_F(FailoverTest, FailsRequestsOfAnOfflineGroupAtOnceAndNamesIt) {
   notify_subscribers();
   start(debit_);
   start(read_);
+  run_for(1ms);
   ASSERT_THAT(get_codes(), ElementsAre(kOutcomeUnknown, kUnavailable, kUnavailable));
   for (const TransactionResult& result : results_) {
     EXPECT_THAT(result.get_status().get_message(),
@@ -67,11 +68,12 @@ TEST_F(FailoverTest, FailsRequestsOfAnOfflineGroupAtOnceAndNamesIt) {
   }
   EXPECT_THAT(take_messages<ExecuteRequest>(), IsEmpty());
 
+  // The notification of the return is lost.
+  run_for(300ms);
   view.groups[group.value].seal.reset();
   ++view.number.value;
-  notify_subscribers();
   start(debit_);
-  commit(take_send());
+  commit(take_send(1ms));
   EXPECT_EQ(results_.back().get_code(), kOk);
 }
 

@@ -194,6 +194,12 @@ void ProgramCall::choose_home() {
   const CompiledProgram* compiled = program_->compiled.get();
   target.partition = compiled != nullptr ? client_.home_selector.choose_home(client_.bound_program)
                                          : kAnyPartition;
+  if (target.partition && client_.router.get_route(*target.partition).is_offline) [[unlikely]] {
+    const PartitionId online = client_.router.choose_online_partition();
+    if (client_.bound_program.move_reference_reads(online)) {
+      target.partition = online;
+    }
+  }
   if (compiled != nullptr && !compiled->is_read_only && !is_dry_run_) {
     create_id(*target.partition);
   }

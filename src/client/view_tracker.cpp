@@ -9,6 +9,7 @@ constexpr std::ptrdiff_t kSubscriptionCount = 2;
 constexpr Duration kKeepaliveInterval = 1s;
 // Reconnecting avoids TCP's retransmission backoff after a network partition.
 constexpr Duration kReconnectTimeout = 1s;
+constexpr Duration kConfirmationLifetime = 200ms;
 constexpr Duration kFailureRetryDelay = 50ms;
 constexpr Duration kRejectionRetryDelay = 1s;
 
@@ -68,6 +69,9 @@ void ViewTracker::handle_notification(NodeId sender, const EpochNotification& no
   if (state == State::kNotServing && source->state != state) {
     needs_verification_ = true;
   }
+  if (notification.is_serving && source->awaits_reply) {
+    confirmation_time_ = std::max(confirmation_time_, source->event_time);
+  }
   *source = {.node = sender, .state = state, .event_time = context_.now};
   if (notification.is_serving) {
     context_.observe_epoch(notification.announced);
@@ -91,6 +95,18 @@ void ViewTracker::handle_link_failure(NodeId node, LinkFailure failure, std::str
 void ViewTracker::verify_subscriptions() {
   needs_verification_ = true;
   next_poll_time_ = context_.now;
+}
+
+bool ViewTracker::confirm_view() {
+  if (confirmation_time_ <= context_.now - kConfirmationLifetime / 2) {
+    for (Source& source : sources_) {
+      if (source.is_subscribed() && !source.awaits_reply) {
+        subscribe(source);
+        next_poll_time_ = context_.now;
+      }
+    }
+  }
+  return confirmation_time_ > context_.now - kConfirmationLifetime;
 }
 
 void ViewTracker::request_notification(bool includes_epochs) {

@@ -24,6 +24,9 @@ class ViewTracker {
 
   // Checks soon that the subscribed nodes still answer, because the view may be outdated.
   void verify_subscriptions();
+  // Returns true if a serving node has just shown that the view is current. Asks for that in time
+  // to keep it true for a caller that calls often.
+  bool confirm_view();
   // Asks for an EpochNotification now and, if `includes_epochs`, for each later epoch.
   void request_notification(bool includes_epochs);
 
@@ -65,6 +68,7 @@ class ViewTracker {
   bool includes_epochs_ = false;
   bool needs_verification_ = false;
   TimePoint next_poll_time_ = TimePoint::min();
+  TimePoint confirmation_time_ = TimePoint::min();  // Of the last request that was answered.
   TimePoint unavailable_time_ = kNever;
 };
 

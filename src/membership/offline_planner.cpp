@@ -237,6 +237,7 @@ class OfflinePlanner {
       seal.state = SealState::kResumed;
       seal.return_term = next_.number;
       seal.resume_epoch = *epoch;
+      group_.last_outage = {seal.epoch, *epoch};
       draft_.make_live(*replica,
                        fmt::format("group {} is online from epoch {} with", group_id_, *epoch));
       draft_.mark_connected(*replica);

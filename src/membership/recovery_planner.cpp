@@ -21,6 +21,8 @@ GroupView make_restarted_group(const GroupView& previous, Term term, Epoch resta
     const Seal& seal = previous.seal.value();
     group.primaries = previous.primaries;
     group.seal = {SealState::kSealed, seal.term, seal.partitions, seal.epoch};
+  } else if (previous.last_outage.end <= restart_epoch) {
+    group.last_outage = previous.last_outage;
   }
   return group;
 }

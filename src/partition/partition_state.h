@@ -23,7 +23,8 @@ struct EpochCloseRecord {
   static constexpr RecordType kType = RecordType::kEpochClose;
   Epoch closed_epoch;
   Epoch partition_epoch;
-  DecisionMap undelivered_decisions;  // Some participant has not acknowledged them.
+  // Those that some participant has not acknowledged. Large ones are not repeated in every epoch.
+  std::optional<DecisionMap> undelivered_decisions;
 };
 
 // Sees each write set before it is applied.

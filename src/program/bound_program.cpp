@@ -69,6 +69,22 @@ Status BoundProgram::route_operations(ByteView hints, const Topology& topology) 
   return {};
 }
 
+bool BoundProgram::move_reference_reads(PartitionId home) {
+  const auto is_reference_read = [&](const CompiledOperation& operation) {
+    return !operation.has_table() ||
+           (operation.table->schema.is_reference && !operation.is_write());
+  };
+  if (!std::ranges::all_of(program_->operations, is_reference_read)) {
+    return false;
+  }
+  home_ = home;
+  partitions_.assign(1, home);
+  for (OperationRoute& route : routes_) {
+    route.partition = home;
+  }
+  return true;
+}
+
 Status BoundProgram::route_operation(std::size_t operation_index, const Topology& topology) {
   const CompiledOperation& operation = program_->operations[operation_index];
   OperationRoute& route = routes_[operation_index];

@@ -52,6 +52,10 @@ class BoundProgram {
   // entry if the hint is std::nullopt. Precondition: set_parameters succeeded.
   Status route_operations(ByteView hints, const Topology& topology);
 
+  // Makes `home` the only partition, if the program only reads reference tables. Returns false, and
+  // changes nothing, for any other program. Precondition: route_operations succeeded.
+  bool move_reference_reads(PartitionId home);
+
   [[nodiscard]] const CompiledProgram& get_program() const { return *program_; }
   [[nodiscard]] std::span<const ValueView> get_parameters() const { return parameters_; }
   // One route for each operation.

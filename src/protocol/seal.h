@@ -50,6 +50,14 @@ enum class SealState : std::uint8_t {
   kResumed,
 };
 
+// The epochs from a group's seal to its resume epoch.
+struct Outage {
+  Epoch first;
+  Epoch end;
+
+  friend bool operator==(const Outage&, const Outage&) = default;
+};
+
 struct Seal {
   static constexpr bool kIsExtensible = true;
   SealState state = SealState::kSealing;

@@ -58,6 +58,7 @@ struct GroupView {
   std::vector<NodeId> primaries;  // Live nodes, indexed by Topology::get_index_in_group.
   // Present from the view that takes the group offline until its return is durable.
   std::optional<Seal> seal;
+  Outage last_outage;  // It does not count toward the retention of outcomes.
 
   friend bool operator==(const GroupView&, const GroupView&) = default;
 

@@ -6,6 +6,18 @@ namespace {
 // Retained data is freed at most this fraction of its retention late.
 constexpr std::uint64_t kExpiryChecksPerRetention = 16;
 
+// A close record repeats at most this size of decisions for each epoch since the last repetition.
+constexpr std::size_t kDecisionBytesPerEpoch = 64 * kKiB;
+
+// Precondition: `first` <= `last`, and `first` is not lost.
+std::uint64_t count_epochs(Epoch first, Epoch last, const std::vector<Epoch>& restart_epochs) {
+  std::uint64_t count = 0;
+  for (; last.generation > first.generation; last = restart_epochs[last.generation - 2]) {
+    count += last.number;
+  }
+  return count + last.number - first.number;
+}
+
 }  // namespace
 
 Epoch subtract_epochs(Epoch epoch, std::uint64_t count, const std::vector<Epoch>& restart_epochs) {
@@ -55,10 +67,22 @@ void EpochLogger::close_epochs(const DecisionService& decisions) {
     }
   }
   if (can_close_before(first_open_epoch)) {
-    primary_.append_record(
-        EpochCloseRecord{{first_open_epoch.generation, first_open_epoch.number - 1},
-                         primary_.state.get_epoch(),
-                         decisions.collect_undelivered_decisions()});
+    append_close_record({first_open_epoch.generation, first_open_epoch.number - 1}, decisions);
+  }
+}
+
+// New witnesses may hold no earlier close record, so the first one of a term always has decisions.
+void EpochLogger::append_close_record(Epoch closed_epoch, const DecisionService& decisions) {
+  EpochCloseRecord record{closed_epoch, primary_.state.get_epoch()};
+  const std::pair position(primary_.log.get_term(), closed_epoch.number);
+  const bool repeats_decisions = position >= next_repetition_;
+  if (repeats_decisions) {
+    record.undelivered_decisions = decisions.collect_undelivered_decisions();
+  }
+  primary_.append_record(record);
+  if (repeats_decisions) {
+    next_repetition_ = {position.first,
+                        position.second + primary_.record_buffer.size() / kDecisionBytesPerEpoch};
   }
 }
 
@@ -75,9 +99,15 @@ void EpochLogger::expire_outcomes() {
       epoch.generation,
       epoch.number + 1 + std::min(outcome_epochs, result_epochs) / kExpiryChecksPerRetention};
   const std::vector<Epoch>& restart_epochs = environment.view.restart_epochs;
+  Epoch expiry_epoch = subtract_epochs(epoch, outcome_epochs, restart_epochs);
+  // No client could ask for an outcome while the group was offline.
+  if (const Outage& outage = environment.view.get_group(primary_.id).last_outage;
+      expiry_epoch < outage.end) {
+    expiry_epoch = subtract_epochs(
+        expiry_epoch, count_epochs(outage.first, outage.end, restart_epochs), restart_epochs);
+  }
   primary_.append_record(
-      ExpireOutcomesRecord{std::max(subtract_epochs(epoch, outcome_epochs, restart_epochs),
-                                    primary_.state.get_outcomes().get_expiry_epoch()),
+      ExpireOutcomesRecord{std::max(expiry_epoch, primary_.state.get_outcomes().get_expiry_epoch()),
                            subtract_epochs(epoch, result_epochs, restart_epochs)});
 }
 

@@ -104,6 +104,17 @@ TEST_F(OfflineGroupTest, HomeAdvancesToTheParticipantsEpochBeforeItForgetsADecis
   EXPECT_EQ(get_state({0}).get_epoch().number, 9);
 }
 
+TEST(OutageTest, PausesTheRetentionOfOutcomes) {
+  AccountCluster cluster({.outcome_retention = 40s});
+  const TestRequest debit = cluster.build_request(make_debit(cluster.ids[0], 1));
+  cluster.send_request(debit);
+  cluster.install_outage(GroupId{0}, {{1, 100}, {1, 5100}});
+  cluster.announce_epoch(5900);
+  EXPECT_EQ(cluster.find_refusal(cluster.send_request(debit)), std::nullopt);
+  cluster.announce_epoch(6100);
+  EXPECT_EQ(cluster.find_refusal(cluster.send_request(debit)), RefusalReason::kSessionClosed);
+}
+
 TEST_F(OfflineGroupTest, HolderCopiesBackToTheWatermarkAndFindsTheDecisions) {
   const auto make_attempt = [](std::uint64_t number) { return AttemptId{{0}, {1}, number}; };
   should_hold = [](const SentFrame& frame) {
@@ -111,13 +122,15 @@ TEST_F(OfflineGroupTest, HolderCopiesBackToTheWatermarkAndFindsTheDecisions) {
   };
   announce_epoch(6, 4);
   install_seal(kGroup, make_seal(SealState::kSealing));
-  answer_holder(20, {make_record(EpochCloseRecord{{1, 5}, {1, 7}, {{make_attempt(1), {{1, 3}}}}}),
+  answer_holder(20, {make_record(EpochCloseRecord{{1, 5}, {1, 7}, std::nullopt}),
                      make_record(DecisionRecord{make_attempt(2)}),
                      {RecordType::kEpochAdvance, encode_to_string(Epoch{1, 8})},
                      make_record(DecisionRecord{make_attempt(3)}),
                      make_record(ForgetDecisionsRecord{{make_attempt(2)}})});
   EXPECT_THAT(list_held_messages<SealedLogReport>(), IsEmpty());
-  answer_holder(19, {make_record(EpochCloseRecord{{1, 4}, {1, 5}, {{make_attempt(0), {}}}})});
+  answer_holder(
+      19,
+      {make_record(EpochCloseRecord{{1, 4}, {1, 5}, DecisionMap{{make_attempt(1), {{1, 3}}}}})});
 
   const PartitionSeal copy = list_held_messages<SealedLogReport>().at(0).seal;
   EXPECT_EQ(copy.base.lsn, 19);

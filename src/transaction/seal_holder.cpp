@@ -17,7 +17,10 @@ struct LogEnd {
       EpochCloseRecord close = decode<EpochCloseRecord>(record.payload).value();
       first_closed_epoch = first_closed_epoch.value_or(close.closed_epoch);
       epoch = close.partition_epoch;
-      decisions = std::move(close.undelivered_decisions);
+      if (close.undelivered_decisions) {
+        decisions = std::move(*close.undelivered_decisions);
+        has_all_decisions = true;
+      }
     } else if (record.type == RecordType::kEpochAdvance) {
       epoch = decode<Epoch>(record.payload).value();
     } else if (record.type == DecisionRecord::kType) {
@@ -34,6 +37,7 @@ struct LogEnd {
   std::optional<Epoch> first_closed_epoch;
   Epoch epoch;
   DecisionMap decisions;
+  bool has_all_decisions = false;
 };
 
 LogEnd read_log_end(std::span<const SealedPieceRecord> pieces) {
@@ -170,10 +174,11 @@ void SealHolder::try_to_complete(Copy& copy) {
   if (pieces.empty()) {
     return;
   }
-  if (const std::optional<Epoch> closed = read_log_end({pieces.data(), 1}).first_closed_epoch) {
-    copy.first_closed_epoch = closed;
-  }
-  if (!copy.first_closed_epoch || *copy.first_closed_epoch > environment.epochs.watermark) {
+  const LogEnd first_piece = read_log_end({pieces.data(), 1});
+  copy.first_closed_epoch =
+      first_piece.first_closed_epoch ? first_piece.first_closed_epoch : copy.first_closed_epoch;
+  copy.has_all_decisions |= first_piece.has_all_decisions;
+  if (!copy.has_all_decisions || copy.first_closed_epoch > environment.epochs.watermark) {
     return;
   }
   const LogEnd end = read_log_end(pieces);

@@ -26,6 +26,7 @@ class SealHolder {
     PartitionSeal seal;
     std::optional<Member> source;  // Set by the first piece, as are `seal.base` and `seal.end`.
     std::optional<Epoch> first_closed_epoch;
+    bool has_all_decisions = false;  // A close record of the copy repeats the undelivered ones.
     TimePoint request_time = TimePoint::min();
     int unanswered_count = 0;
     bool is_complete = false;

@@ -190,6 +190,12 @@ class TestCluster {
     run_until_idle();
   }
 
+  void install_outage(GroupId group, Outage outage) {
+    ++view_.number.value;
+    view_.groups[group.value].last_outage = outage;
+    broadcast_message(InstallView{view_});
+  }
+
   // Polls, replicates and delivers until nothing is left to do at the current time.
   void run_until_idle() {
     for (bool has_progress = true; has_progress;) {

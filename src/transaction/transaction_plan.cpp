@@ -94,7 +94,12 @@ Status bind_execute_request(const ExecuteRequest& request, const CompiledProgram
   if (request.mode == ExecuteMode::kRead && !program.is_read_only) [[unlikely]] {
     return {ErrorCode::kInvalidArgument, "the mode is read, but the program has a write operation"};
   }
-  return bound_program.bind(program, request.parameters.bytes, request.hints, topology);
+  TESSDB_RETURN_IF_ERROR(
+      bound_program.bind(program, request.parameters.bytes, request.hints, topology));
+  if (bound_program.get_home() != request.header.partition) [[unlikely]] {
+    bound_program.move_reference_reads(request.header.partition);
+  }
+  return {};
 }
 
 }  // namespace tessdb

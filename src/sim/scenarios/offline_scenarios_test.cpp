@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "history/workload_schema.h"
 #include "protocol/seal_messages.h"
 #include "sim/scenarios/scenario_fixture.h"
 #include "sim/transient_faults.h"
@@ -96,6 +97,17 @@ TEST_P(OfflineScenarioTest, LastReplicaReturnsWithItsDisk) {
   expect_return();
 }
 
+TEST_P(OfflineScenarioTest, ReferenceTableIsReadWhicheverGroupIsOffline) {
+  start_cluster();
+  for (const NodeId node : first_side_) {
+    take_offline(node);
+    run_for(10ms);
+    EXPECT_EQ(read_field(history::kReferenceKey, history::kStamp), 0);
+    start_nodes(cluster_->list_processes());
+    wait_until_healthy();
+  }
+}
+
 TEST_P(OfflineScenarioTest, EarlierReplicaReturnsAfterTheLastDiskIsDestroyed) {
   start_outage();
   get_disk(kA).set_image({});
@@ -170,7 +182,7 @@ TEST_P(OfflineScenarioTest, PowerFailsInEveryState) {
       wait_for_state(state);
       run_for(delay);
       power_cycle_cluster();
-      run_for(1500ms);  // The clients replace their silent subscriptions.
+      run_for(200ms);  // Until then a client relies on the last confirmation of its view.
       EXPECT_EQ(read_field(key_, history::kStamp), write.id);
     }
   }
