@@ -123,9 +123,10 @@ DatetimeFields read_datetime(TimeScanner& scanner) {
   // A shorter year could be a day or a month.
   scanner.check_syntax(scanner.count_digits() >= 3);
   const std::int64_t year = scanner.read_integer(kMaxYear);
-  scanner.check_syntax(scanner.consume_text("-"));
+  const bool has_slashes = scanner.consume_text("/");
+  scanner.check_syntax(has_slashes || scanner.consume_text("-"));
   const std::int64_t month = scanner.read_integer(12);
-  scanner.check_syntax(scanner.consume_text("-"));
+  scanner.check_syntax(scanner.consume_text(has_slashes ? "/" : "-"));
   const std::int64_t day = scanner.read_integer(31);
   scanner.skip_spaces();
   if (scanner.consume_text("t") || scanner.is_at_digit()) {

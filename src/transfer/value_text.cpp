@@ -18,6 +18,19 @@ Status make_parse_error(std::string_view text, std::string_view expected) {
                     quote_excerpt(text), expected);
 }
 
+// Data frames write the integers of a column that has a null as doubles, which are exact to 2^53.
+Result<ValueView> parse_integer(std::string_view text) {
+  constexpr std::int64_t kExactLimit = std::int64_t{1} << 53;
+  const bool is_double = text.ends_with(".0");
+  std::int64_t number = 0;
+  if (text::parse_number(text.substr(0, text.size() - (is_double ? 2 : 0)), number) !=
+          std::errc() ||
+      (is_double && (number <= -kExactLimit || number >= kExactLimit))) {
+    return make_parse_error(text, "a 64-bit integer in plain digits");
+  }
+  return ValueView(number);
+}
+
 // Returns true if the period in a valid number could be a thousands separator.
 bool is_period_ambiguous(std::string_view text) {
   text.remove_prefix(text.find_first_not_of("+-"));
@@ -118,10 +131,7 @@ Result<ValueView> parse_value(const ColumnType& type, std::string_view text,
       }
       return make_parse_error(text, "true or false");
     case ValueType::kInt64:
-      if (std::int64_t number = 0; text::parse_number(text, number) == std::errc()) {
-        return ValueView(number);
-      }
-      return make_parse_error(text, "a 64-bit integer in plain digits");
+      return parse_integer(text);
     case ValueType::kDouble:
     case ValueType::kDecimal:
       return parse_fraction(type.type, text, conventions.decimal_separator, scratch);

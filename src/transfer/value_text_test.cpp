@@ -58,7 +58,9 @@ TEST(ValueTextTest, ExtremeValuesRoundTrip) {
 
 TEST(ValueTextTest, RejectsMalformedAndAmbiguousText) {
   const std::map<ValueType, std::vector<std::string_view>> texts_by_type{
-      {kInt64, {"", "1.0", "1,000", "4.9E+11", "9223372036854775808", "+-1", "0x10"}},
+      {kInt64,
+       {"", "1.5", "1.000", "9007199254740992.0", "1,000", "4.9E+11", "9223372036854775808", "+-1",
+        "0x10"}},
       {kDouble, {"", "1,5", "1.2.3", "5%", "1e999"}},
       {kDecimal, {"", "1,5", "NaN", "$5"}},
       {kDate, {"01/02/2024", "24-01-31", "2024-02-30", "2024-01-31 12:00:00"}},
@@ -78,6 +80,8 @@ TEST(ValueTextTest, RejectsMalformedAndAmbiguousText) {
 
 TEST(ValueTextTest, AcceptsOtherSpellings) {
   EXPECT_EQ(normalize(kInt64, "+007"), "7");
+  EXPECT_EQ(normalize(kInt64, "-12.0"), "-12");
+  EXPECT_EQ(normalize(kDate, "2024/01/31 00:00:00"), "2024-01-31");
   EXPECT_EQ(normalize(kBool, "Yes"), "true");
   EXPECT_EQ(normalize(kBytes, "\\xAF"), "\\xaf");
   EXPECT_EQ(normalize(kTimestamp, "2024-01-31 12:30:00.5+01"), "2024-01-31T11:30:00.5Z");
