@@ -51,6 +51,14 @@ std::optional<LogState> ClusterFacts::find_log_state(Member member) const {
   return report.term == Term{} ? std::nullopt : std::optional(report.log_state);
 }
 
+// A node counts as restoring until all its workers have reported, so that state proves nothing.
+bool ClusterFacts::is_promotion_stalled(Member member) const {
+  const GroupView& group = view_.get_group(member.node);
+  const LogState state = find_log_state(member).value_or(LogState::kCurrent);
+  return group.is_promoting && contains_member(group.live, member) &&
+         state >= LogState::kFarBehind && state != LogState::kRestoring;
+}
+
 // Among equals, the process that was suspended last has the shortest backlog.
 std::optional<Member> ClusterFacts::find_promotion_candidate(GroupId group_id) const {
   const GroupView& group = view_.groups[group_id.value];

@@ -42,6 +42,8 @@ class ClusterFacts {
   [[nodiscard]] bool has_lost_memory(Member member) const;
   // Returns std::nullopt unless `member` has reported on its group's current term.
   [[nodiscard]] std::optional<LogState> find_log_state(Member member) const;
+  // Returns true if `member` is being promoted, and reports that it cannot serve soon.
+  [[nodiscard]] bool is_promotion_stalled(Member member) const;
   // Returns the process of `group_id` that is not live and can take over soonest, if there is one.
   [[nodiscard]] std::optional<Member> find_promotion_candidate(GroupId group_id) const;
   // Returns the nodes of `group_id` that have the group's commits or may get them from its

@@ -8,7 +8,7 @@ namespace {
 // A suspicion between two live nodes that both answer the proposer: a partial or one-way partition,
 // a stalled worker or a slow node.
 struct Conflict {
-  NodeId accuser;
+  NodeId reporter;
   NodeId suspect;
   Fault fault = Fault::kNone;
 };
@@ -40,18 +40,22 @@ class ConnectedSetSelector {
  private:
   void initialize_health(const std::vector<Member>& members) {
     for (const Member member : members) {
-      health_[member.node.value] =
-          facts_.has_lost_memory(member)
-              ? NodeHealth{Fault::kStopped, false}
-              : NodeHealth{Fault::kNone, facts_.find_report(member) != nullptr};
+      NodeHealth& health = health_[member.node.value];
+      if (facts_.has_lost_memory(member)) {
+        health.fault = Fault::kStopped;
+      } else if (facts_.is_promotion_stalled(member)) {
+        health.fault = Fault::kUnreachable;
+      } else {
+        health.is_connected = facts_.find_report(member) != nullptr;
+      }
     }
   }
 
-  void collect_suspicions(Member accuser) {
-    if (!health_[accuser.node.value].is_connected) {
+  void collect_suspicions(Member reporter) {
+    if (!health_[reporter.node.value].is_connected) {
       return;
     }
-    const NodeReport& report = *facts_.find_report(accuser);
+    const NodeReport& report = *facts_.find_report(reporter);
     for (const Suspicion& suspicion : report.suspicions) {
       // To a node that loses packets, healthy peers are often silent for a moment.
       if (report.has_lossy_link && suspicion.fault == Fault::kSilent) {
@@ -68,7 +72,7 @@ class ConnectedSetSelector {
         // The suspect answers, so it has not stopped.
         const Fault fault =
             suspicion.fault == Fault::kStopped ? Fault::kUnreachable : suspicion.fault;
-        conflicts_.push_back({accuser.node, node, fault});
+        conflicts_.push_back({reporter.node, node, fault});
       }
     }
   }
@@ -83,18 +87,18 @@ class ConnectedSetSelector {
     });
   }
 
-  // Among suspects with equally many accusers, avoids a promotion and then a change of leader.
+  // Among suspects with equally many reporters, avoids a promotion and then a change of leader.
   [[nodiscard]] std::optional<NodeId> choose_suspect() const {
-    std::vector<std::uint32_t> accuser_counts(health_.size());
+    std::vector<std::uint32_t> reporter_counts(health_.size());
     for (const Conflict& conflict : conflicts_) {
-      ++accuser_counts[conflict.suspect.value];
+      ++reporter_counts[conflict.suspect.value];
     }
     std::optional<std::tuple<std::uint32_t, bool, bool, NodeId>> best;
     for (const Conflict& conflict : conflicts_) {
       const NodeId node = conflict.suspect;
       const GroupView& group = view_.get_group(node);
       const bool has_live_peer = has_other_connected(group.live, node);
-      const std::tuple rank{accuser_counts[node.value], has_live_peer, node != view_.leader, node};
+      const std::tuple rank{reporter_counts[node.value], has_live_peer, node != view_.leader, node};
       if ((has_live_peer || facts_.find_promotion_candidate(view_.topology.get_group(node))) &&
           (!best || *best < rank)) {
         best = rank;
@@ -111,7 +115,7 @@ class ConnectedSetSelector {
       }
     }
     std::erase_if(conflicts_, [&](const Conflict& conflict) {
-      return conflict.accuser == node || conflict.suspect == node;
+      return conflict.reporter == node || conflict.suspect == node;
     });
   }
 

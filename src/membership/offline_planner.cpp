@@ -48,8 +48,9 @@ class OfflinePlanner {
                return suspicion.suspect == member && suspicion.fault >= Fault::kUnreachable;
              });
     };
-    return !draft_.is_connected(member) && (facts_.has_lost_memory(member) ||
-                                            std::ranges::any_of(group_.witnesses, suspects_member));
+    return !draft_.is_connected(member) &&
+           (facts_.has_lost_memory(member) || facts_.is_promotion_stalled(member) ||
+            std::ranges::any_of(group_.witnesses, suspects_member));
   }
 
   // Going offline fails requests, so it waits for a replica that may be about to answer.

@@ -115,7 +115,7 @@ class ViewPlanner {
     }
     for (const Member member : std::vector(group.live)) {
       remove_live_node(group_id, member,
-                       is_lost(member) ? to_string(get_health(member).fault) : "it lacks records");
+                       is_worse(member) ? "it lacks records" : to_string(get_health(member).fault));
     }
     draft_.make_live(*candidate, "promoted");
     group.is_promoting = true;

@@ -39,6 +39,7 @@ struct EpochUpdate {
 enum class LogState : std::uint8_t {
   kCurrent,    // It knows of no backlog.
   kBehind,     // It receives a backlog of records.
+  kFarBehind,  // The same, and that takes longer than the other groups can wait.
   kRestoring,  // It reads its disk.
   kBlocked,    // It lacks records that only a silent witness can have.
   kUnusable,   // It is empty, or lacks records that no witness has.

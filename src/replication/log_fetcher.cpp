@@ -49,7 +49,7 @@ bool LogFetcher::handle_response(Member sender, const FetchResponse& response, T
       context_.count_event("replication_former_witness_fetches_total",
                            "Log pieces that a replica fetched from a former witness");
     }
-    state_ = LogState::kBehind;
+    record_progress(response.tail.lsn - std::min(response.tail.lsn, log_.get_tail().lsn), now);
     stalled_round_count_ = 0;
     source_ = response.tail > log_.get_tail() ? std::optional(sender) : std::nullopt;
     needs_next_piece_ = !response.has_next_piece;
@@ -95,6 +95,18 @@ bool LogFetcher::has_all_commits() const {
 bool LogFetcher::is_exhausted(Member witness) const {
   const auto answer = answers_.find(witness);
   return answer != answers_.end() && answer->second.is_exhausted;
+}
+
+// No epoch becomes durable during a promotion, so all groups refuse writes after max_durable_lag.
+void LogFetcher::record_progress(Lsn remaining_record_count, TimePoint now) {
+  const Lsn lsn = log_.get_tail().lsn;
+  first_progress_ = first_progress_.value_or(std::pair(now, lsn));
+  const auto [start_time, start_lsn] = *first_progress_;
+  const Duration max_duration = context_.actor.config.durability.max_durable_lag / 5;
+  const bool is_too_slow =
+      now - start_time > max_duration / 16 && lsn > start_lsn &&
+      (now - start_time) * (1.0 + 1.0 * remaining_record_count / (lsn - start_lsn)) > max_duration;
+  state_ = is_too_slow || state_ == LogState::kFarBehind ? LogState::kFarBehind : LogState::kBehind;
 }
 
 void LogFetcher::update_state() {

@@ -35,6 +35,7 @@ class LogFetcher {
 
   [[nodiscard]] const GroupView& get_group() const { return context_.view.get_group(partition_); }
   [[nodiscard]] bool is_exhausted(Member witness) const;
+  void record_progress(Lsn remaining_record_count, TimePoint now);
   void update_state();
 
   ReplicationContext& context_;
@@ -45,6 +46,7 @@ class LogFetcher {
   std::map<Member, Answer> answers_;
   LogState state_;
   TimePoint request_time_;
+  std::optional<std::pair<TimePoint, Lsn>> first_progress_;  // With the LSN of the tail.
   std::uint32_t stalled_round_count_ = 0;
   // The witness that sent the last piece. It alone is asked for the next ones.
   std::optional<Member> source_;

@@ -135,7 +135,7 @@ void PartitionReplica::handle_fetch_response(Member sender, const FetchResponse&
   if (fetcher_->handle_response(sender, response, now) && follower_) {
     follower_->open_stream();
   }
-  if (is_live() && fetcher_->has_all_commits()) {
+  if (is_live() && !get_group().is_offline() && fetcher_->has_all_commits()) {
     context_.count_event("replication_promotions_total",
                          "Partitions promoted from a witness's log");
     start_primary(now);
@@ -146,7 +146,8 @@ void PartitionReplica::handle_fetch_response(Member sender, const FetchResponse&
 void PartitionReplica::update_fetcher(TimePoint now) {
   const GroupView& group = get_group();
   const bool can_fetch = !group.list_witness_sets().empty() && !is_at_seal() &&
-                         log_.is_complete() && log_.get_tail().term <= group.term && !is_live();
+                         log_.is_complete() && log_.get_tail().term <= group.term &&
+                         (!is_live() || (group.is_promoting && group.is_offline()));
   if (!fetcher_ && can_fetch && !has_stream()) {
     const bool is_urgent =
         group.is_promoting || group.is_offline() || fetched_state_ != LogState::kCurrent;

@@ -181,6 +181,28 @@ TEST_P(ScenarioTest, WitnessesThatReturnAfterAGapKeepTheOnlyCopyOfTheOlderLog) {
   EXPECT_EQ(get_view().get_generation(), 1);
 }
 
+TEST_P(ScenarioTest, OtherGroupsKeepWritingWhileAPromotedNodeHasALongBacklog) {
+  options_.config.topology.group_count = 3;
+  options_.config.replication.copy_piece_bytes = 64;
+  options_.config.replication.learner_window_bytes = 64;
+  options_.config.durability.disk_timeout = 200ms;
+  options_.config.durability.max_durable_lag = 600ms;
+  start_cluster();
+  pause_nodes({kA});
+  run_for(40s);
+  Call write = commit_write();
+  crash_nodes(peers_);
+  resume_nodes({kA});
+  wait_until("the end of the backlog",
+             [&] { return is_live(kA) && !get_view().get_group(kA).is_promoting; });
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+  EXPECT_EQ(get_counter("node_promotions_total"), 1);
+  EXPECT_TRUE(std::ranges::any_of(get_monitor().get_views(), [](const auto& entry) {
+    return entry.second.get_group(kA).is_sealed();
+  }));
+  EXPECT_EQ(get_counter("write_refusal_periods_total"), 0);
+}
+
 TEST_P(ScenarioTest, WitnessesAreReplacedDuringAPromotion) {
   options_.config.topology.group_count = 3;
   start_cluster();
