@@ -24,3 +24,14 @@ last. Time from SIGKILL to a refused connection, for a node of 0.8 GB on a busy 
 
 The worst case barely changed, so this was not committed. Private tables for the network threads
 were not tried: they would hide the sockets from `/proc/PID/fd`, and so from `ss -p` and `lsof`.
+
+## One link reset in place of five
+
+Five places closed a connection that might be in TCP's retransmission backoff: the transport, the control thread, the
+worker's monitor, and the client's router and view tracker. Only the transport can see that the peer's host
+acknowledges nothing, so only it can tell a partition from a pause.
+
+| Removed | Result |
+|---|---|
+| The worker's reset | The simulator's scenarios and the network fault tests pass. Kept removed |
+| Also the control thread's reset | `NodeWithTenPercentLossStaysOut` failed: the node was readmitted once. The cause was not found; the loss detector takes a very late reply for the end of a partition, so a backlogged connection may hide the loss. The reset stays |
