@@ -20,6 +20,7 @@ option(TESSDB_BUILD_TESTS "Build the unit tests and microbenchmarks" ON)
 option(TESSDB_BUILD_FUZZERS "Build the libFuzzer targets (requires clang)" OFF)
 
 include(cmake/component.cmake)
+include(cmake/profile.cmake)
 find_package(PkgConfig REQUIRED)
 if(TESSDB_BUILD_TESTS)
   enable_testing()

@@ -3,5 +3,5 @@
 # --help lists the options.
 source "$(dirname "$0")/common.sh"
 
-build_preset release tessdb
+build_optimized_program
 run_benchmark_module durability "$@"

@@ -4,5 +4,5 @@
 source "$(dirname "$0")/common.sh"
 
 install_packages "${POSTGRES_PACKAGES[@]}"
-build_preset release tessdb
+build_optimized_program
 run_benchmark_module postgres "$@"

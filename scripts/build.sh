@@ -1,8 +1,13 @@
 #!/usr/bin/env bash
-# Installs missing packages and builds build/release/tessdb.
+# Installs missing packages and builds build/release/tessdb, optimized with a profile of the
+# workloads. With targets, it builds those once and records no new profile.
 #
 # Usage: scripts/build.sh [TARGET...]
 source "$(dirname "$0")/common.sh"
 handle_help_option "$@"
 
-build_preset release "${@:-tessdb}"
+if (($# == 0)); then
+  build_optimized_program
+else
+  build_preset release "$@"
+fi

@@ -35,6 +35,32 @@ build_preset() {
     --target "${@:-all}" >&2
 }
 
+# Builds build/release/tessdb twice: first to record a profile of the workloads, and then optimized
+# for it. Does nothing if the sources are those of the last such build.
+build_optimized_program() {
+  local directory=$PROJECT_DIRECTORY/build/release source_hash
+  source_hash=$(find "$PROJECT_DIRECTORY"/{src,include} -type f -print0 | sort -z |
+    xargs -0 cat | sha256sum)
+  if [[ ! -f $directory/profile_hash || $(<"$directory/profile_hash") != "$source_hash" ]]; then
+    install_packages "${BUILD_PACKAGES[@]}" "${HARNESS_PACKAGES[@]}"
+    mkdir -p "$directory"
+    find "$directory" '(' -name '*.gcda' -o -name profile_hash ')' -delete
+    # A failure must not leave later builds instrumented.
+    trap 'set_profile_step ""' EXIT
+    set_profile_step generate
+    build_preset release tessdb
+    (TESSDB_BUILD_DIRECTORY=$directory run_benchmark_module training) >&2
+    set_profile_step use
+    trap - EXIT
+    echo "$source_hash" >"$directory/profile_hash"
+  fi
+  build_preset release tessdb
+}
+
+set_profile_step() {
+  cmake -S "$PROJECT_DIRECTORY" --preset release --log-level=WARNING -DTESSDB_PROFILE="$1" >&2
+}
+
 print_heading() {
   printf '\n== %s\n' "$*" >&2
 }

@@ -6,4 +6,5 @@ source "$(dirname "$0")/common.sh"
 handle_help_option "$@"
 
 install_packages "${BUILD_PACKAGES[@]}" "${PACKAGING_PACKAGES[@]}"
+build_optimized_program
 build_preset release deb

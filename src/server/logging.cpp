@@ -11,6 +11,9 @@
 
 #include "io/poller.h"
 
+// Defined only in a build that records a profile.
+extern "C" [[gnu::weak]] void __gcov_dump();  // NOLINT(bugprone-reserved-identifier)
+
 namespace tessdb {
 
 void reserve_standard_descriptors() {
@@ -45,6 +48,9 @@ void exit_after_logging(int exit_code) {
   const TimePoint deadline = read_clock() + kTimeout;
   while (spdlog::thread_pool()->queue_size() != 0 && read_clock() < deadline) {
     std::this_thread::sleep_for(1ms);
+  }
+  if (__gcov_dump != nullptr) {
+    __gcov_dump();
   }
   std::_Exit(exit_code);
 }

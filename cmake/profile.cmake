@@ -1,0 +1,11 @@
+# Profile-guided optimization, which scripts/build.sh drives. See journal/profile_guided_build.md.
+set(TESSDB_PROFILE "" CACHE STRING "Empty, generate or use")
+if(TESSDB_PROFILE STREQUAL "generate")
+  add_compile_options(-fprofile-generate)
+  add_link_options(-fprofile-generate LINKER:-u,__gcov_dump)
+elseif(TESSDB_PROFILE STREQUAL "use")
+  # Threads race on the counters. Code that has changed, or that did not run, is optimized as usual.
+  add_compile_options(-fprofile-use -fprofile-correction -fprofile-partial-training
+                      -Wno-missing-profile -Wno-coverage-mismatch)
+  add_link_options(-fprofile-use -fprofile-partial-training)
+endif()
