@@ -92,15 +92,15 @@ bool ExpiryCursor::visit_expired_rows(const RowStore& store, Timestamp now, std:
   }
   const Table& table = rows->get_table();
   std::size_t row_count = 0;
+  std::vector<ValueView> primary_key;
   rows->get_index().visit_rows(cursor_, [&](const Row& row) {
     const ValueView expiry = table.layout.read_column(row.get_body().data(), *table.expiry_column);
     if (!expiry.is_null() && expiry.get_timestamp() <= now) {
-      std::vector<Value> primary_key;
-      primary_key.reserve(table.key_columns.size());
+      primary_key.clear();
       for (const std::uint16_t column_index : table.key_columns) {
-        primary_key.emplace_back(table.layout.read_column(row.get_body().data(), column_index));
+        primary_key.push_back(table.layout.read_column(row.get_body().data(), column_index));
       }
-      visit(table, std::move(primary_key));
+      visit(table, primary_key);
     }
     return ++row_count < row_limit;
   });

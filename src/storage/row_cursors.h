@@ -54,10 +54,10 @@ class DigestCursor {
 // Cycles through the tables that have an expiry column.
 class ExpiryCursor {
  public:
-  using Visitor = absl::FunctionRef<void(const Table&, std::vector<Value> primary_key)>;
+  using Visitor = absl::FunctionRef<void(const Table&, std::span<const ValueView> primary_key)>;
 
-  // Examines about `row_limit` rows and visits those that expired at or before `now`. `visit` must
-  // not modify the store. Returns false at the end of a cycle.
+  // Examines about `row_limit` rows of one table and visits those that expired at or before `now`.
+  // `visit` must not modify the store. Returns false at the end of a cycle.
   bool visit_expired_rows(const RowStore& store, Timestamp now, std::size_t row_limit,
                           Visitor visit);
 

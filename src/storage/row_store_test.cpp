@@ -219,7 +219,7 @@ TEST_F(RowStoreTest, ExpiryVisitsOnlyExpiredRows) {
   const std::uint64_t row_count = store_.get_row_count();
   ExpiryCursor cursor;
   Program erasures;
-  const auto erase_row = [&](const Table& table, const std::vector<Value>& key) {
+  const auto erase_row = [&](const Table& table, std::span<const ValueView> key) {
     EXPECT_LE(key[0].get_int64(), 299);
     erasures.erase(table.schema.name, {key[0]});
   };

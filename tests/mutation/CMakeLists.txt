@@ -70,7 +70,7 @@ tessdb_add_mutant(missing_sync
 
 tessdb_add_mutant(unconditional_expiry
   SOURCE transaction/row_expirer.cpp
-  ORIGINAL "column(table.schema.expiry_column) <= *cluster_time"
+  ORIGINAL "column(table.schema.expiry_column) <= parameter(0)"
   REPLACEMENT "row_exists()"
   FAULTS delay,pause
   EXPECTED "P2: a renewed row is missing")
