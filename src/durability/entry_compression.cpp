@@ -3,18 +3,26 @@
 #include <lz4.h>
 
 namespace tessdb {
+namespace {
+
+// A third faster than the default of 1, for 2% more bytes (journal/charging_log_volume.md).
+constexpr int kAcceleration = 4;
+
+}  // namespace
 
 std::string encode_compressed_entry(LogEntry entry) {
   const int size = static_cast<int>(entry.records.bytes.size());
   const int max_size = size - size / 8;
-  Buffer block;
-  block.truncate(
-      LZ4_compress_default(entry.records.bytes.data(), block.extend(max_size), size, max_size));
+  thread_local Buffer block;
+  block.clear();
+  block.truncate(LZ4_compress_fast(entry.records.bytes.data(), block.extend(max_size), size,
+                                   max_size, kAcceleration));
   if (!block.empty()) {
     entry.uncompressed_bytes = size;
     entry.records = {block.get_view()};
   }
-  return encode_to_string(entry);
+  const ByteView records = std::exchange(entry.records, {}).bytes;
+  return encode_to_string(entry).append(records);
 }
 
 Result<ByteView> decompress_records(const LogEntry& entry, Buffer& storage) {

@@ -63,27 +63,43 @@ void PartitionStore::append_committed(ByteView records, LogPosition last) {
   if (applied_.lsn < committed_.lsn) {
     applied_ = committed_;
   }
-  if (next_entry_.entry.closed_epoch != Epoch{} ||
-      buffered_records_.size() >= channel_.get_settings().log_entry_bytes) {
+  if (next_entry_.entry.closed_epoch != Epoch{}) {
     send_buffered_records();
+  } else if (buffered_records_.size() >= channel_.get_settings().log_entry_bytes) {
+    hold_buffered_records();
   }
 }
 
-void PartitionStore::send_buffered_records() {
+void PartitionStore::hold_buffered_records() {
+  send_held_records();
   if (buffered_records_.empty()) {
     return;
   }
   LogEntry& entry = next_entry_.entry;
   entry.last_lsn = committed_.lsn;
-  entry.records = {buffered_records_.get_view()};
   update_skipping();
   if (!is_skipping_records_) {
-    channel_.send_entry(next_entry_);
+    held_entry_ = next_entry_;
+    std::swap(held_records_, buffered_records_);
   }
   buffered_records_.clear();
   entry.first_lsn = committed_.lsn + 1;
   entry.closed_epoch = {};
   next_entry_.attributes = {};
+}
+
+void PartitionStore::send_held_records() {
+  if (!held_records_.empty()) {
+    thread_local Buffer storage;  // One for all partitions stays in the processor's cache.
+    held_entry_.entry.records = {state_.trim_disk_records(held_records_.get_view(), storage)};
+    channel_.send_entry(held_entry_);
+    held_records_.clear();
+  }
+}
+
+void PartitionStore::send_buffered_records() {
+  hold_buffered_records();
+  send_held_records();
 }
 
 // The records after the gap start a new image, for which the log lane requests a checkpoint.

@@ -35,6 +35,8 @@ class PartitionStore final : public ReplicaStore {
   void reset(const View& view);
   void finish_restore(const Result<RestoredImage>& outcome);
   void continue_image(ImageId image, LogPosition position);
+  void hold_buffered_records();
+  void send_held_records();
   void send_buffered_records();
   void update_skipping();
   void start_checkpoint(TimePoint now);
@@ -55,6 +57,9 @@ class PartitionStore final : public ReplicaStore {
   LogPosition committed_;
   AppendEntry next_entry_;  // Describes buffered_records_.
   Buffer buffered_records_;
+  // A full entry waits for the next one, so that more of it can be trimmed.
+  AppendEntry held_entry_;
+  Buffer held_records_;
 };
 
 }  // namespace tessdb

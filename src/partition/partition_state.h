@@ -47,6 +47,7 @@ class PartitionState final : public ReplicatedState {
   void confirm_records(Lsn commit_lsn) override;
   void revoke_records() override;
   Status replay_record(const LogRecord& record, const std::vector<Epoch>& restart_epochs) override;
+  [[nodiscard]] ByteView trim_disk_records(ByteView records, Buffer& storage) const override;
   std::unique_ptr<SnapshotCursor> start_snapshot() override;
   Status install_piece(ByteView piece) override;
   Status verify_piece(ByteView piece) const override;

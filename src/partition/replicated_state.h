@@ -47,6 +47,12 @@ class ReplicatedState {
   virtual Status replay_record(const LogRecord& record,
                                const std::vector<Epoch>& restart_epochs) = 0;
 
+  // Returns `records`, which are applied and committed, without content that no restore needs any
+  // more. The result may point into `storage`.
+  [[nodiscard]] virtual ByteView trim_disk_records(ByteView records, Buffer& /*storage*/) const {
+    return records;
+  }
+
   // Captures the catalog, the epoch, prepared transactions and decisions for the first piece.
   // That piece shows the state at this call, so it is installed before any later record.
   virtual std::unique_ptr<SnapshotCursor> start_snapshot() = 0;
