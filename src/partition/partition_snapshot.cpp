@@ -76,7 +76,7 @@ class PartitionSnapshotCursor final : public SnapshotCursor {
 
 std::unique_ptr<SnapshotCursor> PartitionState::start_snapshot() {
   Buffer header;
-  write_header(header);
+  write_header(header, false);
   return std::make_unique<PartitionSnapshotCursor>(*this, std::move(header));
 }
 
@@ -120,13 +120,23 @@ std::uint64_t PartitionState::estimate_snapshot_bytes() const {
   return store_.get_logical_bytes() + outcomes_.get_reply_bytes() + outcomes_.get_archive_bytes();
 }
 
-void PartitionState::write_header(Buffer& output) const {
-  SnapshotHeader header{epoch_, closed_epoch_, outcomes_.get_expiry_epoch(), get_catalog(),
-                        {},     decisions_};
-  for (const auto& [id, prepare] : prepares_.get_prepares()) {
-    header.prepares.push_back(
-        {prepare->position, prepare->vote_epoch, prepare->payload.get_view()});
+void PartitionState::write_header(Buffer& output, bool is_for_digest) const {
+  SnapshotHeader header{epoch_,
+                        closed_epoch_,
+                        outcomes_.get_expiry_epoch(),
+                        get_catalog(),
+                        {},
+                        {decisions_.begin(), decisions_.end()}};
+  prepares_.visit_prepares([&](const Prepare& prepare) {
+    header.prepares.push_back({prepare.position, prepare.vote_epoch, prepare.get_payload()});
+  });
+  if (is_for_digest) {
+    for (auto& [attempt, decision] : header.decisions) {
+      decision.remote_effects.clear();
+    }
   }
+  // The header is part of the digest, which must be equal on all replicas.
+  std::ranges::sort(header.prepares, {}, &StoredPrepare::position);
   encode(output, header);
 }
 
@@ -141,7 +151,7 @@ Status PartitionState::install_header(ByteView encoded) {
   closed_epoch_ = header->closed_epoch;
   outcomes_.set_expiry_epoch(header->expiry_epoch);
   store_.set_catalog(std::move(header->catalog));
-  decisions_ = std::move(header->decisions);
+  decisions_.insert(header->decisions.begin(), header->decisions.end());
   for (const StoredPrepare& stored : header->prepares) {
     const auto prepare = Prepare::parse_record(stored.payload, stored.position, stored.vote_epoch);
     if (!prepare || !prepares_.add_prepare(prepare)) {

@@ -10,7 +10,7 @@ namespace tessdb {
 namespace {
 
 // Returns the write set that `record` is likely to apply.
-ByteView peek_write_set(const LogRecord& record, const PrepareTable::PrepareMap& prepares) {
+ByteView peek_write_set(const LogRecord& record, const PrepareTable& prepares) {
   Decoder decoder(record.payload);
   if (record.type == OutcomeRecord::kType) [[likely]] {
     return decoder.read<OutcomeRecord>().effects.write_set;
@@ -26,8 +26,8 @@ ByteView peek_write_set(const LogRecord& record, const PrepareTable::PrepareMap&
   if (!resolve.write_set.empty()) {
     return resolve.write_set;
   }
-  const auto prepare = prepares.find(resolve.id);
-  return prepare == prepares.end() ? ByteView() : prepare->second->record.effects.write_set;
+  const Prepare* prepare = prepares.find_prepare(resolve.id);
+  return prepare == nullptr ? ByteView() : prepare->record.effects.write_set;
 }
 
 }  // namespace
@@ -66,7 +66,7 @@ void PartitionState::apply_records(ByteView records, bool is_revocable) {
       const std::optional<LogRecord> record = consume_log_record(records);
       TESSDB_CHECK(record.has_value(), "incomplete record of {} bytes", records.size());
       window.push_back(*record);
-      const ByteView write_set = peek_write_set(*record, prepares_.get_prepares());
+      const ByteView write_set = peek_write_set(*record, prepares_);
       prefetcher.add_writes(store_, write_set.substr(0, kMaxPrefetchedWriteSetSize));
     }
     prefetcher.prefetch_all();
@@ -86,7 +86,7 @@ void PartitionState::confirm_records(Lsn commit_lsn) {
 
 void PartitionState::revoke_records() {
   digest_.reset();
-  undo_log_.revert_entries(store_, outcomes_);
+  undo_log_.revert_entries({store_, outcomes_, prepares_, decisions_});
   unconfirmed_removal_lsn_ = 0;
   store_.release_dropped_tables();
 }
@@ -101,7 +101,7 @@ Status PartitionState::replay_record(const LogRecord& record,
     // A prepare of a surviving epoch may be resolved, and even commit, after that epoch.
     std::optional<ResolveRecord> resolve = decode<ResolveRecord>(record.payload);
     is_valid = resolve.has_value();
-    if (resolve && prepares_.get_prepares().contains(resolve->id)) {
+    if (resolve && prepares_.find_prepare(resolve->id) != nullptr) {
       if (resolve->commit_epoch && is_epoch_lost(restart_epochs, *resolve->commit_epoch)) {
         resolve->commit_epoch.reset();
       }
@@ -203,16 +203,21 @@ bool PartitionState::apply_prepare(ByteView payload) {
   if (!prepare || !prepares_.add_prepare(prepare)) {
     return false;
   }
-  add_undo_action([this, id = prepare->record.id] { prepares_.remove_prepare(id); });
+  if (is_revocable_) {
+    undo_log_.add_prepare(position_.lsn, prepare->record.id);
+  }
   return true;
 }
 
 bool PartitionState::apply_change(const ResolveRecord& record) {
-  const auto prepare = prepares_.remove_prepare(record.id);
-  if (!prepare) {
+  std::shared_ptr<const Prepare> removed = prepares_.remove_prepare(record.id);
+  const Prepare* prepare = removed.get();
+  if (prepare == nullptr) {
     return false;
   }
-  add_undo_action([this, prepare] { prepares_.add_prepare(prepare); });
+  if (is_revocable_) {
+    undo_log_.add_resolution(position_.lsn, std::move(removed));
+  }
   return !record.commit_epoch ||
          (apply_effects(prepare->record.effects, *record.commit_epoch) &&
           apply_effects({record.write_set}, *record.commit_epoch) &&
@@ -223,12 +228,20 @@ bool PartitionState::apply_change(const DecisionRecord& record) {
   if (!decisions_.emplace(record.attempt, make_decision(record, epoch_)).second) {
     return false;
   }
-  add_undo_action([this, attempt = record.attempt] { decisions_.erase(attempt); });
+  if (is_revocable_) {
+    undo_log_.add_decision(position_.lsn, record.attempt);
+  }
   return apply_effects({record.write_set}, epoch_) &&
          (!record.outcome || apply_change(*record.outcome));
 }
 
 bool PartitionState::apply_change(const ForgetDecisionsRecord& record) {
+  if (!is_revocable_) {
+    for (const AttemptId& attempt : record.attempts) {
+      decisions_.erase(attempt);
+    }
+    return true;
+  }
   std::vector<std::pair<AttemptId, Decision>> removed;
   removed.reserve(record.attempts.size());
   for (const AttemptId& attempt : record.attempts) {
@@ -321,7 +334,7 @@ bool PartitionState::apply_catalog_change(ByteView encoded_change) {
 
 void PartitionState::start_digest() {
   Buffer metadata;
-  write_header(metadata);
+  write_header(metadata, true);
   outcomes_.write_summary(metadata);
   encode(metadata, sealed_logs_.get_pieces());
   digest_ = DigestJob{position_.lsn,

@@ -62,7 +62,7 @@ class PartitionState final : public ReplicatedState {
   [[nodiscard]] const RowStore& get_store() const { return store_; }
   [[nodiscard]] const Catalog& get_catalog() const { return store_.get_catalog(); }
   [[nodiscard]] const PrepareTable& get_prepare_table() const { return prepares_; }
-  [[nodiscard]] const DecisionMap& get_decisions() const { return decisions_; }
+  [[nodiscard]] const DecisionTable& get_decisions() const { return decisions_; }
   [[nodiscard]] const OutcomeTable& get_outcomes() const { return outcomes_; }
   [[nodiscard]] const SealedLogTable& get_sealed_logs() const { return sealed_logs_; }
 
@@ -122,13 +122,14 @@ class PartitionState final : public ReplicatedState {
   void add_undo_action(Action&& undo);
   void start_digest();
   // Appends the part of a snapshot that is captured atomically.
-  void write_header(Buffer& output) const;
+  // A digest omits the remote effects of decisions, which a disk need not keep once delivered.
+  void write_header(Buffer& output, bool is_for_digest) const;
   Status install_header(ByteView encoded);
 
   std::size_t retained_result_bytes_;
   RowStore store_;
   PrepareTable prepares_;
-  DecisionMap decisions_;
+  DecisionTable decisions_;
   OutcomeTable outcomes_;
   SealedLogTable sealed_logs_;
   Epoch epoch_;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <set>
 
 #include "storage/executor.h"
 
@@ -59,12 +60,14 @@ class LogBuilder {
 
   void append_random_record() {
     const auto key = static_cast<std::int64_t>(random() % 300);
-    const auto& prepares = state.get_prepare_table().get_prepares();
+    std::set<PrepareId> prepares;
+    state.get_prepare_table().visit_prepares(
+        [&](const Prepare& prepare) { prepares.insert(prepare.record.id); });
     const unsigned choice = random() % 100;
     if (choice < 10) {
       prepare_write(key);
     } else if (choice < 20 && !prepares.empty()) {
-      append_record(ResolveRecord{prepares.begin()->first,
+      append_record(ResolveRecord{*prepares.begin(),
                                   choice < 17 ? std::optional(state.get_epoch()) : std::nullopt});
     } else if (choice < 26) {
       append_record(

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -17,7 +16,13 @@ struct Prepare {
   static std::shared_ptr<const Prepare> parse_record(ByteView payload, LogPosition position,
                                                      Epoch vote_epoch);
 
-  Buffer payload;
+  Prepare() = default;
+  Prepare(const Prepare&) = delete;
+  Prepare& operator=(const Prepare&) = delete;
+
+  [[nodiscard]] ByteView get_payload() const { return {payload.data(), payload.size()}; }
+
+  absl::InlinedVector<char, 128> payload;
   PrepareRecord record;  // Points into `payload`.
   LogPosition position;
   Epoch vote_epoch;
@@ -31,15 +36,32 @@ struct LockHolder {
 // The unresolved prepares of a partition, and the locks that they hold. No other lock exists.
 class PrepareTable {
  public:
-  using PrepareMap = absl::btree_map<PrepareId, std::shared_ptr<const Prepare>>;
-
   // Returns false, without a change, if the table has a prepare with the same ID.
   bool add_prepare(const std::shared_ptr<const Prepare>& prepare);
   // Returns the removed prepare, or nullptr if there is none.
   std::shared_ptr<const Prepare> remove_prepare(const PrepareId& id);
 
   [[nodiscard]] bool empty() const { return prepares_.empty(); }
-  [[nodiscard]] const PrepareMap& get_prepares() const { return prepares_; }
+  [[nodiscard]] std::size_t size() const { return prepare_count_; }
+  // Returns the prepares of `attempt` in step order, valid until the table changes.
+  [[nodiscard]] std::span<const std::shared_ptr<const Prepare>> get_prepares(
+      const AttemptId& attempt) const {
+    const auto found = prepares_.find(attempt);
+    if (found == prepares_.end()) {
+      return {};
+    }
+    return {found->second.data(), found->second.size()};
+  }
+  [[nodiscard]] const Prepare* find_prepare(const PrepareId& id) const;
+  // The order differs between replicas.
+  template <typename Visitor>
+  void visit_prepares(Visitor&& visit) const {
+    for (const auto& [attempt, prepares] : prepares_) {
+      for (const std::shared_ptr<const Prepare>& prepare : prepares) {
+        visit(*prepare);
+      }
+    }
+  }
   // The result is valid until the table changes.
   [[nodiscard]] std::span<const LockHolder> get_holders(std::uint64_t key_hash) const {
     const auto found = holders_by_key_.find(key_hash);
@@ -57,7 +79,9 @@ class PrepareTable {
   [[nodiscard]] std::uint64_t get_reserved_bytes() const { return reserved_bytes_; }
 
  private:
-  PrepareMap prepares_;
+  boost::unordered_flat_map<AttemptId, absl::InlinedVector<std::shared_ptr<const Prepare>, 1>>
+      prepares_;
+  std::size_t prepare_count_ = 0;
   boost::unordered_flat_map<std::uint64_t, absl::InlinedVector<LockHolder, 1>> holders_by_key_;
   std::vector<const Prepare*> range_holders_;
   std::uint32_t catalog_change_count_ = 0;

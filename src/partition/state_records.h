@@ -25,7 +25,9 @@ struct AttemptId {
   std::uint32_t attempt_index = 0;
 
   friend constexpr auto operator<=>(const AttemptId&, const AttemptId&) = default;
-  friend constexpr std::size_t hash_value(const AttemptId& id) { return id.transaction_number; }
+  friend constexpr std::size_t hash_value(const AttemptId& id) {
+    return id.transaction_number + (std::uint64_t{id.attempt_index} << 24);
+  }
 };
 
 // An attempt that the home of the transaction's ID, its initiator, hands to another partition has

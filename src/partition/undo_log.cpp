@@ -13,9 +13,9 @@ bool UndoLog::apply_write_set(RowStore& store, ByteView write_set, LogPosition p
   return is_well_formed;
 }
 
-void UndoLog::add_outcome(Lsn lsn, const WriteIdentity& identity) {
-  add_header({lsn, sizeof(identity), EntryKind::kOutcome});
-  store_unaligned(entries_.get_tail().extend(sizeof(identity)), identity);
+void UndoLog::add_resolution(Lsn lsn, std::shared_ptr<const Prepare> resolved) {
+  add_header({lsn, 0, EntryKind::kResolution});
+  resolved_prepares_.push_back(std::move(resolved));
 }
 
 void UndoLog::add_action(Lsn lsn, std::function<void()> undo) {
@@ -33,13 +33,15 @@ void UndoLog::discard_entries(Lsn commit_lsn) {
     }
     if (header.kind == EntryKind::kAction) {
       actions_.pop_front();
+    } else if (header.kind == EntryKind::kResolution) {
+      resolved_prepares_.pop_front();
     }
     offset += sizeof(header) + header.payload_size;
   }
   entries_.pop_front(offset);
 }
 
-void UndoLog::revert_entries(RowStore& store, OutcomeTable& outcomes) {
+void UndoLog::revert_entries(const Target& target) {
   std::vector<std::pair<EntryKind, ByteView>> pending;
   for (ByteView remainder = entries_.get_view(); !remainder.empty();) {
     const auto header = load_unaligned<EntryHeader>(remainder.data());
@@ -47,18 +49,32 @@ void UndoLog::revert_entries(RowStore& store, OutcomeTable& outcomes) {
     remainder.remove_prefix(sizeof(header) + header.payload_size);
   }
   for (; !pending.empty(); pending.pop_back()) {
-    const auto [kind, payload] = pending.back();
-    if (kind == EntryKind::kRows) {
-      store.revert(payload);
-    } else if (kind == EntryKind::kOutcome) {
-      const auto identity = load_unaligned<WriteIdentity>(payload.data());
-      outcomes.remove_outcome(identity.session, identity.sequence);
-    } else {
-      actions_.back()();
-      actions_.pop_back();
-    }
+    revert_entry(pending.back().first, pending.back().second, target);
   }
   entries_.clear();
+}
+
+void UndoLog::revert_entry(EntryKind kind, ByteView payload, const Target& target) {
+  switch (kind) {
+    case EntryKind::kRows:
+      return target.store.revert(payload);
+    case EntryKind::kOutcome: {
+      const auto identity = load_unaligned<WriteIdentity>(payload.data());
+      return target.outcomes.remove_outcome(identity.session, identity.sequence);
+    }
+    case EntryKind::kPrepare:
+      target.prepares.remove_prepare(load_unaligned<PrepareId>(payload.data()));
+      return;
+    case EntryKind::kResolution:
+      target.prepares.add_prepare(resolved_prepares_.back());
+      return resolved_prepares_.pop_back();
+    case EntryKind::kDecision:
+      target.decisions.erase(load_unaligned<AttemptId>(payload.data()));
+      return;
+    case EntryKind::kAction:
+      actions_.back()();
+      return actions_.pop_back();
+  }
 }
 
 }  // namespace tessdb

@@ -10,6 +10,12 @@ Status BoundProgram::bind(const CompiledProgram& program, ByteView parameters, B
   return route_operations(hints, topology);
 }
 
+Status BoundProgram::bind_without_routes(const CompiledProgram& program, ByteView parameters) {
+  TESSDB_CHECK(program.unique_key_operations.empty());
+  routes_.assign(program.operations.size(), {.is_known = false});
+  return set_parameters(program, parameters);
+}
+
 Status BoundProgram::set_parameters(const CompiledProgram& program, ByteView parameters) {
   program_ = &program;
   encoded_parameters_ = parameters;

@@ -43,6 +43,10 @@ class BoundProgram {
   Status bind(const CompiledProgram& program, ByteView parameters, ByteView hints,
               const Topology& topology);
 
+  // For a dependent execution, which finds the rows itself. Only get_program, get_parameters and
+  // get_routes may follow. Precondition: the program needs no hint.
+  Status bind_without_routes(const CompiledProgram& program, ByteView parameters);
+
   // `parameters` is the output of encode_parameters.
   Status set_parameters(const CompiledProgram& program, ByteView parameters);
   // Returns the entry to look up for one of unique_key_operations, valid until the next call on

@@ -13,6 +13,9 @@
 namespace tessdb {
 namespace {
 
+// Most transactions finish long before their wake time, so they get a timer only when it is near.
+constexpr Duration kSweepInterval = 20ms;
+
 // A request that cannot be bound yet is dependent, because that protocol runs every program.
 TransactionKind classify_request(PrimaryPartition& primary, const TransactionRequest& request) {
   WorkerEnvironment& environment = primary.environment;
@@ -30,7 +33,7 @@ TransactionKind classify_request(PrimaryPartition& primary, const TransactionReq
 
 std::unique_ptr<RunningTransaction> create_transaction(const HomeServices& home,
                                                        std::uint64_t number,
-                                                       TransactionRequest request,
+                                                       TransactionRequest&& request,
                                                        TransactionKind kind) {
   if (request.changes_catalog()) {
     return std::make_unique<SchemaChange>(home, number, std::move(request));
@@ -56,17 +59,15 @@ Coordinator::Coordinator(const HomeServices& home)
 
 template <typename Update>
 void Coordinator::update_transaction(std::uint64_t number, Update&& update) {
-  Entry& entry = entries_.at(number);
-  RunningTransaction& transaction = *entry.transaction;
+  const auto entry = entries_.find(number);
+  TESSDB_CHECK(entry != entries_.end());
+  RunningTransaction& transaction = *entry->second.transaction;
   update(transaction);
-  if (!transaction.is_finished() && transaction.get_wake_time() >= entry.timer_time) {
-    return;
-  }
-  timers_.erase({entry.timer_time, number});
   if (!transaction.is_finished()) {
-    entry.timer_time = transaction.get_wake_time();
-    timers_.emplace(entry.timer_time, number);
-    return;
+    return schedule_timer(number, entry->second);
+  }
+  if (entry->second.timer_time != kNever) {
+    timers_.erase({entry->second.timer_time, number});
   }
   if (const auto& identity = transaction.get_request().get_fields().identity) {
     numbers_by_id_.erase(get_id(*identity));
@@ -74,7 +75,16 @@ void Coordinator::update_transaction(std::uint64_t number, Update&& update) {
   Load& load = get_load(transaction.get_request());
   --load.transaction_count;
   load.request_bytes -= transaction.get_request().get_payload().size();
-  entries_.erase(number);
+  entries_.erase(entry);
+}
+
+void Coordinator::schedule_timer(std::uint64_t number, Entry& entry) {
+  const TimePoint wake_time = entry.transaction->get_wake_time();
+  if (wake_time < std::min(entry.timer_time, home_.primary.environment.now + 2 * kSweepInterval)) {
+    timers_.erase({entry.timer_time, number});
+    entry.timer_time = wake_time;
+    timers_.emplace(wake_time, number);
+  }
 }
 
 template <typename Update>
@@ -90,7 +100,7 @@ void Coordinator::update_all_transactions(Update&& update) {
   }
 }
 
-void Coordinator::start_transaction(const Requester* requester, TransactionRequest stored_request,
+void Coordinator::start_transaction(const Requester* requester, TransactionRequest&& stored_request,
                                     TransactionKind kind) {
   const ExecuteRequest& request = stored_request.get_fields();
   if (requester != nullptr && request.identity && is_running(*request.identity)) {
@@ -111,17 +121,20 @@ void Coordinator::start_transaction(const Requester* requester, TransactionReque
     return;
   }
   const std::uint64_t number = next_number_++;
-  add_transaction(number, create_transaction(home_, number, std::move(stored_request), kind));
-  update_transaction(number, [&](RunningTransaction& transaction) {
-    if (requester != nullptr) {
-      transaction.add_requester(*requester);
-    }
-    transaction.handle_timer();
-  });
+  std::unique_ptr<RunningTransaction> transaction =
+      create_transaction(home_, number, std::move(stored_request), kind);
+  if (requester != nullptr) {
+    transaction->add_requester(*requester);
+  }
+  transaction->handle_timer();
+  add_transaction(number, std::move(transaction));
 }
 
 void Coordinator::add_transaction(std::uint64_t number,
                                   std::unique_ptr<RunningTransaction> transaction) {
+  if (transaction->is_finished()) {
+    return;
+  }
   const TransactionRequest& request = transaction->get_request();
   if (const auto& identity = request.get_fields().identity) {
     numbers_by_id_.emplace(get_id(*identity), number);
@@ -129,7 +142,7 @@ void Coordinator::add_transaction(std::uint64_t number,
   Load& load = get_load(request);
   ++load.transaction_count;
   load.request_bytes += request.get_payload().size();
-  entries_[number].transaction = std::move(transaction);
+  schedule_timer(number, entries_.emplace(number, Entry{std::move(transaction)}).first->second);
 }
 
 void Coordinator::handle_handoff(const Handoff& handoff) {
@@ -146,7 +159,8 @@ void Coordinator::handle_handoff(const Handoff& handoff) {
       attempt.term > home_.primary.log.get_term()) {
     return;  // The initiator will ask.
   }
-  const bool is_admitted = home_.handoffs.is_open(attempt) &&
+  InternedProgram* program = home_.handoffs.find_program(handoff, *request);
+  const bool is_admitted = program != nullptr && home_.handoffs.is_open(attempt) &&
                            has_capacity(*request, delegated_load_) &&
                            environment.serving_status.is_ok();
   home_.handoffs.close_attempt(attempt);
@@ -156,26 +170,25 @@ void Coordinator::handle_handoff(const Handoff& handoff) {
     }
     return;
   }
-  TransactionRequest stored_request(
-      handoff.request.bytes,
-      environment.programs.intern_program(handoff.program.empty() ? request->inline_program
-                                                                  : handoff.program));
+  TransactionRequest stored_request(handoff.request.bytes, *program);
   stored_request.delegate_identity();
   const std::uint64_t number = next_number_++;
-  add_transaction(
-      number, std::make_unique<DelegatedWrite>(home_, number, handoff, std::move(stored_request)));
-  update_transaction(number, [&](RunningTransaction& transaction) {
-    const auto handle_vote = [&](const Vote& vote) {
-      if (transaction.is_running(attempt)) {
-        transaction.handle_vote(vote);
-      }
-    };
-    handle_vote(handoff.vote);
-    if (handoff.steps.size() > 1) {
-      visit_encoded<Vote>(home_.handoffs.take_early_votes(attempt).get_view(), handle_vote);
-      transaction.handle_route_change(std::nullopt);  // The initiator may have another view.
+  auto transaction =
+      std::make_unique<DelegatedWrite>(home_, number, handoff, std::move(stored_request));
+  const auto handle_vote = [&](const Vote& vote) {
+    if (transaction->is_running(attempt)) {
+      transaction->handle_vote(vote);
     }
-  });
+  };
+  handle_vote(handoff.vote);
+  if (handoff.steps.size() > 1) {
+    visit_encoded<Vote>(home_.handoffs.take_early_votes(attempt).get_view(), handle_vote);
+    transaction->handle_route_change(std::nullopt);  // The initiator may have another view.
+  }
+  if (!transaction->is_finished()) {
+    home_.handoffs.add_attempt(attempt, number);
+    add_transaction(number, std::move(transaction));
+  }
 }
 
 void Coordinator::handle_resolution(const Resolution& resolution) {
@@ -239,6 +252,12 @@ void Coordinator::refuse_all(RefusalReason reason, const Status& status) {
 
 TimePoint Coordinator::poll() {
   const TimePoint now = home_.primary.environment.now;
+  if (now >= next_sweep_time_) {
+    next_sweep_time_ = now + kSweepInterval;
+    for (auto& [number, entry] : entries_) {
+      schedule_timer(number, entry);
+    }
+  }
   while (!timers_.empty() && timers_.begin()->first <= now) {
     const std::uint64_t number = timers_.extract(timers_.begin()).value().second;
     entries_.at(number).timer_time = kNever;
@@ -248,7 +267,8 @@ TimePoint Coordinator::poll() {
       }
     });
   }
-  return timers_.empty() ? kNever : timers_.begin()->first;
+  return std::min(entries_.empty() ? kNever : next_sweep_time_,
+                  timers_.empty() ? kNever : timers_.begin()->first);
 }
 
 std::optional<std::uint64_t> Coordinator::find_running(const AttemptId& attempt) const {

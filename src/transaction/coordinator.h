@@ -18,7 +18,7 @@ class Coordinator {
 
   // Runs the request, or joins `requester` to the running transaction that has the same ID.
   // `requester` is null for a transaction that the server starts.
-  void start_transaction(const Requester* requester, TransactionRequest stored_request,
+  void start_transaction(const Requester* requester, TransactionRequest&& stored_request,
                          TransactionKind kind = TransactionKind::kUnknown);
   // Runs the attempt unless it is closed.
   void handle_handoff(const Handoff& handoff);
@@ -43,7 +43,7 @@ class Coordinator {
  private:
   struct Entry {
     std::unique_ptr<RunningTransaction> transaction;
-    TimePoint timer_time = kNever;  // Its key in `timers_`; at most the transaction's wake time.
+    TimePoint timer_time = kNever;  // Its key in `timers_`, if it has one.
   };
 
   struct Load {
@@ -59,6 +59,8 @@ class Coordinator {
   }
   // Returns the number of the transaction that runs `attempt` here.
   [[nodiscard]] std::optional<std::uint64_t> find_running(const AttemptId& attempt) const;
+  void schedule_timer(std::uint64_t number, Entry& entry);
+  // Does nothing if `transaction` has finished.
   void add_transaction(std::uint64_t number, std::unique_ptr<RunningTransaction> transaction);
   [[nodiscard]] bool has_capacity(const ExecuteRequest& request, const Load& load) const;
   void refuse_as_overloaded(const Requester* requester);
@@ -73,6 +75,7 @@ class Coordinator {
   boost::unordered_flat_map<std::uint64_t, Entry> entries_;
   boost::unordered_flat_map<TransactionId, std::uint64_t> numbers_by_id_;  // Of writes.
   absl::btree_set<std::pair<TimePoint, std::uint64_t>> timers_;
+  TimePoint next_sweep_time_;
   // Handoffs have their own limits. If waiting transactions could exclude them, every partition
   // would wait for decisions that none admits.
   Load own_load_;

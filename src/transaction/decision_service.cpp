@@ -8,6 +8,7 @@ namespace {
 // The number of checks in each attempt_timeout. Only memory depends on them: a participant that
 // still holds locks asks by itself.
 constexpr int kChecksPerTimeout = 8;
+constexpr std::size_t kForgetBatchSize = 16;
 constexpr std::uint32_t kImmediateCommitsAfterContention = 32;
 
 }  // namespace
@@ -73,9 +74,10 @@ void DecisionService::answer_participant(const ResolutionRequest& request) {
     return;  // This primary is deposed.
   }
   Resolution resolution{request.participant, request.attempt};
-  const DecisionMap& decisions = primary_.state.get_decisions();
+  const DecisionTable& decisions = primary_.state.get_decisions();
   if (const auto decision = decisions.find(request.attempt); decision != decisions.end()) {
-    resolution.decision = select_effects(decision->second, request.attempt, request.participant);
+    resolution.decision =
+        select_effects(decision->second, request.attempt, request.participant, selected_effects_);
     primary_.environment.count_event("requested_commits_total",
                                      "Commits sent because a participant asked");
   } else {
@@ -111,7 +113,8 @@ TimePoint DecisionService::poll() {
     return kNever;
   }
   const TimePoint now = primary_.environment.now;
-  if (now >= next_check_time_) {
+  const bool is_check_due = now >= next_check_time_;
+  if (is_check_due) {
     const Duration timeout =
         primary_.environment.add_pacing_delay(primary_.environment.settings.attempt_timeout);
     next_check_time_ = now + timeout / kChecksPerTimeout;
@@ -120,10 +123,10 @@ TimePoint DecisionService::poll() {
         send_decision(attempt, delivery);
       }
     }
-    if (!acknowledged_.attempts.empty()) {
-      primary_.append_record(acknowledged_);
-      acknowledged_.attempts.clear();
-    }
+  }
+  if (acknowledged_.attempts.size() >= (is_check_due ? 1 : kForgetBatchSize)) {
+    primary_.append_record(acknowledged_);
+    acknowledged_.attempts.clear();
   }
   return next_check_time_;
 }
@@ -142,7 +145,9 @@ void DecisionService::send_decision(const AttemptId& attempt, Delivery& delivery
     }
     primary_.replies.queue_message(
         primary_.environment.get_primary_endpoint(participant),
-        Resolution{participant, attempt, select_effects(decision, attempt, participant)}, urgency);
+        Resolution{participant, attempt,
+                   select_effects(decision, attempt, participant, selected_effects_)},
+        urgency);
   }
 }
 

@@ -53,6 +53,7 @@ class DecisionService {
   boost::unordered_flat_map<AttemptId, Delivery> deliveries_;
   ForgetDecisionsRecord acknowledged_;
   std::size_t effect_bytes_ = 0;  // The sum of Delivery::effect_size.
+  Buffer selected_effects_;
   TimePoint next_check_time_;
   std::uint32_t immediate_commit_count_ = 0;  // The next commits that must not be deferred.
 };

@@ -3,9 +3,8 @@
 namespace tessdb {
 
 DelegatedWrite::DelegatedWrite(const HomeServices& home, std::uint64_t number,
-                               const Handoff& handoff, TransactionRequest request)
+                               const Handoff& handoff, TransactionRequest&& request)
     : DependentTransaction(home, number, std::move(request)), attempt_id_(handoff.vote.id.attempt) {
-  handoffs_.add_attempt(attempt_id_, number);
   adopt_attempt(handoff);
 }
 

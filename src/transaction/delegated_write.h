@@ -9,7 +9,7 @@ namespace tessdb {
 class DelegatedWrite final : public DependentTransaction {
  public:
   DelegatedWrite(const HomeServices& home, std::uint64_t number, const Handoff& handoff,
-                 TransactionRequest request);
+                 TransactionRequest&& request);
   ~DelegatedWrite() override { handoffs_.remove_attempt(attempt_id_); }
 
  private:

@@ -52,6 +52,11 @@ Status DependentTransaction::bind_program(LocalWork& work) {
   }
   TESSDB_RETURN_IF_ERROR(environment_.programs.compile(program, primary_.state.get_catalog()));
   work.program = &environment_.bound_program;
+  if (get_fields().hints.empty() && program.compiled->unique_key_operations.empty() &&
+      !program.compiled->is_scan && (is_write() || program.compiled->is_read_only)) {
+    return environment_.bound_program.bind_without_routes(*program.compiled,
+                                                          get_fields().parameters.bytes);
+  }
   return bind_execute_request(get_fields(), *program.compiled, environment_.topology,
                               environment_.bound_program);
 }

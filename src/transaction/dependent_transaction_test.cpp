@@ -365,6 +365,22 @@ TEST_F(DependentOverloadTest, FullPartitionsStillDecideEachOthersHandoffs) {
   EXPECT_EQ(sum_counter("attempt_retries_total"), 0);
 }
 
+TEST_F(DependentTransactionTest, OnlyAFewOverduePreparesQueryASlowDecider) {
+  std::vector<std::int64_t> session_ids(300);
+  for (std::int64_t& id : session_ids) {
+    set_account(id = allocate_key({1}), ids[2]);
+  }
+  run_for(300ms);
+  should_hold = [&](const SentFrame& frame) { return frame.receiver == get_primary({2}).endpoint; };
+  for (const std::int64_t id : session_ids) {
+    send_program(make_grant(id, 0));
+  }
+  run_for(300ms);
+  EXPECT_GT(held_frames.size(), session_ids.size());
+  EXPECT_LT(held_frames.size(), session_ids.size() + 100);
+  release_held_frames();
+}
+
 struct DependentMemoryTest : DependentTransactionTest {
   DependentMemoryTest() : DependentTransactionTest({.memory_limit_bytes = 128 * kKiB}) {}
 };

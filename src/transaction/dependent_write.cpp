@@ -20,7 +20,7 @@ void DependentWrite::handle_timer() {
     return RunningTransaction::handle_timer();
   }
   const AttemptId attempt = delegation_->attempt;
-  if (!primary_.state.get_prepare_table().get_prepares().contains({attempt})) {
+  if (primary_.state.get_prepare_table().get_prepares(attempt).empty()) {
     // The seal of an offline decider has resolved it. The next attempt finds any outcome.
     end_delegation();
     return retry_attempt();
@@ -104,6 +104,14 @@ bool DependentWrite::choose_decider() {
 }
 
 bool DependentWrite::hand_off(PartitionId decider) {
+  if (handoffs_.is_overloaded(decider)) [[unlikely]] {
+    refuse(RefusalReason::kOverloaded,
+           make_error(ErrorCode::kOverloaded,
+                      "partition {} is slow, and has its share of max_running_transactions ({}) "
+                      "from partition {}",
+                      decider, environment_.settings.max_running_transactions, primary_.id));
+    return true;
+  }
   WorkEvaluator& evaluator = environment_.evaluator;
   const std::span<const AccessBatch::Part> parts = environment_.access_batch.split_accesses(
       evaluator.get_output().accesses, [&](const RowAccess& access) {
@@ -146,14 +154,15 @@ bool DependentWrite::hand_off(PartitionId decider) {
 
   environment_.metrics.handoffs.add();
   abort_attempt();
+  delegation_ = {attempt, environment_.now,
+                 environment_.add_pacing_delay(environment_.settings.stall_timeout)};
+  handoffs_.add_attempt(attempt, get_number());
+  handoffs_.record_handoff(decider);
   // A decider ignores a handoff while its view is older than the initiator's. At other times a
   // query would only add to the load that has delayed the decision.
-  const TransactionSettings& settings = environment_.settings;
-  const bool is_view_recent = environment_.now < environment_.view_time + settings.attempt_timeout;
-  delegation_ = {attempt, environment_.add_pacing_delay(is_view_recent ? settings.stall_timeout
-                                                                       : settings.attempt_timeout)};
-  handoffs_.add_attempt(attempt, get_number());
-  set_wake_time(environment_.now + delegation_->query_interval);
+  if (environment_.now < environment_.view_time + environment_.settings.attempt_timeout) {
+    set_wake_time(environment_.now + delegation_->query_interval);
+  }
   return true;
 }
 
@@ -171,7 +180,11 @@ void DependentWrite::send_handoff(const AttemptId& attempt,
                   .steps = {{primary_.id, environment_.context.self}},
                   .request = {get_request().get_payload()}};
   if (get_fields().inline_program.empty()) {
-    handoff.program = get_request().get_program().encoded;
+    const InternedProgram& program = get_request().get_program();
+    handoff.program_key = program.key;
+    if (handoffs_.record_program(attempt, program.key) || handoff.earlier_attempt_count > 0) {
+      handoff.program = program.encoded;
+    }
   }
   for (const AccessBatch::Part& part : parts) {
     if (part.partition == primary_.id) {
@@ -192,6 +205,7 @@ void DependentWrite::send_handoff(const AttemptId& attempt,
 void DependentWrite::end_delegation() {
   if (delegation_) {
     handoffs_.remove_attempt(delegation_->attempt);
+    handoffs_.record_end(delegation_->attempt.home, environment_.now - delegation_->start_time);
     delegation_.reset();
   }
 }

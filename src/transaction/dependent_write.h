@@ -22,6 +22,7 @@ class DependentWrite final : public DependentTransaction {
   // An attempt that another partition decides. Until then the home cannot abort it.
   struct Delegation {
     AttemptId attempt;
+    TimePoint start_time;
     Duration query_interval;
     bool may_lack_step = false;  // A link has failed, which the decider cannot know.
   };

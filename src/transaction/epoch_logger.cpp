@@ -49,23 +49,23 @@ void EpochLogger::advance_to_announced_epoch() {
 }
 
 void EpochLogger::close_epochs(const DecisionService& decisions) {
-  const PrepareTable::PrepareMap& prepares = primary_.state.get_prepare_table().get_prepares();
+  const PrepareTable& prepares = primary_.state.get_prepare_table();
   const auto can_close_before = [&](Epoch epoch) {
     return epoch > first_epoch_ &&
            Epoch{epoch.generation, epoch.number - 1} > primary_.state.get_closed_epoch();
   };
   Epoch first_open_epoch = primary_.state.get_epoch();
   if (!can_close_before(first_open_epoch) ||
-      (blocking_prepare_ && prepares.contains(*blocking_prepare_))) {
+      (blocking_prepare_ && prepares.find_prepare(*blocking_prepare_) != nullptr)) {
     return;
   }
   blocking_prepare_.reset();
-  for (const auto& [id, prepare] : prepares) {
-    if (prepare->vote_epoch < first_open_epoch) {
-      first_open_epoch = prepare->vote_epoch;
-      blocking_prepare_ = id;
+  prepares.visit_prepares([&](const Prepare& prepare) {
+    if (prepare.vote_epoch < first_open_epoch) {
+      first_open_epoch = prepare.vote_epoch;
+      blocking_prepare_ = prepare.record.id;
     }
-  }
+  });
   if (can_close_before(first_open_epoch)) {
     append_close_record({first_open_epoch.generation, first_open_epoch.number - 1}, decisions);
   }

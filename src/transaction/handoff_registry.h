@@ -19,7 +19,9 @@ constexpr AttemptId make_handoff_attempt(PartitionId decider, Term decider_term,
 class HandoffRegistry {
  public:
   explicit HandoffRegistry(const PrimaryPartition& primary)
-      : primary_(primary), first_term_(primary.log.get_term()) {}
+      : primary_(primary),
+        first_term_(primary.log.get_term()),
+        peers_(primary.environment.topology.get_partition_count()) {}
 
   // Maps an attempt to the number of the transaction that runs it or waits for its decision.
   void add_attempt(const AttemptId& attempt, std::uint64_t number) { numbers_[attempt] = number; }
@@ -31,18 +33,39 @@ class HandoffRegistry {
   // Ends is_open for `attempt` and all earlier ones of its initiator.
   void close_attempt(const AttemptId& attempt);
 
+  // For an initiator. Returns true if `decider` has its share of the running transactions and is so
+  // slow that attempts would soon time out.
+  [[nodiscard]] bool is_overloaded(PartitionId decider) const;
+  void record_handoff(PartitionId decider) { ++peers_[decider.value].handoff_count; }
+  void record_end(PartitionId decider, Duration duration);
+  // Returns true unless the decider of `attempt` has been sent this program in its term.
+  bool record_program(const AttemptId& attempt, std::uint64_t program_key);
+
+  // For a decider. Returns the program of `handoff`, or nullptr if it is unknown.
+  InternedProgram* find_program(const Handoff& handoff, const ExecuteRequest& request);
+
   // Keeps a vote that has overtaken its Handoff.
   void add_early_vote(const Vote& vote);
   // Returns encoded Votes.
   Buffer take_early_votes(const AttemptId& attempt);
 
  private:
+  struct Peer {
+    std::uint64_t closed_number = 0;  // As an initiator.
+    // As a decider.
+    std::size_t handoff_count = 0;
+    Duration last_duration{};
+    Term program_term;
+    absl::InlinedVector<std::uint64_t, 8> program_keys;
+  };
+
   using VoteMap = boost::unordered_flat_map<AttemptId, Buffer>;
 
   const PrimaryPartition& primary_;
   const Term first_term_;
   boost::unordered_flat_map<AttemptId, std::uint64_t> numbers_;
-  boost::unordered_flat_map<PartitionId, std::uint64_t> closed_numbers_;  // By initiator.
+  std::vector<Peer> peers_;  // Indexed by PartitionId.
+  boost::unordered_flat_map<std::uint64_t, std::shared_ptr<InternedProgram>> programs_by_key_;
   // Losing a vote only delays its attempt, so the older map is discarded at each rotation.
   VoteMap early_votes_;
   VoteMap older_early_votes_;

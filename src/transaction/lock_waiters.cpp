@@ -100,9 +100,7 @@ bool LockWaiters::mark_blocking_attempts(std::uint64_t key_hash, const LockWaite
       mark_attempt(holder.prepare->record);
     }
   } else if (waiter.changes_catalog || prepares_.is_catalog_locked()) {
-    for (const auto& entry : prepares_.get_prepares()) {
-      mark_attempt(entry.second->record);
-    }
+    prepares_.visit_prepares([&](const Prepare& prepare) { mark_attempt(prepare.record); });
   }
   return is_oldest;
 }

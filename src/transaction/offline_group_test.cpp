@@ -77,7 +77,8 @@ TEST_F(OfflineGroupTest, RefusesOnlyTransactionsThatNeedTheGroup) {
 TEST_F(OfflineGroupTest, SealCommitsItsDecisionsAndAbortsOtherPrepares) {
   hold_messages<Resolution>();
   send_program(make_transfer(ids[0], ids[2], 30));
-  const DecisionMap decisions = get_state({0}).get_decisions();
+  const DecisionTable& table = get_state({0}).get_decisions();
+  const DecisionMap decisions(table.begin(), table.end());
   send_program(make_transfer(ids[0], ids[3], 40));
   install_seal(kGroup, make_seal(SealState::kSealing));
   EXPECT_EQ(count_prepares(), 2);

@@ -47,7 +47,7 @@ void decline_step(WorkerEnvironment& environment, const StepRequest& step, VoteK
 void Participant::handle_step(const StepRequest& step) {
   LocalWork work{primary_.id, nullptr, step.read_set, {}, {}, step.accesses};
   primary_.environment.evaluator.clear_output();
-  if (primary_.state.get_prepare_table().get_prepares().contains(step.id)) {
+  if (primary_.state.get_prepare_table().find_prepare(step.id) != nullptr) {
     primary_.environment.count_event("duplicate_prepares_total",
                                      "Ignored requests for a prepare that exists");
     return;
@@ -70,11 +70,9 @@ void Participant::handle_step(const StepRequest& step) {
 
 void Participant::handle_resolution(const Resolution& resolution) {
   primary_.waiters.remove_waiter(resolution.attempt);
-  const PrepareTable::PrepareMap& prepares = primary_.state.get_prepare_table().get_prepares();
-  for (auto entry = prepares.lower_bound({resolution.attempt});
-       entry != prepares.end() && entry->first.attempt == resolution.attempt;
-       entry = prepares.lower_bound({resolution.attempt})) {
-    const std::shared_ptr<const Prepare> prepare = entry->second;
+  const PrepareTable& table = primary_.state.get_prepare_table();
+  for (std::size_t count = table.get_prepares(resolution.attempt).size(); count > 0; --count) {
+    const std::shared_ptr<const Prepare> prepare = table.get_prepares(resolution.attempt).front();
     resolve_prepare(*prepare, resolution.decision);
   }
   if (resolution.decision && !primary_.environment.is_offline(resolution.attempt.home)) {
@@ -89,13 +87,13 @@ void Participant::handle_resolution(const Resolution& resolution) {
 void Participant::resolve_from_seals() {
   const View& view = primary_.environment.view;
   std::map<PartitionId, std::vector<AttemptId>> attempts_by_home;
-  for (const auto& entry : primary_.state.get_prepare_table().get_prepares()) {
-    const AttemptId& attempt = entry.first.attempt;
+  primary_.state.get_prepare_table().visit_prepares([&](const Prepare& prepare) {
+    const AttemptId& attempt = prepare.record.id.attempt;
     const GroupView& group = view.get_group(attempt.home);
     if (group.is_sealed() && attempt.term < group.seal.value().term) {
       attempts_by_home[attempt.home].push_back(attempt);
     }
-  }
+  });
   for (const auto& [home, attempts] : attempts_by_home) {
     const DecisionMap decisions = decode<DecisionMap>(view.get_seal(home).decisions).value();
     for (const AttemptId& attempt : attempts) {
@@ -104,8 +102,8 @@ void Participant::resolve_from_seals() {
       primary_.environment.count_event(
           is_committed ? "sealed_commits_total" : "sealed_aborts_total",
           "Prepares that the seal of their offline home resolved");
-      handle_resolution(
-          {primary_.id, attempt, is_committed ? std::optional(decision->second) : std::nullopt});
+      handle_resolution({primary_.id, attempt,
+                         is_committed ? std::optional(decision->second.get_view()) : std::nullopt});
     }
   }
 }
@@ -233,7 +231,8 @@ void Participant::wait_for_key(const StepRequest& step, std::uint64_t key_hash,
   }
 }
 
-void Participant::resolve_prepare(const Prepare& prepare, const std::optional<Decision>& decision) {
+void Participant::resolve_prepare(const Prepare& prepare,
+                                  const std::optional<DecisionView>& decision) {
   ResolveRecord record{prepare.record.id};
   if (decision &&
       std::find(decision->prepares.begin(), decision->prepares.end(),

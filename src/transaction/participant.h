@@ -29,7 +29,7 @@ class Participant {
   Vote build_vote(const StepRequest& step);
   void wait_for_key(const StepRequest& step, std::uint64_t key_hash, bool excludes_others);
 
-  void resolve_prepare(const Prepare& prepare, const std::optional<Decision>& decision);
+  void resolve_prepare(const Prepare& prepare, const std::optional<DecisionView>& decision);
 
   PrimaryPartition& primary_;
   BoundProgram program_;

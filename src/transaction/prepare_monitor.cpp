@@ -7,6 +7,9 @@ namespace {
 
 // The interval between requests about one prepare grows to this multiple of resolve_interval.
 constexpr int kMaxResolveIntervalFactor = 16;
+// An overdue prepare that blocks nothing waits its turn while this many attempts are watched. If a
+// home is only overloaded, more requests would slow it down further.
+constexpr std::size_t kMaxOverdueAttemptCount = 64;
 
 }  // namespace
 
@@ -38,11 +41,11 @@ void PrepareMonitor::check_prepares(bool asks_about_all) {
   next_check_time_ = now + interval;
   Lsn last_lsn = checks_.empty() ? 0 : checks_.back().last_lsn;
   Lsn first_lsn = std::numeric_limits<Lsn>::max();
-  const PrepareTable::PrepareMap& prepares = primary_.state.get_prepare_table().get_prepares();
-  for (const auto& [id, prepare] : prepares) {
-    last_lsn = std::max(last_lsn, prepare->position.lsn);
-    first_lsn = std::min(first_lsn, prepare->position.lsn);
-  }
+  const PrepareTable& prepares = primary_.state.get_prepare_table();
+  prepares.visit_prepares([&](const Prepare& prepare) {
+    last_lsn = std::max(last_lsn, prepare.position.lsn);
+    first_lsn = std::min(first_lsn, prepare.position.lsn);
+  });
   checks_.push_back({now, last_lsn});
   while (checks_.size() > 1 && checks_[1].time + timeout <= now) {
     checks_.pop_front();
@@ -50,15 +53,18 @@ void PrepareMonitor::check_prepares(bool asks_about_all) {
   oldest_prepare_time_ = find_first_seen(first_lsn);
   const Lsn overdue_lsn = checks_.front().time + timeout <= now ? checks_.front().last_lsn : 0;
 
-  std::map<AttemptId, WatchedAttempt> previous = std::exchange(watched_attempts_, {});
-  for (const auto& [id, prepare] : prepares) {
+  std::erase_if(watched_attempts_,
+                [&](const auto& entry) { return prepares.get_prepares(entry.first).empty(); });
+  prepares.visit_prepares([&](const Prepare& prepare) {
+    const PrepareId& id = prepare.record.id;
     const bool is_blocking = primary_.waiters.is_blocking(id.attempt);
-    watched_attempts_.insert(previous.extract(id.attempt));
-    if (!asks_about_all && !is_blocking && prepare->position.lsn > overdue_lsn &&
+    if (!asks_about_all && !is_blocking &&
+        (prepare.position.lsn > overdue_lsn ||
+         watched_attempts_.size() >= kMaxOverdueAttemptCount) &&
         !watched_attempts_.contains(id.attempt)) {
-      continue;
+      return;
     }
-    const TimePoint first_seen = find_first_seen(prepare->position.lsn);
+    const TimePoint first_seen = find_first_seen(prepare.position.lsn);
     WatchedAttempt& watched =
         watched_attempts_.try_emplace(id.attempt, WatchedAttempt{first_seen, first_seen + timeout})
             .first->second;
@@ -69,7 +75,7 @@ void PrepareMonitor::check_prepares(bool asks_about_all) {
       request_resolution(id.attempt,
                          is_blocking ? LockContention::kPersistent : LockContention::kNone);
     }
-  }
+  });
 }
 
 TimePoint PrepareMonitor::find_first_seen(Lsn lsn) const {

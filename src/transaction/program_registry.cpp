@@ -21,6 +21,7 @@ InternedProgram& ProgramRegistry::intern_program(ByteView encoded) {
   }
   auto program = std::make_shared<InternedProgram>();
   program->encoded = encoded;
+  program->key = random_() | 1;
   if (!is_cacheable) {
     return *retired_programs_.emplace_back(std::move(program));
   }

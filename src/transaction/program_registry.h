@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
+#include <random>
 #include <vector>
 
 #include "program/compiled_program.h"
@@ -12,6 +13,7 @@ namespace tessdb {
 
 struct InternedProgram : std::enable_shared_from_this<InternedProgram> {
   std::string encoded;
+  std::uint64_t key = 0;  // Random and not 0, so it identifies the program among all workers.
   std::shared_ptr<const CompiledProgram> compiled;  // Null until the first use.
   std::uint64_t invalidation_count = 0;             // The cache's, when `compiled` was set.
 };
@@ -20,6 +22,8 @@ struct InternedProgram : std::enable_shared_from_this<InternedProgram> {
 // A returned InternedProgram is valid until release_programs; shared_from_this extends that.
 class ProgramRegistry {
  public:
+  explicit ProgramRegistry(std::uint64_t random_seed) : random_(random_seed) {}
+
   InternedProgram& intern_program(ByteView encoded);
 
   // Ignores a registration whose ID or size is out of range.
@@ -49,6 +53,7 @@ class ProgramRegistry {
       programs_;
   boost::unordered_flat_map<Endpoint, ProgramList> registrations_;  // Indexed by ProgramId.
   ProgramList retired_programs_;
+  std::mt19937_64 random_;
   std::size_t cached_size_ = 0;
   std::uint64_t invalidation_count_ = 0;
 };

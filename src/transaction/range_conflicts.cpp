@@ -14,14 +14,14 @@ constexpr std::size_t kMaxComparedBytes = 4 * kMiB;
 }  // namespace
 
 void RangeConflictFinder::check_range(const RowRead& read) {
-  for (const auto& [id, prepare] : prepares_.get_prepares()) {
-    const PrepareRecord& record = prepare->record;
+  prepares_.visit_prepares([&](const Prepare& prepare) {
+    const PrepareRecord& record = prepare.record;
     const auto lock = std::ranges::find_if(record.locks, &Lock::is_exclusive);
-    if (!blocked_key_ && id.attempt != attempt_ && lock != record.locks.end() &&
+    if (!blocked_key_ && record.id.attempt != attempt_ && lock != record.locks.end() &&
         is_range_changed(read, record.effects.write_set, record.open_writes)) {
       blocked_key_ = lock->key_hash;
     }
-  }
+  });
 }
 
 void RangeConflictFinder::check_prepared_ranges(ByteView write_set, ByteView open_writes) {

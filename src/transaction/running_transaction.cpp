@@ -17,7 +17,7 @@ Duration double_timeout(Duration base, std::uint32_t count) {
 }  // namespace
 
 RunningTransaction::RunningTransaction(const HomeServices& home, std::uint64_t number,
-                                       TransactionRequest request)
+                                       TransactionRequest&& request)
     : primary_(home.primary),
       environment_(primary_.environment),
       handoffs_(home.handoffs),
@@ -52,15 +52,15 @@ void RunningTransaction::handle_timer() {
     environment_.count_event("attempt_timeouts_total", "Attempts that lacked a vote for too long");
     abandon_stalled_attempt();
   } else {
-    attempt_ = std::make_unique<Attempt>(
-        primary_, AttemptId{primary_.id, primary_.log.get_term(), number_, attempt_count_++});
+    attempt_.emplace(primary_,
+                     AttemptId{primary_.id, primary_.log.get_term(), number_, attempt_count_++});
     phase_ = Phase::kCreated;
     advance_attempt();
   }
 }
 
 void RunningTransaction::handle_vote(const Vote& vote) {
-  if (!attempt_->record_vote(vote)) {
+  if (!get_attempt().record_vote(vote)) {
     return;
   }
   // Workers install a view at different times, so a vote may come from another generation.
@@ -72,7 +72,7 @@ void RunningTransaction::handle_vote(const Vote& vote) {
     retry_attempt();
   } else if (vote.kind == VoteKind::kStaleHint) {
     refuse_stale_hint(vote.failure);
-  } else if (!attempt_->has_pending_votes()) {
+  } else if (!get_attempt().has_pending_votes()) {
     advance_attempt();
   }
 }
@@ -80,7 +80,7 @@ void RunningTransaction::handle_vote(const Vote& vote) {
 void RunningTransaction::handle_lock_release() { advance_attempt(); }
 
 void RunningTransaction::handle_blocking_report() {
-  if (attempt_->has_pending_votes() &&
+  if (get_attempt().has_pending_votes() &&
       environment_.now - step_send_time_ >=
           double_timeout(environment_.add_pacing_delay(environment_.settings.stall_timeout),
                          timeout_count_)) {
@@ -94,8 +94,8 @@ void RunningTransaction::handle_route_change(std::optional<Endpoint> failed_peer
   if (refuse_if_offline()) {
     return;
   }
-  if (attempt_ && attempt_->has_lost_step(failed_peer)) {
-    stalled_partitions_ = attempt_->list_pending_partitions();
+  if (attempt_ && get_attempt().has_lost_step(failed_peer)) {
+    stalled_partitions_ = get_attempt().list_pending_partitions();
     retry_attempt();
   }
   if (!attempt_ && !failed_peer) {
@@ -117,9 +117,9 @@ void RunningTransaction::refuse_stale_hint(const Failure& failure) {
 void RunningTransaction::adopt_attempt(const Handoff& handoff) {
   age_ = handoff.age;
   timeout_count_ = handoff.earlier_attempt_count;
-  attempt_ = std::make_unique<Attempt>(primary_, handoff.vote.id.attempt);
+  attempt_.emplace(primary_, handoff.vote.id.attempt);
   for (const SentStep& step : handoff.steps) {
-    attempt_->expect_vote(step);
+    get_attempt().expect_vote(step);
   }
   phase_ = Phase::kRunning;
   start_vote_timer();
@@ -127,9 +127,9 @@ void RunningTransaction::adopt_attempt(const Handoff& handoff) {
 
 void RunningTransaction::advance_attempt() {
   wake_time_ = kNever;
-  while (run_phase() && !attempt_->has_pending_votes()) {
+  while (run_phase() && !get_attempt().has_pending_votes()) {
   }
-  if (attempt_ && attempt_->has_pending_votes() && !refuse_if_offline()) {
+  if (attempt_ && get_attempt().has_pending_votes() && !refuse_if_offline()) {
     start_vote_timer();
   }
 }
@@ -151,7 +151,7 @@ bool RunningTransaction::run_phase() {
       }
       phase_ = Phase::kProbesSent;
       for (const PartitionId partition : stalled_partitions_) {
-        attempt_->send_step({.partition = partition, .kind = StepKind::kProbe});
+        get_attempt().send_step({.partition = partition, .kind = StepKind::kProbe});
       }
       return true;
     case Phase::kProbesSent:
@@ -171,7 +171,7 @@ bool RunningTransaction::admit_at_home() {
     return false;
   }
   const PrepareTable& prepares = primary_.state.get_prepare_table();
-  const bool needs_all_locks = request_.changes_catalog() && attempt_->has_locking_steps();
+  const bool needs_all_locks = request_.changes_catalog() && get_attempt().has_locking_steps();
   if (prepares.is_catalog_locked() || (needs_all_locks && !prepares.empty())) {
     wait_for_key(kCatalogKey);
     return false;
@@ -195,7 +195,7 @@ StepRequest RunningTransaction::build_step(PartitionId partition, StepKind kind,
           .kind = kind,
           .age = age_,
           .holds_locks =
-              takes_locks(kind) && (attempt_->has_locking_steps() || parallel_step_count > 1),
+              takes_locks(kind) && (get_attempt().has_locking_steps() || parallel_step_count > 1),
           .returns_read_set = (get_fields().flags & kReturnReadSetFlag) != 0,
           .schema_version = get_fields().schema_version};
 }
@@ -208,12 +208,12 @@ void RunningTransaction::finish_write(const Effects& home_effects, ByteView remo
   if (!decisions_.has_capacity(remote_writes.size())) [[unlikely]] {
     return retry_attempt();
   }
-  const Attempt::Totals& totals = attempt_->get_totals();
+  const Attempt::Totals& totals = get_attempt().get_totals();
   const std::span<const PrepareLocation> committed_prepares(
       totals.prepares.data(), totals.failure.is_set() ? 0 : totals.prepares.size());
   primary_.advance_epoch(totals.epoch);
   outcomes_.finish_write(get_requesters(), get_fields().identity.value(), totals.get_result(),
-                         home_effects, {attempt_->get_id(), committed_prepares, remote_writes});
+                         home_effects, {get_attempt().get_id(), committed_prepares, remote_writes});
   if (!committed_prepares.empty()) {
     deliver_decision();
   }
@@ -221,20 +221,20 @@ void RunningTransaction::finish_write(const Effects& home_effects, ByteView remo
 }
 
 void RunningTransaction::finish_delegated_write(ByteView write_set, ByteView remote_writes) {
-  const Attempt::Totals& totals = attempt_->get_totals();
+  const Attempt::Totals& totals = get_attempt().get_totals();
   if (!decisions_.has_capacity(remote_writes.size() + totals.results.size())) [[unlikely]] {
     return retry_attempt();
   }
   primary_.advance_epoch(totals.epoch);
   outcomes_.finish_delegated_write(
       request_.get_delegated_identity().value(), totals.get_result(), write_set,
-      {attempt_->get_id(), {totals.prepares.data(), totals.prepares.size()}, remote_writes});
+      {get_attempt().get_id(), {totals.prepares.data(), totals.prepares.size()}, remote_writes});
   deliver_decision();
   finish_transaction();
 }
 
 void RunningTransaction::deliver_decision() {
-  decisions_.start_delivery(attempt_->get_id());
+  decisions_.start_delivery(get_attempt().get_id());
   attempt_.reset();
 }
 
@@ -249,16 +249,16 @@ void RunningTransaction::count_failed_validation() const {
 }
 
 void RunningTransaction::finish_read(Barrier barrier) {
-  const Attempt::Totals& totals = attempt_->get_totals();
+  const Attempt::Totals& totals = get_attempt().get_totals();
   outcomes_.finish_read(get_requesters(), totals.get_result(),
                         std::max(totals.epoch, primary_.state.get_epoch()), barrier);
   finish_transaction();
 }
 
 void RunningTransaction::wait_for_key(std::uint64_t key_hash, bool excludes_others) {
-  switch (primary_.waiters.add_waiter(key_hash,
-                                      {attempt_->get_id(), age_, attempt_->has_locking_steps(),
-                                       request_.changes_catalog(), excludes_others})) {
+  switch (primary_.waiters.add_waiter(
+      key_hash, {get_attempt().get_id(), age_, get_attempt().has_locking_steps(),
+                 request_.changes_catalog(), excludes_others})) {
     case WaitResult::kWaiting:
       environment_.metrics.lock_waits.add();
       break;
@@ -273,7 +273,7 @@ void RunningTransaction::wait_for_key(std::uint64_t key_hash, bool excludes_othe
 
 bool RunningTransaction::refuse_if_offline() {
   const std::optional<PartitionId> partition =
-      attempt_ ? attempt_->find_offline_partition() : std::nullopt;
+      attempt_ ? get_attempt().find_offline_partition() : std::nullopt;
   if (partition) [[unlikely]] {
     refuse(RefusalReason::kGroupOffline, make_offline_error(environment_.view, *partition));
   }
@@ -301,14 +301,14 @@ void RunningTransaction::retry_attempt() {
 
 void RunningTransaction::abandon_stalled_attempt() {
   timeout_count_ += phase_ == Phase::kProbesSent ? 0 : 1;
-  stalled_partitions_ = attempt_->list_pending_partitions();
+  stalled_partitions_ = get_attempt().list_pending_partitions();
   retry_attempt();
 }
 
 void RunningTransaction::abort_attempt() {
   if (attempt_) {
-    primary_.waiters.remove_waiter(attempt_->get_id());
-    attempt_->send_aborts();
+    primary_.waiters.remove_waiter(get_attempt().get_id());
+    get_attempt().send_aborts();
     attempt_.reset();
   }
 }

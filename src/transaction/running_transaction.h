@@ -22,7 +22,7 @@ struct HomeServices {
 // defines what an attempt does.
 class RunningTransaction {
  public:
-  RunningTransaction(const HomeServices& home, std::uint64_t number, TransactionRequest request);
+  RunningTransaction(const HomeServices& home, std::uint64_t number, TransactionRequest&& request);
   RunningTransaction(const RunningTransaction&) = delete;
   RunningTransaction& operator=(const RunningTransaction&) = delete;
   virtual ~RunningTransaction() = default;
@@ -96,7 +96,7 @@ class RunningTransaction {
   [[nodiscard]] const TransactionAge& get_age() const { return age_; }
   [[nodiscard]] const ExecuteRequest& get_fields() const { return request_.get_fields(); }
   [[nodiscard]] Attempt& get_attempt() const {
-    TESSDB_CHECK(attempt_ != nullptr);
+    TESSDB_CHECK(attempt_.has_value());
     return *attempt_;
   }
 
@@ -138,7 +138,7 @@ class RunningTransaction {
   std::uint32_t timeout_count_ = 0;
   std::vector<PartitionId> stalled_partitions_;  // The next attempt probes them before it locks.
 
-  std::unique_ptr<Attempt> attempt_;  // Null between attempts.
+  mutable std::optional<Attempt> attempt_;  // Empty between attempts.
   Phase phase_ = Phase::kCreated;
   TimePoint step_send_time_;
 };

@@ -192,7 +192,7 @@ struct AccountCluster : TestCluster, TestClient {
   std::size_t count_prepares() {
     std::size_t count = 0;
     for (PartitionId partition; partition.value < ids.size(); ++partition.value) {
-      count += get_state(partition).get_prepare_table().get_prepares().size();
+      count += get_state(partition).get_prepare_table().size();
     }
     return count;
   }

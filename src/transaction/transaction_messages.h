@@ -94,7 +94,10 @@ struct Handoff {
   TransactionAge age;
   std::uint32_t earlier_attempt_count = 0;
   absl::InlinedVector<SentStep, 2> steps;
-  ByteView program;       // Empty if the request has it inline.
+  // Unless the request has its program inline. The decider may know the key already; if it does
+  // not, it aborts the attempt, and every later one has `program`.
+  std::uint64_t program_key = 0;
+  ByteView program;
   TrailingBytes request;  // The client's ExecuteRequest.
 };
 
@@ -103,7 +106,7 @@ struct Resolution {
   static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 2);
   PartitionId partition;
   AttemptId attempt;
-  std::optional<Decision> decision;
+  std::optional<DecisionView> decision;
 };
 
 // Participant to home, under the reply rule: `participant` has no prepare of a committed attempt.

@@ -329,9 +329,8 @@ void TransactionService::update_gauges() {
   set_gauge(
       "locked_keys", "Keys that prepared transactions have locked",
       sum_states([](auto& state) { return state.get_prepare_table().get_locked_key_count(); }));
-  set_gauge("prepared_transactions", "Unresolved prepares", sum_states([](auto& state) {
-              return state.get_prepare_table().get_prepares().size();
-            }));
+  set_gauge("prepared_transactions", "Unresolved prepares",
+            sum_states([](auto& state) { return state.get_prepare_table().size(); }));
   set_gauge("decisions", "Commit decisions that wait for a participant's acknowledgement",
             sum_states([](auto& state) { return state.get_decisions().size(); }));
   set_gauge("sessions", "Client sessions whose outcomes are retained, counted for each partition",

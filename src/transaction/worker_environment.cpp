@@ -9,6 +9,7 @@ WorkerEnvironment::WorkerEnvironment(const ActorContext& actor_context)
       settings(context.config.transaction),
       topology(context.config.topology),
       metrics(context.metrics),
+      programs(context.random_seed ^ context.incarnation.value),
       evaluator(get_partition_memory_limit()),
       random(context.random_seed),
       serving_status(make_error(ErrorCode::kUnavailable, "node {} has not joined a cluster yet",

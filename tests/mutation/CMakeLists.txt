@@ -77,7 +77,7 @@ tessdb_add_mutant(unconditional_expiry
 
 tessdb_add_mutant(repeated_prepare
   SOURCE transaction/participant.cpp
-  ORIGINAL "primary_.state.get_prepare_table().get_prepares().contains(step.id)"
+  ORIGINAL "primary_.state.get_prepare_table().find_prepare(step.id) != nullptr"
   REPLACEMENT "false"
   FAULTS link
   EXPECTED "src/partition/partition_state.cpp:[0-9]+: check failed: is_applied")
