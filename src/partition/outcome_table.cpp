@@ -44,6 +44,11 @@ std::optional<RetainedReply> OutcomeTable::find_reply(const SessionId& id,
 
 bool OutcomeTable::add_outcome(const OutcomeRecord& record, Epoch epoch) {
   const WriteIdentity& identity = record.identity;
+  // A handed-off transaction can end after its session has expired. That session may be freed at
+  // any time, so the outcome could not be undone.
+  if (is_expired(identity.session)) [[unlikely]] {
+    return false;
+  }
   ActiveSession& session = activate_session(identity.session);
   if (session.outcomes.find_outcome(identity.sequence).has_value()) {
     return false;

@@ -40,7 +40,7 @@ class OutcomeTable {
   [[nodiscard]] std::size_t get_archive_bytes() const { return archive_.get_allocated_bytes(); }
   [[nodiscard]] std::size_t get_reply_bytes() const { return reply_bytes_; }
 
-  // Returns false, without a change, if the ID has an outcome, as it may during replay.
+  // Returns false, without a change, if the ID has expired or already has an outcome.
   bool add_outcome(const OutcomeRecord& record, Epoch epoch);
   // Undoes an add_outcome that returned true.
   void remove_outcome(const SessionId& id, std::uint32_t sequence);

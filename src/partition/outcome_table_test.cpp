@@ -34,6 +34,13 @@ TEST(OutcomeTableTest, RevokedOutcomeDoesNotSupplyTheReply) {
   EXPECT_EQ(table.find_reply(kSession, 1).value().reply, "final");
 }
 
+TEST(OutcomeTableTest, AnExpiredSessionGetsNoOutcomeThatWouldNeedAnUndo) {
+  OutcomeTable table(kMiB);
+  table.set_expiry_epoch({1, 2});
+  EXPECT_FALSE(table.add_outcome({{kSession, 0}, true}, {1, 3}));
+  EXPECT_EQ(table.get_session_count(), 0);
+}
+
 TEST(OutcomeTableTest, BoundsTheRepliesOfClientsThatNeverAcknowledge) {
   constexpr std::size_t kLimit = 64 * kKiB;
   OutcomeTable table(kLimit);
