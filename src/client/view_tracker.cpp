@@ -6,6 +6,8 @@ namespace tessdb {
 namespace {
 
 constexpr std::ptrdiff_t kSubscriptionCount = 2;
+// If every subscription is silent, a whole rack may be gone, and most other candidates with it.
+constexpr std::ptrdiff_t kSearchWidth = 10;
 constexpr Duration kKeepaliveInterval = 1s;
 // Reconnecting avoids TCP's retransmission backoff after a network partition.
 constexpr Duration kReconnectTimeout = 1s;
@@ -184,7 +186,9 @@ void ViewTracker::add_subscriptions() {
   std::ptrdiff_t count = std::ranges::count_if(sources_, [this](const Source& source) {
     return is_serving(source) || (source.state == State::kConnecting && !is_silent(source));
   });
-  for (std::size_t step = 0; step < sources_.size() && count < kSubscriptionCount; ++step) {
+  const bool is_searching = count == 0 && std::ranges::any_of(sources_, &Source::is_subscribed);
+  const std::ptrdiff_t target_count = is_searching ? kSearchWidth : kSubscriptionCount;
+  for (std::size_t step = 0; step < sources_.size() && count < target_count; ++step) {
     Source& source = sources_[next_source_index_++ % sources_.size()];
     if (source.state == State::kDisconnected && context_.now >= source.retry_time) {
       subscribe(source);

@@ -120,6 +120,34 @@ TEST_P(SurvivorScenarioTest, PeersDieWhenTheRackReturnsFromAPowerLoss) {
   });
 }
 
+// Some of the clients get their views only from nodes of that rack.
+TEST_P(SurvivorScenarioTest, EveryClientLearnsOfTheLossOfARackSoon) {
+  options_.config.topology.group_count = 12;
+  start_cluster();
+  cluster_->set_load(0);
+  std::vector<NodeId> hosts;
+  for (int count = 0; count < 100; ++count) {
+    hosts.push_back(cluster_->add_client(options_.client));
+  }
+  const auto measure_slowest_read = [&] {
+    const auto latencies = std::make_shared<std::vector<Duration>>();
+    for (const NodeId host : hosts) {
+      cluster_->get_client(host).get_recording_client().execute_steps(
+          "read", {{history::StepKind::kReadField, key_, 0, history::kStamp}}, {},
+          [latencies](Call read) {
+            EXPECT_EQ(read.completion, Completion::kSucceeded) << read.error;
+            latencies->push_back(Duration(read.end_time - read.start_time));
+          });
+    }
+    wait_until("the reads", [&] { return latencies->size() == hosts.size(); });
+    return std::ranges::max(*latencies);
+  };
+  measure_slowest_read();
+  run_for(100ms);
+  cut_power(list_rack_of_a());
+  EXPECT_LT(measure_slowest_read() / 1ms, 100);
+}
+
 TEST_P(SurvivorScenarioTest, SilentLossOfARackStallsWritesBriefly) {
   start_cluster();
   cut_power(list_rack_of_a());
