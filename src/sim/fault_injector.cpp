@@ -112,18 +112,6 @@ void FaultInjector::end_faults() {
   cluster_.end_faults();
   cluster_.run_for(std::max<Duration>(last_stall_end_time_ - simulation_.get_time(), 50ms));
   restore_current_disk();
-  for (int attempt = 0; damaged_node_ && attempt < 3 && !cluster_.wait_until_healthy(2s).is_ok();
-       ++attempt) {
-    const NodeId contact{static_cast<std::uint16_t>(damaged_node_->value == 1 ? 2 : 1)};
-    const std::optional<NodeStatus> status = cluster_.get_operator().fetch_status(contact);
-    if (status && std::count(status->awaited_nodes.begin(), status->awaited_nodes.end(),
-                             *damaged_node_) > 0) {
-      const Status result =
-          cluster_.get_operator().run_command(contact, DeclareStoppedCommand{{*damaged_node_}}, 5s);
-      spdlog::info("declare node {} stopped: {}", *damaged_node_, result);
-      ++counters_["sim_operator_declarations_total"];
-    }
-  }
 }
 
 NodeId FaultInjector::wait_for_target(Duration mean_interval) {

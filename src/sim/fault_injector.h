@@ -28,7 +28,7 @@ class FaultInjector {
   Status check_survival();
   // Runs the cluster for about `duration`, with about one fault per `mean_interval`.
   void inject_faults(Duration duration, Duration mean_interval);
-  // Ends the faults, and does what the operator must do if the cluster waits for a lost disk.
+  // Ends the faults, and puts back a last replica's current disk if the cluster waits for it.
   void end_faults();
 
   // Returns how often each fault was injected.
