@@ -84,3 +84,11 @@ One piece for each round trip made the promotion after a simulated pause of ten 
 overlap the replica's work.
 That brought both under 500 ms. On real processes it changed nothing: 289 MB of log, from 45 s at 60,000 `telco`
 tx/s in the group, took 2.85 s before and 2.79 s after (one run each, an unoptimized build on a busy machine).
+
+The rate is that of one worker applying records: a profile is flat, with no function above 5% on that thread. On
+24 nodes at 250,000 tx/s, a pause of ten minutes left 0.9 GB and a promotion of 11 s, against a target of 500 ms.
+No design that keeps only a log can meet that. Witnesses that hold rows could, at the memory of another replica.
+
+During those 11 s no epoch became durable, so the other groups refused writes too. The replica now predicts the
+duration from its progress, and the group goes offline if it exceeds 1 s. The first version cancelled that seal four
+times in 120 ms, because a node's state is unknown for a moment in each new term.

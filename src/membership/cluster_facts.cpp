@@ -51,12 +51,13 @@ std::optional<LogState> ClusterFacts::find_log_state(Member member) const {
   return report.term == Term{} ? std::nullopt : std::optional(report.log_state);
 }
 
-// A node counts as restoring until all its workers have reported, so that state proves nothing.
+// A node counts as restoring until all its workers have reported on the term. That neither starts
+// nor cancels a seal.
 bool ClusterFacts::is_promotion_stalled(Member member) const {
   const GroupView& group = view_.get_group(member.node);
-  const LogState state = find_log_state(member).value_or(LogState::kCurrent);
+  const LogState state = find_log_state(member).value_or(LogState::kRestoring);
   return group.is_promoting && contains_member(group.live, member) &&
-         state >= LogState::kFarBehind && state != LogState::kRestoring;
+         (state == LogState::kRestoring ? group.is_offline() : state >= LogState::kFarBehind);
 }
 
 // Among equals, the process that was suspended last has the shortest backlog.

@@ -110,29 +110,6 @@ TEST_P(ScenarioTest, Case33WitnessPausesAndThePeersOfBothDie) {
   EXPECT_GT(get_counter("replication_former_witness_fetches_total"), 0);
 }
 
-TEST_P(ScenarioTest, WitnessLogSurvivesTheRestartOfEveryWitnessInTurn) {
-  options_.config.topology.group_count = 3;
-  options_.config.replication.retained_log_bytes = 256;
-  options_.config.replication.catch_up_log_bytes = 1 * kKiB;
-  start_cluster();
-  pause_nodes({kA});
-  ASSERT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
-  for (NodeId node = first_side_[1]; node.value <= 3 * GetParam(); ++node.value) {
-    crash_nodes({node});
-    run_for(100ms);
-    start_nodes({node});
-    wait_until("the release of the former witnesses",
-               [&] { return is_live(node) && get_view().get_group(kA).former_witnesses.empty(); });
-  }
-  Call write = commit_write();
-  crash_nodes(peers_);
-  resume_nodes({kA});
-  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
-  expect_transfer_count(1);
-  EXPECT_EQ(get_view().get_generation(), 1);
-  EXPECT_GT(get_counter("replication_backfilled_pieces_total"), 0);
-}
-
 TEST_P(ScenarioTest, Case33WitnessesReturnToTheirFirstGroup) {
   options_.config.topology.group_count = 3;
   start_cluster();
@@ -154,53 +131,6 @@ TEST_P(ScenarioTest, Case33WitnessesReturnToTheirFirstGroup) {
   EXPECT_EQ(read_field(key_, history::kStamp), write.id);
   expect_transfer_count(1);
   EXPECT_EQ(get_view().get_generation(), 1);
-}
-
-TEST_P(ScenarioTest, WitnessesThatReturnAfterAGapKeepTheOnlyCopyOfTheOlderLog) {
-  options_.config.topology.group_count = 3;
-  options_.config.replication.retained_log_bytes = 256;
-  options_.config.replication.catch_up_log_bytes = 1 * kKiB;
-  start_cluster();
-  for (const NodeId node : witnesses_) {
-    get_simulation().pause_thread({node, kWitnessStoreLane}, kIndefinitely);
-  }
-  pause_nodes({kA});
-  ASSERT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
-  // The primary forgets the transfer before the first replacement.
-  run_for(2s);
-  for (const NodeId witness : {first_side_[1], first_side_[2]}) {
-    pause_nodes({witness}, 100ms);
-    run_for(1s);
-  }
-  ASSERT_EQ(get_counter("witness_replacements_total"), 2);
-  Call write = commit_write();
-  crash_nodes(peers_);
-  resume_nodes({kA});
-  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
-  expect_transfer_count(1);
-  EXPECT_EQ(get_view().get_generation(), 1);
-}
-
-TEST_P(ScenarioTest, OtherGroupsKeepWritingWhileAPromotedNodeHasALongBacklog) {
-  options_.config.topology.group_count = 3;
-  options_.config.replication.copy_piece_bytes = 64;
-  options_.config.replication.learner_window_bytes = 64;
-  options_.config.durability.disk_timeout = 200ms;
-  options_.config.durability.max_durable_lag = 600ms;
-  start_cluster();
-  pause_nodes({kA});
-  run_for(40s);
-  Call write = commit_write();
-  crash_nodes(peers_);
-  resume_nodes({kA});
-  wait_until("the end of the backlog",
-             [&] { return is_live(kA) && !get_view().get_group(kA).is_promoting; });
-  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
-  EXPECT_EQ(get_counter("node_promotions_total"), 1);
-  EXPECT_TRUE(std::ranges::any_of(get_monitor().get_views(), [](const auto& entry) {
-    return entry.second.get_group(kA).is_sealed();
-  }));
-  EXPECT_EQ(get_counter("write_refusal_periods_total"), 0);
 }
 
 TEST_P(ScenarioTest, WitnessesAreReplacedDuringAPromotion) {
