@@ -63,7 +63,7 @@ TimePoint MembershipService::poll(TimePoint now) {
     update_replica(now);
     deadline = std::min(deadline, update_report(now));
     exit_if_rejected(now);
-    update_witness_contact(now);
+    update_ack_set_contact(now);
   }
   update_serving(now);
   arbitrator_gauge_.set(peers_.get_fault(kArbitratorId) == Fault::kNone);
@@ -323,26 +323,21 @@ std::string_view MembershipService::find_refusal_reason(TimePoint now) const {
   if (!has_quorum(now)) {
     return "the process has no evidence of a quorum";
   }
-  return witness_contact_time_ < now - context_.config.membership.quorum_timeout
-             ? "no witness of the node's group is reachable"
+  return ack_set_contact_time_ < now - context_.config.membership.quorum_timeout
+             ? "a replica or witness of the node's group is unreachable and cannot be replaced"
              : "";
 }
 
-// Two groups that witness each other have a quorum on both sides of a split between them, but
-// neither can commit or replace its witnesses.
-void MembershipService::update_witness_contact(TimePoint now) {
-  const auto is_reachable = [&](Member witness) {
-    return std::ranges::none_of(peers_.get_self().report.suspicions, [&](const Suspicion& entry) {
-      return entry.suspect == witness && entry.fault != Fault::kSlow;
-    });
+// Both sides of a split have a quorum if they reach the arbitrator and no view can remove the other
+// side, because no other group is left to witness. Neither side can commit then.
+void MembershipService::update_ack_set_contact(TimePoint now) {
+  const auto is_silent_member = [&](const Suspicion& suspicion) {
+    return suspicion.fault != Fault::kSlow &&
+           contains_member(get_view()->get_group(context_.self.node).get_ack_set(),
+                           suspicion.suspect);
   };
-  if (!replica_ || !get_view()) {
-    witness_contact_time_ = now;
-    return;
-  }
-  const std::vector<Member>& witnesses = get_view()->get_group(context_.self.node).witnesses;
-  if (witnesses.empty() || std::ranges::any_of(witnesses, is_reachable)) {
-    witness_contact_time_ = now;
+  if (std::ranges::none_of(peers_.get_self().report.suspicions, is_silent_member)) {
+    ack_set_contact_time_ = now;
   }
 }
 

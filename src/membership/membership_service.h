@@ -61,7 +61,7 @@ class MembershipService final : public Actor {
   [[nodiscard]] bool is_fence_requested() const;
   void update_replica(TimePoint now);
   TimePoint update_report(TimePoint now);
-  void update_witness_contact(TimePoint now);
+  void update_ack_set_contact(TimePoint now);
   void update_serving(TimePoint now);
   [[nodiscard]] std::string_view find_refusal_reason(TimePoint now) const;
   [[nodiscard]] const Blocker* find_blocker(TimePoint now) const;
@@ -79,7 +79,7 @@ class MembershipService final : public Actor {
   bool is_ready_ = false;
   bool has_data_files_ = false;
   TimePoint next_rejection_check_ = kNever;
-  TimePoint witness_contact_time_;  // When the group last had no witnesses or a reachable one.
+  TimePoint ack_set_contact_time_;  // When no member of the ack set was last silent.
   Metric& serving_gauge_;
   Metric& arbitrator_gauge_;
 };

@@ -62,9 +62,10 @@ class ViewPlanner {
         members, [&](Member member) { return facts_.get_replication_report(member).*flag; });
   }
 
-  // Without witnesses, only a cluster of one group gives up a node that may have its memory.
+  // Without witnesses, only the last online group gives up a node that may have its memory.
   [[nodiscard]] bool can_remove_node(GroupId group_id) const {
-    return can_have_witnesses(draft_, group_id) || view_.groups.size() == 1;
+    return can_have_witnesses(draft_, group_id) ||
+           std::ranges::count(view_.groups, false, &GroupView::is_sealed) == 1;
   }
 
   // A node that is being promoted may still lack records, so its earlier suspension term stays.

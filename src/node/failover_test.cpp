@@ -148,6 +148,19 @@ TEST_P(FailoverTest, SplitBetweenMutualWitnessesRefusesOnBothSides) {
   EXPECT_TRUE(cluster.wait_until_serving({1, 3}, 1s));
 }
 
+TEST_P(FailoverTest, LastOnlineGroupSurvivesASplitAndOnlyOneSideServes) {
+  TestCluster cluster(2, 2, GetParam());
+  cluster.form_cluster();
+  cluster.crash_nodes({3});
+  cluster.run_for(500ms);
+  cluster.crash_nodes({4});
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_view(1).groups[1].is_sealed(); }, 1s));
+  cluster.partition_nodes({1}, {2});
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.get_view(0).groups[0].live.size(), 1);
+  EXPECT_EQ(cluster.list_serving({1, 2}).size(), 1);
+}
+
 TEST_P(FailoverTest, SideWithALiveNodeOfEveryGroupWinsASplit) {
   TestCluster cluster(3, 2, GetParam());
   cluster.form_cluster();

@@ -11,6 +11,9 @@ namespace {
 
 // The rounds of requests for which a silent witness may still have the missing records.
 constexpr std::uint32_t kMaxStalledRoundCount = 20;
+// No epoch becomes durable during a promotion. Its requests wait, while those of an offline group
+// fail.
+constexpr Duration kMaxPromotionDuration = 1s;
 
 // A witness sends the pieces of a window that it has in memory within one turn of its event loop.
 std::uint64_t get_window_bytes(const ReplicationSettings& settings) {
@@ -97,15 +100,14 @@ bool LogFetcher::is_exhausted(Member witness) const {
   return answer != answers_.end() && answer->second.is_exhausted;
 }
 
-// No epoch becomes durable during a promotion, so all groups refuse writes after max_durable_lag.
 void LogFetcher::record_progress(Lsn remaining_record_count, TimePoint now) {
   const Lsn lsn = log_.get_tail().lsn;
   first_progress_ = first_progress_.value_or(std::pair(now, lsn));
   const auto [start_time, start_lsn] = *first_progress_;
-  const Duration max_duration = context_.actor.config.durability.max_durable_lag / 5;
   const bool is_too_slow =
-      now - start_time > max_duration / 16 && lsn > start_lsn &&
-      (now - start_time) * (1.0 + 1.0 * remaining_record_count / (lsn - start_lsn)) > max_duration;
+      now - start_time > kMaxPromotionDuration / 4 && lsn > start_lsn &&
+      (now - start_time) * (1.0 + 1.0 * remaining_record_count / (lsn - start_lsn)) >
+          kMaxPromotionDuration;
   state_ = is_too_slow || state_ == LogState::kFarBehind ? LogState::kFarBehind : LogState::kBehind;
 }
 

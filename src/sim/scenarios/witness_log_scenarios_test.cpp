@@ -82,12 +82,12 @@ TEST_P(WitnessLogScenarioTest, AnotherWitnessReplacesOneWithUnreadableFiles) {
   commit_transfer_without_a();
   run_for(1s);
   for (const NodeId witness : cluster_->list_peers(first_side_[1])) {
-    for (const auto& [name, content] : get_disk(witness).get_image()) {
-      const std::size_t size = name.starts_with("witness.") ? content.size() : 0;
-      for (std::size_t offset = 0; offset < size; offset += kDiskBlockSize) {
-        get_disk(witness).make_byte_unreadable(name, offset);
+    Disk& disk = get_disk(witness);
+    disk.set_observer([&disk](DiskOperation operation, const std::string& name) {
+      if (operation == DiskOperation::kRead && name.starts_with("witness.")) {
+        disk.get_conditions().is_failing = true;
       }
-    }
+    });
   }
   expect_promotion_without_loss();
   EXPECT_GT(get_counter("witness_log_overflows_total"), 0);
@@ -154,8 +154,8 @@ TEST_P(WitnessLogScenarioTest, WitnessesThatReturnAfterAGapKeepTheOnlyCopyOfTheO
 TEST_P(WitnessLogScenarioTest, OtherGroupsKeepWritingWhileAPromotedNodeHasALongBacklog) {
   options_.config.replication.copy_piece_bytes = 64;
   options_.config.replication.learner_window_bytes = 64;
-  options_.config.durability.disk_timeout = 200ms;
-  options_.config.durability.max_durable_lag = 600ms;
+  options_.config.durability.disk_timeout = 300ms;
+  options_.config.durability.max_durable_lag = 1s;
   start_cluster();
   pause_nodes({kA});
   run_for(40s);
@@ -164,6 +164,7 @@ TEST_P(WitnessLogScenarioTest, OtherGroupsKeepWritingWhileAPromotedNodeHasALongB
   resume_nodes({kA});
   wait_until("the end of the backlog",
              [&] { return is_live(kA) && !get_view().get_group(kA).is_promoting; });
+  run_for(10ms);  // The client learns the view.
   EXPECT_EQ(read_field(key_, history::kStamp), write.id);
   EXPECT_EQ(get_counter("node_promotions_total"), 1);
   std::set<Term> seal_terms;
