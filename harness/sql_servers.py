@@ -13,8 +13,7 @@ from typing import Any
 
 from harness.cluster import Cluster
 from harness.ports import reserve_ports
-from harness.programs import (PROJECT_DIRECTORY, CommandError, read_log_tail, run_program,
-                              start_program)
+from harness.programs import CommandError, read_log_tail, run_program, start_program
 from harness.waiting import wait_until
 
 POSTGRES_PROGRAMS = Path("/usr/lib/postgresql/15/bin")
@@ -35,8 +34,14 @@ class SqlServer:
                             self.get_connection_string()], **options).stdout.strip()
 
     def create_pgbench_tables(self, scale: int) -> None:
-        run_program([PROJECT_DIRECTORY / "scripts/pgbench_init.sh", scale,
+        run_program([POSTGRES_PROGRAMS / "pgbench", "--initialize", f"--scale={scale}",
                      self.get_connection_string()])
+
+    def run_sysbench(self, *arguments: object) -> str:
+        return run_program(
+            ["env", "PGSSLMODE=disable", "sysbench", "--db-driver=pgsql", "--pgsql-host=127.0.0.1",
+             f"--pgsql-port={self.port}", "--pgsql-user=admin", "--pgsql-db=postgres",
+             f"--pgsql-password={self.password}", *arguments]).stdout
 
     def run_pgbench(self, *arguments: object) -> dict[str, float]:
         # A transaction reads its account, so two on the same account conflict and one is retried.

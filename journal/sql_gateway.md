@@ -65,8 +65,8 @@ four nodes. The runs alternated on a saturated machine, so they are indicative.
 
 ## What went wrong
 
-- libpg_query 15-4.0.0 prints a negative integer literal in JSON exactly like 0. The gateway reads such a
-  literal from the SQL text.
+- libpg_query 15-4.0.0 prints a negative integer literal in JSON exactly like 0. The gateway first read such a
+  literal from the SQL text, and now uses the protobuf output.
 - The first kill test required that pgbench has no failed transaction, and saw one. The cause was not the kill:
   TPC-B reads the account's balance, so two transactions on the same account conflict, as they would in
   PostgreSQL at the serializable level. The test was wrong. pgbench now runs with `--max-tries 10`, and the test

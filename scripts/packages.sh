@@ -50,19 +50,31 @@ TEST_PACKAGES=(
   "${POSTGRES_PACKAGES[@]}"
   e2fsprogs
   "${PACKAGING_PACKAGES[@]}"
+  freeradius
+  freeradius-postgresql
+  freeradius-utils
+  golang-github-jackc-pgx-v4-dev
+  golang-go
+  kamailio
+  kamailio-postgres-modules
   libpostgresql-jdbc-java
   lintian
   openjdk-17-jdk-headless
   mount
   openssl
   prometheus
+  pgbouncer
+  python3-asyncpg
   python3-psycopg
   python3-pytest
   python3-pytest-timeout
   python3-pytest-xdist
   spin
+  sysbench
   tzdata
 )
+# Debian's npm conflicts with the Node.js packages of other distributors, which include it.
+command -v npm >/dev/null || TEST_PACKAGES+=(npm)
 
 DEMO_PACKAGES=(jq)
 # Without python3-munkres, apt chooses python3-scipy, whose Boost 1.74 conflicts with 1.81.

@@ -88,6 +88,9 @@ class AsyncClient {
   void add_unique_key_async(std::string table, UniqueKeySchema key, TransactionCallback callback);
   // Drops an index or a unique key.
   void drop_index_async(std::string table, std::string name, TransactionCallback callback);
+  // Makes all replacements in one transaction, which publishes a bulk load atomically.
+  void replace_tables_async(std::vector<TableReplacement> replacements,
+                            TransactionCallback callback);
   // Opens every table with this TableSchema::restore_id to programs.
   void finish_restore_async(std::uint64_t restore_id, TransactionCallback callback);
 

@@ -74,4 +74,12 @@ struct TableSchema {
   std::uint64_t restore_id = 0;
 };
 
+// Gives `table` the rows of `source`, which must have the same definition and ceases to exist. The
+// sequences of `table` continue. Without a `source`, drops `table`.
+struct TableReplacement {
+  std::string table;
+  std::string source{};
+  bool requires_empty_table = false;  // Fails with kConflict if `table` has a row.
+};
+
 }  // namespace tessdb

@@ -240,6 +240,11 @@ void AsyncClient::drop_index_async(std::string table, std::string name,
   post(make_schema_change_task(DropIndex{std::move(table), std::move(name)}, std::move(callback)));
 }
 
+void AsyncClient::replace_tables_async(std::vector<TableReplacement> replacements,
+                                       TransactionCallback callback) {
+  post(make_schema_change_task(ReplaceTables{std::move(replacements)}, std::move(callback)));
+}
+
 void AsyncClient::finish_restore_async(std::uint64_t restore_id, TransactionCallback callback) {
   post(make_schema_change_task(FinishRestore{restore_id}, std::move(callback)));
 }

@@ -14,6 +14,7 @@ constexpr auto kSqlstateByErrorCode = std::to_array<std::pair<ErrorCode, std::st
     {ErrorCode::kUnknownColumn, sqlstate::kUndefinedColumn},
     {ErrorCode::kTypeMismatch, sqlstate::kDatatypeMismatch},
     {ErrorCode::kLimitExceeded, sqlstate::kProgramLimitExceeded},
+    {ErrorCode::kFailedPrecondition, sqlstate::kObjectNotInPrerequisiteState},
     {ErrorCode::kPermissionDenied, sqlstate::kInsufficientPrivilege},
     {ErrorCode::kDuplicateKey, sqlstate::kUniqueViolation},
     {ErrorCode::kNullViolation, sqlstate::kNotNullViolation},

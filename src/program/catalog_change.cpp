@@ -33,6 +33,13 @@ struct ChangeDescriber {
   std::string operator()(const FinishRestore& change) const {
     return fmt::format("finish restore {:016x}", change.restore_id);
   }
+  std::string operator()(const ReplaceTables& change) const {
+    std::string names;
+    for (const TableReplacement& replacement : change.replacements) {
+      names += fmt::format(" {:.200?}", replacement.table);
+    }
+    return fmt::format("replace or drop tables{:.1000}", names);
+  }
 };
 
 }  // namespace

@@ -70,8 +70,15 @@ struct FinishRestore {
   std::uint64_t restore_id = 0;
 };
 
-using CatalogChange = std::variant<CreateTable, DropTable, AddColumn, CreateIndex, AddUniqueKey,
-                                   FinishIndex, DropIndex, TruncateTable, FinishRestore>;
+// Makes all replacements, or none.
+struct ReplaceTables {
+  static constexpr bool kIsExtensible = true;
+  std::vector<TableReplacement> replacements;
+};
+
+using CatalogChange =
+    std::variant<CreateTable, DropTable, AddColumn, CreateIndex, AddUniqueKey, FinishIndex,
+                 DropIndex, TruncateTable, FinishRestore, ReplaceTables>;
 
 // Returns one line for the server's log, with names escaped and shortened.
 std::string describe_change(const CatalogChange& change);

@@ -103,7 +103,30 @@ class CatalogEditor {
     return {};
   }
 
+  Status operator()(const ReplaceTables& change) {
+    for (const TableReplacement& replacement : change.replacements) {
+      TESSDB_RETURN_IF_ERROR(replacement.source.empty() ? (*this)(DropTable{replacement.table})
+                                                        : replace_table(replacement));
+    }
+    return {};
+  }
+
  private:
+  Status replace_table(const TableReplacement& replacement) {
+    TESSDB_RETURN_IF_ERROR(load_table(replacement.table));
+    const std::string definition = encode_to_string(schema_);
+    const TableId sequences = ids_.sequences;
+    TESSDB_RETURN_IF_ERROR(load_table(replacement.source));
+    schema_.name = replacement.table;
+    if (encode_to_string(schema_) != definition) {
+      return make_error(ErrorCode::kConflict, "tables '{}' and '{}' have different definitions",
+                        replacement.table, replacement.source);
+    }
+    ids_.sequences = sequences;
+    tables_.erase(replacement.source);
+    return store_table();
+  }
+
   TableId allocate_id() { return {next_table_id_.value++}; }
 
   Status load_table(std::string_view name) {

@@ -5,6 +5,7 @@
 
 #include "common/errors.h"
 #include "transaction/range_conflicts.h"
+#include "transaction/schema_change.h"
 
 namespace tessdb {
 
@@ -176,6 +177,9 @@ void Participant::run_prepare(const StepRequest& step, const LocalWork& work) {
   }
   primary_.environment.evaluator.evaluate(primary_.state, work);
   Vote vote = build_vote(step);
+  if (!step.catalog_change.empty() && !vote.failure.is_set()) {
+    vote.failure.status = check_change_rows(step.catalog_change, primary_.state.get_store());
+  }
   // A step with a failure holds its locks too, so the abort is serialized like any other outcome.
   if (vote.kind == VoteKind::kEvaluated) {
     const ExecutionOutput& output = primary_.environment.evaluator.get_output();

@@ -4,6 +4,21 @@
 
 namespace tessdb {
 
+Status check_change_rows(ByteView encoded_change, const RowStore& store) {
+  const std::optional<CatalogChange> change = decode<CatalogChange>(encoded_change);
+  if (!change || !std::holds_alternative<ReplaceTables>(*change)) {
+    return {};
+  }
+  for (const TableReplacement& replacement : std::get<ReplaceTables>(*change).replacements) {
+    const Result<const Table*> table = store.get_catalog().find_table(replacement.table);
+    if (replacement.requires_empty_table && table.is_ok() &&
+        store.find_table((*table)->id)->get_row_count() > 0) {
+      return make_error(ErrorCode::kConflict, "table '{}' is not empty", replacement.table);
+    }
+  }
+  return {};
+}
+
 bool SchemaChange::begin_attempt() {
   const ByteView payload = get_request().get_payload();
   const std::optional<CatalogChange> change = decode<CatalogChange>(payload);
@@ -37,6 +52,9 @@ bool SchemaChange::run_stage() {
     return false;
   }
   if (has_schema_version(schema_version_)) {
+    if (Failure& failure = get_attempt().get_totals().failure; !failure.is_set()) {
+      failure.status = check_change_rows(get_request().get_payload(), primary_.state.get_store());
+    }
     finish_write({.catalog_change = get_request().get_payload()});
   } else {
     retry_attempt();

@@ -4,6 +4,9 @@
 
 namespace tessdb {
 
+// Fails if the encoded CatalogChange requires a table to be empty that has a row in `store`.
+Status check_change_rows(ByteView encoded_change, const RowStore& store);
+
 // Prepares a catalog change in every partition, and commits it once the home has no prepare left.
 class SchemaChange final : public RunningTransaction {
  public:

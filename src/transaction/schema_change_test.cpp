@@ -25,6 +25,22 @@ TEST_F(SchemaChangeTest, InvalidChangeAborts) {
   EXPECT_THAT(list_versions(), ElementsAre(1, 1, 1, 1));
 }
 
+TEST_F(SchemaChangeTest, ReplacementOfAnEmptyTableChecksEveryPartition) {
+  TableSchema schema = make_account_schema();
+  schema.name = "copy";
+  send_schema_change(CreateTable{schema});
+  const ReplaceTables change{{{"copy", "account", true}}};
+  for (const std::int64_t id : ids) {
+    Program insertion, removal;
+    insertion.insert("copy", {id}).set("balance", 1);
+    removal.erase("copy", {id});
+    EXPECT_EQ(find_code(send_program(insertion)), ErrorCode::kOk);
+    EXPECT_EQ(find_code(send_schema_change(change)), ErrorCode::kConflict);
+    EXPECT_EQ(find_code(send_program(removal)), ErrorCode::kOk);
+  }
+  EXPECT_EQ(find_code(send_schema_change(change)), ErrorCode::kOk);
+}
+
 TEST_F(SchemaChangeTest, WaitsForOlderPreparesAtParticipantsAndAtTheHome) {
   for (const std::int64_t destination : {ids[2], ids[0]}) {
     hold_messages<Resolution>();

@@ -15,6 +15,9 @@ SCHEMA = (
     "CREATE TABLE entry (id int, position int, amount bigint, label text, "
     "PRIMARY KEY (id, position)) | WITH (partition_key = 'id')",
     "CREATE TABLE event (id int, amount int, label text)",
+    "CREATE INDEX ON item (amount, price)",
+    "CREATE INDEX ON entry (label, amount) WHERE position > 0",
+    "CREATE INDEX ON event (id)",
 )
 LITERALS = {
     "code": ["'a'", "'b'", "'c'", "'d'", "'ä'", "'abcd  '", "'ef'", "''", "12", "NULL"],
@@ -65,13 +68,13 @@ class StatementGenerator:
         self.random = random.Random(seed)
         self.parameters = []
 
-    def generate_statement(self, allows_scan):
+    def generate_statement(self):
         """Return SQL and its text parameters."""
         self.parameters = []
         makers = [self.make_item_insert, self.make_item_update, self.make_item_select,
                   self.make_multirow_insert, self.make_keyed_write, self.make_keyed_select,
                   self.make_join, self.make_chained_write]
-        return self.choose(*makers * 10, *[self.make_scan] * allows_scan)(), self.parameters
+        return self.choose(*makers * 10, self.make_scan)(), self.parameters
 
     def make_transaction_control(self, state):
         if state == "IDLE":
@@ -173,8 +176,16 @@ class StatementGenerator:
                 f"{conflict}{self.make_returning()}")
 
     def make_keyed_source(self):
-        table = self.choose("item", "entry", "entry")
-        if table == "item":
+        table = self.choose("item", "entry", "entry", None)
+        if not table:
+            table, key = self.choose(
+                ("item", f"amount = 7 AND price {self.choose('< 1', '>= 1.005', 'IS NULL')}"),
+                ("item", "amount IN (0, 1)"), ("item", "amount > 7 AND amount <= 40"),
+                ("item", f"id BETWEEN 1 AND {self.choose(0, 2, 3, 'NULL')}"),
+                ("item", "id > 5 AND id < 5000"), ("entry", "id > 1 AND id <= 3"),
+                ("entry", "label = 'a' AND position > 0"), ("entry", "label < 'a'"),
+                ("event", f"id = {self.choose(1, 2, 3)}"), ("event", "id >= 6"))
+        elif table == "item":
             key = self.choose(self.make_item_key, lambda: "code IN ('a', 'c', 'a')")()
         else:
             key = self.choose("id IN ({}, {})", "id = ANY (ARRAY[{}::int, {}::int])").format(
@@ -194,7 +205,8 @@ class StatementGenerator:
         source = f"FROM {table} WHERE {predicate}"
         direction = self.choose("", " DESC")
         tie_breaker = {"item": "id", "entry": "position", "event": "amount, label"}[table]
-        order = self.choose("", "label DESC, ", "amount NULLS FIRST, ", "1, ")
+        order = self.choose("", "label DESC, ", "amount NULLS FIRST, ", "1, ",
+                            f"{table}.amount{direction}, ")
         return self.choose(
             f"SELECT {self.make_targets()} {source}",
             f"SELECT DISTINCT label, amount % 3 {source}",
@@ -215,6 +227,7 @@ class StatementGenerator:
             f"entry e {kind} JOIN item i ON i.id = e.position{condition} WHERE e.id",
             f"entry e {kind} JOIN item i ON i.code = e.label{condition} WHERE e.id",
             f"item i {kind} JOIN entry e USING (id, label) WHERE i.id",
+            f"item i {kind} JOIN event e ON e.id = i.id{condition} WHERE i.id",
             "item i, entry e WHERE i.id = e.position AND e.id")
         targets = self.choose("*", "i.code, e.amount + i.amount", "count(e.id), min(i.label)")
         return (f"SELECT {targets} FROM {source} IN ({self.make_key()}, 1, 2)"

@@ -27,7 +27,7 @@ def test_random_statements_match_postgres(compare, seed):
     outcome_counts = collections.Counter()
     for _ in range(2500):
         state = psycopg.pq.TransactionStatus(postgres.pgconn.transaction_status).name
-        sql, parameters = generator.generate_statement(allows_scan=state == "IDLE")
+        sql, parameters = generator.generate_statement()
         if generator.random.random() < {"IDLE": 0.2, "INTRANS": 0.1, "INERROR": 0.8}[state]:
             sql, parameters = generator.make_transaction_control(state), []
         is_binary = generator.random.random() < 0.3

@@ -114,6 +114,7 @@ def test_expressions(compare):
                    "SELECT n FROM t a JOIN t b USING (id)", "SELECT * FROM t WHERE id = 1.0",
                    "SELECT * FROM t WHERE id = 1.5", "SELECT * FROM t WHERE id = 5000000000",
                    ("SELECT n FROM t WHERE id = ANY ($1)", "{2,2,7,NULL}")]
+    statements += ["SET bytea_output = escape", r"SELECT '\x00275c41ff'::bytea"]
     compare(*statements)
     compare(*statements, is_binary=True)
 
@@ -122,3 +123,48 @@ def test_serial_columns(compare):
     compare.create_tables("CREATE TABLE t (id serial PRIMARY KEY, big bigserial, n int)")
     compare("INSERT INTO t (n) VALUES (1), (2) RETURNING *", "INSERT INTO t DEFAULT VALUES",
             "INSERT INTO t VALUES (DEFAULT, NULL)", "SELECT * FROM t")
+
+
+def test_indexes_and_keys_are_added_and_dropped(compare):
+    compare("CREATE TABLE t (id int, n int, label text) WITH (fillfactor = 100)",
+            "INSERT INTO t VALUES (1, 1, NULL), (2, 1, 'a'), (3, NULL, 'b')", "VACUUM ANALYZE t",
+            "ANALYZE missing", "CREATE UNIQUE INDEX ON t (n)",
+            "ALTER TABLE t ADD PRIMARY KEY (label)", "ALTER TABLE t ADD PRIMARY KEY (id)",
+            "ALTER TABLE t ADD PRIMARY KEY (id)", "ALTER TABLE t ADD UNIQUE (label)",
+            "INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (NULL)",
+            "INSERT INTO t VALUES (1) ON CONFLICT ON CONSTRAINT t_pkey DO UPDATE SET n = 5",
+            "SELECT n FROM t GROUP BY id", "ALTER TABLE t DROP CONSTRAINT t_label_key",
+            "ALTER TABLE t DROP CONSTRAINT t_label_key", "INSERT INTO t VALUES (4, 4, 'a')",
+            "CREATE INDEX i ON t (n)", "CREATE INDEX i ON t (n)", "CREATE INDEX i ON t (label)",
+            "CREATE INDEX IF NOT EXISTS i ON t (n)", "CREATE INDEX ON t (missing)",
+            "SELECT id FROM t WHERE n > 0 ORDER BY n DESC LIMIT 2", "DROP INDEX i", "DROP INDEX i",
+            "DROP INDEX IF EXISTS i", "UPDATE t SET id = id + 10", "DELETE FROM t WHERE n < 5",
+            "SELECT * FROM t")
+
+
+def test_explain_shows_the_keys(connection):
+    connection.execute("CREATE INDEX poor ON account (balance) WHERE phone IS NOT NULL")
+    plans = {
+        "SELECT 1 FROM account WHERE balance < 5": ["Read account by scan, with a filter"],
+        "DELETE FROM account WHERE balance < 5 AND phone IS NOT NULL": [
+            "Read account by index poor (range of balance), with a filter",
+            "Delete from account by primary key (id)"],
+        "SELECT 1 FROM account a JOIN account b ON a.id = b.balance WHERE b.phone = '+1'": [
+            "Read account by unique key account_phone_key (phone)",
+            "Join: Read account by primary key (id)"]}
+    for sql, expected in plans.items():
+        assert [line for (line,) in connection.execute(f"EXPLAIN {sql}")] == expected
+
+
+def test_truncate_is_transactional(compare):
+    compare.create_tables("CREATE TABLE t (id serial PRIMARY KEY, n int UNIQUE)",
+                          "CREATE INDEX ON t (n)", "CREATE TABLE u (n int)",
+                          "INSERT INTO t (n) VALUES (1), (2)", "INSERT INTO u VALUES (1)")
+    read_tables = ("SELECT * FROM t WHERE n > 0", "SELECT * FROM u")
+    for ending in ("ROLLBACK", "SELECT 1 / 0", "COMMIT"):
+        compare("BEGIN", "TRUNCATE t, u", "INSERT INTO u VALUES (7)", "TRUNCATE u",
+                "INSERT INTO t (n) VALUES (2)", *read_tables, ending, "ROLLBACK", *read_tables)
+    compare("TRUNCATE t, missing", "TRUNCATE t RESTART IDENTITY", "INSERT INTO t DEFAULT VALUES",
+            "SELECT * FROM t", "TRUNCATE u; INSERT INTO u VALUES (3)", "SELECT * FROM u",
+            "DROP TABLE t, missing", *read_tables, "DROP TABLE IF EXISTS t, missing, u",
+            *read_tables)

@@ -6,6 +6,7 @@ import pytest
 from psycopg import errors
 
 from harness.sql_servers import open_gateway
+from harness.waiting import wait_until
 
 pytestmark = pytest.mark.sanitizer
 
@@ -30,6 +31,8 @@ def test_unread_updates_do_not_conflict(connection, connect):
     ("SELECT 1 FROM account WHERE id = 3", "INSERT INTO account VALUES (3)"),
     ("SELECT 1 FROM account WHERE phone = '+3'", "INSERT INTO account VALUES (3, '+3')"),
     ("UPDATE account SET balance = 1 WHERE id = 1", "DELETE FROM account WHERE id = 1"),
+    ("SELECT count(*) FROM account WHERE balance = 0", "INSERT INTO account VALUES (3)"),
+    ("DELETE FROM account WHERE balance = 0", "INSERT INTO account VALUES (3)"),
     (ADD_CREDIT % (-60, 1), ADD_CREDIT % (-60, 1)),
     ("INSERT INTO account VALUES (3, '+3')", "INSERT INTO account VALUES (4, '+3')"),
 ])
@@ -198,3 +201,28 @@ def test_schema_changes_of_other_sessions_are_visible(connection, connect):
         other.execute("DROP TABLE account")
         other.execute("CREATE TABLE account (id int PRIMARY KEY, balance text)")
     assert connection.execute(read_row, [1]).fetchall() == []
+
+
+def copy_rows(connection, row_count, last_record="", label="a"):
+    with connection.cursor().copy("COPY item (n, label) FROM STDIN CSV") as copy:
+        for first in range(0, row_count, 1000):
+            copy.write("".join(f'{n},"{label}"\r\n' for n in range(first, first + 1000)))
+        copy.write(last_record)
+
+
+def test_large_copy_is_atomic(connect, gateway):
+    connection, other = connect(), connect()
+    connection.execute("CREATE TABLE item (id serial, n int PRIMARY KEY, label text)")
+    count_rows = "SELECT count(*) FROM item"
+    with pytest.raises(errors.UniqueViolation):
+        copy_rows(connection, 34_000, "0,a")
+    with pytest.raises(errors.SerializationFailure), connection.transaction():
+        copy_rows(connection, 34_000)
+        other.execute("INSERT INTO item (n) VALUES (-1)")
+    with connection.transaction():
+        connection.execute("TRUNCATE item")
+        copy_rows(connection, 5000, label="line\r\n" * 1500)  # More than the gateway buffers.
+        assert query_value(other, count_rows) == 1
+    assert other.execute("SELECT count(*), sum(length(label)), count(DISTINCT id) FROM item"
+                         ).fetchone() == (5000, 5000 * 9000, 5000)
+    wait_until(lambda: gateway.run_psql(r"\dt").count("table") == 1, "the removal of staged tables")

@@ -92,23 +92,28 @@ void add_columns(const SqlTable& table, Rows& rows) {
 }
 
 void add_indexes(const SqlTable& table, Rows& rows) {
-  const auto add_index = [&](const std::string& name, bool is_primary, std::string_view method,
-                             const std::vector<std::string>& columns, const std::string& suffix) {
+  const auto add_index = [&](const std::string& name, std::string_view kind, bool is_ready,
+                             std::string_view method, const std::vector<std::string>& columns,
+                             const std::string& suffix) {
     const std::string definition =
         fmt::format(" USING {} ({}){}", method, fmt::join(columns, ", "), suffix);
-    rows.push_back({name, is_primary ? "t" : "f", "t", "f", "t", definition, "",
-                    is_primary ? "p" : "u", "f", "f", "f", "0"});
+    rows.push_back({name, kind == "p" ? "t" : "f", kind.empty() ? "f" : "t", "f",
+                    is_ready ? "t" : "f", definition, "", kind, "f", "f", "f", "0"});
   };
   const TableSchema& schema = table.get_schema();
   if (!table.has_hidden_key()) {
-    add_index(table.get_primary_key_name(), true, table.definition->is_ordered() ? "btree" : "hash",
-              schema.primary_key,
+    add_index(table.get_primary_key_name(), "p", true,
+              table.definition->is_ordered() ? "btree" : "hash", schema.primary_key,
               schema.partition_key.empty() ? ""
                                            : fmt::format(" WITH (partition_key='{}')",
                                                          fmt::join(schema.partition_key, ", ")));
   }
   for (const UniqueKeySchema& key : schema.unique_keys) {
-    add_index(key.name, false, "hash", key.columns, "");
+    add_index(key.name, key.is_primary ? "p" : "u", key.is_ready, "hash", key.columns, "");
+  }
+  for (const IndexSchema& index : schema.indexes) {
+    add_index(index.name, "", index.is_ready, "btree", index.columns,
+              index.predicate.is_empty() ? "" : " WHERE " + format_expression(index.predicate));
   }
 }
 

@@ -56,6 +56,16 @@ void SchemaCache::update_tables(SchemaVersion version, const std::vector<TableSc
   }
   tables_ = std::move(tables);
   version_ = version;
+  is_outdated_ = false;
+}
+
+void SchemaCache::redirect_table(const std::string& name, const std::string& target) {
+  const auto entry = tables_.find(target);
+  if (entry == tables_.end()) {
+    throw SqlError(sqlstate::kSerializationFailure, "table \"{}\" was dropped concurrently",
+                   target);
+  }
+  tables_[name] = entry->second;
 }
 
 bool SchemaCache::is_current(const SqlTable& table) const {
@@ -68,6 +78,16 @@ void SchemaCache::check_current(const SqlTable& table) const {
     throw SqlError(sqlstate::kSerializationFailure,
                    "table \"{}\" was altered or dropped concurrently", table.get_name());
   }
+}
+
+SqlTablePointer SchemaCache::find_index_owner(std::string_view name) const {
+  for (const auto& [table_name, table] : tables_) {
+    if (std::ranges::count(table->get_schema().indexes, name, &IndexSchema::name) > 0 ||
+        std::ranges::count(table->get_schema().unique_keys, name, &UniqueKeySchema::name) > 0) {
+      return table;
+    }
+  }
+  return nullptr;
 }
 
 SqlTablePointer SchemaCache::resolve_table(const ParseNode& relation) const {

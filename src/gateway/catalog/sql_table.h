@@ -9,6 +9,9 @@
 
 namespace tessdb::gateway {
 
+// The name of a staged table is that of the real table, this marker and a random number.
+inline constexpr std::string_view kStagingMarker = "$staged$";
+
 struct SqlColumn {
   std::string name;
   SqlType type;
@@ -20,10 +23,14 @@ struct SqlTable {
 
   [[nodiscard]] const TableSchema& get_schema() const { return definition->schema; }
   [[nodiscard]] const std::string& get_name() const { return definition->schema.name; }
+  // For a staged table, returns the name of the one that it will replace.
+  [[nodiscard]] std::string get_real_name() const {
+    return get_name().substr(0, get_name().find(kStagingMarker));
+  }
   [[nodiscard]] bool has_hidden_key() const { return visible_columns.size() < columns.size(); }
   // The table's annotation is the name of its primary key constraint, if it has one.
   [[nodiscard]] std::string get_primary_key_name() const {
-    return get_schema().annotation.empty() ? get_name() + "_pkey" : get_schema().annotation;
+    return get_schema().annotation.empty() ? get_real_name() + "_pkey" : get_schema().annotation;
   }
   // Returns the columns that SQL knows as the primary key, or else the hidden key.
   [[nodiscard]] const std::vector<std::uint16_t>& get_primary_key_columns() const;
@@ -47,19 +54,26 @@ class SchemaCache {
 
   // Keeps the SqlTable objects of unchanged tables, so their plans stay current.
   void update_tables(SchemaVersion version, const std::vector<TableSchema>& schemas);
-  void remove_table(const std::string& name) { tables_.erase(name); }
+  // Makes `name` denote the table `target`. Throws 40001 if that does not exist.
+  void redirect_table(const std::string& name, const std::string& target);
+  // After a change by this gateway, the cache is refreshed before a statement is described.
+  void mark_outdated() { is_outdated_ = true; }
+  [[nodiscard]] bool is_outdated() const { return is_outdated_; }
 
   [[nodiscard]] SchemaVersion get_version() const { return version_; }
   [[nodiscard]] const TableMap& get_tables() const { return tables_; }
   [[nodiscard]] bool is_current(const SqlTable& table) const;
   // Throws 40001 unless is_current(table).
   void check_current(const SqlTable& table) const;
+  // Returns the table that has an index or a unique key with this name, or null.
+  [[nodiscard]] SqlTablePointer find_index_owner(std::string_view name) const;
   // `relation` is a RangeVar. Throws SqlError.
   [[nodiscard]] SqlTablePointer resolve_table(const ParseNode& relation) const;
 
  private:
   SchemaVersion version_;
   TableMap tables_;
+  bool is_outdated_ = false;
 };
 
 // Returns the table name of a RangeVar. Throws SqlError for a schema other than public.

@@ -40,7 +40,7 @@ std::optional<SqlType> find_serial_type(const ParseNode& type_name) {
   return std::nullopt;
 }
 
-void set_default(const ParseNode& node, const TimeContext& time, ColumnSchema& column) {
+void set_default(const ParseNode& node, const FormatContext& time, ColumnSchema& column) {
   if (!column.computed_default.is_empty()) {
     throw SqlError(sqlstate::kSyntaxError, "multiple default values specified for column \"{}\"",
                    column.name);
@@ -59,26 +59,7 @@ void set_default(const ParseNode& node, const TimeContext& time, ColumnSchema& c
   }
 }
 
-// Translates a CHECK or the predicate of an index.
-Expression translate_condition(const ParseNode& node, const SqlTable& table,
-                               const TimeContext& time, std::string_view clause) {
-  NamedValues columns;
-  for (const std::uint16_t index : table.visible_columns) {
-    const auto& [name, type] = table.columns[index];
-    columns.push_back({name, make_column(1, index, type, name)});
-  }
-  TranslationContext context{time};
-  NameScope scope;
-  scope.add_relation(table.get_name(), std::move(columns));
-  Expression condition = export_expression(
-      *ExpressionTranslator(context, scope).translate_predicate(node, clause), clause);
-  if (is_computed(condition)) {
-    throw_unsupported(fmt::format("the current time in {}", clause));
-  }
-  return condition;
-}
-
-ColumnSchema translate_column(const ParseNode& definition, const TimeContext& time,
+ColumnSchema translate_column(const ParseNode& definition, const FormatContext& time,
                               std::vector<PendingConstraint>& pending) {
   if (definition.get_type() != "ColumnDef") {
     definition.reject_node();
@@ -112,7 +93,7 @@ ColumnSchema translate_column(const ParseNode& definition, const TimeContext& ti
 
 class TableBuilder {
  public:
-  TableBuilder(const ParseNode& statement, const TimeContext& time)
+  TableBuilder(const ParseNode& statement, const FormatContext& time)
       : statement_(statement), time_(time) {}
 
   TableSchema build_schema() {
@@ -215,52 +196,47 @@ class TableBuilder {
   }
 
   ParseNode statement_;
-  TimeContext time_;
+  FormatContext time_;
   TableSchema schema_;
   std::vector<PendingConstraint> constraints_;
   std::map<std::string, int> name_counts_;
 };
 
-AddColumn translate_alteration(const ParseNode& statement, const TimeContext& time) {
-  const std::vector<ParseNode> commands = statement.get_list("cmds");
-  if (statement.get_text("objtype") != "OBJECT_TABLE" || commands.size() != 1 ||
-      commands[0].get_text("subtype") != "AT_AddColumn") {
-    throw_unsupported("ALTER other than ALTER TABLE with one ADD COLUMN");
+}  // namespace
+
+Expression translate_condition(const ParseNode& node, const SqlTable& table,
+                               const FormatContext& time, std::string_view clause) {
+  NamedValues columns;
+  for (const std::uint16_t index : table.visible_columns) {
+    const auto& [name, type] = table.columns[index];
+    columns.push_back({name, make_column(1, index, type, name)});
   }
+  TranslationContext context{time};
+  NameScope scope;
+  scope.add_relation(table.get_name(), std::move(columns));
+  Expression condition = export_expression(
+      *ExpressionTranslator(context, scope).translate_predicate(node, clause), clause);
+  if (is_computed(condition)) {
+    throw_unsupported(fmt::format("the current time in {}", clause));
+  }
+  return condition;
+}
+
+AddColumn translate_added_column(const ParseNode& definition, std::string table,
+                                 const FormatContext& time) {
   std::vector<PendingConstraint> constraints;
-  const ColumnSchema column = translate_column(commands[0]["def"], time, constraints);
+  const ColumnSchema column = translate_column(definition, time, constraints);
   if (!constraints.empty() || !column.computed_default.is_empty() ||
       (!column.is_nullable && column.default_value.is_null())) {
     throw_unsupported(
         "ADD COLUMN with a key, a CHECK, a default that is not constant, or NOT NULL without a "
         "default");
   }
-  return {get_relation_name(statement["relation"]), column};
+  return {std::move(table), column};
 }
 
-DropTable translate_removal(const ParseNode& statement) {
-  if (const std::string_view kind = statement.get_text("removeType"); kind != "OBJECT_TABLE") {
-    throw_unsupported(fmt::format("DROP {}", kind.substr(std::strlen("OBJECT_"))));
-  }
-  const std::vector<ParseNode> objects = statement.get_list("objects");
-  if (objects.size() > 1) {
-    throw_unsupported("DROP TABLE with several tables");
-  }
-  const std::vector<std::string> names = objects[0].get_names("items");
-  if (names.size() > 2 || (names.size() == 2 && names[0] != "public")) {
-    throw_unsupported("a schema other than public");
-  }
-  return {names.back()};
-}
-
-}  // namespace
-
-CatalogChange translate_definition(const ParseNode& statement, const TimeContext& time) {
-  if (statement.get_type() == "CreateStmt") {
-    return CreateTable{TableBuilder(statement, time).build_schema()};
-  }
-  return statement.get_type() == "DropStmt" ? CatalogChange(translate_removal(statement))
-                                            : translate_alteration(statement, time);
+TableSchema translate_table(const ParseNode& statement, const FormatContext& time) {
+  return TableBuilder(statement, time).build_schema();
 }
 
 }  // namespace tessdb::gateway

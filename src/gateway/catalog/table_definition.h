@@ -1,12 +1,19 @@
 #pragma once
 
-#include "gateway/parser/parse_tree.h"
+// Translates the parts of a table. Errors throw SqlError. `time` applies to literals.
+
+#include "gateway/catalog/sql_table.h"
 #include "gateway/types/time_zone.h"
-#include "program/catalog.h"
+#include "program/catalog_change.h"
 
 namespace tessdb::gateway {
 
-// Translates CREATE TABLE, ALTER TABLE or DROP TABLE. Errors throw SqlError.
-CatalogChange translate_definition(const ParseNode& statement, const TimeContext& time);
+// `statement` is a CreateStmt.
+TableSchema translate_table(const ParseNode& statement, const FormatContext& time);
+AddColumn translate_added_column(const ParseNode& definition, std::string table,
+                                 const FormatContext& time);
+// Translates a CHECK or the predicate of an index.
+Expression translate_condition(const ParseNode& node, const SqlTable& table,
+                               const FormatContext& time, std::string_view clause);
 
 }  // namespace tessdb::gateway

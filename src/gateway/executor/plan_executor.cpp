@@ -87,10 +87,7 @@ class PlanExecutor {
 
   void read_table(const Query& query, const Source& source, const RowBuffer& inputs,
                   RowConsumer consume) {
-    // The only request of an autocommit statement needs no validation.
-    const bool is_only_request = context_.ends_transaction && context_.transaction.is_empty() &&
-                                 plan_.queries.size() == 1 && query.sources.size() == 1 &&
-                                 !query.write;
+    const bool is_only_request = is_single_read(plan_, context_);
     TableExecutor executor(*source.read, context_, inputs, consume);
     if (is_only_request && inputs.size() > 0 && source.read->access.kind == KeyKind::kScan) {
       return executor.scan_snapshot();
@@ -152,6 +149,12 @@ class PlanExecutor {
 };
 
 }  // namespace
+
+bool is_single_read(const Plan& plan, const ExecutionContext& context) {
+  const Query& query = plan.get_main_query();
+  return context.is_whole_transaction && plan.queries.size() == 1 && query.sources.size() == 1 &&
+         !query.write;
+}
 
 std::uint64_t execute_plan(const Plan& plan, const ExecutionContext& context, RowSink sink) {
   const bool has_write = plan.has_write();

@@ -4,6 +4,10 @@
 
 namespace tessdb::gateway {
 
+// Returns true if the statement is one read that is the whole transaction. It needs no validation,
+// and without a key it scans a snapshot.
+bool is_single_read(const Plan& plan, const ExecutionContext& context);
+
 // Both return the number of returned or written rows. Errors throw SqlError.
 
 // If the plan writes and ends its transaction, it commits before it passes a row to `sink`.

@@ -22,6 +22,7 @@ bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
     return true;
   }
   bool has_observation = false;
+  const bool reads_range = steps.front().is_range();
   for (Step& step : steps) {
     if (steps_.has_dependency(step, statement_begin_, query_begin_)) {
       throw_unsupported("access to rows that a WITH query of the same statement may have written");
@@ -32,7 +33,7 @@ bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
   check_transaction_size(steps_.size(), steps_.get_byte_count());
   const Evaluation evaluation = mode == Mode::kCommit
                                     ? submit_steps(steps_.select_all_steps(), mode)
-                                    : evaluate_new_steps(has_observation);
+                                    : evaluate_new_steps(has_observation, reads_range);
   check_result(evaluation);
   const auto& [selection, result] = evaluation;
   if (!result.has_results()) {
@@ -63,6 +64,13 @@ void SqlTransaction::commit() {
     return;
   }
   check_result(submit_steps(steps_.select_all_steps(), Mode::kCommit));
+}
+
+std::optional<Epoch> SqlTransaction::commit_and_restart() {
+  commit();
+  statement_begin_ = 0;
+  discard_statement();
+  return std::exchange(commit_epoch_, std::nullopt);
 }
 
 void SqlTransaction::discard_statement() {
@@ -126,8 +134,11 @@ TransactionId SqlTransaction::get_or_create_id() {
   return *id_;
 }
 
-SqlTransaction::Evaluation SqlTransaction::evaluate_new_steps(bool has_observation) {
-  if (has_observation && steps_.get_observation_count() <= kMaxRepeatedObservationCount) {
+SqlTransaction::Evaluation SqlTransaction::evaluate_new_steps(bool has_observation,
+                                                              bool reads_range) {
+  // A range has no version to compare with the snapshot.
+  if (reads_range ||
+      (has_observation && steps_.get_observation_count() <= kMaxRepeatedObservationCount)) {
     return submit_steps(steps_.select_observations(), Mode::kDryRun);
   }
   Evaluation partial =
@@ -152,7 +163,7 @@ std::uint32_t SqlTransaction::choose_home(const Selection& selection, Mode mode)
   for (std::uint32_t index = 0; index < selection.size() && mode == Mode::kCommit; ++index) {
     const Step& step = *selection[index].step;
     const std::uint16_t frequency =
-        step.is_write() ? cluster_.write_frequencies.record_write(step.partition_key) : 0;
+        step.is_write() ? cluster_.write_frequencies.record_key(step.partition_key) : 0;
     if (frequency > highest_frequency) {
       highest_frequency = frequency;
       home = index;
@@ -164,10 +175,14 @@ std::uint32_t SqlTransaction::choose_home(const Selection& selection, Mode mode)
 PreparedTransaction SqlTransaction::prepare_program(const Selection& selection,
                                                     std::uint32_t home) {
   std::string cache_key = std::to_string(home) + ':';
+  const OperationTemplate* previous = nullptr;
   for (std::size_t index = 0; index < selection.size() && cache_key.size() <= kMaxCachedProgramSize;
        ++index) {
-    cache_key.append(selection[index].get_template().encoding)
-        .push_back(selection[index].is_new() ? 'n' : 'v');
+    const OperationTemplate* operation = &selection[index].get_template();
+    // A capital letter repeats the previous operation.
+    const bool is_repeated = std::exchange(previous, operation) == operation;
+    cache_key.push_back((selection[index].is_new() ? "nN" : "vV")[is_repeated ? 1 : 0]);
+    cache_key.append(is_repeated ? std::string_view() : operation->encoding);
   }
   auto& cache = cluster_.program_cache;
   if (const auto entry = cache.find(cache_key); entry != cache.end()) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "gateway/executor/step_list.h"
 #include "gateway/runtime/cluster_context.h"
 #include "tessdb/read_snapshot.h"
@@ -29,6 +31,8 @@ class SqlTransaction {
   [[noreturn]] void throw_results_discarded() const;
   // Does nothing if the transaction has committed or has nothing to write.
   void commit();
+  // Commits, and continues as an empty transaction. Returns the epoch if it has written.
+  std::optional<Epoch> commit_and_restart();
   // Takes the gateway's locks until the transaction ends. Returns true if one of them is new.
   bool lock_rows(std::vector<Footprint> keys) { return row_locks_.acquire_locks(std::move(keys)); }
 
@@ -57,7 +61,7 @@ class SqlTransaction {
     TransactionResult result;
   };
 
-  Evaluation evaluate_new_steps(bool has_observation);
+  Evaluation evaluate_new_steps(bool has_observation, bool reads_range);
   std::uint32_t choose_home(const Selection& selection, Mode mode);
   PreparedTransaction prepare_program(const Selection& selection, std::uint32_t home);
   Evaluation submit_steps(Selection selection, Mode mode, TransactionOptions options = {});

@@ -31,6 +31,10 @@ void add_row_footprints(const TableOperation& plan, RowView row, Step& step) {
   const KeyKind key_kind = step.operation->operation.key.kind;
   const Footprint any_write = make_footprint(plan, WriteScope::kAny);
   const Footprint unique_key_write = make_footprint(plan, WriteScope::kByUniqueKey);
+  if (key_kind == KeyKind::kRange) {  // Only reads use ranges.
+    step.needed = {any_write};
+    return;
+  }
   if (key_kind == KeyKind::kUnique) {
     step.provided = {any_write, unique_key_write};
     step.needed = {any_write};

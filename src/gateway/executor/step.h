@@ -21,6 +21,7 @@ struct Step {
   // Returns a new step that reads everything on which the result of this one depends.
   [[nodiscard]] Step make_covering_read() const;
   [[nodiscard]] bool is_write() const { return !provided.empty(); }
+  [[nodiscard]] bool is_range() const { return operation->operation.key.kind == KeyKind::kRange; }
   [[nodiscard]] std::size_t get_byte_count() const;
 
   SqlTablePointer table;
@@ -36,7 +37,7 @@ struct Step {
   Footprints provided;
   Footprints needed;
   Footprint partition_key = 0;
-  Footprint lock_key = 0;  // Of its key, for the RowLockTable.
+  Footprint lock_key = 0;  // Of its key, for the RowLockTable; 0 for a range.
 
   std::uint32_t index = 0;  // In its StepList.
 

@@ -7,10 +7,6 @@ namespace tessdb::gateway {
 using Mode = SqlTransaction::Mode;
 
 void TableExecutor::add_keyed_steps(std::size_t input_index) {
-  if (plan_.access.kind == KeyKind::kScan) {
-    throw_unsupported("a statement without a key, other than an autocommit SELECT of one table",
-                      "Compare all columns of the partition key or of a unique key with = or IN.");
-  }
   load_input(input_index);
   if (plan_.kind != StatementKind::kSelect && inputs_.size() > 1 &&
       !selected_keys_.insert(encode_key(row_, plan_.target.offset, table_.key_columns).value())
@@ -51,7 +47,7 @@ void TableExecutor::add_insertion(std::size_t input_index, const ExpressionList&
 
 void TableExecutor::flush_steps(Mode mode) {
   SqlTransaction& transaction = context_.transaction;
-  if (locks_rows_) {
+  if (locks_rows_ && plan_.access.is_in_one_partition()) {
     std::vector<Footprint> keys(steps_.size());
     std::ranges::transform(steps_, keys.begin(), &Step::lock_key);
     transaction.lock_rows(std::move(keys));
@@ -86,6 +82,7 @@ void TableExecutor::scan_snapshot() {
   ClusterContext& cluster = context_.cluster;
   std::vector<ScanQuery> queries(1);
   plan_.operation->append_to_program(queries[0].program, 0);
+  queries[0].program.operations[0].key.kind = KeyKind::kScan;
   queries[0].parameters = plan_.operation->compute_arguments(context_.evaluator, inputs_[0]);
   cluster.refresh_schema(context_.task);
   cluster.schema.check_current(*plan_.target.table);

@@ -17,7 +17,7 @@ class SessionContext {
  public:
   virtual ~SessionContext() = default;
 
-  virtual TimeContext get_time_context() { return {}; }
+  virtual FormatContext get_format_context() { return {}; }
   // `argument` is null only if the function has none.
   virtual Value call_session_function(SessionFunction function, ValueView argument);
   // Returns the first of `count` consecutive values.
@@ -29,7 +29,7 @@ class SessionContext {
 class ExpressionEvaluator {
  public:
   ExpressionEvaluator(SessionContext& session, std::span<const Value> parameters)
-      : session_(session), time_(session.get_time_context()), parameters_(parameters) {}
+      : session_(session), time_(session.get_format_context()), parameters_(parameters) {}
 
   Value evaluate_expression(const SqlExpression& expression, RowView row = {});
   // Returns true if no predicate is false or null.
@@ -61,7 +61,7 @@ class ExpressionEvaluator {
   void consume_steps(std::size_t byte_count);
 
   SessionContext& session_;
-  TimeContext time_;
+  FormatContext time_;
   std::span<const Value> parameters_;
   RowView row_;
   ScratchArena arena_;

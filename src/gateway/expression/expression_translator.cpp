@@ -68,7 +68,7 @@ ExpressionPointer ExpressionTranslator::make_default(const SqlTable& table,
     if (node.opcode == Opcode::kNextValue) {
       return make_function(
           SqlFunction::kNextValue, kInt8,
-          {make_literal(table.get_name(), kText), make_literal(column.name, kText)});
+          {make_literal(table.get_real_name(), kText), make_literal(column.name, kText)});
     }
     if (node.opcode == Opcode::kRandomId) {
       return make_operator(node.opcode, kBytea, {});

@@ -16,9 +16,9 @@ namespace {
 
 using enum SqlTypeId;
 
-Value format_text(SqlType type, ValueView value, absl::TimeZone zone) {
+Value format_text(SqlType type, ValueView value, const FormatContext& context) {
   Buffer text;
-  append_text_value(text, type, value, zone);
+  append_text_value(text, type, value, context);
   // The cast shows a prefix length that the output format omits.
   if (type == kInet && text.get_view().find('/') == std::string_view::npos) {
     text.append(text.get_view().find(':') == std::string_view::npos ? "/32" : "/128");
@@ -106,10 +106,22 @@ Value cast_array(SqlType type, ValueView array) {
   return make_array(elements);
 }
 
+Value list_integers(__int128 first, std::int64_t last) {
+  constexpr int kMaxCount = 1024;
+  if (last - first >= kMaxCount) {
+    throw SqlError(sqlstate::kProgramLimitExceeded, "the range has more than {} keys", kMaxCount);
+  }
+  std::vector<Value> integers;
+  for (; first <= last; ++first) {
+    integers.emplace_back(static_cast<std::int64_t>(first));
+  }
+  return make_array(integers);
+}
+
 }  // namespace
 
 Value call_function(const SqlExpression& node, std::span<const ValueView> arguments,
-                    const TimeContext& time, SessionContext& session) {
+                    const FormatContext& time, SessionContext& session) {
   const ValueView first = arguments.empty() ? ValueView() : arguments.front();
   const ValueView last = arguments.empty() ? ValueView() : arguments.back();
   const auto get_zone = [&] {
@@ -120,7 +132,7 @@ Value call_function(const SqlExpression& node, std::span<const ValueView> argume
       return session.call_session_function(static_cast<SessionFunction>(node.index), first);
     case SqlFunction::kFormatText:
     case SqlFunction::kPadSpaces:
-      return format_text(node.operands[0]->type, first, time.zone);
+      return format_text(node.operands[0]->type, first, time);
     case SqlFunction::kParseText:
       return parse_text_value(node.type, first.get_string(), time);
     case SqlFunction::kToLowerCase:
@@ -159,6 +171,8 @@ Value call_function(const SqlExpression& node, std::span<const ValueView> argume
       return make_array({arguments.begin(), arguments.end()});
     case SqlFunction::kCastArray:
       return cast_array(node.type, first);
+    case SqlFunction::kListIntegers:
+      return list_integers(first.get_int64(), last.get_int64());
     case SqlFunction::kIsElement:
     case SqlFunction::kNextValue:
       break;

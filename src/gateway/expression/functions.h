@@ -7,6 +7,6 @@ namespace tessdb::gateway {
 // Computes the function of `node`, which is not one that needs the state of the evaluator. Errors
 // throw SqlError.
 Value call_function(const SqlExpression& node, std::span<const ValueView> arguments,
-                    const TimeContext& time, SessionContext& session);
+                    const FormatContext& time, SessionContext& session);
 
 }  // namespace tessdb::gateway

@@ -53,6 +53,7 @@ enum class SqlFunction : std::uint8_t {
   kFromEpochSeconds,
   kMakeArray,  // Accepts nulls.
   kCastArray,
+  kListIntegers,  // From the first argument to the second. Throws 54000 if they are many.
   // These need the state of the evaluator.
   kIsElement,  // `value = ANY (array)`.
   kNextValue,  // The arguments name a table and its column.

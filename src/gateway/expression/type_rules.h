@@ -11,7 +11,7 @@ enum class CastContext : std::uint8_t { kImplicit, kAssignment, kExplicit };
 
 // What the translation of one statement depends on and infers.
 struct TranslationContext {
-  TimeContext time;  // For literals.
+  FormatContext time;  // For literals.
   // The expressions may assume that the time zone is UTC, so the cluster can evaluate more of them.
   bool assumes_utc = true;
   // The types of $1, $2 and so on. Translation infers those that are kUnknown.

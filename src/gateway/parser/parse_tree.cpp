@@ -34,7 +34,6 @@ constexpr std::pair<std::string_view, std::string_view> kConstructNames[] = {
     {"GroupingSet", "GROUPING SETS, ROLLUP or CUBE"},
     {"A_Indirection", "a subscript or field selection"},
     {"CollateClause", "COLLATE"},
-    {"IndexStmt", "CREATE INDEX"},
     {"MultiAssignRef", "assignment of a column list"},
     {"RangeFunction", "a function in FROM"},
     {"RangeSubselect", "a subquery"},

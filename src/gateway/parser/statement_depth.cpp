@@ -13,7 +13,7 @@ namespace tessdb::gateway {
 namespace {
 
 // Each level of a parse tree needs at least one token, and so one byte.
-constexpr std::size_t kMaxDepth = 2000;
+constexpr std::size_t kMaxTokenDepth = 2000;
 
 // The tokens between a pair of brackets. Separators divide them into items, which are siblings.
 struct TokenGroup {
@@ -86,7 +86,7 @@ void add_token(PgQuery__Token token, bool is_label, std::vector<TokenGroup>& gro
 }  // namespace
 
 void check_statement_depth(const std::string& sql) {
-  if (sql.size() <= kMaxDepth) {
+  if (sql.size() <= kMaxTokenDepth) {
     return;
   }
   const PgQueryScanResult result = pg_query_scan(sql.c_str());
@@ -109,9 +109,9 @@ void check_statement_depth(const std::string& sql) {
                   (previous == PG_QUERY__TOKEN__ASCII_46 || previous == PG_QUERY__TOKEN__AS),
               groups);
     previous = token->token;
-    if (groups.size() + groups.back().get_depth() > kMaxDepth) {
+    if (groups.size() + groups.back().get_depth() > kMaxTokenDepth) {
       throw SqlError(sqlstate::kStatementTooComplex,
-                     "the statement is nested more than {} tokens deep", kMaxDepth);
+                     "the statement is nested more than {} tokens deep", kMaxTokenDepth);
     }
   }
 }

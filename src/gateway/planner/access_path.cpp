@@ -18,11 +18,19 @@ struct ColumnConstraint {
 constexpr int kPrimaryKeyRank = 4000;
 constexpr int kUniqueKeyRank = 3000;
 constexpr int kPrefixRank = 2000;
+// The rank of an index is a sum of these.
+constexpr int kIndexEqualityRank = 100;
+constexpr int kIndexBoundRank = 10;
+constexpr int kPartialIndexRank = 1;
+constexpr int kEnumerationRank = 15;
 
 class PathFinder {
  public:
   PathFinder(const TableReference& target, const ExpressionList& conjuncts, SourceSet known_sources)
-      : target_(target), table_(target.get_definition()), known_sources_(known_sources) {
+      : target_(target),
+        conjuncts_(conjuncts),
+        table_(target.get_definition()),
+        known_sources_(known_sources) {
     for (const ExpressionPointer& conjunct : conjuncts) {
       if (std::optional<ColumnConstraint> constraint = analyze_conjunct(conjunct)) {
         constraints_.push_back(std::move(*constraint));
@@ -31,8 +39,8 @@ class PathFinder {
     }
   }
 
-  [[nodiscard]] AccessPath choose_path() const {
-    AccessPath best = match_primary_key();
+  [[nodiscard]] AccessPath choose_path(AccessPolicy policy) const {
+    AccessPath best = match_primary_key(policy == AccessPolicy::kAny);
     for (std::size_t index = 0; index < table_.unique_keys.size(); ++index) {
       AccessPath path = match_columns(table_.unique_keys[index].columns);
       if (path.ordered_columns.empty() && table_.schema.unique_keys[index].is_ready &&
@@ -41,6 +49,12 @@ class PathFinder {
         best.kind = KeyKind::kUnique;
         best.unique_key_index = index;
         best.rank = kUniqueKeyRank;
+      }
+    }
+    for (std::size_t index = 0; index < table_.indexes.size() && policy != AccessPolicy::kNoIndex;
+         ++index) {
+      if (AccessPath path = match_index(index); path.rank > best.rank) {
+        best = std::move(path);
       }
     }
     return best;
@@ -130,17 +144,72 @@ class PathFinder {
     return path;
   }
 
-  [[nodiscard]] AccessPath match_primary_key() const {
+  [[nodiscard]] AccessPath match_primary_key(bool allows_enumeration) const {
     AccessPath path = match_columns(table_.key_columns);
+    path.rank = path.ordered_columns.empty() ? kPrimaryKeyRank : kPrefixRank;
+    if (allows_enumeration && path.key_columns.size() + 1 == table_.partition_key_length) {
+      enumerate_range(path);
+    }
     if (path.key_columns.size() < table_.partition_key_length) {
       return {};
     }
     path.kind = path.ordered_columns.empty() ? KeyKind::kPrimary : KeyKind::kPrefix;
-    path.rank = path.ordered_columns.empty() ? kPrimaryKeyRank : kPrefixRank;
+    return path;
+  }
+
+  // Partition keys are hashed, but each integer of a short range is a key.
+  void enumerate_range(AccessPath& path) const {
+    const std::uint16_t column_index = path.ordered_columns.front();
+    if (!path.lower_bound.value || !path.upper_bound.value ||
+        !target_.table->columns[column_index].type.is_integer()) {
+      return;
+    }
+    const ExpressionList bounds = {std::exchange(path.lower_bound, {}).value,
+                                   std::exchange(path.upper_bound, {}).value};
+    path.key_columns.push_back(
+        {column_index,
+         {make_function(SqlFunction::kListIntegers, {SqlTypeId::kInt8, true}, bounds)}});
+    for (const Relation relation : {Relation::kAtLeast, Relation::kAtMost}) {
+      if (const ColumnConstraint* bound = find_constraint(column_index, relation);
+          !bound->is_exclusive) {
+        path.implied_conjuncts.push_back(bound->conjunct);
+      }
+    }
+    path.ordered_columns.erase(path.ordered_columns.begin());
+    path.rank = kEnumerationRank;
+    path.fallback = AccessPolicy::kNoEnumeration;
+  }
+
+  // Returns true if each conjunct of `predicate` is one of the statement's.
+  [[nodiscard]] bool is_implied(const Expression& predicate) const {
+    ExpressionList required;
+    flatten_operator(Opcode::kAnd, target_.import_condition(predicate, target_.offset), required);
+    return std::ranges::all_of(required, [&](const ExpressionPointer& expected) {
+      return std::ranges::any_of(conjuncts_, [&](const ExpressionPointer& conjunct) {
+        return is_same_expression(*conjunct, *expected);
+      });
+    });
+  }
+
+  [[nodiscard]] AccessPath match_index(std::size_t index_number) const {
+    const IndexSchema& schema = table_.schema.indexes[index_number];
+    const bool is_partial = !schema.predicate.is_empty();
+    if (!schema.is_ready || (is_partial && !is_implied(schema.predicate))) {
+      return {};
+    }
+    AccessPath path = match_columns(table_.indexes[index_number].columns);
+    path.kind = KeyKind::kRange;
+    path.index_number = index_number;
+    path.fallback = AccessPolicy::kNoIndex;
+    path.rank = std::min<int>(kIndexEqualityRank * std::ssize(path.key_columns), kPrefixRank / 2) +
+                (path.lower_bound.value ? kIndexBoundRank : 0) +
+                (path.upper_bound.value ? kIndexBoundRank : 0) +
+                (is_partial ? kPartialIndexRank : 0);
     return path;
   }
 
   const TableReference& target_;
+  const ExpressionList& conjuncts_;
   const Table& table_;
   SourceSet known_sources_;
   std::vector<ColumnConstraint> constraints_;
@@ -168,8 +237,8 @@ bool AccessPath::has_several_keys() const {
 }
 
 AccessPath choose_access_path(const TableReference& target, const ExpressionList& conjuncts,
-                              SourceSet known_sources) {
-  return PathFinder(target, conjuncts, known_sources).choose_path();
+                              SourceSet known_sources, AccessPolicy policy) {
+  return PathFinder(target, conjuncts, known_sources).choose_path(policy);
 }
 
 }  // namespace tessdb::gateway

@@ -29,6 +29,13 @@ struct KeyBound {
   bool is_exclusive = false;
 };
 
+// A statement that exceeds a limit of the cluster is planned again with the next policy.
+enum class AccessPolicy : std::uint8_t {
+  kAny,
+  kNoEnumeration,  // A range of integers is not turned into a list of keys.
+  kNoIndex,        // An autocommit SELECT then scans a snapshot, which has no limit.
+};
+
 // How an operation finds its rows. It runs once for each combination of the key columns' values.
 struct AccessPath {
   [[nodiscard]] bool has_several_keys() const;
@@ -37,7 +44,10 @@ struct AccessPath {
     return kind == KeyKind::kPrimary || kind == KeyKind::kUnique || kind == KeyKind::kPrefix;
   }
 
-  KeyKind kind = KeyKind::kScan;
+  KeyKind kind = KeyKind::kScan;  // kScan is the whole table, and kRange a range of an index.
+  std::size_t index_number = 0;   // Among the indexes of the table.
+  // The policy that excludes this path.
+  std::optional<AccessPolicy> fallback;
   std::size_t unique_key_index = 0;
   std::vector<KeyColumn> key_columns;
   // The rows of one key are ordered by these columns. The bounds apply to the first.
@@ -52,6 +62,6 @@ struct AccessPath {
 // Returns the best path to the rows that satisfy all `conjuncts`. Its key values refer only to
 // `known_sources`.
 AccessPath choose_access_path(const TableReference& target, const ExpressionList& conjuncts,
-                              SourceSet known_sources);
+                              SourceSet known_sources, AccessPolicy policy);
 
 }  // namespace tessdb::gateway

@@ -155,8 +155,8 @@ AccessPath FromClause::choose_path(const Item& item, SourceSet known_sources) co
     return {.rank = kQueryResultRank};
   }
   return choose_access_path(item.draft->result.target,
-                            item.source.is_outer ? item.outer_conjuncts : conjuncts_,
-                            known_sources);
+                            item.source.is_outer ? item.outer_conjuncts : conjuncts_, known_sources,
+                            state_.policy);
 }
 
 // Always takes the source with the best key next. A left join stays after all that precede it.
@@ -176,13 +176,18 @@ void FromClause::plan_joins() {
     }
     std::rotate(next, best, best + 1);
     if (next->draft) {
-      if (best_path.rank == 0 && next != items_.begin()) {
+      if ((best_path.key_columns.empty() && !best_path.lower_bound.value &&
+           !best_path.upper_bound.value) &&
+          next != items_.begin()) {
         throw_unsupported(
             fmt::format("a JOIN without a key or index of \"{}\"", next->source.alias),
             "Compare the columns of a key or an index with =.");
       }
       TableOperation& read = next->draft->result;
       read.access = std::move(best_path);
+      if (std::optional<AccessPolicy>& fallback = state_.plan.fallback; read.access.fallback) {
+        fallback = std::min(fallback.value_or(AccessPolicy::kNoIndex), *read.access.fallback);
+      }
       if (read.access.kind != KeyKind::kPrimary) {
         read.variable_offset = scope_.allocate_entries(read.target.table->columns.size());
       }

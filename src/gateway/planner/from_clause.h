@@ -8,6 +8,7 @@ namespace tessdb::gateway {
 struct PlanningState {
   const SchemaCache& schema;
   TranslationContext& context;
+  AccessPolicy policy;
   Plan& plan;
 };
 

@@ -38,15 +38,15 @@ bool is_plannable(const ParseNode& statement) {
 }
 
 std::shared_ptr<const Plan> plan_statement(const ParseNode& statement, const SchemaCache& schema,
-                                           TranslationContext context) {
+                                           TranslationContext context, AccessPolicy policy) {
   if (statement.get_type() == "CopyStmt") {
     statement.allow_fields({"relation", "query", "attlist", "is_from", "options"});
     if (statement["query"]) {
-      return plan_statement(statement["query"], schema, std::move(context));
+      return plan_statement(statement["query"], schema, std::move(context), policy);
     }
   }
   auto plan = std::make_shared<Plan>();
-  PlanningState state{schema, context, *plan};
+  PlanningState state{schema, context, policy, *plan};
   plan_with_queries(statement["withClause"], state);
   Query query = QueryPlanner(state, true).plan_query(statement);
   plan->queries.push_back(std::move(query));

@@ -67,7 +67,8 @@ struct Plan {
   std::vector<Query> queries;  // They run in this order.
   std::vector<SqlTablePointer> tables;
   std::vector<SqlType> parameter_types;
-  bool assumes_utc = true;  // As in TranslationContext.
+  std::optional<AccessPolicy> fallback;  // The first policy that yields another plan.
+  bool assumes_utc = true;               // As in TranslationContext.
 };
 
 // Returns true for the statements that plan_statement accepts.
@@ -76,6 +77,7 @@ bool is_plannable(const ParseNode& statement);
 // Errors throw SqlError. For COPY FROM, the plan is an INSERT of one row whose parameters are the
 // fields; for COPY TO, it is a SELECT.
 std::shared_ptr<const Plan> plan_statement(const ParseNode& statement, const SchemaCache& schema,
-                                           TranslationContext context);
+                                           TranslationContext context,
+                                           AccessPolicy policy = AccessPolicy::kAny);
 
 }  // namespace tessdb::gateway

@@ -18,11 +18,12 @@ std::string describe_key(const TableOperation& operation) {
       return "primary key prefix";
     case KeyKind::kUnique:
       return "unique key " + schema.unique_keys[access.unique_key_index].name;
+    case KeyKind::kRange:
+      return "index " + schema.indexes[access.index_number].name;
     case KeyKind::kScan:
     case KeyKind::kValues:
     case KeyKind::kAssignment:
     case KeyKind::kList:
-    case KeyKind::kRange:
       break;
   }
   return "scan";
@@ -38,7 +39,9 @@ std::string describe_operation(const TableOperation& operation) {
   const AccessPath& access = operation.access;
   std::vector<std::string> conditions;
   for (const KeyColumn& column : access.key_columns) {
-    conditions.push_back(table.columns[column.column_index].name);
+    conditions.push_back(
+        (column.values[0]->is_function(SqlFunction::kListIntegers) ? "each value of " : "") +
+        table.columns[column.column_index].name);
   }
   if (access.lower_bound.value || access.upper_bound.value) {
     conditions.push_back("range of " + table.columns[access.ordered_columns[0]].name);

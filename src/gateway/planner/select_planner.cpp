@@ -198,7 +198,7 @@ ExpressionPointer QueryPlanner::translate_row_count(const ParseNode& node,
 // If the requested order is that of the access path, the cluster can stop at the limit.
 void QueryPlanner::push_down_order(OperationDraft& draft) {
   AccessPath& access = draft.result.access;
-  if (access.ordered_columns.empty() || output_.is_distinct) {
+  if ((access.kind != KeyKind::kPrefix && access.kind != KeyKind::kRange) || output_.is_distinct) {
     return;
   }
   const TableReference& table = draft.result.target;
@@ -209,9 +209,14 @@ void QueryPlanner::push_down_order(OperationDraft& draft) {
     const auto is_column = [&](std::uint16_t index) {
       return value.kind == SqlExpression::Kind::kColumn && value.index == table.offset + index;
     };
-    if (next_column == access.ordered_columns.end() ||
-        std::ranges::any_of(access.key_columns, is_column, &KeyColumn::column_index)) {
+    if (std::ranges::any_of(access.key_columns, is_column, &KeyColumn::column_index)) {
       continue;
+    }
+    if (next_column == access.ordered_columns.end()) {
+      if (access.kind == KeyKind::kPrefix) {
+        break;  // The order is total already.
+      }
+      return;
     }
     const bool has_other_nulls = key.has_nulls_first != key.is_descending &&
                                  table.table->get_schema().columns[*next_column].is_nullable;

@@ -1,6 +1,6 @@
 // The first byte selects a decoder: SQL text, a value in text or binary format, or COPY data.
 
-#include "gateway/catalog/table_definition.h"
+#include "gateway/catalog/schema_statements.h"
 #include "gateway/protocol/copy_format.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/value_format.h"
@@ -16,7 +16,7 @@ constexpr auto kWords = std::to_array<std::string_view>({
     "LIMIT", "AND", "OR", "NOT", "IN (", "BETWEEN", "IS", "NULL", "CASE WHEN", "THEN", "END",
     "sum(", "count(*)", "coalesce(", "now()", "::", "int", "text", "float8", "varchar(", "$1",
     "CREATE TABLE u (", "PRIMARY KEY", "UNIQUE", "CHECK (", "DEFAULT", "ALTER TABLE t ADD",
-    "DROP TABLE", "COPY t", "FROM STDIN", "WITH (", "LEFT JOIN t u ON", "GROUP BY", "DISTINCT", "= ANY (", "WITH w AS ("});
+    "DROP TABLE", "COPY t", "FROM STDIN", "WITH (", "LEFT JOIN t u ON", "GROUP BY", "DISTINCT", "= ANY (", "WITH w AS (", "CREATE INDEX ON t ("});
 // clang-format on
 
 void translate_sql(std::string_view input) {
@@ -33,8 +33,8 @@ void translate_sql(std::string_view input) {
   const ParseTree tree(sql);
   for (const ParseNode& statement : tree.get_statements()) {
     const std::string_view type = statement.get_type();
-    if (type == "CreateStmt" || type == "AlterTableStmt" || type == "DropStmt") {
-      translate_definition(statement, {});
+    if (is_definition(statement)) {
+      translate_definition(statement, schema, {});
     } else if (type == "CopyStmt") {
       const CopyFormat format(statement.get_list("options"));
       plan_statement(statement, schema, {});

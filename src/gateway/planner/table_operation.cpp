@@ -23,10 +23,9 @@ class TemplateFactory {
   explicit TemplateFactory(const OperationDraft& draft)
       : draft_(draft), plan_(draft.result), table_(plan_.target.get_definition()) {}
 
-  [[nodiscard]] TemplateBuilder select_by_primary_key(std::size_t length = SIZE_MAX) const {
+  [[nodiscard]] TemplateBuilder select_by_primary_key() const {
     TemplateBuilder builder = start_read();
-    for (const std::uint16_t column_index :
-         std::span(table_.key_columns).first(std::min(length, table_.key_columns.size()))) {
+    for (const std::uint16_t column_index : table_.key_columns) {
       builder.get_operation().key.values.push_back(
           builder.add_argument(plan_.target.reference_column(column_index)));
     }
@@ -63,15 +62,30 @@ class TemplateFactory {
     if (access.kind == KeyKind::kUnique) {
       return select_by_unique_key(access.unique_key_index);
     }
-    TemplateBuilder builder = select_by_primary_key(
-        access.kind == KeyKind::kPrimary ? SIZE_MAX : access.key_columns.size());
+    if (access.kind == KeyKind::kPrimary) {
+      return select_by_primary_key();
+    }
+    TemplateBuilder builder = start_read();
+    std::vector<Expression> prefix;
+    for (const KeyColumn& column : access.key_columns) {
+      prefix.push_back(builder.add_argument(plan_.target.reference_column(column.column_index)));
+    }
     Operation& operation = builder.get_operation();
-    operation.key.kind = access.kind;
+    operation.key =
+        access.kind == KeyKind::kPrefix ? by_prefix(std::move(prefix))
+        : access.kind == KeyKind::kRange
+            ? by_index(table_.schema.indexes[access.index_number].name, std::move(prefix))
+            : by_key_range();
     operation.is_descending = access.is_descending;
     if (const KeyBound& start = access.is_descending ? access.upper_bound : access.lower_bound;
         start.value) {
       operation.start_key = {builder.add_argument(start.value)};
       operation.is_start_exclusive = start.is_exclusive;
+    }
+    if (const KeyBound& end = access.is_descending ? access.lower_bound : access.upper_bound;
+        end.value) {
+      operation.end_key = {builder.add_argument(end.value)};
+      operation.is_end_exclusive = end.is_exclusive;
     }
     builder.finish_key();
     return builder;

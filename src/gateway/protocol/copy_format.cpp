@@ -46,6 +46,9 @@ CopyFormat::CopyFormat(const std::vector<ParseNode>& options) {
   std::optional<std::string> null_text;
   for (const ParseNode& option : options) {
     const std::string_view name = option.get_text("defname");
+    if (name == "freeze") {
+      continue;  // It saves a later VACUUM, which tables do not need.
+    }
     if (name != "format" && name != "header" && name != "delimiter" && name != "null") {
       throw_unsupported(fmt::format("the COPY option {}", name));
     }
@@ -104,19 +107,19 @@ void CopyFormat::consume_line_ending(std::string_view& input) {
 std::optional<std::string> CopyFormat::consume_field(std::string_view& input) const {
   const std::string_view start = input;
   std::string field;
-  bool is_quoted = false;
-  while (!input.empty() &&
-         (is_quoted || (input[0] != delimiter_ && input[0] != '\n' && input[0] != '\r'))) {
+  if (is_csv_) {
+    std::string storage;
+    const Result<text::CsvFieldText> parsed =
+        text::consume_csv_field(input, get_csv_syntax(), storage);
+    if (!parsed.is_ok()) {
+      throw SqlError(sqlstate::kBadCopyFileFormat, "unterminated CSV quoted field");
+    }
+    field = parsed->text;
+  }
+  while (!input.empty() && input[0] != delimiter_ && input[0] != '\n' && input[0] != '\r') {
     const char character = input[0];
     input.remove_prefix(1);
-    if (is_csv_ && character == '"' && !(is_quoted && consume_character(input, '"'))) {
-      is_quoted = !is_quoted;
-    } else {
-      field += !is_csv_ && character == '\\' && !input.empty() ? consume_escape(input) : character;
-    }
-  }
-  if (is_quoted) {
-    throw SqlError(sqlstate::kBadCopyFileFormat, "unterminated CSV quoted field");
+    field += character == '\\' && !input.empty() ? consume_escape(input) : character;
   }
   return start.substr(0, start.size() - input.size()) == null_text_
              ? std::nullopt
@@ -124,7 +127,8 @@ std::optional<std::string> CopyFormat::consume_field(std::string_view& input) co
 }
 
 void CopyFormat::append_record(Buffer& output, const std::vector<OutputColumn>& columns,
-                               std::span<const ValueView> values, absl::TimeZone zone) const {
+                               std::span<const ValueView> values,
+                               const FormatContext& context) const {
   Buffer text;
   for (std::size_t index = 0; index < values.size(); ++index) {
     output.append({&delimiter_, index > 0});
@@ -132,7 +136,7 @@ void CopyFormat::append_record(Buffer& output, const std::vector<OutputColumn>& 
       output.append(null_text_);
     } else {
       text.clear();
-      append_text_value(text, columns[index].type, values[index], zone);
+      append_text_value(text, columns[index].type, values[index], context);
       append_field(output, text.get_view());
     }
   }
@@ -140,20 +144,34 @@ void CopyFormat::append_record(Buffer& output, const std::vector<OutputColumn>& 
 }
 
 void CopyFormat::append_field(Buffer& output, std::string_view text) const {
-  const bool is_quoted =
-      is_csv_ && (text == null_text_ || text == kEndMarker ||
-                  text.find_first_of(std::string("\"\r\n") + delimiter_) != std::string_view::npos);
-  const std::string_view quote = is_quoted ? "\"" : "";
-  output.append(quote);
+  if (is_csv_) {
+    return text::append_csv_field(output, text, get_csv_syntax(),
+                                  text == null_text_ || text == kEndMarker);
+  }
   for (char character : text) {
     const std::size_t index = kEscapedCharacters.find(character);
-    if (is_csv_ ? character == '"' : index != std::string_view::npos || character == delimiter_) {
-      output.append(is_csv_ ? "\"" : "\\");
+    if (index != std::string_view::npos || character == delimiter_) {
+      output.append("\\");
       character = index != std::string_view::npos ? kEscapeLetters[index] : character;
     }
     *output.extend(1) = character;
   }
-  output.append(quote);
+}
+
+std::size_t CopyFormat::measure_whole_records(std::string_view input) const {
+  const char line_end =
+      line_ending_ == "\r" || input.find('\n') == std::string_view::npos ? '\r' : '\n';
+  if (line_end == '\r' && input.ends_with('\r')) {
+    input.remove_suffix(1);  // A newline may follow.
+  }
+  if (is_csv_) {
+    return text::measure_whole_records(input, get_csv_syntax(), line_end);
+  }
+  std::size_t size = 0;
+  for (std::size_t index = 0; index < input.size(); index += input[index] == '\\' ? 2 : 1) {
+    size = input[index] == line_end ? index + 1 : size;
+  }
+  return size;
 }
 
 }  // namespace tessdb::gateway

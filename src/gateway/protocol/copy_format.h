@@ -3,6 +3,7 @@
 #include <span>
 
 #include "gateway/planner/plan.h"
+#include "text/csv_field.h"
 
 namespace tessdb::gateway {
 
@@ -16,12 +17,17 @@ class CopyFormat {
 
   [[nodiscard]] bool has_header() const { return has_header_; }
 
+  // Returns the size of a prefix of `input` that ends with a record, whatever data follows.
+  [[nodiscard]] std::size_t measure_whole_records(std::string_view input) const;
   // Removes the first record from `input`. Returns std::nullopt at the end of the data.
   std::optional<Fields> consume_record(std::string_view& input);
   void append_record(Buffer& output, const std::vector<OutputColumn>& columns,
-                     std::span<const ValueView> values, absl::TimeZone zone) const;
+                     std::span<const ValueView> values, const FormatContext& context) const;
 
  private:
+  [[nodiscard]] text::CsvSyntax get_csv_syntax() const {
+    return {delimiter_, text::CsvQuoting::kAnywhere};
+  }
   void consume_line_ending(std::string_view& input);
   std::optional<std::string> consume_field(std::string_view& input) const;
   void append_field(Buffer& output, std::string_view text) const;

@@ -31,7 +31,7 @@ void check_format_count(const std::vector<bool>& formats, std::size_t value_coun
 }
 
 std::vector<Value> read_parameters(WireReader& reader, const std::vector<SqlType>& types,
-                                   const TimeContext& time) {
+                                   const FormatContext& time) {
   const std::vector<bool> formats = read_formats(reader);
   std::vector<Value> values(reader.read_integer<std::uint16_t>());
   if (values.size() != types.size()) {
@@ -64,7 +64,7 @@ void append_empty_message(Buffer& output, char type) { const WireMessage message
 
 void append_data_row(Buffer& output, const std::vector<OutputColumn>& columns,
                      const std::vector<bool>& formats, std::span<const ValueView> row,
-                     absl::TimeZone zone) {
+                     const FormatContext& context) {
   WireMessage message(output, backend::kDataRow);
   message.add_integer<std::uint16_t>(row.size());
   for (std::size_t index = 0; index < row.size(); ++index) {
@@ -73,7 +73,7 @@ void append_data_row(Buffer& output, const std::vector<OutputColumn>& columns,
       const std::size_t offset = output.size();
       is_binary_format(formats, index)
           ? append_binary_value(output, columns[index].type, row[index])
-          : append_text_value(output, columns[index].type, row[index], zone);
+          : append_text_value(output, columns[index].type, row[index], context);
       const auto size = static_cast<std::uint32_t>(output.size() - offset);
       store_unaligned(output.data() + offset - sizeof(size), boost::endian::native_to_big(size));
     }

@@ -12,14 +12,14 @@ std::vector<bool> read_formats(WireReader& reader);
 void check_format_count(const std::vector<bool>& formats, std::size_t value_count);
 // Reads the parameter formats and values of Bind.
 std::vector<Value> read_parameters(WireReader& reader, const std::vector<SqlType>& types,
-                                   const TimeContext& time);
+                                   const FormatContext& time);
 // Reads the target of Describe or Close: whether it is a statement, and its name.
 std::pair<bool, std::string> read_target(WireReader reader);
 
 void append_empty_message(Buffer& output, char type);
 void append_data_row(Buffer& output, const std::vector<OutputColumn>& columns,
                      const std::vector<bool>& formats, std::span<const ValueView> row,
-                     absl::TimeZone zone);
+                     const FormatContext& context);
 void append_row_description(Buffer& output, const std::vector<OutputColumn>& columns,
                             const std::vector<bool>& formats);
 

@@ -131,7 +131,7 @@ void QueryProtocol::handle_bind(ByteView payload) {
   const std::string name(reader.read_string());
   Portal portal{get_statement(reader.read_string())};
   portal.parameters =
-      read_parameters(reader, portal.statement->parameter_types, session_.get_time_context());
+      read_parameters(reader, portal.statement->parameter_types, session_.get_format_context());
   portal.result_formats = read_formats(reader);
   portal.byte_count = payload.size() + portal.parameters.size() * sizeof(Value);
   reader.expect_end();
@@ -270,7 +270,7 @@ void QueryProtocol::send_row(std::span<const ValueView> row) {
   }
   const std::size_t row_offset = output_.size();
   append_data_row(output_, *portal.statement->columns, portal.result_formats, row,
-                  session_.get_settings().get_time_zone());
+                  session_.get_format_context());
   if (portal.row_quota > 0) {
     --portal.row_quota;
     return stream_.flush_if_full();
@@ -297,25 +297,27 @@ void QueryProtocol::send_copy_response(char type, std::size_t column_count) {
       .add_bytes(std::string(2 * column_count, '\0'));
 }
 
-std::string QueryProtocol::receive_copy_data(std::size_t column_count) {
+void QueryProtocol::begin_copy_in(std::size_t column_count) {
   send_copy_response(backend::kCopyInResponse, column_count);
   stream_.flush_output();
-  std::string data;
+}
+
+std::optional<ByteView> QueryProtocol::receive_copy_data() {
   for (FrontendMessage message = stream_.read_message(); message.type != frontend::kCopyDone;
        message = stream_.read_message()) {
     if (message.type == frontend::kCopyData) {
-      if (data.append(message.payload).size() > kMaxMessageSize) {
-        check_transaction_size(0, data.size());
-      }
-    } else if (message.type == frontend::kCopyFail) {
+      return message.payload;
+    }
+    if (message.type == frontend::kCopyFail) {
       throw SqlError(sqlstate::kQueryCanceled, "COPY from stdin failed: {}",
                      WireReader(message.payload).read_string());
-    } else if (message.type != frontend::kFlush && message.type != frontend::kSync) {
+    }
+    if (message.type != frontend::kFlush && message.type != frontend::kSync) {
       throw SqlError(sqlstate::kProtocolViolation,
                      "unexpected message type {:d} during COPY from stdin", message.type);
     }
   }
-  return data;
+  return std::nullopt;
 }
 
 void QueryProtocol::begin_copy_out(std::size_t column_count) {

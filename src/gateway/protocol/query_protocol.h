@@ -49,7 +49,8 @@ class QueryProtocol final : private StatementChannel {
 
   void send_row(std::span<const ValueView> row) override;
   void send_notice(std::string_view severity, const SqlError& notice) override;
-  std::string receive_copy_data(std::size_t column_count) override;
+  void begin_copy_in(std::size_t column_count) override;
+  std::optional<ByteView> receive_copy_data() override;
   void begin_copy_out(std::size_t column_count) override;
   void send_copy_data(ByteView record) override;
   void finish_copy_out() override;

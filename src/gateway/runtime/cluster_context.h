@@ -1,8 +1,8 @@
 #pragma once
 
-#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "common/frequency_sketch.h"
 #include "common/metrics.h"
 #include "gateway/catalog/sql_table.h"
 #include "gateway/runtime/row_locks.h"
@@ -10,17 +10,6 @@
 #include "tessdb/async_client.h"
 
 namespace tessdb::gateway {
-
-// Estimates how often keys were written recently.
-class WriteFrequencySketch {
- public:
-  // Counts one write and returns the key's estimate.
-  std::uint16_t record_write(std::uint64_t key_hash);
-
- private:
-  std::array<std::uint16_t, 4096> counts_{};
-  std::size_t write_count_ = 0;
-};
 
 // What the sessions of one thread share.
 struct ClusterContext {
@@ -45,7 +34,7 @@ struct ClusterContext {
   Metric& error_count =
       metrics.get_counter("gateway_errors_total", "Errors reported to SQL sessions");
   SchemaCache schema;
-  WriteFrequencySketch write_frequencies;
+  FrequencySketch<4096, 8192> write_frequencies;
   boost::unordered_flat_map<std::string, PreparedTransaction> program_cache;
 };
 

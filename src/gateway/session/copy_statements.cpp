@@ -1,25 +1,53 @@
 // The members of SqlSession that run COPY.
 
-#include "gateway/protocol/copy_format.h"
+#include "gateway/protocol/copy_reader.h"
 #include "gateway/session/sql_session.h"
-#include "gateway/types/value_format.h"
+#include "tessdb/limits.h"
 
 namespace tessdb::gateway {
 namespace {
 
-std::vector<Value> parse_fields(const CopyFormat::Fields& fields, const std::vector<SqlType>& types,
-                                const TimeContext& time) {
-  if (fields.size() != types.size()) {
-    throw SqlError(sqlstate::kBadCopyFileFormat, "the record has {} fields; expected {}",
-                   fields.size(), types.size());
-  }
-  std::vector<Value> values(fields.size());
-  for (std::size_t index = 0; index < fields.size(); ++index) {
-    if (fields[index]) {
-      values[index] = parse_text_value(types[index], *fields[index], time);
+// A batch is a transaction, and other requests wait for its locks and its execution.
+constexpr std::size_t kBatchRowCount = 512;
+constexpr std::size_t kBatchByteCount = kMiB;
+
+// Inserts records until one of the limits is reached.
+std::uint64_t insert_records(const Plan& plan, const ExecutionContext& context, CopyReader& reader,
+                             const FormatContext& format, std::size_t row_limit,
+                             std::size_t byte_limit) {
+  std::vector<Value> values;
+  std::size_t row_count = 0;
+  std::size_t byte_count = 0;
+  return execute_insertions(plan, context, [&] {
+    if (row_count == row_limit || byte_count >= byte_limit ||
+        !reader.read_record(plan.parameter_types, format, values)) {
+      return false;
+    }
+    ++row_count;
+    context.evaluator.set_parameters(values);
+    for (const Value& value : values) {
+      byte_count += value.get_view().get_string_size();
+    }
+    return true;
+  });
+}
+
+// The replacement checks it again; this saves a load that would fail.
+void check_table_is_empty(const SqlTable& table, ClusterContext& cluster, SessionTask& task) {
+  std::vector<ScanQuery> queries(1);
+  queries[0].program.scan(table.get_name());
+  const auto cursor = cluster.call_client<ScanCursor>(task, &AsyncClient::open_scan_async, queries);
+  for (ScanPage page; !page.is_last;) {
+    page = cluster.call_client<ScanPage>(task, &AsyncClient::read_scan_page_async, cursor);
+    if (page.rows.has_row()) {
+      throw SqlError(sqlstate::kProgramLimitExceeded,
+                     "COPY exceeds {} rows or {} bytes, and table \"{}\" is not empty",
+                     kMaxOperationCount, kMaxTransactionBytes, table.get_name())
+          .with_hint(
+              "Split the data, TRUNCATE the table in the same transaction, or use `tessdb "
+              "import`.");
     }
   }
-  return values;
 }
 
 }  // namespace
@@ -34,30 +62,48 @@ std::string SqlSession::execute_copy(const Invocation& invocation) {
 std::uint64_t SqlSession::copy_from_client(const Invocation& invocation) {
   CopyFormat format(invocation.statement.node.get_list("options"));
   require_write_access(Role::kWrite);
-  const std::string data =
-      invocation.channel.receive_copy_data(invocation.statement.plan->parameter_types.size());
-  const auto insert_records = [&](const Plan& plan, const ExecutionContext& context,
-                                  RowSink /*sink*/) {
-    std::string_view input = data;
-    std::size_t record_number = format.has_header() && format.consume_record(input);
-    std::vector<Value> values;
-    return execute_insertions(plan, context, [&] {
-      try {
-        ++record_number;
-        const auto fields = format.consume_record(input);
-        if (fields) {
-          values = parse_fields(*fields, plan.parameter_types, get_time_context());
-          context.evaluator.set_parameters(values);
-        }
-        return fields.has_value();
-      } catch (SqlError& error) {
-        error.detail = fmt::format("In record {} of the COPY data.", record_number);
+  const std::vector<SqlType> types = invocation.statement.plan->parameter_types;
+  invocation.channel.begin_copy_in(types.size());
+  CopyReader reader(std::move(format), [&] { return invocation.channel.receive_copy_data(); });
+  if (reader.can_rewind()) {
+    try {
+      return run_with_retries(
+          invocation, [](RowView /*row*/) {},
+          [&](const Plan& plan, const ExecutionContext& context, RowSink /*sink*/) {
+            reader.rewind();
+            return insert_records(plan, context, reader, get_format_context(), SIZE_MAX, SIZE_MAX);
+          });
+    } catch (const SqlError& error) {
+      if (error.code != sqlstate::kProgramLimitExceeded) {
         throw;
       }
+    }
+    get_transaction().discard_statement();
+  }
+  reader.rewind();
+  return load_in_batches(invocation, reader);
+}
+
+std::uint64_t SqlSession::load_in_batches(const Invocation& invocation, CopyReader& reader) {
+  const SqlTablePointer table = invocation.statement.plan->tables[0];
+  const bool is_staged = staged_tables_.has_value();
+  StagedTables& staged_tables = begin_staging("a COPY beyond the limits of a transaction");
+  if (!is_staged) {
+    check_table_is_empty(*table, cluster_, task_);
+    staged_tables.stage_table(*table, true);
+    update_plan(invocation.statement);
+  }
+  const Plan& plan = *invocation.statement.plan;
+  ExpressionEvaluator evaluator(*this, {});
+  SqlTransaction batch(cluster_, task_);
+  std::uint64_t row_count = 0;
+  for (std::uint64_t batch_size = 1; batch_size > 0; row_count += batch_size) {
+    staged_tables.run_batch(batch, [&] {
+      batch_size = insert_records(plan, {cluster_, task_, batch, evaluator, true}, reader,
+                                  get_format_context(), kBatchRowCount, kBatchByteCount);
     });
-  };
-  return run_with_retries(
-      invocation, [](std::span<const ValueView> /*row*/) {}, insert_records);
+  }
+  return row_count;
 }
 
 std::uint64_t SqlSession::copy_to_client(const Invocation& invocation) {
@@ -69,7 +115,7 @@ std::uint64_t SqlSession::copy_to_client(const Invocation& invocation) {
   const auto send_record = [&](std::span<const ValueView> row) {
     record.clear();
     format.append_record(record, invocation.statement.plan->get_main_query().output.columns, row,
-                         settings_.get_time_zone());
+                         get_format_context());
     invocation.channel.send_copy_data(record.get_view());
   };
   const std::vector<OutputColumn> columns =

@@ -28,6 +28,9 @@ Value SqlSession::call_session_function(SessionFunction function, ValueView argu
       return "";  // Connection pools call it. No session can have an advisory lock.
     case SessionFunction::kTransactionId:
       require_role(Role::kWrite);
+      if (staged_tables_) {
+        throw_unsupported("tessdb_transaction_id() in a transaction with TRUNCATE or a large COPY");
+      }
       return tessdb::to_string(get_transaction().get_or_create_id());
     case SessionFunction::kOutcome:
       require_role(Role::kWrite);  // It aborts a transaction that has no outcome yet.

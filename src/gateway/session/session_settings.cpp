@@ -37,6 +37,7 @@ constexpr std::string_view kIsolationLevels =
 // In the order of Setting.
 constexpr SettingInfo kSettings[] = {
     {"application_name", "", kAnyText, true},
+    {"bytea_output", "hex", kChoice, false, "|hex|escape|"},
     {"client_encoding", "UTF8", kFixed, true, "|utf8|utf-8|'utf-8'|unicode|sql_ascii|"},
     {"client_min_messages", "notice", kChoice, false, "|notice|warning|error|"},
     {"DateStyle", "ISO, MDY", kFixed, true, "|iso|iso,mdy|iso,dmy|iso,ymd|"},

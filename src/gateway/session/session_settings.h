@@ -11,6 +11,7 @@ namespace tessdb::gateway {
 
 enum class Setting : std::uint8_t {
   kApplicationName,
+  kByteaOutput,
   kClientEncoding,
   kClientMinMessages,
   kDateStyle,

@@ -37,7 +37,8 @@ std::string SqlSession::execute_statement(SqlStatement& statement,
   cluster_.statement_count.add();
   begin_statement(statement);
   get_transaction().begin_statement();
-  const Invocation invocation{statement, parameters, ends_batch && state_ == State::kIdle, channel};
+  const Invocation invocation{statement, parameters,
+                              ends_batch && state_ == State::kIdle && !staged_tables_, channel};
   return statement.plan && is_plannable(statement.node) ? execute_query(invocation)
                                                         : execute_utility(invocation);
 }
@@ -71,23 +72,50 @@ void SqlSession::begin_statement(const SqlStatement& statement) {
   }
 }
 
-TimeContext SqlSession::get_time_context() {
-  return {settings_.get_time_zone(), get_transaction().get_start_time()};
+FormatContext SqlSession::get_format_context() {
+  return {settings_.get_time_zone(), get_transaction().get_start_time(),
+          settings_.get_value(Setting::kByteaOutput) == "escape"};
+}
+
+std::shared_ptr<const Plan> SqlSession::build_plan(const SqlStatement& statement,
+                                                   AccessPolicy policy) {
+  const FormatContext time = get_format_context();
+  const ParseNode& node = statement.node;
+  const auto plan_with_schema = [&](const SchemaCache& schema) {
+    return plan_statement(node.get_type() == "ExplainStmt" ? node["query"] : node, schema,
+                          {time, time.is_utc(), statement.parameter_types}, policy);
+  };
+  if (!staged_tables_) {
+    return plan_with_schema(cluster_.schema);
+  }
+  std::shared_ptr<const Plan> plan = plan_with_schema(staged_tables_->make_schema());
+  for (const SqlTablePointer& table : plan->tables) {
+    if (!staged_tables_->is_staged(*table)) {
+      throw_unsupported(fmt::format(
+          "access to \"{}\" in a transaction with TRUNCATE or a large COPY of another table",
+          table->get_name()));
+    }
+  }
+  return plan;
 }
 
 void SqlSession::update_plan(SqlStatement& statement) {
-  const TimeContext time = get_time_context();
-  if (statement.plan && (time.is_utc() || !statement.plan->assumes_utc) &&
-      std::ranges::all_of(statement.plan->tables,
-                          [&](const auto& table) { return cluster_.schema.is_current(*table); })) {
+  if (cluster_.schema.is_outdated()) {
+    cluster_.refresh_schema(task_);
+  }
+  const FormatContext time = get_format_context();
+  if (statement.plan && !staged_tables_ && (time.is_utc() || !statement.plan->assumes_utc) &&
+      std::ranges::all_of(statement.plan->tables, [&](const auto& table) {
+        return cluster_.schema.is_current(*table) &&
+               table->get_name().find(kStagingMarker) == std::string::npos;
+      })) {
     return;
   }
   const bool is_explained = statement.node.get_type() == "ExplainStmt";
   std::shared_ptr<const Plan> plan;
   for (bool is_schema_fresh = false;; is_schema_fresh = true) {
     try {
-      plan = plan_statement(is_explained ? statement.node["query"] : statement.node,
-                            cluster_.schema, {time, time.is_utc(), statement.parameter_types});
+      plan = build_plan(statement, AccessPolicy::kAny);
       break;
     } catch (const SqlError&) {
       if (is_schema_fresh) {
@@ -122,7 +150,11 @@ SqlTransaction& SqlSession::get_transaction() {
 void SqlSession::end_transaction(bool commits) {
   state_ = State::kIdle;  // A failed commit ends the block too.
   savepoints_.clear();
-  if (transaction_ && commits) {
+  if (staged_tables_ && commits) {
+    staged_tables_->commit_batch(get_transaction());
+    last_commit_epoch_ =
+        staged_tables_->publish_tables(settings_.is_enabled(Setting::kWaitForDurability));
+  } else if (transaction_ && commits) {
     transaction_->begin_statement();
     get_transaction().commit();
   }
@@ -130,6 +162,7 @@ void SqlSession::end_transaction(bool commits) {
     last_commit_epoch_ = transaction_->get_commit_epoch();
   }
   transaction_.reset();
+  staged_tables_.reset();
   settings_.end_transaction(commits);
 }
 
@@ -160,28 +193,38 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
     sink(row);
   };
   const TimePoint retry_deadline = read_clock() + kRetryDuration;
+  AccessPolicy policy = AccessPolicy::kAny;
   for (int attempt = 0;; ++attempt) {
     update_plan(invocation.statement);
-    const std::shared_ptr<const Plan> plan = invocation.statement.plan;
+    const std::shared_ptr<const Plan> plan = policy == AccessPolicy::kAny
+                                                 ? invocation.statement.plan
+                                                 : build_plan(invocation.statement, policy);
     if (plan->has_write()) {
       require_write_access(Role::kWrite);
     } else if (plan->locks_rows()) {
       require_role(Role::kWrite);
     }
+    ExpressionEvaluator evaluator(*this, invocation.parameters);
+    const ExecutionContext context{cluster_,
+                                   task_,
+                                   transaction,
+                                   evaluator,
+                                   invocation.ends_transaction,
+                                   invocation.ends_transaction && is_first};
     try {
-      ExpressionEvaluator evaluator(*this, invocation.parameters);
-      return run(*plan,
-                 {cluster_, task_, transaction, evaluator, invocation.ends_transaction,
-                  invocation.ends_transaction && is_first},
-                 send_row);
+      return run(*plan, context, send_row);
     } catch (const SqlError& error) {
-      const bool is_retryable = is_first
-                                    ? error.code == sqlstate::kSerializationFailure
-                                    : dynamic_cast<const StatementConflict*>(&error) != nullptr;
+      const bool is_conflict = is_first ? error.code == sqlstate::kSerializationFailure
+                                        : dynamic_cast<const StatementConflict*>(&error) != nullptr;
+      const bool has_fallback =
+          error.code == sqlstate::kProgramLimitExceeded && plan->fallback &&
+          (plan->fallback != AccessPolicy::kNoIndex || is_single_read(*plan, context));
       const bool has_used_id = transaction.has_id() && invocation.ends_transaction;
-      if (!is_retryable || has_sent_row || has_used_id || read_clock() > retry_deadline) {
+      if (!(is_conflict || has_fallback) || has_sent_row || has_used_id ||
+          read_clock() > retry_deadline) {
         throw;
       }
+      policy = has_fallback ? *plan->fallback : policy;
     }
     transaction.discard_statement();
     task_.sleep_for(attempt < kImmediateRetryCount ? 0ms : 1ms);

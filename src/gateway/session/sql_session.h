@@ -1,10 +1,13 @@
 #pragma once
 
 #include "gateway/executor/plan_executor.h"
+#include "gateway/executor/staged_tables.h"
 #include "gateway/session/session_settings.h"
 #include "protocol/actor.h"
 
 namespace tessdb::gateway {
+
+class CopyReader;
 
 struct SqlStatement {
   std::shared_ptr<const ParseTree> tree;
@@ -23,7 +26,9 @@ class StatementChannel {
   // `row` has the statement's `columns`.
   virtual void send_row(std::span<const ValueView> row) = 0;
   virtual void send_notice(std::string_view severity, const SqlError& notice) = 0;
-  virtual std::string receive_copy_data(std::size_t column_count) = 0;
+  virtual void begin_copy_in(std::size_t column_count) = 0;
+  // Returns std::nullopt at the end of the data. The bytes are valid until the next call.
+  virtual std::optional<ByteView> receive_copy_data() = 0;
   virtual void begin_copy_out(std::size_t column_count) = 0;
   virtual void send_copy_data(ByteView record) = 0;
   virtual void finish_copy_out() = 0;
@@ -62,7 +67,7 @@ class SqlSession final : public SessionContext {
 
   [[nodiscard]] State get_state() const { return state_; }
   [[nodiscard]] SessionSettings& get_settings() { return settings_; }
-  TimeContext get_time_context() override;
+  FormatContext get_format_context() override;
 
  private:
   struct Invocation {
@@ -83,6 +88,7 @@ class SqlSession final : public SessionContext {
 
   // sql_session.cpp
   void begin_statement(const SqlStatement& statement);
+  std::shared_ptr<const Plan> build_plan(const SqlStatement& statement, AccessPolicy policy);
   void update_plan(SqlStatement& statement);
   SqlTransaction& get_transaction();
   void end_transaction(bool commits);
@@ -103,14 +109,19 @@ class SqlSession final : public SessionContext {
 
   // definition_statements.cpp
   std::string execute_definition(const Invocation& invocation);
+  std::string execute_truncate(const Invocation& invocation);
+  // Commits the transaction's earlier writes to staged tables. `subject` names the statement.
+  StagedTables& begin_staging(std::string_view subject);
 
   // copy_statements.cpp
   std::string execute_copy(const Invocation& invocation);
   std::uint64_t copy_from_client(const Invocation& invocation);
+  std::uint64_t load_in_batches(const Invocation& invocation, CopyReader& reader);
   std::uint64_t copy_to_client(const Invocation& invocation);
 
   // utility_statements.cpp
   std::string execute_utility(const Invocation& invocation);
+  std::string execute_vacuum(const Invocation& invocation);
   std::string execute_explain(const Invocation& invocation);
   std::string execute_set(const Invocation& invocation);
   std::string execute_show(const Invocation& invocation);
@@ -127,6 +138,7 @@ class SqlSession final : public SessionContext {
   SessionSettings settings_;
   State state_ = State::kIdle;
   std::optional<SqlTransaction> transaction_;
+  std::optional<StagedTables> staged_tables_;
   std::vector<Savepoint> savepoints_;
   std::optional<Epoch> last_commit_epoch_;
 };

@@ -1,6 +1,7 @@
 // The members of SqlSession that dispatch utility statements, and run those that change no data.
 
 #include "gateway/catalog/psql_catalog.h"
+#include "gateway/catalog/schema_statements.h"
 #include "gateway/planner/plan_description.h"
 #include "gateway/session/sql_session.h"
 
@@ -14,9 +15,8 @@ using Scope = SessionSettings::Scope;
 std::string SqlSession::execute_utility(const Invocation& invocation) {
   static constexpr std::pair<std::string_view, std::string (SqlSession::*)(const Invocation&)>
       kHandlers[] = {{"TransactionStmt", &SqlSession::execute_transaction_control},
-                     {"CreateStmt", &SqlSession::execute_definition},
-                     {"AlterTableStmt", &SqlSession::execute_definition},
-                     {"DropStmt", &SqlSession::execute_definition},
+                     {"TruncateStmt", &SqlSession::execute_truncate},
+                     {"VacuumStmt", &SqlSession::execute_vacuum},
                      {"VariableSetStmt", &SqlSession::execute_set},
                      {"VariableShowStmt", &SqlSession::execute_show},
                      {"DeallocateStmt", &SqlSession::execute_deallocate},
@@ -30,6 +30,9 @@ std::string SqlSession::execute_utility(const Invocation& invocation) {
     if (type == invocation.statement.node.get_type()) {
       return (this->*handler)(invocation);
     }
+  }
+  if (is_definition(invocation.statement.node)) {
+    return execute_definition(invocation);
   }
   invocation.statement.node.reject_node();
 }
@@ -47,6 +50,16 @@ std::string SqlSession::execute_explain(const Invocation& invocation) {
     invocation.channel.send_row({&value, 1});
   }
   return "EXPLAIN";
+}
+
+// Tables have no dead rows and the planner uses no statistics, so only the names are checked.
+std::string SqlSession::execute_vacuum(const Invocation& invocation) {
+  cluster_.refresh_schema(task_);
+  for (const ParseNode& target : invocation.statement.node.get_list("rels")) {
+    std::ignore = cluster_.schema.resolve_table(target["relation"])
+                      ->resolve_columns(target.get_names("va_cols"));
+  }
+  return invocation.statement.node["is_vacuumcmd"] ? "VACUUM" : "ANALYZE";
 }
 
 std::string SqlSession::execute_set(const Invocation& invocation) {

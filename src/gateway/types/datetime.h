@@ -39,7 +39,7 @@ Timestamp convert_from_local_time(Timestamp local_time, absl::TimeZone zone);
 Timestamp add_interval(Timestamp time, Interval interval, absl::TimeZone zone);
 
 // `type` is date, timestamp or timestamptz. The formats are those of ISO 8601.
-Value parse_datetime(SqlType type, std::string_view text, const TimeContext& context);
+Value parse_datetime(SqlType type, std::string_view text, const FormatContext& context);
 std::string format_datetime(SqlType type, ValueView value, absl::TimeZone zone);
 // Accepts a name with a slash, "UTC", "GMT" or "Z". Abbreviations are ambiguous.
 absl::TimeZone parse_zone_name(std::string_view name);

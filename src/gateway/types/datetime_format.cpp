@@ -33,7 +33,7 @@ DatetimeFields split_time(std::int64_t microseconds) {
   return {day, (microseconds % kMicrosecondsPerDay + kMicrosecondsPerDay) % kMicrosecondsPerDay};
 }
 
-DatetimeFields read_special_time(TimeScanner& scanner, const TimeContext& context) {
+DatetimeFields read_special_time(TimeScanner& scanner, const FormatContext& context) {
   const std::string_view word = scanner.read_word();
   scanner.check_syntax(scanner.is_at_end() &&
                        (word == "epoch" || word == "now" || word == "today"));
@@ -96,7 +96,7 @@ Interval read_interval_term(TimeScanner& scanner) {
 
 }  // namespace
 
-Value parse_datetime(SqlType type, std::string_view text, const TimeContext& context) {
+Value parse_datetime(SqlType type, std::string_view text, const FormatContext& context) {
   const ValueType value_type = type.get_info().value_type;
   TimeScanner scanner(text);
   if (const std::optional<std::int64_t> infinity = read_infinity(scanner)) {

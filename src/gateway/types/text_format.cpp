@@ -97,7 +97,7 @@ std::optional<std::string> consume_element(SqlType type, std::string_view text,
   return absl::AsciiStrToLower(element) == "null" ? std::nullopt : std::optional(element);
 }
 
-Value parse_array(SqlType type, std::string_view text, const TimeContext& context) {
+Value parse_array(SqlType type, std::string_view text, const FormatContext& context) {
   if (!text.starts_with('{') || !text.ends_with('}')) {
     throw_invalid_text(type, text);
   }
@@ -130,6 +130,15 @@ std::string format_float(Float number) {
   return {digits.begin(), std::to_chars(digits.begin(), digits.end(), number, format).ptr};
 }
 
+void append_escaped_bytes(Buffer& output, std::string_view bytes) {
+  for (const char byte : bytes) {
+    output.append(byte == '\\' ? "\\\\"
+                  : absl::ascii_isprint(byte)
+                      ? std::string(1, byte)
+                      : fmt::format("\\{:03o}", static_cast<std::uint8_t>(byte)));
+  }
+}
+
 void append_padding(Buffer& output, std::string_view text, std::size_t length) {
   const std::size_t character_count = count_characters(text);
   if (character_count < length) {
@@ -154,7 +163,7 @@ bool parse_bool(std::string_view text) {
   throw_invalid_text(SqlTypeId::kBool, text);
 }
 
-Value parse_text_value(SqlType type, std::string_view text, const TimeContext& context) {
+Value parse_text_value(SqlType type, std::string_view text, const FormatContext& context) {
   check_text_encoding(text);
   const std::string_view word = strip_spaces(text);
   if (type.is_array) {
@@ -197,7 +206,8 @@ Value parse_text_value(SqlType type, std::string_view text, const TimeContext& c
   return text;
 }
 
-void append_text_value(Buffer& output, SqlType type, ValueView value, absl::TimeZone zone) {
+void append_text_value(Buffer& output, SqlType type, ValueView value,
+                       const FormatContext& context) {
   switch (value.get_type()) {
     case ValueType::kBool:
       return output.append(value.get_bool() ? "t" : "f");
@@ -207,13 +217,16 @@ void append_text_value(Buffer& output, SqlType type, ValueView value, absl::Time
                                : format_float(value.get_double()));
     case ValueType::kDate:
     case ValueType::kTimestamp:
-      return output.append(format_datetime(type, value, zone));
+      return output.append(format_datetime(type, value, context.zone));
     case ValueType::kText:
       output.append(value.get_string());
       return type.id == SqlTypeId::kChar
                  ? append_padding(output, value.get_string(), type.precision.value_or(0))
                  : void();
     case ValueType::kBytes:
+      if (context.escapes_bytes) {
+        return append_escaped_bytes(output, value.get_string());
+      }
       return text::append_bytes_text(output, value.get_string());
     case ValueType::kNull:
     case ValueType::kInt64:

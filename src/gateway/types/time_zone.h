@@ -18,12 +18,13 @@ struct NamedTimeZone {
 // without daylight saving time, such as "GMT-03:00", whose offset is west of UTC.
 std::optional<NamedTimeZone> find_time_zone(std::string_view text);
 
-// What the meaning of a time depends on.
-struct TimeContext {
+// What the meaning and the text of values depend on.
+struct FormatContext {
   [[nodiscard]] bool is_utc() const { return zone == absl::UTCTimeZone(); }
 
   absl::TimeZone zone;
-  Timestamp now;  // The start of the transaction.
+  Timestamp now;               // The start of the transaction.
+  bool escapes_bytes = false;  // bytea_output is "escape".
 };
 
 }  // namespace tessdb::gateway

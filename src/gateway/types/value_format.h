@@ -9,11 +9,11 @@
 
 namespace tessdb::gateway {
 
-Value parse_text_value(SqlType type, std::string_view text, const TimeContext& context);
+Value parse_text_value(SqlType type, std::string_view text, const FormatContext& context);
 Value parse_binary_value(SqlType type, ByteView bytes);
 bool parse_bool(std::string_view text);
 
-void append_text_value(Buffer& output, SqlType type, ValueView value, absl::TimeZone zone);
+void append_text_value(Buffer& output, SqlType type, ValueView value, const FormatContext& context);
 void append_binary_value(Buffer& output, SqlType type, ValueView value);
 
 // Throws unless `text` is UTF-8 without a zero byte.

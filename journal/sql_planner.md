@@ -1,0 +1,40 @@
+# Expression trees, joins and bulk loads in the gateway
+
+## Problem
+
+The first planner turned a statement into one operation, and computed its constants in advance. That could not
+convert a column between time zones, it evaluated a constant in a `CASE` branch that was not taken, and it copied
+the whole `IN` list into the operation of every key. Kamailio, FreeRADIUS and `pgbench -i` failed on their first
+statement.
+
+## Expressions
+
+| Option | Verdict |
+|---|---|
+| Teach the cluster time zones | Not built. Each node's tzdata would decide what a transaction writes. |
+| Convert the constant side of a comparison | Not built. It is wrong for the skipped and repeated hour, and does nothing for `SET at = at + '1 day'`. |
+| Trees that both sides can evaluate | Built. What the cluster cannot compute, the gateway reads, computes and writes by primary key, validated by value. The same path gives joins and writes by any condition. |
+
+A key condition is now dropped from the filter, and long lists are hashed in the gateway, so 32,000 keys are linear.
+
+## FOR UPDATE
+
+A lock in the cluster would be held across client round trips, and would need its own recovery. The locks are in the
+gateway instead, and only advise. Commits register with them too: without that, a plain `UPDATE` already in flight
+would land after the owner's read.
+
+## Bulk loads
+
+`pgbench -i` runs `TRUNCATE` and a `COPY` of 100,000 rows for each scale unit in one block. Committing batches
+directly would show a partial load and break `ROLLBACK`. Batches go to a staged table, and one catalog change swaps it
+in. A table that has rows would need a merge of unbounded size in one transaction, so that case is still refused.
+
+## What went wrong
+
+- The first draft published a staged table right after its last batch. A cluster recovery between the two would have
+  published a part of the load. It now waits for durability first.
+- Skipping the operation for a null key also skipped the error of an invalid constant, which PostgreSQL reports. The
+  differential test found it, and that `real` converts to `numeric` with six digits.
+- Kamailio refuses to start unless `SET bytea_output = escape` succeeds. Its SQL files do not show that.
+- libpg_query's protobuf encoder is quadratic in the depth of the tree and recurses without a limit, so the depth is
+  bounded from the tokens before parsing.

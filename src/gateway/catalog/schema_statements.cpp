@@ -1,0 +1,175 @@
+#include "gateway/catalog/schema_statements.h"
+
+#include <set>
+
+#include "gateway/catalog/table_definition.h"
+#include "gateway/sql_error.h"
+
+namespace tessdb::gateway {
+namespace {
+
+// Follows PostgreSQL's pattern TABLE_COLUMNS_SUFFIX, with a number if that is taken.
+std::string choose_index_name(const SchemaCache& schema, const SqlTable& table,
+                              const std::vector<std::string>& columns, std::string_view suffix) {
+  const std::string stem = fmt::format("{}_{:.50}_{}", table.get_name(),
+                                       fmt::format("{}", fmt::join(columns, "_")), suffix);
+  std::string name = stem;
+  for (int number = 1; schema.find_index_owner(name); ++number) {
+    name = stem + std::to_string(number);
+  }
+  return name;
+}
+
+AddUniqueKey translate_added_key(const ParseNode& constraint, const SqlTable& table,
+                                 const SchemaCache& schema) {
+  const std::string_view kind = constraint.get_text("contype");
+  if (kind != "CONSTR_PRIMARY" && kind != "CONSTR_UNIQUE") {
+    throw_unsupported("ADD CONSTRAINT other than PRIMARY KEY and UNIQUE");
+  }
+  constraint.allow_fields({"contype", "conname", "keys"});
+  UniqueKeySchema key{std::string(constraint.get_text("conname")), constraint.get_names("keys"),
+                      kind == "CONSTR_PRIMARY"};
+  std::ignore = table.resolve_columns(key.columns);
+  if (key.is_primary && (!table.has_hidden_key() ||
+                         table.get_primary_key_columns() != table.definition->key_columns)) {
+    throw SqlError(sqlstate::kInvalidTableDefinition,
+                   "multiple primary keys for table \"{}\" are not allowed", table.get_name());
+  }
+  if (key.name.empty()) {
+    key.name = key.is_primary ? table.get_primary_key_name()
+                              : choose_index_name(schema, table, key.columns, "key");
+  }
+  return {table.get_name(), std::move(key)};
+}
+
+Definition translate_alteration(const ParseNode& statement, const SchemaCache& schema,
+                                const FormatContext& time) {
+  const std::vector<ParseNode> commands = statement.get_list("cmds");
+  const std::string_view kind = commands.size() == 1 ? commands[0].get_text("subtype") : "";
+  if (statement.get_text("objtype") != "OBJECT_TABLE" ||
+      (kind != "AT_AddColumn" && kind != "AT_AddConstraint" && kind != "AT_DropConstraint")) {
+    throw_unsupported(
+        "ALTER other than ALTER TABLE with one ADD COLUMN, ADD CONSTRAINT or DROP CONSTRAINT");
+  }
+  Definition definition{"ALTER TABLE", static_cast<bool>(commands[0]["missing_ok"])};
+  if (statement["missing_ok"] &&
+      !schema.get_tables().contains(get_relation_name(statement["relation"]))) {
+    return definition;
+  }
+  const SqlTablePointer table = schema.resolve_table(statement["relation"]);
+  if (kind == "AT_AddColumn") {
+    definition.change = translate_added_column(commands[0]["def"], table->get_name(), time);
+  } else if (kind == "AT_AddConstraint") {
+    definition.change = translate_added_key(commands[0]["def"], *table, schema);
+  } else {
+    const std::string name(commands[0].get_text("name"));
+    if (std::ranges::count(table->get_schema().checks, name, &CheckSchema::name) > 0 ||
+        (!table->has_hidden_key() && name == table->get_primary_key_name())) {
+      throw_unsupported("DROP CONSTRAINT of a CHECK, or of the primary key of CREATE TABLE");
+    }
+    definition.change = DropIndex{table->get_name(), name};
+  }
+  return definition;
+}
+
+Definition translate_index(const ParseNode& statement, const SchemaCache& schema,
+                           const FormatContext& time) {
+  statement.allow_fields({"idxname", "relation", "accessMethod", "indexParams", "whereClause",
+                          "unique", "concurrent", "if_not_exists"});
+  if (const std::string_view method = statement.get_text("accessMethod");
+      method != "btree" && method != "hash") {
+    throw_unsupported(fmt::format("the index method {}", method));
+  }
+  if (statement["unique"] && statement["whereClause"]) {
+    throw_unsupported("a partial unique index");
+  }
+  const SqlTablePointer table = schema.resolve_table(statement["relation"]);
+  IndexSchema index{std::string(statement.get_text("idxname"))};
+  for (const ParseNode& element : statement.get_list("indexParams")) {
+    if (element["expr"] || element.get_text("ordering") == "SORTBY_DESC" ||
+        element.get_text("nulls_ordering") == "SORTBY_NULLS_FIRST") {
+      throw_unsupported("an index with an expression, DESC or NULLS FIRST");
+    }
+    element.allow_fields({"name", "ordering", "nulls_ordering"});
+    index.columns.emplace_back(element.get_text("name"));
+  }
+  std::ignore = table->resolve_columns(index.columns);
+  if (statement["whereClause"]) {
+    index.predicate = translate_condition(statement["whereClause"], *table, time, "WHERE");
+  }
+  if (index.name.empty()) {
+    index.name = choose_index_name(schema, *table, index.columns, "idx");
+  }
+  Definition definition{"CREATE INDEX", static_cast<bool>(statement["if_not_exists"])};
+  if (const SqlTablePointer owner = schema.find_index_owner(index.name); owner && owner != table) {
+    if (!definition.is_optional) {
+      throw SqlError(sqlstate::kDuplicateTable, "relation \"{}\" already exists", index.name);
+    }
+  } else if (statement["unique"]) {
+    definition.change = AddUniqueKey{table->get_name(), {index.name, index.columns}};
+  } else {
+    definition.change = CreateIndex{table->get_name(), std::move(index)};
+  }
+  return definition;
+}
+
+std::string get_dropped_name(const ParseNode& object) {
+  const std::vector<std::string> names = object.get_names("items");
+  if (names.size() > 2 || (names.size() == 2 && names[0] != "public")) {
+    throw_unsupported("a schema other than public");
+  }
+  return names.back();
+}
+
+Definition translate_removal(const ParseNode& statement, const SchemaCache& schema) {
+  const std::string_view kind = statement.get_text("removeType").substr(std::strlen("OBJECT_"));
+  const std::vector<ParseNode> objects = statement.get_list("objects");
+  if (kind != "TABLE" && (kind != "INDEX" || objects.size() > 1)) {
+    throw_unsupported(
+        fmt::format("DROP {}{}", kind, objects.size() > 1 ? " with several names" : ""));
+  }
+  Definition definition{fmt::format("DROP {}", kind), static_cast<bool>(statement["missing_ok"])};
+  if (objects.size() > 1) {
+    std::set<std::string> names;
+    std::ranges::transform(objects, std::inserter(names, names.end()), get_dropped_name);
+    ReplaceTables change;
+    for (const std::string& name : names) {
+      if (!definition.is_optional || schema.get_tables().contains(name)) {
+        change.replacements.push_back({name});
+      }
+    }
+    // If another session has dropped one of them meanwhile, the others still exist.
+    return {definition.command_tag, false, std::move(change)};
+  }
+  const std::string name = get_dropped_name(objects[0]);
+  if (kind == "TABLE") {
+    definition.change = DropTable{name};
+  } else if (const SqlTablePointer owner = schema.find_index_owner(name)) {
+    definition.change = DropIndex{owner->get_name(), name};
+  } else if (!definition.is_optional) {
+    throw SqlError(sqlstate::kUndefinedObject, "index \"{}\" does not exist", name);
+  }
+  return definition;
+}
+
+}  // namespace
+
+bool is_definition(const ParseNode& statement) {
+  const std::string_view type = statement.get_type();
+  return type == "CreateStmt" || type == "IndexStmt" || type == "AlterTableStmt" ||
+         type == "DropStmt";
+}
+
+Definition translate_definition(const ParseNode& statement, const SchemaCache& schema,
+                                const FormatContext& time) {
+  const std::string_view type = statement.get_type();
+  if (type == "CreateStmt") {
+    return {"CREATE TABLE", static_cast<bool>(statement["if_not_exists"]),
+            CreateTable{translate_table(statement, time)}};
+  }
+  return type == "DropStmt"    ? translate_removal(statement, schema)
+         : type == "IndexStmt" ? translate_index(statement, schema, time)
+                               : translate_alteration(statement, schema, time);
+}
+
+}  // namespace tessdb::gateway

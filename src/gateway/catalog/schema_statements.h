@@ -1,0 +1,21 @@
+#pragma once
+
+#include "gateway/catalog/sql_table.h"
+#include "gateway/types/time_zone.h"
+#include "program/catalog_change.h"
+
+namespace tessdb::gateway {
+
+struct Definition {
+  std::string command_tag;
+  bool is_optional = false;               // IF EXISTS or IF NOT EXISTS.
+  std::optional<CatalogChange> change{};  // Absent if there is nothing to do.
+};
+
+// Returns true for CREATE, ALTER and DROP of tables and indexes.
+bool is_definition(const ParseNode& statement);
+// Errors throw SqlError.
+Definition translate_definition(const ParseNode& statement, const SchemaCache& schema,
+                                const FormatContext& time);
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,89 @@
+#include "gateway/executor/staged_tables.h"
+
+#include "gateway/executor/schema_change.h"
+#include "security/crypto.h"
+
+namespace tessdb::gateway {
+namespace {
+
+// Whatever has happened to a staged table, the real one is unchanged.
+template <typename Function>
+auto report_unknown_as_aborted(Function function) {
+  try {
+    return function();
+  } catch (const SqlError& error) {
+    if (error.code != sqlstate::kTransactionResolutionUnknown) {
+      throw;
+    }
+    throw SqlError(sqlstate::kSerializationFailure, "the load was interrupted: {}", error.what());
+  }
+}
+
+}  // namespace
+
+StagedTables::~StagedTables() {
+  for (const TableReplacement& replacement : replacements_) {
+    drop_table(replacement.source);
+  }
+}
+
+void StagedTables::stage_table(const SqlTable& table, bool requires_empty_table) {
+  TableSchema schema = table.get_schema();
+  const std::string name = table.get_real_name();
+  schema.name = fmt::format(
+      "{}{}{:016x}", name, kStagingMarker,
+      load_unaligned<std::uint64_t>(generate_random_bytes(sizeof(std::uint64_t)).data()));
+  if (const auto earlier = std::ranges::find(replacements_, name, &TableReplacement::table);
+      earlier != replacements_.end()) {
+    drop_table(earlier->source);
+    replacements_.erase(earlier);
+  }
+  replacements_.push_back({name, schema.name, requires_empty_table});
+  report_unknown_as_aborted(
+      [&] { return change_schema(CreateTable{schema}, cluster_, task_, false); });
+  cluster_.refresh_schema(task_);
+}
+
+SchemaCache StagedTables::make_schema() const {
+  SchemaCache schema = cluster_.schema;
+  for (const TableReplacement& replacement : replacements_) {
+    schema.redirect_table(replacement.table, replacement.source);
+  }
+  return schema;
+}
+
+bool StagedTables::is_staged(const SqlTable& table) const {
+  return std::ranges::count(replacements_, table.get_name(), &TableReplacement::source) > 0;
+}
+
+void StagedTables::run_batch(SqlTransaction& transaction, absl::FunctionRef<void()> add_writes) {
+  const std::optional<Epoch> epoch = report_unknown_as_aborted([&] {
+    transaction.set_waits_for_durability(false);
+    add_writes();
+    return transaction.commit_and_restart();
+  });
+  if (epoch && last_epoch_ && epoch->generation != last_epoch_->generation) {
+    throw SqlError(sqlstate::kSerializationFailure,
+                   "the load was interrupted by a cluster recovery");
+  }
+  last_epoch_ = std::max(last_epoch_, epoch);
+}
+
+Epoch StagedTables::publish_tables(bool waits_for_durability) {
+  // Otherwise a cluster recovery could discard the last batches before the replacement.
+  if (last_epoch_) {
+    throw_if_error(task_.wait_for_callback<Status>([&](auto callback) {
+      cluster_.client.wait_until_durable_async(*last_epoch_, std::move(callback));
+    }));
+  }
+  const Epoch epoch =
+      change_schema(ReplaceTables{replacements_}, cluster_, task_, waits_for_durability);
+  replacements_.clear();
+  return epoch;
+}
+
+void StagedTables::drop_table(const std::string& name) {
+  cluster_.client.drop_table_async(name, [](const TransactionResult& /*result*/) {});
+}
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "gateway/executor/sql_transaction.h"
+
+namespace tessdb::gateway {
+
+// Makes TRUNCATE and a COPY of any size atomic. A transaction writes to a new, empty table instead
+// of the real one. No other session uses that table, so its writes can commit in batches. One
+// schema change then replaces the real tables. Errors throw SqlError.
+class StagedTables {
+ public:
+  StagedTables(ClusterContext& cluster, SessionTask& task) : cluster_(cluster), task_(task) {}
+  StagedTables(const StagedTables&) = delete;
+  // Drops the tables that were not published.
+  ~StagedTables();
+
+  // Staging a table again discards its rows.
+  void stage_table(const SqlTable& table, bool requires_empty_table);
+  // Returns the schema in which the names of the real tables denote the staged ones.
+  [[nodiscard]] SchemaCache make_schema() const;
+  [[nodiscard]] bool is_staged(const SqlTable& table) const;
+  // Commits the writes of `transaction`, which uses only staged tables, and empties it.
+  void commit_batch(SqlTransaction& transaction) {
+    run_batch(transaction, [] {});
+  }
+  // Likewise, after `add_writes`, which may commit `transaction` itself.
+  void run_batch(SqlTransaction& transaction, absl::FunctionRef<void()> add_writes);
+  // Returns the epoch of the replacement.
+  Epoch publish_tables(bool waits_for_durability);
+
+ private:
+  void drop_table(const std::string& name);
+
+  ClusterContext& cluster_;
+  SessionTask& task_;
+  std::vector<TableReplacement> replacements_;
+  std::optional<Epoch> last_epoch_;  // Of a batch.
+};
+
+}  // namespace tessdb::gateway
