@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/errors.h"
+#include "protocol/encoded_sequence.h"
 
 namespace tessdb {
 
@@ -62,6 +63,10 @@ void Follower::handle_message(Member sender, const Message& message, TimePoint n
   dispatch_message<LogBatch>(message, [&](const LogBatch& batch) {
     if (accept_header(batch.header, 1, now)) {
       log_.append_encoded(batch.records.bytes);
+      visit_encoded<RelayedFrame>(batch.relayed_frames, [&](const RelayedFrame& relayed) {
+        context_.actor.transport.get_send_buffer(relayed.receiver, Urgency::kPaced)
+            .append(relayed.frame);
+      });
       log_.advance_commit(batch.commit_lsn);
     }
   });

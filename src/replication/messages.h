@@ -4,7 +4,7 @@
 // messages. The follower opens the stream, and opens a new one after any gap. It abandons the
 // stream when it installs a view with another primary, which is what fences a deposed primary.
 
-#include "protocol/frame.h"
+#include "protocol/actor.h"
 #include "replication/log_buffer.h"
 
 namespace tessdb {
@@ -40,10 +40,16 @@ struct StreamStart {
   std::optional<std::uint64_t> copy_bytes;  // Present if a copy follows: its estimated size.
 };
 
+struct RelayedFrame {
+  Endpoint receiver;
+  ByteView frame;
+};
+
 struct LogBatch {
   static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 2);
   StreamHeader header;
   Lsn commit_lsn = 0;
+  ByteView relayed_frames;  // Encoded RelayedFrames, which the follower sends on.
   TrailingBytes records;
 };
 

@@ -70,8 +70,14 @@ void OutboundStream::send_batch(Barrier barrier, TimePoint now) {
     sent_.barrier = barrier;
   }
   sent_commit_lsn_ = log_.get_commit_lsn();
-  context_.send(follower_.node,
-                LogBatch{add_message(range.bytes.size(), now), sent_commit_lsn_, {range.bytes}});
+  const ByteView relayed_frames = sent_.lsn == tail_lsn ? relayed_frames_.get_view() : ByteView();
+  context_.send(
+      follower_.node,
+      LogBatch{
+          add_message(range.bytes.size(), now), sent_commit_lsn_, relayed_frames, {range.bytes}});
+  if (!relayed_frames.empty()) {
+    relayed_frames_.clear();
+  }
 }
 
 TimePoint OutboundStream::send_probe(TimePoint now) {

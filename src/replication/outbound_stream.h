@@ -42,6 +42,9 @@ class OutboundStream {
     return in_flight_.empty() ? kNever : in_flight_.front().time + timeout;
   }
 
+  // Encoded RelayedFrames for the next batch that reaches the tail of the log.
+  Buffer& get_relayed_frames() { return relayed_frames_; }
+
  private:
   // The totals of the stream up to and including one message.
   struct Progress {
@@ -66,6 +69,7 @@ class OutboundStream {
   ReplicationContext& context_;
   const ReplicaLog& log_;
   Member follower_;
+  Buffer relayed_frames_;
   StreamHeader header_;  // Of the last message sent.
   std::unique_ptr<SnapshotCursor> cursor_;
   Progress sent_;

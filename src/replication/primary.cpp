@@ -19,6 +19,7 @@ Primary::Primary(ReplicationContext& context, PartitionId partition, ReplicaLog&
 }
 
 void Primary::start_term() {
+  end_relay();
   const GroupView& group = context_.view.get_group(partition_);
   const bool has_same_witness_log = group.witness_term == group_.witness_term;
   group_ = group;
@@ -51,6 +52,26 @@ LogPosition Primary::append_record(RecordType type, ByteView payload) {
 Barrier Primary::request_barrier() {
   is_barrier_requested_ = true;
   return issued_barrier_ + 1;
+}
+
+RelayId Primary::relay_frame(Endpoint receiver, ByteView frame) {
+  constexpr std::size_t kMaxRelayedSize = 8 * kMiB;
+  OutboundStream* stream =
+      required_followers_.size() == 1 && contains_member(group_.live, required_followers_.front())
+          ? find_stream(required_followers_.front())
+          : nullptr;
+  if (stream == nullptr || stream->get_relayed_frames().size() + frame.size() > kMaxRelayedSize) {
+    return kNoRelay;
+  }
+  encode(stream->get_relayed_frames(), RelayedFrame{receiver, frame});
+  return relay_;
+}
+
+void Primary::end_relay() {
+  ++relay_;
+  for (const auto& stream : streams_) {
+    stream->get_relayed_frames().clear();
+  }
 }
 
 bool Primary::is_congested() const {
@@ -105,6 +126,7 @@ void Primary::handle_stream_request(Member sender, const StreamRequest& request,
     }
     spdlog::info("partition {}: copying to node {}", partition_, sender.node);
   }
+  end_relay();
   std::erase_if(streams_, [&](const auto& stream) {
     const Member follower = stream->get_follower();
     return follower == sender || (follower.node == sender.node && !is_required(follower));
@@ -145,6 +167,7 @@ void Primary::require_if_current(const OutboundStream& stream, TimePoint now) {
   }
   // The timeout allows for a slow network. It is bounded, because the delay may include a pause.
   const Duration base_timeout = context_.settings.learner_timeout;
+  end_relay();
   required_followers_.push_back(learner);
   required_learners_.push_back(
       {learner, log_.get_tail().lsn,

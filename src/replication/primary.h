@@ -32,6 +32,8 @@ class Primary final : public PrimaryLog {
   LogPosition append_record(RecordType type, ByteView payload) override;
   Barrier request_barrier() override;
   [[nodiscard]] Barrier get_confirmed_barrier() const override { return confirmed_barrier_; }
+  RelayId relay_frame(Endpoint receiver, ByteView frame) override;
+  [[nodiscard]] RelayId get_relay() const override { return relay_; }
   [[nodiscard]] bool is_congested() const override;
   [[nodiscard]] Term get_term() const override { return group_.term; }
 
@@ -54,6 +56,8 @@ class Primary final : public PrimaryLog {
   void reject_stream(Member follower, StreamId stream) const;
   void require_if_current(const OutboundStream& stream, TimePoint now);
   TimePoint check_required_learners(TimePoint now);
+  // Call it before the required followers or their streams change.
+  void end_relay();
   void remove_stale_streams(TimePoint now);
   TimePoint send_pieces(TimePoint now);
   // Returns true if the confirmed barrier advanced.
@@ -75,6 +79,7 @@ class Primary final : public PrimaryLog {
   Barrier issued_barrier_ = 0;
   Barrier confirmed_barrier_ = 0;
   bool is_barrier_requested_ = false;
+  RelayId relay_ = kNoRelay + 1;
 
   CopyPacer copy_pacer_;
   Barrier sampled_barrier_ = 0;  // The barrier whose latency is being measured; 0 if none.

@@ -1,12 +1,17 @@
 #pragma once
 
 #include "common/time.h"
+#include "protocol/actor.h"
 #include "protocol/log_record.h"
 
 namespace tessdb {
 
 // The sequence number of a replication batch. It increases for as long as a node stays primary.
 using Barrier = std::uint64_t;
+
+// Identifies a period in which one follower, on one stream, is the rest of the ack set.
+using RelayId = std::uint64_t;
+inline constexpr RelayId kNoRelay = 0;
 
 // A partition's log as its primary uses it.
 class PrimaryLog {
@@ -21,6 +26,13 @@ class PrimaryLog {
   virtual Barrier request_barrier() = 0;
   // Returns the last batch that the whole ack set has acknowledged.
   [[nodiscard]] virtual Barrier get_confirmed_barrier() const = 0;
+
+  // Saves a hop under the reply rule. If the ack set has only one other member, that member sends
+  // `frame` to the worker `receiver` as it accepts the batch of the last request_barrier. Returns
+  // kNoRelay if it will not. If get_relay still returns the same ID once that barrier is confirmed,
+  // the frame has been sent; otherwise it may not have been.
+  virtual RelayId relay_frame(Endpoint /*receiver*/, ByteView /*frame*/) { return kNoRelay; }
+  [[nodiscard]] virtual RelayId get_relay() const { return kNoRelay; }
 
   // Returns true if new writes must wait or be refused. Decisions and epoch records may continue.
   [[nodiscard]] virtual bool is_congested() const = 0;

@@ -11,7 +11,8 @@ void Attempt::send_step(StepRequest request) {
   const WorkerEnvironment& environment = primary_.environment;
   request.id = {id_, static_cast<std::uint32_t>(steps_.size())};
   request.coordinator = environment.context.self;
-  Step step{request.partition, request.kind, environment.get_primary_endpoint(request.partition)};
+  Step step{request.partition, request.kind, environment.get_primary_endpoint(request.partition),
+            environment.get_term(request.partition)};
   if (!environment.is_offline(step.partition)) [[likely]] {
     environment.context.transport.send(step.receiver, request);
   }
@@ -25,7 +26,8 @@ void Attempt::send_step(StepRequest request) {
 }
 
 void Attempt::expect_vote(const SentStep& step) {
-  steps_.push_back({step.partition, StepKind::kPrepare, step.receiver});
+  steps_.push_back({step.partition, StepKind::kPrepare, step.receiver,
+                    primary_.environment.get_term(step.partition)});
   has_locking_steps_ = true;
   ++pending_vote_count_;
 }
@@ -43,6 +45,7 @@ void Attempt::send_validations() {
     if (step.kind == StepKind::kRead) {
       step.kind = StepKind::kValidate;
       step.receiver = primary_.environment.get_primary_endpoint(step.partition);
+      step.term = primary_.environment.get_term(step.partition);
       step.is_pending = true;
       ++pending_vote_count_;
       primary_.environment.context.transport.get_send_buffer(step.receiver, Urgency::kPaced)
@@ -125,10 +128,14 @@ std::optional<PartitionId> Attempt::find_offline_partition() const {
 }
 
 bool Attempt::has_lost_step(std::optional<Endpoint> failed_peer) const {
+  const WorkerEnvironment& environment = primary_.environment;
   return std::any_of(steps_.begin(), steps_.end(), [&](const Step& step) {
+    const GroupView& group = environment.view.get_group(step.partition);
+    // The primary's backup may send the vote.
     return step.is_pending &&
-           (step.receiver == failed_peer ||
-            step.receiver != primary_.environment.get_primary_endpoint(step.partition));
+           (step.term != group.term ||
+            step.receiver != environment.get_primary_endpoint(step.partition) ||
+            (failed_peer && find_member(group.live, failed_peer->node) != nullptr));
   });
 }
 

@@ -54,8 +54,8 @@ class Attempt {
   [[nodiscard]] std::vector<PartitionId> list_pending_partitions() const;
   // Returns a partition of an offline group whose vote is pending.
   [[nodiscard]] std::optional<PartitionId> find_offline_partition() const;
-  // Returns true if a pending step went to `failed_peer`, or to a worker that is no longer the
-  // primary of its partition.
+  // Returns true if a pending step went to the group of `failed_peer`, or to a group that has
+  // changed since.
   [[nodiscard]] bool has_lost_step(std::optional<Endpoint> failed_peer) const;
 
  private:
@@ -63,6 +63,7 @@ class Attempt {
     PartitionId partition;
     StepKind kind{};
     Endpoint receiver;
+    Term term;  // Of the partition's group when the step was sent.
     bool is_pending = true;
     bool is_confirmed = false;  // Of a kRead.
     std::uint64_t fingerprint = 0;

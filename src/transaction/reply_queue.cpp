@@ -15,11 +15,21 @@ inline ReplyQueue::Entry ReplyQueue::consume_entry(ByteView& entries) {
   return entry;
 }
 
+void ReplyQueue::relay_entry(std::size_t offset) {
+  Buffer& tail = entries_.get_tail();
+  auto header = load_unaligned<EntryHeader>(tail.data() + offset);
+  header.relay = log_.relay_frame(header.receiver, tail.get_view().substr(offset + sizeof(header)));
+  store_unaligned(tail.data() + offset, header);
+}
+
 void ReplyQueue::release_confirmed_messages() {
   const Barrier confirmed_barrier = log_.get_confirmed_barrier();
   ByteView remainder = entries_.get_view();
   while (!remainder.empty() && load_unaligned<Barrier>(remainder.data()) <= confirmed_barrier) {
     const Entry entry = consume_entry(remainder);
+    if (entry.header.relay != kNoRelay && entry.header.relay == log_.get_relay()) {
+      continue;
+    }
     environment_.context.transport.get_send_buffer(entry.header.receiver, entry.header.urgency)
         .append(entry.frame);
     if (entry.request_id) {

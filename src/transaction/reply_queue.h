@@ -37,10 +37,14 @@ class ReplyQueue {
     append_frame(entry.frame, reply);
     add_durable_entry(std::move(entry));
   }
-  // For a message to another worker.
+  // For a message to another actor. It may arrive twice, or before an earlier one.
   template <typename M>
   void queue_message(Endpoint receiver, const M& message, Urgency urgency = Urgency::kPaced) {
+    const std::size_t offset = entries_.get_tail().size();
     add_entry({log_.request_barrier(), receiver, environment_.now, urgency}, message);
+    if (urgency != Urgency::kDeferred && receiver.lane != kControlLane) {
+      relay_entry(offset);
+    }
   }
 
   void release_confirmed_messages();
@@ -55,6 +59,7 @@ class ReplyQueue {
     Endpoint receiver;
     TimePoint arrival_time;
     Urgency urgency = Urgency::kPaced;
+    RelayId relay = kNoRelay;
   };
 
   struct Entry {
@@ -75,6 +80,8 @@ class ReplyQueue {
     store_unaligned(entries_.get_tail().extend(sizeof(header)), header);
     append_frame(entries_.get_tail(), message);
   }
+  // Offers the last entry, which starts at `offset` of the tail, to the follower.
+  void relay_entry(std::size_t offset);
   // Removes the first entry from `entries`.
   static Entry consume_entry(ByteView& entries);
   void add_durable_entry(DurableReply entry);
