@@ -30,7 +30,7 @@ struct WitnessTailResponse {
 
 // Holder to its control thread, under the reply rule: the copy is complete.
 struct SealedLogReport {
-  static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 32);
+  static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 48);
   PartitionSeal seal;
 };
 
