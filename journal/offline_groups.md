@@ -52,8 +52,19 @@ not durable, stay offline" from "it is durable, wait for the group's disk".
 ## The model
 
 `models/offline_group.pml` has 5.3 million states. With two transactions it exceeded 8 GB, and they do
-not interact. The variant in which an acknowledgement carries no epoch first passed: the model took
+not interact. The variant in which a home forgets a decision too early first passed: the model took
 the resume epoch from the home's own partition. It fails once another partition may be ahead.
+
+The first rule against that was an epoch in each acknowledgement, to which the home advanced before it
+forgot the decision. That keeps the decision in the log, but a later optimization leaves the effects of
+a forgotten decision out of the disk copy, which is safe only if the participant never needs them again.
+A participant now acknowledges nothing until its return is durable, which is also simpler.
+
+## The last online group
+
+It first kept a silent node, because no witness could cover it. The simulator then showed both sides of
+a split with a quorum and neither able to commit, and two proposers that started and cancelled a return
+400 times. That group now fails a node like a cluster of one group, and only a suspicion cancels a return.
 
 ## Stopping writes for a group without witnesses
 

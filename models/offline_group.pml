@@ -20,7 +20,7 @@
  * variant RETURN_WITHOUT_NEW_TERM: a deposed leader still receives reports after the return began.
  * variant RESUMES_AT_SEAL_EPOCH: the group resumes in the epoch of its seal.
  * variant KEEPS_RECORDS_AFTER_SEAL: the returning replica keeps records that the seal lacks.
- * variant ACKNOWLEDGEMENT_WITHOUT_EPOCH: a home forgets a decision in its own, lower epoch.
+ * variant ACKNOWLEDGES_DURING_RETURN: a participant acknowledges before its return is durable.
  * variant RECOVERY_USES_EARLY_SEAL: a recovery below the seal's epoch keeps the group offline.
  * variant RECOVERY_IGNORES_RETURN: a recovery from the resume epoch on keeps the group offline.
  * variant DROPS_SEAL_EARLY: the seal is dropped before the resume epoch is durable.
@@ -60,7 +60,7 @@ bit home;
 byte prepare, vote_epoch;
 byte decision, commit_epoch;
 bool is_acknowledged;
-byte resolve, resolve_epoch;
+byte resolve;
 bool is_resolved_as_commit;
 byte forget, forget_epoch;
 bool is_later_attempt;      /* It began after the return. */
@@ -97,12 +97,17 @@ bool stays_offline, is_home_committed, is_participant_committed;
 #define is_answered_by_seal (knows_seal && !is_later_attempt)
 #endif
 
+#ifdef ACKNOWLEDGES_DURING_RETURN
+#define may_acknowledge true
+#else
+#define may_acknowledge (participant == W || state != RESUMED)
+#endif
+
 inline resolve_prepare(is_commit) {
   is_resolved_as_commit = is_commit;
   epoch[participant] =
     (is_commit -> max(epoch[participant], commit_epoch) : epoch[participant]);
-  resolve = next_location(participant);
-  resolve_epoch = epoch[participant]
+  resolve = next_location(participant)
 }
 
 inline run_transaction_step() {
@@ -123,10 +128,7 @@ inline run_transaction_step() {
      (decision || (home == G && state >= RESUMED && !is_later_attempt)) ->
     resolve_prepare(decision && !forget)
   :: home == G && prepare && !resolve && is_answered_by_seal -> resolve_prepare(seal_has_decision)
-  :: resolve && decision && !forget && can_commit(G) ->
-#ifndef ACKNOWLEDGEMENT_WITHOUT_EPOCH
-    epoch[home] = max(epoch[home], resolve_epoch);
-#endif
+  :: resolve && decision && !forget && can_commit(G) && may_acknowledge ->
     forget = next_location(home);
     forget_epoch = epoch[home]
   fi

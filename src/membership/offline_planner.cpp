@@ -187,7 +187,8 @@ class OfflinePlanner {
   }
 
   void start_return(Seal& seal) {
-    if (const std::optional<Member> replica = find_returning_replica()) {
+    if (const std::optional<Member> replica = find_returning_replica();
+        replica && choose_holder_group()) {
       seal.state = SealState::kReturning;
       seal.return_term = next_.number;
       draft_.add_cause(
@@ -231,6 +232,13 @@ class OfflinePlanner {
   void continue_return(Seal& seal) {
     const std::optional<Member> replica = find_returning_replica();
     if (!replica) {
+      // Another proposer may reach the replica, and would start the return again at once.
+      if (std::ranges::any_of(list_group_nodes(next_.topology, group_id_), [&](NodeId node) {
+            const NodeFacts& facts = facts_.get_node(node);
+            return facts.report == nullptr && !facts.is_refusing && !facts.is_overdue;
+          })) {
+        return;
+      }
       seal.state = SealState::kSealed;
       draft_.add_cause(fmt::format("cancelled the return of group {}", group_id_));
     } else if (const std::optional<Epoch> epoch = find_resume_epoch(seal);

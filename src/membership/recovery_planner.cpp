@@ -162,8 +162,7 @@ std::variant<Epoch, Blocker> find_restart_epoch(const ClusterFacts& facts,
   }
   const Epoch restart_epoch = choose_restart_epoch(view, summaries);
   const NodeReport* report = facts.get_node(kArbitratorId).report;
-  const bool has_one_group = std::ranges::count(view.groups, false, &GroupView::is_sealed) == 1;
-  if (!has_one_group || report == nullptr || is_live_node_declared(facts)) {
+  if (!has_one_unsealed_group(view) || report == nullptr || is_live_node_declared(facts)) {
     return restart_epoch;
   }
   if (report->view != view.number || !report->fenced_disk) {

@@ -64,8 +64,7 @@ class ViewPlanner {
 
   // Without witnesses, only the last online group gives up a node that may have its memory.
   [[nodiscard]] bool can_remove_node(GroupId group_id) const {
-    return can_have_witnesses(draft_, group_id) ||
-           std::ranges::count(view_.groups, false, &GroupView::is_sealed) == 1;
+    return can_have_witnesses(draft_, group_id) || has_one_unsealed_group(view_);
   }
 
   // A node that is being promoted may still lack records, so its earlier suspension term stays.

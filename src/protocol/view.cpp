@@ -125,6 +125,10 @@ std::vector<GroupId> list_offline_groups(const View& view) {
   return groups;
 }
 
+bool has_one_unsealed_group(const View& view) {
+  return std::ranges::count(view.groups, false, &GroupView::is_sealed) == 1;
+}
+
 Status make_offline_error(const View& view, PartitionId partition) {
   return make_error(ErrorCode::kUnavailable,
                     "group {} is offline; partition {} is unavailable until a node of that group "

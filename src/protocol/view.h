@@ -124,6 +124,9 @@ const Member* find_member(const View& view, NodeId node);
 
 std::vector<GroupId> list_offline_groups(const View& view);
 
+// Returns true if no group can have witnesses, as in a cluster of one group.
+bool has_one_unsealed_group(const View& view);
+
 // Returns the error of a request that needs `partition`, whose group is offline.
 Status make_offline_error(const View& view, PartitionId partition);
 

@@ -104,6 +104,10 @@ void ClusterMonitor::record_view_change(const View& previous, const View& view) 
   if (is_recovery) {
     replicas_.clear();
   }
+  if (has_one_unsealed_group(previous)) {
+    std::erase_if(replicas_,
+                  [&](Member member) { return find_member(view, member.node) == nullptr; });
+  }
   std::erase_if(replicas_, [&](Member member) {
     return failed_restores_.contains(member) && !has_rows(member);
   });

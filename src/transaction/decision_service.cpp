@@ -53,11 +53,9 @@ DecisionService::Delivery& DecisionService::add_delivery(const AttemptId& attemp
 
 void DecisionService::handle_acknowledgement(const CommitAcknowledgement& acknowledgement) {
   const auto delivery = deliveries_.find(acknowledgement.attempt);
-  if (delivery == deliveries_.end() ||
-      acknowledgement.epoch.generation != primary_.state.get_epoch().generation) {
+  if (delivery == deliveries_.end()) {
     return;
   }
-  primary_.advance_epoch(acknowledgement.epoch);
   auto& participants = delivery->second.participants;
   participants.erase(
       std::remove(participants.begin(), participants.end(), acknowledgement.participant),

@@ -95,14 +95,15 @@ TEST_F(OfflineGroupTest, SealDoesNotAnswerForAnAttemptOfALaterTerm) {
   EXPECT_EQ(count_prepares(), 1);
 }
 
-TEST_F(OfflineGroupTest, HomeAdvancesToTheParticipantsEpochBeforeItForgetsADecision) {
-  hold_messages<Resolution>();
-  send_program(make_transfer(ids[0], ids[2], 30));
-  const Endpoint participant = get_primary({2}).endpoint;
-  deliver_frame({get_control_endpoint(participant.node), participant, EpochUpdate::kType,
-                 encode_to_string(EpochUpdate{{1, 9}})});
-  release_held_frames();
-  EXPECT_EQ(get_state({0}).get_epoch().number, 9);
+TEST_F(OfflineGroupTest, HomeKeepsADecisionUntilTheParticipantsReturnIsDurable) {
+  install_seal(kGroup, make_seal(SealState::kResumed));
+  EXPECT_EQ(find_code(send_program(make_transfer(ids[2], ids[0], 30))), ErrorCode::kOk);
+  run_for(1s);
+  EXPECT_EQ(count_prepares(), 0);
+  EXPECT_EQ(get_state({2}).get_decisions().size(), 1);
+  install_seal(kGroup, std::nullopt);
+  run_for(1s);
+  EXPECT_THAT(get_state({2}).get_decisions(), IsEmpty());
 }
 
 TEST(OutageTest, PausesTheRetentionOfOutcomes) {

@@ -76,11 +76,13 @@ void Participant::handle_resolution(const Resolution& resolution) {
     const std::shared_ptr<const Prepare> prepare = table.get_prepares(resolution.attempt).front();
     resolve_prepare(*prepare, resolution.decision);
   }
-  if (resolution.decision && !primary_.environment.is_offline(resolution.attempt.home)) {
+  // Until its return is durable, a recovery can take this group back to its seal, where the prepare
+  // needs the decision again. The home keeps resending it.
+  if (resolution.decision && !primary_.environment.is_offline(resolution.attempt.home) &&
+      !primary_.environment.view.get_group(primary_.id).seal) {
     primary_.replies.queue_message(
         primary_.environment.get_primary_endpoint(resolution.attempt.home),
-        CommitAcknowledgement{resolution.attempt, primary_.id, primary_.state.get_epoch()},
-        Urgency::kDeferred);
+        CommitAcknowledgement{resolution.attempt, primary_.id}, Urgency::kDeferred);
   }
 }
 

@@ -176,13 +176,14 @@ class TestCluster {
     run_until_idle();
   }
 
-  // Installs a view in which `group` has `seal`. Its own primaries keep running, as if cut off.
+  // Installs a view in which `group` has `seal`. If that makes it offline, its own primaries keep
+  // running, as if cut off.
   void install_seal(GroupId group, std::optional<Seal> seal) {
     ++view_.number.value;
     view_.groups[group.value].seal = std::move(seal);
     view_.groups[group.value].witnesses = view_.groups[group.value ^ 1].live;
     for (const TestNode& node : nodes_) {
-      if (config_.topology.get_group(node.endpoint.node) != group) {
+      if (!view_.get_group(node.endpoint.node).is_offline()) {
         deliver_frame({get_control_endpoint(node.endpoint.node), node.endpoint, InstallView::kType,
                        encode_to_string(InstallView{view_})});
       }

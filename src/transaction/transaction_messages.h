@@ -114,9 +114,6 @@ struct CommitAcknowledgement {
   static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 3);
   AttemptId attempt;
   PartitionId participant;
-  // The participant's. A recovery that returns its group to a seal must not find the decision
-  // forgotten, so the home advances to this epoch first.
-  Epoch epoch;
 };
 
 enum class LockContention : std::uint8_t {

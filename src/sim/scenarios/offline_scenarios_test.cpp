@@ -238,6 +238,21 @@ TEST_P(OfflineScenarioTest, ParticipantReturnsWhileTheHomeIsOffline) {
   expect_return();
 }
 
+TEST_P(OfflineScenarioTest, LastOnlineGroupSettlesASplit) {
+  options_.config.topology.group_count = 2;
+  start_outage();
+  expect_service_without_group();
+  // Both sides reach the arbitrator.
+  get_network().partition_hosts({witnesses_.front()}, cluster_->list_peers(witnesses_.front()));
+  run_for(3s);
+  EXPECT_NE(get_monitor().is_serving(witnesses_.front()),
+            get_monitor().is_serving(witnesses_.back()));
+  expect_service_without_group();
+  start_nodes({kA});
+  get_network().heal_partitions();
+  expect_return();
+}
+
 TEST_P(OfflineScenarioTest, ThreeGroupsOfAStoppedRackGoOffline) {
   options_.config.topology = {.group_count = 6, .replica_count = GetParam()};
   options_.reserved_key_count = 128;
