@@ -17,6 +17,7 @@ void answer_progress_query(const ActorContext& context, Endpoint worker) {
 
 Controller::Controller(const ActorContext& context)
     : context_(context),
+      malformed_messages_(context.metrics),
       durability_(context.self.node == kArbitratorId
                       ? nullptr
                       : std::make_unique<ControlDurability>(context)),
@@ -79,7 +80,7 @@ TimePoint Controller::poll(TimePoint now) {
 }
 
 void Controller::handle_admin_message(const Message& message, TimePoint now) {
-  dispatch_message<StatusRequest>(message, [&](const StatusRequest& request) {
+  bool is_known = dispatch_message<StatusRequest>(message, [&](const StatusRequest& request) {
     NodeStatus status = membership_.get_status(now);
     status.request_id = request.request_id;
     if (request.includes_metrics) {
@@ -87,11 +88,31 @@ void Controller::handle_admin_message(const Message& message, TimePoint now) {
     }
     context_.transport.send(message.sender, status);
   });
-  dispatch_message<SubscribeRequest>(message, [&](const SubscribeRequest& request) {
+  is_known |= dispatch_message<SubscribeRequest>(message, [&](const SubscribeRequest& request) {
     subscriptions_.add_subscriber(message.sender, request);
   });
-  dispatch_message<AdminRequest>(
+  is_known |= dispatch_message<AdminRequest>(
       message, [&](const AdminRequest& request) { start_command(message, request, now); });
+  if (!is_known && message.sender.is_client()) {
+    refuse_unknown_request(message);
+  }
+}
+
+// In every version, the first field of a request that has a reply is its ID.
+void Controller::refuse_unknown_request(const Message& message) {
+  struct AnyRequest {
+    std::uint32_t size;
+    std::uint64_t request_id;
+  };
+  message.is_malformed = true;
+  context_.transport.send(
+      message.sender,
+      AdminReply{Decoder(message.payload).read<AnyRequest>().request_id,
+                 make_error(ErrorCode::kInvalidArgument,
+                            "{} does not know the request of type {:#06x} and {} bytes; it supports "
+                            "protocol versions up to {}",
+                            get_process_name(context_.self.node), static_cast<unsigned>(message.type),
+                            message.payload.size(), get_supported_versions().max)});
 }
 
 void Controller::start_command(const Message& message, const AdminRequest& request, TimePoint now) {

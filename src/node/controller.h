@@ -5,6 +5,7 @@
 
 #include "node/admin_operations.h"
 #include "node/cluster_clock.h"
+#include "node/malformed_message_log.h"
 #include "node/subscriptions.h"
 
 namespace tessdb {
@@ -32,6 +33,7 @@ class Controller final : public Actor {
   };
 
   void handle_admin_message(const Message& message, TimePoint now);
+  void refuse_unknown_request(const Message& message);
   void start_command(const Message& message, const AdminRequest& request, TimePoint now);
   // Returns true if the command has ended.
   bool poll_command(RunningCommand& command, TimePoint now);
@@ -40,6 +42,7 @@ class Controller final : public Actor {
   void exit_process();
 
   ActorContext context_;
+  MalformedMessageLog malformed_messages_;
   std::unique_ptr<ControlDurability> durability_;  // nullptr on the arbitrator.
   MembershipService membership_;
   Subscriptions subscriptions_;

@@ -3,7 +3,8 @@
 namespace tessdb {
 
 Worker::Worker(const ActorContext& context)
-    : transactions_(context),
+    : malformed_messages_(context.metrics),
+      transactions_(context),
       durability_(context),
       monitor_(context),
       replication_(context, transactions_, [this](NodeId node, Duration delay, TimePoint now) {
@@ -43,6 +44,7 @@ void Worker::handle_message(const Message& message, TimePoint now) {
     case MessageFamily::kAdmin:
       break;
   }
+  malformed_messages_.record_if_malformed(message, now);
 }
 
 void Worker::handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,

@@ -2,6 +2,7 @@
 
 #include "durability/worker_durability.h"
 #include "membership/worker_monitor.h"
+#include "node/malformed_message_log.h"
 #include "replication/replication_service.h"
 #include "transaction/transaction_service.h"
 
@@ -28,6 +29,7 @@ class Worker final : public Actor {
     function(monitor_);
   }
 
+  MalformedMessageLog malformed_messages_;
   // Later members refer to earlier ones.
   TransactionService transactions_;
   WorkerDurability durability_;

@@ -50,6 +50,7 @@ struct Message {
   std::string_view user;  // The authenticated user name of a client.
   MessageType type{};
   ByteView payload;  // `payload` and `user` are valid until the next Actor::poll returns.
+  mutable bool is_malformed = false;  // Set by the handler that could not decode `payload`.
 };
 
 enum class LinkFailure : std::uint8_t {
@@ -172,6 +173,8 @@ bool dispatch_message(const Message& message, Handler&& handler) {
   std::optional<M> decoded = decode<M>(message.payload);
   if (decoded) {
     handler(*decoded);
+  } else {
+    message.is_malformed = true;
   }
   return decoded.has_value();
 }

@@ -81,7 +81,11 @@ void TransactionService::handle_message(const Message& message, TimePoint now) {
   } else if (!dispatch_message<RegisterProgram>(message, [&](const auto& registration) {
                environment_->programs.register_program(message.sender, registration);
              })) {
-    forwarder_->relay_answer(message);
+    if (message.sender.is_client()) {
+      refuse_malformed_request(message, {message.sender, Decoder(message.payload).read<RequestId>(), now});
+    } else {
+      forwarder_->relay_answer(message);
+    }
   }
 }
 
@@ -237,9 +241,10 @@ void TransactionService::forward_request(const Requester& requester, const Reque
 
 void TransactionService::refuse_malformed_request(const Message& message,
                                                   const Requester& requester) {
+  message.is_malformed = true;
   environment_->refuse_request(
       requester, RefusalReason::kInvalid,
-      make_error(ErrorCode::kInvalidArgument, "malformed request of type {:#06x} and {} bytes",
+      make_error(ErrorCode::kInvalidArgument, "malformed or unknown request of type {:#06x} and {} bytes",
                  static_cast<unsigned>(message.type), message.payload.size()));
 }
 
