@@ -196,11 +196,11 @@ class Cluster:
                    f"{count} more durable epochs")
 
     def wait_until_healthy(self) -> None:
-        """Wait until all nodes are live, have complete disks and are primary in equal shares."""
+        """Wait until all nodes are live, have complete disks and have their primaries."""
         self.wait_until_live()
         self.wait_for_status(
             lambda status: all(node["complete_disk"]
-                               and node["primary_count"] == self.options.worker_count
+                               and node["primary_count"] == node["preferred_primary_count"]
                                for node in status["nodes"]),
             "complete disks and balanced primaries")
 

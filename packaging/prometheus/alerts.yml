@@ -57,19 +57,19 @@ groups:
           summary: "The disk of {{ $labels.instance }} fails, stalls or lags"
 
       - alert: TessdbMemoryHigh
-        expr: max by (instance) (tessdb_fullest_partition_memory_percent) > 85
+        expr: max by (instance) (tessdb_worker_memory_percent) > 85
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "A partition of {{ $labels.instance }} uses {{ $value }}% of its memory"
+          summary: "A worker of {{ $labels.instance }} uses {{ $value }}% of its memory"
 
       - alert: TessdbMemoryFull
         # The maximum over a minute keeps the alert active while deletes free a little space.
-        expr: max by (instance) (max_over_time(tessdb_fullest_partition_memory_percent[1m])) >= 99
+        expr: max by (instance) (max_over_time(tessdb_worker_memory_percent[1m])) >= 99
         for: 10s
         labels: {severity: critical}
         annotations:
-          summary: "A partition of {{ $labels.instance }} uses {{ $value }}% of its memory and refuses writes"
+          summary: "A worker of {{ $labels.instance }} uses {{ $value }}% of its memory and refuses writes"
 
       - alert: TessdbOldPrepare
         expr: max by (instance) (tessdb_oldest_prepare_age_milliseconds) > 5000

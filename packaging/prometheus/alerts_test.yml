@@ -44,9 +44,9 @@ tests:
   - name: One partition is full, or holds more than a lowered limit
     interval: 10s
     input_series:
-      - {series: 'tessdb_fullest_partition_memory_percent{instance="a",thread="worker-0"}', values: 10x10}
-      - {series: 'tessdb_fullest_partition_memory_percent{instance="a",thread="worker-1"}', values: 100x10}
-      - {series: 'tessdb_fullest_partition_memory_percent{instance="b",thread="worker-0"}', values: 250x10}
+      - {series: 'tessdb_worker_memory_percent{instance="a",thread="worker-0"}', values: 10x10}
+      - {series: 'tessdb_worker_memory_percent{instance="a",thread="worker-1"}', values: 100x10}
+      - {series: 'tessdb_worker_memory_percent{instance="b",thread="worker-0"}', values: 250x10}
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing",severity="critical",alertname="TessdbMemoryFull"})
         eval_time: 1m

@@ -7,6 +7,7 @@ tessdb_add_component(cli DEPENDS
   tessdb_client
   tessdb_config
   tessdb_gateway
+  tessdb_placement
   tessdb_server
   tessdb_transfer
 )

@@ -12,6 +12,7 @@ struct ClusterOptions {
   std::string config_path;
   Duration timeout = 5min;
   LocalClusterOptions local;
+  ReconfigureOptions reconfigure;
   bool is_forced = false;
   std::vector<int> stopped_nodes;
   bool is_confirmed = false;
@@ -74,7 +75,7 @@ Status stop_cluster(const ClusterOptions& options) {
   }
   TESSDB_RETURN_IF_ERROR(stop_processes(session, initial_status, options.timeout));
   const ClusterStatus final_status = session.fetch_status();
-  for (const ProcessConfig& process : session.get_config().processes) {
+  for (const ProcessConfig& process : session.get_processes()) {
     if (final_status.get_reply(process.id).get_code() != ErrorCode::kUnavailable) {
       return make_error(ErrorCode::kFailedPrecondition, "{} may still be running: {}",
                         get_process_name(process.id), final_status.get_reason(process.id));
@@ -161,9 +162,9 @@ void add_start_command(CLI::App& group) {
   };
   add_number("--nodes", local.node_count, LocalClusterOptions::kDefaultNodeCount, 1024,
              "Data nodes");
-  add_number("--replicas", local.replica_count, Topology().replica_count, UINT16_MAX,
+  add_number("--replicas", local.replica_count, ClusterDefaults().replica_count, UINT16_MAX,
              "Nodes in each group: 2 or 3");
-  add_number("--workers", local.worker_count, Topology().worker_count, UINT16_MAX,
+  add_number("--workers", local.worker_count, ClusterDefaults().worker_count, UINT16_MAX,
              "Worker threads of each node");
   add_number("--base-port", local.base_port, LocalClusterOptions::kDefaultBasePort, UINT16_MAX,
              "First of (nodes + 1) * (workers + 2) loopback ports");
@@ -183,6 +184,39 @@ void add_stop_command(CLI::App& group) {
   command.add_flag("--force", options->is_forced,
                    "Stop even if commits after the durable epoch can be lost");
   add_timeout_option(command, options->timeout);
+}
+
+void add_reconfigure_options(CLI::App& command, ReconfigureOptions& options) {
+  command.add_flag("--dry-run", options.is_dry_run,
+                   "Check and print the change, but do not start it");
+  add_timeout_option(command, options.timeout);
+}
+
+void add_reconfigure_command(CLI::App& group) {
+  const auto options = std::make_shared<ClusterOptions>();
+  CLI::App& command = add_command(
+      group, "reconfigure", "Add and retire nodes until the cluster has those of the file",
+      [options]() -> Status {
+        TESSDB_ASSIGN_OR_RETURN(session, ClusterSession::open(options->config_path));
+        return reconfigure_cluster(session, session.get_config().topology, options->reconfigure);
+      });
+  add_config_option(command, options->config_path);
+  command.add_flag("--no-wait", options->reconfigure.returns_at_start,
+                   "Return as soon as the change has started");
+  add_reconfigure_options(command, options->reconfigure);
+}
+
+void add_resize_command(CLI::App& group) {
+  const auto options = std::make_shared<ClusterOptions>();
+  LocalClusterOptions& local = options->local;
+  CLI::App& command =
+      add_command(group, "resize", "Start or retire groups of a cluster on this machine",
+                  [options] { return resize_local_cluster(options->local, options->reconfigure); });
+  command.add_option("--dir", local.directory, "Directory of the cluster's files")->required();
+  command.add_option("--nodes", local.node_count, "Data nodes")
+      ->check(CLI::Range(1, 1024).description(""))
+      ->required();
+  add_reconfigure_options(command, options->reconfigure);
 }
 
 void add_finalize_command(CLI::App& group) {
@@ -212,10 +246,12 @@ void add_declare_stopped_command(CLI::App& group) {
 
 void add_cluster_command(CLI::App& app) {
   CLI::App& group =
-      add_command_group(app, "cluster", "Initialize, start, stop or upgrade a cluster");
+      add_command_group(app, "cluster", "Initialize, start, stop, resize or upgrade a cluster");
   add_init_command(group);
   add_start_command(group);
   add_stop_command(group);
+  add_resize_command(group);
+  add_reconfigure_command(group);
   add_finalize_command(group);
   add_declare_stopped_command(group);
 }

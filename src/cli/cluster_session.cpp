@@ -21,11 +21,14 @@ Result<ClusterSession> ClusterSession::open(const std::string& config_path) {
 
 Result<NodeId> ClusterSession::parse_node_id(std::string_view option, int number,
                                              int lowest_number) const {
-  if (number < lowest_number || number >= std::ssize(config_.processes)) {
-    return make_error(ErrorCode::kInvalidArgument, "{} is {}; expected {} to {}", option, number,
-                      lowest_number, config_.topology.get_node_count());
+  const NodeId node{static_cast<std::uint16_t>(number)};
+  if (number < lowest_number || number > UINT16_MAX ||
+      std::ranges::count(get_processes(), node, &ProcessConfig::id) == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is {}; expected {} to {}, and no retired node", option, number,
+                      lowest_number, get_processes().back().id);
   }
-  return config_.processes[number].id;
+  return node;
 }
 
 ClusterStatus ClusterSession::fetch_status(bool includes_metrics) {
@@ -42,7 +45,9 @@ Status ClusterSession::run_command(NodeId node, const AdminCommand& command, Dur
 
 Status ClusterSession::wait_for_exit(const NodeStatus& status, Duration timeout) {
   const NodeId node = status.process.node;
-  const bool is_local = config_.processes[node.value].host.starts_with("127.");
+  const bool is_local = std::ranges::any_of(get_processes(), [&](const ProcessConfig& process) {
+    return process.id == node && process.host.starts_with("127.");
+  });
   return retry_while_unavailable(timeout, [&] {
     const Result<NodeStatus> current = client_->get_status(node, kStatusTimeout);
     const bool is_replaced = current.is_ok() && current->process != status.process;
@@ -55,7 +60,8 @@ Status ClusterSession::wait_for_exit(const NodeStatus& status, Duration timeout)
   });
 }
 
-Status retry_while_unavailable(Duration timeout, const std::function<Status()>& attempt) {
+Status retry_while_unavailable(Duration timeout, const std::function<Status()>& attempt,
+                               Duration interval) {
   constexpr Duration kReportInterval = 3s;
   const TimePoint start_time = std::chrono::steady_clock::now();
   TimePoint report_time = start_time + kReportInterval;
@@ -69,7 +75,7 @@ Status retry_while_unavailable(Duration timeout, const std::function<Status()>& 
       fmt::print(stderr, "waiting: {}\n", status.get_message());
       report_time = now + kReportInterval;
     }
-    std::this_thread::sleep_for(25ms);
+    std::this_thread::sleep_for(interval);
   }
 }
 

@@ -19,6 +19,10 @@ class ClusterSession {
   // `lowest_number` is 0 if the arbitrator is acceptable, and 1 otherwise.
   Result<NodeId> parse_node_id(std::string_view option, int number, int lowest_number) const;
 
+  // Returns the processes of the file, as changed by the newest view that fetch_status has seen.
+  [[nodiscard]] const std::vector<ProcessConfig>& get_processes() const {
+    return client_->get_processes();
+  }
   ClusterStatus fetch_status(bool includes_metrics = false);
 
   // Sends `command`, prints the text of the reply to standard output, and returns its status.
@@ -37,6 +41,7 @@ class ClusterSession {
 
 // Calls `attempt` until it returns another code than kUnavailable or `timeout` passes, and returns
 // its last result. Prints the reason for a long wait to standard error.
-Status retry_while_unavailable(Duration timeout, const std::function<Status()>& attempt);
+Status retry_while_unavailable(Duration timeout, const std::function<Status()>& attempt,
+                               Duration interval = 25ms);
 
 }  // namespace tessdb

@@ -19,8 +19,7 @@ std::vector<const NodeStatus*> ClusterStatus::list_answers() const {
 const View* ClusterStatus::find_view() const {
   const View* newest = nullptr;
   for (const NodeStatus* answer : list_answers()) {
-    // A view of another size comes from a process that runs with another configuration file.
-    if (answer->view && answer->view->topology.get_node_count() + 1 == replies_.size() &&
+    if (answer->view && is_well_formed(*answer->view) &&
         (newest == nullptr || answer->view->number > newest->number)) {
       newest = &*answer->view;
     }
@@ -40,6 +39,9 @@ std::optional<NodeId> ClusterStatus::find_serving_node() const {
 NodeState ClusterStatus::get_state(NodeId node) const {
   const Result<NodeStatus>& reply = get_reply(node);
   const View* view = find_view();
+  if (view != nullptr && !view->topology.has_process(node)) {
+    return reply.is_ok() ? NodeState::kJoining : NodeState::kDown;
+  }
   if (reply.is_ok()) {
     const bool is_outdated = view != nullptr && reply->view && reply->view->number < view->number;
     return is_outdated ? get_node_state(*view, {node, reply->process.incarnation}) : reply->state;

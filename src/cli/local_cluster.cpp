@@ -26,21 +26,17 @@ std::string get_file_stem(NodeId id) {
   return id == kArbitratorId ? "arbitrator" : fmt::format("node{}", id);
 }
 
-Result<ClusterConfig> make_config(const LocalClusterOptions& options) {
-  ClusterConfig config;
-  Topology& topology = config.topology;
-  topology.replica_count = options.replica_count.value_or(topology.replica_count);
-  topology.worker_count = options.worker_count.value_or(topology.worker_count);
-  const int node_count = options.node_count.value_or(LocalClusterOptions::kDefaultNodeCount);
-  const int ports_per_process = topology.worker_count + 2;
-  const int port_count = (node_count + 1) * ports_per_process;
-  int port = options.base_port.value_or(LocalClusterOptions::kDefaultBasePort);
-  if (port + port_count - 1 > UINT16_MAX) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--base-port is {}; expected the first of {} ports that end at or below {}",
-                      port, port_count, UINT16_MAX);
-  }
-  for (NodeId id; id.value <= node_count; ++id.value, port += ports_per_process) {
+// Appends processes from `first_id` on, until `config` has `node_count` data nodes. The ID of a
+// process decides its ports.
+Status add_processes(ClusterConfig& config, NodeId first_id, int node_count, int base_port) {
+  const int ports_per_process = config.defaults.worker_count + 2;
+  for (NodeId id = first_id; std::ssize(config.processes) <= node_count; ++id.value) {
+    const int port = base_port + id.value * ports_per_process;
+    if (port + ports_per_process - 1 > UINT16_MAX) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--base-port is {}; expected the first of {} ports that end at or below {}",
+                        base_port, (node_count + 1) * ports_per_process, UINT16_MAX);
+    }
     config.processes.push_back(
         {.id = id,
          .host = "127.0.0.1",
@@ -48,14 +44,25 @@ Result<ClusterConfig> make_config(const LocalClusterOptions& options) {
          .metrics_port = static_cast<std::uint16_t>(port + ports_per_process - 1),
          .data_directory = get_file_stem(id)});
   }
+  return {};
+}
+
+Result<ClusterConfig> make_config(const LocalClusterOptions& options) {
+  ClusterConfig config;
+  ClusterDefaults& defaults = config.defaults;
+  defaults.replica_count = options.replica_count.value_or(defaults.replica_count);
+  defaults.worker_count = options.worker_count.value_or(defaults.worker_count);
+  TESSDB_RETURN_IF_ERROR(add_processes(
+      config, kArbitratorId, options.node_count.value_or(LocalClusterOptions::kDefaultNodeCount),
+      options.base_port.value_or(LocalClusterOptions::kDefaultBasePort)));
   return config;
 }
 
 Status check_options_match(const LocalClusterOptions& options, const ClusterConfig& config) {
   const std::tuple<std::string_view, std::optional<int>, int> comparisons[] = {
-      {"--nodes", options.node_count, config.topology.get_node_count()},
-      {"--replicas", options.replica_count, config.topology.replica_count},
-      {"--workers", options.worker_count, config.topology.worker_count},
+      {"--nodes", options.node_count, config.processes.size() - 1},
+      {"--replicas", options.replica_count, config.defaults.replica_count},
+      {"--workers", options.worker_count, config.defaults.worker_count},
       {"--base-port", options.base_port, config.processes.front().port}};
   for (const auto& [option, given, configured] : comparisons) {
     if (given && *given != configured) {
@@ -94,6 +101,24 @@ std::string read_last_line(const fs::path& path) {
   return last_line;
 }
 
+bool is_leaving(const ClusterStatus& status, NodeId node) {
+  const View* view = status.find_view();
+  return view != nullptr && node.value < view->topology.nodes.size() &&
+         view->topology.nodes[node.value].stage != NodeStage::kActive;
+}
+
+// Removes the nodes that have left the cluster of `topology` from `config`, whose paths are
+// relative, and returns them.
+std::vector<ProcessConfig> remove_former_nodes(const Topology& topology, ClusterConfig& config) {
+  const auto former = std::ranges::stable_partition(config.processes, [&](const auto& process) {
+    return process.id.value >= topology.nodes.size() ||
+           topology.nodes[process.id.value].stage <= NodeStage::kRetiring;
+  });
+  std::vector<ProcessConfig> processes(former.begin(), former.end());
+  config.processes.erase(former.begin(), former.end());
+  return processes;
+}
+
 class Launcher {
  public:
   Launcher(fs::path config_path, ClusterSession& session)
@@ -114,6 +139,10 @@ class Launcher {
     return status;
   }
 
+  Status start_processes() {
+    return start_missing_processes(session_.fetch_status(), /*is_new=*/false);
+  }
+
   Status wait_until_live(Duration timeout) {
     return retry_while_unavailable(timeout, [&] {
       const ClusterStatus status = session_.fetch_status();
@@ -129,8 +158,12 @@ class Launcher {
 
   // Starts each process at most once, and fails if a process that it started has exited.
   Status start_missing_processes(const ClusterStatus& status, bool is_new) {
-    for (const ProcessConfig& process : session_.get_config().processes) {
+    for (const ProcessConfig& process : session_.get_processes()) {
       const Result<NodeStatus>& reply = status.get_reply(process.id);
+      if (is_leaving(status, process.id) && reply.get_code() == ErrorCode::kUnavailable &&
+          child_pids_.contains(process.id)) {
+        continue;
+      }
       if (child_pids_.contains(process.id)) {
         TESSDB_RETURN_IF_ERROR(check_child_running(process.id));
       } else if (is_new ? !reply.is_ok() : reply.get_code() == ErrorCode::kUnavailable) {
@@ -163,7 +196,13 @@ class Launcher {
   }
 
   Status check_all_live(const ClusterStatus& status) const {
-    for (const ProcessConfig& process : session_.get_config().processes) {
+    const View* view = status.find_view();
+    for (const ProcessConfig& process : session_.get_processes()) {
+      // An interrupted resize can leave nodes in the file that the cluster has not added.
+      if (is_leaving(status, process.id) ||
+          (view != nullptr && !view->topology.has_process(process.id))) {
+        continue;
+      }
       const NodeState state = status.get_state(process.id);
       if (state != NodeState::kLive || !status.get_reply(process.id)->is_serving) {
         return make_error(ErrorCode::kUnavailable, "{} is {}: {}", get_process_name(process.id),
@@ -184,6 +223,59 @@ fs::path get_local_config_path(const fs::path& directory) {
   return fs::absolute(directory / "cluster.toml").lexically_normal();
 }
 
+Status resize_local_cluster(const LocalClusterOptions& options,
+                            const ReconfigureOptions& reconfigure) {
+  const fs::path path = get_local_config_path(options.directory);
+  TESSDB_ASSIGN_OR_RETURN(session, ClusterSession::open(path));
+  TESSDB_ASSIGN_OR_RETURN(text, read_text_file(path));
+  TESSDB_ASSIGN_OR_RETURN(config, parse_config(text));
+  const int node_count = options.node_count.value_or(0);
+  if (node_count % config.defaults.replica_count != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--nodes is {}; expected a multiple of replica_count ({})", node_count,
+                      config.defaults.replica_count);
+  }
+  const ClusterStatus status = session.fetch_status();
+  if (!status.find_serving_node()) {
+    return make_error(ErrorCode::kUnavailable, "no data node serves; run `tessdb cluster start`");
+  }
+  const Topology& current = status.find_view()->topology;
+  const std::vector<ProcessConfig> former_nodes = remove_former_nodes(current, config);
+  const auto last_id =
+      std::max<std::size_t>(current.get_node_count(), config.processes.back().id.value);
+  TESSDB_RETURN_IF_ERROR(add_processes(config, {static_cast<std::uint16_t>(last_id + 1)},
+                                       node_count, config.processes.front().port));
+  // A retiring node stays in the file until it has exited, so that it can be started again.
+  const std::string transition_text = format_config(config);
+  std::vector<ProcessConfig> retired_nodes(config.processes.begin() + node_count + 1,
+                                           config.processes.end());
+  config.processes.resize(node_count + 1);
+  const std::string final_text = format_config(config);
+  TESSDB_ASSIGN_OR_RETURN(desired, parse_config(final_text));
+  const Status result = reconfigure_cluster(
+      session, desired.topology, {.is_dry_run = true, .is_silent = !reconfigure.is_dry_run});
+  if (!result.is_ok() || reconfigure.is_dry_run) {
+    return result;
+  }
+
+  TESSDB_RETURN_IF_ERROR(write_text_file(path, transition_text));
+  TESSDB_ASSIGN_OR_RETURN(transition, ClusterSession::open(path));
+  TESSDB_RETURN_IF_ERROR(Launcher(path, transition).start_processes());
+  TESSDB_RETURN_IF_ERROR(reconfigure_cluster(transition, desired.topology, reconfigure));
+  retired_nodes.insert(retired_nodes.end(), former_nodes.begin(), former_nodes.end());
+  for (const ProcessConfig& node : retired_nodes) {
+    const Result<NodeStatus>& reply = status.get_reply(node.id);
+    TESSDB_RETURN_IF_ERROR(retry_while_unavailable(10s, [&] {
+      return reply.is_ok() && is_process_running(reply->pid)
+                 ? make_error(ErrorCode::kUnavailable, "the retired node {} is still running",
+                              node.id)
+                 : Status();
+    }));
+    fs::remove_all(path.parent_path() / node.data_directory);
+  }
+  return write_text_file(path, final_text);
+}
+
 Status start_local_cluster(const LocalClusterOptions& options, Duration timeout) {
   const fs::path config_path = get_local_config_path(options.directory);
   const fs::path marker_path = config_path.parent_path() / kInitPendingFile;
@@ -201,7 +293,8 @@ Status start_local_cluster(const LocalClusterOptions& options, Duration timeout)
   }
   TESSDB_RETURN_IF_ERROR(launcher.wait_until_live(timeout));
   fmt::print("{} data nodes are live, in groups of {}; use --config {}\n",
-             config.topology.get_node_count(), config.topology.replica_count, config_path.string());
+             session.get_processes().size() - 1, config.defaults.replica_count,
+             config_path.string());
   return {};
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/reconfigure.h"
 #include "common/time.h"
 #include "tessdb/status.h"
 
@@ -31,5 +32,10 @@ std::filesystem::path get_local_config_path(const std::filesystem::path& directo
 // and waits until all are live. If the initialization fails, it kills the processes that it
 // started.
 Status start_local_cluster(const LocalClusterOptions& options, Duration timeout);
+
+// Starts new groups or retires the last ones, so that the cluster has `options.node_count` data
+// nodes, and updates its file. Running it again resumes or reverses an interrupted call.
+Status resize_local_cluster(const LocalClusterOptions& options,
+                            const ReconfigureOptions& reconfigure);
 
 }  // namespace tessdb

@@ -14,8 +14,9 @@ struct NodeOptions {
 Status run_data_node(const NodeOptions& options) {
   TESSDB_ASSIGN_OR_RETURN(config, load_config(options.config_path));
   const std::uint32_t node_count = config.topology.get_node_count();
-  if (options.node < 1 || options.node > node_count) {
-    return make_error(ErrorCode::kInvalidArgument, "--node is {}; expected 1 to {}", options.node,
+  if (!config.topology.is_member(NodeId{options.node})) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--node is {}; expected 1 to {}, and a node of the file", options.node,
                       node_count);
   }
   return run_server(config, NodeId{options.node});

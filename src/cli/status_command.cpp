@@ -41,7 +41,7 @@ Status watch_status(ClusterSession& session, const StatusOptions& options) {
     std::this_thread::sleep_until(previous_time + 1s);
     const TimePoint now = std::chrono::steady_clock::now();
     ClusterStatus current = session.fetch_status(/*includes_metrics=*/true);
-    auto report = make_status_report(session.get_config(), options.config_path, current);
+    auto report = make_status_report(session, options.config_path, current);
     if (previous) {
       add_request_statistics(*previous, current, now - previous_time, report);
     }
@@ -58,10 +58,11 @@ Status print_status(const StatusOptions& options) {
     return watch_status(session, options);
   }
   const ClusterStatus status = session.fetch_status(options.includes_metrics || !options.is_json);
-  print_report(make_status_report(session.get_config(), options.config_path, status), options);
+  print_report(make_status_report(session, options.config_path, status), options);
   if (status.list_answers().empty()) {
-    return make_error(status.get_reply(NodeId{1}).get_code(), "no process answers: {}",
-                      status.get_reason(NodeId{1}));
+    const NodeId node = session.get_processes()[1].id;
+    return make_error(status.get_reply(node).get_code(), "no process answers: {}",
+                      status.get_reason(node));
   }
   return {};
 }

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <span>
 
+#include "cli/placement_report.h"
 #include "membership/diagnostics.h"
 
 namespace tessdb {
@@ -25,13 +26,20 @@ Json describe_process(const ProcessConfig& process, const ClusterStatus& status)
           {"metrics", reply.is_ok() ? Json(reply->metrics) : Json::object()}};
 }
 
-Json describe_node(const ProcessConfig& process, GroupId group, const ClusterStatus& status) {
+Json describe_node(const ProcessConfig& process, const Topology& topology,
+                   const ClusterStatus& status) {
   const Result<NodeStatus>& reply = status.get_reply(process.id);
-  Json node = {{"id", process.id.value}, {"group", group.value}};
+  Json node = {{"id", process.id.value},
+               {"group", topology.get_group(process.id).value},
+               {"worker_count", topology.get_worker_count(process.id)},
+               {"retiring", topology.nodes[process.id.value].stage != NodeStage::kActive}};
   node.update(describe_process(process, status));
   node["primary_count"] = 0;
-  if (const View* view = status.find_view();
-      view != nullptr && !view->get_group(process.id).is_offline()) {
+  node["preferred_primary_count"] =
+      std::ranges::count(topology.partitions, process.id, &PartitionPlacement::preferred_primary);
+  if (const View* view = status.find_view(); view != nullptr &&
+                                             view->topology.has_process(process.id) &&
+                                             !view->get_group(process.id).is_offline()) {
     const std::vector<NodeId>& primaries = view->get_group(process.id).primaries;
     node["primary_count"] = std::count(primaries.begin(), primaries.end(), process.id);
   }
@@ -129,6 +137,9 @@ std::string format_note(const Json& node) {
                        format_cell(node, "/rejoin/total_bytes", 0, kMiB),
                        format_cell(node, "/rejoin/remaining_seconds", 0));
   }
+  if (node["retiring"]) {
+    return "retiring";
+  }
   return node["draining"] ? "draining" : node["reason"].get<std::string>();
 }
 
@@ -168,12 +179,14 @@ std::string format_offline_groups(const Json& report) {
 
 }  // namespace
 
-Json make_status_report(const ClusterConfig& config, const std::string& config_path,
+Json make_status_report(const ClusterSession& session, const std::string& config_path,
                         const ClusterStatus& status) {
   const View* view = status.find_view();
   Json nodes = Json::array();
-  for (const ProcessConfig& process : std::span(config.processes).subspan(1)) {
-    nodes.push_back(describe_node(process, config.topology.get_group(process.id), status));
+  for (const ProcessConfig& process : std::span(session.get_processes()).subspan(1)) {
+    const bool is_in_view = view != nullptr && view->topology.has_process(process.id);
+    nodes.push_back(describe_node(
+        process, is_in_view ? view->topology : session.get_config().topology, status));
   }
   Json offline_groups = Json::array();
   for (const GroupId group :
@@ -187,8 +200,9 @@ Json make_status_report(const ClusterConfig& config, const std::string& config_p
           {"active_version", view != nullptr ? Json(view->active_version.value) : Json()},
           {"durable_epoch", to_string(status.get_durable_epoch())},
           {"offline_groups", offline_groups},
+          {"placement", describe_placement(status)},
           {"blocked", describe_wait(config_path, status)},
-          {"arbitrator", describe_process(config.processes.front(), status)},
+          {"arbitrator", describe_process(session.get_processes().front(), status)},
           {"nodes", nodes}};
 }
 
@@ -236,7 +250,8 @@ std::string format_status_report(const Json& report) {
                     format_cell(node, "/request_rate", 0), format_cell(node, "/latency_ms/p50", 2),
                     format_cell(node, "/latency_ms/p99", 2), format_note(node));
   }
-  return text + format_offline_groups(report) + format_wait(report["blocked"]);
+  return text + format_placement(report["placement"]) + format_offline_groups(report) +
+         format_wait(report["blocked"]);
 }
 
 }  // namespace tessdb

@@ -2,13 +2,13 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/cluster_status.h"
+#include "cli/cluster_session.h"
 #include "common/config.h"
 
 namespace tessdb {
 
 // Returns the object that docs/commands.md describes for `status --json --metrics`.
-nlohmann::ordered_json make_status_report(const ClusterConfig& config,
+nlohmann::ordered_json make_status_report(const ClusterSession& session,
                                           const std::string& config_path,
                                           const ClusterStatus& status);
 

@@ -76,57 +76,88 @@ std::vector<Result<Reply>> query_processes(EventLoop& loop, const std::vector<No
   return collector.take_replies();
 }
 
-Status check_node(NodeId node, std::size_t process_count) {
-  return node.value < process_count
-             ? Status()
-             : make_error(ErrorCode::kInvalidArgument, "node is {}; expected at most {}", node,
-                          process_count - 1);
-}
-
 }  // namespace
 
-AdminClient::AdminClient(std::unique_ptr<EventLoop> loop, std::size_t process_count)
-    : loop_(std::move(loop)), process_count_(process_count) {}
+AdminClient::AdminClient(std::unique_ptr<EventLoop> loop, std::vector<ProcessConfig> processes)
+    : loop_(std::move(loop)), processes_(std::move(processes)) {}
 
 AdminClient::~AdminClient() = default;
 
 Result<std::unique_ptr<AdminClient>> AdminClient::create(const ClusterConfig& config) {
   TESSDB_ASSIGN_OR_RETURN(loop, create_configured_event_loop(config));
-  return std::unique_ptr<AdminClient>(new AdminClient(std::move(loop), config.processes.size()));
+  return std::unique_ptr<AdminClient>(new AdminClient(std::move(loop), config.processes));
+}
+
+Status AdminClient::check_node(NodeId node) const {
+  return std::ranges::count(processes_, node, &ProcessConfig::id) > 0
+             ? Status()
+             : make_error(ErrorCode::kInvalidArgument, "the cluster has no node {}", node);
+}
+
+std::vector<NodeId> AdminClient::adopt_topology(const Topology& topology) {
+  std::erase_if(processes_, [&](const ProcessConfig& process) {
+    return process.id.value < topology.nodes.size() && !topology.has_process(process.id);
+  });
+  std::vector<NodeId> nodes = topology.list_processes();
+  std::erase_if(nodes, [&](NodeId node) { return check_node(node).is_ok(); });
+  for (const NodeId node : nodes) {
+    const NodeDescription& description = topology.get_description(node);
+    processes_.push_back({node, description.host, description.port});
+    loop_->set_address(node, description.host, description.port);
+  }
+  std::ranges::sort(processes_, {}, &ProcessConfig::id);
+  return nodes;
 }
 
 std::vector<Result<NodeStatus>> AdminClient::get_statuses(Duration timeout, bool includes_metrics) {
+  std::map<NodeId, Result<NodeStatus>> replies;
+  const View* newest = nullptr;
   std::vector<NodeId> nodes;
-  for (NodeId node; node.value < process_count_; ++node.value) {
-    nodes.push_back(node);
+  std::ranges::transform(processes_, std::back_inserter(nodes), &ProcessConfig::id);
+  while (!nodes.empty()) {
+    const StatusRequest request{++last_request_id_, includes_metrics};
+    for (auto node = nodes.begin(); Result<NodeStatus> & result :
+                                    query_processes<NodeStatus>(*loop_, nodes, request, timeout)) {
+      const Result<NodeStatus>& reply = replies.emplace(*node++, std::move(result)).first->second;
+      if (reply.is_ok() && reply->view && is_well_formed(*reply->view) &&
+          (newest == nullptr || reply->view->number > newest->number)) {
+        newest = &*reply->view;
+      }
+    }
+    nodes = newest != nullptr ? adopt_topology(newest->topology) : std::vector<NodeId>();
   }
-  return query_processes<NodeStatus>(*loop_, nodes,
-                                     StatusRequest{++last_request_id_, includes_metrics}, timeout);
+  const std::size_t size = std::max<std::size_t>(
+      replies.rbegin()->first.value + 1, newest != nullptr ? newest->topology.nodes.size() : 0);
+  std::vector<Result<NodeStatus>> statuses(size, Status(ErrorCode::kNotFound, "no such node"));
+  for (const ProcessConfig& process : processes_) {
+    statuses[process.id.value] = std::move(replies.at(process.id));
+  }
+  return statuses;
 }
 
 Result<NodeStatus> AdminClient::get_status(NodeId node, Duration timeout, bool includes_metrics) {
-  TESSDB_RETURN_IF_ERROR(check_node(node, process_count_));
+  TESSDB_RETURN_IF_ERROR(check_node(node));
   const StatusRequest request{++last_request_id_, includes_metrics};
   return query_processes<NodeStatus>(*loop_, {node}, request, timeout).front();
 }
 
 Result<AdminReply> AdminClient::send_command(NodeId node, const AdminCommand& command,
                                              Duration timeout) {
-  TESSDB_RETURN_IF_ERROR(check_node(node, process_count_));
+  TESSDB_RETURN_IF_ERROR(check_node(node));
   const AdminRequest request{++last_request_id_, command};
   return query_processes<AdminReply>(*loop_, {node}, request, timeout).front();
 }
 
 Result<UserListReply> AdminClient::list_users(NodeId node, const std::string& known_digest,
                                               Duration timeout) {
-  TESSDB_RETURN_IF_ERROR(check_node(node, process_count_));
+  TESSDB_RETURN_IF_ERROR(check_node(node));
   const UserListRequest request{++last_request_id_, known_digest};
   return query_processes<UserListReply>(*loop_, {node}, request, timeout).front();
 }
 
 Result<AdminReply> AdminClient::change_user(NodeId node, UserChangeRequest request,
                                             Duration timeout) {
-  TESSDB_RETURN_IF_ERROR(check_node(node, process_count_));
+  TESSDB_RETURN_IF_ERROR(check_node(node));
   request.request_id = ++last_request_id_;
   return query_processes<AdminReply>(*loop_, {node}, request, timeout).front();
 }

@@ -23,7 +23,11 @@ class AdminClient {
   static Result<std::unique_ptr<AdminClient>> create(const ClusterConfig& config);
   ~AdminClient();
 
-  // Asks all processes in parallel. The result is indexed by NodeId.
+  // Returns the processes of the configuration file, as the views in get_statuses have changed
+  // them.
+  [[nodiscard]] const std::vector<ProcessConfig>& get_processes() const { return processes_; }
+
+  // Asks all processes in parallel. The result is indexed by NodeId, with kNotFound for other IDs.
   std::vector<Result<NodeStatus>> get_statuses(Duration timeout, bool includes_metrics = false);
   Result<NodeStatus> get_status(NodeId node, Duration timeout, bool includes_metrics = false);
 
@@ -34,10 +38,14 @@ class AdminClient {
   Result<AdminReply> change_user(NodeId node, UserChangeRequest request, Duration timeout);
 
  private:
-  AdminClient(std::unique_ptr<EventLoop> loop, std::size_t process_count);
+  AdminClient(std::unique_ptr<EventLoop> loop, std::vector<ProcessConfig> processes);
+
+  [[nodiscard]] Status check_node(NodeId node) const;
+  // Drops the nodes that `topology` has retired, and adds and returns the unknown ones.
+  std::vector<NodeId> adopt_topology(const Topology& topology);
 
   std::unique_ptr<EventLoop> loop_;
-  std::size_t process_count_;
+  std::vector<ProcessConfig> processes_;  // In ascending order of ID.
   std::uint64_t last_request_id_ = 0;
 };
 

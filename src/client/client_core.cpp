@@ -7,7 +7,7 @@ namespace tessdb {
 
 ClientCore::ClientCore(ClientEnvironment environment, const ClientOptions& options)
     : components_(std::make_unique<ClientComponents>(environment, options)),
-      set_address_(std::move(environment.set_address)) {
+      addressed_nodes_(environment.seed_nodes.begin(), environment.seed_nodes.end()) {
   components_->context.closing_error = std::move(environment.refusal);
 }
 
@@ -71,10 +71,11 @@ void ClientCore::handle_admin_message(const Message& message) {
     if (!client.views.install_view(std::move(notification.view))) {
       return;
     }
-    if (const auto set_address = std::exchange(set_address_, nullptr)) {
-      for (NodeId node; const auto& address : notification.addresses) {
-        set_address(node, address.host, address.port);
-        ++node.value;
+    const Topology& topology = client.get_topology();
+    for (const NodeId node : topology.list_members()) {
+      if (addressed_nodes_.insert(node).second) {
+        const NodeDescription& description = topology.get_description(node);
+        client.context.transport.set_address(node, description.host, description.port);
       }
     }
     client.router.handle_view_change();

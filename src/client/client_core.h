@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,8 +24,6 @@ struct ClientEnvironment {
   std::shared_ptr<HintCache> hint_cache{};
   // If it is an error, every call fails with it and the client contacts no node.
   Status refusal{};
-  // If set, it receives the address of each process with the first view.
-  std::function<void(NodeId, const std::string& host, std::uint16_t port)> set_address{};
 };
 
 // All routing and retry logic of the client library, without I/O. Calls of AsyncClient are only
@@ -60,7 +59,7 @@ class ClientCore final : public Actor, public AsyncClient {
   void run_tasks();
 
   std::unique_ptr<ClientComponents> components_;
-  decltype(ClientEnvironment::set_address) set_address_;
+  std::set<NodeId> addressed_nodes_;  // The transport has their addresses.
   std::vector<std::function<void(ClientComponents&)>> tasks_;
   TimePoint next_timer_time_{};  // Of scans, sessions, epoch waits and view subscriptions.
 };

@@ -54,9 +54,6 @@ ClientEnvironment make_environment(EventLoop& loop, MetricRegistry& metrics,
                                 seed_nodes,
                                 HintCache::get_shared_instance(options.hint_cache_bytes),
                                 refusal};
-  if (seed_nodes.front() >= kFirstSeedNodeId) {
-    environment.set_address = std::bind_front(&EventLoop::set_address, &loop);
-  }
   return environment;
 }
 

@@ -55,7 +55,7 @@ TEST_F(FailoverTest, FailsRequestsOfAnOfflineGroupAtOnceAndNamesIt) {
   start(debit_);
   const GroupId group = view.topology.get_group(take_send()->header.partition);
   view.groups[group.value].seal =
-      Seal{.partitions = std::vector<PartitionSeal>(view.topology.get_partitions_per_group())};
+      Seal{.partitions = std::vector<PartitionSeal>(view.groups.front().primaries.size())};
   ++view.number.value;
   notify_subscribers();
   start(debit_);
@@ -291,7 +291,7 @@ TEST_F(FailoverTest, LosingSideIsUnavailablePromptlyExceptForOpenWrites) {
 TEST_F(FailoverTest, PauseOfEveryNodeCausesNoError) {
   start(read_);
   const Send send = take_send();
-  for (const NodeId node : list_data_nodes(view.topology)) {
+  for (const NodeId node : view.topology.list_members()) {
     pause_node(node);
   }
   run_for(5s);

@@ -20,8 +20,10 @@ int count_hot_homes(bool names_source_as_home) {
   BoundProgram bound;
   int hot_home_count = 0;
   for (std::int64_t key = 0; key < 1000; ++key) {
-    EXPECT_TRUE(
-        bound.bind(*compiled, encode_to_string(ValueView(key)), {}, {.group_count = 12}).is_ok());
+    EXPECT_TRUE(bound
+                    .bind(*compiled, encode_to_string(ValueView(key)), {},
+                          Topology::make_uniform({.group_count = 12}))
+                    .is_ok());
     hot_home_count += selector.choose_home(bound) == bound.get_routes()[1].partition ? 1 : 0;
   }
   return hot_home_count;

@@ -13,23 +13,20 @@ constexpr int kReconnectTimeoutFactor = 3;
 }  // namespace
 
 WorkerLink* Router::find_link(Endpoint endpoint) {
-  if (links_.empty()) {
-    return nullptr;
-  }
-  const std::size_t index =
-      (std::size_t{endpoint.node.value} - 1) * views_.get_view()->topology.worker_count +
-      (endpoint.lane - kFirstWorkerLane);
-  return index < links_.size() && links_[index].endpoint == endpoint ? &links_[index] : nullptr;
+  const std::size_t worker = endpoint.lane - kFirstWorkerLane;
+  return endpoint.node.value < node_links_.size() &&
+                 worker < node_links_[endpoint.node.value].size()
+             ? node_links_[endpoint.node.value][worker]
+             : nullptr;
 }
 
 void Router::handle_view_change() {
   const Topology& topology = views_.get_view()->topology;
-  if (links_.empty()) {
-    routes_.resize(topology.get_partition_count());
-    for (const NodeId node : list_data_nodes(topology)) {
-      for (std::uint32_t worker = 0; worker < topology.worker_count; ++worker) {
-        links_.push_back({get_worker_endpoint(node, worker)});
-      }
+  routes_.resize(topology.get_partition_count());
+  node_links_.resize(std::max(node_links_.size(), topology.nodes.size()));
+  for (const NodeId node : topology.list_members()) {
+    for (auto& links = node_links_[node.value]; links.size() < topology.get_worker_count(node);) {
+      links.push_back(&links_.emplace_back(WorkerLink{get_worker_endpoint(node, links.size())}));
     }
   }
   for (PartitionId partition; partition.value < routes_.size(); ++partition.value) {
@@ -102,7 +99,9 @@ void Router::handle_pong(Endpoint sender) {
 
 bool Router::is_live(const WorkerLink& link) const {
   const NodeId node = link.endpoint.node;
-  return find_member(views_.get_view()->get_group(node).live, node) != nullptr;
+  const View& view = *views_.get_view();
+  return find_member(view.get_group(node).live, node) != nullptr &&
+         link.endpoint.lane - kFirstWorkerLane < view.topology.get_worker_count(node);
 }
 
 void Router::send_probe(WorkerLink& link) {
@@ -191,8 +190,7 @@ PartitionId Router::choose_online_partition() {
 
 WorkerLink& Router::get_primary_link(PartitionId partition) {
   const View& view = *views_.get_view();
-  return *find_link(
-      get_worker_endpoint(view.get_primary(partition), view.topology.get_worker_index(partition)));
+  return *find_link(get_partition_endpoint(view.topology, partition, view.get_primary(partition)));
 }
 
 void Router::update_routes() {
@@ -212,7 +210,8 @@ WorkerLink* Router::choose_link(PartitionId partition) {
   }
   WorkerLink* forwarder = nullptr;
   for (const NodeId node : views_.list_serving_nodes()) {
-    WorkerLink* link = find_link({node, primary_link.endpoint.lane});
+    WorkerLink* link =
+        find_link(get_partition_endpoint(views_.get_view()->topology, partition, node));
     if (link->state != State::kReachable) {
       continue;
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "client/send_window.h"
@@ -100,7 +101,8 @@ class Router {
 
   ClientContext& context_;
   ViewTracker& views_;
-  std::vector<WorkerLink> links_;  // Never resized after the first view.
+  std::deque<WorkerLink> links_;                      // Never removed, so pointers stay valid.
+  std::vector<std::vector<WorkerLink*>> node_links_;  // Indexed by NodeId and worker.
   std::vector<Route> routes_;
   std::uint32_t unanswered_count_ = 0;
   bool has_route_change_ = false;

@@ -30,11 +30,11 @@ class ScriptedCluster : public Transport {
  public:
   explicit ScriptedCluster(const ClientOptions& options = {.hint_cache_bytes = 4 * kKiB}) {
     view.number = {1};
-    view.topology.group_count = 2;
+    view.topology = Topology::make_uniform({.group_count = 2});
     view.leader = {1};
     view.live_since.resize(5);
     view.groups.resize(2);
-    for (const NodeId node : list_data_nodes(view.topology)) {
+    for (const NodeId node : view.topology.list_members()) {
       GroupView& group = view.groups[view.topology.get_group(node).value];
       group.live.push_back({node, {1}});
       group.primaries.push_back(node);
@@ -44,7 +44,7 @@ class ScriptedCluster : public Transport {
                                .primary_key = {"id"},
                                .unique_keys = {{"phone", {"phone"}}}}});
     client = std::make_unique<ClientCore>(
-        ClientEnvironment{*this, metrics_, 1, list_data_nodes(view.topology)}, options);
+        ClientEnvironment{*this, metrics_, 1, view.topology.list_members()}, options);
   }
 
   Buffer& get_send_buffer(Endpoint receiver, Urgency /*urgency*/) override {

@@ -17,14 +17,6 @@ constexpr Duration kRejectionRetryDelay = 1s;
 
 }  // namespace
 
-std::vector<NodeId> list_data_nodes(const Topology& topology) {
-  std::vector<NodeId> nodes;
-  for (NodeId node{1}; node.value <= topology.get_node_count(); ++node.value) {
-    nodes.push_back(node);
-  }
-  return nodes;
-}
-
 ViewTracker::ViewTracker(ClientContext& context, const std::vector<NodeId>& seed_nodes)
     : context_(context) {
   set_sources(seed_nodes);
@@ -52,11 +44,13 @@ ViewTracker::Source* ViewTracker::find_source(NodeId node) {
 
 bool ViewTracker::install_view(View view) {
   if (!is_well_formed(view) ||
-      (view_ && (view.number <= view_->number || view.topology != view_->topology))) {
+      (view_ && (view.number <= view_->number ||
+                 view.topology.partitions.size() != view_->topology.partitions.size()))) {
     return false;
   }
-  if (!view_) {
-    set_sources(list_data_nodes(view.topology));
+  if (const std::vector<NodeId> nodes = view.topology.list_members();
+      !view_ || nodes != view_->topology.list_members()) {
+    set_sources(nodes);
   }
   view_ = std::move(view);
   return true;

@@ -8,8 +8,6 @@
 
 namespace tessdb {
 
-std::vector<NodeId> list_data_nodes(const Topology& topology);
-
 // Keeps subscriptions to two serving nodes, so that the view that follows one node's death or pause
 // arrives without a timeout. Replaces a node that fails, is silent or stops serving.
 class ViewTracker {

@@ -6,6 +6,7 @@
 #include "common/settings/durability.h"
 #include "common/settings/membership.h"
 #include "common/settings/network.h"
+#include "common/settings/placement.h"
 #include "common/settings/replication.h"
 #include "common/settings/security.h"
 #include "common/settings/transaction.h"
@@ -21,18 +22,38 @@ struct ProcessConfig {
   std::uint16_t metrics_port = 0;  // 0 disables the HTTP endpoints.
   std::string data_directory;
   std::string failure_domain;
+  // Of a data node, if they differ from what the [cluster] table implies.
+  std::optional<std::uint16_t> group;
+  std::optional<std::uint16_t> worker_count;
+};
+
+// The [cluster] table.
+struct ClusterDefaults {
+  std::uint16_t replica_count = 2;
+  std::uint16_t worker_count = 1;
+  std::uint16_t partitions_per_worker = 6;
 };
 
 // The validated contents of cluster.toml.
 struct ClusterConfig {
-  Topology topology;
-  std::vector<ProcessConfig> processes;  // Indexed by NodeId; element 0 is the arbitrator.
+  // What the file describes: the first view of a new cluster. A running cluster uses its view's.
+  Topology topology = Topology::make_uniform({});
+  std::vector<ProcessConfig> processes;  // In ascending order of ID, so the arbitrator is first.
+  ClusterDefaults defaults;
   TransactionSettings transaction;
   ReplicationSettings replication;
   MembershipSettings membership;
   DurabilitySettings durability;
+  PlacementSettings placement;
   NetworkSettings network;
   SecuritySettings security;
+
+  // Returns nullptr if the file does not list `id`.
+  [[nodiscard]] const ProcessConfig* find_process(NodeId id) const;
+  // Precondition: the file lists `id`.
+  [[nodiscard]] const ProcessConfig& get_process(NodeId id) const;
+  // Derives `topology` from `processes` and `defaults`, without partitions.
+  void assign_groups();
 
   // Calls visit(table_name, settings) for each settings table.
   template <typename Visitor>
@@ -41,6 +62,7 @@ struct ClusterConfig {
     visit("replication", replication);
     visit("membership", membership);
     visit("durability", durability);
+    visit("placement", placement);
     visit("network", network);
     visit("security", security);
   }

@@ -14,12 +14,14 @@ constexpr std::string_view kClusterTemplate =
     R"(# tessdb cluster configuration. Every process and client reads the same file.
 # Relative paths are relative to the directory of this file.
 
-# `tessdb cluster init` fixes this table and the number of nodes.
 [cluster]
 # Data nodes in each group: 2 or 3
 replica_count = {}
 # Worker threads of each data node
 worker_count = {}
+# `tessdb cluster init` creates this many partitions for each worker. The cluster can grow by that
+# factor.
+partitions_per_worker = {}
 
 # The arbitrator holds no rows. It decides which side of a network partition serves.
 # metrics_port (optional) is the HTTP port of the metrics and health endpoints.
@@ -27,7 +29,8 @@ worker_count = {}
 # need distinct domains, and the arbitrator needs a domain without data nodes.
 [arbitrator]
 {}
-# Data nodes. Nodes 1 to replica_count form the first group, and so on.
+# Data nodes. Nodes 1 to replica_count form group 0, and so on, unless a node sets `group`.
+# A node may also set its own worker_count. After a change, run `tessdb cluster reconfigure`.
 # Each node listens on port to port + worker_count.)";
 
 std::string quote_string(const std::string& value) {
@@ -58,6 +61,12 @@ std::string format_process(const ProcessConfig& process) {
   if (!process.failure_domain.empty()) {
     text += fmt::format("failure_domain = {}\n", quote_string(process.failure_domain));
   }
+  if (process.group) {
+    text += fmt::format("group = {}\n", *process.group);
+  }
+  if (process.worker_count) {
+    text += fmt::format("worker_count = {}\n", *process.worker_count);
+  }
   return text;
 }
 
@@ -81,8 +90,8 @@ std::string format_settings(std::string_view table_name, Settings& settings) {
 
 std::string format_config(const ClusterConfig& config) {
   std::string text =
-      fmt::format(kClusterTemplate, config.topology.replica_count, config.topology.worker_count,
-                  format_process(config.processes.front()));
+      fmt::format(kClusterTemplate, config.defaults.replica_count, config.defaults.worker_count,
+                  config.defaults.partitions_per_worker, format_process(config.processes.front()));
   for (const ProcessConfig& node : std::span(config.processes).subspan(1)) {
     text += fmt::format("\n[[node]]\nid = {}\n{}", node.id, format_process(node));
   }

@@ -54,6 +54,12 @@ Status read_nodes(const toml::node& tables, std::vector<ProcessConfig>& processe
     ProcessConfig& process = processes.emplace_back();
     reader.require_key("id");
     reader.read_field("id", process.id.value);
+    if (reader.find_value("group") != nullptr) {
+      reader.read_field("group", process.group.emplace(), ZeroAllowed::kYes);
+    }
+    if (reader.find_value("worker_count") != nullptr) {
+      reader.read_field("worker_count", process.worker_count.emplace());
+    }
     if (const Status status = read_process(reader, process); !status.is_ok()) {
       return make_error(status.get_code(), "table at line {}: {}", table.source().begin.line,
                         status.get_message());
@@ -93,16 +99,15 @@ Result<ClusterConfig> read_config(const toml::table& root) {
   TESSDB_RETURN_IF_ERROR(check_table_names(root));
   ClusterConfig config;
   TableReader cluster_reader(root.get("cluster"), "cluster");
-  cluster_reader.read_field("replica_count", config.topology.replica_count);
-  cluster_reader.read_field("worker_count", config.topology.worker_count);
+  cluster_reader.read_field("replica_count", config.defaults.replica_count);
+  cluster_reader.read_field("worker_count", config.defaults.worker_count);
+  cluster_reader.read_field("partitions_per_worker", config.defaults.partitions_per_worker);
   TESSDB_RETURN_IF_ERROR(cluster_reader.finish());
 
   TableReader arbitrator_reader(root.get("arbitrator"), "arbitrator");
   TESSDB_RETURN_IF_ERROR(read_process(arbitrator_reader, config.processes.emplace_back()));
   TESSDB_RETURN_IF_ERROR(read_nodes(*root.get("node"), config.processes));
-  config.topology.group_count = (config.processes.size() - 1) / config.topology.replica_count;
-
-  Status status = validate_config(config);
+  Status status = build_topology(config);
   config.visit_settings_tables([&](const std::string& table_name, auto& settings) {
     if (status.is_ok()) {
       status = read_settings(root, table_name, settings);

@@ -36,7 +36,10 @@ std::string get_error(const ClusterConfig& config, const std::vector<std::string
 
 TEST(ConfigTest, FormattedFileParsesToTheSameValues) {
   ClusterConfig config = make_config(6);
-  config.topology = {.group_count = 2, .replica_count = 3, .worker_count = 4};
+  config.defaults = {.replica_count = 3, .worker_count = 4};
+  config.processes[6].worker_count = 2;
+  config.assign_groups();
+  config.topology.create_partitions(config.defaults.partitions_per_worker);
   config.processes[2].metrics_port = 9000;
   config.processes[3].data_directory = "with \"quotes\" and \\";
   config.replication.retained_log_bytes = 3 * kMiB + 1;
@@ -117,7 +120,7 @@ TEST(ConfigTest, RejectsMalformedAndIncompleteFiles) {
 TEST(ConfigTest, RejectsDuplicateNodeId) {
   ClusterConfig config = make_config();
   config.processes[3].id = {2};
-  EXPECT_THAT(get_error(config), HasSubstr("node.id is 2 in place of 3"));
+  EXPECT_THAT(get_error(config), HasSubstr("node.id is 2; expected distinct values"));
 }
 
 TEST(ConfigTest, RejectsSharedPortOrDirectoryOnOneHostOnly) {

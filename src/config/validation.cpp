@@ -6,6 +6,7 @@
 #include <map>
 
 #include "common/errors.h"
+#include "common/group_validation.h"
 
 namespace tessdb {
 namespace {
@@ -13,28 +14,37 @@ namespace {
 constexpr ErrorCode kInvalid = ErrorCode::kInvalidArgument;
 constexpr std::uint32_t kMaxWorkerCount = 64;
 
-Status validate_topology(const ClusterConfig& config) {
-  const Topology& topology = config.topology;
+constexpr std::uint16_t kMaxId = 9999;
+
+Status validate_nodes(const ClusterConfig& config) {
+  const std::uint16_t replica_count = config.defaults.replica_count;
   const std::size_t node_count = config.processes.size() - 1;
-  if (topology.replica_count != 2 && topology.replica_count != 3) {
-    return make_error(kInvalid, "cluster.replica_count is {}; expected 2 or 3",
-                      topology.replica_count);
+  if (replica_count != 2 && replica_count != 3) {
+    return make_error(kInvalid, "cluster.replica_count is {}; expected 2 or 3", replica_count);
   }
-  if (node_count == 0 || node_count % topology.replica_count != 0) {
+  const auto has_group = [](const ProcessConfig& process) { return process.group.has_value(); };
+  if (node_count == 0 ||
+      (node_count % replica_count != 0 && std::ranges::none_of(config.processes, has_group))) {
     return make_error(kInvalid,
                       "the node count is {}; expected a positive multiple of "
                       "cluster.replica_count ({})",
-                      node_count, topology.replica_count);
+                      node_count, replica_count);
   }
   const auto max_worker_count = std::min<std::size_t>(kMaxWorkerCount, kSlotCount / node_count);
-  if (topology.worker_count > max_worker_count) {
-    return make_error(kInvalid, "cluster.worker_count is {}; expected at most {} with {} nodes",
-                      topology.worker_count, max_worker_count, node_count);
-  }
   for (std::size_t index = 1; index <= node_count; ++index) {
-    if (config.processes[index].id.value != index) {
-      return make_error(kInvalid, "node.id is {} in place of {}; expected each of 1 to {} once",
-                        config.processes[index].id, index, node_count);
+    const ProcessConfig& node = config.processes[index];
+    if (node.id == config.processes[index - 1].id || node.id.value > kMaxId) {
+      return make_error(kInvalid, "node.id is {}; expected distinct values from 1 to {}", node.id,
+                        kMaxId);
+    }
+    if (node.group > kMaxId) {
+      return make_error(kInvalid, "node.group is {}; expected at most {}", *node.group, kMaxId);
+    }
+    if (const auto count = node.worker_count.value_or(config.defaults.worker_count);
+        count > max_worker_count) {
+      return make_error(kInvalid, "{}.worker_count is {}; expected at most {} with {} nodes",
+                        node.worker_count ? "node" : "cluster", count, max_worker_count,
+                        node_count);
     }
   }
   return {};
@@ -73,7 +83,7 @@ Status validate_processes(const ClusterConfig& config) {
   std::map<std::pair<std::string, std::string>, NodeId> owner_by_resource;
   for (const ProcessConfig& process : config.processes) {
     const std::uint32_t worker_count =
-        process.id == kArbitratorId ? 0 : config.topology.worker_count;
+        process.id == kArbitratorId ? 0 : config.topology.get_worker_count(process.id);
     TESSDB_RETURN_IF_ERROR(validate_process(process, worker_count));
     for (const std::string& resource : list_host_resources(process, worker_count)) {
       const auto [owner, is_new] = owner_by_resource.insert({{process.host, resource}, process.id});
@@ -89,48 +99,23 @@ Status validate_processes(const ClusterConfig& config) {
   return {};
 }
 
-Status validate_failure_domains(const ClusterConfig& config) {
-  const auto lacks_domain = [](const ProcessConfig& process) {
-    return process.failure_domain.empty();
-  };
-  if (std::all_of(config.processes.begin(), config.processes.end(), lacks_domain)) {
-    return {};
-  }
-  std::map<std::pair<GroupId, std::string>, NodeId> node_by_group_and_domain;
-  for (const ProcessConfig& process : config.processes) {
-    const std::string& domain = process.failure_domain;
-    if (domain.empty()) {
-      return make_error(kInvalid,
-                        "failure_domain of {} is missing; expected it for all processes or none",
-                        get_process_name(process.id));
-    }
-    if (process.id == kArbitratorId) {
-      continue;
-    }
-    if (domain == config.processes.front().failure_domain) {
-      return make_error(kInvalid,
-                        "failure_domain is \"{}\" for the arbitrator and node {}; expected the "
-                        "arbitrator in a domain without data nodes",
-                        domain, process.id);
-    }
-    const GroupId group = config.topology.get_group(process.id);
-    const auto [peer, is_new] = node_by_group_and_domain.insert({{group, domain}, process.id});
-    if (!is_new) {
-      return make_error(kInvalid,
-                        "failure_domain is \"{}\" for nodes {} and {}; expected distinct domains "
-                        "for the replicas of group {}",
-                        domain, peer->second, process.id, group);
-    }
-  }
-  return {};
-}
-
 }  // namespace
 
-Status validate_config(const ClusterConfig& config) {
-  TESSDB_RETURN_IF_ERROR(validate_topology(config));
+Status build_topology(ClusterConfig& config) {
+  TESSDB_RETURN_IF_ERROR(validate_nodes(config));
+  config.assign_groups();
+  Topology& topology = config.topology;
+  std::uint32_t worker_count = 0;
+  for (const NodeId member : topology.list_members()) {
+    worker_count +=
+        topology.get_worker_count(topology.list_members(topology.get_group(member)).front());
+  }
+  // Partitions with few slots would differ much in size.
+  constexpr std::uint32_t kMaxPartitionCount = kSlotCount / 8;
+  topology.create_partitions(std::clamp<std::uint32_t>(kMaxPartitionCount / worker_count, 1,
+                                                       config.defaults.partitions_per_worker));
   TESSDB_RETURN_IF_ERROR(validate_processes(config));
-  return validate_failure_domains(config);
+  return validate_groups(topology);
 }
 
 }  // namespace tessdb

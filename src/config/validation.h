@@ -5,8 +5,8 @@
 
 namespace tessdb {
 
-// Checks the rules that involve several keys: group sizes, distinct ports and data directories, and
-// failure domains. Precondition: config.processes starts with the arbitrator and is sorted by ID.
-Status validate_config(const ClusterConfig& config);
+// Checks the IDs, groups, addresses, directories and failure domains of the processes, and sets
+// `config.topology`. Precondition: config.processes starts with the arbitrator and is sorted by ID.
+Status build_topology(ClusterConfig& config);
 
 }  // namespace tessdb

@@ -12,6 +12,7 @@ CheckpointActor::CheckpointActor(const ActorContext& context, FileSystem& files,
       settings_(context.config.durability),
       files_(files),
       upgrader_(upgrader),
+      workers_(context.transport),
       written_bytes_(context.metrics.get_counter("checkpoint_written_bytes_total",
                                                  "Bytes written to checkpoints, copies included")),
       restored_bytes_(context.metrics.get_counter("restored_bytes_total",
@@ -23,8 +24,10 @@ void CheckpointActor::handle_message(const Message& message, TimePoint /*now*/) 
   dispatch_message<WritePiece>(message, [&](const auto& request) { write_piece(request); });
   dispatch_message<FinishCheckpoint>(
       message, [&](const auto& request) { finish_checkpoint(request.checkpoint); });
-  dispatch_message<CancelDiskWork>(message,
-                                   [&](const auto& request) { cancel_work(request.partition); });
+  dispatch_message<CancelDiskWork>(message, [&](const auto& request) {
+    workers_.record_worker(request.partition, message.sender);
+    cancel_work(request.partition);
+  });
   dispatch_message<RemoveFiles>(message, [&](const RemoveFiles& request) {
     for (const std::string& name : request.names) {
       remove_file(name);
@@ -71,7 +74,7 @@ void CheckpointActor::write_piece(const WritePiece& request) {
       fail_checkpoint(request.partition, write->second.id, status);
     }
   }
-  backlogs_[request.partition].release_bytes(context_, request.partition, piece.size());
+  backlogs_[request.partition].release_bytes(context_, workers_, request.partition, piece.size());
 }
 
 void CheckpointActor::finish_checkpoint(CheckpointHeader checkpoint) {
@@ -80,7 +83,7 @@ void CheckpointActor::finish_checkpoint(CheckpointHeader checkpoint) {
     return;  // It has failed already.
   }
   if (const Status status = write.mapped().writer.finish(checkpoint); status.is_ok()) {
-    send_to_partition_worker(context_, CheckpointWritten{checkpoint.partition, checkpoint, status});
+    workers_.send(CheckpointWritten{checkpoint.partition, checkpoint, status});
   } else {
     remove_file(format_checkpoint_name(checkpoint.partition, checkpoint.id));
     fail_checkpoint(checkpoint.partition, checkpoint.id, status);
@@ -90,7 +93,7 @@ void CheckpointActor::finish_checkpoint(CheckpointHeader checkpoint) {
 void CheckpointActor::fail_checkpoint(PartitionId partition, CheckpointId id, const Status& error) {
   report_checkpoint_error(context_, partition, error);
   cancel_work(partition);
-  send_to_partition_worker(context_, CheckpointWritten{partition, {.id = id}, error});
+  workers_.send(CheckpointWritten{partition, {.id = id}, error});
 }
 
 // Every partition starts with a cancellation, which also removes what an earlier process left.
@@ -129,11 +132,10 @@ bool CheckpointActor::continue_read(PartitionId partition, Read& read) {
       if (const auto& checkpoint = read.reader.get_unread_checkpoint()) {
         ended.unread_checkpoint = checkpoint->id;
       }
-      send_to_partition_worker(context_, ended);
+      workers_.send(ended);
       return false;
     }
-    send_to_partition_worker(context_,
-                             RestoreData{partition, read.restore_id, data->kind, {data->bytes}});
+    workers_.send(RestoreData{partition, read.restore_id, data->kind, {data->bytes}});
     read.unconsumed_bytes += data->bytes.size();
     restored_bytes_.add(static_cast<std::int64_t>(data->bytes.size()));
   }

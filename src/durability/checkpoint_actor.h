@@ -41,6 +41,7 @@ class CheckpointActor final : public Actor {
   const DurabilitySettings& settings_;
   FileSystem& files_;
   FormatUpgrader upgrader_;
+  PartitionWorkers workers_;
   std::map<PartitionId, Write> writes_;
   std::map<PartitionId, Read> reads_;
   std::map<PartitionId, BacklogReleaser> backlogs_;

@@ -1,7 +1,5 @@
 #include "durability/checkpoint_scheduler.h"
 
-#include "durability/disk_messages.h"
-
 namespace tessdb {
 namespace {
 
@@ -64,6 +62,9 @@ void CheckpointScheduler::start_due_checkpoint(const DataDirectory& directory, T
   std::optional<PartitionId> chosen;
   std::uint64_t max_log_bytes = 0;
   for (const auto& [partition, images] : directory.get_partitions()) {
+    if (!directory.is_stored(partition) || !workers_.has_worker(partition)) {
+      continue;
+    }
     PartitionSchedule& state = states_[partition];
     const Origin origin = state.origin.value_or(Origin{0, now});
     state.origin = origin;
@@ -82,7 +83,8 @@ void CheckpointScheduler::start_due_checkpoint(const DataDirectory& directory, T
   if (chosen) {
     states_[*chosen].has_writes = false;
     running_ = RunningCheckpoint{*chosen, {directory.get_appended_bytes(), now}};
-    send_to_partition_worker(context_, StartCheckpoint{*chosen});
+    workers_.send(
+        StartCheckpoint{*chosen, static_cast<std::uint32_t>(directory.get_partitions().size())});
   }
 }
 
@@ -91,14 +93,13 @@ void CheckpointScheduler::require_progress(RunningCheckpoint& running,
   const std::uint64_t round_log_bytes =
       context_.config.durability.checkpoint_log_bytes + sum_data_bytes(directory) / 4;
   const std::uint64_t log_bytes = directory.get_appended_bytes() - running.origin.log_bytes;
-  const double fraction = static_cast<double>(log_bytes * states_.size()) /
+  const double fraction = static_cast<double>(log_bytes * directory.get_partitions().size()) /
                           static_cast<double>(std::max<std::uint64_t>(round_log_bytes, 1));
   if (fraction >= running.required_fraction + kProgressStep ||
       is_log_delayed != running.is_log_delayed) {
     running.is_log_delayed = is_log_delayed;
     running.required_fraction = fraction;
-    send_to_partition_worker(context_,
-                             RequireProgress{running.partition, fraction, is_log_delayed});
+    workers_.send(RequireProgress{running.partition, fraction, is_log_delayed});
   }
 }
 

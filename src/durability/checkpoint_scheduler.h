@@ -1,7 +1,7 @@
 #pragma once
 
 #include "durability/data_directory.h"
-#include "protocol/actor.h"
+#include "durability/disk_messages.h"
 
 namespace tessdb {
 
@@ -11,7 +11,8 @@ namespace tessdb {
 // checkpoint_log_bytes + D/4.
 class CheckpointScheduler {
  public:
-  explicit CheckpointScheduler(const ActorContext& context) : context_(context) {}
+  CheckpointScheduler(const ActorContext& context, const PartitionWorkers& workers)
+      : context_(context), workers_(workers) {}
 
   // Records that `partition` logged something other than epoch records.
   void record_write(PartitionId partition) { states_[partition].has_writes = true; }
@@ -44,6 +45,7 @@ class CheckpointScheduler {
                         bool is_log_delayed);
 
   ActorContext context_;
+  const PartitionWorkers& workers_;
   std::map<PartitionId, PartitionSchedule> states_;
   std::optional<RunningCheckpoint> running_;
   Epoch synced_epoch_;

@@ -57,6 +57,8 @@ void Checkpointer::handle_revocation() {
 }
 
 void Checkpointer::handle_message(const Message& message) {
+  dispatch_message<StartCheckpoint>(
+      message, [&](const StartCheckpoint& request) { partition_count_ = request.partition_count; });
   dispatch_message<CheckpointWritten>(message,
                                       [&](const auto& written) { handle_written(written); });
   dispatch_message<RequireProgress>(message, [&](const RequireProgress& progress) {
@@ -108,9 +110,7 @@ std::uint64_t Checkpointer::get_bytes_per_second() const {
   if (scanned_bytes_ < required_bytes_) {
     return settings.checkpoint_max_bytes_per_second;
   }
-  const std::uint64_t node_bytes =
-      state_.estimate_snapshot_bytes() *
-      channel_.get_context().config.topology.get_partitions_per_group();
+  const std::uint64_t node_bytes = state_.estimate_snapshot_bytes() * partition_count_;
   const auto required_rate = static_cast<std::uint64_t>(static_cast<double>(node_bytes) /
                                                         (settings.checkpoint_max_duration / 1.0s));
   return std::min(std::max(settings.checkpoint_bytes_per_second, required_rate),

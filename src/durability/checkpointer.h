@@ -38,6 +38,7 @@ class Checkpointer {
   void report_end(const std::optional<CheckpointHeader>& checkpoint);
 
   DiskChannel& channel_;
+  std::uint32_t partition_count_ = 1;  // Of the node.
   ReplicatedState& state_;
   Phase phase_ = Phase::kIdle;
   CheckpointHeader header_;

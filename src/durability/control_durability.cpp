@@ -28,7 +28,7 @@ ControlDurability::ControlDurability(const ActorContext& context)
 
 template <typename M>
 void ControlDurability::send_to_workers(const M& message) {
-  for (std::uint32_t worker = 0; worker < context_.config.topology.worker_count; ++worker) {
+  for (std::uint32_t worker = 0; worker < context_.get_worker_count(); ++worker) {
     context_.transport.send(get_worker_endpoint(context_.self.node, worker), message);
   }
 }
@@ -58,7 +58,7 @@ void ControlDurability::handle_message(const Message& message, TimePoint now) {
     }
   });
   dispatch_message<EpochReport>(message, [&](EpochReport& report) {
-    if (is_current(report.announced) && message.sender.node != kArbitratorId) {
+    if (is_current(report.announced) && view_.topology.is_member(message.sender.node)) {
       handle_report({message.sender.node, message.incarnation}, std::move(report), now);
     }
   });
@@ -84,6 +84,7 @@ TimePoint ControlDurability::poll(TimePoint now) {
 void ControlDurability::install_view(const View& view, TimePoint now) {
   const bool is_new_generation = !has_view() || view.get_generation() != view_.get_generation();
   view_ = view;
+  set_placement(view);
   if (is_new_generation) {
     start_generation();
     extend_announcement_deadline(now);
@@ -96,6 +97,48 @@ void ControlDurability::install_view(const View& view, TimePoint now) {
     leader_.emplace(view_, settings_.disk_timeout);
     announcement_time_ = now - kIdleIntervalFactor * settings_.epoch_interval;
   }
+}
+
+// A change of either group's term ends the counting of a copy, and with it the wait for that copy.
+void ControlDurability::set_placement(const View& view) {
+  const NodeId self = context_.self.node;
+  SetStoredPartitions stored{stored_.number + 1};
+  std::vector<Term> terms;
+  for (const PartitionId partition : view.topology.list_stored_partitions(self)) {
+    const bool is_owned = view.topology.get_group(partition) == view.topology.get_group(self);
+    (is_owned ? stored.owned : stored.incoming).push_back(partition);
+    if (!is_owned) {
+      terms.insert(terms.end(), {view.get_group(partition).term, view.get_group(self).term});
+    }
+  }
+  if (stored_.number > 0 && stored.owned == stored_.owned && stored.incoming == stored_.incoming &&
+      terms == copy_terms_) {
+    return;
+  }
+  if (stored_.number == 0 || !std::ranges::includes(stored_.owned, stored.owned)) {
+    min_stored_number_ = stored.number;
+  }
+  stored_ = std::move(stored);
+  copy_terms_ = std::move(terms);
+  last_copy_progress_time_ = kNever;
+  context_.transport.send({self, kLogLane}, stored_);
+}
+
+void ControlDurability::report_copies(const View& view, PlacementReport& report, TimePoint now) {
+  if (view.number != view_.number || disk_.stored_partitions_number != stored_.number ||
+      disk_.counted_copies.empty()) {
+    return;
+  }
+  report.term = view.get_group(context_.self.node).term;
+  for (const PartitionId partition : disk_.counted_copies) {
+    report.durable_copies.emplace_back(partition, view.get_group(partition).term);
+  }
+  // Other replicas may still be copying, so only a copy that delays the epochs is a problem.
+  if (known_.announced.number <= disk_.closed_epoch.number + kPipelineDepth) {
+    last_copy_progress_time_ = now;
+  }
+  last_copy_progress_time_ = std::min(last_copy_progress_time_, now);
+  report.has_stalled_copy = now - last_copy_progress_time_ > settings_.disk_timeout / 4;
 }
 
 void ControlDurability::start_generation() {
@@ -188,8 +231,8 @@ TimePoint ControlDurability::get_next_announcement_time() const {
 void ControlDurability::announce_epoch(EpochLeader& leader, TimePoint now) {
   announcement_time_ = now;
   EpochAnnouncement announcement = leader.make_announcement(known_, now);
-  for (std::uint32_t index = 1; index <= view_.topology.get_node_count(); ++index) {
-    if (const NodeId node{static_cast<std::uint16_t>(index)}; node != context_.self.node) {
+  for (const NodeId node : view_.topology.list_members()) {
+    if (node != context_.self.node) {
       send_to_peer(node, announcement);
     }
   }
@@ -214,8 +257,12 @@ void ControlDurability::sync_watermark(TimePoint now) {
       view_.get_group(context_.self.node).seal || known_.view_number > view_.number;
   context_.transport.send(
       {context_.self.node, kLogLane},
-      SyncWatermark{++watermark_request_number_, view_.cluster_id, known_.watermark,
-                    may_be_left_out ? Epoch{} : known_.durable, view_.restart_epochs});
+      SyncWatermark{++watermark_request_number_,
+                    view_.cluster_id,
+                    known_.watermark,
+                    may_be_left_out ? Epoch{} : known_.durable,
+                    view_.restart_epochs,
+                    {known_.announced.generation, known_.announced.number - 1}});
 }
 
 // An announcement causes a watermark sync and a log sync, and one report follows both. If they take
@@ -227,17 +274,20 @@ void ControlDurability::send_report(TimePoint now) {
   if (is_frozen_ || unanswered_announcement_count_ <= remaining_count) {
     return;
   }
-  unanswered_announcement_count_ = remaining_count;
   const bool is_stalled =
       is_syncing_watermark() && now - watermark_request_time_ > settings_.disk_timeout;
+  if (!is_disk_report_current() && !is_stalled && !disk_.has_error) {
+    return;
+  }
+  unanswered_announcement_count_ = remaining_count;
   EpochReport report{.term = view_.get_group(context_.self.node).term,
                      .announced = known_.announced,
-                     .closed = disk_.closed_epoch,
+                     .closed = is_disk_report_current() ? disk_.closed_epoch : Epoch{},
                      .last_write_epoch = disk_.last_write_epoch,
-                     .disk = disk_.summary.value_or(DiskSummary{}),
+                     .disk = get_disk_summary().value_or(DiskSummary{}),
                      .has_disk_failure = disk_.has_error || is_stalled,
                      .stop_phase = known_.stop_phase,
-                     .is_fenced = fenced_worker_count_ == view_.topology.worker_count};
+                     .is_fenced = fenced_worker_count_ == context_.get_worker_count()};
   if (leader_) {
     handle_report({context_.self.node, context_.incarnation}, std::move(report), now);
   } else {

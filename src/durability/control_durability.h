@@ -7,6 +7,7 @@
 #include "durability/epoch_leader.h"
 #include "protocol/actor.h"
 #include "protocol/local_messages.h"
+#include "protocol/placement_messages.h"
 
 namespace tessdb {
 
@@ -22,14 +23,20 @@ class ControlDurability final : public Actor {
 
   // Call for each InstallView that is sent to the workers, whether or not the node is a member.
   void install_view(const View& view, TimePoint now);
+  // Tells the log lane which partitions the node stores. Call for every view, before install_view.
+  void set_placement(const View& view);
+  // Adds the incoming partitions that the disk counts in `view`.
+  void report_copies(const View& view, PlacementReport& report, TimePoint now);
   // While frozen, the node helps no further epoch to become durable. Freeze it before its disk
   // summary is used in a vote for cluster recovery. A view of a new generation unfreezes it.
   void set_frozen(bool is_frozen) { is_frozen_ = is_frozen; }
   // Starts a clean stop of the whole cluster. Any node may call it.
   void request_cluster_stop();
 
-  // Returns std::nullopt until the data directory has been read.
-  [[nodiscard]] std::optional<DiskSummary> get_disk_summary() const { return disk_.summary; }
+  // Returns std::nullopt until the data directory has been read for all of the node's partitions.
+  [[nodiscard]] std::optional<DiskSummary> get_disk_summary() const {
+    return is_disk_report_current() ? disk_.summary : std::nullopt;
+  }
   [[nodiscard]] bool lacks_watermark() const {
     return disk_.summary && disk_.summary->watermark_state != WatermarkState::kValid;
   }
@@ -48,6 +55,9 @@ class ControlDurability final : public Actor {
 
  private:
   [[nodiscard]] bool has_view() const { return view_.number != ViewNumber{}; }
+  [[nodiscard]] bool is_disk_report_current() const {
+    return disk_.stored_partitions_number >= min_stored_number_;
+  }
   void start_generation();
   void handle_announcement(EpochAnnouncement announcement, TimePoint now);
   void extend_announcement_deadline(TimePoint now);
@@ -77,6 +87,10 @@ class ControlDurability final : public Actor {
   TimePoint announcement_deadline_ = kNever;  // The leader counts as silent from this time on.
   EpochUpdate worker_update_;
 
+  SetStoredPartitions stored_;
+  std::uint64_t min_stored_number_ = 0;  // Earlier reports lack a partition that the node owns.
+  std::vector<Term> copy_terms_;
+  TimePoint last_copy_progress_time_ = kNever;
   DiskReport disk_;
   bool needs_watermark_sync_ = false;
   std::uint64_t watermark_request_number_ = 0;

@@ -8,6 +8,8 @@
 namespace tessdb {
 namespace {
 
+constexpr Epoch kLastEpoch{std::numeric_limits<std::uint32_t>::max(), 0};
+
 // Returns the epochs that are in both lists, as disjoint ranges in ascending order.
 std::vector<EpochRange> intersect_ranges(const std::vector<EpochRange>& left_ranges,
                                          const std::vector<EpochRange>& right_ranges) {
@@ -34,14 +36,7 @@ DataDirectory::DataDirectory(FileSystem& files, const ClusterConfig& config, Nod
     : files_(files),
       settings_(config.durability),
       watermark_file_(files),
-      watermark_{.node = node} {
-  const Topology& topology = config.topology;
-  for (std::uint32_t worker = 0; worker < topology.worker_count; ++worker) {
-    for (const PartitionId partition : topology.get_partitions(topology.get_group(node), worker)) {
-      partitions_.try_emplace(partition);
-    }
-  }
-}
+      watermark_{.node = node} {}
 
 Result<std::unique_ptr<DataDirectory>> DataDirectory::open(FileSystem& files,
                                                            const ClusterConfig& config,
@@ -96,10 +91,6 @@ Status DataDirectory::load_checkpoint(const std::string& name) {
   }
   TESSDB_RETURN_IF_ERROR(reader.get_status());
   const CheckpointHeader& header = reader->get_header();
-  if (!partitions_.contains(header.partition)) {
-    return make_error(ErrorCode::kFailedPrecondition, "{}: node {} has no partition {}", name,
-                      watermark_.node, header.partition);
-  }
   get_images(header.partition).add_checkpoint(header);
   return {};
 }
@@ -162,23 +153,13 @@ Status DataDirectory::scan_segment(LogOffset end) {
   TESSDB_ASSIGN_OR_RETURN(reader, SegmentReader::open(files_, end.segment));
   if (const auto indexed_entries = reader.read_index(end.offset); indexed_entries.is_ok()) {
     for (const LocatedEntry& located : *indexed_entries) {
-      TESSDB_RETURN_IF_ERROR(load_entry(located));
+      index_entry(located.entry, located.location);
     }
   }
   while (log_end_ < end) {
     TESSDB_ASSIGN_OR_RETURN(located, reader.read_entry(log_end_.offset, settings_.disk_io_bytes));
-    TESSDB_RETURN_IF_ERROR(load_entry(located));
+    index_entry(located.entry, located.location);
   }
-  return {};
-}
-
-Status DataDirectory::load_entry(const LocatedEntry& located) {
-  if (!partitions_.contains(located.entry.partition)) {
-    return make_error(ErrorCode::kFailedPrecondition, "{}: node {} has no partition {}",
-                      format_segment_name(located.location.segment), watermark_.node,
-                      located.entry.partition);
-  }
-  index_entry(located.entry, located.location);
   return {};
 }
 
@@ -243,11 +224,17 @@ std::vector<std::string> DataDirectory::release_obsolete_files(
   std::uint64_t first_segment = log_end_.segment;
   for (auto& [partition, images] : partitions_) {
     images.discard_obsolete(durable_epoch, restart_epochs);
+    if (!is_stored(partition) && images.get_closed_epoch() < durable_epoch) {
+      images.discard_all();
+    }
     for (const CheckpointHeader& checkpoint : images.take_discarded_checkpoints()) {
       names.push_back(format_checkpoint_name(partition, checkpoint.id));
     }
     first_segment = std::min(first_segment, images.find_first_segment().value_or(first_segment));
   }
+  std::erase_if(partitions_, [&](const auto& entry) {
+    return !is_stored(entry.first) && entry.second.is_empty();
+  });
   while (!segment_sizes_.empty() && segment_sizes_.begin()->first < first_segment) {
     names.push_back(format_segment_name(segment_sizes_.begin()->first));
     segment_sizes_.erase(segment_sizes_.begin());
@@ -255,18 +242,39 @@ std::vector<std::string> DataDirectory::release_obsolete_files(
   return names;
 }
 
-DiskSummary DataDirectory::summarize() const {
-  std::vector<EpochRange> restorable = partitions_.begin()->second.list_restorable_ranges();
-  for (const auto& [partition, images] : partitions_) {
-    restorable = intersect_ranges(restorable, images.list_restorable_ranges());
+void DataDirectory::set_stored_partitions(const std::vector<PartitionId>& owned,
+                                          const std::vector<PartitionId>& incoming) {
+  counted_partitions_ = {owned.begin(), owned.end()};
+  uncounted_copies_ = {incoming.begin(), incoming.end()};
+  for (const std::vector<PartitionId>* partitions : {&owned, &incoming}) {
+    for (const PartitionId partition : *partitions) {
+      partitions_.try_emplace(partition);
+    }
   }
-  return {watermark_state_, watermark_.watermark, watermark_.covered_term, std::move(restorable)};
+}
+
+void DataDirectory::count_current_copies(Epoch durable_epoch, Epoch reported_epoch) {
+  std::erase_if(uncounted_copies_, [&](PartitionId partition) {
+    const std::optional<EpochRange> range = get_images(partition).find_current_range();
+    return range && range->contains(durable_epoch) && range->last >= reported_epoch &&
+           counted_partitions_.insert(partition).second;
+  });
+}
+
+DiskSummary DataDirectory::summarize() const {
+  std::optional<std::vector<EpochRange>> restorable;
+  for (const PartitionId partition : counted_partitions_) {
+    const std::vector<EpochRange> ranges = partitions_.at(partition).list_restorable_ranges();
+    restorable = intersect_ranges(restorable.value_or(ranges), ranges);
+  }
+  return {watermark_state_, watermark_.watermark, watermark_.covered_term,
+          restorable.value_or(std::vector{EpochRange{Epoch{}, kLastEpoch}})};
 }
 
 Epoch DataDirectory::get_closed_epoch() const {
-  Epoch closed_epoch = partitions_.begin()->second.get_closed_epoch();
-  for (const auto& [partition, images] : partitions_) {
-    closed_epoch = std::min(closed_epoch, images.get_closed_epoch());
+  Epoch closed_epoch = counted_partitions_.empty() ? closing_epoch_ : kLastEpoch;
+  for (const PartitionId partition : counted_partitions_) {
+    closed_epoch = std::min(closed_epoch, partitions_.at(partition).get_closed_epoch());
   }
   return closed_epoch;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "common/config.h"
 #include "durability/partition_images.h"
@@ -30,12 +31,27 @@ class DataDirectory {
   std::vector<std::string> release_obsolete_files(Epoch durable_epoch,
                                                   const std::vector<Epoch>& restart_epochs);
 
-  // Precondition: `partition` belongs to the node's group.
-  PartitionImages& get_images(PartitionId partition) { return partitions_.at(partition); }
+  // The files of any other partition become obsolete once a later epoch than theirs is durable.
+  void set_stored_partitions(const std::vector<PartitionId>& owned,
+                             const std::vector<PartitionId>& incoming);
+  // Starts to count each incoming partition that restores the durable epoch and has closed
+  // `reported_epoch`, the highest epoch that the node has reported as closed.
+  void count_current_copies(Epoch durable_epoch, Epoch reported_epoch);
+  // Sets what a directory without counted partitions reports as closed. It restores any epoch.
+  void set_closing_epoch(Epoch epoch) { closing_epoch_ = epoch; }
+
+  PartitionImages& get_images(PartitionId partition) { return partitions_[partition]; }
+  [[nodiscard]] bool is_stored(PartitionId partition) const {
+    return counted_partitions_.contains(partition) || uncounted_copies_.contains(partition);
+  }
+  // Returns the partitions that `summarize` and `get_closed_epoch` describe.
+  [[nodiscard]] const std::set<PartitionId>& get_counted_partitions() const {
+    return counted_partitions_;
+  }
   [[nodiscard]] const PartitionMap& get_partitions() const { return partitions_; }
   [[nodiscard]] const std::vector<Status>& get_damage() const { return damage_; }
   [[nodiscard]] DiskSummary summarize() const;
-  // Returns the last epoch that is closed and synced in every partition.
+  // Returns the last epoch that is closed and synced in every counted partition.
   [[nodiscard]] Epoch get_closed_epoch() const;
   // Returns the size of the log at start plus all bytes appended since.
   [[nodiscard]] std::uint64_t get_appended_bytes() const { return appended_bytes_; }
@@ -52,7 +68,6 @@ class DataDirectory {
   Result<std::vector<LogOffset>> find_segment_chain(const std::vector<std::uint64_t>& segments);
   // Indexes the entries before `end` and advances log_end_. Stops with kCorruption at invalid data.
   Status scan_segment(LogOffset end);
-  Status load_entry(const LocatedEntry& located);
   Status start_segment();
   void index_entry(const LogEntry& entry, EntryLocation location);
   void advance_log_end(LogOffset end);
@@ -60,6 +75,9 @@ class DataDirectory {
   FileSystem& files_;
   const DurabilitySettings& settings_;
   PartitionMap partitions_;
+  std::set<PartitionId> counted_partitions_;
+  std::set<PartitionId> uncounted_copies_;
+  Epoch closing_epoch_;
 
   WatermarkFile watermark_file_;
   WatermarkState watermark_state_ = WatermarkState::kAbsent;

@@ -83,6 +83,7 @@ Status change_files(FileSystem& files, Decoder& input) {
 Status restore_partition(FileSystem& files, RestoreTarget target, Epoch restart_epoch) {
   const ClusterConfig config;
   TESSDB_ASSIGN_OR_RETURN(directory, DataDirectory::open(files, config, NodeId{1}));
+  directory->set_stored_partitions(config.topology.list_partitions({0}), {});
   directory->release_obsolete_files(directory->summarize().watermark, {restart_epoch});
   TESSDB_ASSIGN_OR_RETURN(plan, directory->get_images({0}).plan_restore(target, {restart_epoch}));
   for (ImageReader reader(files, {0}, plan, kDiskBlockSize, refuse_format_upgrade);;) {

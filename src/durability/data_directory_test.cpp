@@ -25,6 +25,7 @@ class DataDirectoryTest : public testing::Test {
     disk_.unmount();
     files_ = disk_.mount();
     TESSDB_ASSIGN_OR_RETURN(directory, DataDirectory::open(*files_, config_, node));
+    directory->set_stored_partitions(config_.topology.list_partitions({0}), {});
     directory_ = std::move(directory);
     return {};
   }

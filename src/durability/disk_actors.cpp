@@ -7,8 +7,8 @@
 
 namespace tessdb {
 
-std::vector<Lane> list_durability_lanes(const ClusterConfig& config) {
-  std::vector<Lane> lanes(1 + get_checkpoint_lane_count(config.topology));
+std::vector<Lane> list_durability_lanes(std::uint32_t worker_count) {
+  std::vector<Lane> lanes(1 + get_checkpoint_lane_count(worker_count));
   std::iota(lanes.begin(), lanes.end(), kLogLane);
   return lanes;
 }

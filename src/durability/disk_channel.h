@@ -11,7 +11,7 @@ class DiskChannel {
       : context_(context),
         partition_(partition),
         checkpoint_lane_{context.self.node,
-                         get_checkpoint_lane(context.config.topology, partition)} {}
+                         get_checkpoint_lane(context.get_worker_count(), partition)} {}
 
   [[nodiscard]] const ActorContext& get_context() const { return context_; }
   [[nodiscard]] const DurabilitySettings& get_settings() const {

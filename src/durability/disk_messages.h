@@ -13,22 +13,35 @@ inline constexpr Lane kLogLane = kFirstDurabilityLane;
 inline constexpr Lane kFirstCheckpointLane = kLogLane + 1;
 
 // Several lanes keep the disk and all workers busy during a restore.
-inline std::uint32_t get_checkpoint_lane_count(const Topology& topology) {
+inline std::uint32_t get_checkpoint_lane_count(std::uint32_t worker_count) {
   constexpr std::uint32_t kMaxLaneCount = 4;
-  return std::min(topology.get_partitions_per_group(), kMaxLaneCount);
+  return std::min(2 * worker_count, kMaxLaneCount);
 }
 
-inline Lane get_checkpoint_lane(const Topology& topology, PartitionId partition) {
-  return kFirstCheckpointLane +
-         topology.get_index_in_group(partition) % get_checkpoint_lane_count(topology);
+inline Lane get_checkpoint_lane(std::uint32_t worker_count, PartitionId partition) {
+  return kFirstCheckpointLane + partition.value % get_checkpoint_lane_count(worker_count);
 }
 
-// Sends `message` to the worker of this node that owns `message.partition`.
-template <typename M>
-void send_to_partition_worker(const ActorContext& context, const M& message) {
-  const std::uint32_t worker_index = context.config.topology.get_worker_index(message.partition);
-  context.transport.send(get_worker_endpoint(context.self.node, worker_index), message);
-}
+// Tells a disk lane which worker has each partition. That does not change while the process runs.
+class PartitionWorkers {
+ public:
+  explicit PartitionWorkers(Transport& transport) : transport_(transport) {}
+
+  // Call for the first message about `partition`: PlanRestore or CancelDiskWork.
+  void record_worker(PartitionId partition, Endpoint worker) { workers_[partition] = worker; }
+  [[nodiscard]] bool has_worker(PartitionId partition) const {
+    return workers_.contains(partition);
+  }
+
+  template <typename M>
+  void send(const M& message) const {
+    transport_.send(workers_.at(message.partition), message);
+  }
+
+ private:
+  Transport& transport_;
+  std::map<PartitionId, Endpoint> workers_;
+};
 
 constexpr MessageType make_durability_type(std::uint8_t number) {
   return make_message_type(MessageFamily::kDurability, number);
@@ -45,6 +58,16 @@ struct SyncWatermark {
   Epoch watermark;
   Epoch durable;
   std::vector<Epoch> restart_epochs;
+  Epoch closing_epoch;  // A node without partitions reports it as closed.
+};
+
+// Control to log lane: the partitions that its reports describe. Until the first one there are
+// none.
+struct SetStoredPartitions {
+  static constexpr MessageType kType = make_durability_type(40);
+  std::uint64_t number = 0;
+  std::vector<PartitionId> owned;
+  std::vector<PartitionId> incoming;  // Each counts from the time at which it delays no epoch.
 };
 
 // Log lane to control, whenever a field changes.
@@ -55,6 +78,8 @@ struct DiskReport {
   Epoch closed_epoch;
   Epoch last_write_epoch;  // See EpochReport.
   bool has_error = false;
+  std::uint64_t stored_partitions_number = 0;
+  std::vector<PartitionId> counted_copies;  // The incoming partitions that the report includes.
 
   friend bool operator==(const DiskReport&, const DiskReport&) = default;
 };
@@ -83,6 +108,7 @@ struct ReleaseBacklog {
 struct StartCheckpoint {
   static constexpr MessageType kType = make_durability_type(20);
   PartitionId partition;
+  std::uint32_t partition_count = 0;  // Of the node.
 };
 
 // Log lane to worker: the fraction of the checkpoint that must be written to bound the log's size.
@@ -193,11 +219,11 @@ struct RestoreEnded {
 // for a substantial part of the backlog limit.
 class BacklogReleaser {
  public:
-  void release_bytes(const ActorContext& context, PartitionId partition, std::size_t byte_count) {
+  void release_bytes(const ActorContext& context, const PartitionWorkers& workers,
+                     PartitionId partition, std::size_t byte_count) {
     unreported_bytes_ += byte_count;
     if (unreported_bytes_ > context.config.durability.disk_backlog_bytes / 8) {
-      send_to_partition_worker(context,
-                               ReleaseBacklog{partition, std::exchange(unreported_bytes_, 0)});
+      workers.send(ReleaseBacklog{partition, std::exchange(unreported_bytes_, 0)});
     }
   }
 

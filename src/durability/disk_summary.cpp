@@ -6,20 +6,23 @@ namespace tessdb {
 namespace {
 
 // Some node of every group without a seal synced each durable epoch, or a later one, as its
-// watermark.
-bool has_all_watermarks(const Topology& topology, GroupId group, const DiskSummaries& summaries) {
-  for (std::uint32_t index = 0; index < topology.replica_count; ++index) {
-    const auto entry = summaries.find(topology.get_node(group, index));
+// watermark. For a group that was added later, that holds once a watermark covers its start.
+bool has_all_watermarks(const View& view, GroupId group_id, const DiskSummaries& summaries) {
+  const GroupView& group = view.groups[group_id.value];
+  Term covered_term;
+  for (const NodeId node : view.topology.list_members(group_id)) {
+    const auto entry = summaries.find(node);
     if (entry == summaries.end() || entry->second.watermark_state != WatermarkState::kValid) {
       return false;
     }
+    covered_term = std::max(covered_term, entry->second.covered_term);
   }
-  return true;
+  return group.has_ack_set() && !group.seal && covered_term >= group.start_term;
 }
 
 // A power loss just after `cluster init` leaves disks that have not written a watermark yet.
 bool precedes_first_watermark(const Topology& topology, const DiskSummaries& summaries) {
-  return summaries.size() >= topology.get_node_count() &&
+  return summaries.size() >= topology.list_members().size() &&
          std::all_of(summaries.begin(), summaries.end(), [](const auto& entry) {
            return entry.second.watermark_state != WatermarkState::kDamaged &&
                   entry.second.watermark == Epoch{};
@@ -53,8 +56,7 @@ bool covers_durable_epoch(const View& latest_view, const DiskSummaries& summarie
   return precedes_first_watermark(topology, summaries) ||
          std::any_of(summaries.begin(), summaries.end(), [&](const auto& entry) {
            return has_authoritative_watermark(latest_view, entry.first, entry.second) ||
-                  (!latest_view.get_group(entry.first).seal &&
-                   has_all_watermarks(topology, topology.get_group(entry.first), summaries));
+                  has_all_watermarks(latest_view, topology.get_group(entry.first), summaries);
          });
 }
 

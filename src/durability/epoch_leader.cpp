@@ -104,7 +104,7 @@ bool EpochLeader::can_skip_disk(Member member, Epoch watermark) const {
 std::optional<Epoch> EpochLeader::find_watermark(Epoch announced, Epoch watermark) const {
   Epoch candidate = announced;
   for (const GroupView& group : view_.groups) {
-    if (group.is_sealed()) {
+    if (!group.has_ack_set()) {
       continue;
     }
     Epoch last_restorable;
@@ -124,6 +124,9 @@ std::optional<Epoch> EpochLeader::find_watermark(Epoch announced, Epoch watermar
   const auto is_restorable = [&](const GroupView& group) {
     // Nothing restores the epochs between the group's last close and its seal. During a return, the
     // resume epoch is being chosen above the watermark.
+    if (group.is_vacant()) {
+      return true;
+    }
     if (group.is_sealed()) {
       const Seal& seal = group.seal.value();
       return seal.state == SealState::kSealed && candidate >= seal.epoch;
@@ -164,7 +167,7 @@ std::optional<GroupId> EpochLeader::find_silent_group() const {
                             std::ranges::any_of(group.live, [&](Member member) {
                               return get_report(member).disk.covered_term >= group.witness_term;
                             });
-    if (!group.is_sealed() && !is_covered && std::ranges::all_of(group.live, is_silent)) {
+    if (group.has_ack_set() && !is_covered && std::ranges::all_of(group.live, is_silent)) {
       return group_id;
     }
   }
@@ -175,7 +178,7 @@ void EpochLeader::list_exceptional_nodes(EpochAnnouncement& announcement) const 
   for (std::size_t index = 1; index < nodes_.size(); ++index) {
     const NodeId node{static_cast<std::uint16_t>(index)};
     const bool is_unhealthy = nodes_[index].unhealthy_since.has_value();
-    if (is_unhealthy) {
+    if (is_unhealthy && view_.topology.is_member(node)) {
       announcement.unhealthy_disks.push_back(node);
     }
     const Member* member = find_member(view_.get_group(node).live, node);

@@ -15,7 +15,10 @@ class EpochLeader {
   // change of it.
   EpochLeader(const View& view, Duration disk_timeout);
 
-  void handle_view_change() { stop_epoch_.reset(); }
+  void handle_view_change() {
+    stop_epoch_.reset();
+    nodes_.resize(view_.topology.nodes.size());
+  }
   // Precondition: `sender` is a data node, and `report` belongs to the view's generation.
   void record_report(Member sender, EpochReport report);
   void record_confirmation(const WatermarkConfirmation& confirmation) {

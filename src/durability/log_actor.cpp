@@ -11,7 +11,8 @@ LogActor::LogActor(const ActorContext& context, FileSystem& files)
     : context_(context),
       settings_(context.config.durability),
       files_(files),
-      scheduler_(context),
+      workers_(context.transport),
+      scheduler_(context, workers_),
       sync_count_(context.metrics.get_counter("log_syncs_total", "Syncs of the redo log")),
       written_bytes_(context.metrics.get_counter("log_written_bytes_total",
                                                  "Bytes written to the redo log, with padding")),
@@ -25,8 +26,12 @@ void LogActor::handle_message(const Message& message, TimePoint now) {
       message, [&](SyncWatermark& request) { pending_watermark_ = std::move(request); });
   dispatch_message<CheckpointEnded>(
       message, [&](const CheckpointEnded& ended) { ended_checkpoints_.push_back(ended); });
-  dispatch_message<PlanRestore>(message,
-                                [&](PlanRestore& request) { queue_restore(std::move(request)); });
+  dispatch_message<PlanRestore>(message, [&](PlanRestore& request) {
+    workers_.record_worker(request.partition, message.sender);
+    queue_restore(std::move(request));
+  });
+  dispatch_message<SetStoredPartitions>(
+      message, [&](SetStoredPartitions& request) { stored_partitions_ = std::move(request); });
 }
 
 TimePoint LogActor::poll(TimePoint now) {
@@ -65,7 +70,8 @@ void LogActor::queue_entry(const AppendEntry& request, TimePoint now) {
 
 void LogActor::release_entry(const PendingEntry& entry) {
   pending_bytes_ -= entry.record_bytes;
-  inputs_[entry.partition].backlog.release_bytes(context_, entry.partition, entry.record_bytes);
+  inputs_[entry.partition].backlog.release_bytes(context_, workers_, entry.partition,
+                                                 entry.record_bytes);
 }
 
 // The restore ends within the synced log, and the worker appends from there.
@@ -94,8 +100,7 @@ void LogActor::answer_worker_requests(TimePoint now) {
     }
     const Result<RestorePlan> plan =
         images.plan_restore(request.target, request.restart_epochs, request.sealed_end);
-    send_to_partition_worker(
-        context_, RestorePlanned{request.partition, request.restore_id, plan.get_status(),
+    workers_.send(RestorePlanned{request.partition, request.restore_id, plan.get_status(),
                                  plan.is_ok() ? *plan : RestorePlan{}});
   }
 }
@@ -103,6 +108,10 @@ void LogActor::answer_worker_requests(TimePoint now) {
 Status LogActor::write_pending_data(TimePoint now) {
   if (!directory_) {
     TESSDB_RETURN_IF_ERROR(open_directory());
+  }
+  if (std::exchange(applied_partitions_number_, stored_partitions_.number) !=
+      stored_partitions_.number) {
+    directory_->set_stored_partitions(stored_partitions_.owned, stored_partitions_.incoming);
   }
   if (pending_watermark_) {
     TESSDB_RETURN_IF_ERROR(write_watermark(*pending_watermark_));
@@ -131,6 +140,8 @@ Status LogActor::write_watermark(const SyncWatermark& request) {
   std::erase_if(first_closed_epochs_,
                 [&](const auto& entry) { return entry.first < covered_term; });
   synced_request_number_ = request.request_number;
+  durable_epoch_ = request.durable;
+  directory_->set_closing_epoch(request.closing_epoch);
 
   // Nothing is removed until the generation has a durable epoch of its own: if the recovery cannot
   // complete, damaged files may be all that is left of the group's data.
@@ -173,11 +184,18 @@ TimePoint LogActor::get_batch_deadline() const {
     return kNever;
   }
   const Epoch synced_epoch = directory_->get_closed_epoch();
-  const std::size_t advanced_count =
-      std::count_if(inputs_.begin(), inputs_.end(),
-                    [&](const auto& input) { return input.second.closed_epoch > synced_epoch; });
-  const bool is_due = advanced_count == directory_->get_partitions().size() ||
-                      pending_bytes_ >= settings_.log_batch_bytes;
+  // A copy that is current joins the batch, or it would never be as far as the other partitions.
+  const auto is_awaited = [&](PartitionId partition, bool is_copy) {
+    const auto input = inputs_.find(partition);
+    const Epoch closed_epoch = input == inputs_.end() ? Epoch{} : input->second.closed_epoch;
+    return is_copy ? closed_epoch == synced_epoch : closed_epoch <= synced_epoch;
+  };
+  const bool is_due =
+      (std::ranges::none_of(directory_->get_counted_partitions(),
+                            [&](PartitionId partition) { return is_awaited(partition, false); }) &&
+       std::ranges::none_of(stored_partitions_.incoming,
+                            [&](PartitionId partition) { return is_awaited(partition, true); })) ||
+      pending_bytes_ >= settings_.log_batch_bytes;
   return pending_entries_.front().arrival_time + (is_due ? 0ns : settings_.epoch_interval);
 }
 
@@ -203,8 +221,15 @@ void LogActor::send_report() {
                     .last_write_epoch = last_write_epoch_,
                     .has_error = retry_time_.has_value()};
   if (directory_) {
+    directory_->count_current_copies(durable_epoch_, highest_reported_epoch_);
     report.summary = directory_->summarize();
     report.closed_epoch = directory_->get_closed_epoch();
+    highest_reported_epoch_ = std::max(highest_reported_epoch_, report.closed_epoch);
+    report.stored_partitions_number = applied_partitions_number_;
+    std::ranges::copy_if(stored_partitions_.incoming, std::back_inserter(report.counted_copies),
+                         [&](PartitionId partition) {
+                           return directory_->get_counted_partitions().contains(partition);
+                         });
   }
   if (report != last_report_) {
     context_.transport.send(get_control_endpoint(context_.self.node), report);

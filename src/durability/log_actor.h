@@ -47,7 +47,12 @@ class LogActor final : public Actor {
   const DurabilitySettings& settings_;
   FileSystem& files_;
   std::unique_ptr<DataDirectory> directory_;
+  PartitionWorkers workers_;
   CheckpointScheduler scheduler_;
+  SetStoredPartitions stored_partitions_;
+  std::uint64_t applied_partitions_number_ = 0;
+  Epoch durable_epoch_;
+  Epoch highest_reported_epoch_;  // Of DiskReport::closed_epoch.
 
   std::deque<PendingEntry> pending_entries_;
   std::size_t pending_bytes_ = 0;

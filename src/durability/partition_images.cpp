@@ -184,6 +184,10 @@ void PartitionImages::discard_obsolete(Epoch durable_epoch,
   }
 }
 
+void PartitionImages::discard_all() {
+  discard_images([](const Image&) { return true; });
+}
+
 std::vector<CheckpointHeader> PartitionImages::take_discarded_checkpoints() {
   return std::exchange(discarded_checkpoints_, {});
 }

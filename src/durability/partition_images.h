@@ -48,10 +48,16 @@ class PartitionImages {
   void discard_source(ImageId image, std::optional<CheckpointId> checkpoint);
   // Removes what is needed neither for `durable_epoch` or a later epoch, nor for a rejoin.
   void discard_obsolete(Epoch durable_epoch, const std::vector<Epoch>& restart_epochs);
+  void discard_all();
   // Returns the checkpoints that were removed since the last call.
   std::vector<CheckpointHeader> take_discarded_checkpoints();
 
   [[nodiscard]] std::vector<EpochRange> list_restorable_ranges() const;
+  [[nodiscard]] bool is_empty() const { return images_.empty(); }
+  // Returns the epochs that the current image restores.
+  [[nodiscard]] std::optional<EpochRange> find_current_range() const {
+    return images_.empty() ? std::nullopt : images_.back().find_restorable_range();
+  }
   // Returns the last epoch closed in the current image.
   [[nodiscard]] Epoch get_closed_epoch() const;
   // Returns true if the current image has records but nothing on which to replay them.

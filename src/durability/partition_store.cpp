@@ -12,13 +12,17 @@ PartitionStore::PartitionStore(const ActorContext& context, PartitionId partitio
       checkpointer_(channel_, state),
       next_entry_{.entry = {.partition = partition}} {}
 
-void PartitionStore::reset(const View& view) {
+void PartitionStore::clear() {
   send_buffered_records();
   restorer_.cancel();
   checkpointer_.cancel();
   state_.clear();
   is_state_complete_ = is_skipping_records_ = false;
   restore_result_.reset();
+}
+
+void PartitionStore::reset(const View& view) {
+  clear();
   next_entry_.entry.generation = view.get_generation();
 }
 

@@ -24,6 +24,8 @@ class PartitionStore final : public ReplicaStore {
   // While no durable epoch waits for the disk, records that it cannot keep up with are skipped. A
   // checkpoint then replaces them.
   void set_disk_counted(bool is_counted) { is_disk_counted_ = is_counted; }
+  // Cancels any restore, copy or checkpoint and clears the state.
+  void clear();
 
   [[nodiscard]] PartitionId get_partition() const { return channel_.get_partition(); }
   [[nodiscard]] Epoch get_epoch() const { return state_.get_epoch(); }

@@ -100,7 +100,7 @@ class TestWorker final : public Actor {
 
   explicit TestWorker(const ActorContext& context) : durability_(context) {
     const Topology& topology = context.config.topology;
-    for (const PartitionId id : topology.get_partitions(topology.get_group(context.self.node), 0)) {
+    for (const PartitionId id : topology.list_partitions(topology.get_group(context.self.node))) {
       Partition& partition = partitions_[topology.get_index_in_group(id)];
       partition.store = &durability_.add_partition(id, partition.state);
     }
@@ -169,7 +169,7 @@ class DurabilityTestCluster {
 
   // Starts the live nodes of `view` and gives them that view.
   void start_nodes(RestoreTarget target = RestoreTarget::kRestartEpoch) {
-    std::vector<Lane> lanes = list_durability_lanes(simulation.get_config());
+    std::vector<Lane> lanes = list_durability_lanes(1);
     lanes.insert(lanes.end(), {kControlLane, kFirstWorkerLane});
     visit_live_members([&](Member& member) {
       simulation.start_process(member.node, lanes, create_actor);

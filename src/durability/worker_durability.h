@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -18,15 +19,19 @@ class WorkerDurability final : public Actor {
   explicit WorkerDurability(const ActorContext& context);
   ~WorkerDurability() override;
 
-  // `state` must outlive this object. The result lives as long as this object.
+  // `state` must outlive this object. The result lives as long as this object, and is the same if
+  // the partition returns, so that late replies of the disk lanes find it.
   ReplicaStore& add_partition(PartitionId partition, ReplicatedState& state);
+  // Cancels the partition's disk work and clears its state.
+  void remove_partition(PartitionId partition);
 
   void handle_message(const Message& message, TimePoint now) override;
   TimePoint poll(TimePoint now) override;
 
  private:
   ActorContext context_;
-  std::vector<std::unique_ptr<PartitionStore>> stores_;
+  std::map<PartitionId, std::unique_ptr<PartitionStore>> stores_;
+  std::vector<PartitionStore*> active_stores_;
 };
 
 }  // namespace tessdb

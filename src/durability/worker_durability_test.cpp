@@ -49,7 +49,9 @@ class WorkerDurabilityTest : public testing::Test, protected DurabilityTestClust
   DiskSummary cut_power() {
     simulation.cut_power(kNode);
     const auto files = get_disk().mount();
-    return (*DataDirectory::open(*files, simulation.get_config(), kNode))->summarize();
+    const auto directory = *DataDirectory::open(*files, simulation.get_config(), kNode);
+    directory->set_stored_partitions(view.topology.list_stored_partitions(kNode), {});
+    return directory->summarize();
   }
   // Cuts the power, starts the next generation and returns its restart epoch.
   Epoch start_recovery() {

@@ -16,10 +16,6 @@ inline constexpr NodeId kFirstSeedNodeId{0xF000};
 // from any one thread at a time. The actor is called only from within run_once.
 class EventLoop : public Transport {
  public:
-  // Sets the address of the control lane of `node`; lane L listens on `port` + L. `host` is a name
-  // or a numeric address. Established connections are not affected.
-  virtual void set_address(NodeId node, const std::string& host, std::uint16_t port) = 0;
-
   // Runs one iteration: flushes; waits until input arrives, wake is called, get_next_deadline
   // passes or `max_wait` elapses; delivers messages and link failures; calls Actor::poll; and
   // flushes again. A `max_wait` of zero never blocks, and Duration::max() sets no limit.

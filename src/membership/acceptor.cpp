@@ -40,7 +40,7 @@ TimePoint Acceptor::poll(TimePoint now) {
   const Endpoint store{context_.self.node, kVoterStoreLane};
   if (is_loaded_) {
     is_dirty_ = false;
-    is_saving_view_ = state_.chosen.has_value();
+    saving_view_ = state_.chosen ? state_.chosen->view.number : ViewNumber{};
     saving_votes_ = std::exchange(unsaved_votes_, {});
     saving_watermark_ =
         std::exchange(needs_confirmation_, false) ? std::optional(state_.watermark) : std::nullopt;
@@ -89,7 +89,7 @@ void Acceptor::handle_saved(const Status& status, TimePoint now) {
     return;
   }
   is_ready_ = true;
-  has_saved_view_ = is_saving_view_;
+  saved_view_ = saving_view_;
   for (const auto& [proposer, vote] : votes) {
     context_.transport.send(get_control_endpoint(proposer), vote);
   }

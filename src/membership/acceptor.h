@@ -25,7 +25,10 @@ class Acceptor {
   [[nodiscard]] bool is_ready() const { return is_ready_; }
   [[nodiscard]] const std::optional<Proposal>& get_chosen() const { return state_.chosen; }
   // Returns true once the disk holds a view, and with it the cluster ID.
-  [[nodiscard]] bool has_saved_view() const { return has_saved_view_; }
+  [[nodiscard]] bool has_saved_view() const { return saved_view_ != ViewNumber{}; }
+  [[nodiscard]] bool has_synced_latest_view() const {
+    return state_.chosen && saved_view_ == state_.chosen->view.number;
+  }
   // Returns true if the latest view's voter on this node has used this state.
   [[nodiscard]] bool is_voter() const;
   [[nodiscard]] Ballot get_promised_ballot() const { return state_.promised; }
@@ -53,10 +56,10 @@ class Acceptor {
   bool is_dirty_ = false;
   bool is_contested_ = false;
   bool is_store_busy_ = false;
-  bool is_saving_view_ = false;
   bool needs_confirmation_ = false;
   std::optional<Epoch> saving_watermark_;  // To be confirmed after the running save.
-  bool has_saved_view_ = false;
+  ViewNumber saving_view_;
+  ViewNumber saved_view_;
   Status disk_status_;
   TimePoint retry_time_ = TimePoint::min();
   TimePoint reserved_until_ = TimePoint::min();

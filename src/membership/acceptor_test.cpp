@@ -136,15 +136,17 @@ TEST_F(AcceptorTest, CrashLoopKeepsTheRightToVote) {
   EXPECT_TRUE(get_acceptor().is_voter());
 }
 
-TEST_F(AcceptorTest, StateOfAnotherTopologyEndsTheProcess) {
-  get_acceptor().record_chosen({TestFacts(2, 2).get_view(), "larger"});
+TEST_F(AcceptorTest, StateOfAnUnsupportedVersionEndsTheProcess) {
+  View view = TestFacts(1, 2).get_view();
+  ++view.active_version.value;
+  get_acceptor().record_chosen({view, "finalized"});
   run_for(20ms);
   simulation_.crash_process(kArbitratorId);
   std::string message;
   simulation_.set_exit_handler(
       [&](NodeId, const Status& status) { message = status.get_message(); });
   start_process();
-  EXPECT_TRUE(message.starts_with("the configuration has 2 nodes")) << message;
+  EXPECT_TRUE(message.starts_with("the cluster's active version is")) << message;
 }
 
 }  // namespace

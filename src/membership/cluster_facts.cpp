@@ -9,7 +9,12 @@ ClusterFacts::ClusterFacts(const View& view, NodeId proposer, std::vector<NodeFa
       evidence_{make_node_set(view.topology), true} {
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
     const NodeReport* report = nodes_[index].report;
-    evidence_.is_every_process_present &= report != nullptr && report->view == view.number;
+    // A node that has left its group may exit at any time, and a new one may never start.
+    const NodeId node{static_cast<std::uint16_t>(index)};
+    const bool is_expected = node == kArbitratorId ||
+                             (view.topology.is_member(node) && !view.get_group(node).is_vacant());
+    evidence_.is_every_process_present &=
+        report != nullptr ? report->view == view.number : !is_expected;
     if (report == nullptr) {
       continue;
     }
@@ -64,7 +69,7 @@ bool ClusterFacts::is_promotion_stalled(Member member) const {
 std::optional<Member> ClusterFacts::find_promotion_candidate(GroupId group_id) const {
   const GroupView& group = view_.groups[group_id.value];
   std::vector<Member> candidates;
-  for (const NodeId node : list_group_nodes(view_.topology, group_id)) {
+  for (const NodeId node : view_.topology.list_members(group_id)) {
     const Member process{node, get_node(node).incarnation};
     if (!group.witnesses.empty() && !contains_member(group.live, process) &&
         find_log_state(process).value_or(LogState::kUnusable) <= LogState::kBehind) {
@@ -82,7 +87,7 @@ std::vector<NodeId> ClusterFacts::list_possible_survivors(GroupId group_id) cons
   const GroupView& group = view_.groups[group_id.value];
   const bool has_witness_log = std::ranges::any_of(
       group.witnesses, [&](Member witness) { return !has_lost_memory(witness); });
-  std::vector<NodeId> nodes = list_group_nodes(view_.topology, group_id);
+  std::vector<NodeId> nodes = view_.topology.list_members(group_id);
   std::erase_if(nodes, [&](NodeId node) {
     const bool is_unusable =
         find_log_state({node, get_node(node).incarnation}) == LogState::kUnusable;

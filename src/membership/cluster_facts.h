@@ -18,7 +18,6 @@ struct NodeFacts {
   bool is_replaced = false;
   bool is_refusing = false;  // Its port refuses connections.
   bool is_overdue = false;   // The listed process has not answered for control_timeout.
-  std::string_view failure_domain;
 };
 
 // The input of the planners. It refers to the view and the reports, which must outlive it.

@@ -11,7 +11,7 @@ namespace {
 bool has_process_of_each_group(const ClusterFacts& facts) {
   std::set<GroupId> groups;
   for (const GroupId group : list_offline_groups(facts.get_view())) {
-    if (facts.get_view().groups[group.value].is_sealed()) {
+    if (!facts.get_view().groups[group.value].has_ack_set()) {
       groups.insert(group);
     }
   }
@@ -47,7 +47,7 @@ Blocker describe_missing_quorum(const ClusterFacts& facts) {
   if (std::ranges::all_of(blocker.awaited_nodes,
                           [&](NodeId node) { return facts.get_node(node).report != nullptr; })) {
     // Every voter runs. Only an absent process can know a later view: see is_recovery_quorum.
-    for (NodeId node{1}; node.value <= facts.get_view().topology.get_node_count(); ++node.value) {
+    for (const NodeId node : facts.get_view().topology.list_members()) {
       if (facts.get_node(node).report == nullptr) {
         blocker.awaited_nodes.push_back(node);
       }
@@ -69,7 +69,7 @@ Blocker describe_unavailable_groups(const ClusterFacts& facts) {
   for (GroupId group; group.value < facts.get_view().topology.group_count; ++group.value) {
     const std::vector<NodeId> survivors = facts.list_possible_survivors(group);
     const auto is_absent = [&](NodeId node) { return facts.get_node(node).report == nullptr; };
-    if (!facts.get_view().groups[group.value].is_sealed() &&
+    if (facts.get_view().groups[group.value].has_ack_set() &&
         std::ranges::all_of(survivors, is_absent)) {
       groups.push_back(group);
       blocker.awaited_nodes.insert(blocker.awaited_nodes.end(), survivors.begin(), survivors.end());
@@ -108,7 +108,7 @@ std::vector<NodeId> list_nodes_to_declare(const NodeStatus& status,
     return {};
   }
   std::vector<NodeId> nodes;
-  for (NodeId node; node.value <= status.view->topology.get_node_count(); ++node.value) {
+  for (const NodeId node : status.view->topology.list_processes()) {
     const Member* listed = find_member(*status.view, node);
     const bool is_awaited = std::ranges::count(status.awaited_nodes, node) > 0;
     if (is_awaited && listed != nullptr && contains_member(running_processes, *listed)) {

@@ -143,7 +143,8 @@ bool HeartbeatExchange::needs_fallback_supervisor(TimePoint now) const {
 
 bool HeartbeatExchange::has_fallback_turn() const {
   const std::uint32_t turn_count =
-      std::max(1U, context_.config.topology.get_node_count() / kFallbackSupervisorCount);
+      std::max(1U, static_cast<std::uint32_t>(peers_.get_topology().list_members().size()) /
+                       kFallbackSupervisorCount);
   const std::uint64_t turn =
       interval_count_ * settings_.control_heartbeat_interval / settings_.quorum_timeout;
   return (turn + context_.self.node.value) % turn_count == 0;
@@ -158,7 +159,7 @@ NodeSet HeartbeatExchange::list_report_receivers(TimePoint now) const {
 }
 
 NodeSet HeartbeatExchange::choose_periodic_targets(TimePoint now) {
-  const Topology& topology = context_.config.topology;
+  const Topology& topology = peers_.get_topology();
   const NodeId self = context_.self.node;
   const std::optional<View>& view = peers_.get_view();
   const bool is_settled = view && !is_supervising(now) && is_leader_working(now) &&
@@ -169,7 +170,7 @@ NodeSet HeartbeatExchange::choose_periodic_targets(TimePoint now) {
     targets[view->leader.value] = true;
   } else if (self != kArbitratorId) {
     targets[kArbitratorId.value] = true;
-    for (const NodeId node : list_group_peers(topology, self)) {
+    for (const NodeId node : topology.list_peers(self)) {
       targets[node.value] = true;
     }
     if (view) {
@@ -177,7 +178,11 @@ NodeSet HeartbeatExchange::choose_periodic_targets(TimePoint now) {
     }
   }
   add_unanswered_peers(targets);
-  targets[(self.value + interval_count_) % targets.size()] = true;
+  const std::vector<NodeId> processes = topology.list_processes();
+  targets[processes[(self.value + interval_count_) % processes.size()].value] = true;
+  for (NodeId node; node.value < targets.size(); ++node.value) {
+    targets[node.value] = targets[node.value] && topology.has_process(node);
+  }
   targets[self.value] = false;
   return targets;
 }
@@ -211,7 +216,8 @@ void HeartbeatExchange::reset_link(NodeId node, TimePoint now) {
 void HeartbeatExchange::send_probes(const NodeSet& targets, TimePoint now) {
   Heartbeat probe = make_heartbeat(now);
   for (NodeId node; node.value < targets.size(); ++node.value) {
-    if (targets[node.value] && node != context_.self.node) {
+    if (targets[node.value] && node != context_.self.node &&
+        peers_.get_topology().has_process(node)) {
       probe.is_receiver_unreachable = peers_.get_fault(node) == Fault::kUnreachable;
       context_.transport.send(get_control_endpoint(node), probe);
     }

@@ -15,6 +15,8 @@ class HeartbeatExchange {
   // `peers` must outlive this object.
   HeartbeatExchange(const ActorContext& context, PeerTable& peers);
 
+  // Call after the peer table has installed a view.
+  void handle_view_change() { links_.resize(peers_.get_peers().size()); }
   void handle_heartbeat(Member sender, Heartbeat& heartbeat, TimePoint now);
   void handle_link_failure(NodeId node, LinkFailure failure, std::string_view reason,
                            TimePoint now);

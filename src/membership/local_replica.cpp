@@ -9,7 +9,6 @@ namespace tessdb {
 LocalReplica::LocalReplica(const ActorContext& context, ControlDurability& durability)
     : context_(context),
       self_{context.self.node, context.incarnation},
-      group_peers_(list_group_peers(context.config.topology, context.self.node)),
       durability_(durability),
       workers_(context),
       flap_damper_(context.config.membership) {}
@@ -19,9 +18,9 @@ void LocalReplica::record_view(const std::optional<View>& previous, const View& 
   const GroupView& group = view.get_group(self_.node);
   const bool is_same_generation = previous && previous->get_generation() == view.get_generation();
   has_complete_memory_ &= is_same_generation && contains_member(group.live, self_);
-  for (const NodeId node : group_peers_) {
+  for (const NodeId node : view.topology.list_peers(self_.node)) {
     const bool was_live =
-        is_same_generation && find_member(previous->get_group(node).live, node) != nullptr;
+        is_same_generation && find_member(previous->get_group(self_.node).live, node) != nullptr;
     const bool is_live = find_member(group.live, node) != nullptr;
     if (was_live && !is_live) {
       record_disturbance(node, now);
@@ -36,6 +35,15 @@ void LocalReplica::record_view(const std::optional<View>& previous, const View& 
 }
 
 void LocalReplica::install_view(const View& view, bool is_in_service, TimePoint now) {
+  if (view.number != placed_view_) {
+    placed_view_ = view.number;
+    group_peers_ = view.topology.list_peers(self_.node);
+    durability_.set_placement(view);
+  }
+  // Other nodes address the workers by the view's count, so a restart with another one waits.
+  if (view.topology.get_worker_count(self_.node) != context_.get_worker_count()) {
+    return;
+  }
   if (view.number == installed_view_ || (installed_view_ == ViewNumber{} && !is_in_service &&
                                          get_node_state(view, self_) == NodeState::kJoining)) {
     return;
@@ -85,6 +93,7 @@ TimePoint LocalReplica::update_report(const View& view, NodeReport& report, Time
   // Without a watermark, a node that became the last replica would block a cluster recovery.
   report.has_bad_disk |=
       get_node_state(view, self_) == NodeState::kJoining && durability_.lacks_watermark();
+  durability_.report_copies(view, report.placement, now);
   if (is_fencing_ && workers_.is_fenced(view.number)) {
     report.fenced_disk = durability_.get_disk_summary();
   }

@@ -52,6 +52,7 @@ class LocalReplica {
   ControlDurability& durability_;
   WorkerChannel workers_;
   FlapDamper flap_damper_;
+  ViewNumber placed_view_;
   ViewNumber installed_view_;
   Term stalled_learner_term_;
   bool has_complete_memory_ = false;

@@ -62,6 +62,7 @@ TimePoint MembershipService::poll(TimePoint now) {
     }
     update_replica(now);
     deadline = std::min(deadline, update_report(now));
+    exit_if_retired();
     exit_if_rejected(now);
     update_ack_set_contact(now);
   }
@@ -73,8 +74,11 @@ TimePoint MembershipService::poll(TimePoint now) {
 
 void MembershipService::publish_view(Proposal chosen, TimePoint now) {
   ChosenView message{std::move(chosen)};
-  for (NodeId node; node.value <= context_.config.topology.get_node_count(); ++node.value) {
-    if (node != context_.self.node) {
+  const Topology& topology = message.proposal.view.topology;
+  context_.learn_addresses(topology);
+  for (NodeId node; node.value < topology.nodes.size(); ++node.value) {
+    if (node != context_.self.node &&
+        (topology.has_process(node) || get_topology().has_process(node))) {
       context_.transport.send(get_control_endpoint(node), message);
     }
   }
@@ -120,7 +124,7 @@ NodeStatus MembershipService::get_status(TimePoint now) const {
 
 bool MembershipService::is_peer(Endpoint endpoint) const {
   return endpoint.lane == kControlLane && endpoint.node != context_.self.node &&
-         endpoint.node.value <= context_.config.topology.get_node_count();
+         endpoint.node.value < peers_.get_peers().size();
 }
 
 void MembershipService::handle_peer_message(const Message& message, TimePoint now) {
@@ -135,11 +139,14 @@ void MembershipService::handle_heartbeat(Member sender, Heartbeat& heartbeat, Ti
   const std::optional<View>& view = get_view();
   const bool is_foreign =
       view && heartbeat.cluster_id != ClusterId{} && heartbeat.cluster_id != view->cluster_id;
-  if (is_foreign || !is_well_formed(heartbeat.report, context_.config.topology)) {
+  if (is_foreign) {
     return;
   }
+  remove_unknown_ids(heartbeat.report, get_topology());
   const bool is_outdated = view && heartbeat.report.view < view->number;
-  heartbeats_.handle_heartbeat(sender, heartbeat, now);
+  if (get_topology().has_process(sender.node)) {
+    heartbeats_.handle_heartbeat(sender, heartbeat, now);
+  }
   if (is_outdated) {
     context_.transport.send(get_control_endpoint(sender.node), ChosenView{*acceptor_.get_chosen()});
   }
@@ -148,11 +155,12 @@ void MembershipService::handle_heartbeat(Member sender, Heartbeat& heartbeat, Ti
 void MembershipService::handle_chosen_view(Proposal chosen, TimePoint now) {
   const std::optional<View>& current = get_view();
   const View& view = chosen.view;
-  if (!is_well_formed(view) ||
+  // A new node waits for the view that adds it.
+  if (!is_well_formed(view) || context_.self.node.value >= view.topology.nodes.size() ||
       (current && (view.cluster_id != current->cluster_id || view.number <= current->number))) {
     return;
   }
-  if (Status status = check_compatibility(view, context_.config.topology); !status.is_ok()) {
+  if (Status status = check_compatibility(view, context_.self.node); !status.is_ok()) {
     context_.process.request_exit(std::move(status));
     return;
   }
@@ -164,7 +172,7 @@ void MembershipService::handle_chosen_view(Proposal chosen, TimePoint now) {
 void MembershipService::handle_provisional_view(View view) {
   const std::optional<View>& current = get_view();
   if (current && replica_ && is_well_formed(view) && view.cluster_id == current->cluster_id &&
-      view.topology == current->topology && replica_->install_provisional_view(view)) {
+      view.topology.nodes == current->topology.nodes && replica_->install_provisional_view(view)) {
     provisional_view_ = std::move(view);
   }
 }
@@ -179,13 +187,15 @@ void MembershipService::install_view(const View& view, TimePoint now) {
   }
   view_changer_.start_instance();
   peers_.install_view(view, now);
+  heartbeats_.handle_view_change();
+  context_.learn_addresses(view.topology);
   set_view_gauges(context_.metrics, view, {context_.self.node, context_.incarnation});
   update_report(now);
 }
 
 // A process without a view also waits for its disk summary, which tells whether it is empty.
 void MembershipService::start_if_ready(TimePoint now) {
-  if (is_ready_ || !acceptor_.is_ready()) {
+  if (is_ready_ || has_retired_ || !acceptor_.is_ready()) {
     return;
   }
   if (const std::optional<Proposal>& chosen = acceptor_.get_chosen()) {
@@ -201,6 +211,15 @@ void MembershipService::start_if_ready(TimePoint now) {
   }
   is_ready_ = true;
   next_rejection_check_ = now + context_.config.membership.quorum_timeout;
+}
+
+void MembershipService::exit_if_retired() {
+  if (!get_topology().has_process(context_.self.node) && std::exchange(is_ready_, false)) {
+    spdlog::info("exiting: node {} is retired, and its data directory can be deleted",
+                 context_.self.node);
+    has_retired_ = true;
+    context_.process.request_exit({});
+  }
 }
 
 // One rejection may come from a misconfigured peer. Two, without any answer, show that this process
@@ -242,7 +261,7 @@ void MembershipService::update_replica(TimePoint now) {
     replica_->start_fence(view);
   }
   const bool has_log_source =
-      view.get_group(context_.self.node).is_sealed() ||
+      !view.get_group(context_.self.node).has_ack_set() ||
       std::ranges::any_of(view.get_group(context_.self.node).get_ack_set(), [&](Member member) {
         return peers_.get_peer(member.node).incarnation == member.incarnation;
       });
@@ -257,9 +276,17 @@ TimePoint MembershipService::update_report(TimePoint now) {
                     .has_lossy_link = heartbeats_.has_lossy_link(now),
                     .declared_stopped = intent_.declared_stopped,
                     .requested_version = intent_.requested_version};
+  report.description = context_.config.topology.get_description(context_.self.node);
   TimePoint deadline = kNever;
   if (get_view()) {
     report.view = get_view()->number;
+    report.placement.desired_nodes = intent_.desired_nodes;
+    if (intent_.placement_view == report.view) {
+      report.placement.changes = intent_.placement_changes;
+    }
+    report.placement.has_synced_removal =
+        acceptor_.has_synced_latest_view() &&
+        std::ranges::count(get_topology().nodes, NodeStage::kRemoved, &NodePlacement::stage) > 0;
   }
   if (get_view() && replica_) {
     report.suspicions = peers_.list_suspicions();
@@ -306,7 +333,8 @@ std::string_view MembershipService::find_refusal_reason(TimePoint now) const {
     return "the process is reading its data directory";
   }
   if (!get_view()) {
-    return "the process belongs to no cluster yet; a new cluster needs `tessdb cluster init`";
+    return "the process belongs to no cluster yet; a new cluster needs `tessdb cluster init`, and "
+           "a new node `tessdb cluster reconfigure`";
   }
   if (intent_.is_terminating) {
     return "the process is stopping";

@@ -5,12 +5,16 @@
 
 namespace tessdb {
 
-// What the operator's running commands ask of this process.
+// What the operator's running commands and the balancer ask of this process.
 struct OperatorIntent {
   bool is_draining = false;
   bool is_terminating = false;  // The process refuses requests, because it is about to exit.
   std::vector<Member> declared_stopped;
   ProtocolVersion requested_version;
+  std::vector<NodePlacement> desired_nodes;
+  // The balancer's, for the successor of `placement_view`.
+  std::vector<PlacementChange> placement_changes;
+  ViewNumber placement_view;
 };
 
 // The membership part of the control thread of a data node or the arbitrator. It learns, votes on
@@ -45,6 +49,7 @@ class MembershipService final : public Actor {
   [[nodiscard]] const std::optional<View>& get_routing_view() const {
     return provisional_view_ ? provisional_view_ : get_view();
   }
+  [[nodiscard]] const Topology& get_topology() const { return peers_.get_topology(); }
   [[nodiscard]] const PeerTable& get_peers() const { return peers_; }
   [[nodiscard]] NodeState get_state() const;
   [[nodiscard]] NodeStatus get_status(TimePoint now) const;
@@ -57,6 +62,7 @@ class MembershipService final : public Actor {
   void handle_provisional_view(View view);
   void install_view(const View& view, TimePoint now);
   void start_if_ready(TimePoint now);
+  void exit_if_retired();
   void exit_if_rejected(TimePoint now);
   [[nodiscard]] bool is_fence_requested() const;
   void update_replica(TimePoint now);
@@ -77,6 +83,7 @@ class MembershipService final : public Actor {
   OperatorIntent intent_;
   ServingUpdate serving_;
   bool is_ready_ = false;
+  bool has_retired_ = false;
   bool has_data_files_ = false;
   TimePoint next_rejection_check_ = kNever;
   TimePoint ack_set_contact_time_;  // When no member of the ack set was last silent.

@@ -106,21 +106,23 @@ struct ClusterStopped {
   Incarnation arbitrator;
 };
 
-// Between workers of equal index.
+// Between workers that watch each other.
 
 struct WorkerHeartbeat {
   static constexpr MessageType kType = make_membership_type(16);
   Duration scheduling_delay{};  // How late the timer of this heartbeat fired.
 };
 
-// From a worker to the control thread of a silent peer, about that node's worker of equal index.
+// From a worker to the control thread of a silent peer, about that node's worker at `lane`.
 struct WorkerProgressQuery {
   static constexpr MessageType kType = make_membership_type(17);
+  Lane lane = 0;
 };
 
 // Not sent if that worker is stopped.
 struct WorkerProgressReply {
   static constexpr MessageType kType = make_membership_type(18);
+  Lane lane = 0;
   ThreadProgress progress;
 };
 

@@ -35,12 +35,14 @@ bool has_suspicion(const NodeReport& report, NodeId node, Fault fault) {
   });
 }
 
-bool is_well_formed(const NodeReport& report, const Topology& topology) {
-  const auto is_configured = [&](Member member) {
-    return member.node.value <= topology.get_node_count();
-  };
-  return std::ranges::all_of(report.suspicions, is_configured, &Suspicion::suspect) &&
-         std::ranges::all_of(report.declared_stopped, is_configured);
+void remove_unknown_ids(NodeReport& report, const Topology& topology) {
+  const auto is_unknown = [&](Member member) { return member.node.value >= topology.nodes.size(); };
+  std::erase_if(report.suspicions,
+                [&](const Suspicion& suspicion) { return is_unknown(suspicion.suspect); });
+  std::erase_if(report.declared_stopped, is_unknown);
+  std::erase_if(report.placement.changes, [&](const PlacementChange& change) {
+    return change.partition.value >= topology.partitions.size();
+  });
 }
 
 }  // namespace tessdb

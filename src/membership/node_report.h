@@ -6,6 +6,7 @@
 
 #include "durability/disk_summary.h"
 #include "protocol/local_messages.h"
+#include "protocol/placement_messages.h"
 
 namespace tessdb {
 
@@ -60,6 +61,8 @@ struct NodeReport {
   // The copies that this node has completed as a holder, for groups that are being sealed.
   std::vector<PartitionSeal> sealed_logs;
   bool is_return_durable = false;  // The resume epoch of this node's group is durable.
+  NodeDescription description;
+  PlacementReport placement;
   // The remaining fields are set only by nodes that probe every process.
   bool is_proposer = false;  // It reaches a quorum.
   bool requests_fence = false;
@@ -73,7 +76,7 @@ void add_suspicion(NodeReport& report, Suspicion suspicion);
 // Returns true if `report` suspects any incarnation of `node` of exactly `fault`.
 bool has_suspicion(const NodeReport& report, NodeId node, Fault fault);
 
-// Returns true if every node ID in `report` exists in `topology`.
-bool is_well_formed(const NodeReport& report, const Topology& topology);
+// Drops what concerns IDs outside `topology`. The sender may have a later view with more nodes.
+void remove_unknown_ids(NodeReport& report, const Topology& topology);
 
 }  // namespace tessdb

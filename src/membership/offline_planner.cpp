@@ -35,9 +35,9 @@ class OfflinePlanner {
 
  private:
   [[nodiscard]] bool is_serving(const GroupView& group) const {
-    return !group.is_offline() && std::ranges::all_of(group.live, [&](Member member) {
-      return draft_.is_connected(member);
-    });
+    return !group.is_offline() && !group.primaries.empty() &&
+           std::ranges::all_of(group.live,
+                               [&](Member member) { return draft_.is_connected(member); });
   }
 
   // A broken link to the proposer alone does not stop the group, so a witness must agree.
@@ -64,7 +64,7 @@ class OfflinePlanner {
       return facts_.get_node(member.node).is_overdue ||
              draft_.get_health(member).fault == Fault::kUnreachable;
     };
-    return std::ranges::all_of(list_group_nodes(next_.topology, group_id_), cannot_serve_soon) ||
+    return std::ranges::all_of(next_.topology.list_members(group_id_), cannot_serve_soon) ||
            std::ranges::all_of(group_.live, is_overdue);
   }
 
@@ -100,13 +100,11 @@ class OfflinePlanner {
   void assign_holders(Seal& seal, GroupId holder_group) const {
     const Topology& topology = next_.topology;
     seal.partitions.resize(group_.primaries.size());
-    for (std::uint32_t worker = 0; worker < topology.worker_count; ++worker) {
-      const std::vector<PartitionId> holders = topology.get_partitions(holder_group, worker);
-      std::size_t count = 0;
-      for (const PartitionId partition : topology.get_partitions(group_id_, worker)) {
-        seal.partitions[topology.get_index_in_group(partition)] = {
-            .log = {partition, seal.term}, .holder = holders[count++ % holders.size()]};
-      }
+    const std::vector<PartitionId> holders = topology.list_partitions(holder_group);
+    for (const PartitionId partition : topology.list_partitions(group_id_)) {
+      const std::uint32_t index = topology.get_index_in_group(partition);
+      seal.partitions[index] = {.log = {partition, seal.term},
+                                .holder = holders[index % holders.size()]};
     }
   }
 
@@ -177,7 +175,7 @@ class OfflinePlanner {
   }
 
   [[nodiscard]] std::optional<Member> find_returning_replica() const {
-    for (const NodeId node : list_group_nodes(next_.topology, group_id_)) {
+    for (const NodeId node : next_.topology.list_members(group_id_)) {
       const Member process{node, facts_.get_node(node).incarnation};
       if (facts_.get_replication_report(process).is_at_seal && draft_.is_admissible(process)) {
         return process;
@@ -233,7 +231,7 @@ class OfflinePlanner {
     const std::optional<Member> replica = find_returning_replica();
     if (!replica) {
       // Another proposer may reach the replica, and would start the return again at once.
-      if (std::ranges::any_of(list_group_nodes(next_.topology, group_id_), [&](NodeId node) {
+      if (std::ranges::any_of(next_.topology.list_members(group_id_), [&](NodeId node) {
             const NodeFacts& facts = facts_.get_node(node);
             return facts.report == nullptr && !facts.is_refusing && !facts.is_overdue;
           })) {

@@ -20,7 +20,7 @@ bool lists_other_incarnation(const View& view, Member process) {
 }  // namespace
 
 PeerTable::PeerTable(const ClusterConfig& config, Member self)
-    : config_(config),
+    : configured_topology_(config.topology),
       settings_(config.membership),
       self_(self),
       peers_(config.topology.get_node_count() + 1) {
@@ -28,12 +28,17 @@ PeerTable::PeerTable(const ClusterConfig& config, Member self)
 }
 
 void PeerTable::install_view(const View& view, TimePoint now) {
+  peers_.resize(view.topology.nodes.size());
   for (NodeId node; node.value < peers_.size(); ++node.value) {
     Peer& peer = peers_[node.value];
     const Incarnation listed = get_listed_incarnation(view, node);
-    const bool is_listing_unchanged = view_ && listed == get_listed_incarnation(*view_, node) &&
+    const bool is_listing_unchanged = view_ && node.value < view_->live_since.size() &&
+                                      listed == get_listed_incarnation(*view_, node) &&
                                       view.live_since[node.value] == view_->live_since[node.value];
     peer.is_replaced &= is_listing_unchanged;
+    if (!view.topology.has_process(node) && node != self_.node) {
+      peer = {};
+    }
     if (!is_listing_unchanged && listed != Incarnation{}) {
       peer.unanswered_count = 0;
       peer.is_refusing = false;
@@ -148,17 +153,13 @@ ClusterFacts PeerTable::collect_facts(TimePoint since) const {
   nodes.reserve(peers_.size());
   for (const Peer& peer : peers_) {
     const bool has_answered = peer.answered_at >= since && !peer.is_refusing;
-    nodes.push_back(
-        {.incarnation = peer.incarnation,
-         .report = has_answered ? &peer.report : nullptr,
-         .has_undecided_vote = peer.has_undecided_vote,
-         .is_replaced = peer.is_replaced,
-         .is_refusing = peer.is_refusing,
-         .is_overdue =
-             peer.absence_count * settings_.control_heartbeat_interval > settings_.control_timeout,
-         .failure_domain = nodes.size() < config_.processes.size()
-                               ? std::string_view(config_.processes[nodes.size()].failure_domain)
-                               : std::string_view()});
+    nodes.push_back({.incarnation = peer.incarnation,
+                     .report = has_answered ? &peer.report : nullptr,
+                     .has_undecided_vote = peer.has_undecided_vote,
+                     .is_replaced = peer.is_replaced,
+                     .is_refusing = peer.is_refusing,
+                     .is_overdue = peer.absence_count * settings_.control_heartbeat_interval >
+                                   settings_.control_timeout});
   }
   return {*view_, self_.node, std::move(nodes)};
 }

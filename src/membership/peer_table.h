@@ -44,6 +44,10 @@ class PeerTable {
   bool take_change_flag() { return std::exchange(has_changed_, false); }
 
   [[nodiscard]] const std::optional<View>& get_view() const { return view_; }
+  // Returns the view's, or that of the configuration file while there is no view.
+  [[nodiscard]] const Topology& get_topology() const {
+    return view_ ? view_->topology : configured_topology_;
+  }
   [[nodiscard]] const std::vector<Peer>& get_peers() const { return peers_; }
   [[nodiscard]] const Peer& get_peer(NodeId node) const { return peers_[node.value]; }
   [[nodiscard]] const Peer& get_self() const { return get_peer(self_.node); }
@@ -58,7 +62,7 @@ class PeerTable {
   [[nodiscard]] ClusterFacts collect_facts(TimePoint since) const;
 
  private:
-  const ClusterConfig& config_;
+  const Topology& configured_topology_;
   const MembershipSettings& settings_;
   Member self_;
   std::vector<Peer> peers_;

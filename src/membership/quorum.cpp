@@ -101,11 +101,20 @@ bool can_be_provisional(const View& view, const View& next) {
     return group == previous ||
            (group.seal == previous.seal && contains_members(previous.live, group.live) &&
             std::ranges::any_of(view.groups, [&](const GroupView& other) {
-              return !other.is_sealed() &&
+              return other.has_ack_set() &&
                      contains_members(group.get_ack_set(), other.get_ack_set());
             }));
   };
-  return next.get_generation() == view.get_generation() && next.groups != view.groups &&
+  // A primary change is a change of its group, and a move may be cancelled.
+  const bool has_same_owners =
+      view.topology.nodes == next.topology.nodes &&
+      std::ranges::equal(view.topology.partitions, next.topology.partitions,
+                         [](const auto& left, const auto& right) {
+                           return left.group == right.group &&
+                                  (!right.move_target || left.move_target == right.move_target);
+                         });
+  return has_same_owners && next.get_generation() == view.get_generation() &&
+         next.groups != view.groups &&
          std::ranges::equal(view.groups, next.groups, is_fenced_with_view);
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 // The quorum rules of a view change. A quorum has a member of every ack set, and either the
-// arbitrator or all members of one ack set. A sealed group has no ack set.
+// arbitrator or all members of one ack set. A sealed or vacant group has no ack set.
 
 #include <algorithm>
 #include <vector>
@@ -22,7 +22,7 @@ auto get_quorum_value(const View& view, Function get_value) {
   auto tie_breaker = get_value(view.arbitrator);
   std::optional<decltype(tie_breaker)> coverage;
   for (const GroupView& group : view.groups) {
-    if (group.is_sealed()) {
+    if (!group.has_ack_set()) {
       continue;
     }
     auto lowest = get_value(group.live.front());
@@ -84,8 +84,9 @@ bool is_provisional_quorum(const View& view, NodeSet nodes);
 // accepted it are absent or have restarted.
 bool may_miss_provisional_view(const View& view, const Responders& responders);
 
-// Returns true if `next` adds no live node, and each of its ack sets contains one of `view`. A
-// cluster recovery that fences `view` then fences `next` too, without knowing it.
+// Returns true if `next` adds no live node, changes no node or owner of a partition, and each of
+// its ack sets contains one of `view`. A cluster recovery that fences `view` then fences `next`
+// too, without knowing it.
 bool can_be_provisional(const View& view, const View& next);
 
 }  // namespace tessdb

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "membership/placement_planner.h"
 #include "membership/view_planner.h"
 
 namespace tessdb {
@@ -33,6 +34,9 @@ void start_generation(View& view, const std::vector<Member>& replicas) {
   view.leader = replicas.front().node;
   view.live_since.assign(view.topology.get_node_count() + 1, Term{});
   view.groups.resize(view.topology.group_count);
+  for (PartitionPlacement& partition : view.topology.partitions) {
+    partition.move_target.reset();
+  }
   for (GroupView& group : view.groups) {
     group = make_restarted_group(group, view.number, get_last_restart_epoch(view));
   }
@@ -40,7 +44,7 @@ void start_generation(View& view, const std::vector<Member>& replicas) {
     view.groups[view.topology.get_group(replica.node).value].live.push_back(replica);
   }
   for (std::uint16_t index = 0; index < view.topology.group_count; ++index) {
-    if (!view.groups[index].is_sealed()) {
+    if (view.groups[index].has_ack_set()) {
       assign_primaries(view.topology, GroupId{index}, view.groups[index]);
     }
   }
@@ -50,8 +54,8 @@ DiskSummaries collect_fenced_disks(const ClusterFacts& facts) {
   DiskSummaries summaries;
   for (const Member process : facts.get_processes()) {
     const NodeReport& report = *facts.find_report(process);
-    if (process.node != kArbitratorId && report.view == facts.get_view().number &&
-        report.fenced_disk) {
+    if (facts.get_view().topology.is_member(process.node) &&
+        report.view == facts.get_view().number && report.fenced_disk) {
       summaries[process.node] = *report.fenced_disk;
     }
   }
@@ -61,11 +65,11 @@ DiskSummaries collect_fenced_disks(const ClusterFacts& facts) {
 // One member that no longer acknowledges is enough to keep an ack set from confirming anything.
 bool is_generation_fenced(const ClusterFacts& facts, const DiskSummaries& summaries) {
   return std::ranges::all_of(facts.get_view().groups, [&](const GroupView& group) {
-    return group.is_sealed() || std::ranges::any_of(group.get_ack_set(), [&](Member member) {
-             const bool is_fenced =
-                 facts.find_report(member) != nullptr && summaries.contains(member.node);
-             return is_fenced || facts.has_lost_memory(member);
-           });
+    return !group.has_ack_set() || std::ranges::any_of(group.get_ack_set(), [&](Member member) {
+      const bool is_fenced =
+          facts.find_report(member) != nullptr && summaries.contains(member.node);
+      return is_fenced || facts.has_lost_memory(member);
+    });
   });
 }
 
@@ -73,7 +77,7 @@ bool is_generation_fenced(const ClusterFacts& facts, const DiskSummaries& summar
 std::vector<NodeId> list_missing_disks(const Topology& topology, const DiskSummaries& summaries,
                                        const std::vector<GroupId>& groups = {}) {
   std::vector<NodeId> nodes;
-  for (NodeId node{1}; node.value <= topology.get_node_count(); ++node.value) {
+  for (const NodeId node : topology.list_members()) {
     if (!summaries.contains(node) &&
         (groups.empty() || std::ranges::count(groups, topology.get_group(node)) > 0)) {
       nodes.push_back(node);
@@ -95,6 +99,7 @@ std::vector<GroupId> list_uncovered_groups(const View& view, Epoch restart_epoch
   std::vector<GroupId> groups;
   for (GroupId group{0}; group.value < topology.group_count; ++group.value) {
     if (!stays_offline(view.groups[group.value], restart_epoch) &&
+        !topology.list_partitions(group).empty() &&
         std::ranges::none_of(
             replicas, [&](Member replica) { return topology.get_group(replica.node) == group; })) {
       groups.push_back(group);
@@ -201,7 +206,7 @@ View make_first_view(ClusterId cluster_id, const Topology& topology,
 
 std::optional<GroupId> find_lost_group(const ClusterFacts& facts) {
   for (GroupId group; group.value < facts.get_view().topology.group_count; ++group.value) {
-    if (!facts.get_view().groups[group.value].is_sealed() &&
+    if (facts.get_view().groups[group.value].has_ack_set() &&
         facts.list_possible_survivors(group).empty()) {
       return group;
     }
@@ -210,7 +215,7 @@ std::optional<GroupId> find_lost_group(const ClusterFacts& facts) {
 }
 
 bool are_all_disks_reported(const ClusterFacts& facts) {
-  return collect_fenced_disks(facts).size() == facts.get_view().topology.get_node_count();
+  return collect_fenced_disks(facts).size() == facts.get_view().topology.list_members().size();
 }
 
 std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts, GroupId lost_group) {
@@ -243,6 +248,7 @@ std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts, GroupId
   next.restart_epochs.push_back(restart_epoch);
   next.arbitrator = facts.get_arbitrator();
   start_generation(next, replicas);
+  update_descriptions(facts, next);
   return Proposal{std::move(next),
                   fmt::format("cluster recovery to epoch {}, because group {} lost its memory",
                               restart_epoch, lost_group)};

@@ -17,8 +17,9 @@ class TestFacts {
       restart_node(node.value);
       members.push_back(get_member(node.value));
     }
-    install_view(make_first_view({7}, {.group_count = group_count, .replica_count = replica_count},
-                                 members));
+    install_view(make_first_view(
+        {7}, Topology::make_uniform({.group_count = group_count, .replica_count = replica_count}),
+        members));
   }
 
   [[nodiscard]] const View& get_view() const { return view_; }
@@ -31,7 +32,8 @@ class TestFacts {
     processes_[node].is_answering = is_answering;
   }
   void set_failure_domain(std::uint16_t node, std::string name) {
-    processes_[node].failure_domain = std::move(name);
+    view_.topology.nodes[node].description.failure_domain = std::move(name);
+    processes_[node].report.description = view_.topology.nodes[node].description;
   }
   void restart_node(std::uint16_t node) {
     processes_[node] = {Incarnation{++last_incarnation_}, make_report()};
@@ -58,7 +60,7 @@ class TestFacts {
   void report_ready(std::uint16_t learner) {
     set_answering(learner, true);
     for (const PartitionId partition :
-         view_.topology.get_partitions(view_.topology.get_group(NodeId{learner}), 0)) {
+         view_.topology.list_partitions(view_.topology.get_group(NodeId{learner}))) {
       get_replication(view_.get_primary(partition).value)
           .ready_learners.push_back({partition, get_member(learner)});
     }
@@ -85,8 +87,7 @@ class TestFacts {
       nodes.push_back(
           {.incarnation = process.incarnation,
            .report = process.is_answering ? &process.report : nullptr,
-           .is_replaced = listed != nullptr && listed->incarnation != process.incarnation,
-           .failure_domain = process.failure_domain});
+           .is_replaced = listed != nullptr && listed->incarnation != process.incarnation});
     }
     return {view_, {proposer}, std::move(nodes)};
   }
@@ -114,7 +115,6 @@ class TestFacts {
     Incarnation incarnation;
     NodeReport report;
     bool is_answering = true;
-    std::string failure_domain;
   };
 
   [[nodiscard]] NodeReport make_report() const {

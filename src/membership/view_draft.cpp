@@ -20,7 +20,8 @@ const NodeHealth& ViewDraft::get_health(Member member) const {
 bool ViewDraft::is_healthy(Member member) const {
   const NodeHealth& health = get_health(member);
   return health.is_connected && health.fault == Fault::kNone &&
-         !facts_.find_report(member)->is_draining;
+         !facts_.find_report(member)->is_draining &&
+         next_.topology.nodes[member.node.value].stage == NodeStage::kActive;
 }
 
 bool ViewDraft::has_connected(const std::vector<Member>& members) const {

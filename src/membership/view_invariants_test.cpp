@@ -51,7 +51,7 @@ void check_witness_rules(const ClusterFacts& facts, const View& view, const Grou
   }
   EXPECT_TRUE(group.witnesses == previous.witnesses || group.witnesses.empty() ||
               group.witness_term == view.number);
-  if (group.live.size() == view.topology.replica_count) {
+  if (group.live.size() == view.topology.list_members({0}).size()) {
     EXPECT_TRUE(group.list_witness_sets().empty());
     return;
   }

@@ -50,7 +50,19 @@ void count_view_changes(MetricRegistry& metrics, const View& previous, const Vie
     metrics.get_counter("cluster_recoveries_total", "Views that started a generation").add();
     return;
   }
-  for (std::size_t index = 0; index < next.groups.size(); ++index) {
+  for (PartitionId partition; partition.value < next.topology.partitions.size();
+       ++partition.value) {
+    const bool is_moved =
+        next.topology.get_group(partition) != previous.topology.get_group(partition);
+    metrics.get_counter("partition_moves_total", "Partitions moved to another group").add(is_moved);
+    metrics.get_counter("cancelled_partition_moves_total", "Moves that a fault interrupted")
+        .add(!is_moved && previous.topology.get_target_group(partition) &&
+             !next.topology.get_target_group(partition));
+    metrics.get_counter("primary_changes_total", "Preferred primaries changed within a group")
+        .add(!is_moved && next.topology.get_preferred_primary(partition) !=
+                              previous.topology.get_preferred_primary(partition));
+  }
+  for (std::size_t index = 0; index < previous.groups.size(); ++index) {
     count_group_changes(metrics, previous.groups[index], next.groups[index]);
   }
 }
@@ -68,6 +80,10 @@ void set_view_gauges(MetricRegistry& metrics, const View& view, Member process) 
         .set(view.groups[index].is_offline());
   }
   if (process.node != kArbitratorId) {
+    const GroupId group = view.topology.get_group(process.node);
+    metrics.get_gauge("group_id", "ID of the node's group").set(group.value);
+    metrics.get_gauge("group_configured_replicas", "Data nodes in the node's group")
+        .set(std::ssize(view.topology.list_members(group)));
     metrics.get_gauge("group_live_replicas", "Live replicas of the node's group")
         .set(std::ssize(view.get_group(process.node).live));
   }

@@ -5,17 +5,13 @@
 #include "common/errors.h"
 #include "membership/disk_planner.h"
 #include "membership/offline_planner.h"
+#include "membership/placement_planner.h"
 #include "membership/version_planner.h"
 #include "membership/view_draft.h"
 #include "membership/witness_planner.h"
 
 namespace tessdb {
 namespace {
-
-PartitionId get_partition(const Topology& topology, GroupId group_id, std::size_t index_in_group) {
-  return {static_cast<std::uint16_t>(group_id.value * topology.get_partitions_per_group() +
-                                     index_in_group)};
-}
 
 // Decides which replicas of each group are live.
 class ViewPlanner {
@@ -32,7 +28,11 @@ class ViewPlanner {
     }
     plan_offline_groups(draft_);
     plan_bad_disks(draft_);
+    if (!draft_.has_cause() && !facts_.has_unfinished_round()) {
+      plan_placement(draft_);
+    }
     plan_witnesses(draft_);
+    cancel_interrupted_moves(draft_);
     apply_to_groups(&ViewPlanner::finish_group);
     choose_leader();
     next_.arbitrator = facts_.get_arbitrator();
@@ -48,7 +48,9 @@ class ViewPlanner {
  private:
   void apply_to_groups(void (ViewPlanner::*step)(GroupId, GroupView&)) {
     for (GroupId group_id; group_id.value < view_.topology.group_count; ++group_id.value) {
-      (this->*step)(group_id, next_.groups[group_id.value]);
+      if (!next_.is_vacant(group_id)) {
+        (this->*step)(group_id, next_.groups[group_id.value]);
+      }
     }
   }
 
@@ -163,7 +165,7 @@ class ViewPlanner {
     if (group.is_promoting || group.is_offline() || group != view_.groups[group_id.value]) {
       return;
     }
-    for (const NodeId node : list_group_nodes(view_.topology, group_id)) {
+    for (const NodeId node : view_.topology.list_members(group_id)) {
       const Member learner{node, facts_.get_node(node).incarnation};
       if (find_member(group.live, node) == nullptr && is_ready(group_id, learner) &&
           draft_.is_admissible(learner) && !facts_.find_report(learner)->yields_to_peer) {
@@ -176,16 +178,16 @@ class ViewPlanner {
 
   [[nodiscard]] bool is_ready(GroupId group_id, Member learner) const {
     const GroupView& group = view_.groups[group_id.value];
-    for (std::size_t index = 0; index < group.primaries.size(); ++index) {
-      const Member primary = *find_member(group.live, group.primaries[index]);
-      const WorkerReport::ReadyLearner expected{get_partition(view_.topology, group_id, index),
-                                                learner};
+    for (const PartitionId partition : view_.topology.list_partitions(group_id)) {
+      const Member primary = *find_member(group.live, view_.get_primary(partition));
+      const WorkerReport::ReadyLearner expected{partition, learner};
       if (std::ranges::count(facts_.get_replication_report(primary).ready_learners, expected) ==
           0) {
         return false;
       }
     }
-    return true;
+    // In a group without partitions, only the learner's own report shows that it has the view.
+    return !group.primaries.empty() || facts_.get_replication_report(learner).term == group.term;
   }
 
   void complete_promotion(GroupId group_id, GroupView& group) {
@@ -207,7 +209,10 @@ class ViewPlanner {
       return !contains_member(group.suspended, entry.first) &&
              !(group.is_promoting && contains_member(group.live, entry.first));
     });
-    assign_primaries(view_.topology, group_id, group);
+    if (next_.topology.list_partitions(group_id) != view_.topology.list_partitions(group_id)) {
+      group.primaries.clear();
+    }
+    assign_primaries(next_.topology, group_id, group);
     TESSDB_CHECK(group.suspended.empty() || !group.witnesses.empty(),
                  "group {} has a suspended node and no witness", group_id);
     if (group != previous) {
@@ -253,10 +258,10 @@ std::optional<Proposal> plan_view(const ClusterFacts& facts) {
 
 void assign_primaries(const Topology& topology, GroupId group_id, GroupView& group) {
   std::vector<NodeId>& primaries = group.primaries;
-  primaries.resize(topology.get_partitions_per_group(), kArbitratorId);
+  const std::vector<PartitionId> partitions = topology.list_partitions(group_id);
+  primaries.resize(partitions.size(), kArbitratorId);
   for (std::size_t index = 0; index < primaries.size(); ++index) {
-    const NodeId preferred =
-        topology.get_preferred_primary(get_partition(topology, group_id, index));
+    const NodeId preferred = topology.get_preferred_primary(partitions[index]);
     if (find_member(group.live, preferred) != nullptr) {
       primaries[index] = preferred;
     }

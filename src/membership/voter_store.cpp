@@ -64,15 +64,14 @@ Result<VoterRecord> VoterStore::read_record(const std::string& file_name) {
 }
 
 Status VoterStore::check_identity(const VoterRecord& record) const {
-  const std::string& directory = context_.config.processes[context_.self.node.value].data_directory;
+  const std::string& directory = context_.config.get_process(context_.self.node).data_directory;
   if (record.node != context_.self.node) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "data_directory {} belongs to node {}; expected node {}", directory,
                       record.node, context_.self.node);
   }
-  return record.state.chosen
-             ? check_compatibility(record.state.chosen->view, context_.config.topology)
-             : Status();
+  return record.state.chosen ? check_compatibility(record.state.chosen->view, context_.self.node)
+                             : Status();
 }
 
 // After a failure the next call rewrites the same file completely, so a retry never relies on pages

@@ -24,7 +24,8 @@ class WitnessPlanner {
         group_(next_.groups[group_id.value]) {}
 
   void plan_witnesses() {
-    if (group_.live.size() == next_.topology.replica_count && !group_.is_promoting) {
+    if ((group_.live.size() == count_members(group_id_) || group_.is_vacant()) &&
+        !group_.is_promoting) {
       group_.witnesses.clear();
       group_.witness_term = {};
       group_.former_witnesses.clear();
@@ -44,6 +45,10 @@ class WitnessPlanner {
   }
 
  private:
+  [[nodiscard]] std::size_t count_members(GroupId group) const {
+    return next_.topology.list_members(group).size();
+  }
+
   [[nodiscard]] bool is_live(Member member) const {
     return contains_member(next_.get_group(member.node).live, member);
   }
@@ -62,7 +67,8 @@ class WitnessPlanner {
     std::vector<Member> remaining = group_.witnesses;
     std::erase_if(remaining, [&](Member witness) { return !is_live(witness); });
     const bool has_fault = std::ranges::any_of(group_.witnesses, [&](Member witness) {
-      return !is_live(witness) || draft_.get_health(witness).fault != Fault::kNone;
+      return !is_live(witness) || draft_.get_health(witness).fault != Fault::kNone ||
+             next_.topology.nodes[witness.node.value].stage != NodeStage::kActive;
     });
     // New witnesses get their log from a primary, and the ack set must keep one of its members.
     const bool has_primary = std::ranges::any_of(group_.live, [&](Member member) {
@@ -75,8 +81,9 @@ class WitnessPlanner {
     if (remaining.empty()) {
       return best.empty() ? find_best_witnesses(&ViewDraft::is_connected) : best;
     }
-    const bool is_improvement = has_term_started() && is_whole_group(best) &&
-                                remaining.size() < next_.topology.replica_count;
+    const bool is_improvement =
+        has_term_started() && is_whole_group(best) &&
+        remaining.size() < count_members(next_.topology.get_group(remaining.front().node));
     return !best.empty() && (has_fault || is_improvement) ? best : remaining;
   }
 
@@ -88,15 +95,16 @@ class WitnessPlanner {
   }
 
   [[nodiscard]] bool is_whole_group(const std::vector<Member>& witnesses) const {
-    return witnesses.size() == next_.topology.replica_count &&
+    return !witnesses.empty() &&
+           witnesses.size() == count_members(next_.topology.get_group(witnesses.front().node)) &&
            count_other_witnessed_groups(next_.topology.get_group(witnesses.front().node)) <
                kMaxWitnessedGroupCount;
   }
 
   [[nodiscard]] bool is_in_other_failure_domain(Member witness) const {
     return std::ranges::none_of(group_.live, [&](Member replica) {
-      return facts_.get_node(replica.node).failure_domain ==
-             facts_.get_node(witness.node).failure_domain;
+      return next_.topology.get_description(replica.node).failure_domain ==
+             next_.topology.get_description(witness.node).failure_domain;
     });
   }
 
@@ -181,7 +189,8 @@ bool can_have_witnesses(const ViewDraft& draft, GroupId group_id) {
 }
 
 void plan_witnesses(ViewDraft& draft) {
-  for (GroupId group; group.value < draft.get_next_view().topology.group_count; ++group.value) {
+  for (GroupId group; group.value < draft.get_facts().get_view().topology.group_count;
+       ++group.value) {
     WitnessPlanner(draft, group).plan_witnesses();
   }
 }

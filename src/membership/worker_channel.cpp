@@ -7,7 +7,7 @@
 namespace tessdb {
 
 WorkerChannel::WorkerChannel(const ActorContext& context)
-    : context_(context), workers_(context.config.topology.worker_count) {}
+    : context_(context), workers_(context.get_worker_count()) {}
 
 void WorkerChannel::handle_message(const Message& message) {
   const std::uint32_t index = message.sender.lane - kFirstWorkerLane;

@@ -11,7 +11,7 @@ namespace {
 // Returns the nodes that `self` watches, and for each whether it shares an ack set with `self`.
 std::map<NodeId, bool> list_watched_nodes(const View& view, Member self) {
   std::map<NodeId, bool> nodes;
-  for (const NodeId node : list_group_peers(view.topology, self.node)) {
+  for (const NodeId node : view.topology.list_peers(self.node)) {
     nodes[node] = false;
   }
   for (const GroupView& group : view.groups) {
@@ -25,6 +25,21 @@ std::map<NodeId, bool> list_watched_nodes(const View& view, Member self) {
   return nodes;
 }
 
+// Each worker is paired with those of a peer whose index is equal modulo the lower worker count.
+std::map<Endpoint, bool> list_watched_workers(const View& view, const ActorContext& context) {
+  std::map<Endpoint, bool> workers;
+  for (const auto& [node, shares_ack_set] :
+       list_watched_nodes(view, {context.self.node, context.incarnation})) {
+    const std::uint32_t peer_count = view.topology.get_worker_count(node);
+    const std::uint32_t step = std::min(peer_count, context.get_worker_count());
+    for (std::uint32_t index = context.get_worker_index() % step; index < peer_count;
+         index += step) {
+      workers[get_worker_endpoint(node, index)] = shares_ack_set;
+    }
+  }
+  return workers;
+}
+
 }  // namespace
 
 WorkerMonitor::WorkerMonitor(const ActorContext& context)
@@ -35,8 +50,8 @@ WorkerMonitor::WorkerMonitor(const ActorContext& context)
       timeout_gauge_(context.metrics.get_gauge("suspicion_timeout_microseconds",
                                                "Silence after which the worker suspects a peer")) {}
 
-void WorkerMonitor::record_contact(NodeId node, TimePoint now) {
-  Peer* peer = find_peer(node);
+void WorkerMonitor::record_contact(Endpoint worker, TimePoint now) {
+  Peer* peer = find_peer(worker);
   if (peer == nullptr) {
     return;
   }
@@ -47,17 +62,21 @@ void WorkerMonitor::record_contact(NodeId node, TimePoint now) {
 }
 
 void WorkerMonitor::record_ack_delay(NodeId node, Duration delay, TimePoint /*now*/) {
-  if (Peer* peer = find_peer(node)) {
-    peer->slowness.record_ack_delay(delay);
+  for (Peer& peer : peers_) {
+    if (peer.member.node == node) {
+      peer.slowness.record_ack_delay(delay);
+    }
   }
 }
 
 void WorkerMonitor::handle_message(const Message& message, TimePoint now) {
   dispatch_message<WorkerHeartbeat>(message, [&](const WorkerHeartbeat& heartbeat) {
-    handle_heartbeat({message.sender.node, message.incarnation}, heartbeat, now);
+    handle_heartbeat({message.sender.node, message.incarnation}, message.sender.lane, heartbeat,
+                     now);
   });
   dispatch_message<WorkerProgressReply>(message, [&](const WorkerProgressReply& reply) {
-    handle_progress_reply({message.sender.node, message.incarnation}, reply.progress, now);
+    handle_progress_reply({message.sender.node, message.incarnation}, reply.lane, reply.progress,
+                          now);
   });
   dispatch_message<InstallView>(
       message, [&](const InstallView& install) { install_view(install.view, now); });
@@ -69,7 +88,11 @@ void WorkerMonitor::handle_message(const Message& message, TimePoint now) {
 
 void WorkerMonitor::handle_link_failure(Endpoint endpoint, LinkFailure failure,
                                         std::string_view /*reason*/, TimePoint now) {
-  Peer* peer = find_peer(endpoint.node);
+  // A query goes to the control thread, and its refusal concerns all workers of that node.
+  const auto peer_of_node =
+      std::ranges::find(peers_, endpoint.node, [](const Peer& peer) { return peer.member.node; });
+  Peer* peer = endpoint.lane == kControlLane && peer_of_node != peers_.end() ? &*peer_of_node
+                                                                             : find_peer(endpoint);
   if (peer == nullptr) {
     return;
   }
@@ -101,15 +124,13 @@ TimePoint WorkerMonitor::poll(TimePoint now) {
   return next_deadline_;
 }
 
-WorkerMonitor::Peer* WorkerMonitor::find_peer(NodeId node) {
+WorkerMonitor::Peer* WorkerMonitor::find_peer(Endpoint worker) {
   const auto iterator =
-      std::ranges::find_if(peers_, [&](const Peer& peer) { return peer.member.node == node; });
+      std::ranges::find_if(peers_, [&](const Peer& peer) { return get_endpoint(peer) == worker; });
   return iterator == peers_.end() ? nullptr : &*iterator;
 }
 
-Endpoint WorkerMonitor::get_endpoint(const Peer& peer) const {
-  return {peer.member.node, context_.self.lane};
-}
+Endpoint WorkerMonitor::get_endpoint(const Peer& peer) { return {peer.member.node, peer.lane}; }
 
 void WorkerMonitor::install_view(const View& view, TimePoint now) {
   if (fenced_view_ && view.number > *fenced_view_) {
@@ -119,10 +140,10 @@ void WorkerMonitor::install_view(const View& view, TimePoint now) {
     last_run_time_ = next_heartbeat_ = slowness_window_end_ = now;
   }
   std::vector<Peer> peers;
-  for (const auto& [node, shares_ack_set] :
-       list_watched_nodes(view, {context_.self.node, context_.incarnation})) {
+  for (const auto& [worker, shares_ack_set] : list_watched_workers(view, context_)) {
+    const NodeId node = worker.node;
     const Member* listed = find_member(view, node);
-    const Peer* known = find_peer(node);
+    const Peer* known = find_peer(worker);
     // Evidence from before a node entered the ack set does not count against it.
     const bool is_new = known == nullptr || (shares_ack_set && !known->shares_ack_set) ||
                         (listed != nullptr && *listed != known->member);
@@ -134,6 +155,7 @@ void WorkerMonitor::install_view(const View& view, TimePoint now) {
     if (known != nullptr && known->member == peer.member) {
       peer.slowness = known->slowness;
     }
+    peer.lane = worker.lane;
     peer.is_listed = listed != nullptr;
     peer.shares_ack_set = shares_ack_set;
     peers.push_back(peer);
@@ -142,13 +164,13 @@ void WorkerMonitor::install_view(const View& view, TimePoint now) {
   next_deadline_ = now;
 }
 
-void WorkerMonitor::handle_heartbeat(Member sender, const WorkerHeartbeat& heartbeat,
+void WorkerMonitor::handle_heartbeat(Member sender, Lane lane, const WorkerHeartbeat& heartbeat,
                                      TimePoint now) {
-  Peer* peer = find_peer(sender.node);
+  Peer* peer = find_peer({sender.node, lane});
   if (peer == nullptr || (peer->is_listed && sender != peer->member)) {
     return;
   }
-  record_contact(sender.node, now);
+  record_contact({sender.node, lane}, now);
   if (sender == peer->member) {
     peer->slowness.record_peer_scheduling_delay(
         std::clamp(heartbeat.scheduling_delay, Duration{}, settings_.slow_node_timeout));
@@ -157,9 +179,9 @@ void WorkerMonitor::handle_heartbeat(Member sender, const WorkerHeartbeat& heart
   }
 }
 
-void WorkerMonitor::handle_progress_reply(Member sender, const ThreadProgress& progress,
+void WorkerMonitor::handle_progress_reply(Member sender, Lane lane, const ThreadProgress& progress,
                                           TimePoint now) {
-  Peer* peer = find_peer(sender.node);
+  Peer* peer = find_peer({sender.node, lane});
   if (peer == nullptr || sender != peer->member) {
     return;
   }
@@ -211,7 +233,8 @@ void WorkerMonitor::query_silent_peers(TimePoint now) {
   for (Peer& peer : peers_) {
     if (now >= get_query_time(peer)) {
       peer.is_queried = true;
-      context_.transport.send(get_control_endpoint(peer.member.node), WorkerProgressQuery{});
+      context_.transport.send(get_control_endpoint(peer.member.node),
+                              WorkerProgressQuery{peer.lane});
     }
   }
 }

@@ -19,7 +19,7 @@ class WorkerMonitor final : public Actor {
   explicit WorkerMonitor(const ActorContext& context);
 
   // Records that a replication message from `node` arrived.
-  void record_contact(NodeId node, TimePoint now);
+  void record_contact(Endpoint worker, TimePoint now);
   // Records that `node` acknowledged a batch `delay` after it was sent.
   void record_ack_delay(NodeId node, Duration delay, TimePoint now);
   // A worker that restores a partition is late by design, so it reports no scheduling delay.
@@ -35,7 +35,8 @@ class WorkerMonitor final : public Actor {
 
  private:
   struct Peer {
-    Member member;                // With the incarnation that a view last listed.
+    Member member;
+    Lane lane = 0;                // With the incarnation that a view last listed.
     bool is_listed = false;       // The view lists it as live or suspended.
     bool shares_ack_set = false;  // Only then does its silence delay this worker's commits.
     bool is_stopped = false;
@@ -51,11 +52,12 @@ class WorkerMonitor final : public Actor {
     SlownessDetector slowness;
   };
 
-  [[nodiscard]] Peer* find_peer(NodeId node);
-  [[nodiscard]] Endpoint get_endpoint(const Peer& peer) const;
+  [[nodiscard]] Peer* find_peer(Endpoint worker);
+  static Endpoint get_endpoint(const Peer& peer);
   void install_view(const View& view, TimePoint now);
-  void handle_heartbeat(Member sender, const WorkerHeartbeat& heartbeat, TimePoint now);
-  void handle_progress_reply(Member sender, const ThreadProgress& progress, TimePoint now);
+  void handle_heartbeat(Member sender, Lane lane, const WorkerHeartbeat& heartbeat, TimePoint now);
+  void handle_progress_reply(Member sender, Lane lane, const ThreadProgress& progress,
+                             TimePoint now);
   void end_silence(Peer& peer, TimePoint now);
   void discount_own_pause(TimePoint now);
   [[nodiscard]] TimePoint get_query_time(const Peer& peer) const;

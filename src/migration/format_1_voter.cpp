@@ -4,6 +4,13 @@
 namespace tessdb::format_1 {
 namespace {
 
+struct Topology {
+  std::uint32_t slot_map_version = 0;
+  std::uint16_t group_count = 0;
+  std::uint16_t replica_count = 0;
+  std::uint16_t worker_count = 0;
+};
+
 struct WitnessSet {
   Term term;
   std::vector<Member> members;
@@ -69,14 +76,16 @@ tessdb::GroupView upgrade_group(const GroupView& group) {
 
 tessdb::Proposal upgrade_proposal(const Proposal& proposal) {
   const View& view = proposal.view;
-  tessdb::View upgraded{.cluster_id = view.cluster_id,
-                        .number = view.number,
-                        .topology = view.topology,
-                        .restart_epochs = view.restart_epochs,
-                        .leader = view.leader,
-                        .arbitrator = view.arbitrator,
-                        .live_since = view.live_since,
-                        .active_version = get_supported_versions().min};
+  tessdb::View upgraded{
+      .cluster_id = view.cluster_id,
+      .number = view.number,
+      .topology = tessdb::Topology::make_uniform(
+          {view.topology.group_count, view.topology.replica_count, view.topology.worker_count, 1}),
+      .restart_epochs = view.restart_epochs,
+      .leader = view.leader,
+      .arbitrator = view.arbitrator,
+      .live_since = view.live_since,
+      .active_version = get_supported_versions().min};
   std::ranges::transform(view.groups, std::back_inserter(upgraded.groups), upgrade_group);
   return {std::move(upgraded), proposal.cause};
 }
@@ -85,6 +94,16 @@ tessdb::Proposal upgrade_proposal(const Proposal& proposal) {
 
 Result<std::string> upgrade_voter_record(ByteView bytes) {
   TESSDB_ASSIGN_OR_RETURN(record, decode_stored<VoterRecord>("voter record", bytes));
+  // Bounds the size of the topology that is built from these numbers.
+  const auto is_valid = [](const Proposal& proposal) {
+    const Topology& topology = proposal.view.topology;
+    return topology.group_count == proposal.view.groups.size() && topology.replica_count <= 3 &&
+           topology.worker_count <= 64;
+  };
+  if ((record.chosen && !is_valid(*record.chosen)) ||
+      (record.accepted && !is_valid(record.accepted->proposal))) {
+    return Status(ErrorCode::kCorruption, "malformed topology of format version 1");
+  }
   VoterState state{.incarnations = record.incarnations,
                    .promised = record.promised,
                    .watermark = record.watermark};

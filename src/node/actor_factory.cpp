@@ -12,11 +12,12 @@ namespace tessdb {
 std::vector<Lane> list_lanes(const ClusterConfig& config, NodeId node) {
   std::vector<Lane> lanes = {kControlLane, kVoterStoreLane};
   if (node != kArbitratorId) {
-    for (std::uint32_t index = 0; index < config.topology.worker_count; ++index) {
+    for (std::uint32_t index = 0; index < config.topology.get_worker_count(node); ++index) {
       lanes.push_back(kFirstWorkerLane + index);
     }
     lanes.push_back(kWitnessStoreLane);
-    const std::vector<Lane> durability_lanes = list_durability_lanes(config);
+    const std::vector<Lane> durability_lanes =
+        list_durability_lanes(config.topology.get_worker_count(node));
     lanes.insert(lanes.end(), durability_lanes.begin(), durability_lanes.end());
   }
   return lanes;

@@ -2,6 +2,7 @@
 
 #include "membership/diagnostics.h"
 #include "membership/recovery_planner.h"
+#include "placement/reconfiguration.h"
 
 namespace tessdb {
 namespace {
@@ -18,11 +19,16 @@ class OperationBase : public AdminOperation {
         start_time_(now) {}
 
  protected:
+  [[nodiscard]] Status make_not_serving_error() const {
+    return make_error(ErrorCode::kUnavailable, "{} does not serve; expected a serving data node",
+                      describe_processes({context_.self.node}));
+  }
+
   // Returns whether every configured process has answered since the start of the command, or
   // kUnavailable after quorum_timeout.
   Result<bool> probe_all_processes(TimePoint now) {
     std::vector<NodeId> silent_nodes;
-    for (NodeId node; node.value <= context_.config.topology.get_node_count(); ++node.value) {
+    for (const NodeId node : membership_.get_topology().list_processes()) {
       if (!membership_.is_ready() ||
           membership_.get_peers().get_peer(node).answered_at < start_time_) {
         silent_nodes.push_back(node);
@@ -80,7 +86,7 @@ class Operation<InitCommand> final : public OperationBase<InitCommand> {
  private:
   Progress collect_processes(TimePoint now) {
     std::vector<Member> processes;
-    for (NodeId node; node.value <= context_.config.topology.get_node_count(); ++node.value) {
+    for (const NodeId node : membership_.get_topology().list_processes()) {
       const PeerTable::Peer& peer = membership_.get_peers().get_peer(node);
       if (membership_.is_ready() && peer.answered_at >= start_time_ && !peer.report.is_empty) {
         return make_error(ErrorCode::kAlreadyExists,
@@ -149,7 +155,7 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
     const NodeId node = context_.self.node;
     if (membership_.get_view()->get_group(node).live.size() == 1) {
       return make_error(ErrorCode::kFailedPrecondition, "node {} is the last replica of group {}",
-                        node, context_.config.topology.get_group(node));
+                        node, membership_.get_topology().get_group(node));
     }
     if (!membership_.is_serving()) {
       return make_error(ErrorCode::kUnavailable, "node {} cannot leave the view: {}", node,
@@ -228,8 +234,7 @@ class Operation<FinalizeCommand> final : public OperationBase<FinalizeCommand> {
     ProtocolVersion& requested_version = membership_.get_intent().requested_version;
     requested_version = {};
     if (durability_ == nullptr || !membership_.is_serving()) {
-      return make_error(ErrorCode::kUnavailable, "{} does not serve; expected a serving data node",
-                        describe_processes({context_.self.node}));
+      return make_not_serving_error();
     }
     TESSDB_ASSIGN_OR_RETURN(have_all_answered, probe_all_processes(now));
     if (!have_all_answered) {
@@ -251,7 +256,7 @@ class Operation<FinalizeCommand> final : public OperationBase<FinalizeCommand> {
  private:
   [[nodiscard]] Result<ProtocolVersion> find_common_version() const {
     std::map<ProtocolVersion, std::vector<NodeId>> nodes_by_version;
-    for (NodeId node; node.value <= context_.config.topology.get_node_count(); ++node.value) {
+    for (const NodeId node : membership_.get_topology().list_processes()) {
       nodes_by_version[membership_.get_peers().get_peer(node).report.supported_versions.max]
           .push_back(node);
     }
@@ -262,6 +267,35 @@ class Operation<FinalizeCommand> final : public OperationBase<FinalizeCommand> {
                         describe_processes(nodes), version, nodes_by_version.rbegin()->first);
     }
     return version;
+  }
+};
+
+// The desired nodes are part of this node's report, and hold only while the command runs.
+template <>
+class Operation<ReconfigureCommand> final : public OperationBase<ReconfigureCommand> {
+ public:
+  using OperationBase::OperationBase;
+
+  [[nodiscard]] std::string get_description() const override { return "cluster reconfigure"; }
+
+  Progress poll(TimePoint now) override {
+    std::vector<NodePlacement>& desired_nodes = membership_.get_intent().desired_nodes;
+    desired_nodes.clear();
+    if (durability_ == nullptr || !membership_.is_serving()) {
+      return make_not_serving_error();
+    }
+    const Topology& current = membership_.get_topology();
+    TESSDB_ASSIGN_OR_RETURN(next, apply_desired_nodes(current, command_.desired_nodes));
+    if (next == current) {
+      return std::string();
+    }
+    if (now >= start_time_ + settings_.command_timeout) {
+      return make_error(ErrorCode::kUnavailable,
+                        "no view changed the nodes within command_timeout ({} ms)",
+                        settings_.command_timeout / 1ms);
+    }
+    desired_nodes = command_.desired_nodes;
+    return std::nullopt;
   }
 };
 
@@ -307,10 +341,10 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
     generation_ = view->get_generation();
     const std::vector<NodeId> awaited_nodes = membership_.get_status(now).awaited_nodes;
     for (const NodeId node : command_.nodes) {
-      if (node.value > view->topology.get_node_count()) {
+      if (!view->topology.has_process(node)) {
         return make_error(ErrorCode::kInvalidArgument,
-                          "node is {}; expected 0 (the arbitrator) to {}", node,
-                          view->topology.get_node_count());
+                          "node is {}; expected 0 (the arbitrator) to {}, and no retired node",
+                          node, view->topology.get_node_count());
       }
       const Member* listed = find_member(*view, node);
       if (listed != nullptr && is_running(*listed, now)) {

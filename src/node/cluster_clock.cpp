@@ -28,12 +28,12 @@ void ClusterClock::record_contact(NodeId peer, TimePoint now) {
   }
 }
 
-void ClusterClock::handle_report(NodeId peer, const ClockReport& report, TimePoint now) {
-  if (peer.value < context_.config.processes.size()) {
-    monotonic_offsets_[peer] =
-        std::clamp(report.unix_microseconds, -kMaxMicroseconds, kMaxMicroseconds) -
-        now.time_since_epoch() / 1us;
-  }
+void ClusterClock::handle_report(NodeId peer, const std::string& host, const ClockReport& report,
+                                 TimePoint now) {
+  hosts_[peer] = host;
+  monotonic_offsets_[peer] =
+      std::clamp(report.unix_microseconds, -kMaxMicroseconds, kMaxMicroseconds) -
+      now.time_since_epoch() / 1us;
 }
 
 void ClusterClock::poll(TimePoint now) {
@@ -42,11 +42,12 @@ void ClusterClock::poll(TimePoint now) {
   }
   next_update_time_ = now + kClockInterval;
   const NodeId self = context_.self.node;
+  hosts_[self] = context_.config.topology.get_description(self).host;
   monotonic_offsets_[self] = (context_.process.get_unix_time(now) - now.time_since_epoch()) / 1us;
   const std::int64_t median_offset = compute_median_offset();
   clock_error_.set((monotonic_offsets_[self] - median_offset) / 1000);
   if (self != kArbitratorId) {
-    for (std::uint32_t index = 0; index < context_.config.topology.worker_count; ++index) {
+    for (std::uint32_t index = 0; index < context_.get_worker_count(); ++index) {
       context_.transport.send(get_worker_endpoint(self, index), ClusterTimeUpdate{median_offset});
     }
   }
@@ -55,7 +56,7 @@ void ClusterClock::poll(TimePoint now) {
 std::int64_t ClusterClock::compute_median_offset() const {
   std::map<std::string_view, std::vector<std::int64_t>> offsets_by_host;
   for (const auto& [node, offset] : monotonic_offsets_) {
-    offsets_by_host[context_.config.processes[node.value].host].push_back(offset);
+    offsets_by_host[hosts_.at(node)].push_back(offset);
   }
   std::vector<std::int64_t> host_offsets;
   host_offsets.reserve(offsets_by_host.size());

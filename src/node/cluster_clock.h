@@ -17,7 +17,9 @@ class ClusterClock {
   // Reports this process's clock to `peer` if that is due. Following the peers' own messages opens
   // no additional connection.
   void record_contact(NodeId peer, TimePoint now);
-  void handle_report(NodeId peer, const ClockReport& report, TimePoint now);
+  // `host` is that of `peer`.
+  void handle_report(NodeId peer, const std::string& host, const ClockReport& report,
+                     TimePoint now);
   // Sends a ClusterTimeUpdate if one is due and another process has reported.
   void poll(TimePoint now);
 
@@ -27,6 +29,7 @@ class ClusterClock {
   ActorContext context_;
   std::map<NodeId, TimePoint> next_report_times_;
   std::map<NodeId, std::int64_t> monotonic_offsets_;  // Of each last reading, in microseconds.
+  std::map<NodeId, std::string> hosts_;
   TimePoint next_update_time_ = TimePoint::min();
   Metric& clock_error_;
 };

@@ -7,9 +7,9 @@ namespace {
 
 constexpr std::size_t kMaxRunningCommandCount = 64;
 
-void answer_progress_query(const ActorContext& context, Endpoint worker) {
-  if (const auto progress = context.process.get_thread_progress(worker.lane)) {
-    context.transport.send(worker, WorkerProgressReply{*progress});
+void answer_progress_query(const ActorContext& context, Endpoint worker, Lane lane) {
+  if (const auto progress = context.process.get_thread_progress(lane)) {
+    context.transport.send(worker, WorkerProgressReply{lane, *progress});
   }
 }
 
@@ -34,10 +34,19 @@ void Controller::handle_message(const Message& message, TimePoint now) {
     durability_->handle_message(message, now);
   } else if (message.type == ClockReport::kType) {
     dispatch_message<ClockReport>(message, [&](const ClockReport& report) {
-      clock_.handle_report(message.sender.node, report, now);
+      const NodeId peer = message.sender.node;
+      if (const Topology& topology = membership_.get_topology(); topology.has_process(peer)) {
+        clock_.handle_report(peer, topology.get_description(peer).host, report, now);
+      }
+    });
+  } else if (message.type == LoadReport::kType) {
+    dispatch_message<LoadReport>(message, [&](LoadReport& report) {
+      load_monitor_.handle_report(membership_.get_view(), message.sender, std::move(report));
     });
   } else if (message.type == WorkerProgressQuery::kType) {
-    answer_progress_query(context_, message.sender);
+    dispatch_message<WorkerProgressQuery>(message, [&](const WorkerProgressQuery& query) {
+      answer_progress_query(context_, message.sender, query.lane);
+    });
   } else if (!dispatch_message<ClusterStopped>(message, [&](const ClusterStopped& stopped) {
                handle_cluster_stopped(stopped);
              })) {
@@ -46,6 +55,7 @@ void Controller::handle_message(const Message& message, TimePoint now) {
       clock_.record_contact(message.sender.node, now);
     }
   }
+  malformed_messages_.record_if_malformed(message, now);
 }
 
 void Controller::handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
@@ -65,6 +75,13 @@ TimePoint Controller::poll(TimePoint now) {
   finish_cluster_stop();
   clock_.poll(now);
   TimePoint deadline = membership_.poll(now);
+  if (const std::optional<View>& view = membership_.get_view()) {
+    OperatorIntent& intent = membership_.get_intent();
+    std::vector<PlacementChange> changes = load_monitor_.plan_changes(*view, now);
+    deadline = changes != intent.placement_changes ? now : deadline;
+    intent.placement_changes = std::move(changes);
+    intent.placement_view = view->number;
+  }
   EpochNotification epochs;
   if (durability_) {
     const StopPhase stop_phase = durability_->get_stop_phase();
@@ -83,6 +100,7 @@ void Controller::handle_admin_message(const Message& message, TimePoint now) {
   bool is_known = dispatch_message<StatusRequest>(message, [&](const StatusRequest& request) {
     NodeStatus status = membership_.get_status(now);
     status.request_id = request.request_id;
+    status.load = load_monitor_.get_load();
     if (request.includes_metrics) {
       status.metrics = context_.process.collect_metrics();
     }
@@ -107,12 +125,13 @@ void Controller::refuse_unknown_request(const Message& message) {
   message.is_malformed = true;
   context_.transport.send(
       message.sender,
-      AdminReply{Decoder(message.payload).read<AnyRequest>().request_id,
-                 make_error(ErrorCode::kInvalidArgument,
-                            "{} does not know the request of type {:#06x} and {} bytes; it supports "
-                            "protocol versions up to {}",
-                            get_process_name(context_.self.node), static_cast<unsigned>(message.type),
-                            message.payload.size(), get_supported_versions().max)});
+      AdminReply{
+          Decoder(message.payload).read<AnyRequest>().request_id,
+          make_error(ErrorCode::kInvalidArgument,
+                     "{} does not know the request of type {:#06x} and {} bytes; it supports "
+                     "protocol versions up to {}",
+                     get_process_name(context_.self.node), static_cast<unsigned>(message.type),
+                     message.payload.size(), get_supported_versions().max)});
 }
 
 void Controller::start_command(const Message& message, const AdminRequest& request, TimePoint now) {

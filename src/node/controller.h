@@ -5,6 +5,7 @@
 
 #include "node/admin_operations.h"
 #include "node/cluster_clock.h"
+#include "node/load_monitor.h"
 #include "node/malformed_message_log.h"
 #include "node/subscriptions.h"
 
@@ -46,6 +47,7 @@ class Controller final : public Actor {
   std::unique_ptr<ControlDurability> durability_;  // nullptr on the arbitrator.
   MembershipService membership_;
   Subscriptions subscriptions_;
+  LoadMonitor load_monitor_{context_};
   ClusterClock clock_{context_};
   std::list<RunningCommand> commands_;
   TimePoint last_poll_time_;

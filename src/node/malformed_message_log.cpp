@@ -6,7 +6,8 @@ namespace tessdb {
 
 MalformedMessageLog::MalformedMessageLog(MetricRegistry& metrics)
     : count_(metrics.get_counter("malformed_messages_total",
-                                 "Messages that did not decode, and requests of an unknown type")) {}
+                                 "Messages that did not decode, and requests of an unknown type")) {
+}
 
 void MalformedMessageLog::record_message(const Message& message, TimePoint now) {
   count_.add();

@@ -26,9 +26,14 @@ void Subscriptions::publish_state(const std::optional<View>& view,
 }
 
 void Subscriptions::encode_view(const View& view) {
+  // An address in this node's file takes precedence, as it does for the node's own connections.
   ViewNotification notification{view};
   for (const ProcessConfig& process : context_.config.processes) {
-    notification.addresses.push_back({process.host, process.port});
+    if (view.topology.has_process(process.id)) {
+      NodeDescription& description = notification.view.topology.nodes[process.id.value].description;
+      description.host = process.host;
+      description.port = process.port;
+    }
   }
   view_number_ = view.number;
   view_frame_.clear();

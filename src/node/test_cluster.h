@@ -40,9 +40,7 @@ class TestCluster {
 
   TestCluster(std::uint16_t group_count, std::uint16_t replica_count, std::uint64_t seed,
               const MembershipSettings& settings = {})
-      : simulation_({.topology = {.group_count = group_count,
-                                  .replica_count = replica_count,
-                                  .worker_count = 2},
+      : simulation_({.topology = Topology::make_uniform({group_count, replica_count, 2}),
                      .membership = settings},
                     seed),
         log_capture_(simulation_, std::getenv("TESSDB_TEST_LOG") != nullptr ? spdlog::level::debug

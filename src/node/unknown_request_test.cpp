@@ -13,7 +13,8 @@ template <typename Answer>
 class RequestSender final : public Actor {
  public:
   template <typename M>
-  RequestSender(Transport& transport, Endpoint receiver, const M& request, std::optional<Answer>& answer)
+  RequestSender(Transport& transport, Endpoint receiver, const M& request,
+                std::optional<Answer>& answer)
       : answer_(answer) {
     transport.send(receiver, request);
   }

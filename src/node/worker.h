@@ -29,6 +29,11 @@ class Worker final : public Actor {
     function(monitor_);
   }
 
+  // Adds and removes replicas. The transaction service has the view, and replication gets it next.
+  void install_topology(const Topology& topology, TimePoint now);
+
+  ActorContext context_;
+  std::vector<PartitionId> partitions_;  // Those that the worker stores, in ascending order.
   MalformedMessageLog malformed_messages_;
   // Later members refer to earlier ones.
   TransactionService transactions_;

@@ -32,9 +32,10 @@ ByteView peek_write_set(const LogRecord& record, const PrepareTable& prepares) {
 
 }  // namespace
 
-PartitionState::PartitionState(std::uint64_t hash_seed, std::size_t retained_result_bytes)
+PartitionState::PartitionState(std::uint64_t hash_seed, std::size_t retained_result_bytes,
+                               std::shared_ptr<RowMemory> memory)
     : retained_result_bytes_(retained_result_bytes),
-      store_(hash_seed),
+      store_(hash_seed, std::move(memory)),
       outcomes_(retained_result_bytes) {}
 
 template <typename Action>

@@ -38,7 +38,8 @@ class WriteObserver {
 // it, on primaries, backups and learners alike. Not thread-safe.
 class PartitionState final : public ReplicatedState {
  public:
-  PartitionState(std::uint64_t hash_seed, std::size_t retained_result_bytes);
+  PartitionState(std::uint64_t hash_seed, std::size_t retained_result_bytes,
+                 std::shared_ptr<RowMemory> memory = nullptr);
   PartitionState(const PartitionState&) = delete;
   PartitionState& operator=(const PartitionState&) = delete;
 
@@ -77,8 +78,6 @@ class PartitionState final : public ReplicatedState {
   // Frees a bounded amount of discarded data and digests about `digest_bytes` of rows. Returns true
   // if work remains.
   bool run_background_step(std::size_t digest_bytes);
-  // See RowStore::compact_rows.
-  bool compact_rows(std::uint64_t memory_limit) { return store_.compact_rows(memory_limit); }
   // Returns what counts toward the memory limit beside the rows.
   [[nodiscard]] std::uint64_t get_metadata_bytes() const {
     return prepares_.get_reserved_bytes() + outcomes_.get_archive_bytes();

@@ -40,6 +40,12 @@ constexpr Endpoint get_worker_endpoint(NodeId node, std::uint32_t worker_index) 
   return {node, kFirstWorkerLane + worker_index};
 }
 
+// Returns the worker that handles `partition` on the data node `node`.
+inline Endpoint get_partition_endpoint(const Topology& topology, PartitionId partition,
+                                       NodeId node) {
+  return get_worker_endpoint(node, topology.get_worker_index(partition, node));
+}
+
 // What an authenticated sender may do. Each role includes the ones before it.
 enum class Role : std::uint8_t { kRead, kWrite, kGateway, kAdmin, kNode };
 
@@ -94,6 +100,9 @@ class Transport {
   // Closes the connections to `peer` and discards queued frames, without a link failure report. The
   // next frame reconnects, which avoids TCP's retransmission backoff after a network partition.
   virtual void close_link(Endpoint peer) = 0;
+
+  // Sets where the control thread of `node` listens. A simulated network has no addresses.
+  virtual void set_address(NodeId /*node*/, const std::string& /*host*/, std::uint16_t /*port*/) {}
 
   template <typename M>
   void send(Endpoint receiver, const M& message,
@@ -162,6 +171,19 @@ struct ActorContext {
 
   // Precondition: the actor is a worker.
   [[nodiscard]] std::uint32_t get_worker_index() const { return self.lane - kFirstWorkerLane; }
+  // Returns the number of workers of this process.
+  [[nodiscard]] std::uint32_t get_worker_count() const {
+    return config.topology.get_worker_count(self.node);
+  }
+  // Gives the transport the addresses of the nodes that the configuration file does not list.
+  void learn_addresses(const Topology& topology) const {
+    for (NodeId node; node.value < topology.nodes.size(); ++node.value) {
+      const NodeDescription& description = topology.get_description(node);
+      if (config.find_process(node) == nullptr && !description.host.empty()) {
+        transport.set_address(node, description.host, description.port);
+      }
+    }
+  }
 };
 
 // Calls `handler` with the decoded payload and returns true if `message` is a well-formed M.

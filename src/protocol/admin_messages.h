@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "protocol/frame.h"
-#include "protocol/view.h"
+#include "protocol/placement_messages.h"
 
 namespace tessdb {
 
@@ -58,6 +58,7 @@ struct NodeStatus {
   Epoch durable_epoch;
   std::map<std::string, std::int64_t> metrics;  // Summed over the threads of the process.
   VersionRange supported_versions = get_supported_versions();
+  LoadReport load;  // Of the last load_interval.
 };
 
 // To a data node. It answers with a ViewNotification, if its view is newer than `known_view`, and
@@ -70,16 +71,10 @@ struct SubscribeRequest {
   bool includes_epochs = false;
 };
 
-struct ProcessAddress {
-  std::string host;
-  std::uint16_t port = 0;
-};
-
 // Always followed by an EpochNotification.
 struct ViewNotification {
   static constexpr MessageType kType = make_message_type(MessageFamily::kAdmin, 3);
   View view;
-  std::vector<ProcessAddress> addresses;  // Indexed by NodeId.
 };
 
 // An epoch is lost if is_epoch_lost says so for the last view, else durable if it is at most
@@ -120,8 +115,14 @@ struct DeclareStoppedCommand {
 // they support different versions.
 struct FinalizeCommand {};
 
+// To a serving data node. Starts the change to `desired_nodes`, which is indexed by NodeId, and
+// replies once a view has it. The cluster then completes the change by itself.
+struct ReconfigureCommand {
+  std::vector<NodePlacement> desired_nodes;
+};
+
 using AdminCommand = std::variant<InitCommand, DrainCommand, StopClusterCommand,
-                                  DeclareStoppedCommand, FinalizeCommand>;
+                                  DeclareStoppedCommand, FinalizeCommand, ReconfigureCommand>;
 
 // Requires Role::kAdmin. The AdminReply is sent when the command has completed or failed.
 struct AdminRequest {

@@ -24,7 +24,7 @@ struct SealedLogId {
 struct PartitionSeal {
   static constexpr bool kIsExtensible = true;
   SealedLogId log;
-  // A partition of another group, with the same worker index. Its replicated state holds the
+  // A partition of another group. Its replicated state holds the
   // records after `base`, which a disk of the sealed group has synced, up to `end`.
   PartitionId holder;
   LogPosition base;

@@ -11,9 +11,8 @@ bool is_data_node(const Topology& topology, NodeId node) {
   return node != kArbitratorId && node.value <= topology.get_node_count();
 }
 
-bool is_well_formed(const Seal& seal, const Topology& topology) {
-  return seal.state <= SealState::kResumed &&
-         seal.partitions.size() == topology.get_partitions_per_group() &&
+bool is_well_formed(const Seal& seal, std::size_t partition_count, const Topology& topology) {
+  return seal.state <= SealState::kResumed && seal.partitions.size() == partition_count &&
          std::ranges::all_of(seal.partitions, [&](const PartitionSeal& partition) {
            return std::max(partition.holder, partition.log.partition).value <
                   topology.get_partition_count();
@@ -36,8 +35,8 @@ bool is_well_formed(const GroupView& group, GroupId group_id, const Topology& to
          contains_members(group.live, group.bad_disks) &&
          std::all_of(group.suspended.begin(), group.suspended.end(), is_replica) &&
          std::ranges::all_of(group.list_witness_sets(), is_foreign_set) &&
-         group.primaries.size() == topology.get_partitions_per_group() &&
-         (!group.seal || is_well_formed(*group.seal, topology)) &&
+         group.primaries.size() == topology.list_partitions(group_id).size() &&
+         (!group.seal || is_well_formed(*group.seal, group.primaries.size(), topology)) &&
          (group.is_sealed()
               ? group.live.empty() && std::ranges::all_of(group.primaries, is_in_group)
               : std::ranges::all_of(group.primaries, is_live));
@@ -126,7 +125,7 @@ std::vector<GroupId> list_offline_groups(const View& view) {
 }
 
 bool has_one_unsealed_group(const View& view) {
-  return std::ranges::count(view.groups, false, &GroupView::is_sealed) == 1;
+  return std::ranges::count_if(view.groups, &GroupView::has_ack_set) == 1;
 }
 
 Status make_offline_error(const View& view, PartitionId partition) {
@@ -134,6 +133,14 @@ Status make_offline_error(const View& view, PartitionId partition) {
                     "group {} is offline; partition {} is unavailable until a node of that group "
                     "returns",
                     view.topology.get_group(partition), partition);
+}
+
+bool is_group_complete(const View& view, GroupId group_id) {
+  const GroupView& group = view.groups[group_id.value];
+  return !group.live.empty() && group.live.size() == view.topology.list_members(group_id).size() &&
+         group.witnesses.empty() && group.bad_disks.empty() && !group.is_promoting &&
+         std::ranges::none_of(view.groups,
+                              [](const GroupView& other) { return other.seal.has_value(); });
 }
 
 bool has_single_counted_disk(const View& view) {
@@ -152,6 +159,9 @@ std::string format_groups(const View& view) {
     }
   };
   for (const GroupView& group : view.groups) {
+    if (group.is_vacant()) {
+      continue;
+    }
     if (!words.empty()) {
       words.emplace_back("|");
     }
@@ -168,7 +178,7 @@ std::string format_groups(const View& view) {
 
 bool is_well_formed(const View& view) {
   const Topology& topology = view.topology;
-  if (topology.worker_count == 0 || !is_data_node(topology, view.leader) ||
+  if (!is_well_formed(topology) || !is_data_node(topology, view.leader) ||
       view.arbitrator.node != kArbitratorId || view.groups.size() != topology.group_count ||
       view.live_since.size() != topology.get_node_count() + 1) {
     return false;
@@ -181,32 +191,12 @@ bool is_well_formed(const View& view) {
   return true;
 }
 
-Status check_compatibility(const View& view, const Topology& configured) {
-  if (view.topology == configured) {
-    return check_active_version(view.active_version);
+Status check_compatibility(const View& view, NodeId self) {
+  if (self.value >= view.topology.nodes.size()) {
+    return make_error(ErrorCode::kFailedPrecondition, "cluster {:016x} has no node {}",
+                      view.cluster_id, self);
   }
-  return make_error(
-      ErrorCode::kFailedPrecondition,
-      "the configuration has {} nodes, replica_count {} and worker_count {}; expected "
-      "{}, {} and {}, with which cluster {:016x} was initialized",
-      configured.get_node_count(), configured.replica_count, configured.worker_count,
-      view.topology.get_node_count(), view.topology.replica_count, view.topology.worker_count,
-      view.cluster_id);
-}
-
-std::vector<NodeId> list_group_nodes(const Topology& topology, GroupId group_id) {
-  std::vector<NodeId> nodes;
-  nodes.reserve(topology.replica_count);
-  for (std::uint32_t index = 0; index < topology.replica_count; ++index) {
-    nodes.push_back(topology.get_node(group_id, index));
-  }
-  return nodes;
-}
-
-std::vector<NodeId> list_group_peers(const Topology& topology, NodeId node) {
-  std::vector<NodeId> peers = list_group_nodes(topology, topology.get_group(node));
-  std::erase(peers, node);
-  return peers;
+  return check_active_version(view.active_version);
 }
 
 bool is_epoch_lost(const std::vector<Epoch>& restart_epochs, Epoch epoch) {

@@ -55,6 +55,7 @@ struct GroupView {
   std::map<Member, Term> suspension_terms;
   // Live nodes whose disks do not count for durable epochs. Another live node's disk always does.
   std::vector<Member> bad_disks;
+  Term start_term;  // The view that added the group, or 0 if it started with the generation.
   std::vector<NodeId> primaries;  // Live nodes, indexed by Topology::get_index_in_group.
   // Present from the view that takes the group offline until its return is durable.
   std::optional<Seal> seal;
@@ -68,6 +69,11 @@ struct GroupView {
   [[nodiscard]] bool is_sealed() const {
     return is_offline() && seal->state != SealState::kSealing;
   }
+
+  // Returns true if the group is retired, or has not started yet. It has no partition.
+  [[nodiscard]] bool is_vacant() const { return live.empty() && !seal; }
+  // Returns false if the group is sealed or vacant. It is then no part of a quorum or an epoch.
+  [[nodiscard]] bool has_ack_set() const { return !live.empty(); }
 
   // Returns the live replicas followed by the witnesses, or nothing if the group is sealed.
   [[nodiscard]] std::vector<Member> get_ack_set() const;
@@ -113,6 +119,7 @@ struct View {
   [[nodiscard]] const PartitionSeal& get_seal(PartitionId partition) const {
     return get_group(partition).seal.value().partitions[topology.get_index_in_group(partition)];
   }
+  [[nodiscard]] bool is_vacant(GroupId group) const { return groups[group.value].is_vacant(); }
   [[nodiscard]] NodeId get_primary(PartitionId partition) const {
     return get_group(partition).primaries[topology.get_index_in_group(partition)];
   }
@@ -130,6 +137,10 @@ bool has_one_unsealed_group(const View& view);
 // Returns the error of a request that needs `partition`, whose group is offline.
 Status make_offline_error(const View& view, PartitionId partition);
 
+// Returns true if `group` may give or take a partition: all of its members are live with working
+// disks, and no group has a seal.
+bool is_group_complete(const View& view, GroupId group);
+
 // Returns true if the disk of only one data node in the whole cluster counts for durable epochs.
 bool has_single_counted_disk(const View& view);
 
@@ -141,14 +152,9 @@ std::string format_groups(const View& view);
 // are safe. Check it for each view that is read from a connection or a file.
 bool is_well_formed(const View& view);
 
-// Returns kFailedPrecondition if the cluster of `view` does not have the topology `configured`, or
-// if this build does not support its active version.
-Status check_compatibility(const View& view, const Topology& configured);
-
-// Returns the configured nodes of `group_id`.
-std::vector<NodeId> list_group_nodes(const Topology& topology, GroupId group_id);
-// Returns the other configured nodes of the group of the data node `node`.
-std::vector<NodeId> list_group_peers(const Topology& topology, NodeId node);
+// Returns kFailedPrecondition if the cluster of `view` has never had the node `self`, or if this
+// build does not support its active version.
+Status check_compatibility(const View& view, NodeId self);
 
 // Returns true if a cluster recovery discarded `epoch`.
 bool is_epoch_lost(const std::vector<Epoch>& restart_epochs, Epoch epoch);

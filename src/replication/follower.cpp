@@ -131,7 +131,8 @@ TimePoint Follower::poll(TimePoint now) {
       needs_ack_ = true;  // A primary that has dropped the stream answers with a gap.
     }
   }
-  const bool is_admissible = context_.is_admissible && is_current();
+  const bool is_admissible =
+      (context_.is_admissible || context_.is_incoming(header_.partition)) && is_current();
   needs_ack_ |= !std::exchange(was_admissible_, is_admissible) && is_admissible;
   // Withheld acknowledgements close the primary's window until the disk catches up.
   if (needs_ack_ && !log_.is_copy_backlogged()) {

@@ -102,8 +102,8 @@ bool OutboundStream::can_send_piece() const {
 
 void OutboundStream::send_piece(TimePoint now) {
   // The cursor writes straight into the send buffer.
-  Buffer& output = context_.actor.transport.get_send_buffer(context_.get_endpoint(follower_.node),
-                                                            Urgency::kImmediate);
+  Buffer& output = context_.actor.transport.get_send_buffer(
+      context_.get_endpoint(follower_.node, header_.partition), Urgency::kImmediate);
   const std::size_t frame_offset = begin_frame(output, CopyPiece::kType);
   sent_commit_lsn_ = log_.get_commit_lsn();
   encode(output,

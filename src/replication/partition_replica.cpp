@@ -27,7 +27,7 @@ void PartitionReplica::poll_restore(TimePoint now) {
   }
   if (status->is_ok()) {
     spdlog::info("partition {}: restored up to LSN {}", partition_, log_.get_tail().lsn);
-  } else {
+  } else if (!is_incoming()) {
     spdlog::warn("partition {}: not restored from disk: {}", partition_, *status);
   }
   assign_role(now);
@@ -49,7 +49,8 @@ void PartitionReplica::assign_role(TimePoint now) {
     return;
   }
   catch_up_lsn_.reset();
-  if (group.live.size() < context_.view.topology.replica_count) {
+  if (group.live.size() <
+      context_.view.topology.list_members(context_.view.topology.get_group(partition_)).size()) {
     catch_up_lsn_ = log_.get_buffer().get_base().lsn;
   }
   const Member primary = context_.get_primary(partition_);

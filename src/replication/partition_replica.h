@@ -9,9 +9,9 @@
 
 namespace tessdb {
 
-// One partition of the node's own group. Takes the role that the view assigns to it: primary or
-// follower, and none while it restores from disk. It fetches from the witnesses before it starts as
-// a promoted primary, and while it is absent and has no stream.
+// One partition that the node's group owns or is receiving. Takes the role that the view assigns to
+// it: primary or follower, and none while it restores from disk. It fetches from the witnesses
+// before it starts as a promoted primary, and while it is absent and has no stream.
 class PartitionReplica {
  public:
   PartitionReplica(ReplicationContext& context, PartitionId partition, ReplicatedState& state,
@@ -24,8 +24,12 @@ class PartitionReplica {
   void handle_link_failure(NodeId node, TimePoint now);
   void record_durable_epoch(Epoch durable) { log_.record_durable_epoch(durable); }
   TimePoint poll(TimePoint now);
+  // Stops being a primary, follower or fetcher.
+  void clear_role(TimePoint now);
 
   [[nodiscard]] PartitionId get_partition() const { return partition_; }
+  // Returns true while the partition is being moved to the node's group.
+  [[nodiscard]] bool is_incoming() const { return context_.is_incoming(partition_); }
   [[nodiscard]] bool is_current_follower() const { return follower_ && follower_->is_current(); }
   [[nodiscard]] std::uint64_t estimate_data_bytes() const {
     return log_.get_state().estimate_snapshot_bytes();
@@ -49,7 +53,6 @@ class PartitionReplica {
   void update_fetcher(TimePoint now);
   void stop_fetcher();
   void start_primary(TimePoint now);
-  void clear_role(TimePoint now);
   void trim_log();
 
   ReplicationContext& context_;

@@ -88,7 +88,9 @@ OutboundStream* Primary::find_stream(Member follower) const {
 
 bool Primary::is_group_peer(NodeId node) const {
   const Topology& topology = context_.view.topology;
-  return node != kArbitratorId && topology.get_group(node) == topology.get_group(partition_);
+  return topology.is_member(node) &&
+         (topology.get_group(node) == topology.get_group(partition_) ||
+          topology.get_group(node) == topology.get_target_group(partition_));
 }
 
 std::optional<Lsn> Primary::find_start_lsn(Member follower, const StreamRequest& request) const {

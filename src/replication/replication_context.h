@@ -22,10 +22,14 @@ struct ReplicationContext {
   StreamId last_stream = 0;
   std::uint64_t last_witness_piece = 0;
   std::uint64_t partition_bytes = 0;  // The size of the worker's largest partition.
+  std::size_t node_partition_count = 1;
 
   [[nodiscard]] Member get_self() const { return {actor.self.node, actor.incarnation}; }
   [[nodiscard]] Member get_primary(PartitionId partition) const {
     return *find_member(view.get_group(partition).live, view.get_primary(partition));
+  }
+  [[nodiscard]] bool is_incoming(PartitionId partition) const {
+    return view.topology.get_target_group(partition) == view.topology.get_group(actor.self.node);
   }
   [[nodiscard]] bool is_held(NodeId node) const {
     return std::find(held_learners.begin(), held_learners.end(), node) != held_learners.end();
@@ -33,20 +37,31 @@ struct ReplicationContext {
   // Beyond the size of a partition, a copy of it costs less than its log. All partitions have about
   // the same size.
   [[nodiscard]] std::uint64_t get_witness_log_limit() const {
-    return std::max<std::uint64_t>(
-        partition_bytes, settings.min_witness_log_bytes / view.topology.get_partitions_per_group());
+    return std::max<std::uint64_t>(partition_bytes,
+                                   settings.min_witness_log_bytes / node_partition_count);
   }
-  // A partition has the same worker index on every node.
-  [[nodiscard]] Endpoint get_endpoint(NodeId node) const { return {node, actor.self.lane}; }
+  [[nodiscard]] Endpoint get_endpoint(NodeId node, PartitionId partition) const {
+    return get_partition_endpoint(view.topology, partition, node);
+  }
+  // Every message starts with the partition whose worker handles it.
+  template <typename M>
+  static PartitionId get_message_partition(const M& message) {
+    if constexpr (std::is_same_v<M, PartitionId>) {
+      return message;
+    } else {
+      return get_message_partition(boost::pfr::get<0>(message));
+    }
+  }
 
   template <typename M>
   void send(NodeId node, const M& message, Urgency urgency = Urgency::kImmediate) const {
-    actor.transport.send(get_endpoint(node), message, urgency);
+    actor.transport.send(get_endpoint(node, get_message_partition(message)), message, urgency);
   }
+
   // Sends a periodic message, unless earlier frames are still queued for a stalled peer.
   template <typename M>
   void send_unless_backlogged(NodeId node, const M& message) const {
-    if (actor.transport.get_queued_bytes(get_endpoint(node)) <=
+    if (actor.transport.get_queued_bytes(get_endpoint(node, get_message_partition(message))) <=
         settings.uncommitted_log_bytes + 16 * kMiB) {
       send(node, message);
     }

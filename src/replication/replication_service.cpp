@@ -16,6 +16,15 @@ void ReplicationService::add_partition(PartitionId partition, ReplicatedState& s
                                        ReplicaStore& store) {
   replicas_.push_back(
       std::make_unique<PartitionReplica>(context_, partition, state, store, observer_));
+  replica_by_partition_.resize(
+      std::max<std::size_t>(replica_by_partition_.size(), partition.value + 1));
+  replica_by_partition_[partition.value] = replicas_.back().get();
+}
+
+void ReplicationService::remove_partition(PartitionId partition, TimePoint now) {
+  PartitionReplica* replica = std::exchange(replica_by_partition_[partition.value], nullptr);
+  replica->clear_role(now);
+  std::erase_if(replicas_, [&](const auto& other) { return other.get() == replica; });
 }
 
 void ReplicationService::handle_message(const Message& message, TimePoint now) {
@@ -34,11 +43,13 @@ void ReplicationService::handle_message(const Message& message, TimePoint now) {
 void ReplicationService::route_message(const Message& message, TimePoint now) {
   const auto partition = Decoder(message.payload).read<PartitionId>();
   const Member sender{message.sender.node, message.incarnation};
-  for (const auto& replica : replicas_) {
-    if (replica->get_partition() == partition) {
-      replica->handle_message(sender, message, now);
-      return;
-    }
+  if (!has_view() || sender.node.value >= context_.view.topology.nodes.size()) {
+    return;
+  }
+  if (partition.value < replica_by_partition_.size() &&
+      replica_by_partition_[partition.value] != nullptr) {
+    replica_by_partition_[partition.value]->handle_message(sender, message, now);
+    return;
   }
   if (const auto witness = witnesses_.find(partition); witness != witnesses_.end()) {
     witness->second.handle_message(sender, message, now);
@@ -55,6 +66,8 @@ void ReplicationService::record_epochs(const EpochUpdate& update) {
 
 void ReplicationService::install_view(View view, TimePoint now) {
   context_.view = std::move(view);
+  context_.node_partition_count =
+      std::max<std::size_t>(context_.view.get_group(context_.actor.self.node).primaries.size(), 1);
   for (const auto& replica : replicas_) {
     replica->install_view(now);
   }
@@ -68,9 +81,10 @@ void ReplicationService::install_view(View view, TimePoint now) {
 
 void ReplicationService::add_witnesses(GroupId group) {
   if (contains_member(context_.view.groups[group.value].list_log_holders(), context_.get_self())) {
-    for (const PartitionId partition :
-         context_.view.topology.get_partitions(group, context_.actor.get_worker_index())) {
-      witnesses_.try_emplace(partition, context_, partition);
+    for (const PartitionId partition : context_.view.topology.list_partitions(group)) {
+      if (context_.get_endpoint(context_.actor.self.node, partition) == context_.actor.self) {
+        witnesses_.try_emplace(partition, context_, partition);
+      }
     }
   }
 }
@@ -106,7 +120,7 @@ TimePoint ReplicationService::poll(TimePoint now) {
   }
   context_.is_admissible = !context_.is_held(context_.actor.self.node) &&
                            std::all_of(replicas_.begin(), replicas_.end(), [](const auto& replica) {
-                             return replica->is_current_follower();
+                             return replica->is_current_follower() || replica->is_incoming();
                            });
   TimePoint deadline = kNever;
   for (const auto& replica : replicas_) {
@@ -126,7 +140,9 @@ void ReplicationService::send_report(TimePoint now) {
                       .is_at_seal = true,
                       .backfilled_groups = list_backfilled_groups()};
   for (const auto& replica : replicas_) {
-    replica->add_to_report(report);
+    if (!replica->is_incoming()) {
+      replica->add_to_report(report);
+    }
   }
   if (!report.is_started) {
     report.start_epoch = {};

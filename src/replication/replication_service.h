@@ -19,9 +19,10 @@ class ReplicationService final : public Actor {
   ReplicationService(const ActorContext& context, PrimaryObserver& observer,
                      AckDelayObserver record_ack_delay);
 
-  // Called for each partition of the worker before the first message. The referents must outlive
+  // Call both before the InstallView that adds or removes the partition. The referents must outlive
   // the service.
   void add_partition(PartitionId partition, ReplicatedState& state, ReplicaStore& store);
+  void remove_partition(PartitionId partition, TimePoint now);
 
   // Returns true while any partition is being restored from disk.
   [[nodiscard]] bool is_restoring() const {
@@ -45,6 +46,7 @@ class ReplicationService final : public Actor {
   ReplicationContext context_;
   PrimaryObserver& observer_;
   std::vector<std::unique_ptr<PartitionReplica>> replicas_;
+  std::vector<PartitionReplica*> replica_by_partition_;
   std::map<PartitionId, Witness> witnesses_;
   WorkerReport sent_report_;
   TimePoint next_progress_time_;

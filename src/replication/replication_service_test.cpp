@@ -95,7 +95,7 @@ class FakeWorker final : public Actor, public PrimaryObserver {
   explicit FakeWorker(const ActorContext& context)
       : service_(context, *this, [](NodeId, Duration, TimePoint) {}) {
     const Topology& topology = context.config.topology;
-    for (const PartitionId id : topology.get_partitions(topology.get_group(context.self.node), 0)) {
+    for (const PartitionId id : topology.list_partitions(topology.get_group(context.self.node))) {
       service_.add_partition(id, partitions[id], partitions[id]);
     }
   }
@@ -195,7 +195,7 @@ class ReplicationServiceTest : public testing::Test {
     return static_cast<FakeController&>(simulation_.get_actor(get_control_endpoint(node))).report;
   }
 
-  sim::Simulation simulation_{{.topology = {.group_count = 2},
+  sim::Simulation simulation_{{.topology = Topology::make_uniform({.group_count = 2}),
                                .replication = {.retained_log_bytes = 1,
                                                .catch_up_log_bytes = 8 * kKiB,
                                                .learner_window_bytes = 256}},

@@ -13,11 +13,6 @@ std::string format_address(const ProcessConfig& process) {
   return fmt::format("{}:{}", process.host, process.port);
 }
 
-std::string describe_topology(const Topology& topology) {
-  return fmt::format("{} groups of {} nodes with {} workers", topology.group_count,
-                     topology.replica_count, topology.worker_count);
-}
-
 }  // namespace
 
 std::string describe_process(NodeId node) {
@@ -35,11 +30,11 @@ Result<std::shared_ptr<Authenticator>> Authenticator::create_for_node(const Clus
                                                                       Incarnation incarnation,
                                                                       bool needs_tls) {
   const SecuritySettings& settings = config.security;
-  const ProcessConfig& process = config.processes.at(node.value);
+  const ProcessConfig& process = config.get_process(node);
   TESSDB_ASSIGN_OR_RETURN(key, read_cluster_key(settings));
   auto result = std::make_shared<Authenticator>(
       ClientCredentials{"", key, get_credential_path(settings, kCaCertificateFile), settings.tls});
-  result->identity_ = {{}, {node}, incarnation, config.topology, format_address(process)};
+  result->identity_ = {{}, {node}, incarnation, format_address(process)};
   result->config_ = &config;
   result->cluster_verifier_ =
       result->password_->derive_keys(kClusterKeySalt, kScramIterationCount).verifier;
@@ -90,18 +85,13 @@ Status Authenticator::validate_identity(const SessionIdentity& peer) const {
 
 Status Authenticator::validate_node(const SessionIdentity& peer) const {
   const NodeId node = peer.endpoint.node;
-  const auto make_mismatch_error = [&](std::string_view actual, std::string_view expected) {
-    return make_error(ErrorCode::kFailedPrecondition, "{} is configured with {}, but {} expects {}",
-                      describe_process(node), actual, describe_process(identity_.endpoint.node),
-                      expected);
-  };
-  if (peer.topology != config_->topology || node.value >= config_->processes.size()) {
-    return make_mismatch_error(describe_topology(peer.topology),
-                               describe_topology(config_->topology));
-  }
-  const std::string address = format_address(config_->processes[node.value]);
+  // The address of a node that the file does not list comes from the view.
+  const ProcessConfig* process = config_->find_process(node);
+  const std::string address = process != nullptr ? format_address(*process) : peer.name;
   if (peer.name != address) {
-    return make_mismatch_error("address " + peer.name, address);
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} is configured with address {}, but {} expects {}", describe_process(node),
+                      peer.name, describe_process(identity_.endpoint.node), address);
   }
   if (node == identity_.endpoint.node) {
     return make_error(ErrorCode::kFailedPrecondition, "{} is already running at {}",

@@ -172,10 +172,5 @@ TEST_F(HandshakeTest, RejectsSecondProcessForANodeId) {
   EXPECT_THAT(run_handshake(*create_authenticator(kServer)), HasSubstr("already running"));
 }
 
-TEST_F(HandshakeTest, RejectsDifferentTopology) {
-  config.topology.worker_count = 4;
-  EXPECT_THAT(run_handshake(*peer_), HasSubstr("expects 1 groups of 2 nodes with 4 workers"));
-}
-
 }  // namespace
 }  // namespace tessdb

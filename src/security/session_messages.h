@@ -17,7 +17,6 @@ struct SessionIdentity {
   ClusterId cluster_id;
   Endpoint endpoint{kClientNodeId};
   Incarnation incarnation;
-  Topology topology;
   std::string name;  // The user name of a client, or the configured HOST:PORT of a node.
 };
 

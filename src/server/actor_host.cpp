@@ -35,7 +35,7 @@ std::string get_lane_name(Lane lane) {
 
 Result<SocketAddress> resolve_listen_address(const ClusterConfig& config, NodeId node) {
   const std::string& address = config.network.listen_address;
-  return resolve_address(address.empty() ? config.processes.at(node.value).host : address, 0);
+  return resolve_address(address.empty() ? config.get_process(node).host : address, 0);
 }
 
 ActorHost::ActorHost(const ClusterConfig& config, NodeId node,
@@ -69,13 +69,13 @@ Status ActorHost::listen(const std::vector<Lane>& lanes) {
   }
   NetworkSettings settings = fit_connection_limits(config_, get_descriptor_limit());
   if (const double cpu_count = apply_cgroup_limits({.cpu_count = HUGE_VAL}, "/").cpu_count;
-      node_ != kArbitratorId && cpu_count < config_.topology.worker_count + 1) {
+      node_ != kArbitratorId && cpu_count < config_.topology.get_worker_count(node_) + 1) {
     // Polling would use up the quota, and the kernel would then stop all threads until its next
     // period.
     spdlog::info("workers do not poll: the CPU quota is {} cores", cpu_count);
     settings.busy_poll_duration = 0ns;
   }
-  const std::uint16_t port = config_.processes[node_.value].port;
+  const std::uint16_t port = config_.get_process(node_).port;
   for (const Lane lane : lanes) {
     EventLoopOptions options{lane, settings, authenticator_, mailboxes_};
     if (lane < kFirstDiskLane) {

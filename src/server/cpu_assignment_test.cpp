@@ -11,27 +11,30 @@ using testing::IsEmpty;
 const std::vector<int> kCpus = {0, 1, 2, 3, 8, 9, 10, 11};
 
 TEST(CpuAssignmentTest, GivesEachWorkerOneOfTheLastCpus) {
-  const Topology topology{.group_count = 1, .replica_count = 3, .worker_count = 2};
+  const Topology topology =
+      Topology::make_uniform({.group_count = 1, .replica_count = 3, .worker_count = 2});
   EXPECT_THAT(assign_worker_cpus(topology, NodeId{1}, kCpus), ElementsAre(2, 3));
   EXPECT_THAT(assign_worker_cpus(topology, NodeId{3}, kCpus), ElementsAre(10, 11));
   EXPECT_THAT(assign_worker_cpus(topology, kArbitratorId, kCpus), IsEmpty());
 }
 
 TEST(CpuAssignmentTest, PutsTheControlThreadOnTheCpusOfTheNextGroup) {
-  const Topology topology{.group_count = 3};
+  const Topology topology = Topology::make_uniform({.group_count = 3});
   EXPECT_THAT(assign_control_cpus(topology, NodeId{1}, kCpus), ElementsAre(8));
   EXPECT_THAT(assign_control_cpus(topology, NodeId{6}, kCpus), ElementsAre(3));
   EXPECT_THAT(assign_control_cpus(topology, kArbitratorId, kCpus), IsEmpty());
 }
 
 TEST(CpuAssignmentTest, LeavesSmallAndOversizedClustersUnpinned) {
-  EXPECT_THAT(assign_worker_cpus({.group_count = 2}, NodeId{1}, kCpus), IsEmpty());
-  EXPECT_THAT(assign_worker_cpus({.group_count = 4}, NodeId{1}, kCpus), IsEmpty());
+  EXPECT_THAT(assign_worker_cpus(Topology::make_uniform({.group_count = 2}), NodeId{1}, kCpus),
+              IsEmpty());
+  EXPECT_THAT(assign_worker_cpus(Topology::make_uniform({.group_count = 4}), NodeId{1}, kCpus),
+              IsEmpty());
 }
 
 TEST(CpuAssignmentTest, LeavesTheFirstCpusToClientsOfALocalCluster) {
   ClusterConfig config;
-  config.topology = {.group_count = 3};
+  config.topology = Topology::make_uniform({.group_count = 3});
   config.processes.resize(7);
   EXPECT_THAT(list_client_cpus(config, kCpus), ElementsAre(0, 1));
   config.processes.back().host = "other";

@@ -22,9 +22,12 @@ void reserve_descriptors() {
 NetworkSettings fit_connection_limits(const ClusterConfig& config, std::size_t descriptor_limit) {
   constexpr std::size_t kFilesPerThread = 64;
   constexpr std::size_t kMinConnectionsPerThread = 16;
-  const std::size_t share = descriptor_limit / (config.topology.worker_count + 1);
-  const std::size_t reserved =
-      kFilesPerThread + config.processes.size() * config.topology.worker_count;
+  std::size_t worker_count = 0;
+  for (const NodeId member : config.topology.list_members()) {
+    worker_count = std::max<std::size_t>(worker_count, config.topology.get_worker_count(member));
+  }
+  const std::size_t share = descriptor_limit / (worker_count + 1);
+  const std::size_t reserved = kFilesPerThread + config.processes.size() * worker_count;
   const std::size_t available = std::max(share, reserved + kMinConnectionsPerThread) - reserved;
 
   NetworkSettings settings = config.network;

@@ -12,7 +12,7 @@ TEST(DescriptorLimitTest, KeepsLimitsThatFit) {
 }
 
 TEST(DescriptorLimitTest, LeavesDescriptorsForNodesAndFiles) {
-  ClusterConfig config{.topology = {.group_count = 12, .worker_count = 4}};
+  ClusterConfig config{.topology = Topology::make_uniform({.group_count = 12, .worker_count = 4})};
   config.processes.resize(25);
   const NetworkSettings settings = fit_connection_limits(config, 4096);
   const std::size_t client_count =

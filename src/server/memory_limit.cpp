@@ -20,7 +20,7 @@ bool is_loopback_host(std::string_view host) {
 
 std::size_t compute_default_memory_limit(const ClusterConfig& config, NodeId node,
                                          std::uint64_t available_bytes) {
-  const std::string& host = config.processes.at(node.value).host;
+  const std::string& host = config.get_process(node).host;
   const auto node_count = std::ranges::count_if(config.processes, [&](const ProcessConfig& other) {
     return other.id != kArbitratorId &&
            (other.host == host || (is_loopback_host(other.host) && is_loopback_host(host)));

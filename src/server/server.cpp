@@ -37,14 +37,9 @@ sigset_t block_signals() {
   return signals;
 }
 
-std::string report_metrics(const ActorHost& host, const Topology& topology, NodeId node) {
+std::string report_metrics(const ActorHost& host, NodeId node) {
   MetricRegistry constants;
   constants.get_gauge("node_id", "ID of the data node; 0 for the arbitrator").set(node.value);
-  if (node != kArbitratorId) {
-    constants.get_gauge("group_id", "ID of the node's group").set(topology.get_group(node).value);
-    constants.get_gauge("group_configured_replicas", "Data nodes in a complete group")
-        .set(topology.replica_count);
-  }
   report_certificate_expiry(host.get_authenticator().get_certificate_expiry_time(), constants);
   std::map<std::string, const MetricRegistry*> registries = host.get_registries();
   registries["main"] = &constants;
@@ -68,7 +63,7 @@ Result<std::string> report_readiness(const ActorHost& host) {
 }
 
 Status start_http_server(HttpServer& server, const ClusterConfig& config, NodeId node) {
-  const std::uint16_t port = config.processes[node.value].metrics_port;
+  const std::uint16_t port = config.get_process(node).metrics_port;
   if (port == 0) {
     return {};
   }
@@ -125,7 +120,7 @@ Status run_server(ClusterConfig config, NodeId node) {
   const ThreadCpus cpus = pin_local_process(config, node);
   const sigset_t signals = block_signals();
   TESSDB_ASSIGN_OR_RETURN(file_system,
-                          open_posix_file_system(config.processes.at(node.value).data_directory));
+                          open_posix_file_system(config.get_process(node).data_directory));
   start_logging(describe_process(node));
   if (node != kArbitratorId) {
     resolve_memory_limit(config, node);
@@ -134,11 +129,11 @@ Status run_server(ClusterConfig config, NodeId node) {
 
   ActorHost host(config, node, [] { kill(getpid(), SIGHUP); });
   TESSDB_RETURN_IF_ERROR(host.listen(list_lanes(config, node)));
-  UserFile user_file(config.processes[node.value].data_directory);
+  UserFile user_file(config.get_process(node).data_directory);
   TESSDB_ASSIGN_OR_RETURN(users, load_initial_users(user_file, config.security));
   host.get_authenticator().set_users(users.get_users());
   HttpServer http_server({
-      {"/metrics", [&] { return report_metrics(host, config.topology, node); }},
+      {"/metrics", [&] { return report_metrics(host, node); }},
       {"/health", [&] { return report_health(host); }},
       {"/ready", [&] { return report_readiness(host); }},
   });

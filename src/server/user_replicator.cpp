@@ -27,8 +27,8 @@ void UserReplicator::start_round(TimePoint now) {
   ++round_;
   round_start_time_ = now;
   next_retry_time_ = now + kRoundRetryInterval;
-  for (const ProcessConfig& process : context_.config.processes) {
-    send_request(process.id);
+  for (const NodeId process : processes_) {
+    send_request(process);
   }
 }
 
@@ -119,6 +119,7 @@ TimePoint UserReplicator::poll(const std::optional<View>& view, TimePoint now) {
   cluster_id_ = view->cluster_id;
   // A process that was absent during a change learns it together with its return.
   if (std::exchange(view_number_, view->number) != view->number) {
+    processes_ = view->topology.list_processes();
     awaits_leader_ = view->leader != context_.self.node;
     next_retry_time_ = now;
   }
@@ -136,8 +137,7 @@ TimePoint UserReplicator::poll(const std::optional<View>& view, TimePoint now) {
   }
   if (now >= next_rotation_time_) {
     next_rotation_time_ = now + kRotationInterval;
-    const std::vector<ProcessConfig>& processes = context_.config.processes;
-    send_request(processes[++rotation_index_ % processes.size()].id);
+    send_request(processes_[++rotation_index_ % processes_.size()]);
   }
   return std::min(next_rotation_time_, needs_retry ? next_retry_time_ : kNever);
 }

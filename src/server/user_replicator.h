@@ -53,6 +53,7 @@ class UserReplicator {
   std::uint64_t round_ = 0;
   std::optional<TimePoint> round_start_time_;
   ViewNumber view_number_;
+  std::vector<NodeId> processes_;  // Of that view.
   bool awaits_leader_ = false;
   std::uint64_t rotation_index_;
   TimePoint next_rotation_time_ = TimePoint::min();

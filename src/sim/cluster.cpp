@@ -15,11 +15,17 @@ namespace {
 // For the clients that create the tables and that read the final state.
 const ClientOptions kVerifierOptions{.hint_cache_bytes = 0};
 
+ClusterConfig make_config(const ClusterOptions& options) {
+  ClusterConfig config = options.config;
+  config.topology = Topology::make_uniform(options.shape);
+  return config;
+}
+
 }  // namespace
 
 Cluster::Cluster(const ClusterOptions& options)
     : options_(options),
-      simulation_(options.config, options.seed),
+      simulation_(make_config(options), options.seed),
       tracer_(simulation_, options.trace_level),
       monitor_(simulation_),
       operator_(simulation_) {}
@@ -28,22 +34,22 @@ LoadClient& Cluster::get_client(NodeId host) {
   return static_cast<LoadClient&>(simulation_.get_actor(get_control_endpoint(host)));
 }
 
+const Topology& Cluster::get_topology() const {
+  return monitor_.has_view() ? monitor_.get_view().topology : simulation_.get_config().topology;
+}
+
 std::vector<NodeId> Cluster::list_processes() const {
-  std::vector<NodeId> nodes = list_data_nodes(get_topology());
+  std::vector<NodeId> nodes = get_topology().list_members();
   nodes.push_back(kArbitratorId);
   return nodes;
 }
 
 std::vector<NodeId> Cluster::list_group(GroupId group) const {
-  std::vector<NodeId> nodes = list_data_nodes(get_topology());
-  std::erase_if(nodes, [&](NodeId node) { return get_topology().get_group(node) != group; });
-  return nodes;
+  return get_topology().list_members(group);
 }
 
 std::vector<NodeId> Cluster::list_peers(NodeId node) const {
-  std::vector<NodeId> peers = list_group(get_topology().get_group(node));
-  std::erase(peers, node);
-  return peers;
+  return get_topology().list_peers(node);
 }
 
 Status Cluster::start() {
@@ -286,7 +292,7 @@ Status Cluster::wait_until_quiescent() {
   // Gauges are refreshed periodically.
   for (int attempt = 0; attempt < 50; ++attempt, run_for(40ms)) {
     status = {};
-    for (const NodeId node : list_data_nodes(get_topology())) {
+    for (const NodeId node : get_topology().list_members()) {
       const MetricTotals metrics = simulation_.sum_metrics(node);
       for (const char* gauge :
            {"prepared_transactions", "locked_keys", "decisions", "running_transactions"}) {
@@ -315,7 +321,8 @@ Status Cluster::check_replicas(NodeId verifier) {
       return make_error(ErrorCode::kCorruption, "the replicas of partition {} differ",
                         comparison.partition);
     }
-    if (comparison.nodes.size() != get_topology().replica_count) {
+    if (comparison.nodes.size() !=
+        list_group(get_topology().get_group(comparison.partition)).size()) {
       return make_error(ErrorCode::kUnavailable, "liveness: partition {} has {} live replicas",
                         comparison.partition, comparison.nodes.size());
     }

@@ -14,7 +14,8 @@ namespace tessdb::sim {
 
 struct ClusterOptions {
   std::uint64_t seed = 1;
-  ClusterConfig config;
+  UniformShape shape;
+  ClusterConfig config;  // Its topology is replaced by that of `shape`.
   std::size_t client_count = 2;
   ClientOptions client{.hint_cache_bytes = 16 * kKiB};
   history::WorkloadOptions workload{.key_count = 16};
@@ -35,7 +36,8 @@ class Cluster {
   ClusterMonitor& get_monitor() { return monitor_; }
   OperatorClient& get_operator() { return operator_; }
   [[nodiscard]] const history::History& get_history() const { return history_; }
-  [[nodiscard]] const Topology& get_topology() const { return options_.config.topology; }
+  // Returns that of the latest view.
+  [[nodiscard]] const Topology& get_topology() const;
   [[nodiscard]] const std::vector<NodeId>& get_client_hosts() const { return client_hosts_; }
   [[nodiscard]] bool has_short_outcome_retention() const {
     return options_.config.transaction.outcome_retention < 1h;

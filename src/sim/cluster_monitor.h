@@ -18,6 +18,7 @@ class ClusterMonitor {
   // Returns the highest view that any node has installed. Precondition: there is one.
   [[nodiscard]] const View& get_view() const { return views_.rbegin()->second; }
   // Returns true if that view lists the running incarnation of the data node or arbitrator as live.
+  [[nodiscard]] bool has_view() const { return !views_.empty(); }
   [[nodiscard]] bool is_live(NodeId node) const;
   [[nodiscard]] bool is_suspended(NodeId node) const;
   // Returns true if the node's workers accept requests.

@@ -39,7 +39,7 @@ PreparedTransaction make_transaction(bool names_home) {
 
 void run_transfers(benchmark::State& state, Traffic traffic) {
   ClusterOptions options;
-  options.config.topology.group_count = 12;
+  options.shape.group_count = 12;
   Cluster cluster(options);
   TESSDB_CHECK(cluster.start().is_ok());
   Simulation& simulation = cluster.get_simulation();

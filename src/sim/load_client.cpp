@@ -11,7 +11,7 @@ LoadClient::LoadClient(const ActorContext& context, const ClientOptions& client_
                        history::OperationCallback record)
     : random_(context.random_seed),
       core_({context.transport, context.metrics, random_.draw_bits(),
-             list_data_nodes(context.config.topology)},
+             context.config.topology.list_members()},
             client_options),
       recording_client_(core_, context.self.node.value - kFirstClientHost.value,
                         std::move(read_clock), std::move(record)),

@@ -8,20 +8,21 @@
 namespace tessdb::sim {
 namespace {
 
-Topology draw_topology(Random& random, const RunOptions& options) {
-  Topology topology{.group_count = random.draw_element<std::uint16_t>({1, 2, 2, 2, 3, 3, 3, 4}),
-                    .replica_count = random.draw_element<std::uint16_t>({2, 2, 3}),
-                    .worker_count = random.draw_element<std::uint16_t>({1, 1, 1, 1, 2})};
+UniformShape draw_shape(Random& random, const RunOptions& options) {
+  UniformShape shape{.group_count = random.draw_element<std::uint16_t>({1, 2, 2, 2, 3, 3, 3, 4}),
+                     .replica_count = random.draw_element<std::uint16_t>({2, 2, 3}),
+                     .worker_count = random.draw_element<std::uint16_t>({1, 1, 1, 1, 2}),
+                     .partitions_per_worker = random.draw_element<std::uint16_t>({1, 1, 2})};
   if (options.replica_count != 0) {
-    topology.replica_count = options.replica_count;
+    shape.replica_count = options.replica_count;
   }
   if (options.worker_count != 0) {
-    topology.worker_count = options.worker_count;
+    shape.worker_count = options.worker_count;
   }
   if (options.node_count != 0) {
-    topology.group_count = std::max(1, options.node_count / topology.replica_count);
+    shape.group_count = std::max(1, options.node_count / shape.replica_count);
   }
-  return topology;
+  return shape;
 }
 
 // Replaces settings with small values, so that a short run reaches their limits.
@@ -96,7 +97,7 @@ class SettingShrinker {
 
 ClusterOptions draw_cluster_options(Random& random, const RunOptions& run_options) {
   ClusterOptions options{.seed = random.draw_bits(), .trace_level = run_options.trace_level};
-  options.config.topology = draw_topology(random, run_options);
+  options.shape = draw_shape(random, run_options);
   SettingShrinker shrinker(random);
   shrinker.shrink_settings(options.config.replication);
   shrinker.shrink_settings(options.config.membership);
@@ -132,8 +133,9 @@ void log_changed_settings(Settings settings) {
 }
 
 void log_config(const ClusterConfig& config) {
-  spdlog::info("{} groups of {} nodes with {} workers", config.topology.group_count,
-               config.topology.replica_count, config.topology.worker_count);
+  spdlog::info("{} groups of {} nodes with {} workers; {} partitions", config.topology.group_count,
+               config.topology.list_members({0}).size(), config.topology.get_worker_count({1}),
+               config.topology.get_partition_count());
   log_changed_settings(config.replication);
   log_changed_settings(config.membership);
   log_changed_settings(config.durability);

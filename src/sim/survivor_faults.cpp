@@ -25,7 +25,7 @@ void FaultInjector::run_with_transient_fault(NodeId node) {
 }
 
 Status FaultInjector::check_survival() {
-  const NodeId survivor = random_.draw_element(list_data_nodes(cluster_.get_topology()));
+  const NodeId survivor = random_.draw_element(cluster_.get_topology().list_members());
   run_with_transient_fault(survivor);
   start_burst(random_.draw_below(24));
   cluster_.run_for(random_.draw_duration({{}, 500us}));

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "program/key_encoding.h"
+#include "storage/row_memory.h"
 #include "storage/table_store.h"
 #include "storage/test_database.h"
 
@@ -29,7 +30,9 @@ class CompactionTest : public testing::TestWithParam<bool> {
   void fill_store(std::size_t data_size, bool compacts) {
     const RowLayout& layout = store_.find_table(kTable)->get_table().layout;
     const std::string data(data_size, 'x');
-    while (store_.get_used_bytes() + data_size < kLimit) {
+    while (store_.get_used_bytes() +
+               store_.get_memory().count_excess_bytes({store_.get_logical_bytes()}) + data_size <
+           kLimit) {
       const std::array<ValueView, 3> values{++last_id_, std::int64_t{0}, Bytes{data}};
       std::string body(layout.compute_body_size(values), '\0');
       layout.write_body(values, body.data());
@@ -38,7 +41,7 @@ class CompactionTest : public testing::TestWithParam<bool> {
       append_key_value(key, values[1]);
       apply_write(WriteKind::kPut, keys_.emplace_back(key.get_view()), body);
       if (compacts && last_id_ % 100 == 0) {
-        store_.compact_rows(kLimit);
+        store_.get_memory().compact_rows({store_.get_logical_bytes()}, kLimit);
       }
     }
   }
@@ -61,7 +64,7 @@ TEST_P(CompactionTest, RefillsWithLargerRowsReachTheLimitAndStayNearIt) {
     erase_nine_tenths();
     fill_store(data_size, /*compacts=*/true);
     EXPECT_GT(store_.get_logical_bytes(), kLimit * 9 / 10) << data_size;
-    EXPECT_LT(store_.get_allocated_bytes(), kLimit * 5 / 4) << data_size;
+    EXPECT_LT(store_.get_memory().get_allocated_bytes(), kLimit * 5 / 4) << data_size;
   }
 }
 
@@ -70,14 +73,14 @@ TEST_P(CompactionTest, FreeBlocksCountTowardTheLimitUntilTheyAreCompacted) {
   erase_nine_tenths();
   fill_store(100'000, /*compacts=*/false);
   EXPECT_LT(store_.get_logical_bytes(), kLimit / 2);
-  EXPECT_LT(store_.get_allocated_bytes(), kLimit * 5 / 4);
+  EXPECT_LT(store_.get_memory().get_allocated_bytes(), kLimit * 5 / 4);
 
   const std::uint64_t expected_digest = TestDatabase::compute_digest(store_);
-  while (store_.compact_rows(kLimit)) {
+  while (store_.get_memory().compact_rows({store_.get_logical_bytes()}, kLimit)) {
   }
   EXPECT_EQ(TestDatabase::compute_digest(store_), expected_digest);
-  EXPECT_LT(store_.get_allocated_bytes(), store_.get_logical_bytes() + 16 * kMiB);
-  EXPECT_FALSE(store_.compact_rows(kLimit));
+  EXPECT_LT(store_.get_memory().get_allocated_bytes(), store_.get_logical_bytes() + 16 * kMiB);
+  EXPECT_FALSE(store_.get_memory().compact_rows({store_.get_logical_bytes()}, kLimit));
   for (const std::string& key : keys_) {
     ASSERT_NE(store_.find_table(kTable)->find_row(key), nullptr);
   }

@@ -185,7 +185,7 @@ TEST_P(ExecutorTest, AddsColumnsWithoutRewritingRows) {
 TEST_P(ExecutorTest, RefusesOnlyGrowingWritesAtTheMemoryLimit) {
   database_.memory_limit = 1;
   program_.insert("account", {3});
-  expect_error(kOutOfMemory, "memory limit is 1");
+  expect_error(kOutOfMemory, "memory_limit_bytes) leaves 0");
   program_.update("account", {1}).set("data", Bytes{"x"});
   EXPECT_EQ(commit_program(), kOutOfMemory);
   program_.update("account", {1}).set("balance", 9);

@@ -29,7 +29,8 @@ class WideTable {
   Status commit_program(ByteView encoded_program) {
     TESSDB_ASSIGN_OR_RETURN(compiled, compile_program(encoded_program, store_.get_catalog()));
     BoundProgram bound;
-    TESSDB_RETURN_IF_ERROR(bound.bind(*compiled, {}, {}, {.replica_count = 1}));
+    TESSDB_RETURN_IF_ERROR(
+        bound.bind(*compiled, {}, {}, Topology::make_uniform({.replica_count = 1})));
     TESSDB_RETURN_IF_ERROR(executor_.execute(store_, bound, {}));
     Buffer undo;
     store_.apply(executor_.get_output().write_set.get_view(), 1, &undo);

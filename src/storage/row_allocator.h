@@ -11,7 +11,7 @@ namespace tessdb {
 
 class BlockOwner;
 
-// A two-level segregated fit (TLSF) allocator for the rows and index nodes of one RowStore. Both
+// A two-level segregated fit (TLSF) allocator for the rows and index nodes of one worker. Both
 // operations take constant time. A block costs 8 bytes and is 8-byte aligned. Free blocks are split
 // and coalesced, so they serve any size, and free chunks return to the operating system.
 //
@@ -98,7 +98,6 @@ class BlockOwner {
   std::uint32_t number_;
 };
 
-// The memory of one RowStore.
 struct StoreAllocators {
   RowAllocator movable;
   RowAllocator pinned;  // For the nodes of containers, which cannot be moved.

@@ -1,6 +1,7 @@
 #include "storage/row_store.h"
 
 #include "common/errors.h"
+#include "storage/row_memory.h"
 #include "storage/snapshot_piece.h"
 #include "storage/table_range.h"
 #include "storage/table_store.h"
@@ -8,20 +9,14 @@
 namespace tessdb {
 namespace {
 
-// Free blocks up to the sum of these do not count toward the memory limit.
-constexpr std::uint64_t kFixedAllowanceBytes = 8 * kMiB;
-constexpr std::uint64_t kAllowanceDivisor = 10;
-// Compaction starts when free blocks exceed these fractions of the allocated memory.
-constexpr std::size_t kFreeShareDivisor = 4;
-constexpr std::size_t kUrgentFreeShareDivisor = 16;
-
 Status make_malformed_piece_error(TableId table) {
   return make_error(ErrorCode::kCorruption, "snapshot piece of table {} is malformed", table);
 }
 
 }  // namespace
 
-RowStore::RowStore(std::uint64_t hash_seed) : hash_seed_(hash_seed) {}
+RowStore::RowStore(std::uint64_t hash_seed, std::shared_ptr<RowMemory> memory)
+    : hash_seed_(hash_seed), memory_(memory ? std::move(memory) : std::make_shared<RowMemory>()) {}
 
 RowStore::~RowStore() = default;
 
@@ -62,11 +57,9 @@ void RowStore::attach_table(const std::shared_ptr<const Table>& table) {
     logical_bytes_ += tables_[index]->get_logical_bytes();
     return;
   }
-  if (!allocators_) {
-    allocators_ = std::make_unique<StoreAllocators>();
-  }
-  tables_.insert(tables_.begin() + index,
-                 std::make_unique<TableStore>(table, *allocators_, hash_seed_, index_bytes_));
+  tables_.insert(
+      tables_.begin() + index,
+      std::make_unique<TableStore>(table, memory_->get_allocators(), hash_seed_, index_bytes_));
 }
 
 void RowStore::release_dropped_tables() {
@@ -88,6 +81,7 @@ bool RowStore::apply(ByteView write_set, RowVersion version, Buffer* undo) {
       logical_bytes_ += table->get_logical_bytes();
     }
   });
+  memory_->record_growth(static_cast<std::int64_t>(logical_bytes_ - initial_bytes));
   compensate_growth(initial_bytes);
   return is_complete && are_writes_valid;
 }
@@ -116,9 +110,6 @@ void RowStore::clear() {
 bool RowStore::free_garbage(std::size_t row_limit) {
   if (!garbage_.empty()) {
     free_garbage_rows(row_limit);
-    if (garbage_.empty() && tables_.empty()) {
-      allocators_.reset();
-    }
   }
   return !garbage_.empty();
 }
@@ -132,14 +123,6 @@ bool RowStore::update_indexes(std::size_t row_limit) {
     changed_tables_.pop_back();
   }
   return false;
-}
-
-bool RowStore::compact_rows(std::uint64_t memory_limit) {
-  const std::size_t free_share_divisor =
-      get_allocated_bytes() > memory_limit ? kUrgentFreeShareDivisor : kFreeShareDivisor;
-  // No compaction starts while garbage is freed, because that empties pages too.
-  return allocators_ &&
-         allocators_->movable.compact_blocks(garbage_.empty() ? free_share_divisor : 1);
 }
 
 std::uint64_t RowStore::free_garbage_rows(std::size_t row_limit) {
@@ -185,19 +168,12 @@ std::optional<RowVersion> RowStore::get_current_version(const RowRead& read) con
 
 std::uint64_t RowStore::get_logical_bytes() const { return logical_bytes_; }
 
-std::uint64_t RowStore::get_allocated_bytes() const {
-  return allocators_
-             ? allocators_->movable.get_chunk_bytes() + allocators_->pinned.get_chunk_bytes()
-             : 0;
-}
-
-std::uint64_t RowStore::get_used_bytes() const {
-  const std::uint64_t allocated_bytes = get_allocated_bytes();
-  std::uint64_t allowance = kFixedAllowanceBytes + allocated_bytes / kAllowanceDivisor;
+std::uint64_t RowStore::get_garbage_bytes() const {
+  std::uint64_t bytes = 0;
   for (const auto& table : garbage_) {
-    allowance += table->get_logical_bytes();  // It is freed as fast as rows are added.
+    bytes += table->get_logical_bytes();
   }
-  return std::max(logical_bytes_ + allowance, allocated_bytes) - allowance + index_bytes_;
+  return bytes;
 }
 
 std::uint64_t RowStore::get_row_count() const {

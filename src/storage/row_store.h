@@ -10,7 +10,7 @@
 
 namespace tessdb {
 
-struct StoreAllocators;
+class RowMemory;
 class TableStore;
 
 // The catalog and the rows of one partition replica. Construction is cheap. Not thread-safe.
@@ -18,7 +18,8 @@ class RowStore {
  public:
   // `hash_seed` keeps clients from choosing colliding keys. It affects only the order of cursors,
   // so replicas may have different seeds.
-  explicit RowStore(std::uint64_t hash_seed = 0);
+  // Without `memory`, the store has its own.
+  explicit RowStore(std::uint64_t hash_seed = 0, std::shared_ptr<RowMemory> memory = nullptr);
   ~RowStore();
 
   [[nodiscard]] const Catalog& get_catalog() const { return catalog_; }
@@ -42,9 +43,7 @@ class RowStore {
   // Adds about `row_limit` rows to a new index, or frees as many entries of a dropped one. Returns
   // true if work remains. Call it in each poll.
   bool update_indexes(std::size_t row_limit = 512);
-  // Moves a bounded number of rows if free blocks take much memory, and sooner above
-  // `memory_limit`. It counts as a mutation. Returns true if work remains. Call it in each poll.
-  bool compact_rows(std::uint64_t memory_limit);
+  [[nodiscard]] RowMemory& get_memory() const { return *memory_; }
 
   // The result is valid until the next mutation.
   [[nodiscard]] UniqueKeyHint find_hint(const IndexKey& index_key) const;
@@ -54,11 +53,10 @@ class RowStore {
 
   // Returns the size of the catalog's rows with their index entries. Equal on all replicas.
   [[nodiscard]] std::uint64_t get_logical_bytes() const;
-  // Returns the memory that the store holds, including free blocks and garbage.
-  [[nodiscard]] std::uint64_t get_allocated_bytes() const;
-  // Returns what counts toward the memory limit: the logical size, or the allocated size less an
-  // allowance for free blocks if that is higher, plus the size of the indexes.
-  [[nodiscard]] std::uint64_t get_used_bytes() const;
+  // Returns the logical size plus the size of the indexes.
+  [[nodiscard]] std::uint64_t get_used_bytes() const { return logical_bytes_ + index_bytes_; }
+  // Returns the logical size of the rows that free_garbage has not freed yet.
+  [[nodiscard]] std::uint64_t get_garbage_bytes() const;
   // Includes the rows of hidden tables.
   [[nodiscard]] std::uint64_t get_row_count() const;
 
@@ -86,7 +84,7 @@ class RowStore {
   std::uint64_t logical_bytes_ = 0;
   std::uint64_t index_bytes_ = 0;
   std::vector<TableId> changed_tables_;  // Those that may have work for update_indexes.
-  std::unique_ptr<StoreAllocators> allocators_;
+  std::shared_ptr<RowMemory> memory_;
   std::vector<std::unique_ptr<TableStore>> tables_;  // Ordered by ID.
   std::vector<std::unique_ptr<TableStore>> garbage_;
   // Tables of the catalog, indexed by the low bits of their IDs.

@@ -3,6 +3,7 @@
 #include <random>
 #include <set>
 
+#include "storage/row_memory.h"
 #include "storage/table_scan.h"
 #include "storage/table_store.h"
 #include "storage/test_database.h"
@@ -196,13 +197,14 @@ TEST_F(RowStoreTest, ClearFreesMemoryIncrementally) {
   ASSERT_TRUE(database_.commit(program, {Bytes{std::string(10000, 'x')}}).is_ok());
   store_.clear();
   EXPECT_EQ(describe_store(store_), describe_store(RowStore()));
-  EXPECT_GT(store_.get_allocated_bytes(), 19 * kMiB);
+  EXPECT_GT(store_.get_memory().get_allocated_bytes(), 19 * kMiB);
   int step_count = 0;
   while (store_.free_garbage(100)) {
     ++step_count;
   }
   EXPECT_GT(step_count, 30);
-  EXPECT_LE(store_.get_allocated_bytes(), 4 * kMiB);
+  // The allocators keep their small first chunks and one free huge page.
+  EXPECT_LE(store_.get_memory().get_allocated_bytes(), 4 * kMiB + 64 * kKiB);
 }
 
 TEST_F(RowStoreTest, ExpiryVisitsOnlyExpiredRows) {

@@ -70,7 +70,8 @@ class TelcoPartition {
     parameters_[index].clear();
     encode_parameters(parameters_[index], parameters);
     TESSDB_CHECK(requests_[index]
-                     .bind(program, parameters_[index].get_view(), {}, {.replica_count = 1})
+                     .bind(program, parameters_[index].get_view(), {},
+                           Topology::make_uniform({.replica_count = 1}))
                      .is_ok());
   }
 

@@ -15,7 +15,7 @@ namespace tessdb {
 class TestDatabase {
  public:
   explicit TestDatabase(std::uint16_t partition_count = 1)
-      : topology{.group_count = partition_count, .replica_count = 1},
+      : topology(Topology::make_uniform({.group_count = partition_count, .replica_count = 1})),
         stores(partition_count),
         executors(partition_count) {}
 

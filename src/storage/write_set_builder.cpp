@@ -239,8 +239,8 @@ Status check_memory_limit(const RowStore& store, std::int64_t growth, std::uint6
   if (growth > 0 && store.get_used_bytes() + growth > memory_limit) {
     return make_error(
         ErrorCode::kOutOfMemory,
-        "the write adds {} bytes to a partition that holds {}; its memory limit is {}", growth,
-        store.get_used_bytes(), memory_limit);
+        "the write adds {} bytes; the memory limit (transaction.memory_limit_bytes) leaves {}",
+        growth, memory_limit - std::min(memory_limit, store.get_used_bytes()));
   }
   return {};
 }

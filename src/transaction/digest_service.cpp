@@ -52,8 +52,9 @@ TimePoint DigestService::poll() {
     if (const auto digest = digests_.find(replica.node); digest != digests_.end()) {
       reply.replicas.push_back({replica.node, digest->second});
     } else if (replica.node != environment.context.self.node) {
-      environment.context.transport.send({replica.node, environment.context.self.lane},
-                                         ReplicaDigestRequest{primary_.id, position_.lsn});
+      environment.context.transport.send(
+          get_partition_endpoint(environment.topology, primary_.id, replica.node),
+          ReplicaDigestRequest{primary_.id, position_.lsn});
     }
   }
   if (reply.replicas.size() == replicas.size()) {

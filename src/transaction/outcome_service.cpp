@@ -225,7 +225,8 @@ Status OutcomeService::check_session_capacity() const {
                       "unacknowledged results",
                       primary_.id, environment.settings.max_session_count);
   }
-  if (outcomes.get_archive_bytes() >= environment.get_partition_memory_limit() / 2) {
+  if (outcomes.get_archive_bytes() >=
+      environment.memory_limit_bytes / (2 * environment.stored_partition_count)) {
     return make_error(
         ErrorCode::kOverloaded,
         "the outcomes of {} sessions take {} bytes in partition {}, half of its share "

@@ -49,6 +49,7 @@ void RequestBatch::execute_window(std::span<const QueuedRequest> window) {
           can_plan(program, primary_.id) ? TransactionKind::kPlanned : TransactionKind::kDependent;
       is_local[index] = !program.is_dependent() && program.get_partitions().size() == 1 &&
                         program.get_partitions()[0] == primary_.id;
+      primary_.environment.key_sampler.record_request(program);
       prefetcher.add_program(primary_.state.get_store(), program, primary_.id);
     }
   }

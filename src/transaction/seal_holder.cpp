@@ -131,8 +131,8 @@ void SealHolder::request_piece(Copy& copy) {
   for (const Member witness : environment.view.get_group(log.partition).witnesses) {
     if (copy.source.value_or(witness) == witness) {
       environment.context.transport.send(
-          get_worker_endpoint(witness.node, environment.topology.get_worker_index(log.partition)),
-          request, Urgency::kImmediate);
+          get_partition_endpoint(environment.topology, log.partition, witness.node), request,
+          Urgency::kImmediate);
     }
   }
 }

@@ -98,13 +98,13 @@ class TestCluster {
  public:
   explicit TestCluster(const TransactionSettings& settings = {}, std::uint16_t group_count = 2) {
     config_.transaction = settings;
-    config_.topology.group_count = group_count;
+    config_.topology = Topology::make_uniform({.group_count = group_count});
     view_ = {.number = {1}, .topology = config_.topology};
     for (GroupId group; group.value < group_count; ++group.value) {
       GroupView& members = view_.groups.emplace_back();
       members.term = view_.number;
       for (const std::uint32_t index : {0, 1}) {
-        const NodeId node = config_.topology.get_node(group, index);
+        const NodeId node = config_.topology.list_members(group)[index];
         members.live.push_back({node, {node.value}});
         members.primaries.push_back(node);
         nodes_.emplace_back(config_, node);

@@ -1,7 +1,10 @@
 #include "transaction/transaction_service.h"
 
+#include <cmath>
+
 #include "common/errors.h"
 #include "protocol/clock_messages.h"
+#include "storage/row_memory.h"
 #include "transaction/partition_server.h"
 #include "transaction/request_forwarder.h"
 
@@ -29,38 +32,40 @@ std::optional<Role> find_required_role(MessageType type) {
 }  // namespace
 
 struct TransactionService::Replica {
-  explicit Replica(WorkerEnvironment& environment)
-      : state(environment.random(), environment.settings.retained_result_bytes) {}
+  Replica(WorkerEnvironment& environment, PartitionId partition, std::shared_ptr<RowMemory> memory)
+      : partition(partition),
+        state(environment.random(), environment.settings.retained_result_bytes, std::move(memory)) {
+  }
 
+  PartitionId partition;
   PartitionState state;
+  std::uint64_t request_count = 0;  // Since `count_start_time`.
+  TimePoint count_start_time;
   std::unique_ptr<PartitionServer> server;  // Null unless this worker is the primary.
 };
 
 TransactionService::TransactionService(const ActorContext& context)
     : environment_(std::make_unique<WorkerEnvironment>(context)),
-      forwarder_(std::make_unique<RequestForwarder>(*environment_)) {
-  const Topology& topology = context.config.topology;
-  const std::vector<PartitionId> partitions =
-      topology.get_partitions(topology.get_group(context.self.node), context.get_worker_index());
-  first_partition_ = partitions.front();
-  replicas_.resize(partitions.size());
-  for (std::unique_ptr<Replica>& replica : replicas_) {
-    replica = std::make_unique<Replica>(*environment_);
-  }
-}
+      forwarder_(std::make_unique<RequestForwarder>(*environment_)),
+      row_memory_(std::make_shared<RowMemory>()) {}
 
 TransactionService::~TransactionService() = default;
 
 template <typename Visitor>
 void TransactionService::visit_servers(Visitor&& visit) {
-  for (const std::unique_ptr<Replica>& replica : replicas_) {
-    if (replica->server) {
-      visit(*replica->server);
-    }
+  for (PartitionServer* server : servers_) {
+    visit(*server);
   }
 }
 
 ReplicatedState& TransactionService::get_state(PartitionId partition) {
+  if (find_replica(partition) == nullptr) {
+    replica_by_partition_.resize(
+        std::max<std::size_t>(replica_by_partition_.size(), partition.value + 1));
+    replica_by_partition_[partition.value] =
+        replicas_.emplace_back(std::make_unique<Replica>(*environment_, partition, row_memory_))
+            .get();
+  }
   return find_replica(partition)->state;
 }
 
@@ -82,7 +87,8 @@ void TransactionService::handle_message(const Message& message, TimePoint now) {
                environment_->programs.register_program(message.sender, registration);
              })) {
     if (message.sender.is_client()) {
-      refuse_malformed_request(message, {message.sender, Decoder(message.payload).read<RequestId>(), now});
+      refuse_malformed_request(message,
+                               {message.sender, Decoder(message.payload).read<RequestId>(), now});
     } else {
       forwarder_->relay_answer(message);
     }
@@ -102,22 +108,57 @@ void TransactionService::handle_link_failure(Endpoint peer, LinkFailure /*failur
 
 TimePoint TransactionService::poll(TimePoint now) {
   environment_->now = now;
-  TimePoint wake_time = forwarder_->poll();
+  TimePoint wake_time = manage_memory() ? now : kNever;
+  wake_time = std::min(wake_time, forwarder_->poll());
   visit_servers([&](PartitionServer& server) { wake_time = std::min(wake_time, server.poll()); });
   environment_->programs.release_programs();
-  for (const std::unique_ptr<Replica>& replica : replicas_) {
-    const bool is_compacting =
-        replica->state.compact_rows(environment_->get_partition_memory_limit());
-    if (replica->state.run_background_step(environment_->settings.scan_page_bytes) ||
-        is_compacting) {
-      wake_time = now;
-    }
-  }
   if (now >= next_gauge_time_) {
     next_gauge_time_ = now + kGaugeInterval;
     update_gauges();
+    report_load();
   }
   return std::min(wake_time, next_gauge_time_);
+}
+
+// The worker's partitions share its memory, so one may grow by what all of them leave.
+bool TransactionService::manage_memory() {
+  RowMemory::Contents contents;
+  used_bytes_ = 0;
+  for (const std::unique_ptr<Replica>& replica : replicas_) {
+    contents.logical_bytes += replica->state.get_store().get_logical_bytes();
+    contents.garbage_bytes += replica->state.get_store().get_garbage_bytes();
+    used_bytes_ += replica->state.get_used_bytes();
+  }
+  used_bytes_ += row_memory_->count_excess_bytes(contents);
+  const std::uint64_t limit_bytes = environment_->memory_limit_bytes;
+  // The primaries on the other replicas take from the same memory before their records arrive.
+  row_memory_->set_growth_limit((limit_bytes - std::min(limit_bytes, used_bytes_)) /
+                                replica_count_);
+  bool has_work = row_memory_->compact_rows(contents, limit_bytes);
+  for (const std::unique_ptr<Replica>& replica : replicas_) {
+    has_work |= replica->state.run_background_step(environment_->settings.scan_page_bytes);
+  }
+  return has_work;
+}
+
+void TransactionService::report_load() {
+  const TimePoint now = environment_->now;
+  const ActorContext& context = environment_->context;
+  load_start_time_ = std::min(load_start_time_, now);
+  if (now - load_start_time_ < context.config.placement.load_interval) {
+    return;
+  }
+  LoadReport report =
+      environment_->key_sampler.take_report(now - std::exchange(load_start_time_, now));
+  for (const std::unique_ptr<Replica>& replica : replicas_) {
+    const double seconds = (now - std::exchange(replica->count_start_time, now)) / 1.0s;
+    const auto request_count = static_cast<double>(std::exchange(replica->request_count, 0));
+    if (replica->server && seconds > 0) {
+      report.partitions.push_back(
+          {replica->partition, {request_count / seconds, replica->state.get_used_bytes()}});
+    }
+  }
+  context.transport.send(get_control_endpoint(context.self.node), report);
 }
 
 void TransactionService::start_primary(PartitionId partition, PrimaryLog& log, TimePoint now) {
@@ -126,11 +167,15 @@ void TransactionService::start_primary(PartitionId partition, PrimaryLog& log, T
   environment_->programs.invalidate_compilations();
   Replica& replica = *find_replica(partition);
   replica.server = std::make_unique<PartitionServer>(*environment_, partition, replica.state, log);
+  replica.request_count = 0;
+  replica.count_start_time = now;
+  servers_.push_back(replica.server.get());
 }
 
 void TransactionService::stop_primary(PartitionId partition, TimePoint now) {
   environment_->now = now;
   if (const std::unique_ptr<PartitionServer> server = std::move(find_replica(partition)->server)) {
+    std::erase(servers_, server.get());
     server->refuse_all(
         RefusalReason::kNotPrimary,
         make_error(ErrorCode::kUnavailable, "node {} is no longer the primary of partition {}",
@@ -140,13 +185,17 @@ void TransactionService::stop_primary(PartitionId partition, TimePoint now) {
 }
 
 TransactionService::Replica* TransactionService::find_replica(PartitionId partition) {
-  const auto index = static_cast<std::size_t>(partition.value) - first_partition_.value;
-  return index < replicas_.size() ? replicas_[index].get() : nullptr;
+  return partition.value < replica_by_partition_.size() ? replica_by_partition_[partition.value]
+                                                        : nullptr;
 }
 
 PartitionServer* TransactionService::find_server(PartitionId partition) {
   Replica* replica = find_replica(partition);
-  return replica == nullptr ? nullptr : replica->server.get();
+  if (replica == nullptr) {
+    return nullptr;
+  }
+  ++replica->request_count;
+  return replica->server.get();
 }
 
 void TransactionService::handle_execute_request(const Message& message) {
@@ -206,7 +255,7 @@ bool TransactionService::admit_request(const Message& message, const Requester& 
         requester, RefusalReason::kInvalid,
         make_error(ErrorCode::kPermissionDenied, "user {} needs the role {} for this request",
                    message.user, required_role == Role::kWrite ? "write" : "admin"));
-  } else if (header.partition.value >= partition_count) [[unlikely]] {
+  } else if (environment_->has_view() && header.partition.value >= partition_count) [[unlikely]] {
     environment_->refuse_request(
         requester, RefusalReason::kInvalid,
         make_error(ErrorCode::kInvalidArgument, "partition is {}; expected less than {}",
@@ -244,13 +293,16 @@ void TransactionService::refuse_malformed_request(const Message& message,
   message.is_malformed = true;
   environment_->refuse_request(
       requester, RefusalReason::kInvalid,
-      make_error(ErrorCode::kInvalidArgument, "malformed or unknown request of type {:#06x} and {} bytes",
+      make_error(ErrorCode::kInvalidArgument,
+                 "malformed or unknown request of type {:#06x} and {} bytes",
                  static_cast<unsigned>(message.type), message.payload.size()));
 }
 
 void TransactionService::handle_notification(const Message& message) {
   Replica* replica = find_replica(Decoder(message.payload).read<PartitionId>());
   if (replica == nullptr) {
+    dispatch_message<StepRequest>(
+        message, [&](const StepRequest& step) { decline_step(*environment_, step); });
     return;
   }
   dispatch_message<ReplicaDigestRequest>(message, [&](const ReplicaDigestRequest& request) {
@@ -265,6 +317,7 @@ void TransactionService::handle_notification(const Message& message) {
     }
   });
   if (replica->server) {
+    replica->request_count += message.type == StepRequest::kType ? 1 : 0;
     replica->server->handle_notification(message);
   } else {
     dispatch_message<StepRequest>(
@@ -298,6 +351,18 @@ void TransactionService::handle_local_message(const Message& message) {
 void TransactionService::install_view(const View& view) {
   environment_->view = view;
   environment_->view_time = environment_->now;
+  // The server replaces a setting of 0; any other host of a worker has no limit.
+  const std::size_t node_bytes = environment_->settings.memory_limit_bytes;
+  const ActorContext& context = environment_->context;
+  const std::vector<PartitionId> partitions =
+      view.topology.list_stored_partitions(context.self.node);
+  const auto own_count = std::ranges::count_if(partitions, [&](PartitionId partition) {
+    return get_partition_endpoint(view.topology, partition, context.self.node) == context.self;
+  });
+  replica_count_ = std::max<std::size_t>(view.get_group(context.self.node).live.size(), 1);
+  environment_->stored_partition_count = std::max<std::uint32_t>(own_count, 1);
+  environment_->memory_limit_bytes = (node_bytes != 0 ? node_bytes : INT64_MAX / 2) /
+                                     std::max<std::size_t>(partitions.size(), 1) * own_count;
   forwarder_->handle_view_change();
   visit_servers(std::mem_fn(&PartitionServer::handle_view_change));
 }
@@ -314,21 +379,16 @@ void TransactionService::update_gauges() {
     return sum;
   };
   set_gauge("memory_used_bytes", "Rows, indexes and outcomes, as they count toward the limit",
-            sum_states([](auto& state) { return state.get_used_bytes(); }));
-  std::uint64_t max_used_bytes = 0;
-  for (const std::unique_ptr<Replica>& replica : replicas_) {
-    max_used_bytes = std::max(max_used_bytes, replica->state.get_used_bytes());
-  }
-  // Rounding up shows a partition as full when a write of 1% of its limit no longer fits.
-  const std::uint64_t partition_limit =
-      std::max<std::uint64_t>(environment_->get_partition_memory_limit(), 1);
-  set_gauge("fullest_partition_memory_percent",
-            "Highest share of a partition's memory limit in use",
-            (100 * max_used_bytes + partition_limit - 1) / partition_limit);
+            used_bytes_);
+  // Rounding up shows a worker as full when a write of 1% of its limit no longer fits.
+  const auto limit_bytes =
+      static_cast<double>(std::max<std::uint64_t>(environment_->memory_limit_bytes, 1));
+  set_gauge("worker_memory_percent", "Share of the worker's memory limit in use",
+            std::ceil(100 * used_bytes_ / limit_bytes));
   set_gauge("memory_allocated_bytes", "Memory held for rows and indexes, with free blocks",
-            sum_states([](auto& state) { return state.get_store().get_allocated_bytes(); }));
+            row_memory_->get_allocated_bytes());
   set_gauge("memory_limit_bytes", "Value of memory_used_bytes above which growing writes abort",
-            environment_->settings.memory_limit_bytes / environment_->topology.worker_count);
+            environment_->memory_limit_bytes);
   set_gauge("rows", "Rows and unique-key entries",
             sum_states([](auto& state) { return state.get_store().get_row_count(); }));
   set_gauge(

@@ -11,13 +11,14 @@ namespace tessdb {
 
 class PartitionServer;
 class RequestForwarder;
+class RowMemory;
 struct Requester;
 struct RequestHeader;
 struct View;
 struct WorkerEnvironment;
 
 // The transaction layer of one worker. It handles the families kClient, kTransaction and kLocal,
-// and owns the state of the worker's partitions in its own group.
+// and owns the state of the partitions that the worker stores.
 //
 // handle_message queues client requests, and poll executes them as a batch. Poll also releases the
 // results whose barrier is confirmed, so the worker polls again if replication confirms a barrier
@@ -27,7 +28,8 @@ class TransactionService final : public Actor, public PrimaryObserver {
   explicit TransactionService(const ActorContext& context);
   ~TransactionService() override;
 
-  // Precondition: this worker owns `partition` in its own group.
+  // Creates the state on first use. It lives as long as the service; a partition that leaves the
+  // node leaves it empty.
   ReplicatedState& get_state(PartitionId partition);
 
   void handle_message(const Message& message, TimePoint now) override;
@@ -52,7 +54,7 @@ class TransactionService final : public Actor, public PrimaryObserver {
   // Returns true if the request may go on. Otherwise refuses it.
   bool admit_request(const Message& message, const Requester& requester,
                      const RequestHeader& header, Role required_role);
-  // Returns nullptr unless this worker is the primary of `partition`.
+  // Counts a request for `partition`. Returns nullptr unless this worker is its primary.
   PartitionServer* find_server(PartitionId partition);
   // For a request whose primary is not this worker.
   void forward_request(const Requester& requester, const RequestHeader& header, MessageType type,
@@ -61,12 +63,20 @@ class TransactionService final : public Actor, public PrimaryObserver {
   void handle_notification(const Message& message);
   void handle_local_message(const Message& message);
   void install_view(const View& view);
+  // Returns true if work remains.
+  bool manage_memory();
+  void report_load();
   void update_gauges();
 
   std::unique_ptr<WorkerEnvironment> environment_;
   std::unique_ptr<RequestForwarder> forwarder_;
-  PartitionId first_partition_;
-  std::vector<std::unique_ptr<Replica>> replicas_;  // Of consecutive partitions.
+  std::shared_ptr<RowMemory> row_memory_;
+  std::uint64_t used_bytes_ = 0;   // Of all replicas, as it counts toward the memory limit.
+  std::size_t replica_count_ = 1;  // The live nodes of the group.
+  std::vector<std::unique_ptr<Replica>> replicas_;
+  std::vector<Replica*> replica_by_partition_;
+  std::vector<PartitionServer*> servers_;
+  TimePoint load_start_time_ = kNever;
   TimePoint next_gauge_time_ = TimePoint::min();
 };
 

@@ -1,6 +1,7 @@
 #include "transaction/work_evaluator.h"
 
 #include "program/program_errors.h"
+#include "storage/row_memory.h"
 #include "transaction/range_conflicts.h"
 
 namespace tessdb {
@@ -197,8 +198,10 @@ void WorkEvaluator::write_dependent_read_set(Buffer& output) const {
   }
 }
 
-std::uint64_t WorkEvaluator::get_memory_limit(const PartitionState& state) const {
-  return memory_limit_ - std::min(memory_limit_, state.get_metadata_bytes());
+std::uint64_t WorkEvaluator::get_memory_limit(const PartitionState& state) {
+  const RowStore& store = state.get_store();
+  return store.get_used_bytes() +
+         std::max<std::int64_t>(store.get_memory().get_remaining_growth(), 0);
 }
 
 void WorkEvaluator::record_status(Status status) {

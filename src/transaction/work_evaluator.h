@@ -57,9 +57,6 @@ void append_read_set_entry(const RowAccess& access, Buffer& output);
 // Each worker has one, and its results are valid until the next evaluation.
 class WorkEvaluator {
  public:
-  explicit WorkEvaluator(std::uint64_t partition_memory_limit)
-      : memory_limit_(partition_memory_limit) {}
-
   // If `work` has index changes, adds them to the output, which must have no failure. Otherwise
   // replaces the output: validates the read set, then executes the program.
   void evaluate(const PartitionState& state, const LocalWork& work);
@@ -90,10 +87,9 @@ class WorkEvaluator {
   void write_dependent_read_set(Buffer& output) const;
 
  private:
-  [[nodiscard]] std::uint64_t get_memory_limit(const PartitionState& state) const;
+  static std::uint64_t get_memory_limit(const PartitionState& state);
   void record_status(Status status);
 
-  std::uint64_t memory_limit_;
   Executor executor_;
   Failure failure_;
   Buffer ranges_;

@@ -7,10 +7,8 @@ namespace tessdb {
 WorkerEnvironment::WorkerEnvironment(const ActorContext& actor_context)
     : context(actor_context),
       settings(context.config.transaction),
-      topology(context.config.topology),
       metrics(context.metrics),
       programs(context.random_seed ^ context.incarnation.value),
-      evaluator(get_partition_memory_limit()),
       random(context.random_seed),
       serving_status(make_error(ErrorCode::kUnavailable, "node {} has not joined a cluster yet",
                                 context.self.node)) {}

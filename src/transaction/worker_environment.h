@@ -7,6 +7,7 @@
 #include "protocol/actor.h"
 #include "protocol/local_messages.h"
 #include "transaction/access_batch.h"
+#include "transaction/key_sampler.h"
 #include "transaction/program_registry.h"
 #include "transaction/transaction_metrics.h"
 #include "transaction/work_evaluator.h"
@@ -35,7 +36,7 @@ struct WorkerEnvironment {
 
   // Precondition: has_view().
   [[nodiscard]] Endpoint get_primary_endpoint(PartitionId partition) const {
-    return get_worker_endpoint(view.get_primary(partition), topology.get_worker_index(partition));
+    return get_partition_endpoint(topology, partition, view.get_primary(partition));
   }
   // Precondition: has_view().
   [[nodiscard]] bool is_offline(PartitionId partition) const {
@@ -49,11 +50,6 @@ struct WorkerEnvironment {
   [[nodiscard]] Timestamp get_wall_time() const;
   // Returns std::nullopt until another process has reported its clock.
   [[nodiscard]] std::optional<Timestamp> get_cluster_time() const;
-  // The server replaces a setting of 0; any other host of a worker has no limit.
-  [[nodiscard]] std::size_t get_partition_memory_limit() const {
-    const std::size_t node_bytes = settings.memory_limit_bytes;
-    return (node_bytes != 0 ? node_bytes : INT64_MAX) / topology.get_partitions_per_group();
-  }
   // Extends `timeout` by the pacing of a prepare, its vote and its decision.
   [[nodiscard]] Duration add_pacing_delay(Duration timeout) const {
     return timeout + 3 * context.transport.get_pacing_delay();
@@ -70,7 +66,7 @@ struct WorkerEnvironment {
 
   const ActorContext context;
   const TransactionSettings& settings;
-  const Topology topology;
+  const Topology& topology = view.topology;  // Empty before the first view.
   TransactionMetrics metrics;
   ProgramRegistry programs;
   WorkEvaluator evaluator;
@@ -83,6 +79,9 @@ struct WorkerEnvironment {
   View view;            // Its number is 0 before the first InstallView.
   TimePoint view_time;  // At which `view` was installed.
   EpochUpdate epochs;
+  std::uint64_t memory_limit_bytes = 0;      // This worker's share of the node's limit.
+  std::uint32_t stored_partition_count = 1;  // Of this worker.
+  KeySampler key_sampler;
   std::optional<std::chrono::microseconds> cluster_time_offset;  // Of the last ClusterTimeUpdate.
   Status serving_status;  // An error while the node refuses all requests.
 };

@@ -91,9 +91,9 @@ def test_long_transaction_never_reads_a_table_and_its_replacement(connection, co
 
 
 def test_long_transaction_validates_only_at_a_changed_row_and_at_the_commit(connection, connect):
-    insert_accounts(connection, range(10, 110))
+    insert_accounts(connection, range(10, 400))
     connection.execute("BEGIN")
-    for id in [1, *range(10, 60)]:
+    for id in [1, *range(10, 60), *range(110, 400)]:  # These reach every partition.
         connection.execute(READ_BALANCE, [id])
     connect().execute(ADD_CREDIT, [-5, 1])
     for id in range(60, 110):

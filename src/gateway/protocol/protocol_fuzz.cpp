@@ -137,7 +137,7 @@ class SimulatedGateway {
     return output;
   }
 
-  sim::Cluster cluster_{{.config = {.topology = {.group_count = 1, .worker_count = 2}}}};
+  sim::Cluster cluster_{{.shape = {.group_count = 1, .worker_count = 2}}};
 };
 
 }  // namespace

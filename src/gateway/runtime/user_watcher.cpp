@@ -47,10 +47,13 @@ void UserWatcher::watch_users(const std::stop_token& stop) {
 }
 
 Status UserWatcher::fetch_users() {
-  const std::vector<ProcessConfig>& processes = gateway_.config.processes;
+  const std::vector<ProcessConfig>& processes = client_->get_processes();
   Status status = fetch_users_from(processes[1 + node_index_ % (processes.size() - 1)].id);
   if (!status.is_ok()) {
     ++node_index_;
+    if (status.get_code() == ErrorCode::kUnavailable) {
+      client_->get_statuses(kRetryDelay);  // The node may have been retired.
+    }
     std::this_thread::sleep_for(kRetryDelay);
   }
   return status;

@@ -230,7 +230,7 @@ TEST_P(DiskScenarioTest, LearnerIsAdmittedOnlyWithAWatermark) {
 }
 
 TEST_P(DiskScenarioTest, StalledDiskSkipsRecordsAndIsRepairedByACheckpoint) {
-  options_.config.topology.group_count = 1;
+  options_.shape.group_count = 1;
   options_.config.durability.disk_backlog_bytes = 4 * kKiB;
   options_.config.replication.catch_up_log_bytes = 4 * kKiB;
   start_cluster();
@@ -259,7 +259,7 @@ TEST_P(DiskScenarioTest, RecoveryWaitsForANodeThatStillReadsItsDisk) {
 }
 
 TEST_P(DiskScenarioTest, DeclarationEndsTheWaitForTheWatermarkOfAFailedNode) {
-  options_.config.topology.group_count = 1;
+  options_.shape.group_count = 1;
   start_cluster();
   crash_nodes({kB});
   wait_until_removed({kB});

@@ -17,7 +17,7 @@ using testing::HasSubstr;
 class OfflineScenarioTest : public ScenarioTest {
  protected:
   OfflineScenarioTest() {
-    options_.config.topology.group_count = 4;
+    options_.shape.group_count = 4;
     options_.config.membership = {};
   }
 
@@ -239,7 +239,7 @@ TEST_P(OfflineScenarioTest, ParticipantReturnsWhileTheHomeIsOffline) {
 }
 
 TEST_P(OfflineScenarioTest, LastOnlineGroupSettlesASplit) {
-  options_.config.topology.group_count = 2;
+  options_.shape.group_count = 2;
   start_outage();
   expect_service_without_group();
   // Both sides reach the arbitrator.
@@ -254,7 +254,7 @@ TEST_P(OfflineScenarioTest, LastOnlineGroupSettlesASplit) {
 }
 
 TEST_P(OfflineScenarioTest, ThreeGroupsOfAStoppedRackGoOffline) {
-  options_.config.topology = {.group_count = 6, .replica_count = GetParam()};
+  options_.shape = {.group_count = 6, .replica_count = GetParam()};
   options_.reserved_key_count = 128;
   start_outage([&] { crash_nodes(second_side_); });
   run_for(500ms);

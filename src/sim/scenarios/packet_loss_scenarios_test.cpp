@@ -8,7 +8,7 @@ namespace {
 class PacketLossScenarioTest : public ScenarioTest {
  protected:
   PacketLossScenarioTest() {
-    options_.config.topology.group_count = 3;
+    options_.shape.group_count = 3;
     options_.config.membership = {};
   }
 

@@ -85,7 +85,7 @@ TEST_P(ScenarioTest, Case32PromotionWhileThePrimaryStillCommits) {
 }
 
 TEST_P(ScenarioTest, Case33WitnessPausesAndThePeersOfBothDie) {
-  options_.config.topology.group_count = 3;
+  options_.shape.group_count = 3;
   start_cluster();
   const NodeId witness = first_side_[1];
   // The next witnesses cannot store the older records, so the promotion needs the former ones.
@@ -111,7 +111,7 @@ TEST_P(ScenarioTest, Case33WitnessPausesAndThePeersOfBothDie) {
 }
 
 TEST_P(ScenarioTest, Case33WitnessesReturnToTheirFirstGroup) {
-  options_.config.topology.group_count = 3;
+  options_.shape.group_count = 3;
   start_cluster();
   pause_nodes({kA});
   ASSERT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
@@ -134,7 +134,7 @@ TEST_P(ScenarioTest, Case33WitnessesReturnToTheirFirstGroup) {
 }
 
 TEST_P(ScenarioTest, WitnessesAreReplacedDuringAPromotion) {
-  options_.config.topology.group_count = 3;
+  options_.shape.group_count = 3;
   start_cluster();
   pause_nodes({kA});
   Call write = commit_write();

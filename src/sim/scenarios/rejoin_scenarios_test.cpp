@@ -53,7 +53,7 @@ TEST_P(ScenarioTest, Case15ResynchronizationLoop) {
   wait_until("the admission", [&] { return is_live(kA); });
   cluster_->set_load(200);
 
-  const std::uint32_t partition_count = cluster_->get_topology().get_partitions_per_group();
+  const std::uint32_t partition_count = cluster_->get_topology().list_partitions({0}).size();
   EXPECT_GT(concurrent_log_bytes, partition_count * kLogBytes);
   EXPECT_EQ(get_counter("replication_copies_total"), partition_count);
 }
@@ -175,7 +175,7 @@ TEST_P(ScenarioTest, BurstAboveTheCatchUpLimitDoesNotRestartACopy) {
   restart_with_empty_disk(kA);
   wait_until("the admission", [&] { return is_live(kA); });
   EXPECT_EQ(get_counter("replication_copies_total"),
-            cluster_->get_topology().get_partitions_per_group());
+            cluster_->get_topology().list_partitions({0}).size());
 }
 
 }  // namespace

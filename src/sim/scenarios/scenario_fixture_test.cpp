@@ -31,7 +31,7 @@ ScenarioTest::ScenarioTest() {
   if (const char* level = std::getenv("TESSDB_SCENARIO_TRACE")) {
     options_.trace_level = list_trace_levels().at(level);
   }
-  options_.config.topology = {.group_count = 2, .replica_count = GetParam()};
+  options_.shape = {.group_count = 2, .replica_count = GetParam()};
   options_.config.replication.copy_piece_bytes = 256;
   options_.config.replication.learner_window_bytes = 1 * kKiB;
   options_.config.durability.log_segment_bytes = 64 * kKiB;
@@ -59,7 +59,7 @@ void ScenarioTest::start_cluster() {
     clients_.push_back(
         cluster_->add_client(options_.client, [this](Call call) { calls_[call.id] = call; }));
   }
-  for (GroupId group; group.value < options_.config.topology.group_count; ++group.value) {
+  for (GroupId group; group.value < options_.shape.group_count; ++group.value) {
     witnesses_ = cluster_->list_group(group);
     first_side_.push_back(witnesses_.front());
     second_side_ = second_side_ + cluster_->list_peers(witnesses_.front());
@@ -169,7 +169,7 @@ void ScenarioTest::release_frames() {
 const int& ScenarioTest::count_checkpoint_pieces(NodeId node, Call write) {
   get_simulation().add_observer(
       [this, node, stamp = encode_to_string(write.id)](const FrameEvent& event) {
-        piece_count_ += event.receiver == Endpoint{node, kFirstCheckpointLane} &&
+        piece_count_ += event.receiver.node == node && event.frame.type == WritePiece::kType &&
                         event.frame.payload.find(stamp) != ByteView::npos;
       });
   return piece_count_;

@@ -60,7 +60,7 @@ TEST_P(ScenarioTest, Case03ArbitratorRestart) {
 }
 
 TEST_P(ScenarioTest, Case04ArbitratorDisconnect) {
-  options_.config.topology.group_count = 1;  // A second, whole group would replace the arbitrator.
+  options_.shape.group_count = 1;  // A second, whole group would replace the arbitrator.
   start_cluster();
   const ViewNumber view = get_view().number;
   isolate_nodes({kA});
@@ -102,7 +102,7 @@ TEST_P(ScenarioTest, Case06RestartDuringASplit) {
 }
 
 TEST_P(ScenarioTest, Case07CorrelatedFailure) {
-  options_.config.topology.group_count = 4;
+  options_.shape.group_count = 4;
   start_cluster();
   Call write = commit_write();
   for (const NodeId node : first_side_) {

@@ -10,7 +10,7 @@ namespace {
 class SurvivorScenarioTest : public ScenarioTest {
  protected:
   SurvivorScenarioTest() {
-    options_.config.topology.group_count = 3;
+    options_.shape.group_count = 3;
     options_.config.membership = {};
   }
 
@@ -73,7 +73,7 @@ TEST_P(SurvivorScenarioTest, PeersDieAtTheHealOfASplit) {
 }
 
 TEST_P(SurvivorScenarioTest, PeersDieAtTheHealOfASplitOfTwoGroups) {
-  options_.config.topology.group_count = 2;
+  options_.shape.group_count = 2;
   expect_survival([&] { run_with_isolated_nodes(*cluster_, list_rack_of_a(), 1s); });
 }
 
@@ -122,7 +122,7 @@ TEST_P(SurvivorScenarioTest, PeersDieWhenTheRackReturnsFromAPowerLoss) {
 
 // Some of the clients get their views only from nodes of that rack.
 TEST_P(SurvivorScenarioTest, EveryClientLearnsOfTheLossOfARackSoon) {
-  options_.config.topology.group_count = 12;
+  options_.shape.group_count = 12;
   start_cluster();
   cluster_->set_load(0);
   std::vector<NodeId> hosts;

@@ -21,7 +21,7 @@ class VoterScenarioTest : public ScenarioTest {
 
   // Suspends B in a view that B, the arbitrator and the disks do not know, and commits in it.
   Call commit_in_provisional_view() {
-    options_.config.topology.group_count = 3;
+    options_.shape.group_count = 3;
     start_cluster();
     stall_voter_stores(cluster_->list_processes());
     intercept_frames<VoteRequest>(FrameAction::kHold, [](const FrameEvent& event, const auto&) {

@@ -10,7 +10,7 @@ namespace {
 class WitnessLogScenarioTest : public ScenarioTest {
  protected:
   WitnessLogScenarioTest() {
-    options_.config.topology.group_count = 3;
+    options_.shape.group_count = 3;
     options_.config.replication.retained_log_bytes = 256;
     options_.config.replication.catch_up_log_bytes = 1 * kKiB;
   }

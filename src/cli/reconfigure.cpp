@@ -1,0 +1,146 @@
+#include "cli/reconfigure.h"
+
+#include <fmt/format.h>
+
+#include "cli/placement_report.h"
+#include "common/errors.h"
+#include "membership/diagnostics.h"
+#include "placement/reconfiguration.h"
+
+namespace tessdb {
+namespace {
+
+constexpr Duration kStartTimeout = 15s;
+
+template <typename Predicate>
+std::vector<NodeId> select_processes(const Topology& topology, Predicate&& predicate) {
+  std::vector<NodeId> nodes = topology.list_processes();
+  std::erase_if(nodes, std::not_fn(predicate));
+  return nodes;
+}
+
+std::vector<NodeId> list_leaving_nodes(const Topology& topology) {
+  return select_processes(topology, [&](NodeId node) {
+    return topology.nodes[node.value].stage != NodeStage::kActive;
+  });
+}
+
+Status check_new_nodes(const ClusterStatus& status, const std::vector<NodeId>& nodes) {
+  for (const NodeId node : nodes) {
+    if (const Result<NodeStatus>& reply = status.get_reply(node); !reply.is_ok()) {
+      return make_error(ErrorCode::kUnavailable, "the new node {} must run first: {}", node,
+                        status.get_reason(node));
+    }
+  }
+  return {};
+}
+
+// Returns kUnavailable while the cluster cannot be asked.
+Status start_reconfiguration(ClusterSession& session, const Topology& desired,
+                             const ReconfigureOptions& options) {
+  const bool is_dry_run = options.is_dry_run;
+  const ClusterStatus status = session.fetch_status();
+  const std::optional<NodeId> receiver = status.find_serving_node();
+  if (!receiver) {
+    return {ErrorCode::kUnavailable, "no data node serves"};
+  }
+  const Topology& current = status.find_view()->topology;
+  TESSDB_ASSIGN_OR_RETURN(next, apply_desired_nodes(current, desired.nodes));
+  const std::vector<NodeId> new_nodes =
+      select_processes(next, [&](NodeId node) { return !current.has_process(node); });
+  if (!is_dry_run) {
+    TESSDB_RETURN_IF_ERROR(check_new_nodes(status, new_nodes));
+  }
+  const std::optional<ClusterLoad> load = collect_load(status, next);
+  if (!load) {
+    return {ErrorCode::kUnavailable, "a primary has not reported the size of its partition"};
+  }
+  TESSDB_RETURN_IF_ERROR(check_memory(next, *load));
+  const auto describe = [](const std::vector<NodeId>& nodes) {
+    return nodes.empty() ? "no node" : describe_processes(nodes);
+  };
+  const PendingMoves moves = count_pending_moves(next, *load);
+  const std::string plan =
+      fmt::format("add {}; retire {}; move {} of {} partitions ({} MiB)", describe(new_nodes),
+                  describe(list_leaving_nodes(next)), moves.partition_count,
+                  next.get_partition_count(), moves.bytes / kMiB);
+  if (!is_dry_run) {
+    TESSDB_RETURN_IF_ERROR(
+        session.run_command(*receiver, ReconfigureCommand{desired.nodes}, kStartTimeout));
+  }
+  if (!options.is_silent) {
+    fmt::print("{}: {}\n", is_dry_run ? "dry run" : "started", plan);
+    std::fflush(stdout);
+  }
+  return {};
+}
+
+// Estimates the remaining time from the bytes that have moved since the first call.
+class ProgressMeter {
+ public:
+  // Returns kUnavailable, with what remains to be done, until the change is complete.
+  Status check_completion(const ClusterStatus& status) {
+    const View* view = status.find_view();
+    const std::optional<ClusterLoad> load =
+        view != nullptr ? collect_load(status, view->topology) : std::nullopt;
+    if (!load) {
+      return {ErrorCode::kUnavailable, "a partition has no primary that reports its size"};
+    }
+    const Topology& topology = view->topology;
+    std::vector<std::string> tasks;
+    if (const PendingMoves moves = count_pending_moves(topology, *load);
+        moves.partition_count > 0) {
+      tasks.push_back(fmt::format("{} partitions ({} MiB) to move{}", moves.partition_count,
+                                  moves.bytes / kMiB, estimate_remaining_time(moves.bytes)));
+    }
+    const std::vector<NodeId> leaving_nodes = list_leaving_nodes(topology);
+    const std::vector<NodeId> absent_nodes = select_processes(topology, [&](NodeId node) {
+      return node != kArbitratorId && std::ranges::count(leaving_nodes, node) == 0 &&
+             status.get_state(node) != NodeState::kLive;
+    });
+    if (!absent_nodes.empty()) {
+      tasks.push_back(fmt::format("{} to become live", describe_processes(absent_nodes)));
+    }
+    if (!leaving_nodes.empty()) {
+      tasks.push_back(fmt::format("{} to retire", describe_processes(leaving_nodes)));
+    }
+    return tasks.empty() ? Status()
+                         : make_error(ErrorCode::kUnavailable, "{}", fmt::join(tasks, "; "));
+  }
+
+ private:
+  std::string estimate_remaining_time(std::uint64_t remaining_bytes) {
+    initial_bytes_ = std::max(initial_bytes_, remaining_bytes);
+    // Traffic changes the sizes a little before anything has moved.
+    if (remaining_bytes >= initial_bytes_ - initial_bytes_ / 100) {
+      return "";
+    }
+    const double elapsed_seconds = (std::chrono::steady_clock::now() - start_time_) / 1.0s;
+    return fmt::format(", about {:.0f} s remaining",
+                       elapsed_seconds * static_cast<double>(remaining_bytes) /
+                           static_cast<double>(initial_bytes_ - remaining_bytes));
+  }
+
+  TimePoint start_time_ = std::chrono::steady_clock::now();
+  std::uint64_t initial_bytes_ = 0;
+};
+
+}  // namespace
+
+Status reconfigure_cluster(ClusterSession& session, const Topology& desired,
+                           const ReconfigureOptions& options) {
+  TESSDB_RETURN_IF_ERROR(retry_while_unavailable(std::min(options.timeout, kStartTimeout), [&] {
+    return start_reconfiguration(session, desired, options);
+  }));
+  if (options.is_dry_run || options.returns_at_start) {
+    return {};
+  }
+  ProgressMeter meter;
+  TESSDB_RETURN_IF_ERROR(retry_while_unavailable(
+      options.timeout, [&] { return meter.check_completion(session.fetch_status()); }, 250ms));
+  fmt::print("complete: {} data nodes in {} groups\n", desired.list_members().size(),
+             desired.list_groups().size());
+  return {};
+}
+
+}  // namespace tessdb

@@ -1,0 +1,1 @@
+tessdb_add_component(placement DEPENDS tessdb_protocol)
