@@ -57,9 +57,11 @@ void EpollEventLoop::run_once(Actor& actor, Duration max_wait) {
   const TimePoint start_time = context_.now = read_clock();
   links_.revalidate_peers();
   if (!events.empty()) {
-    next_batch_time_ = start_time + batch_interval_;
+    const std::int64_t frame_count = links_.get_received_frame_count();
     read_ready_links(events);
     handle_events(events, actor);
+    static const Duration kPerFrame = 1us * atoi(getenv("PF") ? getenv("PF") : "30");
+    next_batch_time_ = start_time + std::min(batch_interval_, kPerFrame * (links_.get_received_frame_count() - frame_count - 1));
     context_.now = read_clock();
   }
   links_.run_timers();
@@ -90,7 +92,7 @@ void EpollEventLoop::send_remaining_frames(Duration timeout) {
 }
 
 std::span<const epoll_event> EpollEventLoop::wait_for_events(Duration max_wait) {
-  if (next_batch_time_ > context_.now) {
+  if (next_batch_time_ > context_.now && next_batch_time_ > read_clock() + 20us) {
     std::this_thread::sleep_until(next_batch_time_);
   }
   const TimePoint deadline = get_next_deadline();

@@ -6,7 +6,9 @@ namespace tessdb {
 namespace {
 
 constexpr Duration kControlPeriod = 40ms;
-constexpr double kTargetUtilization = 0.8;
+constexpr double kMinUtilization = 0.8;
+// A thread with shorter iterations keeps up: it only fills its spare time with smaller batches.
+const Duration kMinIterationTime = 1us * atoi(getenv("PT") ? getenv("PT") : "1000");
 constexpr Duration kStep = 100us;
 
 }  // namespace
@@ -17,6 +19,7 @@ void FlushPacer::record_paced_flush(Duration peer_interval) {
 }
 
 void FlushPacer::record_iteration(TimePoint start_time, TimePoint end_time) {
+  ++iteration_count_;
   busy_time_ += end_time - start_time;
   if (const Duration period = end_time - period_start_; period >= kControlPeriod) {
     adjust_interval(period);
@@ -24,11 +27,12 @@ void FlushPacer::record_iteration(TimePoint start_time, TimePoint end_time) {
     longest_peer_interval_ = 0ns;
     busy_time_ = 0ns;
     flush_count_ = 0;
+    iteration_count_ = 0;
   }
 }
 
 void FlushPacer::adjust_interval(Duration period) {
-  const bool is_saturated = busy_time_ > kTargetUtilization * period;
+  const bool is_saturated = busy_time_ > kMinUtilization * period && busy_time_ >= kMinIterationTime * iteration_count_;
   const bool has_costly_flushes = flush_count_ / (period / 1.0s) > min_flush_rate_;
   const Duration change =
       is_saturated && has_costly_flushes ? interval_ / 2 + kStep : -(interval_ / 4 + kStep);

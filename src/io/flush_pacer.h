@@ -36,6 +36,7 @@ class FlushPacer {
   Duration longest_peer_interval_{};
   Duration busy_time_{};
   std::int64_t flush_count_ = 0;
+  std::int64_t iteration_count_ = 0;
 };
 
 }  // namespace tessdb

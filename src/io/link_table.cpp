@@ -162,7 +162,6 @@ void LinkTable::handle_connected(Endpoint endpoint, AuthenticatedPeer peer,
   link->peer = std::move(peer);
   link->connection = std::move(connection);
   link->connection->set_link(link);
-  link->is_remote = !get_local_address(link->connection->get_socket()).is_loopback();
   link->connection->get_send_buffer().append(link->pending_frames.get_view());
   link->pending_frames = Buffer();
   schedule_flush(*link);
@@ -273,7 +272,7 @@ void LinkTable::schedule_paced_links() {
 }
 
 void LinkTable::schedule_paced_flush(Link& link) {
-  if (link.is_remote && !link.has_immediate_frames) {
+  if (link.connection && !link.has_immediate_frames) {
     pacer_.record_paced_flush(link.peer_flush_interval);
   }
   schedule_flush(link);
@@ -305,7 +304,7 @@ Status LinkTable::start_flush(Link& link) {
     return make_error(ErrorCode::kOverloaded, "peer_send_buffer_bytes ({}) is exceeded", limit);
   }
   if (link.connection) {
-    const Duration interval = link.is_remote ? pacer_.get_interval() : 0ns;
+    const Duration interval = pacer_.get_interval();
     if (std::exchange(link.announced_flush_interval, interval) != interval) {
       append_frame(link.connection->get_send_buffer(), SessionPacing{interval});
     }

@@ -15,7 +15,6 @@ namespace tessdb {
 struct Link {
   Endpoint endpoint;
   bool is_closed = false;
-  bool is_remote = false;  // Connected to another host.
   bool has_immediate_frames = false;
   bool has_paced_frames = false;  // Since the last flush of the table.
   bool has_deferred_frames = false;
@@ -49,6 +48,7 @@ class LinkTable final : private Connector::Observer {
   [[nodiscard]] std::size_t get_queued_bytes(Endpoint receiver) const;
   void close_link(Endpoint peer);
   [[nodiscard]] bool has_queued_frames() const;
+  [[nodiscard]] std::int64_t get_received_frame_count() const { return received_frame_count_.get(); }
 
   // Unless `events` is only EPOLLOUT, the caller has started and submitted a read.
   void handle_event(Link& link, std::uint32_t events);

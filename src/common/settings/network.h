@@ -19,11 +19,11 @@ struct NetworkSettings {
   Duration deferred_flush_delay = 10ms;
   Duration max_flush_interval = 50ms;
   std::uint32_t min_flush_rate = 1000;
-  Duration busy_poll_duration = 500us;
+  Duration busy_poll_duration = 50us;
   // With busy_poll_duration = 0, a value of 200us takes a third of the CPU time and 55% of the
   // packets at 250,000 tx/s, but doubles the latency. Use it where cores are shared or packets are
   // expensive. See journal/server_flush_policy.md.
-  Duration batch_interval = 0us;
+  Duration batch_interval = 100us;
   bool use_io_uring = true;
   std::uint32_t max_client_connections = 8192;
   std::uint32_t max_unauthenticated_connections = 2048;
