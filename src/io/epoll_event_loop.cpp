@@ -1,7 +1,5 @@
 #include "io/epoll_event_loop.h"
 
-#include <thread>
-
 namespace tessdb {
 namespace {
 
@@ -16,8 +14,7 @@ EpollEventLoop::EpollEventLoop(const EventLoopOptions& options, const SessionIde
                std::move(poller)},
       mailbox_(options.mailboxes.at(options.lane)),
       links_(context_, pacer_, options.mailboxes),
-      idle_strategy_(options.is_worker ? options.settings.busy_poll_duration : 0ns),
-      batch_interval_(options.is_worker ? options.settings.batch_interval : 0ns),
+      idle_strategy_(options.is_worker ? IdleStrategy(options.settings) : IdleStrategy()),
       is_worker_(options.is_worker),
       actor_deadline_(read_clock()),
       iteration_count_(
@@ -60,8 +57,7 @@ void EpollEventLoop::run_once(Actor& actor, Duration max_wait) {
     const std::int64_t frame_count = links_.get_received_frame_count();
     read_ready_links(events);
     handle_events(events, actor);
-    static const Duration kPerFrame = 1us * atoi(getenv("PF") ? getenv("PF") : "30");
-    next_batch_time_ = start_time + std::min(batch_interval_, kPerFrame * (links_.get_received_frame_count() - frame_count - 1));
+    idle_strategy_.record_batch(start_time, links_.get_received_frame_count() - frame_count);
     context_.now = read_clock();
   }
   links_.run_timers();
@@ -92,15 +88,12 @@ void EpollEventLoop::send_remaining_frames(Duration timeout) {
 }
 
 std::span<const epoll_event> EpollEventLoop::wait_for_events(Duration max_wait) {
-  if (next_batch_time_ > context_.now && next_batch_time_ > read_clock() + 20us) {
-    std::this_thread::sleep_until(next_batch_time_);
-  }
-  const TimePoint deadline = get_next_deadline();
-  if (max_wait <= 0ns || deadline <= context_.now) {
+  if (max_wait <= 0ns) {
     return context_.poller.wait_for_events(0ns);
   }
-  const TimePoint now = read_clock();
-  return idle_strategy_.wait_for_events(context_.poller, now, std::min(max_wait, deadline - now));
+  const TimePoint deadline = get_next_deadline();
+  return idle_strategy_.wait_for_events(context_.poller,
+      deadline, max_wait);
 }
 
 Connection* EpollEventLoop::find_connection(const epoll_event& event) {

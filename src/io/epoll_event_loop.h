@@ -69,9 +69,7 @@ class EpollEventLoop final : public EventLoop {
   LinkTable links_;
   ReadScheduler read_scheduler_;
   IdleStrategy idle_strategy_;
-  Duration batch_interval_;
   bool is_worker_;
-  TimePoint next_batch_time_;
   std::vector<Mailbox::Batch> local_batches_;
   TimePoint actor_deadline_;
   Metric& iteration_count_;

@@ -2,11 +2,28 @@
 
 #include <sched.h>
 
-namespace tessdb {
+#include <thread>
 
-std::span<const epoll_event> IdleStrategy::wait_for_events(Poller& poller, TimePoint now,
-                                                           Duration timeout) {
-  if (max_poll_duration_ == 0ns) {
+namespace tessdb {
+namespace {
+
+constexpr int kWeight = 16;
+// A shorter sleep costs more than it saves.
+constexpr Duration kMinSleep = 20us;
+const double kMaxSequentialFrameCount = atof(getenv("SF") ? getenv("SF") : "1.25");
+// A batch of this many frames is followed by the whole batch_interval.
+const std::int64_t kFullIntervalFrameCount = atoi(getenv("FF") ? getenv("FF") : "4");
+
+}  // namespace
+
+std::span<const epoll_event> IdleStrategy::wait_for_events(Poller& poller, TimePoint deadline, Duration max_wait) {
+  TimePoint now = read_clock();
+  if (next_batch_time_ >= now + kMinSleep) {
+    std::this_thread::sleep_until(next_batch_time_);
+    now = read_clock();
+  }
+  const Duration timeout = std::min(std::max(deadline, now) - now, max_wait);
+  if (max_poll_duration_ == 0ns || timeout == 0ns) {
     return poller.wait_for_events(timeout);
   }
   const Duration poll_duration = is_polling() ? std::min(timeout, max_poll_duration_) : 0ns;
@@ -25,10 +42,25 @@ std::span<const epoll_event> IdleStrategy::wait_for_events(Poller& poller, TimeP
   return events;
 }
 
+void IdleStrategy::record_batch(TimePoint start_time, std::int64_t frame_count) {
+  if (frame_count == 0) {
+    return;
+  }
+  frame_count = std::min(frame_count, kFullIntervalFrameCount);
+  mean_frame_count_ += (static_cast<double>(frame_count) - mean_frame_count_) / kWeight;
+  if (mean_frame_count_ > kMaxSequentialFrameCount) {
+    next_batch_time_ =
+        start_time + max_batch_interval_ * (frame_count - 1) / (kFullIntervalFrameCount - 1);
+  }
+}
+
 void IdleStrategy::record_wait(Duration wait) {
-  constexpr int kWeight = 16;
   constexpr int kOutlierFactor = 4;
   mean_wait_ += (std::min(wait, kOutlierFactor * max_poll_duration_) - mean_wait_) / kWeight;
+}
+
+bool IdleStrategy::is_polling() const {
+  return mean_wait_ < max_poll_duration_ / 2 && mean_frame_count_ <= kMaxSequentialFrameCount;
 }
 
 }  // namespace tessdb

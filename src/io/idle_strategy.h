@@ -1,28 +1,43 @@
 #pragma once
 
+#include "common/settings/network.h"
 #include "io/poller.h"
 
 namespace tessdb {
 
-// Decides how an event loop waits. Waking a sleeping thread costs tens of microseconds on a virtual
-// machine, so a loop whose waits are short polls first. See journal/idle_polling.md.
+// Decides how a worker waits. Waking a sleeping thread costs tens of microseconds on a virtual
+// machine, both in latency and in CPU time.
+//
+// If frames arrive one at a time and in quick succession, their sender is waiting for each answer,
+// so the worker polls. If they arrive together, it sleeps briefly to collect a larger batch. See
+// journal/idle_polling.md. Not thread-safe.
 class IdleStrategy {
  public:
-  // A `max_poll_duration` of zero always sleeps.
-  explicit IdleStrategy(Duration max_poll_duration)
-      : max_poll_duration_(max_poll_duration), mean_wait_(max_poll_duration) {}
+  // Always sleeps until the next event.
+  IdleStrategy() = default;
+  explicit IdleStrategy(const NetworkSettings& settings)
+      : max_poll_duration_(settings.busy_poll_duration),
+        max_batch_interval_(settings.batch_interval),
+        mean_wait_(max_poll_duration_) {}
 
-  // Has the contract of Poller::wait_for_events. `now` is the current time.
-  std::span<const epoll_event> wait_for_events(Poller& poller, TimePoint now, Duration timeout);
+  // Waits until get_next_batch_time. Then waits for events until `deadline`, for at most `max_wait`.
+  std::span<const epoll_event> wait_for_events(Poller& poller, TimePoint deadline, Duration max_wait);
 
-  [[nodiscard]] bool is_polling() const { return mean_wait_ < max_poll_duration_ / 2; }
+  void record_batch(TimePoint start_time, std::int64_t frame_count);
   void record_wait(Duration wait);
+
+  [[nodiscard]] bool is_polling() const;
+  [[nodiscard]] TimePoint get_next_batch_time() const { return next_batch_time_; }
   [[nodiscard]] Duration get_polling_time() const { return polling_time_; }
 
  private:
-  Duration max_poll_duration_;
-  Duration mean_wait_;  // Exponentially weighted.
+  Duration max_poll_duration_{};
+  Duration max_batch_interval_{};
+  TimePoint next_batch_time_;
   Duration polling_time_{};
+  // Both are exponentially weighted.
+  Duration mean_wait_{};
+  double mean_frame_count_ = 1;
 };
 
 }  // namespace tessdb

@@ -19,10 +19,7 @@ struct NetworkSettings {
   Duration deferred_flush_delay = 10ms;
   Duration max_flush_interval = 50ms;
   std::uint32_t min_flush_rate = 1000;
-  Duration busy_poll_duration = 50us;
-  // With busy_poll_duration = 0, a value of 200us takes a third of the CPU time and 55% of the
-  // packets at 250,000 tx/s, but doubles the latency. Use it where cores are shared or packets are
-  // expensive. See journal/server_flush_policy.md.
+  Duration busy_poll_duration = 300us;
   Duration batch_interval = 100us;
   bool use_io_uring = true;
   std::uint32_t max_client_connections = 8192;
@@ -46,15 +43,15 @@ struct NetworkSettings {
     visit("deferred_flush_delay", deferred_flush_delay,
           "Longest time for which a background message waits to share a packet");
     visit("max_flush_interval", max_flush_interval,
-          "Longest time between writes to a remote connection of a saturated worker; 0 disables "
+          "Longest time between writes to a connection of a saturated worker; 0 disables "
           "pacing",
           ZeroAllowed::kYes);
     visit("min_flush_rate", min_flush_rate,
           "Writes per second below which a worker paces no further");
     visit("busy_poll_duration", busy_poll_duration,
-          "Longest time for which a busy worker polls before it sleeps; 0 disables polling",
+          "Longest time for which a worker polls for the next of sequential requests; 0 disables polling",
           ZeroAllowed::kYes);
-    visit("batch_interval", batch_interval, "Shortest time between two batches of a worker");
+    visit("batch_interval", batch_interval, "Time between two batches of a worker whose requests are concurrent; 0 handles each at once", ZeroAllowed::kYes);
     visit("use_io_uring", use_io_uring, "Batches socket calls if io_uring is available");
     visit("max_client_connections", max_client_connections,
           "Authenticated client connections above which new ones are rejected");
