@@ -4,6 +4,8 @@
 
 #include <cstdlib>
 
+#include "server/logging.h"
+
 namespace tessdb {
 
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
@@ -11,6 +13,7 @@ CLI::App& add_command(CLI::App& parent, const std::string& name, const std::stri
   return *parent.add_subcommand(name, description)->callback([action = std::move(action)] {
     if (const Status status = action(); !status.is_ok()) {
       std::fflush(stdout);
+      wait_until_logged();  // The error must be the last line of a server's log.
       fmt::print(stderr, "error: {}\n", to_string(status));
       throw CLI::RuntimeError(1);
     }

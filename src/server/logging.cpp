@@ -41,14 +41,19 @@ void start_logging(const std::string& process_name) {
   spdlog::cfg::load_env_levels();
 }
 
-void exit_after_logging(int exit_code) {
+void wait_until_logged() {
   constexpr Duration kTimeout = 2s;
   // The queue is ordered, so the messages are written once this flush request has left it.
   spdlog::default_logger()->flush();
   const TimePoint deadline = read_clock() + kTimeout;
-  while (spdlog::thread_pool()->queue_size() != 0 && read_clock() < deadline) {
+  while (spdlog::thread_pool() && spdlog::thread_pool()->queue_size() != 0 &&
+         read_clock() < deadline) {
     std::this_thread::sleep_for(1ms);
   }
+}
+
+void exit_after_logging(int exit_code) {
+  wait_until_logged();
   if (__gcov_dump != nullptr) {
     __gcov_dump();
   }

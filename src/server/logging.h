@@ -12,7 +12,10 @@ void reserve_standard_descriptors();
 // reader has gone, the oldest queued messages are dropped and no other thread waits.
 void start_logging(const std::string& process_name);
 
-// Ends the process once the queued messages are written, or after a timeout. Runs no destructor,
+// Returns once the queued messages are written, or after a timeout.
+void wait_until_logged();
+
+// Ends the process after wait_until_logged. Runs no destructor,
 // because a thread may be blocked on a disk or on standard error.
 [[noreturn]] void exit_after_logging(int exit_code);
 
