@@ -100,7 +100,6 @@ void PartitionServer::refuse_all(RefusalReason reason, const Status& status) {
 TimePoint PartitionServer::poll() {
   primary_.replies.release_confirmed_messages();
   answer_hint_requests();
-  batch_.execute_requests();
   const TimePoint wake_time = std::min(
       {row_expirer_.poll(), poll_coordinator(), prepare_monitor_.poll(), decisions_.poll()});
   epoch_logger_.close_epochs(decisions_);

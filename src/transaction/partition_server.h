@@ -19,7 +19,8 @@ class PartitionServer {
   PartitionServer(WorkerEnvironment& environment, PartitionId partition, PartitionState& state,
                   PrimaryLog& log);
 
-  void add_execute_request(const QueuedRequest& queued) { batch_.add_request(queued); }
+  // The worker executes it before each poll.
+  RequestBatch& get_batch() { return batch_; }
   // Handles a client request other than ExecuteRequest. Returns false if it is malformed.
   bool handle_request(const Requester& requester, const Message& message);
   // Handles a message that has no reply to a client.

@@ -1,7 +1,6 @@
 #include "transaction/request_batch.h"
 
 #include "common/errors.h"
-#include "storage/row_prefetcher.h"
 #include "transaction/transaction_plan.h"
 
 namespace tessdb {
@@ -20,15 +19,6 @@ void RequestBatch::add_request(const QueuedRequest& queued) {
   queues_[(queued.request.flags & kLowPriorityFlag) != 0 ? 1 : 0].push_back(queued);
 }
 
-void RequestBatch::execute_requests() {
-  for (std::vector<QueuedRequest>& queue : queues_) {
-    for (std::size_t offset = 0; offset < queue.size(); offset += kWindowSize) {
-      execute_window({queue.data() + offset, std::min(kWindowSize, queue.size() - offset)});
-    }
-    queue.clear();
-  }
-}
-
 void RequestBatch::refuse_all(RefusalReason reason, const Status& status) {
   for (std::vector<QueuedRequest>& queue : queues_) {
     for (const QueuedRequest& queued : queue) {
@@ -38,29 +28,25 @@ void RequestBatch::refuse_all(RefusalReason reason, const Status& status) {
   }
 }
 
-void RequestBatch::execute_window(std::span<const QueuedRequest> window) {
-  RowPrefetcher prefetcher;
-  std::array<bool, kWindowSize> is_local{};
-  std::array<TransactionKind, kWindowSize> kinds{};
-  for (std::size_t index = 0; index < window.size(); ++index) {
-    BoundProgram& program = programs_[index];
-    if (bind_simple_request(window[index], program)) {
-      kinds[index] =
-          can_plan(program, primary_.id) ? TransactionKind::kPlanned : TransactionKind::kDependent;
-      is_local[index] = !program.is_dependent() && program.get_partitions().size() == 1 &&
-                        program.get_partitions()[0] == primary_.id;
-      primary_.environment.key_sampler.record_request(program);
-      prefetcher.add_program(primary_.state.get_store(), program, primary_.id);
-    }
+void RequestBatch::bind_request(BoundRequest& bound, RowPrefetcher& prefetcher) {
+  const BoundProgram& program = bound.program;
+  bound.kind = TransactionKind::kUnknown;
+  bound.is_local = false;
+  if (bind_simple_request(*bound.queued, bound.program)) {
+    bound.kind =
+        can_plan(program, primary_.id) ? TransactionKind::kPlanned : TransactionKind::kDependent;
+    bound.is_local = !program.is_dependent() && program.get_partitions().size() == 1 &&
+                     program.get_partitions()[0] == primary_.id;
+    primary_.environment.key_sampler.record_request(program);
+    prefetcher.add_program(primary_.state.get_store(), program, primary_.id);
   }
-  prefetcher.prefetch_all();
-  for (std::size_t index = 0; index < window.size(); ++index) {
-    const QueuedRequest& queued = window[index];
-    if (check_backlog(queued) &&
-        !(is_local[index] && execute_local_request(queued, programs_[index]))) {
-      coordinator_.start_transaction(&queued.requester, {queued.payload, *queued.program},
-                                     kinds[index]);
-    }
+}
+
+void RequestBatch::execute_request(const BoundRequest& bound) {
+  const QueuedRequest& queued = *bound.queued;
+  if (check_backlog(queued) && !(bound.is_local && execute_local_request(queued, bound.program))) {
+    coordinator_.start_transaction(&queued.requester, {queued.payload, *queued.program},
+                                   bound.kind);
   }
 }
 
@@ -117,6 +103,41 @@ bool RequestBatch::execute_local_request(const QueuedRequest& queued, const Boun
                           primary_.log.request_barrier());
   }
   return true;
+}
+
+void RequestWindow::execute_batches(std::span<RequestBatch* const> batches) {
+  for (const std::size_t priority : {0, 1}) {
+    for (RequestBatch* batch : batches) {
+      for (const QueuedRequest& queued : batch->queues_[priority]) {
+        // Compiling a program for another schema version would free the one that is bound.
+        if (request_count_ == kCapacity ||
+            (request_count_ > 0 &&
+             queued.request.schema_version != requests_[0].queued->request.schema_version)) {
+          execute_requests();
+        }
+        RequestBatch::BoundRequest& bound = requests_[request_count_++];
+        bound.batch = batch;
+        bound.queued = &queued;
+        batch->bind_request(bound, prefetcher_);
+      }
+    }
+  }
+  if (request_count_ == 0) {
+    return;
+  }
+  execute_requests();
+  for (RequestBatch* batch : batches) {
+    for (std::vector<QueuedRequest>& queue : batch->queues_) {
+      queue.clear();
+    }
+  }
+}
+
+void RequestWindow::execute_requests() {
+  prefetcher_.prefetch_all();
+  for (const auto& bound : std::span(requests_).first(std::exchange(request_count_, 0))) {
+    bound.batch->execute_request(bound);
+  }
 }
 
 }  // namespace tessdb

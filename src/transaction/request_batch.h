@@ -3,6 +3,7 @@
 #include <array>
 #include <vector>
 
+#include "storage/row_prefetcher.h"
 #include "transaction/coordinator.h"
 
 namespace tessdb {
@@ -25,15 +26,23 @@ class RequestBatch {
 
   // Refuses the request if the batch is full.
   void add_request(const QueuedRequest& queued);
-  // Both leave the batch empty. Low-priority requests execute last.
-  void execute_requests();
+  // Leaves the batch empty.
   void refuse_all(RefusalReason reason, const Status& status);
 
  private:
-  // The number of requests whose cache misses overlap.
-  static constexpr std::size_t kWindowSize = 16;
+  friend class RequestWindow;
 
-  void execute_window(std::span<const QueuedRequest> window);
+  // What a RequestWindow knows about a request before it executes.
+  struct BoundRequest {
+    RequestBatch* batch = nullptr;
+    const QueuedRequest* queued = nullptr;
+    TransactionKind kind{};
+    bool is_local = false;
+    BoundProgram program;
+  };
+
+  void bind_request(BoundRequest& bound, RowPrefetcher& prefetcher);
+  void execute_request(const BoundRequest& bound);
   // Returns false if the request is not valid or not simple.
   bool bind_simple_request(const QueuedRequest& queued, BoundProgram& program);
   // Refuses the request and returns false if the partition has too much unconfirmed work.
@@ -45,7 +54,23 @@ class RequestBatch {
   OutcomeService& outcomes_;
   Coordinator& coordinator_;
   std::array<std::vector<QueuedRequest>, 2> queues_;  // Normal priority, then low priority.
-  std::array<BoundProgram, kWindowSize> programs_;
+};
+
+// Executes the batches of all primaries of a worker, a few requests at a time, so that their cache
+// misses overlap even if each batch is short.
+class RequestWindow {
+ public:
+  // Leaves `batches` empty. Low-priority requests execute last.
+  void execute_batches(std::span<RequestBatch* const> batches);
+
+ private:
+  static constexpr std::size_t kCapacity = 16;
+
+  void execute_requests();
+
+  std::array<RequestBatch::BoundRequest, kCapacity> requests_;
+  std::size_t request_count_ = 0;
+  RowPrefetcher prefetcher_;
 };
 
 }  // namespace tessdb

@@ -47,6 +47,7 @@ struct TransactionService::Replica {
 TransactionService::TransactionService(const ActorContext& context)
     : environment_(std::make_unique<WorkerEnvironment>(context)),
       forwarder_(std::make_unique<RequestForwarder>(*environment_)),
+      window_(std::make_unique<RequestWindow>()),
       row_memory_(std::make_shared<RowMemory>()) {}
 
 TransactionService::~TransactionService() = default;
@@ -110,6 +111,7 @@ TimePoint TransactionService::poll(TimePoint now) {
   environment_->now = now;
   TimePoint wake_time = manage_memory() ? now : kNever;
   wake_time = std::min(wake_time, forwarder_->poll());
+  window_->execute_batches(batches_);
   visit_servers([&](PartitionServer& server) { wake_time = std::min(wake_time, server.poll()); });
   environment_->programs.release_programs();
   if (now >= next_gauge_time_) {
@@ -170,12 +172,14 @@ void TransactionService::start_primary(PartitionId partition, PrimaryLog& log, T
   replica.request_count = 0;
   replica.count_start_time = now;
   servers_.push_back(replica.server.get());
+  batches_.push_back(&replica.server->get_batch());
 }
 
 void TransactionService::stop_primary(PartitionId partition, TimePoint now) {
   environment_->now = now;
   if (const std::unique_ptr<PartitionServer> server = std::move(find_replica(partition)->server)) {
     std::erase(servers_, server.get());
+    std::erase(batches_, &server->get_batch());
     server->refuse_all(
         RefusalReason::kNotPrimary,
         make_error(ErrorCode::kUnavailable, "node {} is no longer the primary of partition {}",
@@ -221,7 +225,7 @@ void TransactionService::handle_execute_request(const Message& message) {
         queued.requester, RefusalReason::kUnknownProgram,
         make_error(ErrorCode::kNotFound, "program_id {} is not registered", request.program_id));
   } else if (PartitionServer* server = find_server(request.header.partition)) [[likely]] {
-    server->add_execute_request(queued);
+    server->get_batch().add_request(queued);
   } else {
     request.program_id = kInlineProgramId;
     request.inline_program = queued.program->encoded;

@@ -10,7 +10,9 @@
 namespace tessdb {
 
 class PartitionServer;
+class RequestBatch;
 class RequestForwarder;
+class RequestWindow;
 class RowMemory;
 struct Requester;
 struct RequestHeader;
@@ -70,12 +72,14 @@ class TransactionService final : public Actor, public PrimaryObserver {
 
   std::unique_ptr<WorkerEnvironment> environment_;
   std::unique_ptr<RequestForwarder> forwarder_;
+  std::unique_ptr<RequestWindow> window_;
   std::shared_ptr<RowMemory> row_memory_;
   std::uint64_t used_bytes_ = 0;   // Of all replicas, as it counts toward the memory limit.
   std::size_t replica_count_ = 1;  // The live nodes of the group.
   std::vector<std::unique_ptr<Replica>> replicas_;
   std::vector<Replica*> replica_by_partition_;
   std::vector<PartitionServer*> servers_;
+  std::vector<RequestBatch*> batches_;  // Of `servers_`.
   TimePoint load_start_time_ = kNever;
   TimePoint next_gauge_time_ = TimePoint::min();
 };
