@@ -3,9 +3,11 @@
 They need at least three groups. The phase `offline` starts half a second after the last fault.
 """
 
+import dataclasses
 import time
 from collections.abc import Callable
 
+from harness.survivor_scenarios import kill_peers_after_long_pause
 from harness.trial import Trial
 
 SETTLING_SECONDS = 0.5
@@ -42,9 +44,8 @@ def _kill_all_but_target(trial: Trial) -> list[int]:
     return peers
 
 
-def kill_group_in_turn(trial: Trial) -> None:
+def _kill_last_replica(trial: Trial, peers: list[int]) -> None:
     """The target dies last and returns first. If its disk is destroyed, a peer returns instead."""
-    peers = _kill_all_but_target(trial)
     trial.kill_nodes(trial.node_id, event_name="kill_last")
     _hold_outage(trial, trial.node_id)
     returning_id, *stopped_ids = trial.node_id, *peers
@@ -54,6 +55,20 @@ def kill_group_in_turn(trial: Trial) -> None:
     trial.record_event("return")
     trial.cluster.start_nodes(returning_id)
     _wait_for_return(trial, stopped_ids)
+
+
+def kill_group_in_turn(trial: Trial) -> None:
+    _kill_last_replica(trial, _kill_all_but_target(trial))
+
+
+def combine_long_absences(trial: Trial) -> None:
+    """Run kill_peers_after_long_pause during the absence of kill_group_in_turn in another group."""
+    node_ids = trial.cluster.node_ids
+    other_id = node_ids[(trial.node_id + len(node_ids) // 2) % len(node_ids)]
+    other_trial = dataclasses.replace(trial, node_id=other_id, absence_seconds=0)
+    peers = _kill_all_but_target(other_trial)
+    kill_peers_after_long_pause(trial)
+    _kill_last_replica(other_trial, peers)
 
 
 def pause_last_replica(trial: Trial) -> None:
@@ -105,6 +120,6 @@ def kill_group_at_once(trial: Trial) -> None:
 
 
 OFFLINE_SCENARIOS: list[Callable[[Trial], None]] = [
-    kill_group_in_turn, pause_last_replica, isolate_last_replica,
+    kill_group_in_turn, combine_long_absences, pause_last_replica, isolate_last_replica,
     kill_three_groups_of_stopped_rack, kill_group_at_once,
 ]

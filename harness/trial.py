@@ -69,9 +69,9 @@ class Trial:
         self.record_timing("time_to_refuse_ms")
 
     def wait_for_failover(self, node_ids: Sequence[int]) -> None:
-        """Wait until every primary serves, and none is on `node_ids`."""
+        """Wait until every partition has a serving primary, and none is on `node_ids`."""
         self.cluster.wait_for_status(
-            lambda status: status["serving"] and all(
+            lambda status: status["serving"] and not status["offline_groups"] and all(
                 node["id"] not in node_ids and node["serving"]
                 for node in status["nodes"] if node["primary_count"]),
             f"the failover from nodes {node_ids}")
