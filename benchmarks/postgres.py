@@ -1,10 +1,11 @@
-"""Runs pgbench alternately against the gateway and PostgreSQL 15 with a synchronous standby.
+"""Compares the gateway with PostgreSQL 15 and a synchronous standby, by pgbench and sysbench.
 
-Each run has new servers and tables, and only one of the two systems is running.
+The two alternate. Each run has new servers and tables, and only one of the systems is running.
 """
 
 import argparse
 import contextlib
+import re
 import statistics
 from collections.abc import Iterator
 
@@ -14,7 +15,7 @@ from harness.programs import BUILD_DIRECTORY
 from harness.sql_servers import SqlServer, open_gateway, open_postgres
 from harness.waiting import wait_until
 
-SCRIPTS = ("tpcb-like", "select-only")
+SCRIPTS = ("tpcb-like", "select-only", "oltp_read_write")
 
 
 @contextlib.contextmanager
@@ -50,7 +51,19 @@ def parse_options() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def measure_sysbench(server: SqlServer, script: str, options: argparse.Namespace) -> float:
+    """sysbench repeats a transaction after a conflict, and counts only those that commit."""
+    table_size = f"--table-size={options.scale * 100_000}"
+    server.run_sysbench(script, "prepare", table_size)
+    server.run_psql("VACUUM ANALYZE")
+    output = server.run_sysbench(script, "run", table_size, f"--threads={options.clients}",
+                                 f"--time={options.duration}")
+    return float(re.findall(r"transactions: .*\(([\d.]+) per sec", output)[0])
+
+
 def measure_rate(server: SqlServer, script: str, options: argparse.Namespace) -> float:
+    if script.startswith("oltp_"):
+        return measure_sysbench(server, script, options)
     report = server.run_pgbench(f"--builtin={script}", "--protocol=prepared",
                                 f"--client={options.clients}", f"--time={options.duration}",
                                 f"--jobs={options.pgbench_threads}")

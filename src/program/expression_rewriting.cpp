@@ -11,7 +11,10 @@ void rewrite_nodes(Expression& expression, NodeRewriter rewrite) {
 }
 
 void rewrite_nodes(Operation& operation, NodeRewriter rewrite) {
-  const auto visit = [&](Expression& expression) { rewrite_nodes(expression, rewrite); };
+  visit_expressions(operation, [&](Expression& expression) { rewrite_nodes(expression, rewrite); });
+}
+
+void visit_expressions(Operation& operation, absl::FunctionRef<void(Expression&)> visit) {
   for (auto* expressions : {&operation.key.values, &operation.start_key, &operation.end_key,
                             &operation.returned_values}) {
     std::ranges::for_each(*expressions, visit);

@@ -228,9 +228,12 @@ class StatementGenerator:
             f"entry e {kind} JOIN item i ON i.code = e.label{condition} WHERE e.id",
             f"item i {kind} JOIN entry e USING (id, label) WHERE i.id",
             f"item i {kind} JOIN event e ON e.id = i.id{condition} WHERE i.id",
+            f"item i {kind} JOIN entry e ON e.id = i.id AND position = 1{condition} WHERE i.id",
+            f"item i {kind} JOIN item e ON e.id = i.amount % 4{condition} WHERE i.id",
             "item i, entry e WHERE i.id = e.position AND e.id")
         targets = self.choose("*", "i.code, e.amount + i.amount", "count(e.id), min(i.label)")
-        return (f"SELECT {targets} FROM {source} IN ({self.make_key()}, 1, 2)"
+        key = self.choose("IN ({}, 1, 2)", "= {}").format(self.make_key())
+        return (f"SELECT {targets} FROM {source} {key}"
                 + self.choose("", " AND (e.amount IS NULL OR i.amount > 0)"))
 
     def make_chained_write(self):
@@ -245,6 +248,10 @@ class StatementGenerator:
             "SELECT count(*), sum(amount) FROM d",
             f"WITH f AS (SELECT position FROM entry WHERE id = {key} ORDER BY 1 DESC LIMIT 1 "
             "FOR UPDATE) UPDATE item SET small = 1 FROM f WHERE id = f.position RETURNING f.*",
+            f"WITH d AS (DELETE FROM entry WHERE id = {key} AND position = 1 RETURNING *), "
+            "e AS (INSERT INTO entry SELECT id, 2, amount FROM d WHERE amount > 0 "
+            "ON CONFLICT (id, position) DO UPDATE SET amount = entry.amount + 1 RETURNING amount) "
+            "SELECT d.*, e.amount FROM d, e",
             f"DELETE FROM item USING entry e WHERE e.id = {key} AND item.id = e.position % 2",
             f"INSERT INTO entry SELECT position, id + 8, amount FROM entry WHERE id = {key} "
             "ON CONFLICT DO NOTHING")

@@ -151,7 +151,8 @@ def test_explain_shows_the_keys(connection):
             "Delete from account by primary key (id)"],
         "SELECT 1 FROM account a JOIN account b ON a.id = b.balance WHERE b.phone = '+1'": [
             "Read account by unique key account_phone_key (phone)",
-            "Join: Read account by primary key (id)"]}
+            "Join: Read account by primary key (id)",
+            "In autocommit mode, all of this is one request"]}
     for sql, expected in plans.items():
         assert [line for (line,) in connection.execute(f"EXPLAIN {sql}")] == expected
 

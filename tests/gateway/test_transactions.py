@@ -136,6 +136,23 @@ def test_select_for_update_never_conflicts(connection, connect, key):
     assert query_value(connection, READ_BALANCE, 1) == 100 + 8 * 25 * 2
 
 
+def test_statement_with_several_writes_is_one_request(connection, connect):
+    transfer = ("WITH debit AS (UPDATE account SET balance = balance - 1 WHERE id = %s AND "
+                "balance > 0 RETURNING balance) UPDATE account a SET balance = a.balance + 1 "
+                "FROM debit WHERE id = %s RETURNING a.balance + debit.balance")
+    plan = connection.execute(f"EXPLAIN {transfer}", [1, 2]).fetchall()
+    assert "one request" in plan[-1][0]
+    with pytest.raises(errors.FeatureNotSupported, match="WITH"):
+        connection.execute(transfer, [1, 1])
+
+    def transfer_repeatedly(session):
+        return [row for _ in range(30) for row in session.execute(transfer, [1, 2])]
+
+    with concurrent.futures.ThreadPoolExecutor(4) as pool:
+        rows = sum(pool.map(transfer_repeatedly, [connect() for _ in range(4)]), [])
+    assert rows == [(200,)] * 100
+
+
 def test_stalled_client_loses_its_lock(connection, connect):
     with pytest.raises(errors.SerializationFailure), connection.transaction():
         connection.execute(f"{READ_BALANCE} FOR UPDATE", [1])

@@ -148,6 +148,32 @@ class PlanExecutor {
   std::vector<RowBuffer> results_;  // Of the queries before the main one.
 };
 
+std::uint64_t run_single_program(const Plan& plan, const ExecutionContext& context, RowSink sink) {
+  const SingleProgram& program = *plan.single_program;
+  const std::vector<Value> values = program.parameters->compute_arguments(context.evaluator, {});
+  SqlTransaction::Request request{
+      program.transaction,
+      {values.begin(), values.begin() + static_cast<std::ptrdiff_t>(program.parameter_count)},
+      plan.has_write()};
+  for (const SqlTablePointer& table : plan.tables) {
+    request.tables.push_back(table.get());
+  }
+  for (const auto& [write, parameter_indexes] : program.known_keys) {
+    std::vector<ValueView> row(write->target.offset + write->target.table->columns.size());
+    for (std::size_t index = 0; index < parameter_indexes.size(); ++index) {
+      row[write->target.offset + write->target.get_definition().key_columns[index]] =
+          values[parameter_indexes[index]];
+    }
+    request.written_keys.push_back(get_row_footprint(*write, row));
+  }
+  const TransactionResult result = context.transaction.execute_request(std::move(request));
+  const OperationResult& output = result[result.size() - 1];
+  if (output.has_row() && plan.get_main_query().returns_rows) {
+    sink(output.get_rows()[0]);
+  }
+  return output.get_row_count();
+}
+
 }  // namespace
 
 bool is_single_read(const Plan& plan, const ExecutionContext& context) {
@@ -157,6 +183,9 @@ bool is_single_read(const Plan& plan, const ExecutionContext& context) {
 }
 
 std::uint64_t execute_plan(const Plan& plan, const ExecutionContext& context, RowSink sink) {
+  if (plan.single_program && context.is_whole_transaction) {
+    return run_single_program(plan, context, sink);
+  }
   const bool has_write = plan.has_write();
   if (!has_write && !plan.locks_rows()) {
     return PlanExecutor(plan, context).run_queries(sink);

@@ -9,6 +9,11 @@ constexpr std::size_t kMaxCachedProgramSize = 16 * kKiB;
 constexpr std::size_t kMaxCachedProgramCount = 1024;
 // Up to this many observations cost less to repeat than the second round trip of a snapshot miss.
 constexpr std::size_t kMaxRepeatedObservationCount = 16;
+
+[[noreturn]] void throw_repeated_access() {
+  throw_unsupported("access to rows that a WITH query of the same statement may have written");
+}
+
 }  // namespace
 
 SqlTransaction::SqlTransaction(ClusterContext& cluster, SessionTask& task)
@@ -25,7 +30,7 @@ bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
   const bool reads_range = steps.front().is_range();
   for (Step& step : steps) {
     if (steps_.has_dependency(step, statement_begin_, query_begin_)) {
-      throw_unsupported("access to rows that a WITH query of the same statement may have written");
+      throw_repeated_access();
     }
     has_observation |= step.is_observation;
     steps_.add_step(std::move(step));
@@ -37,7 +42,6 @@ bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
   check_result(evaluation);
   const auto& [selection, result] = evaluation;
   if (!result.has_results()) {
-    id_ = result.get_id();
     return false;
   }
   for (std::size_t index = 0; index < selection.size(); ++index) {
@@ -49,6 +53,18 @@ bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
     }
   }
   return true;
+}
+
+TransactionResult SqlTransaction::execute_request(Request request) {
+  TransactionResult result = submit_request(std::move(request), Mode::kCommit, {});
+  if (result.get_code() == ErrorCode::kConditionFailed) {
+    throw_repeated_access();
+  }
+  throw_if_failed(result.get_status(), result.get_id());
+  if (!result.has_results()) {
+    throw_results_discarded();
+  }
+  return result;
 }
 
 void SqlTransaction::throw_results_discarded() const {
@@ -210,52 +226,60 @@ PreparedTransaction SqlTransaction::prepare_program(const Selection& selection,
 
 SqlTransaction::Evaluation SqlTransaction::submit_steps(Selection selection, Mode mode,
                                                         TransactionOptions options) {
-  const PreparedTransaction program =
-      selection.empty() ? PreparedTransaction()
-                        : prepare_program(selection, choose_home(selection, mode));
-  std::vector<ValueView> parameters;
-  std::vector<Footprint> written_keys;
-  bool has_write = id_.has_value();
+  Request request{selection.empty() ? PreparedTransaction()
+                                    : prepare_program(selection, choose_home(selection, mode))};
   for (const SelectedStep& selected : selection) {
-    const auto values = selected.step->values.begin();
-    parameters.insert(parameters.end(), values,
-                      values + std::ssize(selected.get_template().arguments));
+    const Step& step = *selected.step;
+    request.parameters.insert(request.parameters.end(), step.values.begin(),
+                              step.values.begin() + std::ssize(selected.get_template().arguments));
     if (!selected.is_new()) {
-      parameters.emplace_back(Bytes{selected.step->fingerprint});
+      request.parameters.emplace_back(Bytes{step.fingerprint});
     }
-    has_write |= selected.step->is_write();
-    if (selected.step->is_write() && mode == Mode::kCommit) {
-      written_keys.push_back(selected.step->lock_key);
+    if (request.tables.empty() || request.tables.back() != step.table.get()) {
+      request.tables.push_back(step.table.get());
+    }
+    request.has_write |= step.is_write();
+    if (step.is_write() && mode == Mode::kCommit) {
+      request.written_keys.push_back(step.lock_key);
     }
   }
+  TransactionResult result = submit_request(std::move(request), mode, options);
+  return {std::move(selection), std::move(result)};
+}
+
+TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
+                                                 TransactionOptions options) {
+  const bool has_write = request.has_write || id_;
   const bool is_commit = has_write && mode == Mode::kCommit;
   RowLockSet commit_locks(cluster_.row_locks, RowLockTable::Mode::kCommit, task_);
-  commit_locks.acquire_locks(std::move(written_keys));
+  commit_locks.acquire_locks(std::move(request.written_keys));
   options.waits_for_durability = is_commit && waits_for_durability_;
   options.id = is_commit ? id_ : std::nullopt;
   options.is_dry_run = has_write && !is_commit;
   while (true) {
     task_.check_interrupts();
-    for (const SelectedStep& selected : selection) {
-      cluster_.schema.check_current(*selected.step->table);
+    for (const SqlTable* table : request.tables) {
+      cluster_.schema.check_current(*table);
     }
     options.timeout = task_.get_remaining_time();
     options.schema_version = cluster_.schema.get_version();
     // Cancelling a commit would only turn its outcome into an unknown one.
     auto result = task_.wait_for_callback<TransactionResult>(
         [&](auto callback) {
-          cluster_.client.execute_async(program, parameters, options, std::move(callback));
+          cluster_.client.execute_async(request.program, request.parameters, options,
+                                        std::move(callback));
         },
         SessionTask::Interruptible{!is_commit});
     if (is_commit && result.is_ok()) {
       commit_epoch_ = result.get_epoch();
+      id_ = result.has_results() ? id_ : result.get_id();
     }
     if (result.get_code() != ErrorCode::kSchemaChanged) {
-      return {std::move(selection), std::move(result)};
+      return result;
     }
     cluster_.refresh_schema(task_);
     if (cluster_.schema.get_version() == options.schema_version) {
-      return {std::move(selection), std::move(result)};
+      return result;
     }
   }
 }

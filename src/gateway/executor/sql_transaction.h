@@ -22,6 +22,14 @@ class SqlTransaction {
   enum class Mode : bool { kDryRun, kCommit };
   using ResultVisitor = absl::FunctionRef<void(const OperationResult&)>;
 
+  struct Request {
+    PreparedTransaction program;
+    std::vector<ValueView> parameters{};
+    bool has_write = false;
+    std::vector<const SqlTable*> tables{};
+    std::vector<Footprint> written_keys{};  // The commit waits for their row locks.
+  };
+
   SqlTransaction(ClusterContext& cluster, SessionTask& task);
 
   // Visits the result of each of `steps` in order. With kCommit, commits the whole transaction.
@@ -29,6 +37,8 @@ class SqlTransaction {
   bool execute_steps(std::vector<Step> steps, Mode mode, ResultVisitor visit);
   // Throws 08007 after execute_steps has returned false.
   [[noreturn]] void throw_results_discarded() const;
+  // Commits a SingleProgram. Precondition: is_empty().
+  TransactionResult execute_request(Request request);
   // Does nothing if the transaction has committed or has nothing to write.
   void commit();
   // Commits, and continues as an empty transaction. Returns the epoch if it has written.
@@ -65,6 +75,7 @@ class SqlTransaction {
   std::uint32_t choose_home(const Selection& selection, Mode mode);
   PreparedTransaction prepare_program(const Selection& selection, std::uint32_t home);
   Evaluation submit_steps(Selection selection, Mode mode, TransactionOptions options = {});
+  TransactionResult submit_request(Request request, Mode mode, TransactionOptions options);
   void check_result(const Evaluation& evaluation) const;
 
   ClusterContext& cluster_;

@@ -111,6 +111,14 @@ Expression TemplateBuilder::lower_expression(const ExpressionPointer& value, Opc
   return Expression(std::move(nodes));
 }
 
+Expression TemplateBuilder::lower_with_bindings(const ExpressionPointer& value,
+                                                std::span<const Expression> row) {
+  bindings_ = row;
+  Expression lowered = lower_expression(value);
+  bindings_ = {};
+  return lowered;
+}
+
 TemplatePointer TemplateBuilder::build_template() const {
   auto result = std::make_shared<OperationTemplate>(result_);
   result->encoding = encode_to_string(Program{{result->operation}});
@@ -134,6 +142,11 @@ std::uint32_t TemplateBuilder::find_argument(const ExpressionPointer& value,
 void TemplateBuilder::append_nodes(const ExpressionPointer& value, Opcode column_opcode,
                                    std::optional<std::uint32_t> branch,
                                    std::vector<ExpressionNode>& nodes) {
+  if (value->kind == Kind::kColumn && !bindings_.empty()) {
+    const std::vector<ExpressionNode>& bound = bindings_[value->index].get_nodes();
+    nodes.insert(nodes.end(), bound.begin(), bound.end());
+    return;
+  }
   if (value->kind == Kind::kColumn && value->sources == source_) {
     return nodes.push_back({column_opcode, 0, value->value});
   }

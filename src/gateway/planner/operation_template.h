@@ -59,6 +59,8 @@ class TemplateBuilder {
   // The cluster evaluates `value` if it can, and reads the columns with `column_opcode`.
   Expression lower_expression(const ExpressionPointer& value,
                               Opcode column_opcode = Opcode::kColumn);
+  // Replaces each column by its expression in `row`. Precondition: no function depends on one.
+  Expression lower_with_bindings(const ExpressionPointer& value, std::span<const Expression> row);
   // Call it once the key and its bounds are set.
   void finish_key() { result_.key_argument_count = result_.arguments.size(); }
   [[nodiscard]] TemplatePointer build_template() const;
@@ -69,6 +71,7 @@ class TemplateBuilder {
                     std::optional<std::uint32_t> branch, std::vector<ExpressionNode>& nodes);
 
   SourceSet source_;
+  std::span<const Expression> bindings_;  // During lower_with_bindings.
   OperationTemplate result_;
   std::map<std::pair<SqlExpression::Kind, std::uint32_t>, std::uint32_t> leaf_arguments_;
 };

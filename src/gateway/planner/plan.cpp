@@ -57,6 +57,7 @@ std::shared_ptr<const Plan> plan_statement(const ParseNode& statement, const Sch
   }
   plan->parameter_types = std::move(context.parameter_types);
   plan->assumes_utc = context.assumes_utc;
+  plan->single_program = build_single_program(*plan);
   return plan;
 }
 

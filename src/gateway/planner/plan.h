@@ -1,7 +1,7 @@
 #pragma once
 
 #include "gateway/expression/expression_translator.h"
-#include "gateway/planner/table_operation.h"
+#include "gateway/planner/single_program.h"
 
 namespace tessdb::gateway {
 
@@ -67,8 +67,9 @@ struct Plan {
   std::vector<Query> queries;  // They run in this order.
   std::vector<SqlTablePointer> tables;
   std::vector<SqlType> parameter_types;
-  std::optional<AccessPolicy> fallback;  // The first policy that yields another plan.
-  bool assumes_utc = true;               // As in TranslationContext.
+  std::optional<SingleProgram> single_program;  // For a statement that is a whole transaction.
+  std::optional<AccessPolicy> fallback;         // The first policy that yields another plan.
+  bool assumes_utc = true;                      // As in TranslationContext.
 };
 
 // Returns true for the statements that plan_statement accepts.

@@ -93,6 +93,9 @@ std::vector<std::string> describe_plan(const Plan& plan) {
       lines.push_back((is_main ? "" : "  ") + line);
     }
   }
+  if (plan.single_program) {
+    lines.emplace_back("In autocommit mode, all of this is one request");
+  }
   return lines;
 }
 
