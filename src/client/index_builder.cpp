@@ -21,16 +21,18 @@ bool is_interruption(ErrorCode code) {
 
 class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
  public:
-  IndexBuilder(AsyncClient& client, ClientComponents& components, std::string table,
-               std::string name, TransactionCallback callback)
+  IndexBuilder(AsyncClient& client, ClientComponents& components, CatalogChange start,
+               std::string table, std::string name, TransactionCallback callback)
       : client_(client),
         components_(components),
+        start_(std::move(start)),
         table_(std::move(table)),
         name_(std::move(name)),
         callback_(std::move(callback)) {}
 
-  void start_build(CatalogChange start) {
-    change_schema(start, [self = shared_from_this()](const TransactionResult& result) {
+  void start_build() {
+    change_schema(start_, [self = shared_from_this()](const TransactionResult& result) {
+      self->first_epoch_ = self->last_epoch_ = result.get_epoch();
       result.is_ok() ? self->fetch_catalog() : self->callback_(result);
     });
   }
@@ -89,6 +91,7 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
     query.program.scan(table_).returning_columns(primary_key_);
     client_.open_scan_async({query}, [self = shared_from_this()](const Result<ScanCursor>& cursor) {
       self->cursor_ = cursor.is_ok() ? *cursor : ScanCursor();
+      self->last_epoch_ = std::max(self->last_epoch_, self->cursor_.get_epoch());
       self->continue_build(cursor.get_status(), &IndexBuilder::read_page, &IndexBuilder::open_scan);
     });
   }
@@ -106,7 +109,7 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
 
   void backfill_rows() {
     if (key_values_.empty()) {
-      return page_.is_last ? finish_build() : read_page();
+      return page_.is_last ? confirm_backfill() : read_page();
     }
     const std::size_t value_count =
         std::min(key_values_.size(), kBackfillBatchSize * primary_key_.size());
@@ -121,10 +124,23 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
         {.priority = Priority::kLow},
         [self = shared_from_this(), value_count](const TransactionResult& result) {
           if (result.is_ok()) {
+            self->last_epoch_ = std::max(self->last_epoch_, result.get_epoch());
             self->key_values_.resize(self->key_values_.size() - value_count);
           }
           self->continue_build(result.get_status(), &IndexBuilder::backfill_rows,
                                &IndexBuilder::backfill_rows);
+        });
+  }
+
+  // A cluster recovery can undo part of the backfill, so the key is ready only once all is durable.
+  void confirm_backfill() {
+    if (last_epoch_.generation != first_epoch_.generation) {
+      return continue_build({ErrorCode::kAborted, "cluster recoveries interrupted the build"},
+                            &IndexBuilder::start_build, &IndexBuilder::start_build);
+    }
+    client_.wait_until_durable_async(
+        last_epoch_, [self = shared_from_this()](const Status& status) {
+          self->continue_build(status, &IndexBuilder::finish_build, &IndexBuilder::start_build);
         });
   }
 
@@ -159,6 +175,7 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
 
   AsyncClient& client_;
   ClientComponents& components_;
+  const CatalogChange start_;
   const std::string table_;
   const std::string name_;
   const TransactionCallback callback_;
@@ -167,6 +184,8 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
 
   // The backfill of a unique key.
   std::vector<std::string> primary_key_;
+  Epoch first_epoch_;
+  Epoch last_epoch_;
   ScanCursor cursor_;
   ScanPage page_;
   std::vector<ValueView> key_values_;  // Of the rows of `page_` that remain.
@@ -176,9 +195,9 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
 
 void build_index(AsyncClient& client, ClientComponents& components, CatalogChange start,
                  std::string table, std::string name, TransactionCallback callback) {
-  std::make_shared<IndexBuilder>(client, components, std::move(table), std::move(name),
-                                 std::move(callback))
-      ->start_build(std::move(start));
+  std::make_shared<IndexBuilder>(client, components, std::move(start), std::move(table),
+                                 std::move(name), std::move(callback))
+      ->start_build();
 }
 
 }  // namespace tessdb

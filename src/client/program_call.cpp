@@ -114,8 +114,8 @@ void ProgramCall::prepare_and_submit() {
 }
 
 void ProgramCall::generate_defaults() {
-  original_ = std::make_unique<OriginalRequest>(
-      OriginalRequest{program_, arguments_.size(), catalog_revision_});
+  original_ = std::make_unique<OriginalRequest>(OriginalRequest{
+      program_, arguments_.size(), catalog_revision_, client_.context.latest_epoch.generation});
   program_ = client_.programs.find_or_add(*program_->completed_source);
   client_.value_generator.generate_values(original_->program->generated_values, target.deadline,
                                           [this](const Result<std::vector<Value>>& values) {
@@ -132,7 +132,8 @@ void ProgramCall::generate_defaults() {
 }
 
 void ProgramCall::discard_outdated_defaults() {
-  if (original_->catalog_revision != client_.catalog.get_revision()) {
+  if (original_->catalog_revision != client_.catalog.get_revision() ||
+      original_->generation != client_.context.latest_epoch.generation) {
     program_ = original_->program;
     target.size -= arguments_.size() - original_->arguments_size;
     arguments_ = arguments_.substr(0, original_->arguments_size);
@@ -263,6 +264,10 @@ void ProgramCall::handle_success(Epoch epoch) {
   if ((flags_ & kReplyWhenDurableFlag) != 0 && target.is_write) {
     client_.context.durable_epoch = std::max(client_.context.durable_epoch, epoch);
   }
+}
+
+void ProgramCall::submit_with_new_id() {
+  original_ ? prepare_and_submit() : TransactionCall::submit_with_new_id();
 }
 
 void ProgramCall::release() {

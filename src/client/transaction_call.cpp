@@ -107,11 +107,13 @@ void TransactionCall::handle_refusal(const Refusal& refusal) {
                                   "Writes that got a new ID because their session was closed");
       release_id();
       create_id(*target.partition);
-      return client_.dispatcher.submit(*this);
+      return submit_with_new_id();
     }
   }
   abandon(refusal.status);
 }
+
+void TransactionCall::submit_with_new_id() { client_.dispatcher.submit(*this); }
 
 void TransactionCall::abandon(Status cause) {
   if (!has_open_send || abandon_cause_) {

@@ -22,6 +22,8 @@ class TransactionCall : public Request {
                                   WorkerLink& link) = 0;
   // Called before the callback of a transaction that succeeded.
   virtual void handle_success(Epoch /*epoch*/) {}
+  // Called when a closed session has replaced the ID.
+  virtual void submit_with_new_id();
   // Called after the callback. It may destroy or reuse the call.
   virtual void release() = 0;
 

@@ -110,7 +110,7 @@ void ValueGenerator::reserve_block(Sequence& sequence) {
        {.timeout = std::max<Duration>(first.deadline - now, 1ns)}},
       {}, [this, &sequence, count](const TransactionResult& result) {
         sequence.is_reserving = false;
-        if (result.is_ok() && result[0].has_row()) {
+        if (result.has_results() && result[0].has_row()) {
           sequence.next_value = result[0].get_value(0).get_int64() - count + 1;
           sequence.available_count = count;
           sequence.generation = result.get_epoch().generation;

@@ -53,7 +53,7 @@ class Buffer {
   void reserve(std::size_t capacity);
 
   // Appends `count` uninitialized bytes and returns their address.
-  char* extend(std::size_t count) {
+  [[gnu::always_inline]] char* extend(std::size_t count) {
     if (count > capacity_ - size_) [[unlikely]] {
       reserve(std::max(size_ + count, 2 * capacity_));
     }

@@ -128,7 +128,6 @@ void PartitionState::clear() {
 
 bool PartitionState::run_background_step(std::size_t digest_bytes) {
   bool has_work = store_.free_garbage();
-  has_work |= store_.update_indexes();
   if (unconfirmed_removal_lsn_ == 0) {
     has_work |= outcomes_.free_expired_sessions();
   }

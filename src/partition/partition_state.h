@@ -85,6 +85,10 @@ class PartitionState final : public ReplicatedState {
   [[nodiscard]] std::uint64_t get_used_bytes() const {
     return store_.get_used_bytes() + get_metadata_bytes();
   }
+  bool update_indexes(std::size_t row_limit, bool has_memory) {
+    return store_.update_indexes(row_limit, has_memory);
+  }
+
   // Returns true if the digest of the record at `lsn` is running or complete. A later digest
   // record, a catalog change, a revocation or a snapshot piece cancels it.
   [[nodiscard]] bool has_digest(Lsn lsn) const { return digest_ && digest_->lsn == lsn; }

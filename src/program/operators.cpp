@@ -175,18 +175,24 @@ int compare_doubles(double left, double right) {
                                        : compare_numbers(left, right);
 }
 
+std::optional<int> compare_operands(ValueView left, ValueView right) {
+  return left.get_type() == kInt64 && right.get_type() == kInt64
+             ? compare_numbers(left.get_bits(), right.get_bits())
+             : compare_values(left, right);
+}
+
 // `is_satisfied` receives the result of compare_values.
 template <typename Predicate>
 ValueView test_order(Opcode opcode, ValueView left, ValueView right, Status& error,
                      Predicate is_satisfied) {
-  const std::optional<int> order = compare_values(left, right);
+  const std::optional<int> order = compare_operands(left, right);
   return order ? ValueView(is_satisfied(*order, 0))
                : fail_operand_types(opcode, left, right, error);
 }
 
 ValueView choose_extremum(Opcode opcode, ValueView left, ValueView right, ScratchArena& arena,
                           Status& error) {
-  const std::optional<int> order = compare_values(left, right);
+  const std::optional<int> order = compare_operands(left, right);
   if (!order) {
     return fail_operand_types(opcode, left, right, error);
   }
@@ -243,39 +249,8 @@ ValueView apply_to_null(Opcode opcode, ValueView left, ValueView right) {
   return opcode == Opcode::kIsNull ? ValueView(true) : ValueView();
 }
 
-}  // namespace
-
-std::optional<int> compare_values(ValueView left, ValueView right) {
-  if (left.get_type() != right.get_type()) {
-    if (!is_number(left) || !is_number(right)) {
-      return std::nullopt;
-    }
-    return get_common_type(left, right) == kDecimal
-               ? compare_decimals(to_string(left), to_string(right))
-               : compare_doubles(approximate_number(left), approximate_number(right));
-  }
-  switch (left.get_type()) {
-    case kDouble:
-      return compare_doubles(left.get_double(), right.get_double());
-    case kDecimal:
-      return compare_decimals(left.get_string(), right.get_string());
-    case kInet:
-      return get_inet_sort_key(left.get_string()).compare(get_inet_sort_key(right.get_string()));
-    case kText:
-    case kBytes:
-      return left.get_string().compare(right.get_string());
-    case kNull:
-    case kBool:
-    case kInt64:
-    case kTimestamp:
-    case kDate:
-      break;
-  }
-  return compare_numbers(left.get_bits(), right.get_bits());
-}
-
-ValueView apply_operator(Opcode opcode, ValueView left, ValueView right, ScratchArena& arena,
-                         Status& error) {
+[[gnu::noinline]] ValueView apply_general_operator(Opcode opcode, ValueView left, ValueView right,
+                                                   ScratchArena& arena, Status& error) {
   if (left.is_null() || (right.is_null() && get_operand_count(opcode) == 2)) {
     return apply_to_null(opcode, left, right);
   }
@@ -352,6 +327,47 @@ ValueView apply_operator(Opcode opcode, ValueView left, ValueView right, Scratch
       break;
   }
   fail_check(__FILE__, __LINE__, "opcode is an operator", to_string(opcode));
+}
+
+}  // namespace
+
+std::optional<int> compare_values(ValueView left, ValueView right) {
+  if (left.get_type() != right.get_type()) {
+    if (!is_number(left) || !is_number(right)) {
+      return std::nullopt;
+    }
+    return get_common_type(left, right) == kDecimal
+               ? compare_decimals(to_string(left), to_string(right))
+               : compare_doubles(approximate_number(left), approximate_number(right));
+  }
+  switch (left.get_type()) {
+    case kDouble:
+      return compare_doubles(left.get_double(), right.get_double());
+    case kDecimal:
+      return compare_decimals(left.get_string(), right.get_string());
+    case kInet:
+      return get_inet_sort_key(left.get_string()).compare(get_inet_sort_key(right.get_string()));
+    case kText:
+    case kBytes:
+      return left.get_string().compare(right.get_string());
+    case kNull:
+    case kBool:
+    case kInt64:
+    case kTimestamp:
+    case kDate:
+      break;
+  }
+  return compare_numbers(left.get_bits(), right.get_bits());
+}
+
+// Sums of integers are most of what transactions compute, so they skip the general dispatch.
+ValueView apply_operator(Opcode opcode, ValueView left, ValueView right, ScratchArena& arena,
+                         Status& error) {
+  if (left.get_type() == kInt64 && right.get_type() == kInt64 &&
+      (opcode == Opcode::kAdd || opcode == Opcode::kSubtract)) {
+    return compute_integers(opcode, left.get_bits(), right.get_bits(), kInt64, error);
+  }
+  return apply_general_operator(opcode, left, right, arena, error);
 }
 
 }  // namespace tessdb

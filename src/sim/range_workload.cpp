@@ -21,36 +21,44 @@ Program build_room_read(std::int64_t room) {
   return program;
 }
 
+std::vector<TableSchema> list_schemas() {
+  return {{.name = "coin",
+           .columns = {{"id"},
+                       {"owner"},
+                       {"serial"},
+                       {"amount", ValueType::kInt64, false, kInitialAmount},
+                       {"transfer_count", ValueType::kInt64, false, 0}},
+           .primary_key = {"id"},
+           .indexes = {{"by_owner", {"owner"}}, {"by_id", {"id"}}}},
+          {.name = "guest",
+           .columns = {{"id"}, {"room"}},
+           .primary_key = {"id"},
+           .indexes = {{"by_room", {"room"}}}},
+          {.name = "ticket",
+           .columns = {{.name = "id", .computed_default = next_value()}},
+           .primary_key = {"id"}}};
+}
+
+void create_remaining_tables(AsyncClient& client, std::size_t first_index,
+                             const StatusCallback& callback) {
+  if (const std::vector<TableSchema> schemas = list_schemas(); first_index < schemas.size()) {
+    return client.create_table_async(schemas[first_index], [=, &client](const auto& result) {
+      result.is_ok() ? create_remaining_tables(client, first_index + 1, callback)
+                     : callback(result.get_status());
+    });
+  }
+  Program program;
+  for (std::int64_t id = 0; id < kCoinCount; ++id) {
+    program.insert("coin", {id}).set("owner", id % kOwnerCount).set("serial", id);
+  }
+  client.execute_async(program, {}, {},
+                       [callback](const auto& result) { callback(result.get_status()); });
+}
+
 }  // namespace
 
 void RangeWorkload::create_tables(AsyncClient& client, const StatusCallback& callback) {
-  const auto insert_coins = [&client, callback](const TransactionResult& creation) {
-    Program program;
-    for (std::int64_t id = 0; id < kCoinCount; ++id) {
-      program.insert("coin", {id}).set("owner", id % kOwnerCount).set("serial", id);
-    }
-    creation.is_ok() ? client.execute_async(program, {}, {},
-                                            [callback](const TransactionResult& result) {
-                                              callback(result.get_status());
-                                            })
-                     : callback(creation.get_status());
-  };
-  const auto create_coins = [&client, insert_coins](const TransactionResult& creation) {
-    const TableSchema coins{.name = "coin",
-                            .columns = {{"id"},
-                                        {"owner"},
-                                        {"serial"},
-                                        {"amount", ValueType::kInt64, false, kInitialAmount},
-                                        {"transfer_count", ValueType::kInt64, false, 0}},
-                            .primary_key = {"id"},
-                            .indexes = {{"by_owner", {"owner"}}, {"by_id", {"id"}}}};
-    creation.is_ok() ? client.create_table_async(coins, insert_coins) : insert_coins(creation);
-  };
-  client.create_table_async({.name = "guest",
-                             .columns = {{"id"}, {"room"}},
-                             .primary_key = {"id"},
-                             .indexes = {{"by_room", {"room"}}}},
-                            create_coins);
+  create_remaining_tables(client, 0, callback);
 }
 
 void RangeWorkload::start_transactions() {
@@ -76,6 +84,7 @@ void RangeWorkload::start_transaction() {
       [this] { admit_guest(); },
       [this] { admit_guest_optimistically(); },
       [this] { dismiss_guest(); },
+      [this] { insert_ticket(); },
       [this] { read_room(); }};
   if (!is_stopped_) {
     random_.draw_bool(0.02) ? change_schema() : random_.draw_element(actions)();
@@ -206,6 +215,14 @@ void RangeWorkload::check_room(const OperationResult& guests) {
   if (guests.get_row_count() > kSeatCount) {
     report_violation(fmt::format("a room has {} guests; expected at most {}",
                                  guests.get_row_count(), kSeatCount));
+  }
+}
+
+void RangeWorkload::insert_ticket() {
+  Program program;
+  program.insert("ticket");
+  for (std::int64_t count = random_.draw_between(1, 4); count > 0; --count) {
+    execute_program(program);
   }
 }
 

@@ -11,6 +11,7 @@ namespace tessdb::sim {
 // - Coins move between keys and owners, and their number and total amount stay the same.
 // - A guest enters a room only if a range read finds a free seat, so no room is ever overfull.
 // - A range read includes each write that was acknowledged before it, unless a recovery lost that.
+// - A sequence gives no value to two rows, even across a recovery.
 // Meanwhile it builds and drops an index and a unique key of the coins.
 class RangeWorkload {
  public:
@@ -43,6 +44,7 @@ class RangeWorkload {
   void dismiss_guest();
   void read_room();
   void check_room(const OperationResult& guests);
+  void insert_ticket();
   void change_schema();
   void check_unique_key(const StatusCallback& callback);
 

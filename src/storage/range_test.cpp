@@ -227,7 +227,7 @@ TEST_P(RangeTest, IndexesThatAreBuiltDuringWritesAgreeWithTheModel) {
     probe.read("item", by_index(index.name)).limit_rows(0);
     EXPECT_EQ(database_.query_rows(probe), "failed_precondition");
     for (RowStore& store : database_.stores) {
-      while (store.update_indexes(1)) {
+      while (store.update_indexes(1, true)) {
         commit_point_write(database_, model_);
       }
     }
@@ -378,6 +378,13 @@ TEST(IndexMemoryTest, EntriesCountTowardTheLimitUntilTheIndexIsDropped) {
     ASSERT_TRUE(database.change_catalog(DropIndex{"item", index.name}).is_ok());
   }
   EXPECT_EQ(store.get_used_bytes(), store.get_logical_bytes());
+
+  ASSERT_TRUE(database.change_catalog(CreateIndex{"item", get_item_indexes()[0]}).is_ok());
+  while (database.stores[0].update_indexes(1, false)) {
+  }
+  Program probe;
+  probe.read("item", by_index("by_group")).limit_rows(0);
+  EXPECT_EQ(database.query_rows(probe), "out_of_memory");
 }
 
 }  // namespace

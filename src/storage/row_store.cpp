@@ -44,7 +44,9 @@ void RowStore::set_catalog(Catalog catalog) {
   changed_tables_.clear();
   for (const auto& table : tables_) {
     if (!table->is_dropped()) {
-      changed_tables_.push_back(table->get_id());
+      if (table->get_indexes().has_background_work()) {
+        changed_tables_.push_back(table->get_id());
+      }
       table_cache_[table->get_id().value % table_cache_.size()] = table.get();
     }
   }
@@ -114,13 +116,13 @@ bool RowStore::free_garbage(std::size_t row_limit) {
   return !garbage_.empty();
 }
 
-bool RowStore::update_indexes(std::size_t row_limit) {
-  while (!changed_tables_.empty()) {
-    TableStore* table = find_mutable_table(changed_tables_.back());
-    if (table != nullptr && table->get_indexes().run_background_step(row_limit)) {
+bool RowStore::update_indexes(std::size_t row_limit, bool has_memory) {
+  for (auto id = changed_tables_.begin(); id != changed_tables_.end();) {
+    TableIndexes& indexes = find_mutable_table(*id)->get_indexes();
+    if (indexes.free_entries(row_limit) || indexes.continue_build(row_limit, has_memory)) {
       return true;
     }
-    changed_tables_.pop_back();
+    id = indexes.is_out_of_memory() ? id + 1 : changed_tables_.erase(id);
   }
   return false;
 }

@@ -40,9 +40,9 @@ class RowStore {
   void clear();
   // Frees up to `row_limit` discarded rows and returns true if more remain. Call it in each poll.
   bool free_garbage(std::size_t row_limit = 1024);
-  // Adds about `row_limit` rows to a new index, or frees as many entries of a dropped one. Returns
-  // true if work remains. Call it in each poll.
-  bool update_indexes(std::size_t row_limit = 512);
+  // Frees about `row_limit` entries of a dropped index or, if `has_memory`, adds as many rows to a
+  // new one. Returns false if it had nothing that it could do.
+  bool update_indexes(std::size_t row_limit, bool has_memory);
   [[nodiscard]] RowMemory& get_memory() const { return *memory_; }
 
   // The result is valid until the next mutation.

@@ -8,6 +8,7 @@ namespace tessdb {
 
 void TableIndexes::set_table(const Table& table) {
   table_ = &table;
+  is_out_of_memory_ = false;
   std::vector<IndexState> kept;
   for (const Index& definition : table.indexes) {
     const auto old = std::ranges::find(indexes_, definition.id, &IndexState::id);
@@ -77,20 +78,29 @@ void TableIndexes::finish_write(ByteView key, RowVersion version) {
   }
 }
 
-bool TableIndexes::run_background_step(std::size_t row_limit) {
-  if (!dropped_indexes_.empty()) {
-    dropped_indexes_.back().free_entries(row_limit);
-    if (dropped_indexes_.back().empty()) {
-      dropped_indexes_.pop_back();
-    }
-    return true;
+bool TableIndexes::has_background_work() const {
+  return !dropped_indexes_.empty() || std::ranges::any_of(indexes_, &IndexState::is_incomplete);
+}
+
+bool TableIndexes::continue_build(std::size_t row_limit, bool has_memory) {
+  const auto index = std::ranges::find_if(indexes_, &IndexState::is_incomplete);
+  is_out_of_memory_ = index != indexes_.end() && !has_memory;
+  if (index == indexes_.end() || is_out_of_memory_) {
+    return false;
   }
-  const auto index = std::ranges::find_if(
-      indexes_, [](const IndexState& each) { return !each.build_cursor.is_finished; });
-  if (index != indexes_.end()) {
-    build_entries(*index, row_limit);
+  build_entries(*index, row_limit);
+  return true;
+}
+
+bool TableIndexes::free_entries(std::size_t row_limit) {
+  if (dropped_indexes_.empty()) {
+    return false;
   }
-  return index != indexes_.end();
+  dropped_indexes_.back().free_entries(row_limit);
+  if (dropped_indexes_.back().empty()) {
+    dropped_indexes_.pop_back();
+  }
+  return true;
 }
 
 void TableIndexes::encode_entry(const IndexState& index, const Row* row, Buffer& entry) const {

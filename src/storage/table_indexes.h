@@ -29,13 +29,19 @@ class TableIndexes {
   bool begin_write(const RowWrite& write);
   void finish_write(ByteView key, RowVersion version);
 
-  // Indexes or frees about `row_limit` rows. Returns true if work remains.
-  bool run_background_step(std::size_t row_limit);
-  // Leaves all indexes to run_background_step to free.
+  [[nodiscard]] bool has_background_work() const;
+  // Each handles about `row_limit` rows, and returns false if it had nothing that it could do.
+  bool continue_build(std::size_t row_limit, bool has_memory);
+  bool free_entries(std::size_t row_limit);
+  // Returns true if the last continue_build had work, but no memory.
+  [[nodiscard]] bool is_out_of_memory() const { return is_out_of_memory_; }
+  // Leaves all indexes to free_entries.
   void drop_all();
 
  private:
   struct IndexState {
+    [[nodiscard]] bool is_incomplete() const { return !build_cursor.is_finished; }
+
     TableId id;
     const Index* definition = nullptr;
     SecondaryIndex entries;
@@ -54,6 +60,7 @@ class TableIndexes {
   const Table* table_ = nullptr;
   std::vector<IndexState> indexes_;  // Parallel to table_->indexes.
   std::vector<SecondaryIndex> dropped_indexes_;
+  bool is_out_of_memory_ = false;
   Buffer entry_;
 };
 

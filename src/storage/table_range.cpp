@@ -19,11 +19,15 @@ TableRange::TableRange(const TableStore& table, ByteView encoded_range) : table_
 
 Status TableRange::check_range() const {
   const Table& table = table_.get_table();
+  if (!is_valid_ && index_ == nullptr) {
+    return {ErrorCode::kInvalidArgument, "the range is malformed or has no index"};
+  }
   if (!is_valid_) {
-    return index_ == nullptr
-               ? Status(ErrorCode::kInvalidArgument, "the range is malformed or has no index")
-               : make_error(ErrorCode::kFailedPrecondition, "index '{}' is being built",
-                            table.schema.indexes[index_ - table.indexes.data()].name);
+    const std::string& name = table.schema.indexes[index_ - table.indexes.data()].name;
+    return table_.get_indexes().is_out_of_memory()
+               ? make_error(ErrorCode::kOutOfMemory,
+                            "index '{}' does not fit within a node's memory limit", name)
+               : make_error(ErrorCode::kFailedPrecondition, "index '{}' is being built", name);
   }
   if (entries_ == nullptr && !table.is_ordered() && table_.get_row_count() > kMaxExaminedRowCount) {
     return make_error(ErrorCode::kLimitExceeded,

@@ -123,7 +123,7 @@ bool TableStore::install_stripe_versions(const StripeVersions& versions) {
 
 bool TableStore::free_rows(std::size_t row_limit) {
   indexes_.drop_all();
-  const bool has_entries = indexes_.run_background_step(row_limit);
+  const bool has_entries = indexes_.free_entries(row_limit);
   std::vector<const Row*> rows;
   index_->visit_rows(free_cursor_, [&](const Row& row) {
     rows.push_back(&row);

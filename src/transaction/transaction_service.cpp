@@ -11,6 +11,9 @@
 namespace tessdb {
 namespace {
 
+// A step takes about 0.1 ms, so a build leaves a worker most of its time.
+constexpr std::size_t kIndexedRowsPerStep = 64;
+constexpr Duration kIndexStepInterval = 400us;
 constexpr Duration kGaugeInterval = 100ms;
 
 // Returns std::nullopt unless `type` is a request, other than ExecuteRequest, that has a reply.
@@ -114,6 +117,7 @@ TimePoint TransactionService::poll(TimePoint now) {
   window_->execute_batches(batches_);
   visit_servers([&](PartitionServer& server) { wake_time = std::min(wake_time, server.poll()); });
   environment_->programs.release_programs();
+  wake_time = std::min(wake_time, update_indexes());
   if (now >= next_gauge_time_) {
     next_gauge_time_ = now + kGaugeInterval;
     update_gauges();
@@ -141,6 +145,21 @@ bool TransactionService::manage_memory() {
     has_work |= replica->state.run_background_step(environment_->settings.scan_page_bytes);
   }
   return has_work;
+}
+
+// The replicas take turns, so that no backup is far behind when the primaries finish.
+TimePoint TransactionService::update_indexes() {
+  if (environment_->now < next_index_time_) {
+    return next_index_time_;
+  }
+  for (std::size_t count = 0; count < replicas_.size(); ++count) {
+    index_turn_ = index_turn_ + 1 < replicas_.size() ? index_turn_ + 1 : 0;
+    if (replicas_[index_turn_]->state.update_indexes(
+            kIndexedRowsPerStep, used_bytes_ <= environment_->memory_limit_bytes)) {
+      return next_index_time_ = environment_->now + kIndexStepInterval;
+    }
+  }
+  return kNever;
 }
 
 void TransactionService::report_load() {

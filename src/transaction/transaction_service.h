@@ -68,6 +68,8 @@ class TransactionService final : public Actor, public PrimaryObserver {
   // Returns true if work remains.
   bool manage_memory();
   void report_load();
+  // Takes one step in building or freeing indexes. Returns the time of the next one.
+  TimePoint update_indexes();
   void update_gauges();
 
   std::unique_ptr<WorkerEnvironment> environment_;
@@ -81,6 +83,8 @@ class TransactionService final : public Actor, public PrimaryObserver {
   std::vector<PartitionServer*> servers_;
   std::vector<RequestBatch*> batches_;  // Of `servers_`.
   TimePoint load_start_time_ = kNever;
+  TimePoint next_index_time_ = TimePoint::min();
+  std::size_t index_turn_ = 0;
   TimePoint next_gauge_time_ = TimePoint::min();
 };
 
