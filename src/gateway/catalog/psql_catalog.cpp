@@ -63,9 +63,7 @@ std::string format_expression(const Expression& expression) {
 }
 
 // psql treats an OID as text, so a 64-bit hash serves and all gateways agree on it.
-std::string get_oid(const SqlTable& table) {
-  return std::to_string(std::hash<std::string>()(table.get_name()));
-}
+std::string get_oid(const SqlTable& table) { return std::to_string(table.name_hash); }
 
 void add_listing(const SqlTable& table, Rows& rows) {
   rows.push_back({"public", table.get_name(), "table", "admin"});

@@ -40,6 +40,7 @@ struct SqlTable {
       const std::vector<std::string>& names) const;
 
   std::shared_ptr<const Table> definition;
+  std::size_t name_hash = std::hash<std::string>()(get_name());
   std::vector<SqlColumn> columns;
   std::vector<std::uint16_t> visible_columns;
 };

@@ -92,6 +92,9 @@ class PlanExecutor {
     if (is_only_request && inputs.size() > 0 && source.read->access.kind == KeyKind::kScan) {
       return executor.scan_snapshot();
     }
+    if (is_only_request) {
+      executor.disable_tracking();
+    }
     // The gateway itself retries a statement that is a whole transaction.
     if (query.locks_rows && !context_.is_whole_transaction) {
       executor.enable_row_locks();

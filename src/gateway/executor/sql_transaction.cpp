@@ -26,6 +26,9 @@ bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
   if (steps.empty()) {
     return true;
   }
+  if (is_empty()) {
+    steps_.reserve_steps(steps.size());
+  }
   bool has_observation = false;
   const bool reads_range = steps.front().is_range();
   for (Step& step : steps) {

@@ -22,8 +22,8 @@ enum class WriteScope : std::uint8_t {
 Footprint make_footprint(const TableOperation& plan, WriteScope scope,
                          const std::optional<std::string>& key = {}) {
   std::size_t hash = static_cast<std::size_t>(scope);
-  boost::hash_combine(hash, plan.target.table->get_name());
-  boost::hash_combine(hash, key);
+  boost::hash_combine(hash, plan.target.table->name_hash);
+  boost::hash_combine(hash, std::hash<std::optional<std::string>>()(key));
   return hash;
 }
 
@@ -84,10 +84,13 @@ void add_unique_footprints(const TableOperation& plan, RowView row, Step& step) 
 }  // namespace
 
 Step::Step(const TableOperation& plan, TemplatePointer source, ExpressionEvaluator& evaluator,
-           RowView row)
+           RowView row, bool is_tracked)
     : table(plan.target.table),
       operation(std::move(source)),
       values(operation->compute_arguments(evaluator, row)) {
+  if (!is_tracked) {
+    return;
+  }
   add_row_footprints(plan, row, *this);
   if (operation->operation.kind == OperationKind::kRead) {
     provided.clear();

@@ -14,9 +14,10 @@ using PrimaryKey = std::vector<Value>;
 
 // One operation of a SQL transaction, with its parameter values.
 struct Step {
-  // `source` belongs to `plan`, and `row` holds its key or variables.
+  // `source` belongs to `plan`, and `row` holds its key or variables. A read that is not tracked
+  // has no footprints, so its transaction can have no write.
   Step(const TableOperation& plan, TemplatePointer source, ExpressionEvaluator& evaluator,
-       RowView row);
+       RowView row, bool is_tracked = true);
 
   // Returns a new step that reads everything on which the result of this one depends.
   [[nodiscard]] Step make_covering_read() const;

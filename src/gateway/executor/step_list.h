@@ -26,6 +26,7 @@ using Selection = std::vector<SelectedStep>;
 class StepList {
  public:
   void add_step(Step step);
+  void reserve_steps(std::size_t count) { steps_.reserve(count); }
   // Removes and returns the steps from `index` on.
   std::vector<Step> remove_steps(std::size_t index);
 

@@ -1,6 +1,7 @@
 #include "gateway/executor/table_executor.h"
 
 #include "gateway/types/array_value.h"
+#include "tessdb/limits.h"
 
 namespace tessdb::gateway {
 
@@ -24,6 +25,9 @@ void TableExecutor::add_keyed_steps(std::size_t input_index) {
     if (values.emplace_back(list_key_values(column)).empty()) {
       return;
     }
+  }
+  if (steps_.empty() && !values.empty()) {
+    steps_.reserve(std::min(values.back().size(), kMaxOperationCount));
   }
   add_key_combinations(values);
 }
@@ -113,7 +117,8 @@ std::string TableExecutor::set_primary_key(const PrimaryKey& key) {
 
 void TableExecutor::add_step(const TemplatePointer& operation) {
   context_.task.yield_periodically();
-  byte_count_ += steps_.emplace_back(plan_, operation, context_.evaluator, row_).get_byte_count();
+  byte_count_ +=
+      steps_.emplace_back(plan_, operation, context_.evaluator, row_, is_tracked_).get_byte_count();
   step_inputs_.push_back(input_index_);
   check_transaction_size(steps_.size(), byte_count_);
 }

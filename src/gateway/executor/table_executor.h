@@ -31,6 +31,8 @@ class TableExecutor {
 
   // Makes a read take the gateway's locks, and throw StatementConflict if it must be repeated.
   void enable_row_locks() { locks_rows_ = true; }
+  // For a read that is the whole transaction.
+  void disable_tracking() { is_tracked_ = false; }
   // For SELECT, UPDATE and DELETE.
   void add_keyed_steps(std::size_t input_index);
   // `values` are all columns of the row.
@@ -68,6 +70,7 @@ class TableExecutor {
   const RowBuffer& inputs_;
   RowConsumer consume_;
   bool locks_rows_ = false;
+  bool is_tracked_ = true;
 
   std::size_t input_index_ = 0;
   std::vector<ValueView> row_;  // The current input, with the key and the variables.
