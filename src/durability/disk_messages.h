@@ -177,6 +177,8 @@ struct PlanRestore {
   RestoreTarget target{};
   std::vector<Epoch> restart_epochs;
   std::optional<SealedLogEnd> sealed_end;
+  // The worker may be appending to this image already, so only it may be restored.
+  std::optional<ImageId> continued_image;
   std::optional<DamagedSource> damaged_source;  // Found by the previous attempt.
 };
 

@@ -76,6 +76,10 @@ void LogActor::release_entry(const PendingEntry& entry) {
 
 // The restore ends within the synced log, and the worker appends from there.
 void LogActor::queue_restore(PlanRestore request) {
+  if (request.continued_image) {
+    restore_requests_.push_back(std::move(request));
+    return;
+  }
   std::erase_if(pending_entries_, [&](const PendingEntry& entry) {
     if (entry.partition == request.partition) {
       release_entry(entry);
@@ -99,7 +103,9 @@ void LogActor::answer_worker_requests(TimePoint now) {
       images.discard_source(request.damaged_source->image, request.damaged_source->checkpoint);
     }
     const Result<RestorePlan> plan =
-        images.plan_restore(request.target, request.restart_epochs, request.sealed_end);
+        request.continued_image
+            ? images.plan_continued_restore(*request.continued_image, request.restart_epochs.back())
+            : images.plan_restore(request.target, request.restart_epochs, request.sealed_end);
     workers_.send(RestorePlanned{request.partition, request.restore_id, plan.get_status(),
                                  plan.is_ok() ? *plan : RestorePlan{}});
   }

@@ -133,7 +133,7 @@ Result<RestorePlan> PartitionImages::plan_restore(RestoreTarget target,
                                                   const std::vector<Epoch>& restart_epochs,
                                                   std::optional<SealedLogEnd> sealed_end) {
   discard_lost_checkpoints(restart_epochs);
-  const bool is_recovery = target == RestoreTarget::kRestartEpoch;
+  const bool is_recovery = target != RestoreTarget::kEndOfLog;
   const Epoch restart_epoch = restart_epochs.empty() ? Epoch{} : restart_epochs.back();
   if (is_recovery && restart_epoch == Epoch{}) {
     return RestorePlan{};
@@ -153,6 +153,17 @@ Result<RestorePlan> PartitionImages::plan_restore(RestoreTarget target,
   }
   return make_error(ErrorCode::kNotFound, "the disk has no checkpoint and log that restore {}",
                     is_recovery ? "epoch " + to_string(restart_epoch) : "a prefix of the log");
+}
+
+Result<RestorePlan> PartitionImages::plan_continued_restore(ImageId image,
+                                                            Epoch restart_epoch) const {
+  const auto found = std::ranges::find(images_, image, &Image::id);
+  if (std::optional<RestorePlan> plan =
+          found == images_.end() ? std::nullopt : found->make_plan(restart_epoch)) {
+    return *std::move(plan);
+  }
+  return make_error(ErrorCode::kNotFound, "the files that restored epoch {} are damaged",
+                    restart_epoch);
 }
 
 void PartitionImages::discard_source(ImageId image, std::optional<CheckpointId> checkpoint) {

@@ -44,6 +44,10 @@ class PartitionImages {
   // Returns kNotFound if no image restores `target`. The chosen image becomes the current one.
   Result<RestorePlan> plan_restore(RestoreTarget target, const std::vector<Epoch>& restart_epochs,
                                    std::optional<SealedLogEnd> sealed_end = std::nullopt);
+  // Plans the restore of `restart_epoch` from `image`, which may have records of the next
+  // generation.
+  [[nodiscard]] Result<RestorePlan> plan_continued_restore(ImageId image,
+                                                           Epoch restart_epoch) const;
   // Removes a source that could not be read: `checkpoint` if it is given, or else all of `image`.
   void discard_source(ImageId image, std::optional<CheckpointId> checkpoint);
   // Removes what is needed neither for `durable_epoch` or a later epoch, nor for a rejoin.

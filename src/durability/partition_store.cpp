@@ -17,8 +17,7 @@ void PartitionStore::clear() {
   restorer_.cancel();
   checkpointer_.cancel();
   state_.clear();
-  is_state_complete_ = is_skipping_records_ = false;
-  restore_result_.reset();
+  is_state_complete_ = is_skipping_records_ = is_ahead_of_restore_ = false;
 }
 
 void PartitionStore::reset(const View& view) {
@@ -31,17 +30,28 @@ void PartitionStore::start_restore(const View& view, RestoreTarget target) {
   restorer_.start(target, view);
 }
 
-void PartitionStore::finish_restore(const Result<RestoredImage>& outcome) {
-  if (!outcome.is_ok()) {
+std::optional<Result<LogPosition>> PartitionStore::poll_restore() {
+  const std::optional<Result<RestoredImage>> outcome = restorer_.take_outcome();
+  if (!outcome) {
+    return std::nullopt;
+  }
+  if (!outcome->is_ok()) {
     channel_.get_context()
         .metrics.get_counter("failed_restores_total", "Partitions that the disk could not restore")
         .add();
-    restore_result_ = outcome.get_status();
-    return;
+    return outcome->get_status();
   }
-  continue_image(outcome->image.value_or(ImageId{generate_id()}), outcome->position);
+  const RestoredImage& restored = **outcome;
+  if (!std::exchange(is_ahead_of_restore_, false)) {
+    continue_image(restored.image.value_or(ImageId{generate_id()}), restored.position);
+  }
   is_state_complete_ = true;
-  restore_result_ = outcome->position;
+  return restored.position;
+}
+
+void PartitionStore::continue_log(LogPosition position) {
+  continue_image(restorer_.get_continued_image().value(), position);
+  is_ahead_of_restore_ = true;
 }
 
 void PartitionStore::continue_image(ImageId image, LogPosition position) {
@@ -64,7 +74,7 @@ void PartitionStore::append_committed(ByteView records, LogPosition last) {
     }
   }
   TESSDB_CHECK(records.empty() && committed_.lsn == last.lsn);
-  if (applied_.lsn < committed_.lsn) {
+  if (applied_.lsn < committed_.lsn && !is_ahead_of_restore_) {
     applied_ = committed_;
   }
   if (next_entry_.entry.closed_epoch != Epoch{}) {
@@ -95,7 +105,9 @@ void PartitionStore::hold_buffered_records() {
 void PartitionStore::send_held_records() {
   if (!held_records_.empty()) {
     thread_local Buffer storage;  // One for all partitions stays in the processor's cache.
-    held_entry_.entry.records = {state_.trim_disk_records(held_records_.get_view(), storage)};
+    const ByteView records = held_records_.get_view();
+    held_entry_.entry.records = {is_ahead_of_restore_ ? records
+                                                      : state_.trim_disk_records(records, storage)};
     channel_.send_entry(held_entry_);
     held_records_.clear();
   }
@@ -154,9 +166,6 @@ void PartitionStore::handle_message(const Message& message, TimePoint now) {
   dispatch_message<StartCheckpoint>(message, [&](const auto&) { start_checkpoint(now); });
   restorer_.handle_message(message, now);
   checkpointer_.handle_message(message);
-  if (const auto outcome = restorer_.take_outcome()) {
-    finish_restore(*outcome);
-  }
 }
 
 TimePoint PartitionStore::poll(TimePoint now) {

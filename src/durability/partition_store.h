@@ -12,7 +12,12 @@ class PartitionStore final : public ReplicaStore {
   PartitionStore(const ActorContext& context, PartitionId partition, ReplicatedState& state);
 
   void start_restore(const View& view, RestoreTarget target) override;
-  std::optional<Result<LogPosition>> poll_restore() override { return restore_result_; }
+  std::optional<Result<LogPosition>> poll_restore() override;
+  void resume_restore() override { restorer_.resume(); }
+  [[nodiscard]] bool can_continue_log() const override {
+    return restorer_.get_continued_image().has_value();
+  }
+  void continue_log(LogPosition position) override;
   void append_committed(ByteView records, LogPosition last) override;
   void set_applied_position(LogPosition position) override { applied_ = position; }
   void handle_revocation() override;
@@ -35,7 +40,6 @@ class PartitionStore final : public ReplicaStore {
 
  private:
   void reset(const View& view);
-  void finish_restore(const Result<RestoredImage>& outcome);
   void continue_image(ImageId image, LogPosition position);
   void hold_buffered_records();
   void send_held_records();
@@ -54,7 +58,7 @@ class PartitionStore final : public ReplicaStore {
   bool is_state_complete_ = false;  // False before and during a restore or a copy.
   bool is_disk_counted_ = true;
   bool is_skipping_records_ = false;
-  std::optional<Result<LogPosition>> restore_result_;
+  bool is_ahead_of_restore_ = false;
   LogPosition applied_;
   LogPosition committed_;
   AppendEntry next_entry_;  // Describes buffered_records_.

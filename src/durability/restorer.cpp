@@ -12,6 +12,7 @@ constexpr std::uint32_t kMaxIoErrorCount = 10;
 void Restorer::start(RestoreTarget target, const View& view) {
   cancel();
   io_error_count_ = 0;
+  is_deferred_ = target == RestoreTarget::kDeferredRestartEpoch;
   request_ = {channel_.get_partition(), request_.restore_id, target, view.restart_epochs};
   const std::optional<Seal>& seal = view.get_group(request_.partition).seal;
   if (seal && seal->state != SealState::kSealing) {
@@ -20,7 +21,15 @@ void Restorer::start(RestoreTarget target, const View& view) {
   channel_.send_to_log_lane(request_);
 }
 
+void Restorer::resume() {
+  is_deferred_ = false;
+  if (const std::optional<RestorePlanned> read = std::exchange(deferred_read_, {})) {
+    channel_.send_to_checkpoint_lane(*read);
+  }
+}
+
 void Restorer::cancel() {
+  deferred_read_.reset();
   ++request_.restore_id;
   consumed_bytes_ = 0;
   retry_time_ = kNever;
@@ -63,10 +72,15 @@ void Restorer::handle_plan(const RestorePlanned& planned) {
   const RestorePlan& plan = planned.plan;
   image_ = plan.image;
   checkpoint_ = plan.checkpoint ? std::optional(plan.checkpoint->id) : std::nullopt;
-  if (image_) {
-    channel_.send_to_checkpoint_lane(planned);
-  } else {
+  if (request_.target == RestoreTarget::kDeferredRestartEpoch) {
+    request_.continued_image = image_;
+  }
+  if (!image_) {
     outcome_ = RestoredImage{};
+  } else if (is_deferred_) {
+    deferred_read_ = planned;
+  } else {
+    channel_.send_to_checkpoint_lane(planned);
   }
 }
 
@@ -87,7 +101,7 @@ void Restorer::handle_end(const RestoreEnded& ended, TimePoint now) {
   }
   const std::string metric_name =
       fmt::format(R"(restores_total{{reason="{}",base="{}"}})",
-                  request_.target == RestoreTarget::kRestartEpoch ? "cluster_recovery" : "rejoin",
+                  request_.target == RestoreTarget::kEndOfLog ? "rejoin" : "cluster_recovery",
                   checkpoint_ ? "checkpoint" : "log");
   channel_.get_context().metrics.get_counter(metric_name, "Partitions restored from disk").add();
   outcome_ = RestoredImage{image_, ended.position};

@@ -20,7 +20,13 @@ class Restorer {
 
   // Precondition: the state is empty.
   void start(RestoreTarget target, const View& view);
+  // Lets a restore of kDeferredRestartEpoch read.
+  void resume();
   void cancel();
+  // For kDeferredRestartEpoch: the image of the first plan. No later attempt uses another one.
+  [[nodiscard]] std::optional<ImageId> get_continued_image() const {
+    return request_.continued_image;
+  }
   // Returns the outcome once, when the restore has ended. After an error the state is empty.
   std::optional<Result<RestoredImage>> take_outcome() { return std::exchange(outcome_, {}); }
 
@@ -38,6 +44,8 @@ class Restorer {
   DiskChannel& channel_;
   ReplicatedState& state_;
   PlanRestore request_;  // Replies with another restore_id are ignored.
+  bool is_deferred_ = false;
+  std::optional<RestorePlanned> deferred_read_;
   std::optional<ImageId> image_;
   std::optional<CheckpointId> checkpoint_;
   std::uint64_t consumed_bytes_ = 0;

@@ -105,9 +105,16 @@ NodeStatus MembershipService::get_status(TimePoint now) const {
     replica_->fill_status(status, now);
   }
   if (replica_ && status.state == NodeState::kLive && !report.has_complete_memory) {
-    status.state = NodeState::kJoining;
-    status.is_serving = false;
-    status.reason = "the group is restoring its partitions";
+    // After a cluster recovery, a durable epoch shows that every primary serves.
+    const View& view = *get_view();
+    if (view.live_since[context_.self.node.value] == Term{} && view.get_generation() > 1 &&
+        status.durable_epoch.generation == view.get_generation()) {
+      status.reason = "the node is restoring its backup partitions";
+    } else {
+      status.state = NodeState::kJoining;
+      status.is_serving = false;
+      status.reason = "the group is restoring its partitions";
+    }
   }
   if (replica_ && get_view() && get_view()->get_group(context_.self.node).is_sealed()) {
     status.reason = describe_return(*get_view(), context_.self.node, report);

@@ -40,6 +40,13 @@ class OfflinePlanner {
                                [&](Member member) { return draft_.is_connected(member); });
   }
 
+  // A group that is still restoring would report a new term late, and the watermark waits for that.
+  [[nodiscard]] bool can_start_term(const GroupView& group) const {
+    return is_serving(group) && std::ranges::all_of(group.live, [&](Member member) {
+             return facts_.find_report(member)->has_complete_memory;
+           });
+  }
+
   // A broken link to the proposer alone does not stop the group, so a witness must agree.
   [[nodiscard]] bool is_lost(Member member) const {
     const auto suspects_member = [&](Member witness) {
@@ -186,7 +193,8 @@ class OfflinePlanner {
 
   void start_return(Seal& seal) {
     if (const std::optional<Member> replica = find_returning_replica();
-        replica && choose_holder_group()) {
+        replica &&
+        std::ranges::any_of(next_.groups, std::bind_front(&OfflinePlanner::can_start_term, this))) {
       seal.state = SealState::kReturning;
       seal.return_term = next_.number;
       draft_.add_cause(
@@ -197,11 +205,11 @@ class OfflinePlanner {
 
   // A leader of an earlier view ignores the reports of that term, so it closes no further epoch.
   void start_term_elsewhere(const Seal& seal) {
-    const auto is_serving = [this](const GroupView& other) { return this->is_serving(other); };
-    const auto other = std::ranges::find_if(next_.groups, is_serving);
+    const auto other =
+        std::ranges::find_if(next_.groups, std::bind_front(&OfflinePlanner::can_start_term, this));
     if (other != next_.groups.end() &&
         std::ranges::none_of(next_.groups, [&](const GroupView& candidate) {
-          return is_serving(candidate) && candidate.term >= seal.return_term;
+          return can_start_term(candidate) && candidate.term >= seal.return_term;
         })) {
       other->term = next_.number;
       draft_.add_cause(fmt::format("started a term of group {}", other - next_.groups.begin()));

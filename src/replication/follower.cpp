@@ -95,7 +95,11 @@ void Follower::handle_start(const StreamStart& start) {
     copied_bytes_ = 0;
     copy_total_bytes_ = *start.copy_bytes;
     log_.start_copy(context_.view, start.start);
-  } else if (!log_.is_complete() || !log_.get_buffer().contains(start.start)) {
+  } else if (!log_.has_tail() && log_.can_follow_during_restore()) {
+    context_.count_event("replication_deferred_restores_total",
+                         "Partitions that this node followed before it had restored them");
+    log_.continue_during_restore(start.start);
+  } else if (!log_.has_tail() || !log_.get_buffer().contains(start.start)) {
     TESSDB_CHECK(log_.is_witness());
     context_.count_event("replication_witness_logs_total",
                          "Partition logs that this node started to witness");
@@ -122,9 +126,12 @@ TimePoint Follower::poll(TimePoint now) {
     if (header_.sequence == 0) {
       StreamRequest request{header_.partition, header_.stream,
                             context_.view.get_group(header_.partition).term};
-      if (log_.is_complete()) {
+      if (log_.has_tail()) {
         request.log = log_.summarize();
         request.accepts_copy = accepts_copy_;
+      } else if (log_.can_follow_during_restore()) {
+        request.is_at_restart_epoch = true;
+        request.accepts_copy = false;
       }
       context_.send_unless_backlogged(primary_.node, request);
     } else {
@@ -135,7 +142,12 @@ TimePoint Follower::poll(TimePoint now) {
       (context_.is_admissible || context_.is_incoming(header_.partition)) && is_current();
   needs_ack_ |= !std::exchange(was_admissible_, is_admissible) && is_admissible;
   // Withheld acknowledgements close the primary's window until the disk catches up.
-  if (needs_ack_ && !log_.is_copy_backlogged()) {
+  const bool is_backlogged =
+      log_.is_copy_backlogged() ||
+      (log_.is_ahead_of_restore() &&
+       log_.get_buffer().count_bytes_after(log_.get_buffer().get_base().lsn) >
+           context_.settings.get_max_log_memory_bytes());
+  if (needs_ack_ && !is_backlogged) {
     needs_ack_ = false;
     context_.send(primary_.node, StreamAck{header_, is_admissible});
   }

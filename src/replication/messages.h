@@ -30,6 +30,8 @@ struct StreamRequest {
   // False while witnesses may be able to extend `log`. A copy would discard it, and with it the
   // group's protection against the loss of the primary.
   bool accepts_copy = true;
+  // The follower is restoring the restart epoch, and has acknowledged nothing. It has no `log`.
+  bool is_at_restart_epoch = false;
 };
 
 // The first message of a stream. The follower discards its records after `start`.

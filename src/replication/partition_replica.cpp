@@ -13,22 +13,52 @@ void PartitionReplica::install_view(TimePoint now) {
     clear_role(now);
     fetched_state_ = LogState::kCurrent;
     const bool is_listed = contains_member(get_group().get_replicas(), context_.get_self());
-    log_.start_restore(context_.view,
-                       is_listed ? RestoreTarget::kRestartEpoch : RestoreTarget::kEndOfLog);
+    is_restore_deferred_ = is_backup();
+    log_.start_restore(context_.view, is_restore_deferred_ ? RestoreTarget::kDeferredRestartEpoch
+                                      : is_listed          ? RestoreTarget::kRestartEpoch
+                                                           : RestoreTarget::kEndOfLog);
   } else if (is_new_term && !is_restoring()) {
     assign_role(now);
+  } else if (is_new_term && follower_ && is_backup() && follower_->can_continue()) {
+    follower_->start_term();
+  } else if (is_new_term) {
+    clear_role(now);
+  }
+}
+
+bool PartitionReplica::is_backup() const {
+  const GroupView& group = get_group();
+  return is_live() && !group.is_offline() && !group.is_promoting &&
+         context_.get_primary(partition_) != context_.get_self();
+}
+
+void PartitionReplica::resume_restore() {
+  if (std::exchange(is_restore_deferred_, false)) {
+    log_.resume_restore();
+  }
+}
+
+void PartitionReplica::follow_during_restore() {
+  if (!is_backup()) {
+    resume_restore();
+  } else if (!follower_ && log_.can_follow_during_restore() &&
+             log_.get_tail().term <= get_group().term) {
+    follower_.emplace(context_, partition_, log_);
   }
 }
 
 void PartitionReplica::poll_restore(TimePoint now) {
   const std::optional<Status> status = log_.poll_restore();
   if (!status) {
+    follow_during_restore();
     return;
   }
+  is_restore_deferred_ = false;
   if (status->is_ok()) {
     spdlog::info("partition {}: restored up to LSN {}", partition_, log_.get_tail().lsn);
   } else if (!is_incoming()) {
     spdlog::warn("partition {}: not restored from disk: {}", partition_, *status);
+    clear_role(now);
   }
   assign_role(now);
 }

@@ -10,8 +10,8 @@
 namespace tessdb {
 
 // One partition that the node's group owns or is receiving. Takes the role that the view assigns to
-// it: primary or follower, and none while it restores from disk. It fetches from the witnesses
-// before it starts as a promoted primary, and while it is absent and has no stream.
+// it: primary or follower, and only that of a backup while it restores. It fetches from the
+// witnesses before it starts as a promoted primary, and while it is absent and has no stream.
 class PartitionReplica {
  public:
   PartitionReplica(ReplicationContext& context, PartitionId partition, ReplicatedState& state,
@@ -38,6 +38,13 @@ class PartitionReplica {
   [[nodiscard]] bool is_restoring() const {
     return log_.get_content() == ReplicaLog::Content::kRestoring;
   }
+  // After a cluster recovery a backup follows its primary at once, but reads its disk only after
+  // resume_restore, or when it stops being a backup.
+  [[nodiscard]] bool is_reading_disk() const { return is_restoring() && !is_restore_deferred_; }
+  [[nodiscard]] bool can_resume_restore() const {
+    return is_restore_deferred_ && log_.is_ahead_of_restore();
+  }
+  void resume_restore();
 
  private:
   [[nodiscard]] const GroupView& get_group() const { return context_.view.get_group(partition_); }
@@ -47,7 +54,9 @@ class PartitionReplica {
   [[nodiscard]] bool has_stream() const { return follower_ && follower_->has_stream(); }
   [[nodiscard]] bool is_at_seal() const;
   [[nodiscard]] LogState get_log_state() const;
+  [[nodiscard]] bool is_backup() const;
   void poll_restore(TimePoint now);
+  void follow_during_restore();
   void assign_role(TimePoint now);
   void handle_fetch_response(Member sender, const FetchResponse& response, TimePoint now);
   void update_fetcher(TimePoint now);
@@ -60,6 +69,7 @@ class PartitionReplica {
   PrimaryObserver& observer_;
   ReplicaLog log_;
   std::uint32_t generation_ = 0;
+  bool is_restore_deferred_ = false;
   Term term_;
   Term primary_since_;  // The term in which `primary_` started.
   // The log after this LSN is kept for an absent replica, until it exceeds catch_up_log_bytes.

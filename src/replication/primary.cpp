@@ -94,6 +94,10 @@ bool Primary::is_group_peer(NodeId node) const {
 }
 
 std::optional<Lsn> Primary::find_start_lsn(Member follower, const StreamRequest& request) const {
+  // Nothing has committed in this generation without a follower that is still live.
+  if (request.is_at_restart_epoch && contains_member(group_.live, follower)) {
+    return log_.get_commit_lsn();
+  }
   const LogBuffer& buffer = log_.get_buffer();
   const std::optional<Lsn> common_lsn =
       request.log ? buffer.find_common_prefix(*request.log) : std::nullopt;

@@ -16,6 +16,7 @@ constexpr std::size_t kMaxTrackedEpochCount = 256;
 void ReplicaLog::reset(LogPosition base, Content content) {
   buffer_.reset(base);
   content_ = content;
+  is_ahead_of_restore_ = false;
   commit_lsn_ = applied_lsn_ = durable_lsn_ = base.lsn;
   epoch_lsns_.clear();
   reported_commit_lsn_ = 0;
@@ -32,13 +33,25 @@ std::optional<Status> ReplicaLog::poll_restore() {
   if (!result) {
     return std::nullopt;
   }
-  if (result->is_ok()) {
+  if (result->is_ok() && is_ahead_of_restore_) {
+    TESSDB_CHECK(**result == buffer_.get_base(), "restored up to LSN {}; expected LSN {}",
+                 (*result)->lsn, buffer_.get_base().lsn);
+    content_ = Content::kComplete;
+    is_ahead_of_restore_ = false;
+    apply_records(commit_lsn_, false);
+  } else if (result->is_ok()) {
     reset(**result, Content::kComplete);
     store_->set_applied_position(**result);
   } else {
     reset({}, Content::kEmpty);
   }
   return result->get_status();
+}
+
+void ReplicaLog::continue_during_restore(LogPosition position) {
+  reset(position, Content::kRestoring);
+  is_ahead_of_restore_ = true;
+  store_->continue_log(position);
 }
 
 void ReplicaLog::start_copy(const View& view, LogPosition start) {
@@ -157,8 +170,10 @@ void ReplicaLog::commit_records(Lsn last_lsn) {
     commit_lsn_ = last_lsn;
     return;
   }
-  apply_records(last_lsn, false);
-  state_->confirm_records(last_lsn);
+  if (!is_ahead_of_restore_) {
+    apply_records(last_lsn, false);
+    state_->confirm_records(last_lsn);
+  }
   while (commit_lsn_ < last_lsn) {
     const RecordRange range = buffer_.read(commit_lsn_, last_lsn, kUnlimitedBytes);
     commit_lsn_ = range.last_lsn;

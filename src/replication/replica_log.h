@@ -39,6 +39,18 @@ class ReplicaLog {
   // Returns the result of the restore when it ends. After an error the content is kEmpty.
   std::optional<Status> poll_restore();
 
+  void resume_restore() { store_->resume_restore(); }
+  // Returns true if a stream can extend the log although the restore has not ended. Its committed
+  // records reach the disk at once, and the state when the restore ends.
+  [[nodiscard]] bool can_follow_during_restore() const {
+    return content_ == Content::kRestoring && store_->can_continue_log();
+  }
+  // Starts that log at `position`, at which the restore will end.
+  void continue_during_restore(LogPosition position);
+  [[nodiscard]] bool is_ahead_of_restore() const { return is_ahead_of_restore_; }
+  // Returns true if the buffer shows where the log ends.
+  [[nodiscard]] bool has_tail() const { return is_complete() || is_ahead_of_restore_; }
+
   // Starts an empty witness log after the committed position `base`.
   void start_witness_log(LogPosition base) { reset(base, Content::kComplete); }
 
@@ -70,7 +82,8 @@ class ReplicaLog {
   void record_durable_epoch(Epoch durable);
   // Frees committed records up to `max_lsn` while more than `retained_bytes` remain.
   void trim(std::size_t retained_bytes, Lsn max_lsn) {
-    buffer_.trim(retained_bytes, std::min(max_lsn, commit_lsn_));
+    buffer_.trim(retained_bytes,
+                 std::min(max_lsn, is_ahead_of_restore_ ? applied_lsn_ : commit_lsn_));
   }
 
  private:
@@ -87,6 +100,7 @@ class ReplicaLog {
   ReplicatedState* state_ = nullptr;
   ReplicaStore* store_ = nullptr;
   Content content_ = Content::kEmpty;
+  bool is_ahead_of_restore_ = false;
   LogBuffer buffer_;
   Lsn commit_lsn_ = 0;
   Lsn applied_lsn_ = 0;

@@ -11,6 +11,8 @@ enum class RestoreTarget : std::uint8_t {
   // The view starts a generation with this node live: restore exactly the last restart epoch. Every
   // replica must reach the same LogPosition. In generation 1 that is the empty log.
   kRestartEpoch,
+  // The same for a backup. The read waits for resume_restore, and the log can continue meanwhile.
+  kDeferredRestartEpoch,
   // The node rejoins: restore any committed prefix of the log of the view's generation. An error
   // makes the replica copy from a peer.
   kEndOfLog,
@@ -27,8 +29,15 @@ class ReplicaStore {
   // Appends continue from that position.
   virtual std::optional<Result<LogPosition>> poll_restore() = 0;
 
-  // Receives each committed record once, in LSN order, after it was applied. `records` holds whole
-  // records and ends at `last`.
+  // These three are for kDeferredRestartEpoch.
+  virtual void resume_restore() = 0;
+  // Returns true once the restore has chosen the image to which continue_log appends.
+  [[nodiscard]] virtual bool can_continue_log() const = 0;
+  // Lets appends continue from `position`, at which the restore will end, before it has.
+  virtual void continue_log(LogPosition position) = 0;
+
+  // Receives each committed record once, in LSN order; after it was applied, unless a restore still
+  // runs. `records` holds whole records and ends at `last`.
   virtual void append_committed(ByteView records, LogPosition last) = 0;
   // Reports the last record that the state includes, before the store is next polled. On a primary
   // it is ahead of append_committed, and a piece read now is usable only once it is committed.

@@ -126,11 +126,26 @@ TimePoint ReplicationService::poll(TimePoint now) {
   for (const auto& replica : replicas_) {
     deadline = std::min(deadline, replica->poll(now));
   }
+  if (resume_deferred_restore()) {
+    deadline = now;
+  }
   for (auto& [partition, witness] : witnesses_) {
     deadline = std::min(deadline, witness.poll(now));
   }
   send_report(now);
   return deadline;
+}
+
+// Service waits only for the primaries, so they have the disk first. The backups then restore one
+// at a time, which bounds the delay of requests.
+bool ReplicationService::resume_deferred_restore() {
+  const auto next = std::ranges::find_if(replicas_, &PartitionReplica::can_resume_restore);
+  if (next == replicas_.end() ||
+      std::ranges::any_of(replicas_, &PartitionReplica::is_reading_disk)) {
+    return false;
+  }
+  (*next)->resume_restore();
+  return true;
 }
 
 void ReplicationService::send_report(TimePoint now) {

@@ -41,6 +41,8 @@ class ReplicationService final : public Actor {
   void record_epochs(const EpochUpdate& update);
   [[nodiscard]] std::vector<std::pair<GroupId, Term>> list_backfilled_groups() const;
   void route_message(const Message& message, TimePoint now);
+  // Returns true if it has resumed one.
+  bool resume_deferred_restore();
   void send_report(TimePoint now);
 
   ReplicationContext context_;

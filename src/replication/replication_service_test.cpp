@@ -54,6 +54,9 @@ class FakePartition final : public ReplicatedState, public ReplicaStore {
     }
     return LogPosition{};
   }
+  void resume_restore() override {}
+  [[nodiscard]] bool can_continue_log() const override { return false; }
+  void continue_log(LogPosition) override {}
   void append_committed(ByteView, LogPosition) override {}
   void set_applied_position(LogPosition) override {}
   void handle_revocation() override {}
