@@ -50,6 +50,7 @@ class Attempt {
   [[nodiscard]] bool are_all_reads_unchanged() const {
     return unchanged_vote_count_ == steps_.size();
   }
+  [[nodiscard]] std::size_t count_steps() const { return steps_.size(); }
   [[nodiscard]] std::size_t count_steps(PartitionId partition) const;
   [[nodiscard]] std::vector<PartitionId> list_pending_partitions() const;
   // Returns a partition of an offline group whose vote is pending.

@@ -12,6 +12,7 @@ constexpr std::uint32_t kMaxFailedValidationCount = 3;
 
 bool DependentRead::begin_attempt() {
   is_validating_ = false;
+  sends_committed_versions_ = false;
   last_partition_.reset();
   return DependentTransaction::begin_attempt();
 }
@@ -29,12 +30,12 @@ bool DependentRead::run_stage() {
     return true;
   }
   Failure& failure = get_attempt().get_totals().failure;
-  if (!takes_locks() && !failure.is_set()) {
-    send_validations();
-  }
+  const bool is_serialized = !takes_locks() && !failure.is_set() && !send_validations();
   store_outcome();
   failure_ = std::exchange(failure, {});
-  read_barrier_ = primary_.log.request_barrier();
+  if (!is_serialized) {
+    read_barrier_ = primary_.log.request_barrier();
+  }
   is_validating_ = true;
   return true;
 }
@@ -43,10 +44,24 @@ bool DependentRead::takes_locks() const {
   return failed_validation_count_ >= kMaxFailedValidationCount;
 }
 
+void DependentRead::extend_step(StepRequest& step) const {
+  if (sends_committed_versions_) {
+    step.committed_version = primary_.committed_versions[step.partition.value];
+  }
+}
+
 void DependentRead::fetch_missing_rows() {
+  const std::span<const RowAccess> missing = environment_.evaluator.get_output().missing_accesses;
+  sends_committed_versions_ =
+      failed_validation_count_ == 0 && get_attempt().count_steps() == 0 &&
+      std::ranges::any_of(missing, [&](const RowAccess& access) {
+        return access.read.is_range && access.partition != missing.front().partition;
+      });
+  if (sends_committed_versions_) {
+    read_barrier_ = primary_.log.request_barrier();
+  }
   const std::span<const AccessBatch::Part> parts =
-      fetch_rows(environment_.evaluator.get_output().missing_accesses,
-                 takes_locks() ? StepKind::kLockForRead : StepKind::kRead, !takes_locks());
+      fetch_rows(missing, takes_locks() ? StepKind::kLockForRead : StepKind::kRead, !takes_locks());
   last_partition_.reset();
   if (parts.size() == 1 && get_attempt().count_steps(parts.front().partition) == 1) {
     last_partition_ = parts.front().partition;
@@ -54,12 +69,15 @@ void DependentRead::fetch_missing_rows() {
   last_round_version_ = make_row_version(primary_.state.get_last_position());
 }
 
-void DependentRead::send_validations() {
+bool DependentRead::send_validations() {
   const std::span<const RowAccess> accesses = environment_.evaluator.get_output().accesses;
   if (std::ranges::any_of(accesses, [&](const RowAccess& access) {
         return access.partition == primary_.id && access.read.version > last_round_version_;
       })) {
     last_partition_.reset();
+  } else if (sends_committed_versions_ && get_attempt().are_all_reads_unchanged()) {
+    environment_.metrics.one_round_reads.add();
+    return false;
   }
   if (last_partition_) {
     get_attempt().require_last_read_confirmation();
@@ -75,6 +93,7 @@ void DependentRead::send_validations() {
     step.read_set = read_set.get_view();
     get_attempt().send_step(step);
   }
+  return true;
 }
 
 void DependentRead::finish_validation() {

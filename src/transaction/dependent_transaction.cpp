@@ -31,7 +31,8 @@ bool DependentTransaction::execute_program() {
           primary_.state, environment_.topology, work, is_write())) {
     const bool will_lock = get_fields().identity && lacks_rows() &&
                            environment_.evaluator.get_output().home_partition != primary_.id;
-    wait_for_key(lock->key_hash, will_lock && lock->is_exclusive);
+    wait_for_key(lock->key_hash, will_lock && lock->is_exclusive,
+                 environment_.evaluator.list_dependent_ranges(primary_.id));
     return false;
   }
   if (environment_.evaluator.get_output().has_stale_hint && handle_stale_hint()) {
@@ -74,7 +75,8 @@ std::span<const AccessBatch::Part> DependentTransaction::fetch_rows(
   for (const AccessBatch::Part& part : parts) {
     StepRequest step = build_step(part.partition, kind, parts.size());
     step.returns_read_set = false;
-    step.confirms_read = confirms_read;
+    step.confirms_read = confirms_read && parts.size() == 1;
+    extend_step(step);
     step.accesses = part.accesses;
     get_attempt().send_step(step);
   }

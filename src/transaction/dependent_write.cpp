@@ -2,6 +2,7 @@
 
 #include "common/errors.h"
 #include "transaction/participant.h"
+#include "transaction/range_conflicts.h"
 
 namespace tessdb {
 namespace {
@@ -139,7 +140,11 @@ bool DependentWrite::hand_off(PartitionId decider) {
     return true;
   }
   if (const std::optional<Lock> lock = find_blocked_lock(primary_, record)) {
-    wait_for_key(lock->key_hash, lock->is_exclusive);
+    wait_for_key(lock->key_hash, lock->is_exclusive, record.ranges);
+    return true;
+  }
+  if (RangeConflictFinder(primary_.state).overtakes_waiter(record, primary_.waiters)) {
+    retry_attempt();
     return true;
   }
   evaluator.evaluate(primary_.state, work);

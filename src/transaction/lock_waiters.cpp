@@ -22,8 +22,22 @@ WaitResult LockWaiters::add_waiter(std::uint64_t key_hash, LockWaiter waiter) {
     return WaitResult::kQueueFull;
   }
   queue.push_back(attempt);
+  if (!waiter.ranges.empty()) {
+    range_attempts_.insert(attempt);
+  }
   waiters_.emplace(attempt, QueuedWaiter{key_hash, std::move(waiter)});
   return WaitResult::kWaiting;
+}
+
+std::vector<const LockWaiter*> LockWaiters::list_range_waiters() {
+  std::erase_if(range_attempts_,
+                [&](const AttemptId& attempt) { return !waiters_.contains(attempt); });
+  std::vector<const LockWaiter*> range_waiters;
+  range_waiters.reserve(range_attempts_.size());
+  for (const AttemptId& attempt : range_attempts_) {
+    range_waiters.push_back(&waiters_.at(attempt).waiter);
+  }
+  return range_waiters;
 }
 
 void LockWaiters::remove_waiter(const AttemptId& attempt) {

@@ -20,6 +20,7 @@ struct LockWaiter {
   bool changes_catalog = false;
   bool excludes_others = false;  // It keeps the key locked exclusively after it has run.
   std::string step;  // A participant's encoded StepRequest; empty for the home's own operations.
+  std::string ranges{};  // Encoded RowReads of the ranges that it reads in this partition.
 };
 
 enum class WaitResult : std::uint8_t { kWaiting, kMustDie, kQueueFull };
@@ -44,6 +45,10 @@ class LockWaiters {
   std::vector<AttemptId> take_new_blocking_attempts() {
     return std::exchange(new_blocking_attempts_, {});
   }
+
+  // Returns the waiters that have ranges, valid until the next change.
+  std::vector<const LockWaiter*> list_range_waiters();
+  [[nodiscard]] bool may_have_range_waiters() const { return !range_attempts_.empty(); }
 
   [[nodiscard]] bool has_woken_waiters() const { return !woken_attempts_.empty(); }
   [[nodiscard]] bool has_waiters(std::uint64_t key_hash) const {
@@ -79,6 +84,7 @@ class LockWaiters {
   std::size_t max_queue_length_;
   std::map<AttemptId, QueuedWaiter> waiters_;
   boost::unordered_flat_map<std::uint64_t, KeyQueues> queues_;
+  std::set<AttemptId> range_attempts_;  // Some may have stopped waiting.
   std::deque<AttemptId> woken_attempts_;
   std::set<AttemptId> blocking_attempts_;
   std::vector<AttemptId> new_blocking_attempts_;

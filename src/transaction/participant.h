@@ -27,7 +27,8 @@ class Participant {
   void run_prepare(const StepRequest& step, const LocalWork& work);
   // Returns the vote for the last evaluation, valid until the next one.
   Vote build_vote(const StepRequest& step);
-  void wait_for_key(const StepRequest& step, std::uint64_t key_hash, bool excludes_others);
+  void wait_for_key(const StepRequest& step, std::uint64_t key_hash, bool excludes_others,
+                    ByteView ranges = {});
 
   void resolve_prepare(const Prepare& prepare, const std::optional<DecisionView>& decision);
 

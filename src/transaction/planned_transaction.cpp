@@ -93,7 +93,7 @@ bool PlannedTransaction::evaluate_home(const LocalWork& work) {
   const std::optional<std::uint64_t> blocked_key = environment_.evaluator.evaluate_unless_blocked(
       primary_.state, work, get_fields().identity.has_value());
   if (blocked_key) {
-    wait_for_key(*blocked_key);
+    wait_for_key(*blocked_key, false, environment_.evaluator.list_ranges(work));
   }
   return !blocked_key;
 }

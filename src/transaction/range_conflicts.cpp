@@ -38,6 +38,19 @@ void RangeConflictFinder::check_prepared_ranges(ByteView write_set, ByteView ope
   }
 }
 
+bool RangeConflictFinder::overtakes_range_waiter(const PrepareRecord& record,
+                                                 LockWaiters& waiters) {
+  bool is_overtaking = false;
+  for (const LockWaiter* waiter : waiters.list_range_waiters()) {
+    visit_encoded<RowRead>(waiter->ranges, [&](const RowRead& read) {
+      is_overtaking =
+          is_overtaking || (waiter->age < record.age &&
+                            is_range_changed(read, record.effects.write_set, record.open_writes));
+    });
+  }
+  return is_overtaking;
+}
+
 bool RangeConflictFinder::is_range_changed(const RowRead& read, ByteView write_set,
                                            ByteView open_writes) {
   compared_bytes_ += write_set.size() + open_writes.size();

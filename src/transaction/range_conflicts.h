@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "partition/partition_state.h"
+#include "transaction/lock_waiters.h"
 
 namespace tessdb {
 
@@ -30,10 +31,17 @@ class RangeConflictFinder {
     }
   }
 
+  // Returns true if `record` would delay an older transaction that waits to read a range. The
+  // prepare must then be declined: overlapping writers would otherwise starve the reader.
+  bool overtakes_waiter(const PrepareRecord& record, LockWaiters& waiters) {
+    return waiters.may_have_range_waiters() && overtakes_range_waiter(record, waiters);
+  }
+
   // Returns the key to wait for.
   [[nodiscard]] std::optional<std::uint64_t> get_blocked_key() const { return blocked_key_; }
 
  private:
+  bool overtakes_range_waiter(const PrepareRecord& record, LockWaiters& waiters);
   void check_range(const RowRead& read);
   void check_prepared_ranges(ByteView write_set, ByteView open_writes);
   [[nodiscard]] bool is_range_changed(const RowRead& read, ByteView write_set,

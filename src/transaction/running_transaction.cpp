@@ -255,10 +255,15 @@ void RunningTransaction::finish_read(Barrier barrier) {
   finish_transaction();
 }
 
-void RunningTransaction::wait_for_key(std::uint64_t key_hash, bool excludes_others) {
-  switch (primary_.waiters.add_waiter(
-      key_hash, {get_attempt().get_id(), age_, get_attempt().has_locking_steps(),
-                 request_.changes_catalog(), excludes_others})) {
+void RunningTransaction::wait_for_key(std::uint64_t key_hash, bool excludes_others,
+                                      ByteView ranges) {
+  switch (primary_.waiters.add_waiter(key_hash, {get_attempt().get_id(),
+                                                 age_,
+                                                 get_attempt().has_locking_steps(),
+                                                 request_.changes_catalog(),
+                                                 excludes_others,
+                                                 {},
+                                                 std::string(ranges)})) {
     case WaitResult::kWaiting:
       environment_.metrics.lock_waits.add();
       break;

@@ -83,7 +83,7 @@ class RunningTransaction {
   // Makes the attempt of `handoff` the only one of this transaction. It waits for all votes.
   void adopt_attempt(const Handoff& handoff);
   // `excludes_others` is that of LockWaiter.
-  void wait_for_key(std::uint64_t key_hash, bool excludes_others = false);
+  void wait_for_key(std::uint64_t key_hash, bool excludes_others = false, ByteView ranges = {});
   void refuse_stale_hint(const Failure& failure);
   void retry_attempt();
   // Ends the attempt without starting another.

@@ -151,16 +151,33 @@ std::optional<Lock> WorkEvaluator::evaluate_dependent(const PartitionState& stat
   return blocked_key ? std::optional(Lock{*blocked_key}) : std::nullopt;
 }
 
+void WorkEvaluator::add_range(const RowRead& read) {
+  if (read.is_range) {
+    encode(ranges_, read);
+  }
+}
+
+ByteView WorkEvaluator::list_ranges(const LocalWork& work) {
+  PrepareRecord record;
+  describe_footprint(work, false, record);
+  return record.ranges;
+}
+
+ByteView WorkEvaluator::list_dependent_ranges(PartitionId partition) {
+  ranges_.clear();
+  for (const RowAccess& access : get_output().accesses) {
+    if (access.partition == partition) {
+      add_range(access.read);
+    }
+  }
+  return ranges_.get_view();
+}
+
 void WorkEvaluator::describe_footprint(const LocalWork& work, bool allows_exclusive,
                                        PrepareRecord& record) {
   ranges_.clear();
   open_writes_.clear();
-  const auto add_range = [&](const RowRead& read) {
-    if (read.is_range) {
-      encode(ranges_, read);
-    }
-  };
-  work.visit_validated_reads(add_range);
+  work.visit_validated_reads([&](const RowRead& read) { add_range(read); });
   visit_encoded<RowAccess>(work.accesses, [&](const RowAccess& access) {
     const RowRead& read = access.read;
     add_range(read);

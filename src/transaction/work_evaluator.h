@@ -69,6 +69,10 @@ class WorkEvaluator {
   std::optional<Lock> evaluate_dependent(const PartitionState& state, const Topology& topology,
                                          const LocalWork& work, bool is_write);
   void clear_output();
+  // Both return encoded RowReads, valid until the next call of either or of describe_footprint: the
+  // ranges of `work`, and those that the last evaluate_dependent has read in `partition`.
+  ByteView list_ranges(const LocalWork& work);
+  ByteView list_dependent_ranges(PartitionId partition);
   // Sets the ranges and the open writes of `record`, valid until the next call.
   void describe_footprint(const LocalWork& work, bool allows_exclusive, PrepareRecord& record);
 
@@ -88,6 +92,7 @@ class WorkEvaluator {
 
  private:
   static std::uint64_t get_memory_limit(const PartitionState& state);
+  void add_range(const RowRead& read);
   void record_status(Status status);
 
   Executor executor_;
