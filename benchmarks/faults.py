@@ -150,8 +150,9 @@ def main() -> None:
         report = load.stop()
         print(f"ledger check {report['ledger_check']}, {report['error_count']} errors",
               *report["failure_examples"].values(), sep="; ")
-    worst = {name: fault_figures.find_worst_figures(results) for name, results in trials.items()}
-    common.write_results(options, {"worst": worst, "trials": trials, "report": report})
+        worst = {name: fault_figures.find_worst_figures(results)
+                 for name, results in trials.items()}
+        common.write_results(options, {"worst": worst, "trials": trials, "report": report})
     print(json.dumps(worst))
 
 
