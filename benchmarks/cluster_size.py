@@ -62,11 +62,11 @@ def measure_steady_state(cluster: Cluster, duration_seconds: float) -> Json:
                       "resident_mb": sum_resident_bytes(pids) // len(pids) // 10**6}
 
 
-def measure_view_change_ms(cluster: Cluster, victim_id: int) -> int:
+def measure_view_change_ms(cluster: Cluster, killed_node_id: int) -> int:
     """Return the time from killing a node until every other process has logged the next view."""
-    pattern = re.compile(rf"^(\S+) .*\] view \d+: .*node {victim_id} \(", re.M)
+    pattern = re.compile(rf"^(\S+) .*\] view \d+: .*node {killed_node_id} \(", re.M)
     log_offsets = {node_id: cluster.get_log_path(node_id).stat().st_size
-                   for node_id in cluster.process_ids if node_id != victim_id}
+                   for node_id in cluster.process_ids if node_id != killed_node_id}
 
     def read_installation_times() -> list[float]:
         matches = [pattern.search(cluster.get_log_path(node_id).read_text(), offset)
@@ -74,11 +74,11 @@ def measure_view_change_ms(cluster: Cluster, victim_id: int) -> int:
         return [datetime.fromisoformat(match[1]).timestamp() for match in matches if match]
 
     kill_time = time.time()
-    cluster.kill_nodes(victim_id)
+    cluster.kill_nodes(killed_node_id)
     wait_until(lambda: len(read_installation_times()) == len(log_offsets),
-               f"a view without node {victim_id}")
+               f"a view without node {killed_node_id}")
     delay_seconds = max(read_installation_times()) - kill_time
-    cluster.start_nodes(victim_id)
+    cluster.start_nodes(killed_node_id)
     cluster.wait_until_healthy()
     return round(1000 * delay_seconds)
 
@@ -92,8 +92,8 @@ def measure_cluster(cluster: Cluster, options: argparse.Namespace) -> Json:
     load = BackgroundLoad(cluster, options.rate_per_node * node_count)
     loaded_figures = measure_steady_state(cluster, options.duration)
     # Node 1 is the first leader.
-    view_change_ms = [measure_view_change_ms(cluster, victim_id)
-                      for victim_id in (1, node_count // 2 + 1, node_count)]
+    view_change_ms = [measure_view_change_ms(cluster, killed_node_id)
+                      for killed_node_id in (1, node_count // 2 + 1, node_count)]
     report = load.stop()
     verify_database(cluster)
     return {"idle": idle_figures, "loaded": loaded_figures, "view_change_ms": view_change_ms,

@@ -52,6 +52,9 @@ TimePoint Acceptor::poll(TimePoint now) {
 }
 
 void Acceptor::record_chosen(Proposal chosen) {
+  TESSDB_CHECK(is_ready_);
+  TESSDB_CHECK(!state_.chosen || chosen.view.number > state_.chosen->view.number,
+               "view {} does not follow the chosen view", chosen.view.number);
   state_.chosen = std::move(chosen);
   state_.promised = {};
   state_.accepted.reset();
@@ -108,7 +111,7 @@ void Acceptor::record_disk_status(const Status& status, TimePoint now) {
     context_.metrics
         .get_counter("voter_store_errors_total", "Failed reads and writes of the voter state")
         .add();
-    retry_time_ = now + context_.config.membership.proposal_timeout;
+    retry_time_ = now + kProposalTimeout;
   }
   disk_status_ = status;
 }
@@ -163,8 +166,10 @@ void Acceptor::handle_request(VoteRequest& request, NodeId proposer, TimePoint n
 }
 
 void Acceptor::record_promise(Ballot ballot, TimePoint now) {
+  TESSDB_CHECK(ballot >= state_.promised, "round {} is below the promised round {}", ballot.round,
+               state_.promised.round);
   if (ballot.proposer != state_.promised.proposer) {
-    reserved_until_ = now + context_.config.membership.proposal_timeout;
+    reserved_until_ = now + kProposalTimeout;
     is_contested_ |= state_.promised != Ballot{};
   }
   is_dirty_ |= ballot.is_recovery && ballot != state_.promised;

@@ -138,6 +138,7 @@ TEST_F(AcceptorTest, CrashLoopKeepsTheRightToVote) {
 
 TEST_F(AcceptorTest, StateOfAnUnsupportedVersionEndsTheProcess) {
   View view = TestFacts(1, 2).get_view();
+  ++view.number.value;
   ++view.active_version.value;
   get_acceptor().record_chosen({view, "finalized"});
   run_for(20ms);

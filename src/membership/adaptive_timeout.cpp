@@ -21,12 +21,12 @@ void RecurringDelay::set_longest_delay(Duration delay) {
 }
 
 Duration AdaptiveTimeout::get_timeout() const {
-  const auto scale_delay = [this](const RecurringDelay& delay, Duration limit) {
-    return std::min(limit, std::chrono::duration_cast<Duration>(delay.get_delay() *
-                                                                settings_.suspicion_jitter_factor));
+  static constexpr int kJitterFactor = 4;
+  const auto scale_delay = [](const RecurringDelay& delay, Duration limit) {
+    return std::min(limit, kJitterFactor * delay.get_delay());
   };
   return std::max({settings_.min_suspicion_timeout,
-                   scale_delay(peer_delay_, settings_.max_suspicion_timeout),
+                   scale_delay(peer_delay_, settings_.get_max_suspicion_timeout()),
                    scale_delay(own_delay_, settings_.descheduled_worker_timeout)});
 }
 

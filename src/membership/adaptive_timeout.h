@@ -45,7 +45,7 @@ class AdaptiveTimeout {
   // `settings` must outlive this object.
   explicit AdaptiveTimeout(const MembershipSettings& settings)
       : settings_(settings),
-        peer_delay_(1s, settings.max_suspicion_timeout),
+        peer_delay_(1s, settings.get_max_suspicion_timeout()),
         own_delay_(100ms, settings.descheduled_worker_timeout) {}
 
   void record_peer_delay(Duration delay) { peer_delay_.record_delay(delay); }

@@ -12,8 +12,7 @@ namespace {
 constexpr TimePoint kStart{1h};
 
 TEST(AdaptiveTimeoutTest, FollowsRecurringJitterButNotPauses) {
-  const MembershipSettings settings{
-      .min_suspicion_timeout = 30ms, .max_suspicion_timeout = 200ms, .suspicion_jitter_factor = 3};
+  const MembershipSettings settings;
   AdaptiveTimeout timeout(settings);
   TimePoint now = kStart;
   const auto record_window = [&](Duration gap) {
@@ -23,9 +22,9 @@ TEST(AdaptiveTimeoutTest, FollowsRecurringJitterButNotPauses) {
   };
   EXPECT_EQ(record_window(300ms), 30ms);
   EXPECT_EQ(record_window(300ms), 30ms);
-  EXPECT_EQ(record_window(90ms), 30ms);
-  EXPECT_EQ(record_window(20ms), 60ms);
-  EXPECT_EQ(record_window(90ms), 200ms);
+  EXPECT_EQ(record_window(70ms), 30ms);
+  EXPECT_EQ(record_window(15ms), 60ms);
+  EXPECT_EQ(record_window(70ms), 75ms);
   for (int window_count = 0; window_count < 30; ++window_count) {
     record_window(1ms);
   }
@@ -93,11 +92,11 @@ TEST(FlapDamperTest, DoublesTheDelayUntilTheNodeIsStable) {
   const NodeId node{2};
   TimePoint now = kStart;
   for (const Duration expected : {0ms, 100ms, 200ms, 400ms, 500ms}) {
-    EXPECT_EQ(damper.record_disturbance(node, now += 1s), expected);
+    EXPECT_EQ(damper.record_removal(node, now += 1s), expected);
     EXPECT_EQ(damper.get_readmission_time(node), now + expected);
     damper.record_admission(node, now += 5s);
   }
-  EXPECT_EQ(damper.record_disturbance(node, now + 3s), 0ms);
+  EXPECT_EQ(damper.record_removal(node, now + 3s), 0ms);
 }
 
 // The table of node 1 in a cluster of two nodes.

@@ -7,8 +7,8 @@
 
 namespace tessdb {
 
-// Delays the readmission of nodes that repeatedly disturb their group. The delay doubles with each
-// disturbance that follows the previous admission within flap_window plus the previous delay.
+// Delays the readmission of nodes that repeatedly leave the ack set. The delay doubles with each
+// removal that follows the previous admission within flap_window plus the previous delay.
 class FlapDamper {
  public:
   // `settings` must outlive this object.
@@ -16,7 +16,7 @@ class FlapDamper {
 
   void record_admission(NodeId node, TimePoint now);
   // Records that `node` left the ack set, or stalled commits as a learner. Returns its delay.
-  Duration record_disturbance(NodeId node, TimePoint now);
+  Duration record_removal(NodeId node, TimePoint now);
   // Returns the time before which `node` must not be admitted.
   [[nodiscard]] TimePoint get_readmission_time(NodeId node) const;
 

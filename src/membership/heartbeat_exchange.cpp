@@ -54,7 +54,7 @@ TimePoint HeartbeatExchange::poll(TimePoint now) {
     quorum_time_ = std::max(quorum_time_, direct_quorum_time_);
   }
   if (is_due) {
-    next_probe_time_ = now + settings_.control_heartbeat_interval;
+    next_probe_time_ = now + kControlHeartbeatInterval;
     ++interval_count_;
     const NodeSet targets = choose_periodic_targets(now);
     peers_.record_periodic_probes(targets);
@@ -128,7 +128,7 @@ void HeartbeatExchange::handle_probe(Member sender, Heartbeat& probe, TimePoint 
 
 // Relayed evidence is up to three intervals old without any fault.
 bool HeartbeatExchange::is_quorum_evidence_stale(TimePoint now) const {
-  return quorum_time_ < now - settings_.control_timeout - 2 * settings_.control_heartbeat_interval;
+  return quorum_time_ < now - settings_.control_timeout - 2 * kControlHeartbeatInterval;
 }
 
 bool HeartbeatExchange::is_leader_working(TimePoint now) const {
@@ -138,7 +138,7 @@ bool HeartbeatExchange::is_leader_working(TimePoint now) const {
 
 // A node can have evidence of a quorum that no member of the leader's ack set reaches.
 bool HeartbeatExchange::needs_fallback_supervisor(TimePoint now) const {
-  return is_quorum_evidence_stale(now) || proposer_time_ < now - settings_.quorum_timeout;
+  return is_quorum_evidence_stale(now) || proposer_time_ < now - settings_.get_quorum_timeout();
 }
 
 bool HeartbeatExchange::has_fallback_turn() const {
@@ -146,7 +146,7 @@ bool HeartbeatExchange::has_fallback_turn() const {
       std::max(1U, static_cast<std::uint32_t>(peers_.get_topology().list_members().size()) /
                        kFallbackSupervisorCount);
   const std::uint64_t turn =
-      interval_count_ * settings_.control_heartbeat_interval / settings_.quorum_timeout;
+      interval_count_ * kControlHeartbeatInterval / settings_.get_quorum_timeout();
   return (turn + context_.self.node.value) % turn_count == 0;
 }
 

@@ -34,7 +34,7 @@ class HeartbeatExchange {
   [[nodiscard]] bool has_lossy_link(TimePoint now) const { return loss_detector_.is_lossy(now); }
   // Returns the time at which the evidence of a connected quorum expires.
   [[nodiscard]] TimePoint get_quorum_deadline() const {
-    return quorum_time_ + settings_.quorum_timeout;
+    return quorum_time_ + settings_.get_quorum_timeout();
   }
 
  private:

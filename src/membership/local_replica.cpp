@@ -23,7 +23,7 @@ void LocalReplica::record_view(const std::optional<View>& previous, const View& 
         is_same_generation && find_member(previous->get_group(self_.node).live, node) != nullptr;
     const bool is_live = find_member(group.live, node) != nullptr;
     if (was_live && !is_live) {
-      record_disturbance(node, now);
+      record_removal(node, now);
     } else if (is_live && !was_live) {
       flap_damper_.record_admission(node, now);
     }
@@ -48,6 +48,8 @@ void LocalReplica::install_view(const View& view, bool is_in_service, TimePoint 
                                          get_node_state(view, self_) == NodeState::kJoining)) {
     return;
   }
+  TESSDB_CHECK(view.number > installed_view_, "view {} follows view {}", view.number,
+               installed_view_);
   installed_view_ = view.number;
   workers_.install_view(view);
   durability_.install_view(view, now);
@@ -113,8 +115,8 @@ void LocalReplica::fill_status(NodeStatus& status, TimePoint now) const {
   status.durable_epoch = durability_.get_epochs().durable;
 }
 
-void LocalReplica::record_disturbance(NodeId node, TimePoint now) {
-  if (const Duration delay = flap_damper_.record_disturbance(node, now); delay > Duration{}) {
+void LocalReplica::record_removal(NodeId node, TimePoint now) {
+  if (const Duration delay = flap_damper_.record_removal(node, now); delay > Duration{}) {
     spdlog::warn("node {} flaps; delaying its readmission by {} ms", node, delay / 1ms);
     context_.metrics
         .get_counter("delayed_readmissions_total", "Readmissions delayed because a node flaps")
@@ -135,7 +137,7 @@ void LocalReplica::record_replication(const GroupView& group, WorkerReport& repl
       std::exchange(stalled_learner_term_, group.term) != group.term) {
     for (const NodeId node : group_peers_) {
       if (find_member(group.live, node) == nullptr) {
-        record_disturbance(node, now);
+        record_removal(node, now);
       }
     }
   }

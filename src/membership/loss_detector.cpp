@@ -15,17 +15,17 @@ LossDetector::LossDetector(const MembershipSettings& settings, std::size_t peer_
     : settings_(settings), required_peer_count_(std::min(kRequiredPeerCount, peer_count)) {}
 
 TimePoint LossDetector::record_run(TimePoint now) {
-  if (std::exchange(run_time_, now) < now - settings_.control_heartbeat_interval * 5 / 8) {
+  if (std::exchange(run_time_, now) < now - kControlHeartbeatInterval * 5 / 8) {
     stall_end_time_ = now;
   }
-  return now + settings_.control_heartbeat_interval / 2;
+  return now + kControlHeartbeatInterval / 2;
 }
 
 void LossDetector::record_reply(NodeId peer, TimePoint probe_time, TimePoint now) {
   Path& path = paths_[peer];
   path.shortest_round_trip = std::min(path.shortest_round_trip, now - probe_time);
   const Duration delay = now - probe_time - path.shortest_round_trip;
-  if (delay < settings_.control_heartbeat_interval * 3 / 4) {
+  if (delay < kControlHeartbeatInterval * 3 / 4) {
     path.timely_reply_time = now;
     return;
   }
@@ -50,7 +50,7 @@ void LossDetector::record_reply(NodeId peer, TimePoint probe_time, TimePoint now
 }
 
 bool LossDetector::was_stalled(TimePoint now) const {
-  return stall_end_time_ > now - settings_.control_heartbeat_interval / 2;
+  return stall_end_time_ > now - kControlHeartbeatInterval / 2;
 }
 
 bool LossDetector::has_late_reply(TimePoint now) const {

@@ -73,6 +73,7 @@ TimePoint MembershipService::poll(TimePoint now) {
 }
 
 void MembershipService::publish_view(Proposal chosen, TimePoint now) {
+  TESSDB_CHECK(is_ready_);
   ChosenView message{std::move(chosen)};
   const Topology& topology = message.proposal.view.topology;
   context_.learn_addresses(topology);
@@ -217,7 +218,7 @@ void MembershipService::start_if_ready(TimePoint now) {
     has_data_files_ = summary->watermark_state != WatermarkState::kAbsent;
   }
   is_ready_ = true;
-  next_rejection_check_ = now + context_.config.membership.quorum_timeout;
+  next_rejection_check_ = now + context_.config.membership.get_quorum_timeout();
 }
 
 void MembershipService::exit_if_retired() {
@@ -235,7 +236,7 @@ void MembershipService::exit_if_rejected(TimePoint now) {
   if (now < next_rejection_check_) {
     return;
   }
-  next_rejection_check_ = now + context_.config.membership.quorum_timeout;
+  next_rejection_check_ = now + context_.config.membership.get_quorum_timeout();
   std::vector<std::string_view> rejections;
   for (const PeerTable::Peer& peer : peers_.get_peers()) {
     if (peer.report_sequence > 0) {
@@ -358,7 +359,7 @@ std::string_view MembershipService::find_refusal_reason(TimePoint now) const {
   if (!has_quorum(now)) {
     return "the process has no evidence of a quorum";
   }
-  return ack_set_contact_time_ < now - context_.config.membership.quorum_timeout
+  return ack_set_contact_time_ < now - context_.config.membership.get_quorum_timeout()
              ? "a replica or witness of the node's group is unreachable and cannot be replaced"
              : "";
 }

@@ -121,9 +121,8 @@ Fault PeerTable::get_fault(NodeId node) const {
   const Duration timeout = (peer.incarnation == Incarnation{} ? kFirstContactTimeoutFactor : 1) *
                            settings_.control_timeout;
   // The count includes a probe that may have been sent only just now.
-  return peer.unanswered_count * settings_.control_heartbeat_interval > timeout
-             ? Fault::kUnreachable
-             : Fault::kNone;
+  return peer.unanswered_count * kControlHeartbeatInterval > timeout ? Fault::kUnreachable
+                                                                     : Fault::kNone;
 }
 
 std::vector<Suspicion> PeerTable::list_suspicions() const {
@@ -153,13 +152,13 @@ ClusterFacts PeerTable::collect_facts(TimePoint since) const {
   nodes.reserve(peers_.size());
   for (const Peer& peer : peers_) {
     const bool has_answered = peer.answered_at >= since && !peer.is_refusing;
-    nodes.push_back({.incarnation = peer.incarnation,
-                     .report = has_answered ? &peer.report : nullptr,
-                     .has_undecided_vote = peer.has_undecided_vote,
-                     .is_replaced = peer.is_replaced,
-                     .is_refusing = peer.is_refusing,
-                     .is_overdue = peer.absence_count * settings_.control_heartbeat_interval >
-                                   settings_.control_timeout});
+    nodes.push_back(
+        {.incarnation = peer.incarnation,
+         .report = has_answered ? &peer.report : nullptr,
+         .has_undecided_vote = peer.has_undecided_vote,
+         .is_replaced = peer.is_replaced,
+         .is_refusing = peer.is_refusing,
+         .is_overdue = peer.absence_count * kControlHeartbeatInterval > settings_.control_timeout});
   }
   return {*view_, self_.node, std::move(nodes)};
 }

@@ -55,6 +55,11 @@ void ProposerRound::handle_acceptance(Member voter, bool is_synced) {
 }
 
 void ProposerRound::propose(Proposal proposal) {
+  TESSDB_CHECK(!request_.proposal, "the ballot already has a proposal");
+  TESSDB_CHECK(!prior_ || prior_->proposal.view == proposal.view,
+               "view {} differs from the accepted proposal", proposal.view.number);
+  TESSDB_CHECK(prior_ || proposal.view.number > view_.number, "view {} does not follow view {}",
+               proposal.view.number, view_.number);
   may_send_provisional_view_ &= can_be_provisional(view_, proposal.view);
   request_.proposal = std::move(proposal);
   responders_ = Responders(view_.topology);

@@ -40,14 +40,14 @@ class TestFacts {
   }
 
   // Has no effect if the view does not list `suspect`.
-  void accuse_node(std::uint16_t accuser, std::uint16_t suspect, Fault fault) {
+  void report_suspicion(std::uint16_t reporter, std::uint16_t suspect, Fault fault) {
     if (const Member* listed = find_member(view_, {suspect})) {
-      add_suspicion(get_report(accuser), {*listed, fault});
+      add_suspicion(get_report(reporter), {*listed, fault});
     }
   }
-  void silence_node(std::uint16_t suspect, std::uint16_t accuser, Fault fault) {
+  void silence_node(std::uint16_t suspect, std::uint16_t reporter, Fault fault) {
     set_answering(suspect, false);
-    accuse_node(accuser, suspect, fault);
+    report_suspicion(reporter, suspect, fault);
   }
 
   // Returns the replication report of `node`, for the current term.

@@ -55,6 +55,7 @@ void ViewChanger::handle_vote(Member voter, ViewVote vote) {
 }
 
 std::optional<Proposal> ViewChanger::poll(TimePoint now) {
+  TESSDB_CHECK(peers_.get_view().has_value());
   if (!peers_.take_change_flag() && !round_ && now < deadline_) {
     return std::nullopt;
   }
@@ -69,7 +70,7 @@ std::optional<Proposal> ViewChanger::poll(TimePoint now) {
   // This node's turn to supervise may start just before the outage ends.
   if (heartbeats_.is_quorum_evidence_stale(now) &&
       std::ranges::count(peers_.list_suspicions(), Fault::kUnreachable, &Suspicion::fault) > 0) {
-    settled_at_ = now + settings_.control_timeout + 2 * settings_.control_heartbeat_interval;
+    settled_at_ = now + settings_.control_timeout + 2 * kControlHeartbeatInterval;
   }
   return std::nullopt;
 }
@@ -121,7 +122,7 @@ void ViewChanger::update_reachability(const ClusterFacts& facts, TimePoint now) 
   reaches_quorum_ = !needs_recovery_round_ ||
                     is_recovery_quorum(facts.get_view(), responders, facts.get_recovery_evidence());
   outage_start_ = reaches_quorum_ ? kNever : std::min(outage_start_, now);
-  if (outage_start_ <= now - 2 * settings_.control_heartbeat_interval) {
+  if (outage_start_ <= now - 2 * kControlHeartbeatInterval) {
     settled_at_ = now + settings_.control_timeout;
   }
 }
@@ -148,9 +149,9 @@ bool ViewChanger::has_quorum_of_votes(const ClusterFacts& facts) const {
 }
 
 TimePoint ViewChanger::get_start_time(const ClusterFacts& facts) const {
-  const TimePoint turn = attempts_.needed_since + get_rank(facts) * settings_.proposal_timeout;
+  const TimePoint turn = attempts_.needed_since + get_rank(facts) * kProposalTimeout;
   if (!needs_cluster_recovery_) {
-    const Duration delay = may_be_incomplete_side(facts) ? settings_.proposal_timeout : Duration{};
+    const Duration delay = may_be_incomplete_side(facts) ? kProposalTimeout : Duration{};
     return std::max(turn + delay, settled_at_);
   }
   const bool is_complete =
@@ -179,7 +180,7 @@ void ViewChanger::start_round(TimePoint now) {
                               {context_.self.node, context_.incarnation}};
   attempts_.promised_at = kNever;
   attempts_.round_start = now;
-  attempts_.resend_time = now + settings_.proposal_timeout / 2;
+  attempts_.resend_time = now + kProposalTimeout / 2;
   attempts_.retry_time.reset();
   heartbeats_.probe_all(now);
   round_.emplace(context_.transport, *peers_.get_view(), attempts_.highest_ballot,
@@ -217,7 +218,7 @@ std::optional<Proposal> ViewChanger::plan_from_fresh_replies(const View& expecte
   const TimePoint since = std::max(attempts_.round_start, now - settings_.control_timeout);
   std::optional<Proposal> plan = plan_view(peers_.collect_facts(since));
   attempts_.promised_at = std::min(attempts_.promised_at, now);
-  const TimePoint reply_deadline = attempts_.promised_at + settings_.worker_heartbeat_interval;
+  const TimePoint reply_deadline = attempts_.promised_at + kWorkerHeartbeatInterval;
   // A node that refused the last probe may have started since, and can then avert an outage.
   const bool starts_outage =
       list_offline_groups(expected).size() > list_offline_groups(*peers_.get_view()).size();
@@ -232,14 +233,14 @@ std::optional<Proposal> ViewChanger::plan_from_fresh_replies(const View& expecte
 // are. A rejected ballot may still win while the backoff runs.
 void ViewChanger::run_round_timers(TimePoint now) {
   if (round_->is_rejected() && !attempts_.retry_time) {
-    const Duration backoff = settings_.proposal_timeout *
-                             (1 << std::min(attempts_.rejection_count++, kMaxBackoffExponent));
+    const Duration backoff =
+        kProposalTimeout * (1 << std::min(attempts_.rejection_count++, kMaxBackoffExponent));
     attempts_.retry_time = now + backoff * static_cast<std::int64_t>(64 + random_() % 64) / 128;
   }
   if (now >= attempts_.retry_time.value_or(kNever)) {
     start_round(now);
   } else if (now >= attempts_.resend_time) {
-    attempts_.resend_time = now + settings_.proposal_timeout / 2;
+    attempts_.resend_time = now + kProposalTimeout / 2;
     round_->send_requests();
   }
   deadline_ = std::min({deadline_, attempts_.resend_time, attempts_.retry_time.value_or(kNever)});

@@ -5,6 +5,21 @@
 #include "common/errors.h"
 
 namespace tessdb {
+namespace {
+
+// The member that two ack sets share is what keeps a deposed primary from committing.
+void check_group_change(const GroupView& previous, const GroupView& next, ViewNumber number) {
+  TESSDB_CHECK(next == previous || next.term == number || next.is_sealed(),
+               "an online group changes without a new term");
+  if (previous.has_ack_set() && next.has_ack_set()) {
+    const std::vector<Member> ack_set = next.get_ack_set();
+    TESSDB_CHECK(std::ranges::find_first_of(ack_set, previous.get_ack_set()) != ack_set.end(),
+                 "view {} replaces a whole ack set", number);
+    TESSDB_CHECK(!next.list_counted_disks().empty(), "view {} counts no disk of a group", number);
+  }
+}
+
+}  // namespace
 
 ViewDraft::ViewDraft(const ClusterFacts& facts)
     : facts_(facts), health_(select_connected_set(facts)), next_(facts.get_view()) {
@@ -56,6 +71,9 @@ void ViewDraft::mark_connected(Member member) {
 
 Proposal ViewDraft::take_proposal() {
   TESSDB_CHECK(is_well_formed(next_), "planned the groups {}", format_groups(next_));
+  for (std::size_t index = 0; index < facts_.get_view().groups.size(); ++index) {
+    check_group_change(facts_.get_view().groups[index], next_.groups[index], next_.number);
+  }
   return {std::move(next_), fmt::format("{}", fmt::join(causes_, "; "))};
 }
 

@@ -17,7 +17,7 @@ void apply_random_event(TestFacts& facts, std::mt19937& random) {
   const auto fault = static_cast<Fault>(1 + random() % 4);
   const std::vector<std::function<void()>> events{
       [&] { facts.silence_node(node, draw_node(), fault); },
-      [&] { facts.accuse_node(draw_node(), node, fault); },
+      [&] { facts.report_suspicion(draw_node(), node, fault); },
       [&] { facts.set_answering(node, true); },
       [&] { facts.report_ready(node); },
       [&] { facts.get_replication(node).is_started = true; },

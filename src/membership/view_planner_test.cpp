@@ -128,16 +128,16 @@ TEST(ViewPlannerTest, KeepsAnUnreachableNodeWhileNoOtherGroupCanWitness) {
 
 TEST(ViewPlannerTest, MutualSuspicionKeepsTheLeader) {
   TestFacts facts(2, 2);
-  facts.accuse_node(1, 2, Fault::kSilent);
-  facts.accuse_node(2, 1, Fault::kSilent);
+  facts.report_suspicion(1, 2, Fault::kSilent);
+  facts.report_suspicion(2, 1, Fault::kSilent);
   EXPECT_EQ(facts.change_view(3), "1 s2 w3 w4 | 3 4");
 }
 
-TEST(ViewPlannerTest, RemovesTheNodeWithTheMostAccusers) {
+TEST(ViewPlannerTest, RemovesTheNodeWithTheMostSuspicions) {
   TestFacts facts(1, 3);
   for (const std::uint16_t node : {2, 3}) {
-    facts.accuse_node(1, node, Fault::kUnreachable);
-    facts.accuse_node(node, 1, Fault::kUnreachable);
+    facts.report_suspicion(1, node, Fault::kUnreachable);
+    facts.report_suspicion(node, 1, Fault::kUnreachable);
   }
   EXPECT_EQ(facts.change_view(), "2 3");
 }
@@ -147,8 +147,8 @@ TEST(ViewPlannerTest, MovesTheLeaderIfNeitherEndOfABrokenLinkCanBeRemoved) {
   facts.restart_node(2);
   facts.restart_node(4);
   ASSERT_EQ(facts.change_view(), "1 w5 w6 | 3 w5 w6 | 5 6");
-  facts.accuse_node(1, 3, Fault::kUnreachable);
-  facts.accuse_node(3, 1, Fault::kUnreachable);
+  facts.report_suspicion(1, 3, Fault::kUnreachable);
+  facts.report_suspicion(3, 1, Fault::kUnreachable);
   EXPECT_EQ(facts.change_view(6), "1 w5 w6 | 3 w5 w6 | 5 6");
   EXPECT_EQ(facts.get_view().leader, NodeId{6});
 }

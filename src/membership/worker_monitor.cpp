@@ -204,7 +204,7 @@ void WorkerMonitor::handle_progress_reply(Member sender, Lane lane, const Thread
 void WorkerMonitor::end_silence(Peer& peer, TimePoint now) {
   discount_own_pause(now);
   if (peer.shares_ack_set) {
-    timeout_.record_peer_delay(now - peer.silence_start - settings_.worker_heartbeat_interval);
+    timeout_.record_peer_delay(now - peer.silence_start - kWorkerHeartbeatInterval);
   }
   if (std::exchange(peer.is_queried, false) || (peer.shares_ack_set && !suspicions_.empty())) {
     next_deadline_ = now;
@@ -215,7 +215,7 @@ void WorkerMonitor::end_silence(Peer& peer, TimePoint now) {
 // A worker that did not run cannot tell whether its peers did.
 void WorkerMonitor::discount_own_pause(TimePoint now) {
   const Duration elapsed = now - std::exchange(last_run_time_, now);
-  if (now - settings_.worker_heartbeat_interval / 2 <= next_deadline_) {
+  if (now - kWorkerHeartbeatInterval / 2 <= next_deadline_) {
     return;
   }
   for (Peer& peer : peers_) {
@@ -225,7 +225,7 @@ void WorkerMonitor::discount_own_pause(TimePoint now) {
 
 TimePoint WorkerMonitor::get_query_time(const Peer& peer) const {
   return peer.shares_ack_set && !peer.is_queried
-             ? peer.silence_start + settings_.worker_heartbeat_interval * 9 / 8
+             ? peer.silence_start + kWorkerHeartbeatInterval * 9 / 8
              : kNever;
 }
 
@@ -249,14 +249,14 @@ void WorkerMonitor::send_heartbeats(TimePoint now) {
   const WorkerHeartbeat heartbeat{is_restoring_ ? Duration{} : scheduling_delay};
   for (Peer& peer : peers_) {
     if (now - peer.silence_start >= settings_.control_timeout &&
-        now < peer.last_heartbeat + settings_.control_heartbeat_interval) {
+        now < peer.last_heartbeat + kControlHeartbeatInterval) {
       continue;
     }
     peer.last_heartbeat = now;
     context_.transport.send(get_endpoint(peer), heartbeat);
   }
   // Random intervals keep a periodic stall, such as CPU throttling, from hiding between the timers.
-  const Duration interval = settings_.worker_heartbeat_interval;
+  const Duration interval = kWorkerHeartbeatInterval;
   next_heartbeat_ = std::max(next_heartbeat_, now - interval);
   while (next_heartbeat_ <= now) {
     next_heartbeat_ += interval * static_cast<std::int64_t>(112 + random_() % 16) / 128 + 1ns;

@@ -25,7 +25,7 @@ class OperationBase : public AdminOperation {
   }
 
   // Returns whether every configured process has answered since the start of the command, or
-  // kUnavailable after quorum_timeout.
+  // kUnavailable after the quorum timeout.
   Result<bool> probe_all_processes(TimePoint now) {
     std::vector<NodeId> silent_nodes;
     for (const NodeId node : membership_.get_topology().list_processes()) {
@@ -37,12 +37,12 @@ class OperationBase : public AdminOperation {
     if (silent_nodes.empty()) {
       return true;
     }
-    if (now >= start_time_ + settings_.quorum_timeout) {
+    if (now >= start_time_ + settings_.get_quorum_timeout()) {
       return make_error(ErrorCode::kUnavailable, "no answer from {}",
                         describe_processes(silent_nodes));
     }
     if (membership_.is_ready() && now >= next_probe_time_) {
-      next_probe_time_ = now + settings_.control_heartbeat_interval / 2;
+      next_probe_time_ = now + kControlHeartbeatInterval / 2;
       membership_.probe_all(now);
     }
     return false;
@@ -175,7 +175,7 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
       return fmt::format("node {} exits without leaving the view; epoch {} is durable",
                          context_.self.node, *last_epoch_);
     }
-    if (now >= start_time_ + settings_.quorum_timeout) {
+    if (now >= start_time_ + settings_.get_quorum_timeout()) {
       return make_error(ErrorCode::kUnavailable,
                         "node {} exits without leaving the view; epoch {} is not durable",
                         context_.self.node, *last_epoch_);

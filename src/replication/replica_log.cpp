@@ -88,6 +88,9 @@ void ReplicaLog::truncate_after(Lsn lsn) {
 }
 
 bool ReplicaLog::merge_piece(const LogPiece& piece, Lsn commit_lsn) {
+  TESSDB_CHECK(is_complete() && applied_lsn_ <= commit_lsn_,
+               "applied_lsn is {}; expected a complete log and at most commit_lsn ({})",
+               applied_lsn_, commit_lsn_);
   const LogSummary before = summarize();
   ByteView records = piece.records;
   LogPosition last = piece.base;

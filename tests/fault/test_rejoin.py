@@ -82,9 +82,8 @@ def test_partial_copy_never_serves_after_the_source_dies(with_slow_copy):
     with with_slow_copy(allow_errors=True, expect_recovery=False) as trial:
         start_copy(trial)
         trial.kill_nodes(SOURCE)
-        trial.cluster.wait_for_status(
-            lambda status: "waiting for node 2" in status["nodes"][2]["reason"],
-            "the cluster to wait for the source")
+        trial.cluster.wait_for_status(lambda status: status["offline_groups"] == [0],
+                                      "group 0 to go offline")
         trial.wait_for_refusal([JOINER])
         assert trial.cluster.get_status()["nodes"][JOINER - 1]["state"] == "joining"
         trial.restart_nodes(SOURCE)

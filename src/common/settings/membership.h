@@ -1,16 +1,22 @@
 #pragma once
 
+#include <array>
+
 #include "common/errors.h"
 #include "common/time.h"
 
 namespace tessdb {
 
+// The longest time between heartbeats of the workers of one ack set.
+inline constexpr Duration kWorkerHeartbeatInterval = 10ms;
+// The time between heartbeats to and from the leader.
+inline constexpr Duration kControlHeartbeatInterval = 100ms;
+// The time after which the next node in rank takes over a view change.
+inline constexpr Duration kProposalTimeout = 100ms;
+
 // The [membership] table of the configuration file.
 struct MembershipSettings {
-  Duration worker_heartbeat_interval = 10ms;
   Duration min_suspicion_timeout = 30ms;
-  Duration max_suspicion_timeout = 75ms;
-  double suspicion_jitter_factor = 4;
   Duration descheduled_worker_timeout = 200ms;
   Duration busy_worker_timeout = 5s;
   Duration exclusion_timeout = 400ms;
@@ -18,24 +24,32 @@ struct MembershipSettings {
   Duration slow_node_timeout = 3s;
   Duration flap_window = 2s;
   Duration max_readmission_delay = 10s;
-  Duration control_heartbeat_interval = 100ms;
   Duration control_timeout = 400ms;
-  Duration quorum_timeout = 1s;
-  Duration proposal_timeout = 100ms;
   Duration recovery_delay = 2s;
   Duration command_timeout = 20s;
+
+  // Keys that release 0.1.0 accepted, each with what replaces it.
+  static constexpr std::array<std::pair<std::string_view, std::string_view>, 8> kRemovedKeys = {{
+      {"use_witnesses", "a group with an absent replica always has witnesses"},
+      {"suspension_timeout", "a suspension has no time limit"},
+      {"worker_heartbeat_interval", "it is 10 ms"},
+      {"control_heartbeat_interval", "it is 100 ms"},
+      {"proposal_timeout", "it is 100 ms"},
+      {"suspicion_jitter_factor", "it is 4"},
+      {"max_suspicion_timeout", "it is 2.5 times min_suspicion_timeout"},
+      {"quorum_timeout", "it is 2.5 times control_timeout"},
+  }};
+
+  // Returns the bound up to which jitter raises the suspicion timeout. Longer gaps are pauses.
+  [[nodiscard]] Duration get_max_suspicion_timeout() const { return min_suspicion_timeout * 5 / 2; }
+  // Returns the time without evidence of a quorum after which a node refuses requests.
+  [[nodiscard]] Duration get_quorum_timeout() const { return control_timeout * 5 / 2; }
 
   // Calls visit(key, field, description) for each setting.
   template <typename Visitor>
   void visit_fields(Visitor&& visit) {
-    visit("worker_heartbeat_interval", worker_heartbeat_interval,
-          "Longest time between heartbeats of the workers of one group");
     visit("min_suspicion_timeout", min_suspicion_timeout,
           "Lower bound of the silence after which a replica is suspended");
-    visit("max_suspicion_timeout", max_suspicion_timeout,
-          "Bound up to which jitter raises that timeout; longer gaps are not counted as jitter");
-    visit("suspicion_jitter_factor", suspicion_jitter_factor,
-          "Suspicion timeout as a multiple of the recent long delays of heartbeats");
     visit("descheduled_worker_timeout", descheduled_worker_timeout,
           "Time for which a control thread may answer for a silent worker that uses no CPU time");
     visit("busy_worker_timeout", busy_worker_timeout,
@@ -49,14 +63,8 @@ struct MembershipSettings {
           "A node that leaves the view this soon after its admission is readmitted with backoff");
     visit("max_readmission_delay", max_readmission_delay,
           "Longest backoff of a flapping node, and the backoff of a slow node");
-    visit("control_heartbeat_interval", control_heartbeat_interval,
-          "Time between heartbeats to and from the leader");
     visit("control_timeout", control_timeout,
           "Silence after which a control thread counts as unreachable");
-    visit("quorum_timeout", quorum_timeout,
-          "Time without evidence of a quorum after which a node refuses requests");
-    visit("proposal_timeout", proposal_timeout,
-          "Time after which the next node in rank takes over a view change");
     visit("recovery_delay", recovery_delay,
           "Time for which cluster recovery waits for nodes that it does not need");
     visit("command_timeout", command_timeout,
@@ -64,17 +72,13 @@ struct MembershipSettings {
   }
 
   Status validate() const {
-    if (min_suspicion_timeout <= worker_heartbeat_interval) {
+    if (min_suspicion_timeout <= kWorkerHeartbeatInterval) {
       return make_too_short_error("min_suspicion_timeout", min_suspicion_timeout,
-                                  "worker_heartbeat_interval", worker_heartbeat_interval);
+                                  "the heartbeat interval", kWorkerHeartbeatInterval);
     }
-    if (control_timeout <= 2 * control_heartbeat_interval) {
-      return make_too_short_error("control_timeout", control_timeout,
-                                  "2 * control_heartbeat_interval", 2 * control_heartbeat_interval);
-    }
-    if (quorum_timeout <= 2 * control_timeout) {
-      return make_too_short_error("quorum_timeout", quorum_timeout, "2 * control_timeout",
-                                  2 * control_timeout);
+    if (control_timeout <= 2 * kControlHeartbeatInterval) {
+      return make_too_short_error("control_timeout", control_timeout, "two heartbeat intervals",
+                                  2 * kControlHeartbeatInterval);
     }
     return {};
   }
