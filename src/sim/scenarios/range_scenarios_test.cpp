@@ -7,8 +7,8 @@ namespace {
 
 // Each partition of the range has several prepared writes at any time.
 TEST(RangeScenarios, OverlappingWritersDoNotStarveARead) {
-  constexpr std::int64_t kRowCount = 4000;
-  constexpr int kWriterCount = 200;
+  constexpr std::int64_t kRowCount = 100'000;
+  constexpr int kWriterCount = 600;
   Cluster cluster(ClusterOptions{});
   ASSERT_TRUE(cluster.start().is_ok());
   AsyncClient& client = cluster.get_client(cluster.get_client_hosts().front()).get_library();
