@@ -45,8 +45,9 @@ class RecordedTransaction:
 
     def run(self):
         body = random.choices(
-            [self._append_to_lists, self._read_lists, self._scan_lists, self._run_block],
-            [6, 6, 0.3, 6])[0]
+            [self._append_to_lists, self._read_lists, self._scan_lists, self._run_block,
+             self._append_in_one_program, self._read_range, self._run_locking_block],
+            [6, 6, 0.3, 6, 1, 1, 1])[0]
         waits_for_durability = random.random() < 0.02
         self._connection.execute(f"SET statement_timeout = {random.choice([20, 300, 2000])}; "
                                  f"SET tessdb.wait_for_durability = {waits_for_durability}")
@@ -116,6 +117,33 @@ class RecordedTransaction:
         self._record_reads(self._keys, self._connection.execute(
             "SELECT id, items FROM list WHERE id >= %s", [self._keys.start]))
 
+    def _append_in_one_program(self):
+        keys = self.record["writes"] = random.sample(self._keys, 2)
+        append = ("INSERT INTO list SELECT %s, %s, %s {} ON CONFLICT (id) "
+                  "DO UPDATE SET items = list.items || excluded.items RETURNING items")
+        items = self._connection.execute(
+            f"WITH a AS ({append.format('')}), b AS ({append.format('FROM a')}) SELECT * FROM a, b",
+            [value for key in keys for value in (key, -key, f"{self.record['token']} ")]).fetchone()
+        self.record["reads"] += [[key, text.split(), True] for key, text in zip(keys, items)]
+
+    def _read_range(self):
+        self._record_reads(self._keys, self._connection.execute(
+            "SELECT id, items FROM list WHERE alias BETWEEN %s AND %s",
+            [-self._keys[-1], -self._keys[0]]))
+
+    def _run_locking_block(self):
+        """The write after the savepoint is undone, but what it has returned counts as a read."""
+        first_key, second_key = random.sample(self._keys, 2)
+        self._connection.execute("BEGIN")
+        self._record_reads([first_key], self._connection.execute(
+            "SELECT id, items FROM list WHERE id = %s FOR UPDATE", [first_key]))
+        self._connection.execute("SAVEPOINT a")
+        self._record_reads([second_key], self._connection.execute(
+            "DELETE FROM list WHERE id = %s RETURNING id, items", [second_key]))
+        self._connection.execute("ROLLBACK TO a")
+        random.choice([self._append_to_lists, self._read_range])()
+        self._connection.execute("COMMIT")
+
     def _run_block(self):
         self._connection.execute("BEGIN")
         if random.random() < 0.5:
@@ -150,6 +178,7 @@ def record_history(connection_string, name):
     with psycopg.connect(connection_string, autocommit=True) as connection:
         connection.execute("SET tessdb.wait_for_durability = on")
         connection.execute(CREATE_TABLE)
+        connection.execute("CREATE INDEX IF NOT EXISTS list_order ON list (alias)")
     print(flush=True)
     with concurrent.futures.ThreadPoolExecutor(SESSION_COUNT) as pool:
         sessions = [pool.submit(record_session, connection_string, f"{name}{index}", stop_event)

@@ -243,3 +243,13 @@ def test_large_copy_is_atomic(connect, gateway):
     assert other.execute("SELECT count(*), sum(length(label)), count(DISTINCT id) FROM item"
                          ).fetchone() == (5000, 5000 * 9000, 5000)
     wait_until(lambda: gateway.run_psql(r"\dt").count("table") == 1, "the removal of staged tables")
+
+
+def test_restart_of_a_sequence_reaches_other_sessions(connect):
+    connection, other = connect(), connect()
+    connection.execute("CREATE TABLE item (id serial PRIMARY KEY)")
+    for row_count in (300, 900):  # A value that is left from the first pass would recur.
+        for _ in range(row_count):
+            connection.execute("INSERT INTO item DEFAULT VALUES")
+        assert query_value(other, "SELECT count(*) FROM item") == row_count
+        other.execute("TRUNCATE item RESTART IDENTITY")

@@ -96,7 +96,7 @@ class PlanExecutor {
       executor.disable_tracking();
     }
     // The gateway itself retries a statement that is a whole transaction.
-    if (query.locks_rows && !context_.is_whole_transaction) {
+    if (query.locks_rows && context_.may_lock_rows && !context_.is_whole_transaction) {
       executor.enable_row_locks();
     }
     for (std::size_t index = 0; index < inputs.size(); ++index) {

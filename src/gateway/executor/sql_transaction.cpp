@@ -284,6 +284,9 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
     if (cluster_.schema.get_version() == options.schema_version) {
       return result;
     }
+    if (has_sequence_values_) {
+      throw StatementConflict("the schema has changed");
+    }
   }
 }
 

@@ -46,7 +46,12 @@ class SqlTransaction {
   // Takes the gateway's locks until the transaction ends. Returns true if one of them is new.
   bool lock_rows(std::vector<Footprint> keys) { return row_locks_.acquire_locks(std::move(keys)); }
 
-  void begin_statement() { statement_begin_ = query_begin_ = steps_.size(); }
+  void begin_statement() {
+    statement_begin_ = query_begin_ = steps_.size();
+    has_sequence_values_ = false;
+  }
+  // A schema change then restarts the statement, because it may have restarted the sequence.
+  void record_sequence_use() { has_sequence_values_ = true; }
   // Ends a WITH query. The statement's other queries must not depend on its writes.
   void finish_query() { query_begin_ = steps_.size(); }
   // Forgets the steps of the current statement, whose results the client must not have received.
@@ -88,6 +93,7 @@ class SqlTransaction {
   RowLockSet row_locks_;
   std::optional<TransactionId> id_;
   std::optional<Epoch> commit_epoch_;
+  bool has_sequence_values_ = false;  // In the current statement.
   bool waits_for_durability_ = false;
 };
 

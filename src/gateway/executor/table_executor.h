@@ -16,6 +16,7 @@ struct ExecutionContext {
   // The statement is the last of its transaction, so its last request may be the commit.
   bool ends_transaction = false;
   bool is_whole_transaction = false;  // It is also the first.
+  bool may_lock_rows = false;         // A user who cannot write must not delay those who can.
 };
 
 // Receives an input row together with one result row. Returns false if it needs no more rows.

@@ -74,7 +74,7 @@ void QueryProtocol::handle_message(const FrontendMessage& message) {
 
 void QueryProtocol::handle_query(WireReader reader) {
   statements_.erase("");
-  const auto tree = std::make_shared<const ParseTree>(reader.read_string());
+  const auto tree = session_.parse_sql(reader.read_string());
   reader.expect_end();
   if (tree->get_statements().empty()) {
     session_.finish_batch();
@@ -102,7 +102,7 @@ void QueryProtocol::handle_parse(WireReader reader) {
   }
   statements_.erase(name);
   auto statement = std::make_shared<SqlStatement>();
-  statement->tree = std::make_shared<const ParseTree>(reader.read_string());
+  statement->tree = session_.parse_sql(reader.read_string());
   if (!name.empty()) {
     check_session_size(name.size());
   }

@@ -16,8 +16,9 @@ class SessionTask {
  public:
   // `wake` appends the task to `ready_queue`, whose owner then calls `run`.
   // `request_wake` is thread-safe, and makes that owner call `wake` soon.
-  SessionTask(std::vector<SessionTask*>& ready_queue, std::function<void()> body,
-              std::function<void()> request_wake = {});
+  SessionTask(
+      std::vector<SessionTask*>& ready_queue, std::function<void()> body,
+      std::function<void()> request_wake = [] {});
 
   void wake();
   void wake_from_any_thread() const { request_wake_(); }

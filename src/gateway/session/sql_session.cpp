@@ -1,5 +1,8 @@
 #include "gateway/session/sql_session.h"
 
+#include <future>
+#include <thread>
+
 #include "gateway/catalog/psql_catalog.h"
 #include "io/poller.h"
 #include "security/user_store.h"
@@ -8,6 +11,7 @@ namespace tessdb::gateway {
 namespace {
 
 constexpr Duration kRetryDuration = 10s;
+constexpr std::size_t kMaxInlineSqlSize = 32 * kKiB;
 constexpr int kImmediateRetryCount = 20;
 
 bool ends_failed_block(const ParseNode& statement) {
@@ -18,6 +22,28 @@ bool ends_failed_block(const ParseNode& statement) {
 }
 
 }  // namespace
+
+// Parsing takes up to a microsecond and 300 bytes for each byte of SQL. So a large text is parsed
+// on another thread, and only one at a time.
+std::shared_ptr<const ParseTree> SqlSession::parse_sql(std::string_view sql) {
+  if (sql.size() <= kMaxInlineSqlSize) {
+    return std::make_shared<const ParseTree>(sql);
+  }
+  std::packaged_task<std::shared_ptr<const ParseTree>()> parse([sql] {
+    static std::mutex mutex;
+    const std::lock_guard lock(mutex);
+    return std::make_shared<const ParseTree>(sql);
+  });
+  auto tree = parse.get_future();
+  const std::jthread thread([&] {
+    parse();
+    task_.wake_from_any_thread();
+  });
+  while (tree.wait_for(0s) != std::future_status::ready) {
+    task_.wait_for_wake();
+  }
+  return tree.get();
+}
 
 void SqlSession::prepare_statement(SqlStatement& statement) {
   begin_statement(statement);
@@ -67,6 +93,7 @@ void SqlSession::begin_statement(const SqlStatement& statement) {
         "current transaction is aborted, commands ignored until end of transaction block");
   }
   task_.begin_statement(settings_.get_duration(Setting::kStatementTimeout));
+  task_.yield_periodically();
   if (is_plannable(statement.node) || statement.node.get_type() == "CopyStmt") {
     settings_.begin_query();
   }
@@ -201,8 +228,6 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
                                                  : build_plan(invocation.statement, policy);
     if (plan->has_write()) {
       require_write_access(Role::kWrite);
-    } else if (plan->locks_rows()) {
-      require_role(Role::kWrite);
     }
     ExpressionEvaluator evaluator(*this, invocation.parameters);
     const ExecutionContext context{cluster_,
@@ -210,7 +235,8 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
                                    transaction,
                                    evaluator,
                                    invocation.ends_transaction,
-                                   invocation.ends_transaction && is_first};
+                                   invocation.ends_transaction && is_first,
+                                   identity_.role >= Role::kWrite};
     try {
       return run(*plan, context, send_row);
     } catch (const SqlError& error) {

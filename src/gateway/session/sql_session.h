@@ -56,6 +56,7 @@ class SqlSession final : public SessionContext {
   SqlSession(ClusterContext& cluster, SessionTask& task, SessionIdentity identity)
       : cluster_(cluster), task_(task), identity_(std::move(identity)) {}
 
+  std::shared_ptr<const ParseTree> parse_sql(std::string_view sql);
   // Determines the parameter types and columns of `statement`.
   void prepare_statement(SqlStatement& statement);
   // Returns the command tag. `ends_batch` promises that finish_batch is the next call, which lets
