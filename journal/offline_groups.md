@@ -60,6 +60,10 @@ forgot the decision. That keeps the decision in the log, but a later optimizatio
 a forgotten decision out of the disk copy, which is safe only if the participant never needs them again.
 A participant now acknowledges nothing until its return is durable, which is also simpler.
 
+The simulator was checked the same way, once, with the fault class `offline`. It reported each of four
+changes of the code within 400 seeds: a watermark that skips below the seal, a seal without decisions, a
+recovery that ignores a durable return, and a replica that keeps its records after the seal.
+
 ## The last online group
 
 It first kept a silent node, because no witness could cover it. The simulator then showed both sides of

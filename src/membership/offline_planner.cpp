@@ -224,7 +224,7 @@ class OfflinePlanner {
       if (other.seal) {
         epoch = std::max(epoch, other.seal->resume_epoch);
       }
-      bool is_started = !other.is_offline() && other.term >= seal.return_term;
+      bool is_started = is_serving(other) && other.term >= seal.return_term;
       for (const Member member : other.live) {
         const WorkerReport& report = facts_.get_replication_report(member);
         is_started &= report.is_started;
