@@ -7,6 +7,7 @@
 #include "client/client_core.h"
 #include "client/epoch_watcher.h"
 #include "client/home_selector.h"
+#include "client/read_confirmer.h"
 #include "client/scan_manager.h"
 #include "client/schema_change_call.h"
 #include "client/value_generator.h"
@@ -31,6 +32,7 @@ struct ClientComponents {
   EpochWatcher epochs{context, views};
   Router router{context, views};
   Dispatcher dispatcher{context, views, router};
+  ReadConfirmer read_confirmer{context, views, router, dispatcher};
   SessionManager sessions{context, router};
   CatalogCache catalog{context, dispatcher};
   ScanManager scans{context, router, dispatcher, catalog};
@@ -40,6 +42,7 @@ struct ClientComponents {
   // Scratch space that all calls share, so that it stays in the processor's cache.
   BoundProgram bound_program;
   Buffer argument_buffer;
+  std::optional<ReadTicket> read_ticket;
   TransactionResult reply_result;
   HintResolverPool hint_resolvers{dispatcher, *hint_cache};
   CallScheduler scheduler{*this};

@@ -50,7 +50,7 @@ TimePoint ClientCore::get_next_poll_time() const {
       client.context.now,
       std::min({tasks_.empty() ? next_timer_time_ : client.context.now,
                 client.router.get_next_poll_time(), client.dispatcher.get_next_poll_time(),
-                client.scheduler.get_next_batch_time(),
+                client.scheduler.get_next_batch_time(), client.read_confirmer.get_next_poll_time(),
                 client.delayed_tasks.empty() ? kNever : client.delayed_tasks.begin()->first}));
 }
 
@@ -58,8 +58,15 @@ void ClientCore::handle_message(const Message& message, TimePoint now) {
   components_->context.now = now;
   if (get_family(message.type) == MessageFamily::kClient) [[likely]] {
     components_->router.record_contact(message.sender);
-    message.type == Pong::kType ? components_->router.handle_pong(message.sender)
-                                : components_->dispatcher.handle_message(message);
+    if (message.type == UnconfirmedReply::kType) {
+      components_->read_confirmer.handle_reply(message);
+    } else if (message.type == TermConfirmation::kType) {
+      components_->read_confirmer.handle_confirmation(message);
+    } else if (message.type == Pong::kType) {
+      components_->router.handle_pong(message.sender);
+    } else {
+      components_->dispatcher.handle_message(message);
+    }
   } else {
     handle_admin_message(message);
   }
@@ -79,6 +86,7 @@ void ClientCore::handle_admin_message(const Message& message) {
       }
     }
     client.router.handle_view_change();
+    client.read_confirmer.handle_view_change();
   });
   dispatch_message<EpochNotification>(message, [&](const EpochNotification& notification) {
     client.views.handle_notification(message.sender.node, notification);
@@ -105,7 +113,9 @@ TimePoint ClientCore::poll(TimePoint now) {
   ClientComponents& client = *components_;
   client.context.now = now;
   client.router.poll();
+  client.read_confirmer.poll();
   client.dispatcher.poll();
+  client.read_confirmer.free_released_replies();
   run_tasks();
   if (now >= client.scheduler.get_next_batch_time()) {
     client.scheduler.run_batch();

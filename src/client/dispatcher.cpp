@@ -215,6 +215,7 @@ void Dispatcher::send_request(Slot& slot) {
   router_.add_unanswered_request(*link);
   const RequestHeader header{get_request_id(slot), slot.partition,
                              compute_server_timeout_milliseconds(slot.deadline - context_.now)};
+  slot.request->prepare_send(slot.partition);
   slot.request->append_frames(context_.transport.get_send_buffer(link->endpoint, Urgency::kPaced),
                               header, *link);
 }

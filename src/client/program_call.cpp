@@ -204,6 +204,15 @@ void ProgramCall::choose_home() {
   if (compiled != nullptr && !compiled->is_read_only && !is_dry_run_) {
     create_id(*target.partition);
   }
+  is_local_read_ = compiled != nullptr && read_set_size_ == 0 &&
+                   !client_.bound_program.is_dependent() &&
+                   client_.bound_program.get_partitions().size() == 1;
+}
+
+void ProgramCall::prepare_send(PartitionId partition) {
+  client_.read_ticket = !target.is_write && is_local_read_
+                            ? client_.read_confirmer.issue_ticket(partition)
+                            : std::nullopt;
 }
 
 void ProgramCall::append_transaction(Buffer& output, const RequestHeader& header,
@@ -216,6 +225,7 @@ void ProgramCall::append_transaction(Buffer& output, const RequestHeader& header
                          .program_id = ProgramCache::register_program(*program_, link, output),
                          .hints = hints_,
                          .read_set = arguments_.substr(0, read_set_size_),
+                         .read_ticket = client_.read_ticket,
                          .parameters = {arguments_.substr(read_set_size_)}};
   if (request.program_id == kInlineProgramId && program_->source.get_operation_count() > 0) {
     request.inline_program = program_->source.get_encoding();

@@ -27,6 +27,7 @@ class ProgramCall final : public TransactionCall,
   [[nodiscard]] bool is_reusable() const;
 
  private:
+  void prepare_send(PartitionId partition) override;
   void append_transaction(Buffer& output, const RequestHeader& header, WorkerLink& link) override;
   void handle_refusal(const Refusal& refusal) override;
   void handle_catalog_refresh() override;
@@ -61,7 +62,8 @@ class ProgramCall final : public TransactionCall,
   Duration timeout_{};
   std::uint32_t catalog_revision_ = 0;  // With which the call was last bound.
   std::uint32_t read_set_size_ = 0;
-  std::uint8_t flags_ = 0;  // ExecuteRequest::flags.
+  std::uint8_t flags_ = 0;      // ExecuteRequest::flags.
+  bool is_local_read_ = false;  // Its primary can answer it alone.
   bool is_dry_run_ = false;
   bool is_schema_version_fixed_ = false;
   bool is_started_ = false;

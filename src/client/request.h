@@ -35,6 +35,8 @@ class Request {
   Request& operator=(const Request&) = delete;
   virtual ~Request() = default;
 
+  // Called before each append_frames. Unlike that, it may send other frames.
+  virtual void prepare_send(PartitionId /*partition*/) {}
   virtual void append_frames(Buffer& output, const RequestHeader& header, WorkerLink& link) = 0;
 
   // Receives any answer other than a Refusal. Only its request ID has been validated.

@@ -61,6 +61,7 @@ class Router {
   [[nodiscard]] const Route& get_route(PartitionId partition) const {
     return routes_[partition.value];
   }
+  WorkerLink* find_link(Endpoint endpoint);
   WorkerLink& get_primary_link(PartitionId partition);
   // Returns a random partition of a group that is not offline. Requires a view.
   PartitionId choose_online_partition();
@@ -85,7 +86,6 @@ class Router {
   [[nodiscard]] std::uint32_t get_unanswered_count() const { return unanswered_count_; }
 
  private:
-  WorkerLink* find_link(Endpoint endpoint);
   void mark_reachable(Endpoint sender);
   void reset_connection(WorkerLink& link);
   void send_ping(WorkerLink& link);

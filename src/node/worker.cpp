@@ -1,5 +1,7 @@
 #include "node/worker.h"
 
+#include "protocol/client_messages.h"
+
 namespace tessdb {
 
 Worker::Worker(const ActorContext& context)
@@ -16,7 +18,10 @@ void Worker::handle_message(const Message& message, TimePoint now) {
   switch (get_family(message.type)) {
     case MessageFamily::kClient:
     case MessageFamily::kTransaction:
-      transactions_.handle_message(message, now);
+      // A confirmation of the term stands for an acknowledgement.
+      if (message.type != TermConfirmationRequest::kType || !monitor_.is_fenced()) {
+        transactions_.handle_message(message, now);
+      }
       break;
     case MessageFamily::kReplication:
       monitor_.record_contact(message.sender, now);

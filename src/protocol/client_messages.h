@@ -109,6 +109,14 @@ inline constexpr std::uint8_t kLowPriorityFlag = 1;       // Runs last and is re
 inline constexpr std::uint8_t kReplyWhenDurableFlag = 2;  // Delays a kWrite's reply.
 inline constexpr std::uint8_t kReturnReadSetFlag = 4;     // Fills ExecuteReply::read_set.
 
+// Stands for the client's request to the partition's backup to confirm `term`. The client sent it
+// after the read was invoked. Only the client interprets the other two fields.
+struct ReadTicket {
+  Term term;
+  std::uint32_t backup_index = 0;
+  std::uint64_t batch_number = 0;
+};
+
 // Runs one transaction. The home may be any partition, even one that no operation touches, but the
 // transaction takes the fast path only if all of its operations belong to the home.
 struct ExecuteRequest {
@@ -125,6 +133,7 @@ struct ExecuteRequest {
   // Any concatenation of earlier ExecuteReply::read_set values. They are validated atomically with
   // the program, which may be empty. If any of those reads has changed, the status is kConflict.
   ByteView read_set;
+  std::optional<ReadTicket> read_ticket{};  // Allows an UnconfirmedReply.
   TrailingBytes parameters;
 };
 
@@ -140,6 +149,26 @@ struct ExecuteReply {
   std::uint32_t failed_operation_index = kNoOperationIndex;
   ByteView read_set;      // What this request read, without the request's own `read_set`.
   TrailingBytes results;  // Empty unless `status` is ok.
+};
+
+// Answers a read without waiting for the backup. The primary sends it only in the ticket's term,
+// while one backup is the rest of the ack set, and if it has read only committed versions. The
+// client may use it once the backup has confirmed that term.
+struct UnconfirmedReply {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kClient, 21);
+  ReadTicket ticket;
+  TrailingBytes execute_reply;
+};
+
+// Any worker answers it at once, unless its node has voted for a cluster recovery.
+struct TermConfirmationRequest {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kClient, 22);
+  ReadTicket ticket;
+};
+
+struct TermConfirmation {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kClient, 23);
+  ReadTicket ticket;  // With the term of the worker's group, or 0 unless the node is live in it.
 };
 
 // Frees retained results when the client has no further write for `home`. It has no reply.

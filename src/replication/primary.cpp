@@ -57,14 +57,19 @@ Barrier Primary::request_barrier() {
 RelayId Primary::relay_frame(Endpoint receiver, ByteView frame) {
   constexpr std::size_t kMaxRelayedSize = 8 * kMiB;
   OutboundStream* stream =
-      required_followers_.size() == 1 && contains_member(group_.live, required_followers_.front())
-          ? find_stream(required_followers_.front())
-          : nullptr;
+      has_only_one_backup() ? find_stream(required_followers_.front()) : nullptr;
   if (stream == nullptr || stream->get_relayed_frames().size() + frame.size() > kMaxRelayedSize) {
     return kNoRelay;
   }
   encode(stream->get_relayed_frames(), RelayedFrame{receiver, frame});
   return relay_;
+}
+
+std::optional<LogPosition> Primary::find_confirmable_commit() const {
+  const Lsn commit_lsn = log_.get_commit_lsn();
+  return has_only_one_backup() && commit_lsn >= term_start_lsn_
+             ? std::optional(LogPosition{group_.term, commit_lsn})
+             : std::nullopt;
 }
 
 void Primary::end_relay() {

@@ -34,6 +34,7 @@ class Primary final : public PrimaryLog {
   [[nodiscard]] Barrier get_confirmed_barrier() const override { return confirmed_barrier_; }
   RelayId relay_frame(Endpoint receiver, ByteView frame) override;
   [[nodiscard]] RelayId get_relay() const override { return relay_; }
+  [[nodiscard]] std::optional<LogPosition> find_confirmable_commit() const override;
   [[nodiscard]] bool is_congested() const override;
   [[nodiscard]] Term get_term() const override { return group_.term; }
 
@@ -49,6 +50,10 @@ class Primary final : public PrimaryLog {
   [[nodiscard]] OutboundStream* find_stream(Member follower) const;
   [[nodiscard]] bool is_required(Member follower) const {
     return contains_member(required_followers_, follower);
+  }
+  [[nodiscard]] bool has_only_one_backup() const {
+    return required_followers_.size() == 1 &&
+           contains_member(group_.live, required_followers_.front());
   }
   [[nodiscard]] bool is_group_peer(NodeId node) const;
   [[nodiscard]] std::optional<Lsn> find_start_lsn(Member follower,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "common/time.h"
 #include "protocol/actor.h"
 #include "protocol/log_record.h"
@@ -33,6 +35,12 @@ class PrimaryLog {
   // the frame has been sent; otherwise it may not have been.
   virtual RelayId relay_frame(Endpoint /*receiver*/, ByteView /*frame*/) { return kNoRelay; }
   [[nodiscard]] virtual RelayId get_relay() const { return kNoRelay; }
+
+  // Returns the commit position if it is in the current term and one backup is the rest of the ack
+  // set. That backup's word that it is in this term is then as good as its acknowledgement.
+  [[nodiscard]] virtual std::optional<LogPosition> find_confirmable_commit() const {
+    return std::nullopt;
+  }
 
   // Returns true if new writes must wait or be refused. Decisions and epoch records may continue.
   [[nodiscard]] virtual bool is_congested() const = 0;

@@ -32,11 +32,13 @@ void Attempt::expect_vote(const SentStep& step) {
   ++pending_vote_count_;
 }
 
-void Attempt::require_last_read_confirmation() {
-  if (Step& step = steps_.back(); !step.is_confirmed) {
-    step.kind = StepKind::kProbe;
-    step.is_pending = true;
-    ++pending_vote_count_;
+void Attempt::require_read_confirmations(std::size_t step_count) {
+  for (Step& step : std::span(steps_).last(std::min(step_count, steps_.size()))) {
+    if (step.kind == StepKind::kRead && !step.is_confirmed) {
+      step.kind = StepKind::kProbe;
+      step.is_pending = true;
+      ++pending_vote_count_;
+    }
   }
 }
 
@@ -69,6 +71,8 @@ bool Attempt::record_vote(const Vote& vote) {
   if (step == nullptr) {
     return false;
   }
+  primary_.environment.committed_versions.record_version(step->partition,
+                                                         make_row_version(vote.position));
   if (vote.step_kind == StepKind::kProbe && vote.kind == VoteKind::kEvaluated) {
     // A confirmation counts only for the evaluation whose rows have arrived.
     if (vote.fingerprint != step->fingerprint) {
@@ -83,9 +87,8 @@ bool Attempt::record_vote(const Vote& vote) {
   --pending_vote_count_;
   has_changed_reads_ |= step->kind == StepKind::kValidate && step->fingerprint != vote.fingerprint;
   step->fingerprint = vote.fingerprint;
+  step->is_confirmed |= vote.kind == VoteKind::kUnchanged;
   unchanged_vote_count_ += vote.kind == VoteKind::kUnchanged ? 1 : 0;
-  RowVersion& committed_version = primary_.committed_versions[step->partition.value];
-  committed_version = std::max(committed_version, make_row_version(vote.position));
 
   if (takes_locks(step->kind)) {
     totals_.prepares.push_back({step->partition, vote.position});

@@ -29,8 +29,9 @@ class Attempt {
   void send_step(StepRequest request);
   // Adds a kPrepare step that the initiator of a handoff has sent.
   void expect_vote(const SentStep& step);
-  // Makes the attempt wait for the second vote of its last step, which has `confirms_read`.
-  void require_last_read_confirmation();
+  // Makes the attempt wait for the second votes of its last `step_count` steps, of which each kRead
+  // has `confirms_read`.
+  void require_read_confirmations(std::size_t step_count);
   // Sends each kRead step again as kValidate.
   void send_validations();
   // Makes every participant release the attempt's locks and drop its waiting steps. It needs no
@@ -50,7 +51,6 @@ class Attempt {
   [[nodiscard]] bool are_all_reads_unchanged() const {
     return unchanged_vote_count_ == steps_.size();
   }
-  [[nodiscard]] std::size_t count_steps() const { return steps_.size(); }
   [[nodiscard]] std::size_t count_steps(PartitionId partition) const;
   [[nodiscard]] std::vector<PartitionId> list_pending_partitions() const;
   // Returns a partition of an offline group whose vote is pending.

@@ -12,8 +12,8 @@ constexpr std::uint32_t kMaxFailedValidationCount = 3;
 
 bool DependentRead::begin_attempt() {
   is_validating_ = false;
-  sends_committed_versions_ = false;
   last_partition_.reset();
+  start_versions_.reset();
   return DependentTransaction::begin_attempt();
 }
 
@@ -30,12 +30,17 @@ bool DependentRead::run_stage() {
     return true;
   }
   Failure& failure = get_attempt().get_totals().failure;
-  const bool is_serialized = !takes_locks() && !failure.is_set() && !send_validations();
+  if (!failure.is_set() && are_all_rows_older_than_start()) {
+    environment_.metrics.one_round_reads.add();
+    get_attempt().require_read_confirmations(SIZE_MAX);
+  } else {
+    read_barrier_ = primary_.log.request_barrier();
+    if (!takes_locks() && !failure.is_set()) {
+      send_validations();
+    }
+  }
   store_outcome();
   failure_ = std::exchange(failure, {});
-  if (!is_serialized) {
-    read_barrier_ = primary_.log.request_barrier();
-  }
   is_validating_ = true;
   return true;
 }
@@ -46,41 +51,50 @@ bool DependentRead::takes_locks() const {
 
 void DependentRead::extend_step(StepRequest& step) const {
   if (sends_committed_versions_) {
-    step.committed_version = primary_.committed_versions[step.partition.value];
+    step.committed_version = CommittedVersions::get_version(*start_versions_, step.partition);
   }
 }
 
 void DependentRead::fetch_missing_rows() {
-  const std::span<const RowAccess> missing = environment_.evaluator.get_output().missing_accesses;
-  sends_committed_versions_ =
-      failed_validation_count_ == 0 && get_attempt().count_steps() == 0 &&
-      std::ranges::any_of(missing, [&](const RowAccess& access) {
-        return access.read.is_range && access.partition != missing.front().partition;
-      });
-  if (sends_committed_versions_) {
+  last_round_version_ = make_row_version(primary_.state.get_last_position());
+  if (!start_versions_ && !takes_locks()) {
+    start_versions_ = environment_.committed_versions.get_snapshot(environment_.now);
+    start_version_ = last_round_version_;
     read_barrier_ = primary_.log.request_barrier();
   }
+  const std::span<const RowAccess> missing = environment_.evaluator.get_output().missing_accesses;
+  sends_committed_versions_ =
+      start_versions_ && std::ranges::any_of(missing, [&](const RowAccess& access) {
+        return access.read.is_range && access.partition != missing.front().partition;
+      });
   const std::span<const AccessBatch::Part> parts =
       fetch_rows(missing, takes_locks() ? StepKind::kLockForRead : StepKind::kRead, !takes_locks());
   last_partition_.reset();
   if (parts.size() == 1 && get_attempt().count_steps(parts.front().partition) == 1) {
     last_partition_ = parts.front().partition;
   }
-  last_round_version_ = make_row_version(primary_.state.get_last_position());
 }
 
-bool DependentRead::send_validations() {
+bool DependentRead::are_all_rows_older_than_start() const {
+  return start_versions_ &&
+         std::ranges::all_of(
+             environment_.evaluator.get_output().accesses, [&](const RowAccess& access) {
+               return access.read.version <=
+                      (access.partition == primary_.id
+                           ? start_version_
+                           : CommittedVersions::get_version(*start_versions_, access.partition));
+             });
+}
+
+void DependentRead::send_validations() {
   const std::span<const RowAccess> accesses = environment_.evaluator.get_output().accesses;
   if (std::ranges::any_of(accesses, [&](const RowAccess& access) {
         return access.partition == primary_.id && access.read.version > last_round_version_;
       })) {
     last_partition_.reset();
-  } else if (sends_committed_versions_ && get_attempt().are_all_reads_unchanged()) {
-    environment_.metrics.one_round_reads.add();
-    return false;
   }
   if (last_partition_) {
-    get_attempt().require_last_read_confirmation();
+    get_attempt().require_read_confirmations(1);
   }
   std::map<PartitionId, Buffer> read_sets;
   for (const RowAccess& access : accesses) {
@@ -93,7 +107,6 @@ bool DependentRead::send_validations() {
     step.read_set = read_set.get_view();
     get_attempt().send_step(step);
   }
-  return true;
 }
 
 void DependentRead::finish_validation() {

@@ -4,15 +4,13 @@
 
 namespace tessdb {
 
-// A read-only dependent transaction or dry run. It fetches without locks and then validates the
-// remote rows. If the home's rows are older than the last round, and that round went to one
-// partition, the transaction is serialized there, so that partition's rows need no validation and
-// may change at any rate. Otherwise it is serialized at the home's last execution. After several
-// failed validations it fetches with shared locks.
-//
-// A range asks every partition, so validating it is expensive. Its first round therefore carries
-// the versions that the home knows to be committed. If no row is newer, the transaction is
-// serialized at the start of that round.
+// A read-only dependent transaction or dry run. It fetches without locks, and is serialized at the
+// first of these points that applies:
+// - Its first execution, if every row's version was committed before. Nothing is validated.
+// - Its last round, if that went to one partition and the home's rows are older. The rows of that
+//   partition are not validated, so they may change at any rate.
+// - Its last execution. All remote rows are validated.
+// After several failed validations it fetches with shared locks.
 class DependentRead final : public DependentTransaction {
  public:
   using DependentTransaction::DependentTransaction;
@@ -25,13 +23,17 @@ class DependentRead final : public DependentTransaction {
 
   [[nodiscard]] bool takes_locks() const;
   void fetch_missing_rows();
-  // Returns false if the rows need none.
-  bool send_validations();
+  [[nodiscard]] bool are_all_rows_older_than_start() const;
+  void send_validations();
   void finish_validation();
 
   std::uint32_t failed_validation_count_ = 0;
   bool is_validating_ = false;
-  bool sends_committed_versions_ = false;  // In the last round.
+  // A range asks every partition, so each votes only once if its rows are old enough.
+  bool sends_committed_versions_ = false;
+  // At the first execution, for the other partitions and for the home.
+  std::shared_ptr<const CommittedVersions::Snapshot> start_versions_;
+  RowVersion start_version_ = 0;
   // The only partition of the last round, if it has no earlier step.
   std::optional<PartitionId> last_partition_;
   RowVersion last_round_version_ = 0;  // Of the home, when it sent that round.

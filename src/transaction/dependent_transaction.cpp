@@ -75,7 +75,7 @@ std::span<const AccessBatch::Part> DependentTransaction::fetch_rows(
   for (const AccessBatch::Part& part : parts) {
     StepRequest step = build_step(part.partition, kind, parts.size());
     step.returns_read_set = false;
-    step.confirms_read = confirms_read && parts.size() == 1;
+    step.confirms_read = confirms_read;
     extend_step(step);
     step.accesses = part.accesses;
     get_attempt().send_step(step);

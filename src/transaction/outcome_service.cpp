@@ -13,6 +13,13 @@ struct EncodedExecuteReply {
   TrailingBytes body;
 };
 
+// An UnconfirmedReply whose ExecuteReply is not encoded yet.
+struct NestedUnconfirmedReply {
+  static constexpr MessageType kType = UnconfirmedReply::kType;
+  ReadTicket ticket;
+  ExecuteReply reply;
+};
+
 ByteView get_results(const ReplyContent& result) {
   return result.failure.is_set() ? ByteView() : result.results;
 }
@@ -148,6 +155,28 @@ void OutcomeService::finish_read(Requesters requesters, const ReplyContent& resu
                                               {get_results(result)}},
                                  barrier);
   }
+}
+
+bool OutcomeService::finish_unconfirmed_read(const Requester& requester, const ReadTicket& ticket,
+                                             const ReplyContent& result, RowVersion read_version) {
+  const std::optional<LogPosition> commit = primary_.log.find_confirmable_commit();
+  if (!commit || commit->term != ticket.term || read_version > make_row_version(*commit) ||
+      !requester.endpoint.is_client()) {
+    return false;
+  }
+  WorkerEnvironment& environment = primary_.environment;
+  environment.metrics.reads.add();
+  environment.metrics.unconfirmed_reads.add();
+  environment.metrics.record_latency(environment.now - requester.arrival_time);
+  environment.context.transport.send(requester.endpoint,
+                                     NestedUnconfirmedReply{ticket,
+                                                            {requester.request_id,
+                                                             primary_.state.get_epoch(),
+                                                             result.failure.status,
+                                                             result.failure.operation_index,
+                                                             result.read_set,
+                                                             {get_results(result)}}});
+  return true;
 }
 
 void OutcomeService::handle_outcome_request(const Requester& requester,

@@ -47,6 +47,11 @@ class OutcomeService {
   // Answers a transaction that logs nothing. `barrier` was requested after its last local read.
   void finish_read(Requesters requesters, const ReplyContent& result, Epoch epoch, Barrier barrier);
 
+  // Sends an UnconfirmedReply and returns true if `ticket` allows it for a read that saw no version
+  // above `read_version`.
+  bool finish_unconfirmed_read(const Requester& requester, const ReadTicket& ticket,
+                               const ReplyContent& result, RowVersion read_version);
+
   void handle_outcome_request(const Requester& requester, const OutcomeRequest& request);
 
  private:

@@ -158,9 +158,11 @@ void Participant::run_read(const StepRequest& step, const LocalWork& work) {
         evaluator.get_output().read_version > *step.committed_version) {
       primary_.environment.context.transport.send(step.coordinator, vote);
       if (step.confirms_read) {
-        primary_.replies.queue_message(
-            step.coordinator,
-            Vote{.id = step.id, .step_kind = StepKind::kProbe, .fingerprint = vote.fingerprint});
+        primary_.replies.queue_message(step.coordinator,
+                                       Vote{.id = step.id,
+                                            .step_kind = StepKind::kProbe,
+                                            .position = primary_.state.get_last_position(),
+                                            .fingerprint = vote.fingerprint});
       }
       return;
     }

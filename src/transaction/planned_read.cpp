@@ -41,7 +41,7 @@ StepKind PlannedRead::get_step_kind() const {
 
 void PlannedRead::extend_step(StepRequest& step) const {
   if (stage_ == Stage::kOneRoundSent) {
-    step.committed_version = primary_.committed_versions[step.partition.value];
+    step.committed_version = environment_.committed_versions.get_version(step.partition);
   }
 }
 

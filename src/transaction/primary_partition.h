@@ -15,8 +15,7 @@ struct PrimaryPartition {
         state(partition_state),
         log(primary_log),
         replies(environment, log),
-        waiters(state.get_prepare_table(), environment.settings.max_lock_waiters),
-        committed_versions(environment.topology.get_partition_count()) {}
+        waiters(state.get_prepare_table(), environment.settings.max_lock_waiters) {}
 
   // Appends `record` to the log, which applies it to `state`.
   template <typename Record>
@@ -39,8 +38,6 @@ struct PrimaryPartition {
   PrimaryLog& log;
   ReplyQueue replies;
   LockWaiters waiters;
-  // For each partition, the highest version that its votes have shown to be committed.
-  std::vector<RowVersion> committed_versions;
   Buffer record_buffer;
 };
 

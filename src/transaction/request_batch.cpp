@@ -53,8 +53,7 @@ void RequestBatch::execute_request(const BoundRequest& bound) {
 bool RequestBatch::bind_simple_request(const QueuedRequest& queued, BoundProgram& program) {
   const ExecuteRequest& request = queued.request;
   const Catalog& catalog = primary_.state.get_catalog();
-  const bool is_simple = request.read_set.empty() && (request.flags & kReturnReadSetFlag) == 0 &&
-                         request.header.timeout_milliseconds > 0;
+  const bool is_simple = request.read_set.empty() && request.header.timeout_milliseconds > 0;
   return is_simple && request.schema_version == catalog.get_version() &&
          !primary_.state.get_prepare_table().is_catalog_locked() &&
          primary_.environment.programs.compile(*queued.program, catalog).is_ok() &&
@@ -95,10 +94,17 @@ bool RequestBatch::execute_local_request(const QueuedRequest& queued, const Boun
     return false;
   }
   const ExecutionOutput& output = evaluator.get_output();
-  const ReplyContent result{evaluator.get_failure(), {}, output.results.get_view()};
+  read_set_.clear();
+  if ((queued.request.flags & kReturnReadSetFlag) != 0) {
+    evaluator.write_read_set(primary_.id, read_set_);
+  }
+  const ReplyContent result{evaluator.get_failure(), read_set_.get_view(),
+                            output.results.get_view()};
   if (identity) {
     outcomes_.finish_write(requesters, *identity, result, {output.write_set.get_view()});
-  } else {
+  } else if (!queued.request.read_ticket ||
+             !outcomes_.finish_unconfirmed_read(queued.requester, *queued.request.read_ticket,
+                                                result, output.read_version)) {
     outcomes_.finish_read(requesters, result, primary_.state.get_epoch(),
                           primary_.log.request_barrier());
   }

@@ -54,6 +54,7 @@ class RequestBatch {
   OutcomeService& outcomes_;
   Coordinator& coordinator_;
   std::array<std::vector<QueuedRequest>, 2> queues_;  // Normal priority, then low priority.
+  Buffer read_set_;
 };
 
 // Executes the batches of all primaries of a worker, a few requests at a time, so that their cache

@@ -26,6 +26,8 @@ TransactionMetrics::TransactionMetrics(MetricRegistry& registry)
           "multi_partition_commits_total", "Commits that had prepared in other partitions")),
       one_round_reads(registry.get_counter(
           "one_round_reads_total", "Multi-partition reads that needed no validation round")),
+      unconfirmed_reads(registry.get_counter(
+          "unconfirmed_reads_total", "Reads whose term the client has confirmed with the backup")),
       handoffs(registry.get_counter(
           "handoffs_total", "Attempts that their home handed to another partition to decide")),
       resent_writes(registry.get_counter("resent_writes_total",

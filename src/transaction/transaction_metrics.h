@@ -28,6 +28,7 @@ class TransactionMetrics {
   Metric& aborts;
   Metric& multi_partition_commits;
   Metric& one_round_reads;
+  Metric& unconfirmed_reads;
   Metric& handoffs;
   Metric& resent_writes;
   Metric& lock_waits;

@@ -85,6 +85,11 @@ void TransactionService::handle_message(const Message& message, TimePoint now) {
     handle_other_request(message, *required_role);
   } else if (get_family(type) == MessageFamily::kLocal) {
     handle_local_message(message);
+  } else if (type == TermConfirmationRequest::kType) {
+    dispatch_message<TermConfirmationRequest>(message, [&](TermConfirmationRequest& request) {
+      request.ticket.term = environment_->find_own_term();
+      environment_->context.transport.send(message.sender, TermConfirmation{request.ticket});
+    });
   } else if (type == Ping::kType) {
     environment_->context.transport.send(message.sender, Pong());
   } else if (!dispatch_message<RegisterProgram>(message, [&](const auto& registration) {
@@ -340,7 +345,8 @@ void TransactionService::handle_notification(const Message& message) {
     }
   });
   if (replica->server) {
-    replica->request_count += message.type == StepRequest::kType ? 1 : 0;
+    replica->request_count +=
+        message.type == StepRequest::kType || message.type == Handoff::kType ? 1 : 0;
     replica->server->handle_notification(message);
   } else {
     dispatch_message<StepRequest>(

@@ -26,6 +26,15 @@ std::optional<Timestamp> WorkerEnvironment::get_cluster_time() const {
                    *cluster_time_offset);
 }
 
+Term WorkerEnvironment::find_own_term() const {
+  if (!has_view() || !view.topology.is_member(context.self.node)) {
+    return {};
+  }
+  const GroupView& group = view.get_group(context.self.node);
+  return contains_member(group.live, {context.self.node, context.incarnation}) ? group.term
+                                                                               : Term();
+}
+
 void WorkerEnvironment::refuse_request(const Requester& requester, RefusalReason reason,
                                        const Status& status, std::uint32_t operation_index) {
   metrics.count_refusal(reason);

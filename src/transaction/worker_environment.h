@@ -7,6 +7,7 @@
 #include "protocol/actor.h"
 #include "protocol/local_messages.h"
 #include "transaction/access_batch.h"
+#include "transaction/committed_versions.h"
 #include "transaction/key_sampler.h"
 #include "transaction/program_registry.h"
 #include "transaction/transaction_metrics.h"
@@ -46,6 +47,8 @@ struct WorkerEnvironment {
   [[nodiscard]] Term get_term(PartitionId partition) const {
     return view.get_group(partition).term;
   }
+  // Returns the term of this node's group, or 0 unless this incarnation is live in it.
+  [[nodiscard]] Term find_own_term() const;
   [[nodiscard]] bool has_view() const { return view.number != ViewNumber(); }
   [[nodiscard]] Timestamp get_wall_time() const;
   // Returns std::nullopt until another process has reported its clock.
@@ -78,6 +81,7 @@ struct WorkerEnvironment {
   TimePoint now;        // Of the current call into the service.
   View view;            // Its number is 0 before the first InstallView.
   TimePoint view_time;  // At which `view` was installed.
+  CommittedVersions committed_versions;
   EpochUpdate epochs;
   std::uint64_t memory_limit_bytes = 0;      // This worker's share of the node's limit.
   std::uint32_t stored_partition_count = 1;  // Of this worker.

@@ -109,3 +109,17 @@ tessdb_add_mutant(unnoticed_range_removal
   REPLACEMENT "0"
   FAULTS pause
   EXPECTED "ranges")
+
+tessdb_add_mutant(unconfirmed_term
+  SOURCE client/read_confirmer.cpp
+  ORIGINAL "confirmed.batch_number >= reply.ticket.batch_number"
+  REPLACEMENT "true"
+  FAULTS partition,pause
+  EXPECTED "P4: a read")
+
+tessdb_add_mutant(uncommitted_version
+  SOURCE transaction/outcome_service.cpp
+  ORIGINAL "read_version > make_row_version(*commit)"
+  REPLACEMENT "false"
+  FAULTS partition,pause
+  EXPECTED "P[34]: a read")
