@@ -10,6 +10,25 @@ namespace {
 constexpr std::size_t kRequestOverhead = 128;
 constexpr std::size_t kMaxReusableBufferSize = 8 * kKiB;
 
+constexpr std::size_t kMaxHandoffArgumentSize = 4 * kKiB;
+
+// Returns the other partition of a write of a few rows in two partitions. If that one prepares
+// first and hands the write to `decider`, it takes one hop and one packet fewer.
+std::optional<PartitionId> find_initiator(const BoundProgram& bound, PartitionId decider) {
+  const CompiledProgram& program = bound.get_program();
+  const std::span<const PartitionId> partitions = bound.get_partitions();
+  const bool is_small =
+      program.operations.size() <= BoundProgram::kRetainedKeyCount &&
+      std::ranges::none_of(program.operations, [](const CompiledOperation& operation) {
+        return operation.key_kind == KeyKind::kPrefix;
+      });
+  if (partitions.size() != 2 || !is_small || bound.is_dependent() ||
+      program.can_change_unique_keys || program.writes_reference_table) {
+    return std::nullopt;
+  }
+  return partitions[partitions[0] == decider ? 1 : 0];
+}
+
 }  // namespace
 
 void append_parameters(Buffer& output, Parameters parameters) {
@@ -30,6 +49,7 @@ void ProgramCall::initialize(const AsyncClient::Submission& submission, ByteView
   flags_ = (options.priority == Priority::kLow ? kLowPriorityFlag : 0) |
            (options.waits_for_durability ? kReplyWhenDurableFlag : 0) |
            (submission.is_optimistic_read || options.returns_read_set ? kReturnReadSetFlag : 0);
+  decider_.reset();
   is_started_ = false;
   has_refreshed_catalog_ = false;
   has_requested_hints_ = false;
@@ -70,7 +90,8 @@ bool ProgramCall::is_reusable() const {
 }
 
 void ProgramCall::resume() {
-  if (!std::exchange(is_started_, true)) {
+  if (!is_started_) {
+    is_started_ = true;
     target.deadline = client_.context.compute_deadline(timeout_);
     target.admission =
         (flags_ & kLowPriorityFlag) != 0 ? Admission::kHalfLimit : Admission::kFullLimit;
@@ -143,8 +164,8 @@ void ProgramCall::discard_outdated_defaults() {
 
 Result<bool> ProgramCall::bind_parameters() {
   const CatalogCache& catalog = client_.catalog;
-  const bool has_hints =
-      std::exchange(has_requested_hints_, false) && catalog_revision_ == catalog.get_revision();
+  const bool has_hints = has_requested_hints_ && catalog_revision_ == catalog.get_revision();
+  has_requested_hints_ = false;
   catalog_revision_ = catalog.get_revision();
   const SchemaVersion version = catalog.get_catalog().get_version();
   if (is_schema_version_fixed_ && version != schema_version_) [[unlikely]] {
@@ -202,6 +223,11 @@ void ProgramCall::choose_home() {
     }
   }
   if (compiled != nullptr && !compiled->is_read_only && !is_dry_run_) {
+    if (const std::optional<PartitionId> initiator =
+            find_initiator(client_.bound_program, *target.partition);
+        initiator && target.size <= kMaxHandoffArgumentSize) {
+      decider_ = std::exchange(target.partition, initiator);
+    }
     create_id(*target.partition);
   }
   is_local_read_ = compiled != nullptr && read_set_size_ == 0 &&
@@ -226,6 +252,7 @@ void ProgramCall::append_transaction(Buffer& output, const RequestHeader& header
                          .hints = hints_,
                          .read_set = arguments_.substr(0, read_set_size_),
                          .read_ticket = client_.read_ticket,
+                         .decider = decider_,
                          .parameters = {arguments_.substr(read_set_size_)}};
   if (request.program_id == kInlineProgramId && program_->source.get_operation_count() > 0) {
     request.inline_program = program_->source.get_encoding();

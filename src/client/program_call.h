@@ -62,14 +62,15 @@ class ProgramCall final : public TransactionCall,
   Duration timeout_{};
   std::uint32_t catalog_revision_ = 0;  // With which the call was last bound.
   std::uint32_t read_set_size_ = 0;
-  std::uint8_t flags_ = 0;      // ExecuteRequest::flags.
-  bool is_local_read_ = false;  // Its primary can answer it alone.
-  bool is_dry_run_ = false;
-  bool is_schema_version_fixed_ = false;
-  bool is_started_ = false;
-  bool has_refreshed_catalog_ = false;
-  bool has_requested_hints_ = false;
-  bool has_stale_hint_ = false;
+  std::uint8_t flags_ = 0;  // ExecuteRequest::flags.
+  std::optional<PartitionId> decider_;
+  bool is_local_read_ : 1 = false;  // Its primary can answer it alone.
+  bool is_dry_run_ : 1 = false;
+  bool is_schema_version_fixed_ : 1 = false;
+  bool is_started_ : 1 = false;
+  bool has_refreshed_catalog_ : 1 = false;
+  bool has_requested_hints_ : 1 = false;
+  bool has_stale_hint_ : 1 = false;
   std::unique_ptr<HintResolver> hint_resolver_;
   std::string hints_;
   ByteView arguments_;  // The read set and the parameters, in one of the next two members.

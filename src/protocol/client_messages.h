@@ -134,6 +134,9 @@ struct ExecuteRequest {
   // the program, which may be empty. If any of those reads has changed, the status is kConflict.
   ByteView read_set;
   std::optional<ReadTicket> read_ticket{};  // Allows an UnconfirmedReply.
+  // For a write: the partition to which the home hands it off, in place of that of the program's
+  // home operation.
+  std::optional<PartitionId> decider{};
   TrailingBytes parameters;
 };
 

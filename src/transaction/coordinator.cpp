@@ -39,8 +39,9 @@ std::unique_ptr<RunningTransaction> create_transaction(const HomeServices& home,
     return std::make_unique<SchemaChange>(home, number, std::move(request));
   }
   const bool is_write = request.get_fields().identity.has_value();
-  if ((kind == TransactionKind::kUnknown ? classify_request(home.primary, request) : kind) ==
-      TransactionKind::kDependent) {
+  if ((is_write && request.get_fields().decider) ||
+      (kind == TransactionKind::kUnknown ? classify_request(home.primary, request) : kind) ==
+          TransactionKind::kDependent) {
     if (is_write) {
       return std::make_unique<DependentWrite>(home, number, std::move(request));
     }

@@ -29,8 +29,9 @@ bool DependentTransaction::execute_program() {
   }
   if (const std::optional<Lock> lock = environment_.evaluator.evaluate_dependent(
           primary_.state, environment_.topology, work, is_write())) {
-    const bool will_lock = get_fields().identity && lacks_rows() &&
-                           environment_.evaluator.get_output().home_partition != primary_.id;
+    const bool will_lock =
+        get_fields().identity && lacks_rows() &&
+        (get_fields().decider || environment_.evaluator.get_output().home_partition != primary_.id);
     wait_for_key(lock->key_hash, will_lock && lock->is_exclusive,
                  environment_.evaluator.list_dependent_ranges(primary_.id));
     return false;

@@ -89,11 +89,18 @@ bool DependentWrite::run_stage() {
 
 bool DependentWrite::choose_decider() {
   const ExecutionOutput& output = environment_.evaluator.get_output();
-  if (!output.home_partition && lacks_rows()) {
+  const std::optional<PartitionId> named_decider = get_fields().decider;
+  if (named_decider && named_decider->value >= environment_.topology.get_partition_count()) {
+    refuse(RefusalReason::kInvalid,
+           make_error(ErrorCode::kInvalidArgument, "decider is {}; expected less than {}",
+                      *named_decider, environment_.topology.get_partition_count()));
+    return false;
+  }
+  if (!named_decider && !output.home_partition && lacks_rows()) {
     fetch_rows(output.missing_accesses, StepKind::kRead);
     return true;
   }
-  const PartitionId decider = output.home_partition.value_or(primary_.id);
+  const PartitionId decider = named_decider.value_or(output.home_partition.value_or(primary_.id));
   if (decider == primary_.id) {
     fetch_rows(output.accesses, StepKind::kPrepare);
   } else if (hand_off(decider)) {
