@@ -12,6 +12,8 @@ constexpr std::size_t kSegmentCapacity = 256;
 constexpr std::size_t kSplitThreshold = 208;
 constexpr std::size_t kMergeThreshold = 96;  // For two sibling segments together.
 constexpr std::size_t kPrefetchedRowBytes = 192;
+constexpr std::size_t kVisitedRowBytes = 96;
+constexpr std::size_t kVisitPrefetchDistance = 12;
 
 struct Entry {
   std::uint64_t hash = 0;
@@ -141,10 +143,14 @@ HashIndex::Probe HashIndex::make_probe(ByteView key) const {
   return {&directory_[get_directory_index(hash)], hash};
 }
 
-void HashIndex::prefetch_rows(std::span<const Probe> probes) {
+void HashIndex::prefetch_entries(std::span<const Probe> probes) {
   for (const Probe& probe : probes) {
     prefetch_memory(&(*probe.segment)->entries[probe.hash % kSegmentCapacity], 4 * sizeof(Entry));
   }
+}
+
+void HashIndex::prefetch_rows(std::span<const Probe> probes) {
+  prefetch_entries(probes);
   for (const Probe& probe : probes) {
     const auto has_hash = [&](const Entry& entry) { return entry.hash == probe.hash; };
     if (const Row* row = (*probe.segment)->probe_entries(probe.hash, has_hash).row) {
@@ -166,10 +172,18 @@ void HashIndex::visit_rows(TableCursor& cursor, RowVisitor visit) const {
         [&](const Entry& entry) { return entry.row != nullptr && entry.hash >= next_hash; });
     std::sort(entries.begin(), entries.end(),
               [](const Entry& left, const Entry& right) { return left.hash < right.hash; });
+    const auto prefetch_row = [&](std::size_t index) {
+      if (index < entries.size()) {
+        prefetch_memory(entries[index].row, kVisitedRowBytes);
+      }
+    };
+    for (std::size_t index = 0; index < kVisitPrefetchDistance; ++index) {
+      prefetch_row(index);
+    }
     std::uint64_t last_hash = next_hash | UINT64_MAX >> segment.depth;
     for (std::size_t index = 0; index < entries.size() && entries[index].hash <= last_hash;
          ++index) {
-      __builtin_prefetch(entries[std::min(index + 4, entries.size() - 1)].row);
+      prefetch_row(index + kVisitPrefetchDistance);
       if (!visit(*entries[index].row)) {
         is_stopped = true;
         last_hash = entries[index].hash;

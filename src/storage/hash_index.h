@@ -34,6 +34,7 @@ class HashIndex final : public RowIndex, private BlockOwner {
   // Precondition: the index is not empty.
   [[nodiscard]] Probe make_probe(ByteView key) const;
   // `probes` may belong to different indexes.
+  static void prefetch_entries(std::span<const Probe> probes);
   static void prefetch_rows(std::span<const Probe> probes);
 
  private:

@@ -19,6 +19,10 @@ class RowPrefetcher {
   // Adds the rows of the first few operations, if they are in `partition`.
   void add_program(const RowStore& store, const BoundProgram& program, PartitionId partition);
 
+  // Starts the first half of prefetch_all without waiting, for a caller that has other work.
+  void prefetch_index_entries() const {
+    HashIndex::prefetch_entries({probes_.data(), probes_.size()});
+  }
   // Prefetches the rows that were added since the last call.
   void prefetch_all();
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/errors.h"
+#include "storage/row_prefetcher.h"
 #include "transaction/delegated_write.h"
 #include "transaction/dependent_read.h"
 #include "transaction/dependent_write.h"
@@ -148,6 +149,11 @@ void Coordinator::add_transaction(std::uint64_t number,
 
 void Coordinator::handle_handoff(const Handoff& handoff) {
   WorkerEnvironment& environment = home_.primary.environment;
+  // The row's two cache misses overlap with the set-up of the transaction.
+  RowPrefetcher prefetcher;
+  prefetcher.add_row(home_.primary.state.get_store(), handoff.predicted_row.table,
+                     handoff.predicted_row.key);
+  prefetcher.prefetch_index_entries();
   const AttemptId& attempt = handoff.vote.id.attempt;
   const std::optional<PartitionId> initiator = find_initiator(attempt);
   const std::optional<ExecuteRequest> request = decode<ExecuteRequest>(handoff.request.bytes);
@@ -176,6 +182,7 @@ void Coordinator::handle_handoff(const Handoff& handoff) {
   const std::uint64_t number = next_number_++;
   auto transaction =
       std::make_unique<DelegatedWrite>(home_, number, handoff, std::move(stored_request));
+  prefetcher.prefetch_all();
   const auto handle_vote = [&](const Vote& vote) {
     if (transaction->is_running(attempt)) {
       transaction->handle_vote(vote);

@@ -12,6 +12,14 @@ constexpr std::size_t kMaxHandoffSize = 4 * kMiB;
 // After a view change, the decider's new primary may not have started yet.
 constexpr Duration kQueryIntervalAfterRouteChange = 1ms;
 
+PredictedRow predict_row(std::span<const RowAccess> accesses, PartitionId partition) {
+  const auto access = std::ranges::find_if(accesses, [&](const RowAccess& each) {
+    return each.partition == partition && !each.is_reference && !each.read.is_prefix;
+  });
+  return access != accesses.end() ? PredictedRow{access->read.table, std::string(access->read.key)}
+                                  : PredictedRow();
+}
+
 }  // namespace
 
 DependentWrite::~DependentWrite() { end_delegation(); }
@@ -154,6 +162,7 @@ bool DependentWrite::hand_off(PartitionId decider) {
     retry_attempt();
     return true;
   }
+  const PredictedRow predicted_row = predict_row(evaluator.get_output().accesses, decider);
   evaluator.evaluate(primary_.state, work);
   if (evaluator.get_failure().is_set() ||
       evaluator.get_output().results.size() + get_request().get_payload().size() >
@@ -162,7 +171,7 @@ bool DependentWrite::hand_off(PartitionId decider) {
   }
   record.locks.push_back({hash_identity(get_fields().identity.value()), true});
   record.reserved_bytes = evaluator.get_output().memory_growth;
-  send_handoff(attempt, parts, primary_.append_record(record));
+  send_handoff(attempt, parts, predicted_row, primary_.append_record(record));
 
   environment_.metrics.handoffs.add();
   abort_attempt();
@@ -180,7 +189,7 @@ bool DependentWrite::hand_off(PartitionId decider) {
 
 void DependentWrite::send_handoff(const AttemptId& attempt,
                                   std::span<const AccessBatch::Part> parts,
-                                  LogPosition prepare_position) {
+                                  const PredictedRow& predicted_row, LogPosition prepare_position) {
   const Endpoint decider = environment_.get_primary_endpoint(attempt.home);
   Handoff handoff{.vote = {.id = {attempt},
                            .step_kind = StepKind::kPrepare,
@@ -190,6 +199,7 @@ void DependentWrite::send_handoff(const AttemptId& attempt,
                   .age = get_age(),
                   .earlier_attempt_count = get_attempt().get_id().attempt_index,
                   .steps = {{primary_.id, environment_.context.self}},
+                  .predicted_row = predicted_row,
                   .request = {get_request().get_payload()}};
   if (get_fields().inline_program.empty()) {
     const InternedProgram& program = get_request().get_program();

@@ -37,7 +37,7 @@ class DependentWrite final : public DependentTransaction {
   // Otherwise the attempt is handed off, refused or waits for a lock.
   bool hand_off(PartitionId decider);
   void send_handoff(const AttemptId& attempt, std::span<const AccessBatch::Part> parts,
-                    LogPosition prepare_position);
+                    const PredictedRow& predicted_row, LogPosition prepare_position);
   void end_delegation();
 
   bool is_decider_ = false;  // The fetched rows are locked.

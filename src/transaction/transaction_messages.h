@@ -86,6 +86,12 @@ struct SentStep {
   Endpoint receiver;
 };
 
+// A row that the receiver will probably access, and may prefetch.
+struct PredictedRow {
+  TableId table;
+  std::string key;
+};
+
 // Initiator to decider, under the reply rule: decide the attempt of `vote`. The initiator has sent
 // a kPrepare for each of `steps`, whose votes go to the decider.
 struct Handoff {
@@ -98,6 +104,7 @@ struct Handoff {
   // not, it aborts the attempt, and every later one has `program`.
   std::uint64_t program_key = 0;
   ByteView program;
+  PredictedRow predicted_row;
   TrailingBytes request;  // The client's ExecuteRequest.
 };
 
