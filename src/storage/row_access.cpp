@@ -34,13 +34,14 @@ RowVersion RowFetcher::fetch_rows(const RowStore& store, FetchedRows fetched,
                                   std::size_t size_limit, Buffer& output) {
   rows_.clear();
   RowRead& read = fetched.access.read;
-  if (const TableStore* table = store.find_table(read.table)) {
+  const TableStore* table = store.find_table(read.table);
+  if (table != nullptr && read.is_range && fetched.access.range) {
+    read.version = append_range(*table, read, size_limit - std::min(size_limit, output.size()));
+  } else if (table != nullptr) {
     const RowSource source(*table, read);
     const Row* row = source.get_row();
     read.version = source.get_version();
-    if (read.is_range && fetched.access.range) {
-      append_range(*table, read, size_limit - std::min(size_limit, output.size()));
-    } else if (const std::optional<RangeAccess>& range = fetched.access.range) {
+    if (const std::optional<RangeAccess>& range = fetched.access.range) {
       std::uint32_t row_count = 0;
       fetched.is_truncated = !table->visit_range(
           {std::string(range->lower), std::string(range->upper), range->is_descending},
@@ -60,8 +61,8 @@ RowVersion RowFetcher::fetch_rows(const RowStore& store, FetchedRows fetched,
   return read.version;
 }
 
-void RowFetcher::append_range(const TableStore& table, const RowRead& read,
-                              std::size_t size_limit) {
+RowVersion RowFetcher::append_range(const TableStore& table, const RowRead& read,
+                                    std::size_t size_limit) {
   const TableRange range(table, read.key);
   if (error_.is_ok()) {
     error_ =
@@ -70,15 +71,16 @@ void RowFetcher::append_range(const TableStore& table, const RowRead& read,
             : make_limit_error("examined row count", examined_row_count_, kMaxEvaluationStepCount);
   }
   if (!error_.is_ok()) {
-    return;
+    return 0;
   }
   std::size_t row_count = 0;
-  range.visit_rows([&](const Row& row) {
+  const RowVersion version = range.visit_rows([&](const Row& row) {
     if (++row_count; rows_.size() <= size_limit) {
       append_row(table.get_table(), row, read.columns);
     }
   });
   examined_row_count_ += range.count_examined_rows(row_count);
+  return version;
 }
 
 void RowFetcher::append_row(const Table& table, const Row& row, ColumnMask columns) {

@@ -74,7 +74,8 @@ class RowFetcher {
   }
 
  private:
-  void append_range(const TableStore& table, const RowRead& read, std::size_t size_limit);
+  // Returns the version of the range.
+  RowVersion append_range(const TableStore& table, const RowRead& read, std::size_t size_limit);
   void append_row(const Table& table, const Row& row, ColumnMask columns);
 
   Status error_;

@@ -35,28 +35,26 @@ SecondaryIndex::EntryMap::const_iterator SecondaryIndex::find_end(const KeyRange
   return range.upper.empty() ? entries_.end() : entries_.lower_bound(range.upper);
 }
 
-void SecondaryIndex::visit_range(const KeyRange& range,
-                                 absl::FunctionRef<bool(ByteView key)> visit) const {
-  const auto visit_entries = [&](auto entry, auto end) {
-    while (entry != end && range.contains(get_view(entry->first)) &&
-           visit(get_view(entry->first))) {
-      ++entry;
-    }
-  };
-  if (range.is_descending) {
-    visit_entries(std::make_reverse_iterator(find_end(range)), entries_.rend());
-  } else {
-    visit_entries(entries_.lower_bound(range.lower), entries_.end());
-  }
-}
-
-RowVersion SecondaryIndex::get_removal_version(const KeyRange& range) const {
+RowVersion SecondaryIndex::visit_range(const KeyRange& range,
+                                       absl::FunctionRef<bool(ByteView key)> visit) const {
   RowVersion version = 0;
-  auto entry = entries_.lower_bound(range.lower);
-  for (; entry != entries_.end() && range.contains(get_view(entry->first)); ++entry) {
-    version = std::max(version, entry->second);
+  // Returns the iterator after the last visited entry.
+  const auto visit_entries = [&](auto entry, auto end) {
+    for (bool continues = true; continues && entry != end && range.contains(get_view(entry->first));
+         ++entry) {
+      version = std::max(version, entry->second);
+      continues = visit(get_view(entry->first));
+    }
+    return entry;
+  };
+  EntryMap::const_iterator above;  // The entry whose gap is at the upper end of the visited part.
+  if (range.is_descending) {
+    above = find_end(range);
+    visit_entries(std::make_reverse_iterator(above), entries_.rend());
+  } else {
+    above = visit_entries(entries_.lower_bound(range.lower), entries_.end());
   }
-  return std::max(version, get_gap_version(entry));
+  return std::max(version, get_gap_version(above));
 }
 
 void SecondaryIndex::free_entries(std::size_t entry_limit) {

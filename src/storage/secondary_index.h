@@ -21,10 +21,9 @@ class SecondaryIndex {
   void add_entry(ByteView key);
   void remove_entry(ByteView key, RowVersion version);
 
-  // Visits the entries of `range` in its order until `visit` returns false.
-  void visit_range(const KeyRange& range, absl::FunctionRef<bool(ByteView key)> visit) const;
-  // Returns at least the version of the last removal from `range`. It never decreases.
-  [[nodiscard]] RowVersion get_removal_version(const KeyRange& range) const;
+  // Visits the entries of `range` in its order until `visit` returns false. Returns at least the
+  // version of the last removal from the visited part of the range.
+  RowVersion visit_range(const KeyRange& range, absl::FunctionRef<bool(ByteView key)> visit) const;
 
   // Frees up to `entry_limit` entries of an index that is no longer used.
   void free_entries(std::size_t entry_limit);

@@ -38,9 +38,9 @@ Status TableRange::check_range() const {
   return {};
 }
 
-void TableRange::visit_rows(absl::FunctionRef<void(const Row&)> visit) const {
+RowVersion TableRange::visit_rows(absl::FunctionRef<void(const Row&)> visit) const {
   if (row_limit_ == 0 || !check_range().is_ok()) {
-    return;
+    return get_table_version();
   }
   std::uint32_t row_count = 0;
   const auto visit_row = [&](const Row& row) {
@@ -48,16 +48,21 @@ void TableRange::visit_rows(absl::FunctionRef<void(const Row&)> visit) const {
     return ++row_count < row_limit_;
   };
   if (entries_ != nullptr) {
-    entries_->visit_range(bounds_, [&](ByteView entry) {
+    RowVersion version = table_.get_untracked_version();
+    const RowVersion removal_version = entries_->visit_range(bounds_, [&](ByteView entry) {
       const Row* row = table_.find_row(get_entry_primary_key(index_, entry));
       TESSDB_CHECK(row != nullptr, "an entry of index {} has no row", index_->id);
+      version = std::max(version, row->version);
       return visit_row(*row);
     });
-  } else if (table_.get_table().is_ordered()) {
+    return std::max(version, removal_version);
+  }
+  if (table_.get_table().is_ordered()) {
     table_.visit_range(bounds_, visit_row);
   } else {
     visit_unindexed_rows(visit);
   }
+  return get_table_version();
 }
 
 void TableRange::visit_unindexed_rows(absl::FunctionRef<void(const Row&)> visit) const {
@@ -78,13 +83,11 @@ void TableRange::visit_unindexed_rows(absl::FunctionRef<void(const Row&)> visit)
 }
 
 RowVersion TableRange::get_version() const {
-  if (entries_ == nullptr) {
-    return is_valid_ ? table_.get_last_write_version() : UINT64_MAX;
-  }
-  RowVersion version =
-      std::max(table_.get_untracked_version(), entries_->get_removal_version(get_limited_bounds()));
-  visit_rows([&](const Row& row) { version = std::max(version, row.version); });
-  return version;
+  return entries_ != nullptr ? visit_rows([](const Row& /*row*/) {}) : get_table_version();
+}
+
+RowVersion TableRange::get_table_version() const {
+  return !is_valid_ ? UINT64_MAX : row_limit_ == 0 ? 0 : table_.get_last_write_version();
 }
 
 bool TableRange::is_changed_by(const RowWrite& write) const {

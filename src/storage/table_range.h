@@ -17,8 +17,8 @@ class TableRange {
   // table is too large. Such a range has no rows, and any write may change it.
   Status check_range() const;
 
-  // Visits the rows in the order of the range.
-  void visit_rows(absl::FunctionRef<void(const Row&)> visit) const;
+  // Visits the rows in the order of the range. Returns get_version().
+  RowVersion visit_rows(absl::FunctionRef<void(const Row&)> visit) const;
 
   // Returns how many rows visit_rows examines in order to visit `visited_count`.
   [[nodiscard]] std::size_t count_examined_rows(std::size_t visited_count) const {
@@ -34,6 +34,8 @@ class TableRange {
   [[nodiscard]] bool can_be_changed_by(const OpenWrite& write) const;
 
  private:
+  // The version of a range that no index tracks.
+  [[nodiscard]] RowVersion get_table_version() const;
   void visit_unindexed_rows(absl::FunctionRef<void(const Row&)> visit) const;
   // Returns the bounds without the entries that follow the last row within the limit.
   [[nodiscard]] const KeyRange& get_limited_bounds() const;
