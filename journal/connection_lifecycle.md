@@ -27,11 +27,12 @@ were not tried: they would hide the sockets from `/proc/PID/fd`, and so from `ss
 
 ## One link reset in place of five
 
-Five places closed a connection that might be in TCP's retransmission backoff: the transport, the control thread, the
+Five places close a connection that may be in TCP's retransmission backoff: the transport, the control thread, the
 worker's monitor, and the client's router and view tracker. Only the transport can see that the peer's host
-acknowledges nothing, so only it can tell a partition from a pause.
+acknowledges nothing, so its reset was expected to suffice. It does not, and all five stay.
 
 | Removed | Result |
 |---|---|
-| The worker's reset | The simulator's scenarios and the network fault tests pass. Kept removed |
-| Also the control thread's reset | `NodeWithTenPercentLossStaysOut` failed: the node was readmitted once. The cause was not found; the loss detector takes a very late reply for the end of a partition, so a backlogged connection may hide the loss. The reset stays |
+| The worker's reset (ef3b577, reverted) | All scenarios and network fault tests passed. But the fault benchmark then stalled for 255 to 272 ms at the heal of a split, in 10 of 10 trials, instead of 13 to 69 ms. The readmitted node probably still had a link in backoff |
+| Also the control thread's reset | `NodeWithTenPercentLossStaysOut` failed: the node was readmitted once. The cause was not found |
+| The client's two resets | Not tried after these results |

@@ -150,6 +150,7 @@ void WorkerMonitor::install_view(const View& view, TimePoint now) {
     Peer peer = is_new ? Peer{.member = listed != nullptr ? *listed : Member{node},
                               .last_contact = now,
                               .silence_start = now,
+                              .next_link_reset = now,
                               .last_heartbeat = now}
                        : *known;
     if (known != nullptr && known->member == peer.member) {
@@ -248,9 +249,16 @@ void WorkerMonitor::send_heartbeats(TimePoint now) {
   }
   const WorkerHeartbeat heartbeat{is_restoring_ ? Duration{} : scheduling_delay};
   for (Peer& peer : peers_) {
-    if (now - peer.silence_start >= settings_.control_timeout &&
-        now < peer.last_heartbeat + kControlHeartbeatInterval) {
-      continue;
+    if (now - peer.silence_start >= settings_.control_timeout) {
+      if (now < peer.last_heartbeat + kControlHeartbeatInterval) {
+        continue;
+      }
+      // After a partition, a new connection does not wait for TCP's retransmission backoff.
+      // A reset aborts the attempts that use the link, so it waits as long as an exclusion does.
+      if (now >= std::max(peer.next_link_reset, peer.silence_start + settings_.exclusion_timeout)) {
+        context_.transport.close_link(get_endpoint(peer));
+        peer.next_link_reset = now + settings_.control_timeout / 2;
+      }
     }
     peer.last_heartbeat = now;
     context_.transport.send(get_endpoint(peer), heartbeat);

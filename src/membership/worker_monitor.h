@@ -48,6 +48,7 @@ class WorkerMonitor final : public Actor {
     bool is_queried = false;     // About the current silence.
     ThreadProgress progress;     // From the last progress reply.
     TimePoint last_computation;  // When a reply last showed CPU time in an unfinished iteration.
+    TimePoint next_link_reset;
     TimePoint last_heartbeat;
     SlownessDetector slowness;
   };
