@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kControlPeriod = 40ms;
 constexpr double kMinUtilization = 0.8;
 // A thread with shorter iterations keeps up: it only fills its spare time with smaller batches.
-const Duration kMinIterationTime = 1us * atoi(getenv("PT") ? getenv("PT") : "1000");
+constexpr Duration kMinIterationTime = 1ms;
 constexpr Duration kStep = 100us;
 
 }  // namespace
@@ -32,7 +32,8 @@ void FlushPacer::record_iteration(TimePoint start_time, TimePoint end_time) {
 }
 
 void FlushPacer::adjust_interval(Duration period) {
-  const bool is_saturated = busy_time_ > kMinUtilization * period && busy_time_ >= kMinIterationTime * iteration_count_;
+  const bool is_saturated =
+      busy_time_ > kMinUtilization * period && busy_time_ >= kMinIterationTime * iteration_count_;
   const bool has_costly_flushes = flush_count_ / (period / 1.0s) > min_flush_rate_;
   const Duration change =
       is_saturated && has_costly_flushes ? interval_ / 2 + kStep : -(interval_ / 4 + kStep);

@@ -7,8 +7,8 @@ namespace tessdb {
 // Chooses the shortest time between two writes of paced frames to one connection.
 //
 // A worker's links grow with the cluster, so its batches shrink until packets cost more than the
-// transactions in them. The interval therefore rises while the thread is saturated, and falls to
-// zero while it has time to spare. See journal/scaling.md. Not thread-safe.
+// transactions in them. The interval therefore rises while the thread falls behind its input, and
+// falls to zero while it keeps up. See journal/scaling.md. Not thread-safe.
 class FlushPacer {
  public:
   explicit FlushPacer(const NetworkSettings& settings)

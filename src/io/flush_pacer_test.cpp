@@ -32,6 +32,14 @@ TEST_F(FlushPacerTest, PacesOnlyWhileFlushesSaturateTheThread) {
   EXPECT_EQ(run_load(500us, 20), 0ns);
 }
 
+TEST_F(FlushPacerTest, BusyThreadWithShortIterationsIsNotPaced) {
+  for (const TimePoint end_time = now_ + 2s; now_ < end_time; now_ += 200us) {
+    pacer_.record_paced_flush(0ns);
+    pacer_.record_iteration(now_, now_ + 200us);
+  }
+  EXPECT_EQ(pacer_.get_interval(), 0ns);
+}
+
 TEST_F(FlushPacerTest, LongestIntervalFollowsThePeers) {
   for (const Duration interval : {20ms, 0ms}) {
     peer_interval_ = interval;

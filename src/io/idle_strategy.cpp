@@ -10,13 +10,14 @@ namespace {
 constexpr int kWeight = 16;
 // A shorter sleep costs more than it saves.
 constexpr Duration kMinSleep = 20us;
-const double kMaxSequentialFrameCount = atof(getenv("SF") ? getenv("SF") : "1.25");
+constexpr double kMaxSequentialFrameCount = 1.25;
 // A batch of this many frames is followed by the whole batch_interval.
-const std::int64_t kFullIntervalFrameCount = atoi(getenv("FF") ? getenv("FF") : "4");
+constexpr std::int64_t kFullIntervalFrameCount = 4;
 
 }  // namespace
 
-std::span<const epoll_event> IdleStrategy::wait_for_events(Poller& poller, TimePoint deadline, Duration max_wait) {
+std::span<const epoll_event> IdleStrategy::wait_for_events(Poller& poller, TimePoint deadline,
+                                                           Duration max_wait) {
   TimePoint now = read_clock();
   if (next_batch_time_ >= now + kMinSleep) {
     std::this_thread::sleep_until(next_batch_time_);

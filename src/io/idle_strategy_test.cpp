@@ -12,7 +12,7 @@ void record_waits(IdleStrategy& strategy, int count, Duration wait) {
 }
 
 TEST(IdleStrategyTest, PollsOnlyWhileWaitsAreShort) {
-  IdleStrategy strategy(500us);
+  IdleStrategy strategy({.busy_poll_duration = 500us});
   EXPECT_FALSE(strategy.is_polling());
   record_waits(strategy, 50, 100us);
   EXPECT_TRUE(strategy.is_polling());
@@ -21,12 +21,30 @@ TEST(IdleStrategyTest, PollsOnlyWhileWaitsAreShort) {
 }
 
 TEST(IdleStrategyTest, HeartbeatBurstsDoNotStartPolling) {
-  IdleStrategy strategy(500us);
+  IdleStrategy strategy({.busy_poll_duration = 500us});
   for (int heartbeat = 0; heartbeat < 100; ++heartbeat) {
     record_waits(strategy, 1, 10ms);
     record_waits(strategy, 4, 20us);
     ASSERT_FALSE(strategy.is_polling());
   }
+}
+
+TEST(IdleStrategyTest, BatchesConcurrentFramesAndPollsForSequentialOnes) {
+  const NetworkSettings settings;
+  IdleStrategy strategy(settings);
+  TimePoint now{1h};
+  const auto record_batches = [&](std::int64_t frame_count) {
+    for (int index = 0; index < 100; ++index) {
+      strategy.record_wait(10us);
+      strategy.record_batch(now += 1ms, frame_count);
+    }
+  };
+  record_batches(10);
+  EXPECT_FALSE(strategy.is_polling());
+  EXPECT_EQ(strategy.get_next_batch_time(), now + settings.batch_interval);
+  record_batches(1);
+  EXPECT_TRUE(strategy.is_polling());
+  EXPECT_LE(strategy.get_next_batch_time(), now);
 }
 
 }  // namespace
