@@ -61,6 +61,10 @@ cluster of one. The view now lists bad disks, and the epoch protocol treats thei
 A live node with a stalled disk would queue its log without limit, as learners already did. It now skips
 records and starts a new image, which reuses the path of a copy whose checkpoint failed.
 
+Learners first skipped records too. In about one seed of 3,000, a learner with a healthy disk caught up faster than
+that disk wrote, skipped, and became the last replica with a disk that restored nothing, so no epoch became durable until
+a slow checkpoint ended. A learner now withholds its acknowledgements instead, and a checkpoint without a base is not paced.
+
 ## Models
 
 | Model | States | Time | Variants, all violated |

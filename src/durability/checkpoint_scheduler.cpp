@@ -93,8 +93,13 @@ void CheckpointScheduler::require_progress(RunningCheckpoint& running,
   const std::uint64_t round_log_bytes =
       context_.config.durability.checkpoint_log_bytes + sum_data_bytes(directory) / 4;
   const std::uint64_t log_bytes = directory.get_appended_bytes() - running.origin.log_bytes;
-  const double fraction = static_cast<double>(log_bytes * directory.get_partitions().size()) /
-                          static_cast<double>(std::max<std::uint64_t>(round_log_bytes, 1));
+  // Without a base the disk restores nothing, so that checkpoint runs at the highest rate.
+  const auto images = directory.get_partitions().find(running.partition);
+  const bool lacks_base = images != directory.get_partitions().end() && images->second.lacks_base();
+  const double fraction =
+      lacks_base ? 1
+                 : static_cast<double>(log_bytes * directory.get_partitions().size()) /
+                       static_cast<double>(std::max<std::uint64_t>(round_log_bytes, 1));
   if (fraction >= running.required_fraction + kProgressStep ||
       is_log_delayed != running.is_log_delayed) {
     running.is_log_delayed = is_log_delayed;

@@ -26,7 +26,7 @@ class PartitionStore final : public ReplicaStore {
   void finish_copy() override;
   [[nodiscard]] bool is_backlogged() const override { return channel_.is_backlogged(); }
 
-  // While no durable epoch waits for the disk, records that it cannot keep up with are skipped. A
+  // While the view lists the disk as bad, records that it cannot keep up with are skipped. A
   // checkpoint then replaces them.
   void set_disk_counted(bool is_counted) { is_disk_counted_ = is_counted; }
   // Cancels any restore, copy or checkpoint and clears the state.

@@ -26,9 +26,8 @@ void WorkerDurability::remove_partition(PartitionId partition) {
 
 void WorkerDurability::handle_message(const Message& message, TimePoint now) {
   dispatch_message<InstallView>(message, [&](const InstallView& install) {
-    const bool is_counted =
-        contains_member(install.view.get_group(context_.self.node).list_counted_disks(),
-                        {context_.self.node, context_.incarnation});
+    const bool is_counted = !contains_member(install.view.get_group(context_.self.node).bad_disks,
+                                             {context_.self.node, context_.incarnation});
     for (PartitionStore* store : active_stores_) {
       store->set_disk_counted(is_counted);
     }

@@ -142,8 +142,11 @@ TimePoint Follower::poll(TimePoint now) {
       (context_.is_admissible || context_.is_incoming(header_.partition)) && is_current();
   needs_ack_ |= !std::exchange(was_admissible_, is_admissible) && is_admissible;
   // Withheld acknowledgements close the primary's window until the disk catches up.
+  const bool is_learner =
+      !log_.is_witness() &&
+      !contains_member(context_.view.get_group(header_.partition).live, context_.get_self());
   const bool is_backlogged =
-      log_.is_copy_backlogged() ||
+      (is_learner && log_.is_backlogged()) ||
       (log_.is_ahead_of_restore() &&
        log_.get_buffer().count_bytes_after(log_.get_buffer().get_base().lsn) >
            context_.settings.get_max_log_memory_bytes());

@@ -58,9 +58,6 @@ class ReplicaLog {
   // Queues `piece` for installation when the current tail commits. An empty piece ends the copy.
   void add_copy_piece(ByteView piece);
   [[nodiscard]] bool is_backlogged() const { return store_->is_backlogged(); }
-  [[nodiscard]] bool is_copy_backlogged() const {
-    return content_ == Content::kCopying && is_backlogged();
-  }
 
   // Follower operations. Precondition: no uncommitted record is applied.
   void append_encoded(ByteView records) { buffer_.append_encoded(records); }

@@ -233,6 +233,7 @@ TEST_P(DiskScenarioTest, StalledDiskSkipsRecordsAndIsRepairedByACheckpoint) {
   options_.shape.group_count = 1;
   options_.config.durability.disk_backlog_bytes = 4 * kKiB;
   options_.config.replication.catch_up_log_bytes = 4 * kKiB;
+  options_.config.replication.uncommitted_log_bytes = 8 * kKiB;
   start_cluster();
   stall_disks({kB}, 4s);
   Call first_write = commit_write({.is_durable = true});
@@ -247,6 +248,21 @@ TEST_P(DiskScenarioTest, StalledDiskSkipsRecordsAndIsRepairedByACheckpoint) {
   start_nodes(cluster_->list_processes());
   wait_until_healthy();
   EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+}
+
+TEST_P(DiskScenarioTest, LearnerWaitsForItsDiskAndSkipsNoRecord) {
+  options_.config.durability.disk_backlog_bytes = 4 * kKiB;
+  options_.config.replication.catch_up_log_bytes = 4 * kKiB;
+  options_.config.replication.uncommitted_log_bytes = 8 * kKiB;
+  options_.config.replication.retained_log_bytes = 4 * kKiB;
+  start_cluster();
+  pause_nodes({kB}, 4s);
+  get_simulation().pause_thread({kB, kLogLane}, 5s);
+  run_for(4900ms);
+  EXPECT_FALSE(is_live(kB));
+  wait_until_healthy();
+  EXPECT_EQ(get_counter("log_gaps_total"), 0);
+  EXPECT_EQ(get_counter("replication_copies_total"), 0);
 }
 
 TEST_P(DiskScenarioTest, RecoveryWaitsForANodeThatStillReadsItsDisk) {
