@@ -123,7 +123,10 @@ Status LogActor::write_pending_data(TimePoint now) {
     TESSDB_RETURN_IF_ERROR(write_watermark(*pending_watermark_));
     pending_watermark_.reset();
   }
-  return now >= get_batch_deadline() ? write_batch() : Status();
+  // Entries of an earlier image must precede the checkpoint of a copy in the index, or that image
+  // would become the current one again, and the checkpoint would be removed as obsolete.
+  const bool precedes_checkpoint = !pending_entries_.empty() && !ended_checkpoints_.empty();
+  return precedes_checkpoint || now >= get_batch_deadline() ? write_batch() : Status();
 }
 
 Status LogActor::open_directory() {

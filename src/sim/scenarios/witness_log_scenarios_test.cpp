@@ -72,8 +72,7 @@ TEST_P(WitnessLogScenarioTest, WitnessWithAFullDiskGivesUpItsFilesAndKeepsAcknow
   run_for(1s);
   get_disk(witness).get_conditions().is_full = true;
   wait_for_overflow();
-  run_for(50ms);
-  EXPECT_EQ(count_witness_files(witness), 0);
+  wait_until("the removal of the files", [&] { return count_witness_files(witness) == 0; });
   expect_promotion_without_loss();
 }
 
