@@ -124,3 +124,16 @@ that is throttled to a tenth of its frequency.
 
 `pause_worker_thread` had always passed, with a stall of 2 ms. It stopped `civetweb-worker`, a thread of
 the HTTP server. The stall figure showed that, and a test now requires the suspension.
+
+## A lossy node that is the last live replica
+
+If the healthy peer is suspended first, the lossy primary must admit it before it can leave. Each retransmission exceeded
+`learner_timeout` and ended the term, so the admission started again. A node that has diagnosed its own loss now gives
+a learner the quorum timeout. `NodeWithTenPercentLossStaysOut` with groups of 2 failed for 6 of 24 scenario seeds
+before, and for 1 after. In that one the learner needed 37 s to catch up, probably because of the scenario's window of 1 KiB.
+
+## Fewer settings
+
+Six of the settings were varied by no test, benchmark or deployment advice, except to satisfy a rule that tied them to
+another one. Four are now constants and two are multiples of `min_suspicion_timeout` and `control_timeout`. With the two that
+witnesses made unnecessary, 11 of 19 remain.

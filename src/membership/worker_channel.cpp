@@ -25,10 +25,10 @@ void WorkerChannel::handle_message(const Message& message) {
                                 [&](const WorkerFence& fence) { worker.fenced_view = fence.view; });
 }
 
-void WorkerChannel::hold_learners(std::vector<NodeId> nodes) {
-  if (nodes != held_learners_) {
-    held_learners_ = std::move(nodes);
-    send_to_workers(LearnerHold{held_learners_});
+void WorkerChannel::hold_learners(LearnerHold hold) {
+  if (hold != learner_hold_) {
+    learner_hold_ = std::move(hold);
+    send_to_workers(learner_hold_);
   }
 }
 

@@ -16,8 +16,8 @@ class WorkerChannel {
   void install_view(const View& view) { send_to_workers(InstallView{view}); }
   void set_serving(const ServingUpdate& update) { send_to_workers(update); }
   void start_fence(ViewNumber view) { send_to_workers(WorkerFence{view}); }
-  // Sends a message only if `nodes` differs from the last call.
-  void hold_learners(std::vector<NodeId> nodes);
+  // Sends a message only if `hold` differs from the last call.
+  void hold_learners(LearnerHold hold);
 
   // Returns true once every worker has stopped acknowledging in `view`.
   [[nodiscard]] bool is_fenced(ViewNumber view) const;
@@ -43,7 +43,7 @@ class WorkerChannel {
 
   ActorContext context_;
   std::vector<WorkerState> workers_;
-  std::vector<NodeId> held_learners_;
+  LearnerHold learner_hold_;
   std::vector<PartitionSeal> sealed_logs_;
 };
 

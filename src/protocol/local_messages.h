@@ -85,6 +85,10 @@ struct WorkerReport {
 struct LearnerHold {
   static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 4);
   std::vector<NodeId> nodes;
+  // This node loses packets, so it is itself the likely cause of a learner's stall.
+  bool has_lossy_link = false;
+
+  friend bool operator==(const LearnerHold&, const LearnerHold&) = default;
 };
 
 }  // namespace tessdb

@@ -177,7 +177,10 @@ void Primary::require_if_current(const OutboundStream& stream, TimePoint now) {
     return;
   }
   // The timeout allows for a slow network. It is bounded, because the delay may include a pause.
-  const Duration base_timeout = context_.settings.learner_timeout;
+  // On a lossy link it outlasts TCP's retransmissions, or the peer could never replace this node.
+  const Duration base_timeout = context_.learner_hold.has_lossy_link
+                                    ? context_.actor.config.membership.get_quorum_timeout()
+                                    : context_.settings.learner_timeout;
   end_relay();
   required_followers_.push_back(learner);
   required_learners_.push_back(

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "protocol/actor.h"
-#include "protocol/view.h"
+#include "protocol/local_messages.h"
 #include "replication/messages.h"
 
 namespace tessdb {
@@ -17,8 +17,8 @@ struct ReplicationContext {
   const ReplicationSettings& settings;
   AckDelayObserver record_ack_delay;
   View view;
-  std::vector<NodeId> held_learners;  // See LearnerHold.
-  bool is_admissible = false;         // See StreamAck.
+  LearnerHold learner_hold;
+  bool is_admissible = false;  // See StreamAck.
   StreamId last_stream = 0;
   std::uint64_t last_witness_piece = 0;
   std::uint64_t partition_bytes = 0;  // The size of the worker's largest partition.
@@ -32,7 +32,7 @@ struct ReplicationContext {
     return view.topology.get_target_group(partition) == view.topology.get_group(actor.self.node);
   }
   [[nodiscard]] bool is_held(NodeId node) const {
-    return std::find(held_learners.begin(), held_learners.end(), node) != held_learners.end();
+    return std::ranges::count(learner_hold.nodes, node) > 0;
   }
   // Beyond the size of a partition, a copy of it costs less than its log. All partitions have about
   // the same size.

@@ -37,7 +37,7 @@ void ReplicationService::handle_message(const Message& message, TimePoint now) {
       message, [&](InstallView& install) { install_view(std::move(install.view), now); });
   dispatch_message<EpochUpdate>(message, [&](const EpochUpdate& update) { record_epochs(update); });
   dispatch_message<LearnerHold>(
-      message, [&](LearnerHold& hold) { context_.held_learners = std::move(hold.nodes); });
+      message, [&](LearnerHold& hold) { context_.learner_hold = std::move(hold); });
 }
 
 void ReplicationService::route_message(const Message& message, TimePoint now) {
