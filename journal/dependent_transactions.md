@@ -51,3 +51,5 @@ duplicates. `models/handoff.pml` fails without either use of it.
 account most of the time and then lock it. So the read is serialized at the last fetch, and it is the home's rows that must
 be unchanged. The participant votes twice, at once with the rows and again under the reply rule, so that both partitions'
 replicas confirm in parallel: 6 hops instead of 8.
+
+[multi_partition_commit.md](multi_partition_commit.md) cuts these hop counts further.

@@ -60,4 +60,4 @@ not measured separately, and the first run had 2 million subscribers and a timeo
 
 Every option needs four round trips, so a multi-partition write takes 5 ms on a 1.2 ms network.
 Answering once all prepares are replicated would save one, but it needs the home to lock, and it
-was not built.
+was not built. [Later changes](multi_partition_commit.md) reached three round trips without that lock.

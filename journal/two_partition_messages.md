@@ -54,4 +54,5 @@ one. The request now says whether the contention is new.
 Participants also used to ask about every prepare older than 5 ms, which on a slow network is every
 prepare. One that blocks nothing now waits for a quarter of `attempt_timeout`.
 
-A transfer's hops cannot be cut without locking the home's row; see [home_last.md](home_last.md).
+I concluded that a transfer's hops cannot be cut without locking the home's row ([home_last.md](home_last.md)).
+That was wrong: see [multi_partition_commit.md](multi_partition_commit.md).

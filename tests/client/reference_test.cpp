@@ -1,4 +1,5 @@
 #include <atomic>
+#include <cstdio>
 #include <future>
 #include <latch>
 #include <thread>
@@ -9,6 +10,17 @@ namespace tessdb {
 namespace {
 
 using enum ErrorCode;
+
+// Returns the standard output of `tessdb outcome --results`, run from $TESSDB_TEST_PROGRAM.
+std::string run_outcome_command(const TransactionId& id) {
+  const std::string command =
+      R"("$TESSDB_TEST_PROGRAM" outcome --results --config "$TESSDB_TEST_CONFIG" )" + to_string(id);
+  FILE* const pipe = popen(command.c_str(), "r");
+  std::string output(4096, '\0');
+  output.resize(std::fread(output.data(), 1, output.size(), pipe));
+  EXPECT_EQ(pclose(pipe), 0);
+  return output;
+}
 
 class ReferenceTest : public ClusterFixture {
  protected:
@@ -208,6 +220,8 @@ TEST_F(ReferenceTest, AnotherClientLearnsTheResultsOfAnId) {
   const OutcomeResult committed = client_->get_outcome(committed_id);
   EXPECT_EQ(*committed, Outcome::kCommitted);
   EXPECT_EQ(committed.get_transaction_result().get_returned_value(1), 0);
+  EXPECT_THAT(run_outcome_command(committed_id),
+              testing::MatchesRegex("committed\n(.*\n)*operation [0-9]+: 0 0\n"));
 
   EXPECT_EQ(crashed->execute(make_charge(), {1}, {.id = aborted_id}).get_code(), kCheckViolation);
   const OutcomeResult aborted = client_->get_outcome(aborted_id);

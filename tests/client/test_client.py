@@ -9,14 +9,15 @@ from harness.programs import BUILD_DIRECTORY, run_program
 # A change of primary aborts a scan, so a busy machine must not cause one. A sanitized worker also
 # executes the largest transactions for longer than the default timeouts.
 LONG_TIMEOUTS = {f"membership.{name}_timeout": "60s"
-                 for name in ("min_suspicion", "max_suspicion", "exclusion", "slow_node")}
+                 for name in ("min_suspicion", "exclusion", "slow_node")}
 LONG_TIMEOUTS |= {"transaction.attempt_timeout": "10s", "durability.max_durable_lag": "60s"}
 
 
 def run_cluster_tests(cluster, test_filter):
     result = run_program(
         [BUILD_DIRECTORY / "client_cluster_test", f"--gtest_filter={test_filter}"],
-        env={**os.environ, "TESSDB_TEST_CONFIG": str(cluster.config_path)})
+        env={**os.environ, "TESSDB_TEST_CONFIG": str(cluster.config_path),
+             "TESSDB_TEST_PROGRAM": str(BUILD_DIRECTORY / "tessdb")})
     assert "[       OK ]" in result.stdout
 
 
