@@ -18,10 +18,11 @@ watermark, which waits for every group's disk, and the quorum rule.
 | Rows of a system table, written by a transaction | Needs a hidden table, keys that hash to a chosen partition, and exemptions from the memory limit and the write refusal that a silent group causes |
 | **Two record types in another partition's state** | Chosen: 60 lines, and replication, copies, checkpoints and the loss of that group need nothing new |
 
-Only the records after the last synced close go there. The log for a replica that stopped minutes
-earlier is gigabytes, and stays in the witnesses' scratch files. That replica therefore cannot return
-first after the witnesses restart. Without an outage its disk would not restore the durable epoch
-either.
+The seal waits only for the records after the last synced close. The log for a replica that stopped
+minutes earlier can be gigabytes. It first stayed in the witnesses' scratch files, so a power loss
+followed by the destruction of the last replica's disk lost the group. The holders now extend their
+copies backward after the seal, paced and within a share of their free memory. The seal in the view
+does not change: a replica before its base asks the holder, and counts as behind only once answered.
 
 ## Who answers for an offline home
 

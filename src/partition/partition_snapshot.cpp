@@ -117,7 +117,8 @@ Status PartitionState::verify_piece(ByteView piece) const {
 }
 
 std::uint64_t PartitionState::estimate_snapshot_bytes() const {
-  return store_.get_logical_bytes() + outcomes_.get_reply_bytes() + outcomes_.get_archive_bytes();
+  return store_.get_logical_bytes() + sealed_logs_.get_bytes() + outcomes_.get_reply_bytes() +
+         outcomes_.get_archive_bytes();
 }
 
 void PartitionState::write_header(Buffer& output, bool is_for_digest) const {

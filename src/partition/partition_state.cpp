@@ -336,7 +336,7 @@ void PartitionState::start_digest() {
   Buffer metadata;
   write_header(metadata, true);
   outcomes_.write_summary(metadata);
-  encode(metadata, sealed_logs_.get_pieces());
+  encode(metadata, sealed_logs_.list_logs(), sealed_logs_.get_bytes());
   digest_ = DigestJob{position_.lsn,
                       {.metadata_hash = hash_partition_key(metadata.get_view())},
                       std::make_unique<DigestCursor>(store_)};

@@ -83,7 +83,7 @@ class PartitionState final : public ReplicatedState {
     return prepares_.get_reserved_bytes() + outcomes_.get_archive_bytes();
   }
   [[nodiscard]] std::uint64_t get_used_bytes() const {
-    return store_.get_used_bytes() + get_metadata_bytes();
+    return store_.get_used_bytes() + sealed_logs_.get_bytes() + get_metadata_bytes();
   }
   bool update_indexes(std::size_t row_limit, bool has_memory) {
     return store_.update_indexes(row_limit, has_memory);

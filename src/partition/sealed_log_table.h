@@ -20,11 +20,9 @@ class SealedLogTable {
   };
   using PieceMap = std::map<Key, std::string>;
 
-  void add_piece(const SealedPieceRecord& record) {
-    pieces_[{record.log, record.base}] = record.records.bytes;
-  }
-  void add_pieces(PieceMap pieces) { pieces_.merge(pieces); }
-  void remove_piece(const Key& key) { pieces_.erase(key); }
+  void add_piece(const SealedPieceRecord& record);
+  void add_pieces(const PieceMap& pieces);
+  void remove_piece(const Key& key);
   // Returns the removed pieces.
   PieceMap remove_log(const SealedLogId& log);
 
@@ -32,9 +30,16 @@ class SealedLogTable {
   // Returns the pieces of `log` in log order. They are valid until the table changes.
   [[nodiscard]] std::vector<SealedPieceRecord> list_pieces(const SealedLogId& log) const;
   [[nodiscard]] std::vector<SealedLogId> list_logs() const;
+  // Returns the last piece of `log` whose base is at most `position`.
+  [[nodiscard]] std::optional<SealedPieceRecord> find_piece(const SealedLogId& log,
+                                                            LogPosition position) const;
+  // Returns the base of the first piece of `log`.
+  [[nodiscard]] std::optional<LogPosition> find_base(const SealedLogId& log) const;
+  [[nodiscard]] std::uint64_t get_bytes() const { return bytes_; }
 
  private:
   PieceMap pieces_;
+  std::uint64_t bytes_ = 0;
 };
 
 }  // namespace tessdb

@@ -10,7 +10,8 @@
 namespace tessdb {
 
 // Holder to witness: asks for the records that end at `last_lsn`, or else at the witness's tail.
-// Only a witness that has installed the seal and has every committed record answers.
+// Only a witness that has installed the seal answers; while the group is being sealed, only one
+// that has every committed record.
 struct WitnessTailRequest {
   static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 32);
   SealedLogId log;
@@ -18,13 +19,13 @@ struct WitnessTailRequest {
   std::optional<Lsn> last_lsn;
 };
 
-// The records may continue after `last_lsn`. There are none if the witness lacks that record.
+// If the witness lacks the requested record, there are no records, and `last` has only its LSN.
 struct WitnessTailResponse {
   static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 32);
   PartitionId holder;
   SealedLogId log;
-  Lsn last_lsn = 0;
   LogPosition base;
+  LogPosition last;
   TrailingBytes records;
 };
 
@@ -34,12 +35,12 @@ struct SealedLogReport {
   PartitionSeal seal;
 };
 
-// Returning replica to holder: asks for the piece with the record after `lsn`.
+// Returning replica to holder: asks for the piece with the record after the committed `position`.
 struct SealedLogRequest {
   static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 33);
   PartitionId holder;
   SealedLogId log;
-  Lsn lsn = 0;
+  LogPosition position;
 };
 
 struct SealedLogResponse {

@@ -210,7 +210,7 @@ LogState PartitionReplica::get_log_state() const {
   if (is_at_seal()) {
     return LogState::kCurrent;
   }
-  if (seal_fetcher_.can_fetch()) {
+  if (seal_fetcher_.has_source()) {
     return LogState::kBehind;
   }
   if (fetcher_) {
@@ -240,8 +240,10 @@ TimePoint PartitionReplica::poll(TimePoint now) {
     return follower_->poll(now);
   }
   update_fetcher(now);
-  return std::min({fetcher_ && !is_at_seal() ? fetcher_->poll(now) : kNever,
-                   seal_fetcher_.poll(now), follower_ ? follower_->poll(now) : kNever});
+  const bool needs_witnesses =
+      fetcher_ && !(get_group().is_sealed() && (is_at_seal() || seal_fetcher_.has_source()));
+  return std::min({needs_witnesses ? fetcher_->poll(now) : kNever, seal_fetcher_.poll(now),
+                   follower_ ? follower_->poll(now) : kNever});
 }
 
 void PartitionReplica::trim_log() {

@@ -25,9 +25,12 @@ bool SealFetcher::can_fetch() const {
     return false;
   }
   const PartitionSeal& seal = context_.view.get_seal(partition_);
-  const Lsn lsn = log_.get_commit_lsn();
-  return lsn >= seal.base.lsn && lsn < seal.end.lsn &&
-         !context_.view.get_group(seal.holder).is_offline();
+  return log_.get_commit_lsn() < seal.end.lsn && !context_.view.get_group(seal.holder).is_offline();
+}
+
+bool SealFetcher::has_source() const {
+  return can_fetch() &&
+         (was_answered_ || log_.get_commit_lsn() >= context_.view.get_seal(partition_).base.lsn);
 }
 
 bool SealFetcher::handle_response(const SealedLogResponse& response) {
@@ -42,6 +45,7 @@ bool SealFetcher::handle_response(const SealedLogResponse& response) {
   context_.count_event("replication_sealed_fetches_total",
                        "Log pieces that a replica fetched from the holder of its seal");
   request_time_ = TimePoint::min();
+  was_answered_ = true;
   return true;
 }
 
@@ -50,9 +54,11 @@ TimePoint SealFetcher::poll(TimePoint now) {
     return kNever;
   }
   if (now >= request_time_) {
+    was_answered_ &= request_time_ == TimePoint::min();
     const PartitionSeal& seal = context_.view.get_seal(partition_);
-    context_.send_unless_backlogged(context_.view.get_primary(seal.holder),
-                                    SealedLogRequest{seal.holder, seal.log, log_.get_commit_lsn()});
+    context_.send_unless_backlogged(
+        context_.view.get_primary(seal.holder),
+        SealedLogRequest{seal.holder, seal.log, log_.summarize().commit});
     request_time_ = now + context_.settings.retransmit_interval;
   }
   return request_time_;

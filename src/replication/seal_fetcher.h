@@ -22,17 +22,21 @@ class SealFetcher {
   SealFetcher(ReplicationContext& context, PartitionId partition, ReplicaLog& log)
       : context_(context), partition_(partition), log_(log) {}
 
-  // Returns true if the log ends before the seal, and an online holder has the next record.
-  [[nodiscard]] bool can_fetch() const;
+  // Returns true if the log ends before the seal, and an online holder is known to have the next
+  // record. Before the seal's base, only an answer shows that.
+  [[nodiscard]] bool has_source() const;
   // Returns true if `response` changed the log.
   bool handle_response(const SealedLogResponse& response);
   TimePoint poll(TimePoint now);
 
  private:
+  [[nodiscard]] bool can_fetch() const;
+
   ReplicationContext& context_;
   PartitionId partition_;
   ReplicaLog& log_;
   TimePoint request_time_ = TimePoint::min();
+  bool was_answered_ = false;  // The request before the pending one extended the log.
 };
 
 }  // namespace tessdb

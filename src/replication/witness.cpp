@@ -6,6 +6,24 @@
 #include "replication/seal_fetcher.h"
 
 namespace tessdb {
+namespace {
+
+// A piece from the archive may continue after `last_lsn`.
+WitnessTailResponse make_tail_response(const WitnessTailRequest& request, Lsn last_lsn,
+                                       const LogPiece& piece) {
+  WitnessTailResponse response{request.holder, request.log, piece.base, {.lsn = last_lsn}};
+  ByteView remainder = piece.records;
+  while (const std::optional<LogRecord> record = consume_log_record(remainder)) {
+    if (record->position.lsn == last_lsn) {
+      response.last = record->position;
+      response.records = {ByteView(piece.records.data(), remainder.data())};
+      break;
+    }
+  }
+  return response;
+}
+
+}  // namespace
 
 Witness::Witness(ReplicationContext& context, PartitionId partition)
     : context_(context),
@@ -130,17 +148,14 @@ bool Witness::has_all_commits() const {
 
 void Witness::answer_holder(Member sender, const WitnessTailRequest& request) {
   const std::optional<Seal>& seal = get_group().seal;
-  if (!seal || seal->state != SealState::kSealing || seal->term != request.log.seal_term ||
-      log_.get_tail().term >= seal->term || !has_all_commits()) {
+  if (!seal || seal->term != request.log.seal_term || log_.get_tail().term >= seal->term ||
+      (seal->state == SealState::kSealing && !has_all_commits())) {
     return;
   }
   const Lsn last_lsn = request.last_lsn.value_or(log_.get_tail().lsn);
   log_.read_piece(last_lsn, ReadDirection::kBackward, sender.node,
                   [this, sender, request, last_lsn](const LogPiece& piece) {
-                    context_.send(
-                        sender.node,
-                        WitnessTailResponse{
-                            request.holder, request.log, last_lsn, piece.base, {piece.records}});
+                    context_.send(sender.node, make_tail_response(request, last_lsn, piece));
                   });
 }
 

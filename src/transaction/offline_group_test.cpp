@@ -47,7 +47,7 @@ struct OfflineGroupTest : ::testing::Test, AccountCluster {
     }
     const WitnessTailRequest& request = requests.at(requests.size() - 1);
     const WitnessTailResponse response{
-        {2}, request.log, request.last_lsn.value_or(lsn), {{1}, base_lsn}, {encoded.get_view()}};
+        {2}, request.log, {{1}, base_lsn}, {{1}, lsn}, {encoded.get_view()}};
     const Endpoint worker = get_primary({2}).endpoint;
     deliver_frame({worker, worker, WitnessTailResponse::kType, encode_to_string(response)});
     run_until_idle();

@@ -76,6 +76,7 @@ void PartitionServer::handle_notification(const Message& message) {
   dispatch_message<CloseScan>(message,
                               [&](const auto& close) { scans_.close_scan(close.scan_id); });
   seal_holder_.handle_message(message);
+  seal_extender_.handle_message(message);
   resume_woken_waiters();
 }
 
@@ -85,6 +86,7 @@ void PartitionServer::handle_view_change() {
   prepare_monitor_.handle_view_change();
   participant_.resolve_from_seals();
   seal_holder_.handle_view_change();
+  seal_extender_.handle_view_change();
 }
 
 void PartitionServer::refuse_all(RefusalReason reason, const Status& status) {
@@ -104,7 +106,8 @@ TimePoint PartitionServer::poll() {
       {row_expirer_.poll(), poll_coordinator(), prepare_monitor_.poll(), decisions_.poll()});
   epoch_logger_.close_epochs(decisions_);
   answer_catalog_requests();
-  return std::min({wake_time, scans_.poll(), digests_.poll(), seal_holder_.poll()});
+  return std::min(
+      {wake_time, scans_.poll(), digests_.poll(), seal_holder_.poll(), seal_extender_.poll()});
 }
 
 void PartitionServer::answer_hint_requests() {

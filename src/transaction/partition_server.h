@@ -7,6 +7,7 @@
 #include "transaction/request_batch.h"
 #include "transaction/row_expirer.h"
 #include "transaction/scan_service.h"
+#include "transaction/seal_extender.h"
 #include "transaction/seal_holder.h"
 
 namespace tessdb {
@@ -62,6 +63,7 @@ class PartitionServer {
   ScanService scans_{primary_, outcomes_};
   DigestService digests_{primary_};
   SealHolder seal_holder_{primary_};
+  SealExtender seal_extender_{primary_};
   RowExpirer row_expirer_{primary_, coordinator_};
   std::vector<std::pair<Endpoint, HintRequest>> hint_requests_;  // Since the last poll.
   std::vector<Requester> catalog_requesters_;  // They wait while a catalog change is prepared.

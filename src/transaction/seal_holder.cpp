@@ -143,23 +143,13 @@ void SealHolder::handle_piece(Member sender, const WitnessTailResponse& response
     return;
   }
   Copy& copy = entry->second;
-  if (copy.is_complete || response.log != copy.seal.log ||
-      (copy.source && (sender != copy.source || response.last_lsn != copy.seal.base.lsn))) {
+  if (copy.is_complete || response.log != copy.seal.log || response.records.bytes.empty() ||
+      (copy.source && (sender != copy.source || response.last != copy.seal.base))) {
     return;
   }
-  ByteView remainder = response.records.bytes;
-  LogPosition last = response.base;
-  while (last.lsn < response.last_lsn && !remainder.empty()) {
-    last = consume_log_record(remainder).value().position;
-  }
-  if (last == response.base) {
-    return;
-  }
-  ByteView records = response.records.bytes;
-  records.remove_suffix(remainder.size());
-  primary_.append_record(SealedPieceRecord{copy.seal.log, response.base, {records}});
+  primary_.append_record(SealedPieceRecord{copy.seal.log, response.base, response.records});
   if (!std::exchange(copy.source, sender)) {
-    copy.seal.end = last;
+    copy.seal.end = response.last;
   }
   copy.seal.base = response.base;
   copy.unanswered_count = 0;
@@ -195,14 +185,10 @@ void SealHolder::try_to_complete(Copy& copy) {
 }
 
 void SealHolder::answer_replica(Endpoint replica, const SealedLogRequest& request) const {
-  const std::vector<SealedPieceRecord> pieces =
-      primary_.state.get_sealed_logs().list_pieces(request.log);
-  const auto successor = std::ranges::partition_point(
-      pieces, [&](const SealedPieceRecord& piece) { return piece.base.lsn <= request.lsn; });
-  if (successor != pieces.begin()) {
-    const SealedPieceRecord& piece = *std::prev(successor);
+  if (const std::optional<SealedPieceRecord> piece =
+          primary_.state.get_sealed_logs().find_piece(request.log, request.position)) {
     primary_.environment.context.transport.send(
-        replica, SealedLogResponse{piece.log, piece.base, piece.records}, Urgency::kImmediate);
+        replica, SealedLogResponse{piece->log, piece->base, piece->records}, Urgency::kImmediate);
   }
 }
 

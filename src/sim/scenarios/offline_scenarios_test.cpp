@@ -167,6 +167,20 @@ TEST_P(OfflineScenarioTest, GroupStaysOfflineThroughTwoPowerLosses) {
   EXPECT_GT(get_counter("replication_sealed_fetches_total"), 0);
 }
 
+TEST_P(OfflineScenarioTest, EarlierReplicaReturnsAfterAPowerLoss) {
+  start_outage([&] {
+    run_for(5s);
+    cut_power({kA});
+  });
+  get_disk(kA).set_image({});
+  run_for(1s);
+  expect_service_without_group();
+  cut_power(list_other_processes());
+  start_nodes(list_other_processes() + Nodes{kB});
+  wait_until("the recovery", [&] { return get_view().get_generation() == 2; });
+  expect_return(2);
+}
+
 TEST_P(OfflineScenarioTest, PowerFailsInEveryState) {
   start_cluster();
   for (const SealState state :
