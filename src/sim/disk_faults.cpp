@@ -130,7 +130,8 @@ void FaultInjector::restore_current_disk() {
   }
   const NodeId node = removed_disk_->node;
   const View& view = monitor_.get_view();
-  if (view.get_group(node).is_offline() ||
+  // Until its return is durable, a group may have no other disk that restores the durable epoch.
+  if (view.get_group(node).seal ||
       (view.get_generation() == monitor_.get_views().at(removed_disk_->view).get_generation() &&
        (view.live_since[node.value] <= removed_disk_->view || view.get_group(node).is_promoting))) {
     spdlog::info("put the current disk of node {} back", node);
