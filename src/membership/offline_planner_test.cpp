@@ -48,7 +48,7 @@ class OfflinePlannerTest : public testing::Test {
 
 TEST_F(OfflinePlannerTest, NeedsTheSuspicionOfAWitnessForTheExclusionTimeout) {
   facts_.silence_node(3, 1, Fault::kUnreachable);
-  facts_.accuse_node(5, 3, Fault::kSilent);
+  facts_.report_suspicion(5, 3, Fault::kSilent);
   EXPECT_EQ(facts_.change_view(), "unchanged");
   start_seal();
   EXPECT_EQ(facts_.get_view().topology.get_group(get_seal().partitions[0].holder), GroupId{0});

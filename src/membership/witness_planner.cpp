@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <ranges>
-
 #include "common/errors.h"
 
 namespace tessdb {
@@ -154,9 +152,10 @@ class WitnessPlanner {
   // as sources of older records. Listing each of them once bounds the size of the view.
   void remove_redundant_former_witnesses() {
     std::vector<Member> listed = group_.witnesses;
-    for (WitnessSet& set : std::views::reverse(group_.former_witnesses)) {
-      std::erase_if(set.members, [&](Member member) { return contains_member(listed, member); });
-      listed.insert(listed.end(), set.members.begin(), set.members.end());
+    for (auto set = group_.former_witnesses.rbegin(); set != group_.former_witnesses.rend();
+         ++set) {
+      std::erase_if(set->members, [&](Member member) { return contains_member(listed, member); });
+      listed.insert(listed.end(), set->members.begin(), set->members.end());
     }
     std::erase_if(group_.former_witnesses,
                   [](const WitnessSet& set) { return set.members.empty(); });

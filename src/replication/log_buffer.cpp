@@ -1,8 +1,8 @@
 #include "replication/log_buffer.h"
 
 #include <algorithm>
+#include <bit>
 #include <limits>
-#include <ranges>
 
 #include "common/errors.h"
 
@@ -129,11 +129,14 @@ LogPiece LogBuffer::copy_piece(Lsn lsn, ReadDirection direction, std::size_t tar
   if (direction == ReadDirection::kForward) {
     return copy_records(lsn - 1, get_tail().lsn, target_bytes);
   }
-  const auto earlier_lsns = std::views::iota(base_.lsn, lsn - 1);
-  const auto first = std::ranges::partition_point(earlier_lsns, [&](Lsn after_lsn) {
-    return count_bytes_after(after_lsn) - count_bytes_after(lsn) > target_bytes;
-  });
-  const Lsn after_lsn = first == earlier_lsns.end() ? lsn - 1 : *first;
+  // A binary search for the longest run of at most `target_bytes`, or else a single record.
+  Lsn after_lsn = lsn - 1;
+  for (Lsn step = std::bit_floor(lsn - base_.lsn); step > 0; step /= 2) {
+    if (step <= after_lsn - base_.lsn &&
+        count_bytes_after(after_lsn - step) - count_bytes_after(lsn) <= target_bytes) {
+      after_lsn -= step;
+    }
+  }
   return copy_records(after_lsn, lsn, std::numeric_limits<std::size_t>::max());
 }
 

@@ -59,5 +59,28 @@ TEST(LogBufferTest, FindsTheCommonPrefix) {
   EXPECT_EQ(log.find_common_prefix(make_log({{{1}, 300}}).summarize(100)), std::nullopt);
 }
 
+TEST(LogBufferTest, CopiesPiecesInBothDirectionsAcrossChunks) {
+  constexpr std::size_t kRecordSize = 100;
+  LogBuffer buffer;
+  buffer.reset({Term{1}, 10});
+  const std::string payload(kRecordSize - kRecordHeaderSize, 'x');
+  for (Lsn lsn = 11; lsn <= 110; ++lsn) {
+    buffer.append({RecordType::kFirstStateRecord, {Term{1}, lsn}, payload});
+  }
+  const auto get_range = [&](Lsn lsn, ReadDirection direction, std::size_t target_bytes) {
+    const LogPiece piece = buffer.copy_piece(lsn, direction, target_bytes);
+    EXPECT_EQ(piece.records.size(), (piece.last_lsn - piece.base.lsn) * kRecordSize);
+    return std::pair(piece.base.lsn, piece.last_lsn);
+  };
+  using Range = std::pair<Lsn, Lsn>;
+  EXPECT_EQ(get_range(21, ReadDirection::kForward, 3000), Range(20, 50));
+  EXPECT_EQ(get_range(100, ReadDirection::kForward, 3000), Range(99, 110));
+  EXPECT_EQ(get_range(100, ReadDirection::kBackward, 3000), Range(70, 100));
+  EXPECT_EQ(get_range(20, ReadDirection::kBackward, 3000), Range(10, 20));
+  EXPECT_EQ(get_range(20, ReadDirection::kBackward, 1), Range(19, 20));
+  EXPECT_EQ(get_range(10, ReadDirection::kBackward, 3000), Range(0, 0));
+  EXPECT_EQ(get_range(111, ReadDirection::kForward, 3000), Range(0, 0));
+}
+
 }  // namespace
 }  // namespace tessdb

@@ -1,7 +1,6 @@
 #include "replication/log_fetcher.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "common/errors.h"
 #include "replication/seal_fetcher.h"
@@ -84,11 +83,11 @@ bool LogFetcher::has_all_commits() const {
     const auto answer = answers_.find(witness);
     return answer != answers_.end() && answer->second.tail <= tail;
   };
-  for (const WitnessSet& set : std::views::reverse(witness_sets_)) {
-    if (std::ranges::none_of(set.members, is_included)) {
+  for (auto set = witness_sets_.rbegin(); set != witness_sets_.rend(); ++set) {
+    if (std::ranges::none_of(set->members, is_included)) {
       return false;
     }
-    if (set.term <= first_unknown_term) {
+    if (set->term <= first_unknown_term) {
       return true;
     }
   }

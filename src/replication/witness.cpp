@@ -1,7 +1,6 @@
 #include "replication/witness.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "replication/seal_fetcher.h"
 
@@ -135,11 +134,11 @@ void Witness::send_fetched_pieces(Member requester, FetchRequest request, Lsn af
 // the last record of this log.
 bool Witness::has_all_commits() const {
   const std::vector<WitnessSet> sets = get_group().list_witness_sets();
-  for (const WitnessSet& set : std::views::reverse(sets)) {
-    if (!contains_member(set.members, context_.get_self())) {
+  for (auto set = sets.rbegin(); set != sets.rend(); ++set) {
+    if (!contains_member(set->members, context_.get_self())) {
       return false;
     }
-    if (set.term <= log_.get_tail().term) {
+    if (set->term <= log_.get_tail().term) {
       return true;
     }
   }
