@@ -164,7 +164,15 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
         [self = shared_from_this(), step](const Status&) { self->continue_build({}, step, step); });
   }
 
-  void finish_build() { change_schema(FinishIndex{table_, name_, id_}, callback_); }
+  void finish_build() {
+    change_schema(FinishIndex{table_, name_, id_},
+                  [self = shared_from_this()](const TransactionResult& result) {
+                    is_interruption(result.get_code())
+                        ? self->continue_build(result.get_status(), &IndexBuilder::finish_build,
+                                               &IndexBuilder::finish_build)
+                        : self->callback_(result);
+                  });
+  }
 
   void abandon_build(const Status& cause) {
     change_schema(DropIndex{table_, name_},

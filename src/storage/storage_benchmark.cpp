@@ -69,10 +69,8 @@ class TelcoPartition {
                     std::initializer_list<ValueView> parameters) {
     parameters_[index].clear();
     encode_parameters(parameters_[index], parameters);
-    TESSDB_CHECK(requests_[index]
-                     .bind(program, parameters_[index].get_view(), {},
-                           Topology::make_uniform({.replica_count = 1}))
-                     .is_ok());
+    TESSDB_CHECK(
+        requests_[index].bind(program, parameters_[index].get_view(), {}, topology_).is_ok());
   }
 
   void commit_request(std::size_t index) {
@@ -96,6 +94,7 @@ class TelcoPartition {
   }
 
  private:
+  const Topology topology_ = Topology::make_uniform({.replica_count = 1});
   RowStore store_;
   Executor executor_;
   std::array<Buffer, kBatchSize> parameters_;
