@@ -34,7 +34,7 @@ void Attempt::expect_vote(const SentStep& step) {
 
 void Attempt::require_read_confirmations(std::size_t step_count) {
   for (Step& step : std::span(steps_).last(std::min(step_count, steps_.size()))) {
-    if (step.kind == StepKind::kRead && !step.is_confirmed) {
+    if (step.kind == StepKind::kRead && step.confirmed_fingerprint != step.fingerprint) {
       step.kind = StepKind::kProbe;
       step.is_pending = true;
       ++pending_vote_count_;
@@ -74,11 +74,12 @@ bool Attempt::record_vote(const Vote& vote) {
   primary_.environment.committed_versions.record_version(step->partition,
                                                          make_row_version(vote.position));
   if (vote.step_kind == StepKind::kProbe && vote.kind == VoteKind::kEvaluated) {
-    // A confirmation counts only for the evaluation whose rows have arrived.
+    // A confirmation counts only for its own evaluation. A backup relays it, so it can overtake
+    // that evaluation's rows.
+    step->confirmed_fingerprint = vote.fingerprint;
     if (vote.fingerprint != step->fingerprint) {
       return false;
     }
-    step->is_confirmed = !step->is_pending;
   }
   if (!step->is_pending || step->kind != vote.step_kind) {
     return false;
@@ -87,8 +88,10 @@ bool Attempt::record_vote(const Vote& vote) {
   --pending_vote_count_;
   has_changed_reads_ |= step->kind == StepKind::kValidate && step->fingerprint != vote.fingerprint;
   step->fingerprint = vote.fingerprint;
-  step->is_confirmed |= vote.kind == VoteKind::kUnchanged;
-  unchanged_vote_count_ += vote.kind == VoteKind::kUnchanged ? 1 : 0;
+  if (vote.kind == VoteKind::kUnchanged) {
+    step->confirmed_fingerprint = vote.fingerprint;
+    ++unchanged_vote_count_;
+  }
 
   if (takes_locks(step->kind)) {
     totals_.prepares.push_back({step->partition, vote.position});

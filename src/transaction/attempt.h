@@ -66,9 +66,9 @@ class Attempt {
     Endpoint receiver;
     Term term;  // Of the partition's group when the step was sent.
     bool is_pending = true;
-    bool is_confirmed = false;  // Of a kRead.
     std::uint64_t fingerprint = 0;
-    Buffer validation_frame;  // For a kRead without accesses.
+    std::optional<std::uint64_t> confirmed_fingerprint;  // Of a kRead.
+    Buffer validation_frame;                             // For a kRead without accesses.
   };
 
   PrimaryPartition& primary_;

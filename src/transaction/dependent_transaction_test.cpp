@@ -219,6 +219,15 @@ TEST_F(DependentTransactionTest, ReadNeedsNoValidationOfTheLastRow) {
   EXPECT_EQ(sum_counter("failed_read_validations_total"), 0);
 }
 
+TEST_F(DependentTransactionTest, ReadAcceptsAConfirmationThatOvertakesItsRows) {
+  hold_messages<Vote>();
+  const RequestId read = send_program(make_balance_read(session_id));
+  ASSERT_EQ(held_frames.size(), 2);
+  std::ranges::reverse(held_frames);
+  release_held_frames();
+  EXPECT_EQ(find_code(read), ErrorCode::kOk);
+}
+
 TEST_F(DependentTransactionTest, ReadWaitsForTheReplicasOfEachPartition) {
   for (const PartitionId stalled : {PartitionId{1}, PartitionId{2}}) {
     stalled_partitions = {stalled};
