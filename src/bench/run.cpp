@@ -6,18 +6,20 @@ namespace tessdb::bench {
 namespace {
 
 constexpr double kRatePerThread = 125'000;
+constexpr double kMaxRatePerThread = 430'000;
 
 // Many clients cannot batch, so each transaction costs several system calls.
 bool has_many_clients(const RunOptions& options) { return options.client_count > 16; }
 
 std::size_t choose_thread_count(const RunOptions& options) {
-  // A local cluster leaves a quarter of the CPUs. Unless many clients need them all, a quarter of
+  // A local cluster leaves a quarter of the CPUs. Unless the clients need them all, a quarter of
   // those stays idle, so that other programs do not preempt a pinned thread.
   const std::size_t cpu_count = std::max<std::size_t>(list_allowed_cpus().size() / 4, 1);
   const double needed_count = options.load.rate / kRatePerThread;
-  return has_many_clients(options)
-             ? std::min<std::size_t>(std::ceil(8 * needed_count), cpu_count)
-             : std::min<std::size_t>(std::ceil(needed_count), cpu_count - cpu_count / 4);
+  const std::size_t usable_count = std::clamp<std::size_t>(
+      std::ceil(options.load.rate / kMaxRatePerThread), cpu_count - cpu_count / 4, cpu_count);
+  return has_many_clients(options) ? std::min<std::size_t>(std::ceil(8 * needed_count), cpu_count)
+                                   : std::min<std::size_t>(std::ceil(needed_count), usable_count);
 }
 
 Status connect_clients(const std::string& config_path, const RunOptions& options,
