@@ -59,12 +59,14 @@ struct Codec<Expression> {
 };
 
 // The stored forms of these types are in schema_codec.cpp.
+// NOLINTBEGIN(bugprone-macro-parentheses): the argument is a type.
 #define TESSDB_DECLARE_CODEC(Type)                        \
   template <>                                             \
   struct Codec<Type> {                                    \
     static void write(Buffer& output, const Type& value); \
     static void read(Decoder& input, Type& value);        \
   }
+// NOLINTEND(bugprone-macro-parentheses)
 TESSDB_DECLARE_CODEC(ColumnSchema);
 TESSDB_DECLARE_CODEC(UniqueKeySchema);
 TESSDB_DECLARE_CODEC(IndexSchema);

@@ -15,6 +15,7 @@ class ScratchArena {
   // The elements are uninitialized. T is trivially copyable and needs at most 8-byte alignment.
   template <typename T>
   std::span<T> allocate_array(std::size_t count) {
+    // NOLINTNEXTLINE(bugprone-sizeof-expression): T may be a pointer.
     const std::size_t size = (count * sizeof(T) + 7) / 8 * 8;
     if (size > free_space_.size()) [[unlikely]] {
       add_chunk(size);

@@ -23,7 +23,7 @@ std::string store_value(std::string_view type_name, const Value& value) {
   EXPECT_TRUE(database.change_catalog(CreateTable{{"k", {stored}, {"v"}}}).is_ok());
   Program insertion;
   insertion.insert("t", {1}).set("v", parameter(0)).returning_columns({"v"});
-  const std::string result = database.query_rows(insertion, {value});
+  std::string result = database.query_rows(insertion, {value});
   Program update;
   update.insert("t", {2});
   update.update("t", {2}).set("v", parameter(0)).returning_columns({"v"});

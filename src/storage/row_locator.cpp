@@ -116,11 +116,11 @@ void RowLocator::extend_last_range() {
 
 RowLocator::Reservation RowLocator::get_reservation(PartitionId partition) const {
   Reservation sum;
-  for (const Entry& entry :
-       std::ranges::equal_range(entries_, partition, {},
-                                [](const Entry& each) { return each.fetched.access.partition; })) {
-    sum.byte_count += entry.fetched.access.reserved_bytes;
-    sum.is_memory_exhausted |= entry.fetched.is_memory_exhausted;
+  const auto get_partition = [](const Entry& each) { return each.fetched.access.partition; };
+  for (auto entry = std::ranges::lower_bound(entries_, partition, {}, get_partition);
+       entry != entries_.end() && get_partition(*entry) == partition; ++entry) {
+    sum.byte_count += entry->fetched.access.reserved_bytes;
+    sum.is_memory_exhausted |= entry->fetched.is_memory_exhausted;
   }
   return sum;
 }

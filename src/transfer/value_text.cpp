@@ -144,7 +144,7 @@ Result<ValueView> parse_value(const ColumnType& type, std::string_view text,
       }
       return make_parse_error(text, "\\x followed by pairs of hexadecimal digits");
     case ValueType::kInet:
-      if (const auto inet = store_value(parse_inet(text), scratch); inet.is_ok()) {
+      if (auto inet = store_value(parse_inet(text), scratch); inet.is_ok()) {
         return inet;
       }
       return make_parse_error(text, "an IP address such as 192.0.2.1 or 2001:db8::/32");
