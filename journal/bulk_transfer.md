@@ -47,6 +47,21 @@ The three changes were not timed separately. A chunk with a quote still goes thr
 both paths on all short texts. Chunks of 4 MiB made the kill test wait forever, because its pipe supplies less, so
 pipes keep 1 MiB.
 
+### One field syntax
+
+libcsv is gone. Its strict mode rejects `5" phone`, its lenient mode also accepts text after a closing quote, and
+neither is the syntax of `COPY`. `text/csv_field.cpp` reads both dialects and replaces the library, the `memchr` path
+beside it and the gateway's parser. Chunks can no longer be cut by counting quotes, since a quote may be text; the
+cutter looks at what precedes each one.
+
+User CPU time for 500,000 rows, three runs on a busy machine:
+
+| | 0.1.0 | Shared parser |
+|---|---|---|
+| Import, unquoted | 0.57 to 0.66 s | 0.76 to 0.80 s |
+| Import, every field quoted | 1.15 to 1.28 s | 0.87 to 0.97 s |
+| Export | 0.28 to 0.33 s | 0.34 to 0.44 s |
+
 ### One loader
 
 `bench load` had its own inserter with eight threads and eight clients. One thread with the import's loader took
