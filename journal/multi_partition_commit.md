@@ -62,11 +62,27 @@ milliseconds of two-row writes.
 | One row at 50,000 a second | 0.2 ms | 1.02 / 1.19 | 0.89 / 1.06 | 0.76 / 0.92 |
 | | 1.2 ms | 5.30 / 6.53 | 4.67 / 5.94 | 4.10 / 6.11 |
 
+A handoff ships rows and write sets between the primaries, so it could have cost CPU time. Four real nodes on a busy
+machine ran `telco` at 400,000 tx/s for 4 s, alternating between a client that names the decider and one that does not:
+
+| | Prepare from the home | Client names the decider |
+|---|---|---|
+| User time of the nodes, s | 9.23, 9.32, 9.29, 9.90 | 9.60, 9.64, 9.49, 9.69 |
+| p50 of `transfer_credit`, ms | 3.30, 1.58, 1.50, 1.60 | 1.73, 1.46, 1.30, 1.23 |
+
+That is about 2% more user time for a lower latency. Its effect on the highest rate was not measured.
+
+The relay broke an assumption: a read's confirmation, now on another link, could overtake its rows and was dropped. The
+simulator passed, because the attempt was retried after `attempt_timeout`; a `charging` run showed a p99 of 758 ms. A scenario now requires
+that reordering times out no attempt.
+
 The relay and the two-hop read have no Spin model. The simulator checks them, and `mutant_unconfirmed_term` and
 `mutant_uncommitted_version` each remove one rule of the read.
 
 ## Not built
 
+- Executing a large transaction in slices, so that it delays other keys by at most 25 ms. Execution, applying and the
+  record's position in the replication stream would all have to be divided; see [transaction_work_limits.md](transaction_work_limits.md).
 - A reply from the decider's backup straight to the client: one hop fewer, but a reply would arrive on another link than its request.
 - Forwarding a unique-key lookup from the index's partition to the row's. Each forward of `route_forwarded_call` therefore costs a
   round trip between nodes.
