@@ -223,14 +223,16 @@ void AsyncClient::truncate_table_async(std::string table, bool restarts_sequence
 
 void AsyncClient::create_index_async(std::string table, IndexSchema index,
                                      TransactionCallback callback) {
-  post([=, this](ClientComponents& client) {
+  post([this, table = std::move(table), index = std::move(index),
+        callback = std::move(callback)](ClientComponents& client) {
     build_index(*this, client, CreateIndex{table, index}, table, index.name, callback);
   });
 }
 
 void AsyncClient::add_unique_key_async(std::string table, UniqueKeySchema key,
                                        TransactionCallback callback) {
-  post([=, this](ClientComponents& client) {
+  post([this, table = std::move(table), key = std::move(key),
+        callback = std::move(callback)](ClientComponents& client) {
     build_index(*this, client, AddUniqueKey{table, key}, table, key.name, callback);
   });
 }
@@ -252,7 +254,8 @@ void AsyncClient::finish_restore_async(std::uint64_t restore_id, TransactionCall
 void AsyncClient::allocate_sequence_values_async(std::string table, std::string column,
                                                  std::uint32_t count,
                                                  ResultCallback<std::int64_t> callback) {
-  post([=, callback = std::move(callback)](ClientComponents& client) {
+  post([table = std::move(table), column = std::move(column), count,
+        callback = std::move(callback)](ClientComponents& client) {
     const auto allocate_values = [=, &client](const Status& status) {
       status.is_ok() ? client.value_generator.allocate_sequence_values(
                            table, column, count, client.context.compute_deadline(), callback)
