@@ -24,6 +24,10 @@ voter that still has its state.
 The first version asked for any one such voter. With all data directories unmounted, the arbitrator would
 have been enough, and the nodes would have started an empty database. It now asks for a data node.
 
+That left one wait, which the simulator found once it no longer played the operator: the only live node of a one-group cluster loses its disk just
+after its peer was excluded. The peer's disk and the arbitrator's watermark show that nothing durable is lost, so
+this case now starts too.
+
 ## The two waits
 
 | Option | Why not |

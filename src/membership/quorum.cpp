@@ -29,6 +29,10 @@ std::vector<Member> list_voters(const View& view) {
   return voters;
 }
 
+bool is_single_node_cluster(const View& view) {
+  return view.groups.size() == 1 && view.groups.front().live.size() == 1;
+}
+
 bool is_quorum(const View& view, const NodeSet& nodes) {
   return get_quorum_value(view, [&](Member voter) -> bool { return nodes[voter.node.value]; });
 }
@@ -59,12 +63,14 @@ bool is_recovery_quorum(const View& view, const Responders& responders,
   }
   // A view that was chosen and forgotten has had no effect if no process knows it. Some data node
   // must have its voter state, or nodes whose disks are not mounted would start an empty database.
+  // If the only live node has lost it, the recovery planner checks the other nodes' disks instead.
   const auto is_accounted_for = [&](Member voter) {
     return has_responded(voter) ||
            std::ranges::count(evidence.nodes_without_voter_state, voter.node) > 0;
   };
   return evidence.is_every_process_present && std::ranges::all_of(voters, is_accounted_for) &&
-         std::any_of(voters.begin() + 1, voters.end(), has_responded);
+         std::any_of(voters.begin() + (is_single_node_cluster(view) ? 0 : 1), voters.end(),
+                     has_responded);
 }
 
 bool is_visible_to_every_recovery(const View& view, const NodeSet& accepted,

@@ -42,6 +42,9 @@ auto get_quorum_value(const View& view, Function get_value) {
 // Returns the arbitrator and the live nodes. Every witness is live in its own group.
 std::vector<Member> list_voters(const View& view);
 
+// Returns true if `view` has one group, with one live node.
+bool is_single_node_cluster(const View& view);
+
 bool is_quorum(const View& view, const NodeSet& nodes);
 
 // The voters that answered. A verified voter is the incarnation that the view lists. An unverified

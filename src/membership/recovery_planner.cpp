@@ -140,11 +140,17 @@ bool is_live_node_declared(const ClusterFacts& facts) {
 
 bool is_durable_epoch_known(const ClusterFacts& facts, const DiskSummaries& summaries) {
   const View& view = facts.get_view();
+  const std::vector<NodeId> missing = list_missing_watermarks(view.topology, summaries);
+  if (is_single_node_cluster(view) && !facts.get_responders().contains(view.leader) &&
+      !is_live_node_declared(facts)) {
+    // That node has lost its disk. A second process has synced each durable epoch: another data
+    // node, or the arbitrator, whose watermark find_restart_epoch reads.
+    return missing.size() <= 1 && are_all_disks_reported(facts);
+  }
   const bool is_covered = covers_durable_epoch(view, summaries);
   if (is_covered && !depends_on_one_restarted_disk(facts, summaries)) {
     return true;
   }
-  const std::vector<NodeId> missing = list_missing_watermarks(view.topology, summaries);
   const auto is_declared = [&](NodeId node) {
     return facts.get_recovery_evidence().declared_stopped[node.value];
   };

@@ -215,6 +215,30 @@ TEST_P(RestartTest, ClusterStartsByItselfWithAnyOneEmptyDisk) {
   }
 }
 
+TEST_P(RestartTest, LossOfTheOnlyLiveDiskNeedsAnOperatorOnlyIfADurableEpochIsLost) {
+  for (const bool has_later_epochs : {false, true}) {
+    TestCluster cluster(1, 2, GetParam());
+    cluster.form_cluster();
+    cluster.partition_nodes({2}, {0, 1});
+    ASSERT_TRUE(cluster.wait_for_groups(0, "1", 1s));
+    cluster.run_for(has_later_epochs ? 1s : 0s);
+    const Epoch durable = cluster.get_status(1).durable_epoch;
+    cluster.crash_nodes({1});
+    cluster.get_disk(1).set_image({});
+    cluster.get_network().heal_partitions();
+    cluster.start_nodes({1});
+    ASSERT_EQ(cluster.wait_until_serving({1, 2}, 5s), !has_later_epochs);
+    if (has_later_epochs) {
+      // Node 2 may have received a later watermark from a delayed announcement.
+      EXPECT_THAT(cluster.get_status(1).reason,
+                  testing::AnyOf(HasSubstr("is an old copy or damaged"),
+                                 HasSubstr("a disk that restores epoch")));
+    } else {
+      EXPECT_GE(cluster.get_view(1).restart_epochs.at(0), durable);
+    }
+  }
+}
+
 TEST_P(RestartTest, DataNodesWithoutTheirDisksStartNoEmptyDatabase) {
   TestCluster cluster(2, 2, GetParam());
   cluster.form_cluster();

@@ -125,10 +125,8 @@ TEST_P(SurvivorScenarioTest, EveryClientLearnsOfTheLossOfARackSoon) {
   options_.shape.group_count = 12;
   start_cluster();
   cluster_->set_load(0);
-  std::vector<NodeId> hosts;
-  for (int count = 0; count < 100; ++count) {
-    hosts.push_back(cluster_->add_client(options_.client));
-  }
+  std::vector<NodeId> hosts(100);
+  std::ranges::generate(hosts, [&] { return cluster_->add_client(options_.client); });
   const auto measure_slowest_read = [&] {
     const auto latencies = std::make_shared<std::vector<Duration>>();
     for (const NodeId host : hosts) {
