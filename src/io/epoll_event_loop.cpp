@@ -92,8 +92,7 @@ std::span<const epoll_event> EpollEventLoop::wait_for_events(Duration max_wait) 
     return context_.poller.wait_for_events(0ns);
   }
   const TimePoint deadline = get_next_deadline();
-  return idle_strategy_.wait_for_events(context_.poller,
-      deadline, max_wait);
+  return idle_strategy_.wait_for_events(context_.poller, deadline, max_wait);
 }
 
 Connection* EpollEventLoop::find_connection(const epoll_event& event) {

@@ -20,8 +20,10 @@ class IdleStrategy {
         max_batch_interval_(settings.batch_interval),
         mean_wait_(max_poll_duration_) {}
 
-  // Waits until get_next_batch_time. Then waits for events until `deadline`, for at most `max_wait`.
-  std::span<const epoll_event> wait_for_events(Poller& poller, TimePoint deadline, Duration max_wait);
+  // Waits until get_next_batch_time. Then waits for events until `deadline`, for at most
+  // `max_wait`.
+  std::span<const epoll_event> wait_for_events(Poller& poller, TimePoint deadline,
+                                               Duration max_wait);
 
   void record_batch(TimePoint start_time, std::int64_t frame_count);
   void record_wait(Duration wait);

@@ -48,7 +48,9 @@ class LinkTable final : private Connector::Observer {
   [[nodiscard]] std::size_t get_queued_bytes(Endpoint receiver) const;
   void close_link(Endpoint peer);
   [[nodiscard]] bool has_queued_frames() const;
-  [[nodiscard]] std::int64_t get_received_frame_count() const { return received_frame_count_.get(); }
+  [[nodiscard]] std::int64_t get_received_frame_count() const {
+    return received_frame_count_.get();
+  }
 
   // Unless `events` is only EPOLLOUT, the caller has started and submitted a read.
   void handle_event(Link& link, std::uint32_t events);
