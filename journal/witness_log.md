@@ -96,3 +96,9 @@ No design that keeps only a log can meet that. Witnesses that hold rows could, a
 During those 11 s no epoch became durable, so the other groups refused writes too. The replica now predicts the
 duration from its progress, and the group goes offline if it exceeds 1 s. The first version cancelled that seal four
 times in 120 ms, because a node's state is unknown for a moment in each new term.
+
+## Memory of the surviving replica
+
+A peer keeps log in memory for an absent replica even though witnesses hold it: that is the only other source when a
+single witness dies. The limit was 128 MiB for each partition. It showed as a growth from 410 to 700 MB with two partitions
+on a worker, and would have reached 1.5 GiB with twelve. `catch_up_log_bytes` is now a worker's limit, 256 MiB.

@@ -41,8 +41,7 @@ class DiskChannel {
     return backlog_bytes_ > get_settings().disk_backlog_bytes;
   }
   [[nodiscard]] bool is_overflowing() const {
-    return backlog_bytes_ > get_settings().disk_backlog_bytes +
-                                context_.config.replication.get_max_log_memory_bytes();
+    return backlog_bytes_ > 2 * get_settings().disk_backlog_bytes;
   }
 
  private:

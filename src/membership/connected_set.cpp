@@ -87,18 +87,21 @@ class ConnectedSetSelector {
     });
   }
 
-  // Among suspects with equally many reporters, avoids a promotion and then a change of leader.
+  // Among suspects with equally many reporters, avoids a promotion, then the loss of a good disk,
+  // and then a change of leader.
   [[nodiscard]] std::optional<NodeId> choose_suspect() const {
     std::vector<std::uint32_t> reporter_counts(health_.size());
     for (const Conflict& conflict : conflicts_) {
       ++reporter_counts[conflict.suspect.value];
     }
-    std::optional<std::tuple<std::uint32_t, bool, bool, NodeId>> best;
+    std::optional<std::tuple<std::uint32_t, bool, bool, bool, NodeId>> best;
     for (const Conflict& conflict : conflicts_) {
       const NodeId node = conflict.suspect;
       const GroupView& group = view_.get_group(node);
       const bool has_live_peer = has_other_connected(group.live, node);
-      const std::tuple rank{reporter_counts[node.value], has_live_peer, node != view_.leader, node};
+      const std::tuple rank{reporter_counts[node.value], has_live_peer,
+                            find_member(group.bad_disks, node) != nullptr, node != view_.leader,
+                            node};
       if ((has_live_peer || facts_.find_promotion_candidate(view_.topology.get_group(node))) &&
           (!best || *best < rank)) {
         best = rank;

@@ -175,6 +175,16 @@ TEST(ViewPlannerTest, ExcludesABadDiskOnlyWhileAGoodOneIsLive) {
   EXPECT_EQ(facts.get_view().live_since[2], facts.get_view().number);
 }
 
+TEST(ViewPlannerTest, BrokenLinkRemovesTheEndWithABadDisk) {
+  TestFacts facts(1, 2);
+  facts.get_report(1).has_bad_disk = true;
+  ASSERT_EQ(facts.change_view(), "b1 2");
+  facts.get_report(1).has_bad_disk = true;
+  facts.report_suspicion(1, 2, Fault::kUnreachable);
+  facts.report_suspicion(2, 1, Fault::kUnreachable);
+  EXPECT_EQ(facts.change_view(), "2");
+}
+
 TEST(ViewPlannerTest, AdmitsANewArbitratorWithoutChangingATerm) {
   TestFacts facts(1, 2);
   facts.restart_node(0);

@@ -149,7 +149,7 @@ TimePoint Follower::poll(TimePoint now) {
       (is_learner && log_.is_backlogged()) ||
       (log_.is_ahead_of_restore() &&
        log_.get_buffer().count_bytes_after(log_.get_buffer().get_base().lsn) >
-           context_.settings.get_max_log_memory_bytes());
+           context_.get_max_log_memory_bytes());
   if (needs_ack_ && !is_backlogged) {
     needs_ack_ = false;
     context_.send(primary_.node, StreamAck{header_, is_admissible});

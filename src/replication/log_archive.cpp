@@ -116,7 +116,7 @@ TimePoint LogArchive::poll(TimePoint now) {
   while (total_bytes_ > context_.get_witness_log_limit()) {
     drop_oldest_pieces(1, "it has reached its size limit");
   }
-  while (memory_bytes_ > context_.settings.get_max_log_memory_bytes()) {
+  while (memory_bytes_ > context_.get_max_log_memory_bytes()) {
     drop_oldest_pieces(1, "the disk does not keep up");
   }
   while (!unwritten_lsns_.empty() && writing_lsns_.size() < kMaxWritingPieceCount) {

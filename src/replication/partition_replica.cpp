@@ -250,12 +250,12 @@ void PartitionReplica::trim_log() {
   const auto get_limit = [this](bool is_required_only) {
     return primary_ ? primary_->get_trim_limit(is_required_only) : log_.get_commit_lsn();
   };
-  const ReplicationSettings& settings = context_.settings;
   // A primary without backups commits a whole burst at once. That alone must not end a stream.
-  log_.trim(settings.get_max_log_memory_bytes(), get_limit(/*is_required_only=*/true));
+  log_.trim(context_.get_max_log_memory_bytes(), get_limit(/*is_required_only=*/true));
   // Witnesses start their log at the durable LSN, so that it extends the disk of a crashed replica.
   const bool awaits_catch_up = catch_up_lsn_ == log_.get_buffer().get_base().lsn;
-  log_.trim(awaits_catch_up ? settings.catch_up_log_bytes : settings.retained_log_bytes,
+  log_.trim(std::max(awaits_catch_up ? context_.get_catch_up_bytes() : 0,
+                     context_.settings.retained_log_bytes),
             std::min(log_.get_durable_lsn(), get_limit(/*is_required_only=*/false)));
 }
 

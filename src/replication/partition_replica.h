@@ -72,7 +72,7 @@ class PartitionReplica {
   bool is_restore_deferred_ = false;
   Term term_;
   Term primary_since_;  // The term in which `primary_` started.
-  // The log after this LSN is kept for an absent replica, until it exceeds catch_up_log_bytes.
+  // The log after this LSN is kept for an absent replica, up to its share of catch_up_log_bytes.
   std::optional<Lsn> catch_up_lsn_;
 
   std::optional<Primary> primary_;

@@ -40,6 +40,16 @@ struct ReplicationContext {
     return std::max<std::uint64_t>(partition_bytes,
                                    settings.min_witness_log_bytes / node_partition_count);
   }
+  // Returns one partition's share of catch_up_log_bytes.
+  [[nodiscard]] std::size_t get_catch_up_bytes() const {
+    return std::min(settings.catch_up_log_bytes,
+                    settings.catch_up_log_bytes * actor.get_worker_count() / node_partition_count);
+  }
+  // Returns the most committed log that one partition keeps in memory. A burst of uncommitted
+  // records can commit at once, so it is at least their size.
+  [[nodiscard]] std::size_t get_max_log_memory_bytes() const {
+    return std::max(get_catch_up_bytes(), settings.uncommitted_log_bytes);
+  }
   [[nodiscard]] Endpoint get_endpoint(NodeId node, PartitionId partition) const {
     return get_partition_endpoint(view.topology, partition, node);
   }

@@ -208,8 +208,8 @@ TimePoint Witness::poll_backfill(TimePoint now) {
     backfill_.reset();
     return kNever;
   }
-  if (archive.get_memory_bytes() > std::min(context_.settings.learner_window_bytes,
-                                            context_.settings.get_max_log_memory_bytes() / 2)) {
+  if (archive.get_memory_bytes() >
+      std::min(context_.settings.learner_window_bytes, context_.get_max_log_memory_bytes() / 2)) {
     return kNever;
   }
   if (backfill_->source && !has_waited) {

@@ -1,17 +1,15 @@
 #pragma once
 
-#include <algorithm>
-
 #include "common/buffer.h"
 #include "common/time.h"
 
 namespace tessdb {
 
 // The [replication] table of the configuration file. Sizes apply to each partition, except
-// `min_witness_log_bytes`.
+// `catch_up_log_bytes` and `min_witness_log_bytes`.
 struct ReplicationSettings {
   std::size_t retained_log_bytes = 4 * kMiB;
-  std::size_t catch_up_log_bytes = 128 * kMiB;
+  std::size_t catch_up_log_bytes = 256 * kMiB;
   std::size_t min_witness_log_bytes = 2048 * kMiB;
   std::size_t uncommitted_log_bytes = 32 * kMiB;
   std::size_t copy_piece_bytes = 128 * kKiB;
@@ -21,18 +19,13 @@ struct ReplicationSettings {
   Duration learner_timeout = 30ms;
   Duration copy_latency_budget = 1ms;
 
-  // A burst of uncommitted records can commit at once, so the limit is at least their size.
-  [[nodiscard]] std::size_t get_max_log_memory_bytes() const {
-    return std::max(catch_up_log_bytes, uncommitted_log_bytes);
-  }
-
   // Calls visit(key, field, description) for each setting.
   template <typename Visitor>
   void visit_fields(Visitor&& visit) {
     visit("retained_log_bytes", retained_log_bytes,
           "Committed log that replicas and witnesses always keep in memory");
     visit("catch_up_log_bytes", catch_up_log_bytes,
-          "Most log kept in memory for an absent replica, or for a lagging disk");
+          "Log that one worker keeps in memory for an absent replica, or for a lagging disk");
     visit("min_witness_log_bytes", min_witness_log_bytes,
           "Log of another group that a witness keeps on disk, if its own data is smaller");
     visit("uncommitted_log_bytes", uncommitted_log_bytes,

@@ -232,8 +232,6 @@ TEST_P(DiskScenarioTest, LearnerIsAdmittedOnlyWithAWatermark) {
 TEST_P(DiskScenarioTest, StalledDiskSkipsRecordsAndIsRepairedByACheckpoint) {
   options_.shape.group_count = 1;
   options_.config.durability.disk_backlog_bytes = 4 * kKiB;
-  options_.config.replication.catch_up_log_bytes = 4 * kKiB;
-  options_.config.replication.uncommitted_log_bytes = 8 * kKiB;
   start_cluster();
   stall_disks({kB}, 4s);
   Call first_write = commit_write({.is_durable = true});
