@@ -5,7 +5,7 @@
 namespace tessdb {
 namespace {
 
-constexpr Duration kSweepInterval = 1s;
+constexpr Duration kForwardSweepInterval = 1s;
 
 }  // namespace
 
@@ -42,7 +42,8 @@ void RequestForwarder::forward_request(const Requester& requester, const Request
   }
   environment_.metrics.forwarded_requests.add();
   // The margin lets the primary's own refusal arrive first.
-  const TimePoint deadline = environment_.now + header.timeout_milliseconds * 1ms + kSweepInterval;
+  const TimePoint deadline =
+      environment_.now + header.timeout_milliseconds * 1ms + kForwardSweepInterval;
   requests_.emplace(next_request_id_,
                     ForwardedRequest{requester, header.partition, primary, deadline});
   send_with_id(primary, type, next_request_id_++, payload);
@@ -83,7 +84,7 @@ TimePoint RequestForwarder::poll() {
     return kNever;
   }
   if (environment_.now >= next_sweep_time_) {
-    next_sweep_time_ = environment_.now + kSweepInterval;
+    next_sweep_time_ = environment_.now + kForwardSweepInterval;
     interrupt_requests_if(
         {ErrorCode::kDeadlineExceeded, "the primary did not answer a forwarded request in time"},
         [&](const ForwardedRequest& request) { return request.deadline <= environment_.now; });

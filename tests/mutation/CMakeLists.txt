@@ -123,3 +123,17 @@ tessdb_add_mutant(uncommitted_version
   REPLACEMENT "false"
   FAULTS partition,pause
   EXPECTED "P[34]: a read")
+
+tessdb_add_mutant(ignored_seal
+  SOURCE transaction/participant.cpp
+  ORIGINAL "decisions.find(attempt)"
+  REPLACEMENT "decisions.end()"
+  FAULTS offline
+  EXPECTED "P3")
+
+tessdb_add_mutant(ignored_return
+  SOURCE membership/recovery_planner.cpp
+  ORIGINAL "restart_epoch < group.seal->resume_epoch"
+  REPLACEMENT "true"
+  FAULTS offline,power
+  EXPECTED "P[23]")
