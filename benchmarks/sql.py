@@ -17,6 +17,8 @@ INITIAL_BALANCE = 10**9
 PROFILE_SIZE = 1900
 LOAD_BATCH_SIZE = 2000
 KEY_COUNT = 100
+SAMPLING_RATE = 0.1
+WARM_UP_SECONDS = 3  # pgbench schedules transactions while its clients still log in.
 
 
 def parse_options() -> argparse.Namespace:
@@ -62,13 +64,19 @@ def measure_telco(server: SqlServer, rate: int, directory: Path,
                   options: argparse.Namespace) -> None:
     """pgbench schedules Poisson arrivals, and measures each latency from the scheduled time."""
     first_session = rate * 10**6
-    completed_rate = run_script(
+    run_script(
         server, FILES / "telco.sql", options, f"--rate={rate}", f"--client={options.clients}",
         f"--define=reserved_count={first_session}", f"--define=settled_count={first_session}",
-        f"--define=new_profile={generate_profile()}", "--log", "--sampling-rate=0.1",
-        f"--log-prefix={directory}/latency_{rate}")
-    latencies = [int(line.split()[2]) / 1000 for path in directory.glob(f"latency_{rate}.*")
-                 for line in path.read_text().splitlines()]
+        f"--define=new_profile={generate_profile()}", "--log",
+        f"--sampling-rate={SAMPLING_RATE}", f"--log-prefix={directory}/latency_{rate}")
+    # The fields are the client, a number, the latency in microseconds, the script and the end time.
+    records = [[int(field) for field in line.split()[:5]]
+               for path in directory.glob(f"latency_{rate}.*")
+               for line in path.read_text().splitlines()]
+    end_times = range(min(record[4] for record in records) + WARM_UP_SECONDS,
+                      max(record[4] for record in records))
+    latencies = [record[2] / 1000 for record in records if record[4] in end_times]
+    completed_rate = len(latencies) / SAMPLING_RATE / len(end_times)
     percentiles = statistics.quantiles(latencies, n=100)
     print(f"telco at {rate:,} tx/s: completed {completed_rate:,.0f} tx/s, "
           f"p50 {percentiles[49]:.2f} ms, p99 {percentiles[98]:.2f} ms", flush=True)

@@ -38,3 +38,17 @@ in. A table that has rows would need a merge of unbounded size in one transactio
 - Kamailio refuses to start unless `SET bytea_output = escape` succeeds. Its SQL files do not show that.
 - libpg_query's protobuf encoder is quadratic in the depth of the tree and recurses without a limit, so the depth is
   bounded from the tokens before parsing.
+
+## Wide transactions
+
+sysbench's `oltp_read_write` reads 410 rows, three quarters of them among the hottest 1%, and its commit validates all of them
+under shared locks in every partition. With 128 clients on four nodes, three runs gave 21, 15 and 16 tx/s, against 10,221 to
+11,425 for PostgreSQL at read committed. The first guess was conflicts, but at that rate few transactions commit during
+another. With 64 clients, requests timed out after over 600 attempts: they aborted each other in the cluster.
+
+The gateway now admits four such requests at a time. On a saturated machine, the run with 64 clients then ended without a
+timeout. The cause in the commit protocol was not found. Twice PostgreSQL's rate is out of reach for this workload anyway:
+each commit invalidates about 6% of the running transactions, so only about 16 can commit during the lifetime of one.
+
+The first figures for `telco` had a p99 of 150 to 220 ms at every rate. pgbench schedules transactions while its 512 clients
+still log in, so the benchmark now leaves out the first three seconds.

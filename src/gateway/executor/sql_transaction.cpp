@@ -9,6 +9,10 @@ constexpr std::size_t kMaxCachedProgramSize = 16 * kKiB;
 constexpr std::size_t kMaxCachedProgramCount = 1024;
 // Up to this many observations cost less to repeat than the second round trip of a snapshot miss.
 constexpr std::size_t kMaxRepeatedObservationCount = 16;
+// Requests that validate more steps lock rows in most partitions. Many of them at once abort each
+// other until they time out, so they wait in a few queues, which are locks with the lowest keys.
+constexpr std::ptrdiff_t kMaxUnqueuedValidationCount = 64;
+constexpr std::uint64_t kWideRequestQueueCount = 4;
 
 [[noreturn]] void throw_repeated_access() {
   throw_unsupported("access to rows that a WITH query of the same statement may have written");
@@ -246,6 +250,8 @@ SqlTransaction::Evaluation SqlTransaction::submit_steps(Selection selection, Mod
       request.written_keys.push_back(step.lock_key);
     }
   }
+  request.is_wide =
+      std::ranges::count(selection, false, &SelectedStep::is_new) > kMaxUnqueuedValidationCount;
   TransactionResult result = submit_request(std::move(request), mode, options);
   return {std::move(selection), std::move(result)};
 }
@@ -256,6 +262,11 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
   const bool is_commit = has_write && mode == Mode::kCommit;
   RowLockSet commit_locks(cluster_.row_locks, RowLockTable::Mode::kCommit, task_);
   commit_locks.acquire_locks(std::move(request.written_keys));
+  // Taken last, so that its owner waits for no other session.
+  RowLockSet admission(cluster_.row_locks, RowLockTable::Mode::kExclusive, task_);
+  if (request.is_wide) {
+    admission.acquire_locks({cluster_.wide_request_count++ % kWideRequestQueueCount});
+  }
   options.waits_for_durability = is_commit && waits_for_durability_;
   options.id = is_commit ? id_ : std::nullopt;
   options.is_dry_run = has_write && !is_commit;

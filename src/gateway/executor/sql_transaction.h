@@ -28,6 +28,7 @@ class SqlTransaction {
     bool has_write = false;
     std::vector<const SqlTable*> tables{};
     std::vector<Footprint> written_keys{};  // The commit waits for their row locks.
+    bool is_wide = false;  // It validates so many steps that it waits for its turn.
   };
 
   SqlTransaction(ClusterContext& cluster, SessionTask& task);

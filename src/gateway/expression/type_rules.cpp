@@ -157,7 +157,7 @@ ExpressionPointer TypeRules::reference_parameter(std::uint32_t index) const {
                           : trim_spaces(std::move(value));
 }
 
-ExpressionPointer TypeRules::resolve_unknown(ExpressionPointer value) {
+ExpressionPointer TypeRules::resolve_unknown(const ExpressionPointer& value) {
   return value->type == kUnknown ? assign_type(value, kText) : value;
 }
 

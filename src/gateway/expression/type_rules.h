@@ -27,7 +27,7 @@ class TypeRules {
   ExpressionPointer convert_type(ExpressionPointer value, SqlType target, CastContext context,
                                  std::string_view subject);
   // Gives a value of unknown type the type text.
-  ExpressionPointer resolve_unknown(ExpressionPointer value);
+  ExpressionPointer resolve_unknown(const ExpressionPointer& value);
   // Converts the branches of `construct`, such as "COALESCE", to their common type and returns it.
   SqlType unify_types(std::span<ExpressionPointer> values, std::string_view construct);
 

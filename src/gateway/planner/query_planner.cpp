@@ -59,7 +59,7 @@ void QueryPlanner::add_output_column(const std::string& name, ExpressionPointer 
   value = value->type == SqlTypeId::kUnknown && index < expected_types_.size()
               ? translator_.convert_type(std::move(value), expected_types_[index].strip_modifier(),
                                          CastContext::kImplicit, name)
-              : translator_.resolve_unknown(std::move(value));
+              : translator_.resolve_unknown(value);
   if (!value->type.is_storable()) {
     throw_unsupported("a result of type " + to_string(value->type));
   }

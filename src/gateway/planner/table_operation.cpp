@@ -152,6 +152,7 @@ class TemplateFactory {
   std::vector<Assignment> lower_assignments(const std::vector<ColumnAssignment>& assignments,
                                             TemplateBuilder& builder) const {
     std::vector<Assignment> lowered;
+    lowered.reserve(assignments.size());
     for (const auto& [column_index, value] : assignments) {
       lowered.push_back(
           {table_.schema.columns[column_index].name, builder.lower_expression(value)});

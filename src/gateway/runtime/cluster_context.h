@@ -33,6 +33,7 @@ struct ClusterContext {
       metrics.get_counter("gateway_statements_total", "Executed SQL statements");
   Metric& error_count =
       metrics.get_counter("gateway_errors_total", "Errors reported to SQL sessions");
+  std::uint64_t wide_request_count = 0;
   SchemaCache schema;
   FrequencySketch<4096, 8192> write_frequencies;
   boost::unordered_flat_map<std::string, PreparedTransaction> program_cache;
