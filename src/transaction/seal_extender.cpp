@@ -57,7 +57,7 @@ void SealExtender::request_piece(const SealedLogId& log, Extension& extension) {
     return;
   }
   if (std::exchange(extension.awaits_answer, true)) {
-    std::ranges::rotate(extension.sources, extension.sources.begin() + 1);
+    std::rotate(extension.sources.begin(), extension.sources.begin() + 1, extension.sources.end());
   }
   environment.context.transport.send(
       get_partition_endpoint(environment.topology, log.partition, extension.sources.back().node),
