@@ -75,12 +75,13 @@ def open_directory(options: argparse.Namespace) -> Iterator[Path]:
 
 @contextlib.contextmanager
 def open_loaded_cluster(options: argparse.Namespace,
-                        partitionable: bool = False) -> Iterator[Cluster]:
+                        partitionable: bool = False,
+                        spare_node_count: int = 0) -> Iterator[Cluster]:
     """Yield a cluster with the workload's tables, and verify them afterwards."""
     # The reference setup has no TLS, which the addresses of network namespaces would require.
     settings = ({"security.tls": False} if partitionable else {}) | dict(options.settings)
     cluster_options = ClusterOptions(options.nodes, options.replicas, options.workers, settings,
-                                     partitionable)
+                                     partitionable, spare_node_count)
     with (open_directory(options) as directory,
           open_cluster(directory / "cluster", cluster_options) as cluster):
         pids = [cluster.get_pid(node_id) for node_id in cluster.node_ids]

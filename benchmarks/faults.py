@@ -25,9 +25,11 @@ from harness.process_scenarios import PROCESS_SCENARIOS
 from harness.programs import Json
 from harness.survivor_scenarios import SURVIVOR_SCENARIOS, kill_peers_after_split
 from harness.trial import Trial
+from harness.upgrade_scenarios import UPGRADE_SCENARIOS
 
 SCENARIOS = {scenario.__name__: scenario for scenario in
-             PROCESS_SCENARIOS + NETWORK_SCENARIOS + SURVIVOR_SCENARIOS + OFFLINE_SCENARIOS}
+             PROCESS_SCENARIOS + NETWORK_SCENARIOS + SURVIVOR_SCENARIOS + OFFLINE_SCENARIOS
+             + UPGRADE_SCENARIOS}
 PARTITIONING_SCENARIOS = [*NETWORK_SCENARIOS, kill_peers_after_split, isolate_last_replica]
 MARGIN_SECONDS = 0.2  # Load before the first event and after the cluster is healthy again.
 INTERVAL_MS = 20

@@ -32,6 +32,8 @@ class ClusterOptions:
     worker_count: int = 1
     settings: Mapping[str, object] = dataclasses.field(default_factory=dict)  # By "table.key".
     partitionable: bool = False  # Gives each process a network namespace; requires root.
+    spare_node_count: int = 0  # Node IDs for add_nodes.
+    spare_worker_count: int = 0  # By how much worker_counts may exceed worker_count.
 
 
 class Cluster:
@@ -42,19 +44,31 @@ class Cluster:
         self.options = options
         self.cleanup = cleanup  # Unwound when the cluster closes.
         self.config_path = directory / "cluster.toml"
-        self.node_ids = list(range(1, options.node_count + 1))
-        self.process_ids = [ARBITRATOR, *self.node_ids]
-        self.groups = [self.node_ids[index:index + options.replica_count]
-                       for index in range(0, options.node_count, options.replica_count)]
-        self.network = (NamespaceNetwork([*self.process_ids, *CLIENT_HOSTS])
+        self.group_ids = {node_id: (node_id - 1) // options.replica_count
+                          for node_id in range(1, options.node_count + 1)}  # Of all nodes ever.
+        self.node_ids = list(self.group_ids)  # Those in the configuration file.
+        self.worker_counts: dict[int, int] = {}  # By node ID; the others have the default.
+        all_ids = range(options.node_count + options.spare_node_count + 1)
+        self.network = (NamespaceNetwork([*all_ids, *CLIENT_HOSTS])
                         if options.partitionable else Network())
         cleanup.callback(self.network.close)
-        self._ports_per_process = options.worker_count + 2
+        self._ports_per_process = options.worker_count + options.spare_worker_count + 2
         self._base_port = cleanup.enter_context(
-            reserve_ports(len(self.process_ids) * self._ports_per_process))
+            reserve_ports(len(all_ids) * self._ports_per_process))
         self.programs: dict[int, Path] = {}  # By node ID; the others run TESSDB.
         self._processes: dict[int, subprocess.Popen[str]] = {}
-        cleanup.callback(self.erase_disks, *self.process_ids)
+        cleanup.callback(self.erase_disks, *all_ids)
+
+    @property
+    def process_ids(self) -> list[int]:
+        return [ARBITRATOR, *self.node_ids]
+
+    @property
+    def groups(self) -> list[list[int]]:
+        groups: dict[int, list[int]] = {}
+        for node_id in self.node_ids:
+            groups.setdefault(self.group_ids[node_id], []).append(node_id)
+        return list(groups.values())
 
     def get_port(self, node_id: int) -> int:
         return self._base_port + node_id * self._ports_per_process
@@ -72,10 +86,25 @@ class Cluster:
         return self.get_data_directory(node_id).with_suffix(".log")
 
     def get_group_id(self, node_id: int) -> int:
-        return (node_id - 1) // self.options.replica_count
+        return self.group_ids[node_id]
 
     def get_peers(self, node_id: int) -> list[int]:
-        return [peer for peer in self.groups[self.get_group_id(node_id)] if peer != node_id]
+        return [peer for peer in self.node_ids
+                if peer != node_id and self.group_ids[peer] == self.group_ids[node_id]]
+
+    def add_nodes(self, count: int, group_id: int | None = None) -> list[int]:
+        """Add nodes to the configuration file, by default as a new group, and return their IDs."""
+        group_id = max(self.group_ids.values()) + 1 if group_id is None else group_id
+        node_ids = [len(self.group_ids) + 1 + index for index in range(count)]
+        self.group_ids |= dict.fromkeys(node_ids, group_id)
+        self.node_ids = self.node_ids + node_ids
+        self.write_config()
+        return node_ids
+
+    def remove_nodes(self, *node_ids: int) -> None:
+        """Remove the nodes from the configuration file."""
+        self.node_ids = [node_id for node_id in self.node_ids if node_id not in node_ids]
+        self.write_config()
 
     def write_config(self) -> None:
         settings: dict[str, object] = {
@@ -88,6 +117,10 @@ class Cluster:
                       f"port = {self.get_port(node_id)}",
                       f"metrics_port = {self.get_metrics_port(node_id)}",
                       f'data_directory = "{self.get_data_directory(node_id).name}"']
+            if node_id > self.options.node_count:
+                lines.append(f"group = {self.group_ids[node_id]}")
+            if node_id in self.worker_counts:
+                lines.append(f"worker_count = {self.worker_counts[node_id]}")
         self.config_path.write_text("\n".join(lines) + "\n")
 
     def make_command(self, *arguments: object, host: Host | None = None,
@@ -180,9 +213,10 @@ class Cluster:
     def wait_until_live(self) -> None:
         """Wait until every started process is live and serves."""
         def are_all_live(status: Json) -> bool:
-            processes = [status["arbitrator"], *status["nodes"]]
-            return all(processes[node_id]["state"] == "live" and processes[node_id]["serving"]
-                       for node_id in self._processes)
+            processes = {ARBITRATOR: status["arbitrator"],
+                         **{node["id"]: node for node in status["nodes"]}}
+            return all(node_id in processes and processes[node_id]["state"] == "live"
+                       and processes[node_id]["serving"] for node_id in self._processes)
 
         self.wait_for_status(are_all_live, "all started processes to be live")
 

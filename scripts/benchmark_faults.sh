@@ -4,4 +4,5 @@
 source "$(dirname "$0")/common.sh"
 
 build_optimized_program
+build_preset release tessdb_next_version
 run_benchmark_module faults "$@"

@@ -82,7 +82,8 @@ class Client final : public AsyncClient {
                                    const TransactionOptions& options = {});
 
   // Returns where the rows with these partition key values are stored, for grouping bulk writes.
-  // The values must have their columns' types. Neither method blocks, and both are thread-safe.
+  // The group is the one at the time of connect. The values must have their columns' types.
+  // Neither method blocks, and both are thread-safe.
   [[nodiscard]] KeyLocation locate_key(Parameters partition_key) const;
   [[nodiscard]] std::size_t get_partition_count() const;
 

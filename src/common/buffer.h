@@ -48,6 +48,13 @@ class Buffer {
   [[nodiscard]] ByteView get_view() const { return {data_.get(), size_}; }
 
   void clear() { size_ = 0; }
+  // Clears the buffer, and frees its memory if that exceeds `max_capacity`.
+  void clear_and_shrink(std::size_t max_capacity) {
+    clear();
+    if (capacity_ > max_capacity) {
+      *this = {};
+    }
+  }
   // Precondition: `size` <= size().
   void truncate(std::size_t size) { size_ = size; }
   void reserve(std::size_t capacity);

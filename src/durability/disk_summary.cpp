@@ -11,6 +11,9 @@ bool has_all_watermarks(const View& view, GroupId group_id, const DiskSummaries&
   const GroupView& group = view.groups[group_id.value];
   Term covered_term;
   for (const NodeId node : view.topology.list_members(group_id)) {
+    if (view.live_since[node.value] == kNeverLive) {
+      continue;
+    }
     const auto entry = summaries.find(node);
     if (entry == summaries.end() || entry->second.watermark_state != WatermarkState::kValid) {
       return false;

@@ -116,6 +116,9 @@ void PartitionStore::send_held_records() {
 void PartitionStore::send_buffered_records() {
   hold_buffered_records();
   send_held_records();
+  for (Buffer* records : {&buffered_records_, &held_records_}) {
+    records->clear_and_shrink(2 * channel_.get_settings().log_entry_bytes);
+  }
 }
 
 // The records after the gap start a new image, for which the log lane requests a checkpoint.

@@ -17,8 +17,7 @@ class OfflinePlanner {
 
   void plan_seal() {
     if (!group_.seal) {
-      start_seal();
-      return;
+      return group_.primaries.empty() ? stop_empty_group() : start_seal();
     }
     Seal& seal = *group_.seal;
     switch (seal.state) {
@@ -112,6 +111,18 @@ class OfflinePlanner {
       const std::uint32_t index = topology.get_index_in_group(partition);
       seal.partitions[index] = {.log = {partition, seal.term},
                                 .holder = holders[index % holders.size()]};
+    }
+  }
+
+  // A group without partitions has no log to seal. It starts again like a new group.
+  void stop_empty_group() {
+    const auto is_unreachable = [&](Member member) {
+      return !draft_.is_connected(member) && draft_.get_health(member).fault >= Fault::kUnreachable;
+    };
+    if (!group_.is_vacant() && std::ranges::all_of(group_.live, is_unreachable) &&
+        !is_witness_group()) {
+      group_ = {.term = group_.term};
+      draft_.add_cause(fmt::format("stopped group {}, which has no partition", group_id_));
     }
   }
 

@@ -70,7 +70,7 @@ class PlacementPlanner {
           topology.is_ok() && *topology != topology_) {
         topology_ = std::move(*topology);
         next_.groups.resize(topology_.group_count);
-        next_.live_since.resize(topology_.nodes.size());
+        next_.live_since.resize(topology_.nodes.size(), kNeverLive);
         draft_.add_cause("changed the set of nodes");
         return;
       }

@@ -56,7 +56,9 @@ class Balancer {
     while (move_for_memory()) {
     }
     employ_unused_nodes();
-    if (settings_.balances_load && !is_idle_ && find_overloaded_worker(kLoadTolerance)) {
+    // A change of primary would end the scan.
+    const bool has_long_scan = std::ranges::any_of(load_.partitions, &PartitionLoad::has_long_scan);
+    if (settings_.balances_load && !is_idle_ && !has_long_scan && find_overloaded_worker(kLoadTolerance)) {
       balance_load();
     }
     std::vector<PlacementChange> changes;

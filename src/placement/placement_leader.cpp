@@ -7,6 +7,8 @@ namespace {
 
 // The median of this many samples ignores the stall of a failover and the burst after it.
 constexpr std::size_t kSampleCount = 5;
+// Nodes report at different times, so every change of the load looks uneven for an interval.
+constexpr std::size_t kMinUnevenIntervalCount = 3;
 
 double find_median_rate(const std::deque<PartitionLoad>& samples) {
   std::vector<PartitionLoad> sorted(samples.begin(), samples.end());
@@ -40,7 +42,10 @@ const std::vector<PlacementChange>& PlacementLeader::plan_changes(const View& vi
     return changes_;
   }
   planned_view_ = view.number;
-  next_plan_time_ = now + settings_.load_interval;
+  const bool is_new_interval = now >= next_plan_time_;
+  if (is_new_interval) {
+    next_plan_time_ = now + settings_.load_interval;
+  }
   changes_.clear();
   const std::size_t sample_count =
       samples_.empty() ? 0
@@ -52,11 +57,21 @@ const std::vector<PlacementChange>& PlacementLeader::plan_changes(const View& vi
   load.memory_limits.resize(view.topology.nodes.size());
   for (const std::deque<PartitionLoad>& samples : samples_) {
     load.partitions.push_back(
-        {sample_count == kSampleCount ? find_median_rate(samples) : 0, samples.back().bytes});
+        {sample_count == kSampleCount ? find_median_rate(samples) : 0, samples.back().bytes, samples.back().has_long_scan});
   }
   std::vector<GroupId> complete_groups = view.topology.list_groups();
   std::erase_if(complete_groups, [&](GroupId group) { return !is_group_complete(view, group); });
   changes_ = plan_placement_changes(view.topology, load, complete_groups, settings_);
+  PlacementSettings without_load = settings_;
+  without_load.balances_load = false;
+  std::vector<PlacementChange> required_changes =
+      plan_placement_changes(view.topology, load, complete_groups, without_load);
+  if (is_new_interval) {
+    uneven_interval_count_ = changes_ == required_changes ? 0 : uneven_interval_count_ + 1;
+  }
+  if (uneven_interval_count_ < kMinUnevenIntervalCount) {
+    changes_ = std::move(required_changes);
+  }
   return changes_;
 }
 

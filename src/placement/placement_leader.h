@@ -21,6 +21,7 @@ class PlacementLeader {
 
  private:
   const PlacementSettings& settings_;
+  std::size_t uneven_interval_count_ = 0;  // Consecutive intervals with a plan for the load.
   std::vector<std::deque<PartitionLoad>> samples_;  // Indexed by PartitionId; oldest first.
   std::vector<std::uint64_t> memory_limits_;        // Indexed by NodeId.
   ViewNumber planned_view_;

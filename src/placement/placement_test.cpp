@@ -109,6 +109,15 @@ TEST(BalancerTest, ChangesNothingInIncompleteGroupsOrAtLowRates) {
   EXPECT_FALSE(plan_placement_changes(topology, load, topology.list_groups(), {}).empty());
 }
 
+TEST(BalancerTest, ALongScanPostponesChangesForLoad) {
+  const Topology topology = make_cluster(12);
+  ClusterLoad load = make_load(topology);
+  add_skewed_rates(load, 1);
+  EXPECT_FALSE(plan_placement_changes(topology, load, topology.list_groups(), {}).empty());
+  load.partitions.back().has_long_scan = true;
+  EXPECT_TRUE(plan_placement_changes(topology, load, topology.list_groups(), {}).empty());
+}
+
 TEST(BalancerTest, MovesPartitionsAwayFromALargeOne) {
   Topology topology = make_cluster(2);
   ClusterLoad load = make_load(topology);

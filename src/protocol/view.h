@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <map>
 #include <optional>
 #include <vector>
@@ -88,6 +89,9 @@ struct GroupView {
   // Returns 0 if `member` has no entry in `suspension_terms`.
   [[nodiscard]] Term get_suspension_term(Member member) const;
 };
+
+// The View::live_since of a node that was added to the cluster and has not been live yet.
+inline constexpr Term kNeverLive{std::numeric_limits<decltype(Term::value)>::max()};
 
 struct View {
   static constexpr bool kIsExtensible = true;

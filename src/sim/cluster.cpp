@@ -39,8 +39,8 @@ const Topology& Cluster::get_topology() const {
 }
 
 std::vector<NodeId> Cluster::list_processes() const {
-  std::vector<NodeId> nodes = get_topology().list_members();
-  nodes.push_back(kArbitratorId);
+  std::vector<NodeId> nodes = get_topology().list_processes();
+  std::ranges::rotate(nodes, nodes.begin() + 1);
   return nodes;
 }
 
@@ -99,8 +99,12 @@ Status Cluster::create_tables() {
   return {};
 }
 
+bool Cluster::is_retired(NodeId node) const {
+  return node.value < get_topology().nodes.size() && !get_topology().has_process(node);
+}
+
 void Cluster::start_process(NodeId node) {
-  if (simulation_.is_running(node)) {
+  if (simulation_.is_running(node) || is_retired(node)) {
     return;
   }
   const double clock_rate =
@@ -135,12 +139,12 @@ bool Cluster::is_complete(NodeId node) {
 }
 
 Status Cluster::wait_until_healthy(Duration timeout) {
-  const std::vector<NodeId> nodes = list_processes();
   for (const TimePoint deadline = simulation_.get_time() + timeout;
        simulation_.get_time() < deadline; run_for(20ms)) {
     TESSDB_RETURN_IF_ERROR(monitor_.get_violation());
+    const std::vector<NodeId> nodes = list_processes();
     if (is_view_balanced() &&
-        std::all_of(nodes.begin(), nodes.end(), [&](NodeId node) { return is_complete(node); })) {
+        std::all_of(nodes.begin(), nodes.end(), [&](NodeId node) { return is_complete(node); }) && nodes == list_processes()) {
       return {};
     }
   }
@@ -184,18 +188,20 @@ Status Cluster::finish() {
   for (const NodeId host : client_hosts_) {
     wait_for_client([&client = get_client(host)] { return client.is_idle(); });
   }
-  TESSDB_RETURN_IF_ERROR(wait_until_healthy());
-  const ViewNumber view = monitor_.get_view().number;
-  Status status = run_final_checks();
-  // A view that was proposed during the faults can still be chosen, which interrupts a scan. A
-  // wrong answer stays in the history, so the second run cannot hide it.
-  const bool is_unanswered =
-      status.get_code() == ErrorCode::kAborted || status.get_code() == ErrorCode::kUnavailable;
-  if (!is_unanswered || monitor_.get_view().number == view) {
-    return status;
+  // A view that was proposed during the faults or by the balancer interrupts a scan. A wrong answer
+  // stays in the history, so a later attempt cannot hide it.
+  constexpr int kMaxAttemptCount = 4;
+  simulation_.stop_load_balancing();
+  for (int attempt = 1;; ++attempt) {
+    TESSDB_RETURN_IF_ERROR(wait_until_healthy());
+    const ViewNumber view = monitor_.get_view().number;
+    Status status = run_final_checks();
+    const bool is_unanswered =
+        status.get_code() == ErrorCode::kAborted || status.get_code() == ErrorCode::kUnavailable;
+    if (!is_unanswered || monitor_.get_view().number == view || attempt == kMaxAttemptCount) {
+      return status;
+    }
   }
-  TESSDB_RETURN_IF_ERROR(wait_until_healthy());
-  return run_final_checks();
 }
 
 Status Cluster::run_final_checks() {
@@ -236,10 +242,15 @@ NodeId Cluster::add_client(const ClientOptions& client_options,
 }
 
 bool Cluster::is_view_balanced() const {
+  if (std::ranges::any_of(list_processes(), [&](NodeId node) {
+        return get_topology().nodes[node.value].stage != NodeStage::kActive;
+      })) {
+    return false;
+  }
   for (PartitionId partition; partition.value < get_topology().get_partition_count();
        ++partition.value) {
     const NodeId preferred = get_topology().get_preferred_primary(partition);
-    if (!monitor_.is_live(preferred) || monitor_.get_view().get_primary(partition) != preferred ||
+    if (get_topology().get_target_group(partition) || !monitor_.is_live(preferred) || monitor_.get_view().get_primary(partition) != preferred ||
         !monitor_.get_view().get_group(partition).witnesses.empty()) {
       return false;
     }

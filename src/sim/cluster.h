@@ -54,7 +54,8 @@ class Cluster {
   // Starts a client without random operations. `observe` receives whatever it records.
   NodeId add_client(const ClientOptions& client_options,
                     const history::OperationCallback& observe = nullptr);
-  // Does nothing if the process runs.
+  [[nodiscard]] bool is_retired(NodeId node) const;
+  // Does nothing if the process runs or is retired.
   void start_process(NodeId node);
   // Sets the total rate of random operations, in operations per second.
   void set_load(double rate);
@@ -64,7 +65,7 @@ class Cluster {
   void run_for(Duration duration);
   // Returns true if `node` is live, serves, and has a complete memory and disk. Takes a round trip.
   bool is_complete(NodeId node);
-  // Waits until that holds for every process and the primaries are balanced.
+  // Waits until that holds for every process the primaries are balanced and nothing moves.
   Status wait_until_healthy(Duration timeout = 30s);
 
   // Requires a new client to commit one durable transaction that locks every key and partition.

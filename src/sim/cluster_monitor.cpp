@@ -9,6 +9,10 @@
 
 namespace tessdb::sim {
 
+std::size_t count_started_groups(const View& view) {
+  return std::ranges::count(view.groups, false, &GroupView::is_vacant);
+}
+
 ClusterMonitor::ClusterMonitor(Simulation& simulation) : simulation_(simulation) {
   simulation.add_observer([this](const FrameEvent& event) {
     if (get_family(event.frame.type) == MessageFamily::kLocal &&
@@ -19,7 +23,7 @@ ClusterMonitor::ClusterMonitor(Simulation& simulation) : simulation_(simulation)
 }
 
 bool ClusterMonitor::is_live(NodeId node) const {
-  return !views_.empty() && simulation_.is_running(node) &&
+  return !views_.empty() && get_view().topology.has_process(node) && simulation_.is_running(node) &&
          get_node_state(get_view(), {node, simulation_.get_incarnation(node)}) == NodeState::kLive;
 }
 
@@ -101,7 +105,8 @@ void ClusterMonitor::record_view_change(const View& previous, const View& view) 
       return is_recovery || find_member(previous, member.node) == nullptr;
     });
   }
-  if (is_recovery) {
+  // Nothing holds the log for a node that is absent from the only group.
+  if (is_recovery || count_started_groups(previous) == 1) {
     replicas_.clear();
   }
   if (has_one_unsealed_group(previous)) {
@@ -130,9 +135,9 @@ bool ClusterMonitor::has_survivor(const View& view, const GroupView& group) cons
         return std::ranges::any_of(set.members, [&](Member member) { return is_running(member); });
       });
   const bool is_promotable =
-      view.groups.size() > 1 && has_witness_log && !has_exceeded_witness_log();
+      count_started_groups(view) > 1 && has_witness_log && !has_exceeded_witness_log();
   return std::ranges::any_of(replicas_, [&](Member member) {
-    if (&view.get_group(member.node) != &group || !has_rows(member)) {
+    if (!view.topology.is_member(member.node) || &view.get_group(member.node) != &group || !has_rows(member)) {
       return false;
     }
     return is_promotable || (contains_member(group.live, member) && !group.is_promoting);
@@ -141,7 +146,7 @@ bool ClusterMonitor::has_survivor(const View& view, const GroupView& group) cons
 
 void ClusterMonitor::check_recovery_cause(const View& previous, const View& view) {
   if (std::ranges::all_of(previous.groups, [&](const GroupView& group) {
-        return group.is_sealed() || has_survivor(previous, group);
+        return !group.has_ack_set() || has_survivor(previous, group);
       })) {
     report_violation(fmt::format(
         "P1: view {} starts a cluster recovery although a node of each group has survived",

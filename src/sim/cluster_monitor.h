@@ -8,6 +8,9 @@
 
 namespace tessdb::sim {
 
+// Returns the number of groups that are neither retired nor waiting for their start.
+std::size_t count_started_groups(const View& view);
+
 // Watches what the control threads tell their workers, and checks the invariants that a client's
 // history cannot show.
 class ClusterMonitor {

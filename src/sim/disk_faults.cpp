@@ -6,8 +6,9 @@ namespace tessdb::sim {
 
 bool FaultInjector::reserve_disk_damage(NodeId target) {
   if (damaged_node_ &&
-      simulation_.get_disk(*damaged_node_).get_conditions().failing_sync_count == 0 &&
-      cluster_.is_complete(*damaged_node_)) {
+      (cluster_.is_retired(*damaged_node_) ||
+       (simulation_.get_disk(*damaged_node_).get_conditions().failing_sync_count == 0 &&
+        cluster_.is_complete(*damaged_node_)))) {
     damaged_node_.reset();
   }
   if (damaged_node_) {

@@ -29,6 +29,11 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::list_fault_types() {
       {"pause", "pause_processes", 8, &FaultInjector::pause_processes},
       {"pause", "pause_thread", 6, &FaultInjector::pause_thread},
       {"pause", "pause_client", 1, &FaultInjector::pause_client},
+      {"placement", "add_group", 3, &FaultInjector::add_group},
+      {"placement", "retire_group", 3, &FaultInjector::retire_group},
+      {"placement", "change_replicas", 3, &FaultInjector::change_replicas},
+      {"placement", "cancel_retirements", 1, &FaultInjector::cancel_retirements},
+      {"placement", "change_worker_count", 1, &FaultInjector::change_worker_count},
       {"drain", "drain_node", 3, &FaultInjector::drain_node},
       {"stop", "stop_cluster", 1, &FaultInjector::stop_cluster},
       {"power", "cut_power", 10, &FaultInjector::cut_power},
@@ -129,7 +134,8 @@ NodeId FaultInjector::wait_for_target(Duration mean_interval) {
     start_burst(random_.draw_below(24));
     cluster_.run_for(random_.draw_duration({{}, 1500us}));
   }
-  return triggering_node_.value_or(random_.draw_element(cluster_.list_processes()));
+  const bool is_usable = triggering_node_ && cluster_.get_topology().has_process(*triggering_node_);
+  return is_usable ? *triggering_node_ : random_.draw_element(cluster_.list_processes());
 }
 
 void FaultInjector::observe_frame(const FrameEvent& event) {

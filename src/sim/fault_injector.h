@@ -70,6 +70,16 @@ class FaultInjector {
   void replace_disk(NodeId target, const DiskImage& image);
   void set_disk_flag(NodeId target, bool DiskConditions::*flag);
 
+  // Starts a new node and appends it to `nodes`.
+  void add_node(GroupId group, std::vector<NodePlacement>& nodes);
+  // Requests `nodes`, and returns at a random stage of the change.
+  bool reconfigure_cluster(std::vector<NodePlacement> nodes);
+
+  bool add_group(NodeId target);
+  bool retire_group(NodeId target);
+  bool change_replicas(NodeId target);
+  bool cancel_retirements(NodeId target);
+  bool change_worker_count(NodeId target);
   bool delay_packets(NodeId target);
   bool lose_packets(NodeId target);
   bool delay_threads(NodeId target);

@@ -17,7 +17,7 @@ void FaultInjector::schedule_heal(Duration delay) {
 std::array<std::vector<NodeId>, 2> FaultInjector::draw_sides() {
   std::array<std::vector<NodeId>, 2> sides;
   const bool are_both_viable = random_.draw_bool(0.7);
-  for (GroupId group; group.value < cluster_.get_topology().group_count; ++group.value) {
+  for (const GroupId group : cluster_.get_topology().list_groups()) {
     std::vector<NodeId> nodes = cluster_.list_group(group);
     random_.shuffle_elements(nodes);
     for (std::size_t index = 0; index < nodes.size(); ++index) {
@@ -102,10 +102,12 @@ void FaultInjector::schedule_duplicate_prepare(const FrameEvent& event) {
   schedule_action(
       random_.draw_duration({{}, max_delay}),
       [this, sender = event.sender, receiver = event.receiver,
+       receiver_incarnation = simulation_.get_incarnation(event.receiver.node),
        incarnation = simulation_.get_incarnation(event.sender.node),
        payload = std::string(event.frame.payload)] {
         if (simulation_.is_running(sender.node) && simulation_.is_running(receiver.node) &&
             simulation_.get_incarnation(sender.node) == incarnation &&
+            simulation_.get_incarnation(receiver.node) == receiver_incarnation &&
             !network_.is_blocked(sender.node, receiver.node)) {
           simulation_.inject_message(sender, receiver, decode<StepRequest>(payload).value());
         }
@@ -165,7 +167,7 @@ bool FaultInjector::split_network_until_grant(NodeId /*target*/) {
 bool FaultInjector::cut_links(NodeId target) {
   const std::vector<NodeId> nodes = cluster_.list_processes();
   for (std::int64_t count = random_.draw_between(1, 3); count > 0; --count) {
-    const bool cuts_peer = target != kArbitratorId && random_.draw_bool();
+    const bool cuts_peer = cluster_.get_topology().is_member(target) && random_.draw_bool();
     const NodeId other = random_.draw_element(cuts_peer ? cluster_.list_peers(target) : nodes);
     spdlog::info("cut the link between {} and {}", target, other);
     network_.partition_hosts({target}, {other});

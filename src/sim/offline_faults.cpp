@@ -43,7 +43,7 @@ void FaultInjector::stop_group_in_turn(NodeId last_node) {
 }
 
 bool FaultInjector::take_group_offline(NodeId target) {
-  if (target == kArbitratorId || cluster_.get_topology().group_count == 1 ||
+  if (target == kArbitratorId || count_started_groups(monitor_.get_view()) == 1 ||
       !monitor_.is_live(target)) {
     return false;
   }
@@ -70,6 +70,9 @@ bool FaultInjector::take_group_offline(NodeId target) {
 }
 
 void FaultInjector::disturb_offline_group(NodeId target, const GroupView& group) {
+  if (group.primaries.empty()) {
+    return;
+  }
   const NodeId holder = monitor_.get_view().get_primary(group.seal.value().partitions[0].holder);
   const std::vector<Member> witnesses = group.list_log_holders();
   const NodeId witness = witnesses.empty() ? holder : random_.draw_element(witnesses).node;

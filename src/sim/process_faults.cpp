@@ -15,7 +15,7 @@ std::vector<NodeId> FaultInjector::draw_targets(NodeId target) {
   if (percentile < 12) {
     return cluster_.list_processes();
   }
-  if (target == kArbitratorId || percentile >= 40) {
+  if (!cluster_.get_topology().is_member(target) || percentile >= 40) {
     return {target};
   }
   if (percentile < 22) {
@@ -25,7 +25,7 @@ std::vector<NodeId> FaultInjector::draw_targets(NodeId target) {
     return cluster_.list_group(cluster_.get_topology().get_group(target));
   }
   std::vector<NodeId> targets;
-  for (GroupId group; group.value < cluster_.get_topology().group_count; ++group.value) {
+  for (const GroupId group : cluster_.get_topology().list_groups()) {
     targets.push_back(random_.draw_element(cluster_.list_group(group)));
   }
   return targets;
@@ -70,7 +70,7 @@ void FaultInjector::disable_node(NodeId node) {
 
 Status FaultInjector::check_availability() {
   std::vector<NodeId> targets;
-  for (GroupId group; group.value < cluster_.get_topology().group_count; ++group.value) {
+  for (const GroupId group : cluster_.get_topology().list_groups()) {
     const std::vector<NodeId> peers =
         cluster_.list_peers(random_.draw_element(cluster_.list_group(group)));
     targets.insert(targets.end(), peers.begin(), peers.end());
@@ -103,7 +103,7 @@ bool FaultInjector::cut_power(NodeId target) {
 }
 
 bool FaultInjector::crash_peers_of_suspended_node(NodeId target) {
-  if (target == kArbitratorId || cluster_.get_topology().group_count == 1 ||
+  if (target == kArbitratorId || count_started_groups(monitor_.get_view()) == 1 ||
       !monitor_.is_live(target)) {
     return false;
   }

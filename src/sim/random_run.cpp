@@ -103,6 +103,12 @@ ClusterOptions draw_cluster_options(Random& random, const RunOptions& run_option
   shrinker.shrink_settings(options.config.membership);
   shrinker.shrink_settings(options.config.durability);
   shrinker.shrink_settings(options.config.transaction);
+  if (run_options.fault_classes.contains("placement")) {
+    options.config.placement = {
+        .min_worker_rate = random.draw_element<std::uint32_t>({10, 2000, 2000}),
+        .load_interval = random.draw_element<Duration>({100ms, 100ms, 200ms}),
+        .max_moves_per_group = random.draw_element<std::uint32_t>({1, 2, 4})};
+  }
   options.client_count = random.draw_between(2, 3);
   options.workload = {.key_count = random.draw_element({3, 8, 16, 32}),
                       .timeout = random.draw_element<Duration>({50ms, 300ms, 1500ms}),

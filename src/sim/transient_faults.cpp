@@ -15,8 +15,9 @@ std::vector<NodeId> list_rack(const Cluster& cluster, NodeId node) {
   const std::vector<NodeId> own_group = cluster.list_group(cluster.get_topology().get_group(node));
   const std::size_t index = std::ranges::find(own_group, node) - own_group.begin();
   std::vector<NodeId> rack;
-  for (GroupId group; group.value < cluster.get_topology().group_count; ++group.value) {
-    rack.push_back(cluster.list_group(group)[index]);
+  for (const GroupId group : cluster.get_topology().list_groups()) {
+    const std::vector<NodeId> members = cluster.list_group(group);
+    rack.push_back(members[std::min(index, members.size() - 1)]);
   }
   return rack;
 }

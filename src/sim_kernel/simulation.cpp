@@ -52,16 +52,18 @@ struct Simulation::Process final : ProcessControl {
 };
 
 Simulation::Simulation(ClusterConfig config, std::uint64_t seed)
-    : config_(std::move(config)),
-      random_(seed),
+    : random_(seed),
       network_(scheduler_, random_.draw_bits()),
       environment_{scheduler_, network_, random_} {
-  if (config_.processes.empty()) {
-    for (std::uint32_t id = 0; id <= config_.topology.get_node_count(); ++id) {
-      config_.processes.push_back(
-          {.id = {static_cast<std::uint16_t>(id)}, .host = fmt::format("host{}", id)});
-    }
+  set_config(std::move(config));
+}
+
+void Simulation::set_config(ClusterConfig config) {
+  for (auto id = config.processes.size(); id < config.topology.nodes.size(); ++id) {
+    config.processes.push_back(
+        {.id = {static_cast<std::uint16_t>(id)}, .host = fmt::format("host{}", id)});
   }
+  configs_.push_back(std::move(config));
 }
 
 Simulation::~Simulation() { destroy_processes(); }
@@ -102,7 +104,7 @@ void Simulation::start_process(NodeId host, const std::vector<Lane>& lanes,
     const Endpoint endpoint{host, lane};
     Thread& thread =
         process.threads.try_emplace(lane, environment_, process.state, endpoint).first->second;
-    process.contexts.push_back({config_, endpoint, process.state.incarnation, random_.draw_bits(),
+    process.contexts.push_back({get_config(), endpoint, process.state.incarnation, random_.draw_bits(),
                                 thread, thread.get_metrics(), process});
     thread.start_actor(factory(process.contexts.back(), *process.file_system));
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <map>
 #include <memory>
 #include <string>
@@ -24,11 +25,19 @@ class Simulation {
  public:
   using ExitHandler = std::function<void(NodeId, const Status&)>;
 
-  // Fills in `config.processes` if it is empty.
+  // Fills in `config.processes` for the nodes that it lacks.
   Simulation(ClusterConfig config, std::uint64_t seed);
   ~Simulation();
 
-  [[nodiscard]] const ClusterConfig& get_config() const { return config_; }
+  [[nodiscard]] const ClusterConfig& get_config() const { return configs_.back(); }
+  // Sets the configuration of the processes that start from now on.
+  void set_config(ClusterConfig config);
+  // Clears `placement.balances_load`, also for the processes that run.
+  void stop_load_balancing() {
+    for (ClusterConfig& config : configs_) {
+      config.placement.balances_load = false;
+    }
+  }
   [[nodiscard]] TimePoint get_time() const { return scheduler_.get_time(); }
   Scheduler& get_scheduler() { return scheduler_; }
   Network& get_network() { return network_; }
@@ -84,7 +93,7 @@ class Simulation {
   void inject_frames(Endpoint sender, Endpoint receiver, ByteView frames);
   void stop_process(NodeId host, bool flushes_frames);
 
-  ClusterConfig config_;
+  std::list<ClusterConfig> configs_;
   Random random_;
   Scheduler scheduler_;
   Network network_;

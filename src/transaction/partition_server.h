@@ -39,6 +39,7 @@ class PartitionServer {
   [[nodiscard]] Duration get_oldest_prepare_age() const {
     return prepare_monitor_.get_oldest_prepare_age();
   }
+  [[nodiscard]] const ScanService& get_scans() const { return scans_; }
   [[nodiscard]] std::size_t get_running_transaction_count() const {
     return coordinator_.get_transaction_count();
   }

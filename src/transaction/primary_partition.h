@@ -38,7 +38,7 @@ struct PrimaryPartition {
   PrimaryLog& log;
   ReplyQueue replies;
   LockWaiters waiters;
-  Buffer record_buffer;
+  Buffer& record_buffer = environment.record_buffer;
 };
 
 }  // namespace tessdb

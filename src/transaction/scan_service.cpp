@@ -12,6 +12,7 @@ void ScanService::open_scan(const Requester& requester, const OpenScanRequest& r
     return;
   }
   Scan scan{.epoch = request.epoch,
+            .open_time = environment.now,
             .last_request_time = environment.now,
             .idle_start_time = environment.now};
   if (const Status status = create_table_scans(request, scan); !status.is_ok()) {
@@ -33,6 +34,12 @@ void ScanService::open_scan(const Requester& requester, const OpenScanRequest& r
     environment.count_event("scans_total", "Snapshot scans opened in a partition");
   }
   primary_.replies.queue_reply(requester, OpenScanReply{requester.request_id, is_open, epoch});
+}
+
+bool ScanService::has_open_scan(TimePoint opened_before) const {
+  return std::ranges::any_of(scans_, [&](const auto& entry) {
+    return !entry.second.is_finished() && entry.second.open_time < opened_before;
+  });
 }
 
 void ScanService::request_page(const Requester& requester, const ScanPageRequest& request) {

@@ -24,6 +24,8 @@ class ScanService final : public WriteObserver {
   // Refuses the page requests that wait. The scans stay open.
   void refuse_all(RefusalReason reason, const Status& status);
 
+  [[nodiscard]] bool has_open_scan(TimePoint opened_before) const;
+
   // Reads at most one page, and ends idle scans. Returns the time of the next call.
   TimePoint poll();
 
@@ -34,6 +36,7 @@ class ScanService final : public WriteObserver {
     [[nodiscard]] bool is_finished() const { return tables.empty(); }
 
     Epoch epoch;
+    TimePoint open_time;
     std::deque<std::unique_ptr<TableScan>> tables;  // The targets that remain.
     std::uint32_t target_index = 0;                 // Of tables.front().
     std::uint32_t page_count = 0;

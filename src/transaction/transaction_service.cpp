@@ -174,14 +174,14 @@ void TransactionService::report_load() {
   if (now - load_start_time_ < context.config.placement.load_interval) {
     return;
   }
-  LoadReport report =
-      environment_->key_sampler.take_report(now - std::exchange(load_start_time_, now));
+  const TimePoint start_time = std::exchange(load_start_time_, now);
+  LoadReport report = environment_->key_sampler.take_report(now - start_time);
   for (const std::unique_ptr<Replica>& replica : replicas_) {
     const double seconds = (now - std::exchange(replica->count_start_time, now)) / 1.0s;
     const auto request_count = static_cast<double>(std::exchange(replica->request_count, 0));
     if (replica->server && seconds > 0) {
       report.partitions.push_back(
-          {replica->partition, {request_count / seconds, replica->state.get_used_bytes()}});
+          {replica->partition, {request_count / seconds, replica->state.get_used_bytes(), replica->server->get_scans().has_open_scan(start_time)}});
     }
   }
   context.transport.send(get_control_endpoint(context.self.node), report);

@@ -71,6 +71,7 @@ struct WorkerEnvironment {
   const TransactionSettings& settings;
   const Topology& topology = view.topology;  // Empty before the first view.
   TransactionMetrics metrics;
+  Buffer record_buffer;  // The last log record that a partition encoded.
   ProgramRegistry programs;
   WorkEvaluator evaluator;
   std::mt19937_64 random;

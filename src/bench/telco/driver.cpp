@@ -35,7 +35,7 @@ TelcoDriver::TelcoDriver(const DriverContext& context, const RunOptions& options
                          Population population, ThreadTotals& totals)
     : WorkloadDriver(context),
       generator_(population, options.zipf_exponent.value_or(kDefaultZipfExponent),
-                 options.second_zipf_exponent),
+                 options.second_zipf_exponent, options.rank_offset),
       totals_(totals),
       hot_subscriber_(population.get_by_rank(0)),
       counts_by_group_(options.counts_by_group),

@@ -1,0 +1,127 @@
+"""Measure resizing and load balancing under continuous load.
+
+Prints each step and then all figures as one JSON line. data_ratio is the number of moved partitions
+over the minimum for the two node counts. load_ratio is the busiest worker's request rate over the
+mean, or over the busiest key's if that is higher.
+"""
+
+import argparse
+import json
+import statistics
+import time
+
+from benchmarks import common, fault_figures
+from harness.bench import BackgroundLoad
+from harness.cluster import Cluster
+from harness.logs import read_view_changes
+from harness.placement_scenarios import resize_cluster
+from harness.programs import Json
+from harness.trial import Trial
+
+SAMPLE_COUNT = 5  # Of the load, one second apart.
+
+
+def get_change_counts(cluster: Cluster) -> dict[str, int]:
+    """Count in the logs, because the counters of a retired leader are gone."""
+    causes = " ".join(event.text for event in read_view_changes(cluster))
+    return {"partition_move": causes.count("moved partition"),
+            "primary_change_view": causes.count("changed the primaries")}
+
+
+def count_changes_since(cluster: Cluster, initial_counts: dict[str, int]) -> dict[str, int]:
+    return {f"{name}_count": count - initial_counts[name]
+            for name, count in get_change_counts(cluster).items()}
+
+
+def summarize_load(load: BackgroundLoad) -> Json:
+    intervals = load.take_intervals()
+    figures = fault_figures.summarize_intervals(intervals, group_id=0)
+    return {name: figures[name]
+            for name in ("stall_ms", "late_percent", "median_p99_ms", "error_count")}
+
+
+def start_load(cluster: Cluster, options: argparse.Namespace, *arguments: object) -> BackgroundLoad:
+    return BackgroundLoad(cluster, options.rate, "--workload", options.workload, *arguments,
+                          *options.bench_arguments)
+
+
+def measure_resize(cluster: Cluster, load: BackgroundLoad, node_count: int) -> Json:
+    smaller, larger = sorted((len(cluster.node_ids), node_count))
+    min_move_count = cluster.get_status()["placement"]["partition_count"] * (1 - smaller / larger)
+    counts = get_change_counts(cluster)
+    load.take_intervals()
+    trial = Trial(cluster, cluster.node_ids[0])
+    resize_cluster(trial, node_count)
+    changes = count_changes_since(cluster, counts)
+    return (trial.measurements | summarize_load(load) | changes
+            | {"data_ratio": round(changes["partition_move_count"] / min_move_count, 2)})
+
+
+def measure_load_ratio(cluster: Cluster) -> float:
+    ratios = []
+    for _ in range(SAMPLE_COUNT):
+        placement = cluster.get_status()["placement"]
+        worker_rate, key_rate = (
+            max((entry["request_rate"] for entry in placement["busiest"][kind]), default=0)
+            for kind in ("workers", "keys"))
+        ratios.append(worker_rate / max(placement["mean_worker_rate"], key_rate, 1))
+        time.sleep(1)
+    return round(float(statistics.median(ratios)), 3)
+
+
+def measure_balancing(cluster: Cluster, options: argparse.Namespace, rank_offset: int) -> Json:
+    counts = get_change_counts(cluster)
+    load = start_load(cluster, options, "--zipf", 0.99, "--rank-offset", rank_offset, "--no-ledger")
+    time.sleep(options.settle_seconds)
+    figures = count_changes_since(cluster, counts) | summarize_load(load)
+    counts = get_change_counts(cluster)
+    figures["load_ratio"] = measure_load_ratio(cluster)
+    time.sleep(options.settle_seconds / 2)
+    figures["later_change_count"] = sum(count_changes_since(cluster, counts).values())
+    load.stop()
+    return figures
+
+
+def parse_options() -> argparse.Namespace:
+    parser = common.create_parser("benchmark_placement.sh", __doc__)
+    common.add_cluster_options(parser)
+    parser.add_argument("--rate", type=int, default=250_000 * min(common.CORE_COUNT, 32) // 32,
+                        help="transactions per second")
+    parser.add_argument("--resize", type=int, nargs="+", default=[], metavar="NODES",
+                        help="node counts that follow --nodes")
+    parser.add_argument("--rank-offsets", type=int, nargs="+", default=[], metavar="RANK",
+                        help="ranks of the busiest subscriber, each for one run with Zipf 0.99")
+    parser.add_argument("--settle-seconds", type=float, default=30,
+                        help="time that the balancer gets after the busiest keys change")
+    return parser.parse_args()
+
+
+def main() -> None:
+    options = parse_options()
+    results: Json = {}
+
+    def record_result(name: str, figures: Json) -> None:
+        results[name] = figures
+        print(f"{name}:", ", ".join(f"{key} {value}" for key, value in figures.items()), flush=True)
+
+    with common.open_loaded_cluster(options, spare_node_count=sum(options.resize)) as cluster:
+        if options.resize:
+            load = start_load(cluster, options)
+            time.sleep(options.settle_seconds / 3)
+            record_result("before", summarize_load(load))
+            for node_count in options.resize:
+                record_result(f"{len(cluster.node_ids)} to {node_count} nodes",
+                              measure_resize(cluster, load, node_count))
+            report = load.stop()
+            record_result("run", {"p99_ms": report["latency_ms"]["p99"],
+                                  "error_count": report["error_count"],
+                                  "ledger_check": report["ledger_check"]})
+        for rank_offset in options.rank_offsets:
+            record_result(f"rank offset {rank_offset}",
+                          measure_balancing(cluster, options, rank_offset))
+    common.write_results(options, results)
+    print(json.dumps(results))
+
+
+if __name__ == "__main__":
+    common.run_main(main)

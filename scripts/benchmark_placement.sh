@@ -1,0 +1,7 @@
+#!/usr/bin/env bash
+# Builds, and measures resizing and load balancing under load.
+# --help lists the options.
+source "$(dirname "$0")/common.sh"
+
+build_optimized_program
+run_benchmark_module placement "$@"

@@ -1,0 +1,150 @@
+"""Changes of the set of nodes under load. The load's clients keep their first configuration."""
+
+import pytest
+
+from harness.bench import load_workload, verify_database
+from harness.cluster import ARBITRATOR
+from harness.placement_scenarios import (prepare_resize, reconfigure_cluster, replace_node,
+                                         resize_cluster)
+
+# A copy lasts long enough for a test to interrupt it.
+SLOW_COPIES = {"replication.copy_piece_bytes": 256, "replication.learner_window_bytes": 256,
+               "placement.max_moves_per_group": 1}
+
+
+def list_node_ids(cluster):
+    return [node["id"] for node in cluster.get_status()["nodes"]]
+
+
+def count_primaries(cluster):
+    return [node["primary_count"] for node in cluster.get_status()["nodes"]]
+
+
+def start_slow_resize(cluster, node_count):
+    """Return the nodes to retire, and a move that has started."""
+    retired_ids = prepare_resize(cluster, node_count)
+    cluster.run_command("cluster", "reconfigure", "--no-wait")
+    moves = []
+    cluster.wait_for_status(lambda status: moves.extend(status["placement"]["moves"]) or moves,
+                            "a move")
+    return retired_ids, moves[0]
+
+
+def list_members(cluster, group_id):
+    return [node_id for node_id, group in cluster.group_ids.items() if group == group_id]
+
+
+@pytest.mark.parametrize("workload", ["telco", "charging"])
+def test_clients_follow_until_none_of_their_nodes_remains(start_cluster, under_load, workload):
+    cluster = start_cluster(spare_node_count=2)
+    with under_load(cluster, workload=workload) as trial:
+        resize_cluster(trial, 6)
+        assert count_primaries(cluster) == [4] * 6
+        assert cluster.sum_metric("partition_moves_total") == 8
+        resize_cluster(trial, 2)
+        assert list_node_ids(cluster) == [5, 6]
+        assert count_primaries(cluster) == [12, 12]
+        trial.hold_fault()
+
+
+@pytest.mark.parametrize("is_dead", [False, True], ids=["running", "dead"])
+def test_node_is_replaced_under_a_new_address(start_cluster, under_load, is_dead):
+    cluster = start_cluster(spare_node_count=1)
+    with under_load(cluster, 1) as trial:
+        if is_dead:
+            trial.kill_nodes(1)
+            cluster.start_nodes(*cluster.add_nodes(1, 0))
+            cluster.remove_nodes(1)
+            reconfigure_cluster(cluster, [])
+        else:
+            replace_node(trial)
+        assert list_node_ids(cluster) == [2, 3, 4, 5]
+        cluster.wait_until_healthy()
+        trial.kill_nodes(2)
+        trial.wait_for_failover([2])
+        trial.restart_nodes(2)
+
+
+def test_group_changes_between_two_and_three_replicas(start_cluster, under_load):
+    cluster = start_cluster(spare_node_count=1)
+    with under_load(cluster) as trial:
+        cluster.start_nodes(*cluster.add_nodes(1, 0))
+        reconfigure_cluster(cluster, [])
+        cluster.wait_until_healthy()
+        for node_id in (1, 2):
+            trial.kill_nodes(node_id)
+            trial.wait_for_failover([node_id])
+        trial.restart_nodes(1, 2)
+        cluster.remove_nodes(2)
+        reconfigure_cluster(cluster, [2])
+        assert list_node_ids(cluster) == [1, 3, 4, 5]
+
+
+def test_worker_count_changes_by_a_restart(start_cluster, under_load):
+    cluster = start_cluster(spare_worker_count=2)
+    with under_load(cluster) as trial:
+        for worker_count in (3, 2):
+            cluster.worker_counts[2] = worker_count
+            cluster.write_config()
+            trial.kill_nodes(2)
+            trial.restart_nodes(2)
+            cluster.wait_until_healthy()
+            assert [node["worker_count"] for node in cluster.get_status()["nodes"]] == [
+                1, worker_count, 1, 1]
+
+
+@pytest.mark.parametrize("role", ["from_group", "to_group", "leader"])
+def test_resize_resumes_after_a_kill(start_cluster, under_load, role):
+    cluster = start_cluster(spare_node_count=2, settings=SLOW_COPIES)
+    with under_load(cluster) as trial:
+        _, move = start_slow_resize(cluster, 6)
+        node_id = (cluster.get_status()["leader"] if role == "leader"
+                   else list_members(cluster, move[role])[0])
+        trial.kill_nodes(node_id)
+        trial.wait_for_failover([node_id])
+        trial.restart_nodes(node_id)
+        cluster.wait_for_status(
+            lambda status: [node["primary_count"] for node in status["nodes"]] == [4] * 6,
+            "the end of the moves")
+
+
+def test_retirement_resumes_after_all_processes_die(start_cluster, under_load):
+    cluster = start_cluster(settings=SLOW_COPIES)
+    with under_load(cluster, allow_errors=True, expect_recovery=True):
+        retired_ids, _ = start_slow_resize(cluster, 2)
+        cluster.pause_and_kill_nodes(ARBITRATOR, 1, 2, 3, 4)
+        cluster.node_ids = [1, 2, 3, 4]  # A node needs its own entry until it is retired.
+        cluster.write_config()
+        cluster.start_nodes(*cluster.process_ids)
+        assert [cluster.wait_for_exit(node_id) for node_id in retired_ids] == [0, 0]
+        cluster.remove_nodes(*retired_ids)
+        assert list_node_ids(cluster) == [3, 4]
+
+
+def test_earlier_file_cancels_a_retirement(start_cluster, under_load):
+    cluster = start_cluster(settings=SLOW_COPIES)
+    with under_load(cluster):
+        start_slow_resize(cluster, 2)
+        cluster.node_ids = [1, 2, 3, 4]
+        cluster.write_config()
+        reconfigure_cluster(cluster, [])
+        assert not any(node["retiring"] for node in cluster.get_status()["nodes"])
+        assert min(count_primaries(cluster)) >= 4
+
+
+def test_refused_change_and_dry_run_move_nothing(start_cluster):
+    cluster = start_cluster(settings={"transaction.memory_limit_bytes": "64MiB"})
+    load_workload(cluster, 30_000)
+    cluster.remove_nodes(1, 2)
+    refusal = cluster.run_command("cluster", "reconfigure", check=False)
+    assert refusal.returncode != 0
+    assert "do not fit into the remaining groups" in refusal.stderr
+
+    cluster.node_ids = [1, 2, 3, 4]
+    cluster.add_nodes(2)
+    assert "add node 5, node 6; retire no node; move 8 of 24 partitions" in cluster.run_command(
+        "cluster", "reconfigure", "--dry-run").stdout
+    cluster.remove_nodes(5, 6)
+    assert list_node_ids(cluster) == [1, 2, 3, 4]
+    assert cluster.sum_metric("partition_moves_total") == 0
+    assert verify_database(cluster)["passed"]
