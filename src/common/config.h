@@ -34,10 +34,12 @@ struct ClusterDefaults {
   std::uint16_t partitions_per_worker = 6;
 };
 
+inline constexpr UniformShape kDefaultShape;
+
 // The validated contents of cluster.toml.
 struct ClusterConfig {
   // What the file describes: the first view of a new cluster. A running cluster uses its view's.
-  Topology topology = Topology::make_uniform({});
+  Topology topology = Topology::make_uniform(kDefaultShape);
   std::vector<ProcessConfig> processes;  // In ascending order of ID, so the arbitrator is first.
   ClusterDefaults defaults;
   TransactionSettings transaction;
