@@ -16,7 +16,7 @@ def prepare_resize(cluster: Cluster, node_count: int) -> list[int]:
 
 def reconfigure_cluster(cluster: Cluster, retired_ids: list[int]) -> None:
     """Apply the configuration file, and wait until the nodes `retired_ids` have exited."""
-    cluster.run_command("cluster", "reconfigure")
+    cluster.run_command("cluster", "reconfigure", "--timeout", 180)
     for node_id in retired_ids:
         if exit_code := cluster.wait_for_exit(node_id):
             raise CommandError(f"the retired node {node_id} exited with code {exit_code}")

@@ -9,7 +9,7 @@ namespace {
 
 // The member that two ack sets share is what keeps a deposed primary from committing.
 void check_group_change(const GroupView& previous, const GroupView& next, ViewNumber number) {
-  TESSDB_CHECK(next == previous || next.term == number || next.is_sealed(),
+  TESSDB_CHECK(next == previous || next.term == number || !next.has_ack_set(),
                "an online group changes without a new term");
   if (previous.has_ack_set() && next.has_ack_set()) {
     const std::vector<Member> ack_set = next.get_ack_set();
