@@ -113,7 +113,7 @@ std::optional<Lsn> Primary::find_start_lsn(Member follower, const StreamRequest&
   const Lsn start_lsn = std::max(witness_start_lsn_, buffer.get_base().lsn);
   const bool can_continue =
       common_lsn && buffer.count_bytes_after(*common_lsn) <=
-                        buffer.count_bytes_after(start_lsn) + context_.settings.retained_log_bytes;
+                        buffer.count_bytes_after(start_lsn) + context_.get_retained_bytes();
   return can_continue ? *common_lsn : start_lsn;
 }
 

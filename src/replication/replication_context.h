@@ -40,10 +40,15 @@ struct ReplicationContext {
     return std::max<std::uint64_t>(partition_bytes,
                                    settings.min_witness_log_bytes / node_partition_count);
   }
-  // Returns one partition's share of catch_up_log_bytes.
+  // Returns one partition's share of a size that applies to the worker.
+  [[nodiscard]] std::size_t get_partition_share(std::size_t bytes) const {
+    return std::min(bytes, bytes * actor.get_worker_count() / node_partition_count);
+  }
+  [[nodiscard]] std::size_t get_retained_bytes() const {
+    return get_partition_share(settings.retained_log_bytes);
+  }
   [[nodiscard]] std::size_t get_catch_up_bytes() const {
-    return std::min(settings.catch_up_log_bytes,
-                    settings.catch_up_log_bytes * actor.get_worker_count() / node_partition_count);
+    return get_partition_share(settings.catch_up_log_bytes);
   }
   // Returns the most committed log that one partition keeps in memory. A burst of uncommitted
   // records can commit at once, so it is at least their size.

@@ -99,7 +99,7 @@ void WitnessLog::archive_records(std::size_t retained_bytes) {
 }
 
 TimePoint WitnessLog::poll(TimePoint now) {
-  archive_records(context_.settings.retained_log_bytes + context_.settings.copy_piece_bytes);
+  archive_records(context_.get_retained_bytes() + context_.settings.copy_piece_bytes);
   TimePoint deadline = kNever;
   for (LogArchive& archive : archives_) {
     deadline = std::min(deadline, archive.poll(now));

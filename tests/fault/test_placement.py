@@ -6,6 +6,7 @@ from harness.bench import load_workload, verify_database
 from harness.cluster import ARBITRATOR
 from harness.placement_scenarios import (prepare_resize, reconfigure_cluster, replace_node,
                                          resize_cluster)
+from harness.waiting import wait_until
 
 # A copy lasts long enough for a test to interrupt it.
 SLOW_COPIES = {"replication.copy_piece_bytes": 256, "replication.learner_window_bytes": 256,
@@ -136,7 +137,9 @@ def test_refused_change_and_dry_run_move_nothing(start_cluster):
     cluster = start_cluster(settings={"transaction.memory_limit_bytes": "64MiB"})
     load_workload(cluster, 30_000)
     cluster.remove_nodes(1, 2)
-    refusal = cluster.run_command("cluster", "reconfigure", check=False)
+    wait_until(lambda: cluster.run_command("cluster", "reconfigure", "--dry-run",
+                                           check=False).returncode, "reports of the loaded sizes")
+    refusal = cluster.run_command("cluster", "reconfigure", "--timeout", 10, check=False)
     assert refusal.returncode != 0
     assert "do not fit into the remaining groups" in refusal.stderr
 

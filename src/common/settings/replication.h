@@ -6,9 +6,9 @@
 namespace tessdb {
 
 // The [replication] table of the configuration file. Sizes apply to each partition, except
-// `catch_up_log_bytes` and `min_witness_log_bytes`.
+// `retained_log_bytes`, `catch_up_log_bytes` and `min_witness_log_bytes`.
 struct ReplicationSettings {
-  std::size_t retained_log_bytes = 4 * kMiB;
+  std::size_t retained_log_bytes = 8 * kMiB;
   std::size_t catch_up_log_bytes = 256 * kMiB;
   std::size_t min_witness_log_bytes = 2048 * kMiB;
   std::size_t uncommitted_log_bytes = 32 * kMiB;
@@ -23,7 +23,7 @@ struct ReplicationSettings {
   template <typename Visitor>
   void visit_fields(Visitor&& visit) {
     visit("retained_log_bytes", retained_log_bytes,
-          "Committed log that replicas and witnesses always keep in memory");
+          "Committed log that each worker always keeps in memory");
     visit("catch_up_log_bytes", catch_up_log_bytes,
           "Log that one worker keeps in memory for an absent replica, or for a lagging disk");
     visit("min_witness_log_bytes", min_witness_log_bytes,
