@@ -16,8 +16,8 @@ struct RunOptions {
   std::size_t client_count = 0;         // Client instances; at least one for each thread.
   std::optional<double> zipf_exponent;  // Each workload has its own default.
   std::uint32_t rank_offset = 0;  // Added to each drawn rank, so that other rows are the busy ones.
-  double second_zipf_exponent = 0;      // For a transaction's second subscriber.
-  bool is_optimistic = false;           // For charging: the application follows the references.
+  double second_zipf_exponent = 0;  // For a transaction's second subscriber.
+  bool is_optimistic = false;       // For charging: the application follows the references.
   bool checks_ledger = true;
   bool counts_by_group = false;  // Each interval counts the transactions that touch each group.
 };

@@ -50,7 +50,8 @@ void add_run_options(CLI::App& command, bench::RunOptions& options) {
       .add_option("--second-zipf", options.second_zipf_exponent,
                   "Zipf exponent of a second subscriber; 0 is uniform")
       ->check(exponent_range);
-  command.add_option("--rank-offset", options.rank_offset, "Rank of the busiest subscriber of telco");
+  command.add_option("--rank-offset", options.rank_offset,
+                     "Rank of the busiest subscriber of telco");
   command.add_option("--clients", options.client_count, "Client library instances")
       ->check(CLI::Range(1, 100'000).description(""))
       ->default_str("threads");

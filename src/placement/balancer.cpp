@@ -58,7 +58,8 @@ class Balancer {
     employ_unused_nodes();
     // A change of primary would end the scan.
     const bool has_long_scan = std::ranges::any_of(load_.partitions, &PartitionLoad::has_long_scan);
-    if (settings_.balances_load && !is_idle_ && !has_long_scan && find_overloaded_worker(kLoadTolerance)) {
+    if (settings_.balances_load && !is_idle_ && !has_long_scan &&
+        find_overloaded_worker(kLoadTolerance)) {
       balance_load();
     }
     std::vector<PlacementChange> changes;

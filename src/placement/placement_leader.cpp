@@ -56,8 +56,8 @@ const std::vector<PlacementChange>& PlacementLeader::plan_changes(const View& vi
   ClusterLoad load{.memory_limits = memory_limits_};
   load.memory_limits.resize(view.topology.nodes.size());
   for (const std::deque<PartitionLoad>& samples : samples_) {
-    load.partitions.push_back(
-        {sample_count == kSampleCount ? find_median_rate(samples) : 0, samples.back().bytes, samples.back().has_long_scan});
+    load.partitions.push_back({sample_count == kSampleCount ? find_median_rate(samples) : 0,
+                               samples.back().bytes, samples.back().has_long_scan});
   }
   std::vector<GroupId> complete_groups = view.topology.list_groups();
   std::erase_if(complete_groups, [&](GroupId group) { return !is_group_complete(view, group); });

@@ -12,8 +12,8 @@ namespace tessdb {
 
 struct PartitionLoad {
   static constexpr bool kIsExtensible = true;
-  double request_rate = 0;  // Requests and prepares that the primary handles in a second.
-  std::uint64_t bytes = 0;  // The memory of one replica.
+  double request_rate = 0;     // Requests and prepares that the primary handles in a second.
+  std::uint64_t bytes = 0;     // The memory of one replica.
   bool has_long_scan = false;  // A scan has been open for the whole interval.
 };
 

@@ -254,9 +254,9 @@ void PartitionReplica::trim_log() {
   log_.trim(context_.get_max_log_memory_bytes(), get_limit(/*is_required_only=*/true));
   // Witnesses start their log at the durable LSN, so that it extends the disk of a crashed replica.
   const bool awaits_catch_up = catch_up_lsn_ == log_.get_buffer().get_base().lsn;
-  log_.trim(std::max(awaits_catch_up ? context_.get_catch_up_bytes() : 0,
-                     context_.get_retained_bytes()),
-            std::min(log_.get_durable_lsn(), get_limit(/*is_required_only=*/false)));
+  log_.trim(
+      std::max(awaits_catch_up ? context_.get_catch_up_bytes() : 0, context_.get_retained_bytes()),
+      std::min(log_.get_durable_lsn(), get_limit(/*is_required_only=*/false)));
 }
 
 void PartitionReplica::add_to_report(WorkerReport& report) const {

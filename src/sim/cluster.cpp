@@ -144,7 +144,8 @@ Status Cluster::wait_until_healthy(Duration timeout) {
     TESSDB_RETURN_IF_ERROR(monitor_.get_violation());
     const std::vector<NodeId> nodes = list_processes();
     if (is_view_balanced() &&
-        std::all_of(nodes.begin(), nodes.end(), [&](NodeId node) { return is_complete(node); }) && nodes == list_processes()) {
+        std::all_of(nodes.begin(), nodes.end(), [&](NodeId node) { return is_complete(node); }) &&
+        nodes == list_processes()) {
       return {};
     }
   }
@@ -250,7 +251,8 @@ bool Cluster::is_view_balanced() const {
   for (PartitionId partition; partition.value < get_topology().get_partition_count();
        ++partition.value) {
     const NodeId preferred = get_topology().get_preferred_primary(partition);
-    if (get_topology().get_target_group(partition) || !monitor_.is_live(preferred) || monitor_.get_view().get_primary(partition) != preferred ||
+    if (get_topology().get_target_group(partition) || !monitor_.is_live(preferred) ||
+        monitor_.get_view().get_primary(partition) != preferred ||
         !monitor_.get_view().get_group(partition).witnesses.empty()) {
       return false;
     }

@@ -137,7 +137,8 @@ bool ClusterMonitor::has_survivor(const View& view, const GroupView& group) cons
   const bool is_promotable =
       count_started_groups(view) > 1 && has_witness_log && !has_exceeded_witness_log();
   return std::ranges::any_of(replicas_, [&](Member member) {
-    if (!view.topology.is_member(member.node) || &view.get_group(member.node) != &group || !has_rows(member)) {
+    if (!view.topology.is_member(member.node) || &view.get_group(member.node) != &group ||
+        !has_rows(member)) {
       return false;
     }
     return is_promotable || (contains_member(group.live, member) && !group.is_promoting);

@@ -7,7 +7,8 @@ namespace tessdb::sim {
 void FaultInjector::add_node(GroupId group, std::vector<NodePlacement>& nodes) {
   ClusterConfig config = simulation_.get_config();
   const NodePlacement placement{
-      .group = group, .description = {.worker_count = random_.draw_element<std::uint16_t>({1, 1, 2})}};
+      .group = group,
+      .description = {.worker_count = random_.draw_element<std::uint16_t>({1, 1, 2})}};
   const NodeId node{static_cast<std::uint16_t>(config.topology.nodes.size())};
   config.topology.nodes.push_back(placement);
   config.topology.group_count = std::max<int>(config.topology.group_count, group.value + 1);

@@ -104,8 +104,8 @@ void Simulation::start_process(NodeId host, const std::vector<Lane>& lanes,
     const Endpoint endpoint{host, lane};
     Thread& thread =
         process.threads.try_emplace(lane, environment_, process.state, endpoint).first->second;
-    process.contexts.push_back({get_config(), endpoint, process.state.incarnation, random_.draw_bits(),
-                                thread, thread.get_metrics(), process});
+    process.contexts.push_back({get_config(), endpoint, process.state.incarnation,
+                                random_.draw_bits(), thread, thread.get_metrics(), process});
     thread.start_actor(factory(process.contexts.back(), *process.file_system));
   }
   environment_.running_thread = calling_thread;

@@ -180,8 +180,9 @@ void TransactionService::report_load() {
     const double seconds = (now - std::exchange(replica->count_start_time, now)) / 1.0s;
     const auto request_count = static_cast<double>(std::exchange(replica->request_count, 0));
     if (replica->server && seconds > 0) {
-      report.partitions.push_back(
-          {replica->partition, {request_count / seconds, replica->state.get_used_bytes(), replica->server->get_scans().has_open_scan(start_time)}});
+      report.partitions.push_back({replica->partition,
+                                   {request_count / seconds, replica->state.get_used_bytes(),
+                                    replica->server->get_scans().has_open_scan(start_time)}});
     }
   }
   context.transport.send(get_control_endpoint(context.self.node), report);

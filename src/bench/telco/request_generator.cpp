@@ -26,7 +26,8 @@ std::string to_string(const Request& request) {
 
 RequestGenerator::RequestGenerator(Population population, double zipf_exponent,
                                    double second_zipf_exponent, std::uint32_t rank_offset)
-    : population_(population), rank_offset_(rank_offset),
+    : population_(population),
+      rank_offset_(rank_offset),
       ranks_(population.get_subscriber_count(), zipf_exponent),
       second_ranks_(population.get_subscriber_count(), second_zipf_exponent) {}
 
@@ -43,7 +44,9 @@ Request RequestGenerator::draw_request(TimePoint scheduled_time, Random& random)
     open_sessions_.pop_front();
     return request;
   }
-  request.subscriber = population_.get_by_rank((std::uint64_t{ranks_.draw_rank(random)} + rank_offset_) % population_.get_subscriber_count());
+  request.subscriber =
+      population_.get_by_rank((std::uint64_t{ranks_.draw_rank(random)} + rank_offset_) %
+                              population_.get_subscriber_count());
   if (request.type == kReserveCredit || request.type == kSettleCall) {
     request.type = kReserveCredit;
     request.row_id = allocate_row_id();

@@ -52,7 +52,8 @@ std::string to_string(const Request& request);
 // Draws the requests of one thread, and tracks its open call sessions.
 class RequestGenerator {
  public:
-  RequestGenerator(Population population, double zipf_exponent, double second_zipf_exponent, std::uint32_t rank_offset = 0);
+  RequestGenerator(Population population, double zipf_exponent, double second_zipf_exponent,
+                   std::uint32_t rank_offset = 0);
 
   // Draws reserve_credit in place of settle_call while no session is open.
   Request draw_request(TimePoint scheduled_time, Random& random);
