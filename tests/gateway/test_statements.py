@@ -169,3 +169,27 @@ def test_truncate_is_transactional(compare):
             "SELECT * FROM t", "TRUNCATE u; INSERT INTO u VALUES (3)", "SELECT * FROM u",
             "DROP TABLE t, missing", *read_tables, "DROP TABLE IF EXISTS t, missing, u",
             *read_tables)
+
+
+def test_keys_are_compared_without_rounding_or_trimming(compare):
+    compare.create_tables(
+        "CREATE TABLE t (p numeric(4,1), at timestamp(0), c char(3), v varchar(2), "
+        "PRIMARY KEY (p, at, c)) | WITH (partition_key = 'p')", "CREATE INDEX ON t (v)",
+        "INSERT INTO t VALUES (1.2, '2020-01-01', 'a', 'x')")
+    prefix = "p = 1.2 AND at = '2020-01-01' AND"
+    compare(*(f"SELECT * FROM t WHERE {condition}" for condition in (
+        "p = 1.24", "p = 1.20", "p = 99999", "p = 1.2 AND at = '2020-01-01 00:00:00.2'",
+        "p = 1.2 AND at < '2020-01-01 00:00:00.2'", f"{prefix} c = 'a '",
+        f"{prefix} c = 'a '::text", f"{prefix} c < 'a '::text", f"{prefix} c = 'abcd'",
+        f"{prefix} (c = 'a'::text OR c = 'a '::text)", "v = 'x   '", "v = 'xyz'")))
+
+
+def test_join_order(compare):
+    compare.create_tables("CREATE TABLE t (id int PRIMARY KEY, n int)",
+                          "INSERT INTO t VALUES (1, 2), (2, 3), (3, NULL)")
+    compare(*(f"SELECT * FROM {source}" for source in (
+        "t a JOIN t b ON b.n = a.id", "t a JOIN t b ON a.id = 1",
+        "t a LEFT JOIN t b ON b.id = a.n JOIN t c ON c.id = 1 AND b.n = 3",
+        "t a LEFT JOIN t b ON b.id = a.n JOIN t c ON c.id = b.n",
+        "t a LEFT JOIN t b ON b.id = a.n LEFT JOIN t c ON c.id = b.n WHERE c.id IS NULL")),
+        "WITH w AS (SELECT 2 AS n) UPDATE t SET n = 0 FROM w WHERE t.n = w.n RETURNING id")

@@ -107,6 +107,17 @@ class PathFinder {
     if (!is_target_column(column) || !is_known(value)) {
       return std::nullopt;
     }
+    // The cluster ignores trailing spaces in a key of type char, but a comparison as text does not.
+    if (column->type.id != SqlTypeId::kChar &&
+        target_.table->columns[column->index - target_.offset].type.id == SqlTypeId::kChar) {
+      if (!node.is_operator(Opcode::kEqual)) {
+        return std::nullopt;
+      }
+      const ExpressionPointer trimmed = make_operator(Opcode::kTrimSpaces, value->type, {value});
+      value = make_operator(Opcode::kIfElse, value->type,
+                            {make_operator(Opcode::kEqual, SqlTypeId::kBool, {value, trimmed}),
+                             value, make_literal({}, value->type)});
+    }
     const Relation bound = is_greater == is_column_left ? Relation::kAtLeast : Relation::kAtMost;
     return ColumnConstraint{is_equality ? Relation::kOneOf : bound,
                             {static_cast<std::uint16_t>(column->index - target_.offset), {value}},

@@ -39,6 +39,9 @@ enum class AccessPolicy : std::uint8_t {
 // How an operation finds its rows. It runs once for each combination of the key columns' values.
 struct AccessPath {
   [[nodiscard]] bool has_several_keys() const;
+  [[nodiscard]] bool has_key() const {
+    return !key_columns.empty() || lower_bound.value || upper_bound.value;
+  }
   // Returns true if the rows of each key are in one partition.
   [[nodiscard]] bool is_in_one_partition() const {
     return kind == KeyKind::kPrimary || kind == KeyKind::kUnique || kind == KeyKind::kPrefix;

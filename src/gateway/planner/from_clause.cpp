@@ -161,6 +161,16 @@ AccessPath FromClause::choose_path(const Item& item, SourceSet known_sources) co
 
 // Always takes the source with the best key next. A left join stays after all that precede it.
 void FromClause::plan_joins() {
+  SourceSet inner_sources = 0;
+  for (const Item& item : items_) {
+    inner_sources |= item.source.is_outer ? 0 : item.bit;
+  }
+  // Such a table can only come first.
+  const auto is_keyless = [&](const Item& item) {
+    const SourceSet others = &item == items_.data() ? inner_sources : ~SourceSet{0};
+    return items_.size() > 1 && item.draft && !item.source.is_outer &&
+           !choose_path(item, others & ~item.bit).has_key();
+  };
   SourceSet known_sources = 0;
   for (auto next = items_.begin(); next != items_.end(); ++next) {
     auto best = next;
@@ -174,11 +184,14 @@ void FromClause::plan_joins() {
         best_path = std::move(path);
       }
     }
+    if (const auto keyless = std::find_if(next, items_.end(), is_keyless);
+        keyless != items_.end() && known_sources == 0) {
+      best = keyless;
+      best_path = choose_path(*best, 0);
+    }
     std::rotate(next, best, best + 1);
     if (next->draft) {
-      if ((best_path.key_columns.empty() && !best_path.lower_bound.value &&
-           !best_path.upper_bound.value) &&
-          next != items_.begin()) {
+      if (!best_path.has_key() && next != items_.begin()) {
         throw_unsupported(
             fmt::format("a JOIN without a key or index of \"{}\"", next->source.alias),
             "Compare the columns of a key or an index with =.");
