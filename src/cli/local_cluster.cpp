@@ -110,12 +110,13 @@ bool is_leaving(const ClusterStatus& status, NodeId node) {
 // Removes the nodes that have left the cluster of `topology` from `config`, whose paths are
 // relative, and returns them.
 std::vector<ProcessConfig> remove_former_nodes(const Topology& topology, ClusterConfig& config) {
-  const auto former = std::ranges::stable_partition(config.processes, [&](const auto& process) {
-    return process.id.value >= topology.nodes.size() ||
-           topology.nodes[process.id.value].stage <= NodeStage::kRetiring;
-  });
-  std::vector<ProcessConfig> processes(former.begin(), former.end());
-  config.processes.erase(former.begin(), former.end());
+  const auto former = std::stable_partition(
+      config.processes.begin(), config.processes.end(), [&](const auto& process) {
+        return process.id.value >= topology.nodes.size() ||
+               topology.nodes[process.id.value].stage <= NodeStage::kRetiring;
+      });
+  std::vector<ProcessConfig> processes(former, config.processes.end());
+  config.processes.erase(former, config.processes.end());
   return processes;
 }
 

@@ -26,7 +26,7 @@ void PlacementLeader::record_report(const View& view, NodeId sender, const LoadR
   }
   memory_limits_[sender.value] = report.memory_limit_bytes;
   for (const auto& [partition, load] : report.partitions) {
-    if (partition.value < samples_.size() && view.get_group(partition).live.size() > 0 &&
+    if (partition.value < samples_.size() && view.get_group(partition).has_ack_set() &&
         view.get_primary(partition) == sender && load.request_rate >= 0) {
       std::deque<PartitionLoad>& samples = samples_[partition.value];
       samples.push_back(load);

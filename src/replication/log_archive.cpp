@@ -142,8 +142,7 @@ void LogArchive::drop_oldest_pieces(std::size_t count, std::string_view reason) 
         "replica that lacks them needs another witness or a copy",
         partition_, reason);
   }
-  context_.count_event("witness_log_overflows_total",
-                       "Times that a witness dropped the oldest records of a log");
+  context_.witness_overflow_counter.add();
   remove_oldest_pieces(count);
 }
 

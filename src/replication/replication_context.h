@@ -23,6 +23,8 @@ struct ReplicationContext {
   std::uint64_t last_witness_piece = 0;
   std::uint64_t partition_bytes = 0;  // The size of the worker's largest partition.
   std::size_t node_partition_count = 1;
+  Metric& witness_overflow_counter = actor.metrics.get_counter(
+      "witness_log_overflows_total", "Times that a witness dropped the oldest records of a log");
 
   [[nodiscard]] Member get_self() const { return {actor.self.node, actor.incarnation}; }
   [[nodiscard]] Member get_primary(PartitionId partition) const {

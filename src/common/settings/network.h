@@ -49,9 +49,13 @@ struct NetworkSettings {
     visit("min_flush_rate", min_flush_rate,
           "Writes per second below which a worker paces no further");
     visit("busy_poll_duration", busy_poll_duration,
-          "Longest time for which a worker polls for the next of sequential requests; 0 disables polling",
+          "Longest time for which a worker polls for the next of sequential requests; 0 disables "
+          "polling",
           ZeroAllowed::kYes);
-    visit("batch_interval", batch_interval, "Time between two batches of a worker whose requests are concurrent; 0 handles each at once", ZeroAllowed::kYes);
+    visit("batch_interval", batch_interval,
+          "Time between two batches of a worker whose requests are concurrent; 0 handles each at "
+          "once",
+          ZeroAllowed::kYes);
     visit("use_io_uring", use_io_uring, "Batches socket calls if io_uring is available");
     visit("max_client_connections", max_client_connections,
           "Authenticated client connections above which new ones are rejected");

@@ -1,0 +1,47 @@
+# Placement and resizing
+
+## Problem
+
+`cluster init` fixed the groups, and partition numbers were arithmetic on the node count. Growing needed a
+backup and a restore, and under skew the worker with the hottest partition saturated first.
+
+## The unit that moves
+
+| Option | Outcome |
+|---|---|
+| Ranges of slots, moved between partitions by transactions | Not built. Outcomes, sessions, prepared transactions and unique key entries all belong to a partition, so each would need a rule for splitting, and every request a check of the slot's owner |
+| **Whole partitions, with several for each worker** | Chosen. A move is a learner in another group followed by a failover, and the request path has no new check. The price is a fixed partition count, and that the hottest partition cannot be split |
+
+Six partitions for each worker allow 4 nodes to become 24.
+
+## Durability of a move
+
+The target's acknowledgements are enough for P1 but not for P2: after the switch, its disks must restore the
+watermark. So the target writes a checkpoint, and its epoch reports include the copy, before the view changes
+the owner. The model has a mutant for each way to get this wrong; the least obvious one counts a copy that is
+behind a report which the node has already sent.
+
+## The cost of six times as many partitions
+
+| Step | Effect |
+|---|---|
+| One row allocator for each partition | 9% more memory, and the test of the memory limit failed |
+| One allocator and one limit for each worker | Row memory as before |
+| Resident memory was still 29% higher on 24 nodes | A node with 350 MB of rows held 519 MB instead of 418 MB |
+| The retained log divided among the partitions | 472 MB |
+| One record buffer for each worker; disk buffers shrink after a bulk load | 413 MB |
+
+## The balancer's first version
+
+It acted on every interval. Nodes report at different times, so each start or end of a load looked like skew
+for a second. `bench verify` on 24 nodes caused eight changes in 1.2 s, each of which ended its scans, and it
+failed five times in a row. The leader now needs three uneven intervals, and waits while a scan is open for
+longer than one.
+
+## Found by the simulator
+
+- A new group that lost all its nodes before it had a partition crashed the planner, which tried to seal it.
+- A power loss in the milliseconds after a node was added made recovery wait for that node's watermark. The
+  view now marks nodes that have never been live.
+
+Two message types also got the same number in parallel changes, which only a failed decode revealed.
