@@ -253,8 +253,8 @@ Status resize_local_cluster(const LocalClusterOptions& options,
   config.processes.resize(node_count + 1);
   const std::string final_text = format_config(config);
   TESSDB_ASSIGN_OR_RETURN(desired, parse_config(final_text));
-  const Status result = reconfigure_cluster(
-      session, desired.topology, {.is_dry_run = true, .is_silent = !reconfigure.is_dry_run});
+  Status result = reconfigure_cluster(session, desired.topology,
+                                      {.is_dry_run = true, .is_silent = !reconfigure.is_dry_run});
   if (!result.is_ok() || reconfigure.is_dry_run) {
     return result;
   }

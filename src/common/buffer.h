@@ -19,7 +19,7 @@ inline constexpr std::size_t kGiB = 1024 * kMiB;
 template <typename T>
 T load_unaligned(const char* source) {
   T value;
-  std::memcpy(&value, source, sizeof(T));
+  std::memcpy(&value, source, sizeof(T));  // NOLINT(bugprone-sizeof-expression): T may be a pointer
   return value;
 }
 

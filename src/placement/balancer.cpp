@@ -52,14 +52,15 @@ class Balancer {
   }
 
   std::vector<PlacementChange> plan_changes() && {
+    // A change of primary would end the scan, which may be a backup.
+    if (has_long_scan(load_)) {
+      return {};
+    }
     empty_retiring_groups();
     while (move_for_memory()) {
     }
     employ_unused_nodes();
-    // A change of primary would end the scan.
-    const bool has_long_scan = std::ranges::any_of(load_.partitions, &PartitionLoad::has_long_scan);
-    if (settings_.balances_load && !is_idle_ && !has_long_scan &&
-        find_overloaded_worker(kLoadTolerance)) {
+    if (settings_.balances_load && !is_idle_ && find_overloaded_worker(kLoadTolerance)) {
       balance_load();
     }
     std::vector<PlacementChange> changes;
@@ -354,6 +355,10 @@ class Balancer {
 
 }  // namespace
 
+bool has_long_scan(const ClusterLoad& load) {
+  return std::ranges::any_of(load.partitions, &PartitionLoad::has_long_scan);
+}
+
 std::vector<PlacementChange> plan_placement_changes(const Topology& topology,
                                                     const ClusterLoad& load,
                                                     const std::vector<GroupId>& complete_groups,
@@ -364,7 +369,7 @@ std::vector<PlacementChange> plan_placement_changes(const Topology& topology,
 Topology predict_final_topology(Topology topology, ClusterLoad load) {
   std::vector<PlacementChange> changes;
   for (PartitionId id; id.value < topology.partitions.size(); ++id.value) {
-    load.partitions[id.value].request_rate = 0;
+    load.partitions[id.value] = {.bytes = load.partitions[id.value].bytes};
     if (const std::optional<NodeId> target = topology.partitions[id.value].move_target) {
       changes.push_back({id, *target});
     }

@@ -15,6 +15,9 @@ struct ClusterLoad {
   std::vector<std::uint64_t> memory_limits;  // Indexed by NodeId; 0 if unknown.
 };
 
+// Returns true if a scan postpones all changes.
+bool has_long_scan(const ClusterLoad& load);
+
 // A group takes a partition only while its rows stay below this share of its memory limit.
 inline constexpr double kMaxMemoryShare = 0.85;
 

@@ -109,7 +109,7 @@ TEST(BalancerTest, ChangesNothingInIncompleteGroupsOrAtLowRates) {
   EXPECT_FALSE(plan_placement_changes(topology, load, topology.list_groups(), {}).empty());
 }
 
-TEST(BalancerTest, ALongScanPostponesChangesForLoad) {
+TEST(BalancerTest, ALongScanPostponesChanges) {
   const Topology topology = make_cluster(12);
   ClusterLoad load = make_load(topology);
   add_skewed_rates(load, 1);

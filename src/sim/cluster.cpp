@@ -40,7 +40,7 @@ const Topology& Cluster::get_topology() const {
 
 std::vector<NodeId> Cluster::list_processes() const {
   std::vector<NodeId> nodes = get_topology().list_processes();
-  std::ranges::rotate(nodes, nodes.begin() + 1);
+  std::rotate(nodes.begin(), nodes.begin() + 1, nodes.end());
   return nodes;
 }
 

@@ -144,7 +144,7 @@ void RangeWorkload::change_owners() {
   execute_program(program);
 }
 
-void RangeWorkload::read_coins(const std::string& index, StatusCallback callback) {
+void RangeWorkload::read_coins(const std::string& index, const StatusCallback& callback) {
   Program program;
   program.read("coin", by_index(index)).returning_columns({"amount", "transfer_count"});
   const auto check_coins = [this, index,

@@ -38,7 +38,7 @@ class RangeWorkload {
   void transfer_amount();
   void move_coin();
   void change_owners();
-  void read_coins(const std::string& index, StatusCallback callback = nullptr);
+  void read_coins(const std::string& index, const StatusCallback& callback = nullptr);
   void admit_guest();
   void admit_guest_optimistically();
   void dismiss_guest();

@@ -53,6 +53,7 @@ TEST_F(ComputedDefaultsTest, ConcurrentClientsGetDistinctValues) {
   constexpr int kInsertionCount = 500;
   std::vector<std::vector<std::int64_t>> ids(3);
   std::vector<std::jthread> threads;
+  threads.reserve(ids.size());
   for (std::vector<std::int64_t>& own_ids : ids) {
     threads.emplace_back([&own_ids] {
       const auto client = connect();
