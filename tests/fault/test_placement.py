@@ -6,6 +6,8 @@ from harness.bench import load_workload, verify_database
 from harness.cluster import ARBITRATOR
 from harness.placement_scenarios import (prepare_resize, reconfigure_cluster, replace_node,
                                          resize_cluster)
+from harness.sql_servers import open_gateway
+from harness.trial import Trial
 from harness.waiting import wait_until
 
 # A copy lasts long enough for a test to interrupt it.
@@ -131,6 +133,20 @@ def test_earlier_file_cancels_a_retirement(start_cluster, under_load):
         reconfigure_cluster(cluster, [])
         assert not any(node["retiring"] for node in cluster.get_status()["nodes"])
         assert min(count_primaries(cluster)) >= 4
+
+
+def test_gateway_answers_transaction_ids_of_a_retired_group(cluster):
+    with open_gateway(cluster) as gateway:
+        gateway.run_psql("CREATE TABLE item (id bigint PRIMARY KEY)")
+        transaction_ids = [
+            gateway.run_psql("BEGIN", f"INSERT INTO item VALUES ({key})",
+                             "SELECT tessdb_transaction_id()", "COMMIT").splitlines()[2]
+            for key in range(16)]
+        resize_cluster(Trial(cluster, 1), 2)
+        outcomes = gateway.run_psql(*(f"SELECT tessdb_outcome('{transaction_id}')"
+                                      for transaction_id in transaction_ids))
+        assert outcomes.split() == ["committed"] * 16
+        assert gateway.run_psql("SELECT count(*) FROM item") == "16"
 
 
 def test_refused_change_and_dry_run_move_nothing(start_cluster):

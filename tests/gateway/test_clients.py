@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import dataclasses
+import re
 import select
 import socket
 import socketserver
@@ -17,6 +18,13 @@ from harness.sql_servers import open_gateway
 from harness.waiting import wait_until
 
 EXAMPLES = PROJECT_DIRECTORY / "examples/sql"
+
+
+def test_tutorial_gives_the_balances_that_it_states(cluster):
+    tutorial = (PROJECT_DIRECTORY / "docs/tutorial.md").read_text()
+    statements = "".join(re.findall(r"```sql\n(.*?)```", tutorial, re.DOTALL)).split(";")[:-1]
+    with open_gateway(cluster) as gateway:
+        assert gateway.run_psql(*statements).endswith("1|50\n2|90")
 
 
 def test_psql_lists_and_describes_tables(connection, gateway):
