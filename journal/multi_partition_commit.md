@@ -79,6 +79,16 @@ that reordering times out no attempt.
 The relay and the two-hop read have no Spin model. The simulator checks them, and `mutant_unconfirmed_term` and
 `mutant_uncommitted_version` each remove one rule of the read.
 
+## Wide transactions that conflict
+
+With 64 or more clients, sysbench's `oltp_read_write` (about 410 keys in 24 partitions, skewed) commits only tens of transactions a second, and one
+request was seen to pass its deadline after 626 attempts. Wait-die itself makes progress: with free CPU time,
+`contention_benchmark --benchmark_filter=wide` commits 64 concurrent writes of 400 keys in 74 ms, with 517 retries and no stalled attempt.
+
+I guessed that failing attempts saturate the CPU, and scaled the longest backoff by the number of participants. That was no gain: 65 and 63 tx/s
+became 56 and 37 with a quarter of that factor, and 40 and 28 with all of it (four nodes, busy machine), and the simulated writes took twice as long.
+About 80% of those sysbench transactions end in an optimistic conflict. The cause of the 626 attempts is still open.
+
 ## Not built
 
 - Executing a large transaction in slices, so that it delays other keys by at most 25 ms. Execution, applying and the
