@@ -31,6 +31,25 @@ changes.
 
 Pinning and omitting the yield gained nothing beyond the noise; cb6520a removed both.
 
+## Half the cores
+
+Polling held 24 cores at 250,000 tx/s; the goal became half of that, with a p99 of at most 2 ms. The nodes were pinned
+by now, which the first comparison lacked. One run of 4 s each at 0b23a07, without profile-guided optimization and with one partition
+for each worker, on 32 vCPUs of an AMD EPYC of family 25:
+
+| Variant | 250k: p50, p99 in ms | 250k: node cores | 2.5M: p50, worst p99 in ms |
+|---|---|---|---|
+| Poll | 0.50, 1.3; 0.47, 1.1 | 23.9; 24.0 | 1.67, 6.9 |
+| Sleep | 0.77, 1.8; 0.78, 1.8 | 13.0; 12.8 | 1.57, 5.6 |
+| Sleep, and at least 100 us between batches | 0.76, 1.6 | 10.6 | 1.61, 6.0 |
+| The same with 200 us | 0.90, 2.0 | 8.1 | 2.00, 7.2 |
+
+A fixed interval would delay each step of a client that sends one request at a time, and that client also gains most
+from polling. So the number of frames in a batch decides. A worker whose batches have one frame polls and never waits for
+more. Otherwise it sleeps, for the whole interval after four frames.
+
+The rule was first committed as a548742 and b6e7b84, by mistake before it was measured.
+
 ## Wrong guesses
 
 - The first comparison used the generator's default thread count. Each of its threads saturated at

@@ -92,3 +92,24 @@ the series. 24 nodes still completed 156,000, so most of the loss comes with the
 
 Pacing holds the packet rate up to 24 nodes, where it reaches `max_flush_interval`. Hosts withheld up to 31% of a
 machine's CPU time, and one slow machine limits a larger share of a large cluster; the two effects were not separated.
+
+## One pacing rule for all links
+
+Loopback links were exempt, because the rule "over 80% busy" misreads a worker that fills its spare time with small
+batches: at the headline rate it would have raised the interval to 50 ms. Hosts with cheap packets would have suffered
+just that. A worker now paces only if its iterations also last 1 ms or more, which means that input waits for it. At
+3.5 million tx/s the busiest worker's iterations took 0.45 ms, and 1 ms in overload.
+
+The rule has not run on the machines of the tables above.
+
+## A grid, by calculation
+
+Neither of these was built.
+
+| Cluster | Links of a worker: direct; in a grid | Conclusion |
+|---|---|---|
+| 24 nodes at 5 million tx/s | 23; 8 | A link carries 0.9 two-partition messages a millisecond, or 4.4 in the grid. To save packets despite 1.7 hops for each message, a link must wait 0.4 ms, four times for each transfer. That is a third of the 5 ms |
+| 48 nodes and 48 clients | 95; 13, if clients use it too | For a given packet rate the interval falls sevenfold, and the hops nearly double. The latency would be about 2.4 times that of 6 nodes, instead of 9 times |
+
+The second gain is real. But a paused relay stalls transactions between healthy groups, and frames that it loses must be
+reported as link failures at both ends. That needs its own failure detection.
