@@ -67,11 +67,13 @@ def test_workers_do_not_poll_under_a_cpu_quota(start_cluster, tmp_path):
     (control_groups / "cpu.max").write_text("50000 100000\n")
     (control_groups / "cpu/cpu.cfs_quota_us").write_text("50000\n")
     (control_groups / "cpu/cpu.cfs_period_us").write_text("100000\n")
-    cluster = start_cluster(node_count=2, initialize=False)
+    cluster = start_cluster(node_count=2, initialize=False,
+                            settings={"network.busy_poll_duration": "1s"})
     cluster.network = PrefixNetwork(
         f"""exec unshare --mount sh -c 'mount --bind {control_groups} /sys/fs/cgroup &&
             exec "$@"' sh "$@" """)
     cluster.initialize()
     load_workload(cluster, 1000)
-    run_workload(cluster, 10_000, 0.5)
+    run_workload(cluster, 1000, 0.5)
+    assert "do not poll: the CPU quota is 0.5 cores" in cluster.get_log_path(1).read_text()
     assert cluster.sum_metric("loop_polling_nanoseconds_total") == 0
