@@ -32,9 +32,7 @@ void plan_views(ByteView input) {
     const std::uint16_t node = decoder.read<std::uint8_t>() % 7;
     facts.set_answering(node, decoder.read<bool>());
     auto report = decoder.read<NodeReport>();
-    if (!is_well_formed(report, facts.get_view().topology)) {
-      return;
-    }
+    remove_unknown_ids(report, facts.get_view().topology);
     facts.get_report(node) = std::move(report);
     describe_missing_quorum(facts.collect_facts());
     plan_recovery(facts.collect_facts(), GroupId{0});
@@ -57,6 +55,7 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
   check_round_trip<WorkerProgressReply>(input);
   check_round_trip<AdminRequest>(input);
   check_round_trip<NodeStatus>(input);
+  check_round_trip<LoadReport>(input);
   check_voter_file(input);
   plan_views(input);
   return 0;

@@ -5,6 +5,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "storage/row_access.h"
 #include "transaction/test_client.h"
 
 namespace tessdb::transaction_testing {
