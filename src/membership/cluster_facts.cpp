@@ -85,12 +85,16 @@ std::optional<Member> ClusterFacts::find_promotion_candidate(GroupId group_id) c
 
 std::vector<NodeId> ClusterFacts::list_possible_survivors(GroupId group_id) const {
   const GroupView& group = view_.groups[group_id.value];
-  const bool has_witness_log = std::ranges::any_of(
-      group.witnesses, [&](Member witness) { return !has_lost_memory(witness); });
+  const auto has_memory = [&](Member witness) { return !has_lost_memory(witness); };
+  const bool has_witness_log = std::ranges::any_of(group.witnesses, has_memory);
+  // A blocked node waits for a witness that never answers if all of them have restarted.
+  const LogState min_unusable_state = std::ranges::any_of(group.list_log_holders(), has_memory)
+                                          ? LogState::kUnusable
+                                          : LogState::kBlocked;
   std::vector<NodeId> nodes = view_.topology.list_members(group_id);
   std::erase_if(nodes, [&](NodeId node) {
     const bool is_unusable =
-        find_log_state({node, get_node(node).incarnation}) == LogState::kUnusable;
+        find_log_state({node, get_node(node).incarnation}) >= min_unusable_state;
     const Member* live = find_member(group.live, node);
     if (live != nullptr && !has_lost_memory(*live)) {
       return is_unusable;

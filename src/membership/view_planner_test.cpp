@@ -273,6 +273,18 @@ TEST_F(SuspensionTest, GroupIsLostOnlyWithItsWitnessesOrIfNoLogIsUsable) {
   EXPECT_THAT(facts_.collect_facts().list_possible_survivors({1}), ElementsAre());
 }
 
+TEST_F(SuspensionTest, GroupIsLostIfItsPromotedNodeIsBlockedOnRestartedWitnesses) {
+  facts_.restart_node(3);
+  facts_.report_log_state(3, LogState::kUnusable);
+  facts_.report_log_state(4, LogState::kBehind);
+  EXPECT_EQ(facts_.change_view(), "1 2 | 4 w1 w2");
+  facts_.report_log_state(4, LogState::kBlocked);
+  facts_.restart_node(1);
+  EXPECT_THAT(facts_.collect_facts().list_possible_survivors({1}), testing::Contains(NodeId{4}));
+  facts_.restart_node(2);
+  EXPECT_THAT(facts_.collect_facts().list_possible_survivors({1}), ElementsAre());
+}
+
 TEST_F(SuspensionTest, WitnessIsSuspendedWithoutAThirdGroup) {
   facts_.silence_node(2, 1, Fault::kSilent);
   EXPECT_EQ(facts_.change_view(), "1 s2 w3 | 3 s4 w1");
