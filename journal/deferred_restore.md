@@ -19,6 +19,17 @@ recovery protocol itself took 40 ms. So both the disk and the one worker thread 
 | Serve with one replica, and let the other join later | Not built: each node would still read every partition, and P1 would not hold meanwhile |
 | **Each node reads its primaries first** | Chosen. Service waits for half of the bytes in groups of 2, and a third in groups of 3 |
 
+## Result
+
+Two nodes with 7 GB of rows each on one machine with 32 cores and one disk, three runs of
+`python3 -m benchmarks.durability --nodes 2 --subscribers 3300000 --measure recovery`. The builds ran
+one after the other and differ in more than this change.
+
+| Build | From the restart until service |
+|---|---|
+| 0.1.0 | 11.2, 9.9 and 7.1 s |
+| dbd0761 | 4.6, 4.8 and 4.8 s |
+
 ## How a backup acknowledges without its state
 
 Every replica's restore ends at the same record, so the primary's stream can name that position before
