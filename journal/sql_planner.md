@@ -52,3 +52,14 @@ each commit invalidates about 6% of the running transactions, so only about 16 c
 
 The first figures for `telco` had a p99 of 150 to 220 ms at every rate. pgbench schedules transactions while its 512 clients
 still log in, so the benchmark now leaves out the first three seconds.
+That version, and the admission control, have not been measured on a quiet machine. The figures in `docs/sql.md` are from commit
+2f1d917, which precedes both, so there is no valid p99 for `telco`.
+
+## Other figures
+
+- Select-only fell from 1.67 to 0.84 times PostgreSQL's rate. Three things changed, and none was measured alone: `pgbench -i` makes
+  the key a unique key of a table with a hidden primary key, a worker has six partitions instead of one, and the planner is new.
+- A query of 100 keys reaches most of the 48 partitions, and each of them routes all 100 operations. That gives 0.66 million rows/s.
+  Sending a partition only its own operations was not tried.
+- The library's optimistic transaction validates versions, and the gateway's validates values, which keeps blind updates from
+  conflicting. They are still two implementations.

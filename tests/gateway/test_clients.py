@@ -40,6 +40,13 @@ def test_psql_lists_and_describes_tables(connection, gateway):
         assert line in description
 
 
+def test_long_key_lists_are_accepted(connection):
+    keys = list(range(32_000))
+    for sql, parameters in [(f"id IN {tuple(keys)}", None), ("id = ANY (%s)", [keys]),
+                            (f"id IN {tuple(keys)} AND balance IN {tuple(keys)}", None)]:
+        assert connection.execute(f"SELECT 1 FROM account WHERE {sql}", parameters).rowcount == 2
+
+
 def test_pgbench_runs_every_script_in_every_mode(gateway):
     gateway.create_pgbench_tables(1)
     for script in ("tpcb-like", "simple-update", "select-only"):

@@ -180,13 +180,6 @@ def test_oversized_statements_change_nothing(connection):
     assert connection.execute("SELECT count(*) FROM account").fetchall() == [(2,)]
 
 
-def test_long_key_lists_are_linear(connection):
-    keys = list(range(32_000))
-    for sql, parameters in [(f"id IN {tuple(keys)}", None), ("id = ANY (%s)", [keys]),
-                            (f"id IN {tuple(keys)} AND balance IN {tuple(keys)}", None)]:
-        assert connection.execute(f"SELECT 1 FROM account WHERE {sql}", parameters).rowcount == 2
-
-
 @pytest.mark.parametrize("prefix, term", [
     ("SELECT 1", "$1 = ''"), ("SELECT 1 FROM account", "phone = $1 || 'a'")])
 def test_repeated_large_parameter_is_refused(connection, prefix, term):
