@@ -18,7 +18,7 @@ def shared_gateway(shared_cluster):
 @pytest.fixture
 def gateway(shared_gateway):
     for line in shared_gateway.run_psql(r"\dt").splitlines():
-        shared_gateway.run_psql(f"DROP TABLE {line.split('|')[1]}")
+        shared_gateway.run_psql(f"DROP TABLE IF EXISTS {line.split('|')[1]}")
     return shared_gateway
 
 

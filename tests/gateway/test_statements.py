@@ -161,12 +161,13 @@ def test_truncate_is_transactional(compare):
     compare.create_tables("CREATE TABLE t (id serial PRIMARY KEY, n int UNIQUE)",
                           "CREATE INDEX ON t (n)", "CREATE TABLE u (n int)",
                           "INSERT INTO t (n) VALUES (1), (2)", "INSERT INTO u VALUES (1)")
-    read_tables = ("SELECT * FROM t WHERE n > 0", "SELECT * FROM u")
+    # A sequence may have gaps, so only whether it has continued is compared.
+    read_tables = ("SELECT id > 2, n FROM t WHERE n > 0", "SELECT * FROM u")
     for ending in ("ROLLBACK", "SELECT 1 / 0", "COMMIT"):
         compare("BEGIN", "TRUNCATE t, u", "INSERT INTO u VALUES (7)", "TRUNCATE u",
                 "INSERT INTO t (n) VALUES (2)", *read_tables, ending, "ROLLBACK", *read_tables)
     compare("TRUNCATE t, missing", "TRUNCATE t RESTART IDENTITY", "INSERT INTO t DEFAULT VALUES",
-            "SELECT * FROM t", "TRUNCATE u; INSERT INTO u VALUES (3)", "SELECT * FROM u",
+            "SELECT id > 2 FROM t", "TRUNCATE u; INSERT INTO u VALUES (3)", "SELECT * FROM u",
             "DROP TABLE t, missing", *read_tables, "DROP TABLE IF EXISTS t, missing, u",
             *read_tables)
 
