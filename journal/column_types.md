@@ -49,7 +49,7 @@ table to applications, pauses expiry, and tells `--resume` whether there is anyt
 ## Cost on the main path
 
 Instructions under callgrind, `storage_benchmark` `measure_mix/batch_size:4` (the load and a million transactions).
-Other work landed between the rows, so only the pairs compare.
+Other commits lie between the rows, so only the pairs compare.
 
 | Change | Before | After |
 |---|---|---|
