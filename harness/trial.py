@@ -122,18 +122,22 @@ class Trial:
     @contextlib.contextmanager
     def split_network(self, first_side: Sequence[int], second_side: Sequence[int],
                       isolated: Sequence[int] = (),
-                      waits_for_rejoin: bool = True) -> Iterator[None]:
-        """Split the processes, with CLIENT_HOSTS[0] on the first side and [1] on the second."""
+                      waits_for_rejoin: bool = True,
+                      remaining_links: Sequence[tuple[Host, Host]] = ()) -> Iterator[None]:
+        """Split the processes, with CLIENT_HOSTS[0] on the first side and [1] on the second.
+
+        `remaining_links` stay blocked after the heal.
+        """
         self.record_event("partition")
         self.cluster.network.split([*first_side, CLIENT_HOSTS[0]], [*second_side, CLIENT_HOSTS[1]],
                                    isolated)
         start_time = time.time_ns()
         yield
         self.splits.append(Split(start_time, time.time_ns()))
-        self._heal_network()
+        self._heal_network(remaining_links)
         if waits_for_rejoin:
             self.wait_for_rejoin()
 
-    def _heal_network(self) -> None:
+    def _heal_network(self, remaining_links: Sequence[tuple[Host, Host]] = ()) -> None:
         self.record_event("heal")
-        self.cluster.network.heal()
+        self.cluster.network.block_links(remaining_links)

@@ -45,10 +45,11 @@ def test_a_bad_disk_of_the_last_replica_stops_writes_until_repaired(with_power_c
         kill_peers(cluster, 1)
         with inject_fault(power.disks[1]):
             wait_until(lambda: cluster.sum_metric("disk_unhealthy"), "the disk to be unhealthy")
-            time.sleep(0.5)
+            # The refusal shows that no epoch has become durable for max_durable_lag.
+            wait_until(lambda: "refusing writes: the durable epoch"
+                       in cluster.get_log_path(3).read_text(), "the write refusal")
             durable_epoch = cluster.get_durable_epoch()
-            wait_until(lambda: "refusing writes" in cluster.get_log_path(3).read_text(),
-                       "the write refusal")
+            time.sleep(1)
             assert cluster.get_status()["serving"]
             assert cluster.get_durable_epoch() == durable_epoch
         cluster.wait_for_durable_epochs()
