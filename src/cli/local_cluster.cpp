@@ -246,19 +246,30 @@ Status resize_local_cluster(const LocalClusterOptions& options,
       std::max<std::size_t>(current.get_node_count(), config.processes.back().id.value);
   TESSDB_RETURN_IF_ERROR(add_processes(config, {static_cast<std::uint16_t>(last_id + 1)},
                                        node_count, config.processes.front().port));
+  const auto first_retired = config.processes.begin() + node_count + 1;
+  std::vector<ProcessConfig> retired_nodes(first_retired, config.processes.end());
+  // A failed resize can leave nodes that the cluster has not added, and so will not tell to exit.
+  const auto is_unknown = [&](const ProcessConfig& node) { return !current.has_process(node.id); };
+  config.processes.erase(std::remove_if(first_retired, config.processes.end(), is_unknown),
+                         config.processes.end());
   // A retiring node stays in the file until it has exited, so that it can be started again.
   const std::string transition_text = format_config(config);
-  std::vector<ProcessConfig> retired_nodes(config.processes.begin() + node_count + 1,
-                                           config.processes.end());
   config.processes.resize(node_count + 1);
   const std::string final_text = format_config(config);
   TESSDB_ASSIGN_OR_RETURN(desired, parse_config(final_text));
-  Status result = reconfigure_cluster(session, desired.topology,
-                                      {.is_dry_run = true, .is_silent = !reconfigure.is_dry_run});
+  Status result = reconfigure_cluster(
+      session, desired.topology,
+      {.is_dry_run = true, .is_silent = !reconfigure.is_dry_run, .timeout = reconfigure.timeout});
   if (!result.is_ok() || reconfigure.is_dry_run) {
     return result;
   }
 
+  for (const ProcessConfig& node : retired_nodes) {
+    if (const Result<NodeStatus>& reply = status.get_reply(node.id);
+        is_unknown(node) && reply.is_ok()) {
+      kill(reply->pid, SIGTERM);
+    }
+  }
   TESSDB_RETURN_IF_ERROR(write_text_file(path, transition_text));
   TESSDB_ASSIGN_OR_RETURN(transition, ClusterSession::open(path));
   TESSDB_RETURN_IF_ERROR(Launcher(path, transition).start_processes());
@@ -293,9 +304,12 @@ Status start_local_cluster(const LocalClusterOptions& options, Duration timeout)
     fs::remove(marker_path);
   }
   TESSDB_RETURN_IF_ERROR(launcher.wait_until_live(timeout));
-  fmt::print("{} data nodes are live, in groups of {}; use --config {}\n",
-             session.get_processes().size() - 1, config.defaults.replica_count,
-             config_path.string());
+  const ClusterStatus status = session.fetch_status();
+  const auto live_count = std::ranges::count_if(session.get_processes(), [&](const auto& process) {
+    return process.id != kArbitratorId && status.get_state(process.id) == NodeState::kLive;
+  });
+  fmt::print("{} data nodes are live, in groups of {}; use --config {}\n", live_count,
+             config.defaults.replica_count, config_path.string());
   return {};
 }
 

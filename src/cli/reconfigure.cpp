@@ -25,6 +25,27 @@ std::vector<NodeId> list_leaving_nodes(const Topology& topology) {
   });
 }
 
+// Partitions move only out of a complete group, so a retiring group needs its nodes until then.
+bool must_be_live(const Topology& topology, NodeId node) {
+  const auto is_active = [&](NodeId member) {
+    return topology.nodes[member.value].stage == NodeStage::kActive;
+  };
+  const GroupId group = topology.get_group(node);
+  return is_active(node) || (std::ranges::none_of(topology.list_members(group), is_active) &&
+                             !topology.list_partitions(group).empty());
+}
+
+Status make_missing_load_error(const View* view) {
+  if (view != nullptr) {
+    if (const std::vector<GroupId> groups = list_offline_groups(*view); !groups.empty()) {
+      return make_error(ErrorCode::kUnavailable, "group {} is offline; start one of {}",
+                        groups.front(),
+                        describe_processes(view->topology.list_members(groups.front())));
+    }
+  }
+  return {ErrorCode::kUnavailable, "a primary has not reported the size of its partition"};
+}
+
 Status check_new_nodes(const ClusterStatus& status, const std::vector<NodeId>& nodes) {
   for (const NodeId node : nodes) {
     if (const Result<NodeStatus>& reply = status.get_reply(node); !reply.is_ok()) {
@@ -53,7 +74,7 @@ Status start_reconfiguration(ClusterSession& session, const Topology& desired,
   }
   const std::optional<ClusterLoad> load = collect_load(status, next);
   if (!load) {
-    return {ErrorCode::kUnavailable, "a primary has not reported the size of its partition"};
+    return make_missing_load_error(status.find_view());
   }
   TESSDB_RETURN_IF_ERROR(check_memory(next, *load));
   const auto describe = [](const std::vector<NodeId>& nodes) {
@@ -84,7 +105,7 @@ class ProgressMeter {
     const std::optional<ClusterLoad> load =
         view != nullptr ? collect_load(status, view->topology) : std::nullopt;
     if (!load) {
-      return {ErrorCode::kUnavailable, "a partition has no primary that reports its size"};
+      return make_missing_load_error(view);
     }
     const Topology& topology = view->topology;
     std::vector<std::string> tasks;
@@ -96,11 +117,15 @@ class ProgressMeter {
     }
     const std::vector<NodeId> leaving_nodes = list_leaving_nodes(topology);
     const std::vector<NodeId> absent_nodes = select_processes(topology, [&](NodeId node) {
-      return node != kArbitratorId && std::ranges::count(leaving_nodes, node) == 0 &&
+      return node != kArbitratorId && must_be_live(topology, node) &&
              status.get_state(node) != NodeState::kLive;
     });
     if (!absent_nodes.empty()) {
-      tasks.push_back(fmt::format("{} to become live", describe_processes(absent_nodes)));
+      const bool is_any_down = std::ranges::any_of(
+          absent_nodes, [&](NodeId node) { return !status.get_reply(node).is_ok(); });
+      tasks.push_back(
+          fmt::format("{} to become live{}", describe_processes(absent_nodes),
+                      is_any_down ? " (first restart or replace a node that is down)" : ""));
     }
     if (!leaving_nodes.empty()) {
       tasks.push_back(fmt::format("{} to retire", describe_processes(leaving_nodes)));

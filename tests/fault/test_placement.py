@@ -135,6 +135,18 @@ def test_earlier_file_cancels_a_retirement(start_cluster, under_load):
         assert min(count_primaries(cluster)) >= 4
 
 
+def test_waiting_retirement_names_the_dead_node_and_the_offline_group(cluster):
+    def wait_for_error(text):
+        wait_until(lambda: text in cluster.run_command("cluster", "reconfigure", "--timeout", 1,
+                                                       check=False).stderr, f"the error '{text}'")
+
+    cluster.kill_nodes(4)
+    cluster.remove_nodes(3, 4)
+    wait_for_error("node 4 to become live (first restart or replace")
+    cluster.kill_nodes(3)
+    wait_for_error("group 1 is offline; start one of node 3, node 4")
+
+
 def test_gateway_answers_transaction_ids_of_a_retired_group(cluster):
     with open_gateway(cluster) as gateway:
         gateway.run_psql("CREATE TABLE item (id bigint PRIMARY KEY)")

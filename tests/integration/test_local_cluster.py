@@ -8,6 +8,7 @@ import psutil
 import pytest
 
 from harness.programs import TESSDB, run_program
+from harness.waiting import wait_until
 
 
 class LocalCluster:
@@ -23,11 +24,16 @@ class LocalCluster:
         if result.returncode == 0:
             status = self.run_json_command("status")
             self.processes = [psutil.Process(process["pid"])
-                              for process in (status["arbitrator"], *status["nodes"])]
+                              for process in (status["arbitrator"], *status["nodes"])
+                              if process["pid"]]
         return result
 
     def stop(self, *arguments, check=True):
         return run_program([TESSDB, "cluster", "stop", "--dir", self.directory, *arguments], check)
+
+    def resize(self, node_count, *arguments, check=True):
+        return run_program([TESSDB, "cluster", "resize", "--dir", self.directory,
+                            "--nodes", node_count, *arguments], check)
 
     def run_json_command(self, *arguments, check=True):
         return json.loads(
@@ -63,6 +69,21 @@ def test_data_survives_stop_and_start(local_cluster):
 
     local_cluster.start()
     assert local_cluster.run_json_command("bench", "verify")["passed"]
+
+
+def test_failed_resize_can_be_undone(local_cluster):
+    local_cluster.start("--nodes", 2)
+    with socket.create_server(("127.0.0.1", local_cluster.base_port + 4 * 3)):  # Node 4's port.
+        assert local_cluster.resize(4, "--timeout", 1, check=False).returncode != 0
+    assert local_cluster.start().stdout.startswith("2 data nodes are live")
+    wait_until(lambda: local_cluster.list_states()[3:] == ["joining"] * 2, "nodes 3 and 4")
+    local_cluster.start()
+    assert len(local_cluster.processes) == 5
+
+    local_cluster.resize(2)
+    assert local_cluster.list_states() == ["live"] * 3
+    assert not any(process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+                   for process in local_cluster.processes[3:])
 
 
 def test_start_restarts_only_missing_processes(local_cluster):
