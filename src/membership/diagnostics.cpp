@@ -20,7 +20,11 @@ bool has_process_of_each_group(const ClusterFacts& facts) {
       groups.insert(facts.get_view().topology.get_group(process.node));
     }
   }
-  return groups.size() == facts.get_view().groups.size();
+  // The view also has an entry for each retired group.
+  const Topology& topology = facts.get_view().topology;
+  return std::ranges::all_of(topology.list_groups(), [&](GroupId group) {
+    return groups.contains(group) || topology.list_partitions(group).empty();
+  });
 }
 
 }  // namespace

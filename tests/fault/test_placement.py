@@ -147,6 +147,15 @@ def test_waiting_retirement_names_the_dead_node_and_the_offline_group(cluster):
     wait_for_error("group 1 is offline; start one of node 3, node 4")
 
 
+def test_status_offers_a_declaration_after_a_group_has_retired(start_cluster):
+    cluster = start_cluster(node_count=6)
+    resize_cluster(Trial(cluster, 1), 4)
+    cluster.pause_and_kill_nodes(ARBITRATOR, 4, 6)
+    cluster.wait_for_status(
+        lambda status: ((status["blocked"] or {}).get("command") or "").endswith("--node 0,4,6"),
+        "the command that ends the wait")
+
+
 def test_gateway_answers_transaction_ids_of_a_retired_group(cluster):
     with open_gateway(cluster) as gateway:
         gateway.run_psql("CREATE TABLE item (id bigint PRIMARY KEY)")
