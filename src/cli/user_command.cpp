@@ -77,7 +77,7 @@ class UserSession {
   Status fetch_users() {
     const ClusterStatus status(client_->get_statuses(1s));
     if (status.list_answers().empty()) {
-      return status.get_reply(NodeId{1}).get_status();
+      return status.get_reply(client_->get_processes().back().id).get_status();
     }
     if (!status.find_serving_node()) {
       return {ErrorCode::kUnavailable, "no data node serves"};

@@ -156,6 +156,12 @@ def test_status_offers_a_declaration_after_a_group_has_retired(start_cluster):
         "the command that ends the wait")
 
 
+def test_user_command_reports_a_stopped_cluster_without_node_1(cluster):
+    resize_cluster(Trial(cluster, 1), 2)
+    cluster.kill_nodes(ARBITRATOR, 3, 4)
+    assert "cannot connect" in cluster.run_command("user", "list", check=False).stderr
+
+
 def test_gateway_answers_transaction_ids_of_a_retired_group(cluster):
     with open_gateway(cluster) as gateway:
         gateway.run_psql("CREATE TABLE item (id bigint PRIMARY KEY)")
