@@ -23,8 +23,9 @@ Status print_outcome(const OutcomeOptions& options) {
     for (const ResultRow& row : result[index].get_rows()) {
       fmt::print("operation {}:", index);
       for (const ValueView value : row) {
-        value.get_type() == ValueType::kText ? fmt::print(" {:?}", value.get_string())
-                                             : fmt::print(" {}", to_string(value));
+        value.get_type() == ValueType::kText
+            ? fmt::print(" {}", quote_excerpt(value.get_string(), std::string::npos))
+            : fmt::print(" {}", to_string(value));
       }
       fmt::print("\n");
     }

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <utility>
 
+#include "common/user_text.h"
 #include "tessdb/status.h"
 
 namespace tessdb {

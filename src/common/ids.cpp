@@ -36,7 +36,7 @@ Result<Epoch> parse_epoch(std::string_view text) {
     return epoch;
   }
   return make_error(ErrorCode::kInvalidArgument,
-                    "epoch is {:?}; expected GENERATION.NUMBER, such as 1.250", text);
+                    "epoch is {}; expected GENERATION.NUMBER, such as 1.250", quote_excerpt(text));
 }
 
 std::string to_string(const TransactionId& id) {
@@ -54,9 +54,9 @@ Result<TransactionId> parse_transaction_id(std::string_view text) {
     return id;
   }
   return make_error(ErrorCode::kInvalidArgument,
-                    "transaction ID is {:?}; expected EPOCH-NONCE-HOME-SEQUENCE, such as "
+                    "transaction ID is {}; expected EPOCH-NONCE-HOME-SEQUENCE, such as "
                     "1.250-9f3c5a7e01b2d468-3-17",
-                    text);
+                    quote_excerpt(text));
 }
 
 std::string get_process_name(NodeId id) {

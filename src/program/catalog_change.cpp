@@ -2,33 +2,42 @@
 
 #include <fmt/format.h>
 
+#include "common/user_text.h"
+
 namespace tessdb {
 namespace {
 
+std::string quote_name(std::string_view name) { return quote_excerpt(name, 200); }
+
 struct ChangeDescriber {
   std::string operator()(const CreateTable& change) const {
-    return fmt::format("create table {:.200?}", change.schema.name);
+    return fmt::format("create table {}", quote_name(change.schema.name));
   }
   std::string operator()(const DropTable& change) const {
-    return fmt::format("drop table {:.200?}", change.table);
+    return fmt::format("drop table {}", quote_name(change.table));
   }
   std::string operator()(const AddColumn& change) const {
-    return fmt::format("add column {:.200?} to table {:.200?}", change.column.name, change.table);
+    return fmt::format("add column {} to table {}", quote_name(change.column.name),
+                       quote_name(change.table));
   }
   std::string operator()(const CreateIndex& change) const {
-    return fmt::format("create index {:.200?} of table {:.200?}", change.index.name, change.table);
+    return fmt::format("create index {} of table {}", quote_name(change.index.name),
+                       quote_name(change.table));
   }
   std::string operator()(const AddUniqueKey& change) const {
-    return fmt::format("add unique key {:.200?} to table {:.200?}", change.key.name, change.table);
+    return fmt::format("add unique key {} to table {}", quote_name(change.key.name),
+                       quote_name(change.table));
   }
   std::string operator()(const FinishIndex& change) const {
-    return fmt::format("finish index {:.200?} of table {:.200?}", change.name, change.table);
+    return fmt::format("finish index {} of table {}", quote_name(change.name),
+                       quote_name(change.table));
   }
   std::string operator()(const DropIndex& change) const {
-    return fmt::format("drop index {:.200?} of table {:.200?}", change.name, change.table);
+    return fmt::format("drop index {} of table {}", quote_name(change.name),
+                       quote_name(change.table));
   }
   std::string operator()(const TruncateTable& change) const {
-    return fmt::format("truncate table {:.200?}", change.table);
+    return fmt::format("truncate table {}", quote_name(change.table));
   }
   std::string operator()(const FinishRestore& change) const {
     return fmt::format("finish restore {:016x}", change.restore_id);
@@ -36,7 +45,7 @@ struct ChangeDescriber {
   std::string operator()(const ReplaceTables& change) const {
     std::string names;
     for (const TableReplacement& replacement : change.replacements) {
-      names += fmt::format(" {:.200?}", replacement.table);
+      names += fmt::format(" {}", quote_name(replacement.table));
     }
     return fmt::format("replace or drop tables{:.1000}", names);
   }

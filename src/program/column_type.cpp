@@ -99,8 +99,8 @@ Result<ColumnType> parse_column_type(std::string_view text) {
     std::ranges::transform(kTypes.begin() + 1, kTypes.end(), std::back_inserter(names),
                            &TypeInfo::name);
     return make_error(ErrorCode::kInvalidArgument,
-                      "the type is {:?}; expected one of {}, or a form such as decimal(12,2)",
-                      text.substr(0, kMaxNameSize), fmt::join(names, ", "));
+                      "the type is {}; expected one of {}, or a form such as decimal(12,2)",
+                      quote_excerpt(text), fmt::join(names, ", "));
   }
   modifier.variant = info->variant;
   const ColumnType type{info->type, modifier};

@@ -1,6 +1,5 @@
 #include "program/conversion.h"
 
-#include <boost/locale/utf.hpp>
 #include <charconv>
 #include <cmath>
 
@@ -256,29 +255,6 @@ Result<Value> assign_value(ValueView value, const ColumnType& type) {
   const ValueView assigned = assign_value(value, type, arena, error);
   TESSDB_RETURN_IF_ERROR(error);
   return Value(assigned);
-}
-
-std::size_t get_valid_text_size(std::string_view text) {
-  namespace utf = boost::locale::utf;
-  constexpr std::uint64_t kLowBits = 0x0101010101010101;
-  const char* position = text.begin();
-  while (position != text.end()) {
-    // Subtracting 1 sets the high bit of a zero byte.
-    if (text.end() - position >= 8) {
-      const auto word = load_unaligned<std::uint64_t>(position);
-      if (((word | (word - kLowBits)) & kLowBits << 7) == 0) {
-        position += sizeof(word);
-        continue;
-      }
-    }
-    const char* next = position;
-    const utf::code_point code_point = utf::utf_traits<char>::decode(next, text.end());
-    if (code_point == 0 || !utf::is_valid_codepoint(code_point)) {
-      break;
-    }
-    position = next;
-  }
-  return position - text.begin();
 }
 
 std::size_t count_characters(std::string_view text) {

@@ -28,8 +28,6 @@ bool has_value_rules(const ColumnType& type);
 ValueView assign_value(ValueView value, const ColumnType& type, ScratchArena& arena, Status& error);
 Result<Value> assign_value(ValueView value, const ColumnType& type);
 
-// Returns the size of the longest prefix of `text` that is UTF-8 without a zero byte.
-std::size_t get_valid_text_size(std::string_view text);
 std::size_t count_characters(std::string_view text);
 std::string_view trim_spaces(std::string_view text);
 // Removes the trailing spaces beyond `max_length` characters.

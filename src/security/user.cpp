@@ -50,7 +50,7 @@ Result<Role> parse_user_role(std::string_view name) {
     }
   }
   return make_error(ErrorCode::kInvalidArgument,
-                    "role is {:.20?}; expected read, write, gateway or admin", name);
+                    "role is {}; expected read, write, gateway or admin", quote_excerpt(name));
 }
 
 Status validate_user_name(std::string_view name) {
@@ -61,8 +61,8 @@ Status validate_user_name(std::string_view name) {
   };
   if (name.empty() || name.size() > kMaxSize || !std::ranges::all_of(name, is_allowed)) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "user name is {:.100?}; expected 1 to {} letters, digits, '_', '-' or '.'",
-                      name, kMaxSize);
+                      "user name is {}; expected 1 to {} letters, digits, '_', '-' or '.'",
+                      quote_excerpt(name, 100), kMaxSize);
   }
   return {};
 }

@@ -29,7 +29,7 @@ std::string format_value(const T& value) {
   } else if constexpr (std::is_enum_v<T>) {
     return fmt::to_string(static_cast<int>(value));
   } else if constexpr (std::is_same_v<T, std::string>) {
-    return fmt::format("{:?}", value.substr(0, 200));
+    return quote_excerpt(value, 200);
   } else if constexpr (fmt::is_formattable<T>::value) {
     return fmt::format("{}", value);
   } else if constexpr (requires { value.has_value(); }) {

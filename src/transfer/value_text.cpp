@@ -1,6 +1,5 @@
 #include "transfer/value_text.h"
 
-#include <absl/strings/escaping.h>
 #include <absl/time/civil_time.h>
 
 #include <algorithm>
@@ -177,14 +176,6 @@ void append_value_text(Buffer& output, ValueView value) {
     case ValueType::kDouble:
       return output.append(to_string(value));
   }
-}
-
-std::string quote_excerpt(std::string_view text) {
-  constexpr std::size_t kMaxSize = 60;
-  const std::string excerpt(text.substr(0, kMaxSize));
-  return fmt::format(
-      "\"{}{}\"", is_utf8(excerpt) ? absl::Utf8SafeCHexEscape(excerpt) : absl::CHexEscape(excerpt),
-      text.size() > kMaxSize ? "..." : "");
 }
 
 }  // namespace tessdb::transfer

@@ -26,7 +26,4 @@ Result<ValueView> parse_value(const ColumnType& type, std::string_view text,
 // Appends a form that parse_value reads back exactly; nothing for null.
 void append_value_text(Buffer& output, ValueView value);
 
-// Returns `text` in quotes, shortened and with control characters escaped, for an error message.
-std::string quote_excerpt(std::string_view text);
-
 }  // namespace tessdb::transfer

@@ -11,7 +11,8 @@ import psycopg
 import pytest
 from psycopg import errors
 
-from harness.sql_servers import open_gateway
+from harness.programs import run_program
+from harness.sql_servers import POSTGRES_PROGRAMS, open_gateway
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.sanitizer
@@ -235,3 +236,12 @@ def test_mutated_messages_never_break_the_session(connection):
             assert b"XX000" not in reply
             reply_kinds.add(kind)
     assert {b"D", b"E"} <= reply_kinds
+
+
+def test_user_name_with_invalid_utf8_is_an_ordinary_login_failure(gateway):
+    result = run_program(["env", "PGPASSWORD=x", "PGUSER=\udcda", POSTGRES_PROGRAMS / "psql",
+                          "-h", "127.0.0.1", "-p", gateway.port, "-c", "SELECT 1"],
+                         check=False, errors="replace")
+    assert result.returncode == 2
+    assert "FATAL" in result.stderr
+    assert gateway.run_psql("SELECT 1") == "1"

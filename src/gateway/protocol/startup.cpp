@@ -34,8 +34,8 @@ User authenticate_user(ClientStream& stream, GatewayState& gateway, const std::s
   using namespace std::string_view_literals;
   const auto get_reply = [&](const Result<std::string>& reply) {
     if (!reply.is_ok()) {
-      throw SqlError(sqlstate::kInvalidPassword, "password authentication failed for user {:?}",
-                     name);
+      throw SqlError(sqlstate::kInvalidPassword, "password authentication failed for user {}",
+                     quote_excerpt(name, 100));
     }
     return *reply;
   };

@@ -73,12 +73,12 @@ class GatewayWorker::Session {
       append_report(stream.get_output(), "FATAL", SqlError(end.code, "{}", end.reason));
     } catch (const SqlError& error) {
       ++gateway_.rejection_count;
-      spdlog::warn("rejected the connection from {}: {:?}", tessdb::to_string(peer_),
-                   std::string_view(error.what()));
+      spdlog::warn("rejected the connection from {}: {}", tessdb::to_string(peer_),
+                   quote_excerpt(error.what(), 1000));
       append_report(stream.get_output(), "FATAL", error);
     } catch (const std::exception& error) {
-      spdlog::error("session of {} failed: {:?}", tessdb::to_string(peer_),
-                    std::string_view(error.what()));
+      spdlog::error("session of {} failed: {}", tessdb::to_string(peer_),
+                    quote_excerpt(error.what(), 1000));
       append_report(stream.get_output(), "FATAL",
                     SqlError(sqlstate::kInternalError, "{}", error.what()));
     }

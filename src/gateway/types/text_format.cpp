@@ -3,6 +3,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "common/user_text.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/array_value.h"
 #include "gateway/types/datetime.h"
