@@ -37,3 +37,32 @@ The first form with one request for each transaction (6918345), on the same mach
 | 250,000 | 0.90 | 2.43 |
 | 400,000 | 2.42 | 6.46 |
 | 550,000 | 365 | 4,653, with 1.7 million errors |
+
+## Roofline
+
+At 1,000,000 tx/s, 24 cores have 24 µs for each transaction. A profile of 6 nodes on a shared machine showed about 23 µs of user
+time and 5 frames for each transaction. An unbatched packet costs an estimated 6 µs at its two ends. So the target needs user time near
+12 µs and at most two packets for each transaction. With 840 directed links, that is one packet on each link every 420 µs, and six such
+hops leave almost nothing of 5 ms at p99. These are estimates, not measurements. The log would need 770 MB/s.
+
+## After the speed work: a regression
+
+466a38a, built with a profile, alternated three times with the baseline on one machine. **It misses every throughput and latency target,
+and its tail is worse than that of 6918345**, which had been measured on another machine.
+
+| Commit | tx/s | Seconds | p50, ms | Worst p99, ms |
+|---|---|---|---|---|
+| d1cc6fe, optimistic | 219,000 | 20 | 2.10, 1.77, 1.69 | 569 (the host withheld 19 s of CPU time), 3.54, 3.63 |
+| d1cc6fe, optimistic | 260,000 | 4 | 1.75, 1.77, 2.10 | 4.96, 3.44, 4.42 |
+| 466a38a, optimistic | 200,000 | 20 | 2.46, 2.61 | 5.66, 6.02 |
+| 466a38a | 250,000 | 40 | 1.26, 1.37 | 4.48, 4.77 |
+| 466a38a | 300,000 and 240,000 | 60 | 1.26, 1.45 | 5.31, 5.57 |
+| 466a38a | 400,000 and 500,000 | 3 | 1.66, 2.46 | 6.98, 12.9 |
+
+The output of the second round of 466a38a was lost: its final `bench verify` failed five times because primaries kept changing, and the
+error displaced the figures. Its 60 s run at 270,000 tx/s missed too. The balancer has since been made to wait for long scans.
+
+The cause is not established. Four changes lie in between, and none was measured alone with this workload: six partitions for each worker
+(six times the replication batches, close records and checkpoints), workers that sleep between batches instead of polling, pacing on
+loopback links, and votes that the backup forwards. `cluster.partitions_per_worker=1` and `network.batch_interval=0us` undo the first two,
+and are the next experiment. The mistake was to land all four on local profiles and measure them only together.
