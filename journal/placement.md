@@ -35,8 +35,9 @@ behind a report which the node has already sent.
 
 It acted on every interval. Nodes report at different times, so each start or end of a load looked like skew
 for a second. `bench verify` on 24 nodes caused eight changes in 1.2 s, each of which ended its scans, and it
-failed five times in a row. The leader now needs three uneven intervals, and waits while a scan is open for
-longer than one.
+failed five times in a row. With three uneven intervals as the condition, five partitions still moved two or three
+times after a bulk load: the same difference in report times had made the growing groups look uneven. The leader
+now needs steady sizes and eight uneven intervals, and waits while a scan is open for longer than one.
 
 ## Found by the simulator
 

@@ -30,7 +30,8 @@ std::vector<Member> list_voters(const View& view) {
 }
 
 bool is_single_node_cluster(const View& view) {
-  return view.groups.size() == 1 && view.groups.front().live.size() == 1;
+  return std::ranges::count(view.groups, false, &GroupView::is_vacant) == 1 &&
+         list_voters(view).size() == 2;
 }
 
 bool is_quorum(const View& view, const NodeSet& nodes) {

@@ -7,8 +7,6 @@
 namespace tessdb {
 namespace {
 
-// Counts for each partition, so that small databases are spread by partition count.
-constexpr double kBasePartitionBytes = 16 * kMiB;
 // A move for memory must leave this many partition sizes between source and target, so that the
 // next measurement does not reverse it.
 constexpr double kMemoryMargin = 0.4;

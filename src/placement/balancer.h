@@ -18,6 +18,8 @@ struct ClusterLoad {
 // Returns true if a scan postpones all changes.
 bool has_long_scan(const ClusterLoad& load);
 
+// Counts for each partition, so that small databases are spread by partition count.
+inline constexpr double kBasePartitionBytes = 16 * kMiB;
 // A group takes a partition only while its rows stay below this share of its memory limit.
 inline constexpr double kMaxMemoryShare = 0.85;
 

@@ -1,14 +1,29 @@
 #include "placement/placement_leader.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace tessdb {
 namespace {
 
 // The median of this many samples ignores the stall of a failover and the burst after it.
 constexpr std::size_t kSampleCount = 5;
-// Nodes report at different times, so every change of the load looks uneven for an interval.
-constexpr std::size_t kMinUnevenIntervalCount = 3;
+// Changes for load need this many uneven intervals, so that short phases of a workload cause none.
+constexpr std::size_t kMinUnevenIntervalCount = 8;
+// The intervals between two rounds of such changes. A scan that is repeated becomes long meanwhile.
+constexpr std::size_t kPauseIntervalCount = 2;
+
+// Nodes report at different times, so their sizes cannot be compared during a bulk load.
+bool are_sizes_steady(const std::vector<std::deque<PartitionLoad>>& partitions) {
+  constexpr double kMaxChange = 0.05;
+  double first_bytes = 0;
+  double last_bytes = 0;
+  for (const std::deque<PartitionLoad>& samples : partitions) {
+    first_bytes += kBasePartitionBytes + static_cast<double>(samples.front().bytes);
+    last_bytes += kBasePartitionBytes + static_cast<double>(samples.back().bytes);
+  }
+  return std::abs(last_bytes - first_bytes) <= kMaxChange * last_bytes;
+}
 
 double find_median_rate(const std::deque<PartitionLoad>& samples) {
   std::vector<PartitionLoad> sorted(samples.begin(), samples.end());
@@ -50,7 +65,7 @@ const std::vector<PlacementChange>& PlacementLeader::plan_changes(const View& vi
   const std::size_t sample_count =
       samples_.empty() ? 0
                        : std::ranges::min(samples_, {}, &std::deque<PartitionLoad>::size).size();
-  if (sample_count == 0) {
+  if (sample_count == 0 || !are_sizes_steady(samples_)) {
     return changes_;
   }
   ClusterLoad load{.memory_limits = memory_limits_};
@@ -67,7 +82,11 @@ const std::vector<PlacementChange>& PlacementLeader::plan_changes(const View& vi
   std::vector<PlacementChange> required_changes =
       plan_placement_changes(view.topology, load, complete_groups, without_load);
   if (is_new_interval) {
-    uneven_interval_count_ = changes_ == required_changes ? 0 : uneven_interval_count_ + 1;
+    if (changes_ == required_changes) {
+      uneven_interval_count_ = 0;
+    } else if (++uneven_interval_count_ > kMinUnevenIntervalCount) {
+      uneven_interval_count_ = kMinUnevenIntervalCount - kPauseIntervalCount;
+    }
   }
   if (uneven_interval_count_ < kMinUnevenIntervalCount) {
     changes_ = std::move(required_changes);

@@ -106,7 +106,7 @@ ClusterOptions draw_cluster_options(Random& random, const RunOptions& run_option
   if (run_options.fault_classes.contains("placement")) {
     options.config.placement = {
         .min_worker_rate = random.draw_element<std::uint32_t>({10, 2000, 2000}),
-        .load_interval = random.draw_element<Duration>({100ms, 100ms, 200ms}),
+        .load_interval = random.draw_element<Duration>({20ms, 50ms, 200ms}),
         .max_moves_per_group = random.draw_element<std::uint32_t>({1, 2, 4})};
   }
   options.client_count = random.draw_between(2, 3);
