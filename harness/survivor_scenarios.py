@@ -60,6 +60,11 @@ def kill_peers_after_split(trial: Trial) -> None:
     with trial.split_network(other_processes, rack, waits_for_rejoin=False,
                              remaining_links=peer_links):
         time.sleep(1)
+    if trial.waits_for_reconnection:
+        trial.cluster.wait_for_status(
+            lambda status: "does not list" in status["nodes"][trial.node_id - 1]["reason"]
+            and all(status["nodes"][node_id - 1]["serving"] for node_id in rack
+                    if node_id != trial.node_id), "the rack to reconnect")
     peers = _kill_peers(trial)
     trial.cluster.network.heal()
     _serve_without_peers(trial, peers)

@@ -22,6 +22,8 @@ class Trial:
     pause_seconds: float = 0.3
     absence_seconds: float = 6  # How long the target is absent before its peers die.
     destroys_disks: bool = False  # Whether those peers return with empty disks.
+    # On a busy machine, reconnecting after a split can take longer than a group may stay silent.
+    waits_for_reconnection: bool = False
     loss_percent: float = 5  # Of the packets from and to a lossy node.
     excess_rate: int = 5_000_000  # The additional load of the overload scenario.
     events: list[Json] = dataclasses.field(default_factory=list)
