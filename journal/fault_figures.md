@@ -1,0 +1,138 @@
+# Fault figures
+
+## Runs behind docs/performance_faults.md
+
+One 32-core virtual machine, release builds without a profile. The code changed while the runs took place, and
+there was time for only one pass, so the rows come from several commits.
+
+| Commit | Runs |
+|---|---|
+| 27e285b | Groups of 2: the rack, all `kill_peers_*`, `pause_last_replica`, `isolate_last_replica`. The ledger checks passed; `bench verify` was aborted twice because the balancer moved partitions during its scans |
+| f6d1750 | `combine_long_absences` |
+| dbd0761 | Groups of 3, except the offline groups; the recovery at 7 GB |
+| a3fc2a7 | Groups of 2: kill, pause, split and `kill_group_at_once` (verify aborted likewise). Offline groups of 2 and 3 |
+| ad26872 | Packet loss |
+
+`kill_peers_after_split` then killed the peers just before the heal. It now does so just after it.
+
+## Targets that were missed
+
+| Target | Result | Cause |
+|---|---|---|
+| Service 500 ms after a pause of 10 minutes | 6.9 s (11.1 s before the fetch had a window) | One worker applies 0.9 GB of log. At first the other groups failed too, after `max_durable_lag`; the group now goes offline meanwhile |
+| A pause stalls at most 40 ms | 45 ms | 30 ms of it is the suspicion timeout. Release 0.1.0's mechanism gave 36 to 42 ms on this host |
+| A request for an offline group fails within 50 ms | 121 ms for requests in flight at a kill, 607 ms at a pause | They wait for the seal |
+| p99 of 2 ms with a node down | 1.5 ms on a quiet host, 3.2 ms with 6% steal | Without a fault it was 1.5 to 2.3 ms |
+
+## Findings
+
+- **A rack's loss stalled 163 ms although the view took 33 ms.** A quarter of the clients had both view subscriptions
+  in that rack, and tried two more nodes every 30 ms. With ten at once, the worst of ten trials is 70 ms.
+- **The stall at the heal of a split** was 13 to 69 ms at dbe7d65 and 87 to 273 ms at a3fc2a7. The first suspect, ef3b577,
+  was reverted in between, so it was not the only cause.
+- **An idle client reported an offline group after its return,** from a stale view. The ledger check found it.
+- **The history recorder cannot time discarded commits.** It stops at the first lock of the dead group, and showed 56 ms where
+  the generator was acknowledged for 1 s. The intervals now carry the highest commit epoch.
+- **Eight pauses at a fixed period did not break release 0.1.0** in the simulator. They must follow each readmission, so that
+  the backoff reaches 6.4 s.
+- **The first minute after a load** often had 10 to 28% steal on this host, which explains the kill stall in groups of 3.
+- **Restore speed** was not the way to a faster recovery: a worker installs 2.6 GB/s with a flat profile. Serving before
+  the backups have restored was: 11.2, 9.9 and 7.1 s became 4.6, 4.8 and 4.8 s (three old runs, then three new).
+
+## Simulator sweeps
+
+| Commit | First seed | Seeds | Failures |
+|---|---|---|---|
+| ad26872 | 1000000 | 20,000 | 0 |
+| dbe7d65 | 2000000 | 9,000 | 5: two needless seals, a view livelock with a P5 violation, an outcome of an expired session, a unique key backfill |
+| 27e285b | 3000000 | 6,000 | 2: that backfill, and a learner that skipped records |
+| f6d1750 | 4000000 | 7,000 | 0 |
+| a3fc2a7 | 5000000 | 3,000 | 0 |
+
+## Release 0.1.0
+
+24 nodes and the load generator share one virtual machine (32 AMD EPYC vCPUs, 125 GiB, one disk), with
+default settings, 2 million subscribers and `telco` at 250,000 tx/s.
+
+```sh
+scripts/benchmark_faults.sh --scenario NAME --replicas GROUP_SIZE --trials COUNT
+```
+
+Each figure is the worst of all trials, and every fifth trial targets the leader. A **stall** is the longest
+latency of any request, and a **late** request takes over 5 ms. All ledger checks and `bench verify` passed. No
+request failed or had an unknown outcome, except where the client's side may not serve.
+[benchmarks.md](../docs/benchmarks.md) defines the scenarios.
+
+
+### Crashes and splits
+
+| Scenario | Trials | Figure | Goal | Groups of 2 | Groups of 3 |
+|---|---|---|---|---|---|
+| `kill_node` | 30; 20 | Stall | 50 ms | 36 ms | 35 ms |
+| | | Stall at the rejoin | 50 ms | 27 ms | 27 ms |
+| `kill_all_but_one_per_group` | 10 | Serves after | 500 ms | 117 ms | 176 ms |
+| | | All live after their restart | | 4.6 s | 10 s |
+| `kill_arbitrator_then_node` | 10 | Stall at the first kill; at the second | None; survives | 9 ms; 28 ms | 8 ms; 75 ms |
+| `split_replicas` | 10 | Stall on the arbitrator's side | 1 s | 528 ms | 552 ms |
+| | | The other side refuses after | 1.5 s | 1.10 s | 1.09 s |
+| `split_between_groups`, `split_without_arbitrator` | 2 each | Both sides refuse after | 1.5 s | 1.04 s | 1.04 s |
+| | | All live after the heal | | 147 ms | 220 ms |
+| `isolate_node`, 3 s | 3 | Live after the heal | 1 s | 361 ms | |
+| `restart_nodes_in_turn` | 1 | Stall | No error | 21 ms | |
+
+### Pauses and slow nodes
+
+| Scenario | Trials | Figure | Goal | Groups of 2 | Groups of 3 |
+|---|---|---|---|---|---|
+| `pause_node`, 300 ms | 10 | Stall | 100 ms | 37 ms | 40 ms |
+| | | Late requests | 2,500 | 898 | 1,081 |
+| | | Late share in other groups | 1% | Under 0.1% | 0 |
+| | | Live after waking | 500 ms | 52 ms | 56 ms |
+| `kill_peers_of_paused_node` | 10 | Stall; no loss and no cluster recovery | | 105 ms | 300 ms |
+| `throttle_node` | 2 | Stall in the first 5 s; afterwards | No delay after 5 s | 282 ms; 5 ms | 244 ms; 36 ms |
+
+Pauses of other lengths, with groups of 2 and one trial each (`--pause-ms`). The cluster resumed by itself and
+without a recovery every time. A paused group leaves no quorum, so all nodes refuse requests after 1 s.
+
+| Stall, ms | 10 ms | 100 ms | 1 s | 6 s | 30 s |
+|---|---|---|---|---|---|
+| `pause_node` | 12 | 36 | 35 | 37 | 38 |
+| `pause_worker_thread` | 11 | 38 | 36 | 35 | 36 |
+| `pause_group` | 12 | 105 | 1,060 | Errors | Errors |
+| `pause_all_processes` | 14 | 112 | 1,261 | Errors | Errors |
+
+### Higher load and overload
+
+These runs have groups of 2.
+
+| Arguments | Goal | Result |
+|---|---|---|
+| `kill_node:3 --rate 750000 --hold 5` | p99 ≤ 5 ms with a node down | At most 0.2% late; stall 28 ms |
+| `pause_node kill_node --rate 1250000 --hold 1` | Stall ≤ 150 ms | 54 ms for the pause, 45 ms for the kill and 61 ms at the rejoin |
+| `inject_no_fault:1 --rate 2000000 --hold 1800` | At most one false suspension | None in 3.6 billion transactions; p99 2.3 ms |
+| `inject_no_fault:1 --nodes 24 --subscribers 24000 --rate 5000 --hold 30`, under `taskset` with 2 CPUs | Stays available | No error or view change; stall 34 ms |
+| `overload_cluster:5 --hold 3 --excess-rate 1500000 2500000 3250000 4000000 7000000` | 80% of the peak rate; bounded memory; normal latency after 1 s | The peak is 4.24 million tx/s. Of 7.25 million, 3.93 million complete, and the generator cannot send the rest. Memory +3%; stall 4 ms after 1 s |
+
+In the last 15 minutes of the run at 2 million tx/s, all nodes together grew by 28 MB while they retained the outcomes of
+990 million more writes. That is 0.03 bytes for each; the goal is 1 byte.
+
+### Limits
+
+- A rejoin raises the memory of the node's peer by under 5% at 250,000 tx/s. That becomes 11% for 16 simultaneous
+  restarts, 16% at 750,000 tx/s and 19% at 1.25 million tx/s, of about 420 MB.
+- The host withheld under 1% of the CPU time in these trials. In periods with 10 to 25%, a kill stalled requests for up to
+  127 ms, a pause for 156 ms and a split for 1.8 s, still without an error.
+
+### Cluster size
+
+`scripts/benchmark_cluster_size.sh`, with 150 tx/s for each node. Figures are means for each node.
+
+| Nodes | Control frames received per second | The same, at the leader | Connections | Resident memory | View change after three kills, ms |
+|---|---|---|---|---|---|
+| 6 | 131 | 245 | 14 | 28 MB | 8, 6, 6 |
+| 24 | 131 | 1,054 | 49 | 28 MB | 9, 14, 11 |
+| 72 | 130 | 3,193 | 145 | 29 MB | 22, 26, 25 |
+| 144 | 129 | 6,438 | 285 | 29 MB | 42, 48, 44 |
+
+With `--nodes 144 --subscribers 144000 --rate 20000`, in one trial each, `kill_node` stalled requests for 36 ms and
+`split_replicas` for 445 ms.
