@@ -7,6 +7,7 @@ import pytest
 
 from harness.cluster import ARBITRATOR
 from harness.programs import TESSDB, run_program
+from harness.waiting import wait_until
 
 
 @pytest.mark.parametrize("killed_ids, restarted_ids, expected", [
@@ -24,7 +25,11 @@ def test_printed_command_starts_the_cluster(cluster, under_load, killed_ids, res
             lambda status: status["blocked"] and status["blocked"]["command"] == command,
             "the advice")
         assert f"\n  {command}\n" in cluster.run_command("status").stdout
-        run_program([TESSDB, *shlex.split(command)[1:]], input="yes\n")
+        arguments = [TESSDB, *shlex.split(command)[1:]]
+        # The command refuses a process that has answered within the last control_timeout.
+        wait_until(lambda: "still answers" not in run_program(arguments, False, input="no").stderr,
+                   "the last answers to expire")
+        run_program(arguments, input="yes\n")
         cluster.wait_until_live()
         assert cluster.get_status()["blocked"] is None
 
