@@ -29,7 +29,12 @@ there was time for only one pass, so the rows come from several commits.
 - **A rack's loss stalled 163 ms although the view took 33 ms.** A quarter of the clients had both view subscriptions
   in that rack, and tried two more nodes every 30 ms. With ten at once, the worst of ten trials is 70 ms.
 - **The stall at the heal of a split** was 13 to 69 ms at dbe7d65 and 87 to 273 ms at a3fc2a7. The first suspect, ef3b577,
-  was reverted in between, so it was not the only cause.
+  was reverted in between, so it was not the only cause. It affects few requests, about 250 ms after the readmission.
+- **A peer that dies at the instant of a heal** can still take its group offline for a moment, if the new connections need over
+  400 ms. That happened at a load average of 50 to 90 on 32 cores, and not on the quiet machine. Resetting a control link as soon as
+  a silent peer is heard did not help (2 of 8 runs still failed, and 4 of 8 heals stalled 250 ms), so it was dropped.
+- **Throughput without faults** did not change measurably with witnesses and offline groups. At 4 million tx/s, in alternating runs of
+  6 s, the servers took 6.05, 6.42 and 6.00 µs for each transaction at f4e73c9, and 6.08, 6.20 and 6.03 µs at 9885d7a.
 - **An idle client reported an offline group after its return,** from a stale view. The ledger check found it.
 - **The history recorder cannot time discarded commits.** It stops at the first lock of the dead group, and showed 56 ms where
   the generator was acknowledged for 1 s. The intervals now carry the highest commit epoch.
