@@ -31,8 +31,9 @@ def run_without_failure(cluster, *arguments, rate=4000, duration_seconds=1):
 @pytest.mark.parametrize("workload", SHARES_BY_WORKLOAD)
 def test_workload_follows_its_mix(cluster, workload):
     load_workload(cluster, 5000, workload)
-    # These transactions share one lock, and 4,000 per second overload a sanitized cluster.
-    rate, seconds = (200, 10) if IS_SANITIZED and workload == "hot_debit_insert" else (4000, 3)
+    # 4,000 of these transactions per second overload a sanitized cluster.
+    reduced_loads = {"hot_debit_insert": (200, 10), "charging": (400, 15)} if IS_SANITIZED else {}
+    rate, seconds = reduced_loads.get(workload, (4000, 3))
 
     report = run_without_failure(cluster, "--workload", workload, rate=rate,
                                  duration_seconds=seconds)
