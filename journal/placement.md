@@ -31,6 +31,18 @@ behind a report which the node has already sent.
 | The retained log divided among the partitions | 472 MB |
 | One record buffer for each worker; disk buffers shrink after a bulk load | 413 MB |
 
+Latency was another matter. These are worst p99s of single runs of 4 or 5 s on 24 nodes, on hosts whose noise is
+as large as some of the differences:
+
+| Partitions for each worker | `telco` at 2.5 million tx/s, ms | `charging` at 250,000 tx/s, ms |
+|---|---|---|
+| 1 | 4.0, 12 | 2.2, 5.2 |
+| 2 | 3.9 | 3.2 |
+| 6 | 5.9, 8.5, 18 | 4.0, 4.3, 5.2 |
+
+The cost was not profiled. The default aims at 48 partitions: six for each worker of a small cluster, and two from 17
+workers on. While partitions moved at 2 million tx/s, the p99 of a 4 s run was 9 to 38 ms.
+
 ## The balancer's first version
 
 It acted on every interval. Nodes report at different times, so each start or end of a load looked like skew

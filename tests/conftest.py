@@ -9,10 +9,11 @@ import pytest
 from harness.cluster import ClusterOptions, open_cluster
 from harness.network import can_create_namespaces
 from harness.ports import reserve_ports
-from harness.programs import read_log_tail
+from harness.programs import PROJECT_DIRECTORY, read_log_tail
 
 # By default, TSan changes only the exit code, which a killed process does not have.
-os.environ.setdefault("TSAN_OPTIONS", "halt_on_error=1")
+os.environ.setdefault(
+    "TSAN_OPTIONS", f"halt_on_error=1 suppressions={PROJECT_DIRECTORY}/tests/tsan_suppressions.txt")
 
 
 @pytest.fixture

@@ -46,6 +46,24 @@ Status make_missing_load_error(const View* view) {
   return {ErrorCode::kUnavailable, "a primary has not reported the size of its partition"};
 }
 
+Status check_addresses(const Topology& current, const Topology& desired) {
+  for (const NodeId node : desired.list_processes()) {
+    if (!current.has_process(node)) {
+      continue;
+    }
+    const NodeDescription& expected = current.get_description(node);
+    if (const NodeDescription& actual = desired.get_description(node);
+        actual.host != expected.host || actual.port != expected.port) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the address of {} is {}:{}; expected {}:{}, because a reconfiguration "
+                        "only adds and retires data nodes",
+                        describe_processes({node}), actual.host, actual.port, expected.host,
+                        expected.port);
+    }
+  }
+  return {};
+}
+
 Status check_new_nodes(const ClusterStatus& status, const std::vector<NodeId>& nodes) {
   for (const NodeId node : nodes) {
     if (const Result<NodeStatus>& reply = status.get_reply(node); !reply.is_ok()) {
@@ -66,6 +84,7 @@ Status start_reconfiguration(ClusterSession& session, const Topology& desired,
     return {ErrorCode::kUnavailable, "no data node serves"};
   }
   const Topology& current = status.find_view()->topology;
+  TESSDB_RETURN_IF_ERROR(check_addresses(current, desired));
   TESSDB_ASSIGN_OR_RETURN(next, apply_desired_nodes(current, desired.nodes));
   const std::vector<NodeId> new_nodes =
       select_processes(next, [&](NodeId node) { return !current.has_process(node); });

@@ -17,6 +17,18 @@ const ProcessConfig& ClusterConfig::get_process(NodeId id) const {
   return *process;
 }
 
+// Each partition of a worker adds to its latency near saturation, but lets the cluster grow.
+std::uint32_t ClusterConfig::get_partitions_per_worker() const {
+  constexpr std::uint32_t kPreferredPartitionCount = 48;
+  std::uint32_t worker_count = 0;
+  for (const ProcessConfig& process : processes) {
+    worker_count +=
+        process.id == kArbitratorId ? 0 : process.worker_count.value_or(defaults.worker_count);
+  }
+  return defaults.partitions_per_worker.value_or(
+      std::clamp(kPreferredPartitionCount / std::max(worker_count, 1U), 2U, 6U));
+}
+
 void ClusterConfig::assign_groups() {
   topology = {};
   topology.nodes.resize(processes.back().id.value + 1, {.stage = NodeStage::kRetired});

@@ -31,7 +31,8 @@ struct ProcessConfig {
 struct ClusterDefaults {
   std::uint16_t replica_count = 2;
   std::uint16_t worker_count = 1;
-  std::uint16_t partitions_per_worker = 6;
+  std::optional<std::uint16_t>
+      partitions_per_worker;  // By default, it depends on the worker count.
 };
 
 inline constexpr UniformShape kDefaultShape;
@@ -54,6 +55,7 @@ struct ClusterConfig {
   [[nodiscard]] const ProcessConfig* find_process(NodeId id) const;
   // Precondition: the file lists `id`.
   [[nodiscard]] const ProcessConfig& get_process(NodeId id) const;
+  [[nodiscard]] std::uint32_t get_partitions_per_worker() const;
   // Derives `topology` from `processes` and `defaults`, without partitions.
   void assign_groups();
 

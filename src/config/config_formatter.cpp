@@ -20,7 +20,7 @@ replica_count = {}
 # Worker threads of each data node
 worker_count = {}
 # `tessdb cluster init` creates this many partitions for each worker. The cluster can grow by that
-# factor.
+# factor. The default is 48 divided by the number of workers, but from 2 to 6.
 partitions_per_worker = {}
 
 # The arbitrator holds no rows. It decides which side of a network partition serves.
@@ -91,7 +91,7 @@ std::string format_settings(std::string_view table_name, Settings& settings) {
 std::string format_config(const ClusterConfig& config) {
   std::string text =
       fmt::format(kClusterTemplate, config.defaults.replica_count, config.defaults.worker_count,
-                  config.defaults.partitions_per_worker, format_process(config.processes.front()));
+                  config.get_partitions_per_worker(), format_process(config.processes.front()));
   for (const ProcessConfig& node : std::span(config.processes).subspan(1)) {
     text += fmt::format("\n[[node]]\nid = {}\n{}", node.id, format_process(node));
   }

@@ -110,7 +110,10 @@ Result<ClusterConfig> read_config(const toml::table& root) {
   TableReader cluster_reader(root.get("cluster"), "cluster");
   cluster_reader.read_field("replica_count", config.defaults.replica_count);
   cluster_reader.read_field("worker_count", config.defaults.worker_count);
-  cluster_reader.read_field("partitions_per_worker", config.defaults.partitions_per_worker);
+  if (cluster_reader.find_value("partitions_per_worker") != nullptr) {
+    cluster_reader.read_field("partitions_per_worker",
+                              config.defaults.partitions_per_worker.emplace());
+  }
   TESSDB_RETURN_IF_ERROR(cluster_reader.finish());
 
   TableReader arbitrator_reader(root.get("arbitrator"), "arbitrator");

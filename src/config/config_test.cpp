@@ -39,7 +39,8 @@ TEST(ConfigTest, FormattedFileParsesToTheSameValues) {
   config.defaults = {.replica_count = 3, .worker_count = 4};
   config.processes[6].worker_count = 2;
   config.assign_groups();
-  config.topology.create_partitions(config.defaults.partitions_per_worker);
+  config.defaults.partitions_per_worker = 5;
+  config.topology.create_partitions(5);
   config.processes[2].metrics_port = 9000;
   config.processes[3].data_directory = "with \"quotes\" and \\";
   config.replication.retained_log_bytes = 3 * kMiB + 1;

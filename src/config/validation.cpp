@@ -113,7 +113,7 @@ Status build_topology(ClusterConfig& config) {
   // Partitions with few slots would differ much in size.
   constexpr std::uint32_t kMaxPartitionCount = kSlotCount / 8;
   topology.create_partitions(std::clamp<std::uint32_t>(kMaxPartitionCount / worker_count, 1,
-                                                       config.defaults.partitions_per_worker));
+                                                       config.get_partitions_per_worker()));
   TESSDB_RETURN_IF_ERROR(validate_processes(config));
   return validate_groups(topology);
 }

@@ -30,7 +30,7 @@ TEST(IdleStrategyTest, HeartbeatBurstsDoNotStartPolling) {
 }
 
 TEST(IdleStrategyTest, BatchesConcurrentFramesAndPollsForSequentialOnes) {
-  const NetworkSettings settings;
+  const NetworkSettings settings{.batch_interval = 100us};
   IdleStrategy strategy(settings);
   TimePoint now{1h};
   const auto record_batches = [&](std::int64_t frame_count) {

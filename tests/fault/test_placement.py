@@ -176,6 +176,16 @@ def test_gateway_answers_transaction_ids_of_a_retired_group(cluster):
         assert gateway.run_psql("SELECT count(*) FROM item") == "16"
 
 
+@pytest.mark.parametrize("node_id", [ARBITRATOR, 2])
+def test_changed_address_is_refused(cluster, node_id):
+    cluster.config_path.write_text(cluster.config_path.read_text().replace(
+        f'"127.0.0.1"\nport = {cluster.get_port(node_id)}',
+        f'"127.0.0.9"\nport = {cluster.get_port(node_id)}'))
+    refusal = cluster.run_command("cluster", "reconfigure", check=False)
+    assert refusal.returncode != 0
+    assert f"expected 127.0.0.1:{cluster.get_port(node_id)}" in refusal.stderr
+
+
 def test_refused_change_and_dry_run_move_nothing(start_cluster):
     cluster = start_cluster(settings={"transaction.memory_limit_bytes": "64MiB"})
     load_workload(cluster, 30_000)

@@ -20,7 +20,7 @@ struct NetworkSettings {
   Duration max_flush_interval = 50ms;
   std::uint32_t min_flush_rate = 1000;
   Duration busy_poll_duration = 300us;
-  Duration batch_interval = 100us;
+  Duration batch_interval = 0us;
   bool use_io_uring = true;
   std::uint32_t max_client_connections = 8192;
   std::uint32_t max_unauthenticated_connections = 2048;
