@@ -51,6 +51,14 @@ failed five times in a row. With three uneven intervals as the condition, five p
 times after a bulk load: the same difference in report times had made the growing groups look uneven. The leader
 now needs steady sizes and eight uneven intervals, and waits while a scan is open for longer than one.
 
+## Latency during a resize
+
+The goals were a p99 of 5 ms and a stall of 50 ms, within 45 s for each step. The steps take 3 to 7 s and miss the first
+two; `docs/placement.md` has the figures. The copy's pacer watches only its own partition's commits, and nothing limits the
+moves of the whole cluster, so twelve copies and their checkpoints run at once. One run with smaller pieces and one move for
+each group met the stall goal and had a p99 of 4.6 ms. It is not the default, because an exchange needs two moves and the
+copy settings also apply to a rejoin. A rate limit for moves alone is the next thing to try.
+
 ## Found by the simulator
 
 - A new group that lost all its nodes before it had a partition crashed the planner, which tried to seal it.
