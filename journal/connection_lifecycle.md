@@ -33,6 +33,6 @@ acknowledges nothing, so its reset was expected to suffice. It does not, and all
 
 | Removed | Result |
 |---|---|
-| The worker's reset (ef3b577, reverted) | All scenarios and network fault tests passed. But the fault benchmark then stalled for 255 to 272 ms at the heal of a split, in 10 of 10 trials, instead of 13 to 69 ms. The readmitted node probably still had a link in backoff |
+| The worker's reset (ef3b577, reverted) | All scenarios and network fault tests passed. But the fault benchmark then stalled for 255 to 272 ms at the heal of a split, in 10 of 10 trials, instead of 13 to 69 ms. After the revert, 7 of 10 trials still stalled as long, so the removal was at most one of the causes |
 | Also the control thread's reset | `NodeWithTenPercentLossStaysOut` failed: the node was readmitted once. The cause was not found |
 | The client's two resets | Not tried after these results |

@@ -130,3 +130,29 @@ the CPUs alone. On the first of these machines, `tatp` at 3 million tx/s had 5.1
 18 ms with cac3ba7. Groups of 3 at 1.8 million had 3.7, 10.5 and 116 ms, and 1,434 (with errors), 12 and 16 ms.
 
 On a third machine, with a wait under 4 s, d5523b0 had 4.58, 4.13 and 4.48 ms.
+
+## Trying to double it
+
+The goal was twice the rate of 0.1.0. **It is missed, and no gain is established.** docs/performance.md has the
+alternating runs of 62fa909 and 3910ef2.
+
+Roofline, at 3.5 million tx/s on 32 vCPUs of an AMD EPYC of family 25: a transaction cost the workers 3.2 us of user time,
+2.3 us in TCP (1.27 million segments a second at 6 us) and 0.5 us of logging. The generator needed 1.45 us of user time.
+At 4.8 million that is 29 cores for the nodes, which have 24, and 7 for the generator before any system call. The worker
+with the busiest key saturates first, while the others fill their time with small batches. So the kernel's half of the
+profile overstates what fewer packets can gain; user time and balance matter more.
+
+| Change | Own effect, in single runs of 4 s |
+|---|---|
+| [Profile-guided optimization](profile_guided_build.md) | The rate at 5 ms from under 2.5 to 3.0 million, at 0b23a07 |
+| [Sleeping instead of polling](idle_polling.md) | None at 2.5 million |
+| Six partitions for each worker, and the balancer | The busiest worker from 1.44 to 1.15 times the mean, but at 3 million a worst p99 of 18 ms (under `perf`) instead of 5.2 once the moves had ended, and over 250 ms during them |
+| Huge pages for jemalloc's heap | 8.5 and 12 ms at 2.5 and 3 million with six partitions. Its control ran under `perf`, so this shows nothing. Not adopted |
+
+The wrong guess was that short runs predict long ones. With one partition for each worker, 4 s at 3.0 million had a
+worst p99 of 5.2 ms, but 60 s at 2.8 million had 5.2 to 15.6 ms, with stalls of 130 to 1,081 ms that 0.1.0 does not have
+at 2.4 million. The long runs include checkpoints and a growing log; the cause was not looked for.
+
+Not built: multishot receives, connections shared by a process's clients, one link for each pair of nodes, and
+[the grid](scaling.md#a-grid-by-calculation). Nothing bounds the delay that a very large transaction causes; that needs an
+execution that can be suspended ([transaction_work_limits.md](transaction_work_limits.md)).

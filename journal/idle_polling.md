@@ -48,7 +48,18 @@ A fixed interval would delay each step of a client that sends one request at a t
 from polling. So the number of frames in a batch decides. A worker whose batches have one frame polls and never waits for
 more. Otherwise it sleeps, for the whole interval after four frames.
 
-The rule was first committed as a548742 and b6e7b84, by mistake before it was measured.
+The rule was first committed as a548742 and b6e7b84, by mistake before it was measured. With the profile and an
+interval of 100 us it then used 10.5 and 10.4 cores, with a worst p99 of 1.9 and 1.7 ms; with 160 us, 8.6 cores and 2.1 ms.
+But pgbench, whose clients wait for each answer, lost throughput. Thousands of tx/s on 4 nodes, one run of 2 s each:
+
+| Clients | `select-only`: 0 us | 100 us | `simple-update`: 0 us | 100 us |
+|---|---|---|---|---|
+| 1 | 3.8 | 3.7 | 1.0 | 0.8 |
+| 8 | 22.6 | 22.2 | 5.4 | 4.4 |
+| 64 | 184 | 112 | 34.9 | 24.5 |
+
+So the interval is off by default, and the default misses the goal by about 1.5 cores. Neither column was compared with
+the polling of 0.1.0, so what sleeping costs such clients is unknown.
 
 ## Wrong guesses
 

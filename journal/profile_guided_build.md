@@ -19,6 +19,8 @@ subscribers, one run of 4 s each.
 | 3,500,000 (8) | Saturated at 3.11 million | 2.18, 11.6 |
 | 4,000,000 (8) | Saturated at 3.18 million | Saturated at 3.59 million |
 
+Runs of 60 s on later sources did not confirm this gain ([headline_rate.md](headline_rate.md#trying-to-double-it)).
+
 ## Decision
 
 `scripts/build.sh` builds twice and runs `telco` and `charging` in between. The training uses the workloads that the

@@ -20,6 +20,9 @@ struct NetworkSettings {
   Duration max_flush_interval = 50ms;
   std::uint32_t min_flush_rate = 1000;
   Duration busy_poll_duration = 300us;
+  // 100us saves a fifth of the CPU time at 10,000 tx/s for each worker. It is off because clients
+  // that wait for each answer lose up to 40% of their throughput. Use it where cores are shared.
+  // See journal/idle_polling.md.
   Duration batch_interval = 0us;
   bool use_io_uring = true;
   std::uint32_t max_client_connections = 8192;
