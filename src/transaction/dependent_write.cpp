@@ -29,11 +29,6 @@ void DependentWrite::handle_timer() {
     return RunningTransaction::handle_timer();
   }
   const AttemptId attempt = delegation_->attempt;
-  if (primary_.state.get_prepare_table().get_prepares(attempt).empty()) {
-    // The seal of an offline decider has resolved it. The next attempt finds any outcome.
-    end_delegation();
-    return retry_attempt();
-  }
   // The reply rule keeps the request behind the Handoff, which it would otherwise abort.
   if (!environment_.is_offline(attempt.home)) {
     primary_.replies.queue_message(

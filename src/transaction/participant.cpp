@@ -87,7 +87,7 @@ void Participant::handle_resolution(const Resolution& resolution) {
 }
 
 // An attempt of a later term began after a return of which this worker does not know yet.
-void Participant::resolve_from_seals() {
+void Participant::resolve_from_seals(absl::FunctionRef<void(const Resolution&)> resolve) {
   const View& view = primary_.environment.view;
   std::map<PartitionId, std::vector<AttemptId>> attempts_by_home;
   primary_.state.get_prepare_table().visit_prepares([&](const Prepare& prepare) {
@@ -105,8 +105,8 @@ void Participant::resolve_from_seals() {
       primary_.environment.count_event(
           is_committed ? "sealed_commits_total" : "sealed_aborts_total",
           "Prepares that the seal of their offline home resolved");
-      handle_resolution({primary_.id, attempt,
-                         is_committed ? std::optional(decision->second.get_view()) : std::nullopt});
+      resolve({primary_.id, attempt,
+               is_committed ? std::optional(decision->second.get_view()) : std::nullopt});
     }
   }
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <vector>
 
 #include "transaction/primary_partition.h"
@@ -17,7 +19,8 @@ class Participant {
   void handle_resolution(const Resolution& resolution);
 
   // Resolves the prepares whose home is sealed: with its decision, or else by an abort.
-  void resolve_from_seals();
+  // `resolve` must pass each resolution on to handle_resolution.
+  void resolve_from_seals(absl::FunctionRef<void(const Resolution&)> resolve);
 
  private:
   // Returns false if this partition cannot run `step` now, or cannot decode it.

@@ -10,7 +10,18 @@ namespace tessdb {
 PartitionServer::PartitionServer(WorkerEnvironment& environment, PartitionId partition,
                                  PartitionState& state, PrimaryLog& log)
     : primary_(environment, partition, state, log) {
-  participant_.resolve_from_seals();
+  resolve_from_seals();
+}
+
+// The initiator of a handoff must learn the decision: a retry could report a commit as a failure.
+void PartitionServer::handle_resolution(const Resolution& resolution) {
+  participant_.handle_resolution(resolution);
+  coordinator_.handle_resolution(resolution);
+}
+
+void PartitionServer::resolve_from_seals() {
+  participant_.resolve_from_seals(
+      [&](const Resolution& resolution) { handle_resolution(resolution); });
 }
 
 bool PartitionServer::handle_request(const Requester& requester, const Message& message) {
@@ -64,10 +75,8 @@ void PartitionServer::handle_notification(const Message& message) {
       coordinator_.handle_handoff(handoff);
     }
   });
-  dispatch_message<Resolution>(message, [&](const auto& resolution) {
-    participant_.handle_resolution(resolution);
-    coordinator_.handle_resolution(resolution);
-  });
+  dispatch_message<Resolution>(message,
+                               [&](const auto& resolution) { handle_resolution(resolution); });
   dispatch_message<CommitAcknowledgement>(message, [&](const auto& acknowledgement) {
     decisions_.handle_acknowledgement(acknowledgement);
   });
@@ -84,7 +93,7 @@ void PartitionServer::handle_view_change() {
   coordinator_.handle_route_change(std::nullopt);
   decisions_.handle_view_change();
   prepare_monitor_.handle_view_change();
-  participant_.resolve_from_seals();
+  resolve_from_seals();
   seal_holder_.handle_view_change();
   seal_extender_.handle_view_change();
 }

@@ -45,6 +45,8 @@ class PartitionServer {
   }
 
  private:
+  void handle_resolution(const Resolution& resolution);
+  void resolve_from_seals();
   void answer_hint_requests();
   void start_schema_change(const Requester& requester, const SchemaChangeRequest& request,
                            std::string_view user);
