@@ -53,6 +53,17 @@ there was time for only one pass, so the rows come from several commits.
 | 27e285b | 3000000 | 6,000 | 2: that backfill, and a learner that skipped records |
 | f6d1750 | 4000000 | 7,000 | 0 |
 | a3fc2a7 | 5000000 | 3,000 | 0 |
+| 94644ce | 6000000 + 10,000 × n, for n below 32 | 200,000 | 33, see below |
+
+| Failures at 94644ce | Cause | State |
+|---|---|---|
+| 3 (6025378, 6045615, 6274645) | P6: a seal resolved a handoff as committed without telling its initiator, whose retry then met its deadline or an expired session | Fixed |
+| 2 (6101345, 6223229) | A check failed when a group without partitions retired its last good disk or last live node | Fixed |
+| 1 (6145524) | Recovery waited for a disk: after a power loss, the old files of a partition that was moving back counted as its copy | Fixed |
+| 2 (6105492, 6302004) | A cluster of one group waits for an operator | Not examined |
+| 25 (such as 6051075) | All nodes are live, but the cluster does not count as healthy. In the one examined, a new group never got a partition, and its nodes report no complete disk | Open |
+
+The fixes were checked with those seeds and have no scenario test yet.
 
 ## Release 0.1.0
 

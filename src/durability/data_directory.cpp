@@ -254,6 +254,8 @@ void DataDirectory::set_stored_partitions(const std::vector<PartitionId>& owned,
 }
 
 void DataDirectory::count_current_copies(Epoch durable_epoch, Epoch reported_epoch) {
+  // After a restart, the files of a partition that was here before must not pass for a new copy.
+  reported_epoch = std::max(reported_epoch, watermark_.watermark);
   std::erase_if(uncounted_copies_, [&](PartitionId partition) {
     const std::optional<EpochRange> range = get_images(partition).find_current_range();
     return range && range->contains(durable_epoch) && range->last >= reported_epoch &&

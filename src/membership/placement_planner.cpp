@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "membership/diagnostics.h"
+#include "membership/disk_planner.h"
 #include "placement/reconfiguration.h"
 
 namespace tessdb {
@@ -147,7 +148,7 @@ class PlacementPlanner {
            std::ranges::all_of(remaining, [&](NodeId node) {
              const Member* member = find_member(group.live, node);
              return member != nullptr && draft_.is_healthy(*member) &&
-                    facts_.find_report(*member)->has_complete_disk;
+                    can_take_over(draft_, *member);
            });
   }
 
@@ -175,8 +176,12 @@ class PlacementPlanner {
     std::erase_if(group.suspended, is_removed);
     std::erase_if(group.bad_disks, is_removed);
     topology_.nodes[node.value].stage = NodeStage::kRemoved;
-    if (topology_.list_active_members(id).empty()) {
-      group = {};
+    // Only a group without partitions gives up its last good disk or its last live node.
+    if (group.list_counted_disks().empty()) {
+      group.bad_disks.clear();
+    }
+    if (topology_.list_active_members(id).empty() || group.live.empty()) {
+      group = {.term = group.term};
     }
     const auto count_partitions = [&](NodeId member) {
       return std::ranges::count(topology_.partitions, member,
