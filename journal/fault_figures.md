@@ -61,9 +61,9 @@ there was time for only one pass, so the rows come from several commits.
 | 2 (6101345, 6223229) | A check failed when a group without partitions retired its last good disk or last live node | Fixed |
 | 1 (6145524) | Recovery waited for a disk: after a power loss, the old files of a partition that was moving back counted as its copy | Fixed |
 | 2 (6105492, 6302004) | A cluster of one group waits for an operator | Not examined |
-| 25 (such as 6051075) | All nodes are live, but the cluster does not count as healthy. In the one examined, a new group never got a partition, and its nodes report no complete disk | Open |
+| 25 (such as 6051075) | A new group never got a partition, because the fullest group had only one | Fixed |
 
-The fixes were checked with those seeds and have no scenario test yet.
+The fixes were checked with those seeds. Only the last has a test of its own.
 
 ## Release 0.1.0
 

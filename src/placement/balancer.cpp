@@ -197,7 +197,15 @@ class Balancer {
   // Of the partitions that would even out memory, moves the one that evens out load most.
   bool move_for_memory() {
     const auto is_any = [](const Group&) { return true; };
-    Group& source = *find_group_by_weight(-1, is_any);
+    const auto can_spare_partition = [&](const Group& group) {
+      return std::ranges::count_if(primaries_,
+                                   [&](NodeId node) { return &get_group(node) == &group; }) > 1;
+    };
+    Group* const heaviest = find_group_by_weight(-1, can_spare_partition);
+    if (heaviest == nullptr) {
+      return false;
+    }
+    Group& source = *heaviest;
     Group& target = *find_group_by_weight(1, is_any);
     const auto is_retiring = [](const Group& group) {
       return group.members.empty() && group.weight >= kBasePartitionBytes / 2;

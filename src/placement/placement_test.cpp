@@ -109,6 +109,18 @@ TEST(BalancerTest, ChangesNothingInIncompleteGroupsOrAtLowRates) {
   EXPECT_FALSE(plan_placement_changes(topology, load, topology.list_groups(), {}).empty());
 }
 
+TEST(BalancerTest, ANewGroupGetsAPartitionOfAGroupWithMoreWorkers) {
+  Topology topology = Topology::make_uniform({2, 2, 1, 1});
+  topology = resize_cluster(topology, 4);
+  for (const NodeId node : topology.list_members(GroupId{1})) {
+    topology.nodes[node.value].description.worker_count = 3;
+  }
+  balance_cluster(topology, make_load(topology));
+  for (const GroupId group : topology.list_groups()) {
+    EXPECT_EQ(topology.list_partitions(group).size(), 1U);
+  }
+}
+
 TEST(BalancerTest, ALongScanPostponesChanges) {
   const Topology topology = make_cluster(12);
   ClusterLoad load = make_load(topology);
