@@ -17,7 +17,8 @@ void Overlay::clear() {
 RowState Overlay::find_row(const Table& table, ByteView key, const Row* stored) {
   if (rows_.size() <= kLinearSearchLimit) {
     for (const RowState& row : rows_) {
-      if (row.table == &table && row.key == key) {
+      // A compiled program and each partition of a worker have their own Table objects.
+      if (row.table->id == table.id && row.key == key) {
         return row;
       }
     }

@@ -387,5 +387,22 @@ TEST(IndexMemoryTest, EntriesCountTowardTheLimitUntilTheIndexIsDropped) {
   EXPECT_EQ(database.query_rows(probe), "out_of_memory");
 }
 
+TEST(OwnWriteTest, IndexFindsRowWrittenByKeyInEveryPartition) {
+  TestDatabase database(3);
+  ASSERT_TRUE(database.change_catalog(CreateTable{make_item_schema(true)}).is_ok());
+  Program insertion;
+  insertion.insert("item", {parameter(0)}).set("group", parameter(0)).set("amount", 100);
+  Program charge;
+  charge.update("item", {parameter(0)}).set("amount", column("amount") - 30);
+  charge.update("item", by_index("by_group", {parameter(0)})).set("amount", column("amount") + 5);
+  Program query;
+  query.read("item", {parameter(0)}).returning({column("amount")});
+  for (std::int64_t id = 0; id < 50; ++id) {
+    ASSERT_TRUE(database.commit(insertion, {id}).is_ok());
+    ASSERT_TRUE(database.commit(charge, {id}).is_ok());
+    EXPECT_EQ(database.query_rows(query, {id}), "75;") << "id " << id;
+  }
+}
+
 }  // namespace
 }  // namespace tessdb

@@ -19,9 +19,10 @@ class TestDatabase {
         stores(partition_count),
         executors(partition_count) {}
 
+  // As in a worker, each partition gets its own Table objects.
   Status change_catalog(const CatalogChange& change) {
-    TESSDB_ASSIGN_OR_RETURN(catalog, get_catalog().apply_change(change));
     for (RowStore& store : stores) {
+      TESSDB_ASSIGN_OR_RETURN(catalog, store.get_catalog().apply_change(change));
       store.set_catalog(catalog);
     }
     return {};
