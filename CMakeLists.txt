@@ -29,7 +29,7 @@ if(TESSDB_BUILD_TESTS)
 endif()
 
 file(GLOB component_lists CONFIGURE_DEPENDS
-     src/*/CMakeLists.txt examples/CMakeLists.txt tests/*/CMakeLists.txt)
+     src/*/CMakeLists.txt src/*/*/CMakeLists.txt examples/CMakeLists.txt tests/*/CMakeLists.txt)
 foreach(component_list IN LISTS component_lists)
   cmake_path(GET component_list PARENT_PATH component_directory)
   add_subdirectory(${component_directory})

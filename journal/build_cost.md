@@ -3,7 +3,7 @@
 With an empty compiler cache, `.ci/run` needed about three CPU-hours. Most source files have 100 to 300 lines, and
 each spent its time on the same standard, Boost, Abseil and fmt headers.
 
-CPU seconds for the 21 library sources of `src/transaction`:
+CPU seconds for the 21 library sources of `src/engine/transaction`:
 
 | Translation units | g++ -O2 | clang-tidy | Longest compilation |
 |---|---|---|---|

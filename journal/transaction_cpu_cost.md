@@ -7,7 +7,7 @@ the worker threads' samples in the kernel, 53% in tessdb and 10% in the C and C+
 largest symbol was `HashIndex::find_slot`, at 6.8% of the process. The primary already prefetched
 the rows of a batch, but backups applied records one by one, and hint lookups were answered on
 arrival. Both now prefetch. That gain was not measured: the machine was too busy for cache effects.
-No function of `src/transaction` or `src/partition` exceeded 1%.
+No function of `src/engine/transaction` or `src/engine/partition` exceeded 1%.
 
 ## Microbenchmark
 

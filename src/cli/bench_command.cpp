@@ -1,9 +1,9 @@
-#include "bench/bench.h"
+#include "benchmarks/bench/bench.h"
+#include "benchmarks/load_generator/command_options.h"
 #include "cli/commands.h"
 #include "common/cpu_affinity.h"
 #include "common/errors.h"
 #include "config/config_file.h"
-#include "load_generator/command_options.h"
 #include "server/cpu_assignment.h"
 
 namespace tessdb {

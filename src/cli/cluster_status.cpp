@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "membership/diagnostics.h"
+#include "cluster/membership/diagnostics.h"
 
 namespace tessdb {
 

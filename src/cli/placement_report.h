@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/cluster_status.h"
-#include "placement/balancer.h"
+#include "cluster/placement/balancer.h"
 
 namespace tessdb {
 

@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "cli/placement_report.h"
+#include "cluster/membership/diagnostics.h"
+#include "cluster/placement/reconfiguration.h"
 #include "common/errors.h"
-#include "membership/diagnostics.h"
-#include "placement/reconfiguration.h"
 
 namespace tessdb {
 namespace {

@@ -7,7 +7,7 @@
 #include <span>
 
 #include "cli/placement_report.h"
-#include "membership/diagnostics.h"
+#include "cluster/membership/diagnostics.h"
 
 namespace tessdb {
 namespace {

@@ -5,8 +5,8 @@
 #include "client/optimistic_runner.h"
 #include "client/outcome_query.h"
 #include "common/errors.h"
-#include "program/program_check.h"
-#include "program/sequences.h"
+#include "engine/program/program_check.h"
+#include "engine/program/sequences.h"
 
 namespace tessdb {
 namespace {

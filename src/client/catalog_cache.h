@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "client/dispatcher.h"
-#include "program/catalog.h"
+#include "engine/program/catalog.h"
 
 namespace tessdb {
 

@@ -6,7 +6,7 @@
 #include "client/driver_handle.h"
 #include "client/optimistic_runner.h"
 #include "common/errors.h"
-#include "program/key_encoding.h"
+#include "engine/program/key_encoding.h"
 
 namespace tessdb {
 namespace {

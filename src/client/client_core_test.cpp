@@ -1,8 +1,8 @@
 #include "client/program_cache.h"
 #include "client/session.h"
 #include "client/test_fixture.h"
-#include "program/bound_program.h"
-#include "program/key_encoding.h"
+#include "engine/program/bound_program.h"
+#include "engine/program/key_encoding.h"
 
 namespace tessdb {
 namespace {

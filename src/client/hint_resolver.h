@@ -5,7 +5,7 @@
 
 #include "client/dispatcher.h"
 #include "client/hint_cache.h"
-#include "program/bound_program.h"
+#include "engine/program/bound_program.h"
 
 namespace tessdb {
 

@@ -3,7 +3,7 @@
 #include <cstdint>
 
 #include "common/frequency_sketch.h"
-#include "program/bound_program.h"
+#include "engine/program/bound_program.h"
 
 namespace tessdb {
 

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "program/catalog.h"
+#include "engine/program/catalog.h"
 #include "tessdb/async_client.h"
 
 namespace tessdb {

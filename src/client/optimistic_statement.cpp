@@ -4,8 +4,8 @@
 
 #include "client/prepared_program.h"
 #include "common/errors.h"
-#include "program/conversion.h"
-#include "program/expression_rewriting.h"
+#include "engine/program/conversion.h"
+#include "engine/program/expression_rewriting.h"
 
 namespace tessdb {
 namespace {

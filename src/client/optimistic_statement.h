@@ -6,8 +6,8 @@
 #include <span>
 #include <vector>
 
-#include "program/catalog.h"
-#include "program/computed_defaults.h"
+#include "engine/program/catalog.h"
+#include "engine/program/computed_defaults.h"
 #include "tessdb/transaction.h"
 
 namespace tessdb {

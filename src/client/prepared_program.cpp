@@ -1,7 +1,7 @@
 #include "client/prepared_program.h"
 
-#include "program/codecs.h"
-#include "program/expression_rewriting.h"
+#include "engine/program/codecs.h"
+#include "engine/program/expression_rewriting.h"
 
 namespace tessdb {
 namespace {

@@ -5,8 +5,8 @@
 #include <memory>
 
 #include "client/catalog_cache.h"
-#include "program/compiled_program.h"
-#include "program/computed_defaults.h"
+#include "engine/program/compiled_program.h"
+#include "engine/program/computed_defaults.h"
 
 namespace tessdb {
 

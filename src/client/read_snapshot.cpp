@@ -1,6 +1,6 @@
 #include "tessdb/read_snapshot.h"
 
-#include "program/read_set.h"
+#include "engine/program/read_set.h"
 #include "protocol/encoded_sequence.h"
 
 namespace tessdb {

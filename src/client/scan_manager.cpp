@@ -4,7 +4,7 @@
 
 #include "client/program_call.h"
 #include "common/errors.h"
-#include "program/compiled_program.h"
+#include "engine/program/compiled_program.h"
 
 namespace tessdb {
 namespace {

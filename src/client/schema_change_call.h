@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/transaction_call.h"
-#include "program/catalog.h"
+#include "engine/program/catalog.h"
 
 namespace tessdb {
 

@@ -8,8 +8,8 @@
 #include "client/client_core.h"
 #include "client/view_tracker.h"
 #include "common/errors.h"
-#include "program/catalog.h"
-#include "program/result_codec.h"
+#include "engine/program/catalog.h"
+#include "engine/program/result_codec.h"
 #include "protocol/client_messages.h"
 
 namespace tessdb {

@@ -2,7 +2,7 @@
 
 #include "client/client_components.h"
 #include "common/errors.h"
-#include "program/sequences.h"
+#include "engine/program/sequences.h"
 
 namespace tessdb {
 namespace {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/time.h"
-#include "program/computed_defaults.h"
+#include "engine/program/computed_defaults.h"
 #include "tessdb/async_client.h"
 
 namespace tessdb {

@@ -1,7 +1,7 @@
 #pragma once
 
 // The protocol between clients and workers. Programs, parameters, keys, rows, results and catalogs
-// are opaque here; src/storage defines them.
+// are opaque here; src/engine/storage defines them.
 //
 // A request starts with a RequestHeader and belongs to the primary of `partition`; any other worker
 // forwards it once. Each send gets at most one answer, which starts with the request's ID: either

@@ -13,7 +13,7 @@ inline constexpr std::uint32_t kFileFormatVersion = 2;
 enum class StoredData : std::uint8_t { kSnapshotPiece, kLogRecords, kVoterRecord };
 
 // Returns the current encoding of `bytes`, which a file of the earlier `format_version` holds, or
-// kCorruption. src/migration implements it, so that no other code knows an earlier format.
+// kCorruption. src/cluster/migration implements it, so that no other code knows an earlier format.
 using FormatUpgrader = Result<std::string> (*)(StoredData kind, std::uint32_t format_version,
                                                ByteView bytes);
 

@@ -17,7 +17,7 @@ struct LogPosition {
   friend constexpr auto operator<=>(const LogPosition&, const LogPosition&) = default;
 };
 
-// src/partition defines the types from kFirstStateRecord on.
+// src/engine/partition defines the types from kFirstStateRecord on.
 enum class RecordType : std::uint8_t {
   kTermStart = 1,     // No payload and no effect on the state.
   kEpochAdvance = 2,  // The payload is the partition's new Epoch.

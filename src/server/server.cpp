@@ -4,10 +4,10 @@
 
 #include <csignal>
 
+#include "cluster/node/actor_factory.h"
 #include "common/cpu_affinity.h"
 #include "common/huge_pages.h"
 #include "io/posix_file_system.h"
-#include "node/actor_factory.h"
 #include "protocol/admin_messages.h"
 #include "server/actor_host.h"
 #include "server/cpu_assignment.h"

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "node/controller.h"
+#include "cluster/node/controller.h"
 #include "security/authenticator.h"
 #include "server/user_replicator.h"
 

@@ -6,7 +6,7 @@
 #include <charconv>
 #include <cmath>
 
-#include "program/conversion.h"
+#include "engine/program/conversion.h"
 
 namespace tessdb::text {
 namespace {

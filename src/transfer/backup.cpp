@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "common/errors.h"
-#include "program/sequences.h"
+#include "engine/program/sequences.h"
 #include "transfer/progress.h"
 #include "transfer/snapshot_reader.h"
 

@@ -3,9 +3,9 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "cluster/migration/format_1_backup.h"
 #include "common/errors.h"
-#include "migration/format_1_backup.h"
-#include "program/catalog.h"
+#include "engine/program/catalog.h"
 
 namespace tessdb::transfer {
 namespace {

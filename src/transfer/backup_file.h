@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "program/codecs.h"
+#include "engine/program/codecs.h"
 #include "tessdb/ids.h"
 #include "transfer/stream_file.h"
 

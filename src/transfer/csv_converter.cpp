@@ -7,8 +7,8 @@
 #include <algorithm>
 
 #include "common/errors.h"
-#include "program/conversion.h"
-#include "program/table.h"
+#include "engine/program/conversion.h"
+#include "engine/program/table.h"
 #include "transfer/formula_guard.h"
 #include "transfer/schema_text.h"
 

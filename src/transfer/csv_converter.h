@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "program/scratch_arena.h"
+#include "engine/program/scratch_arena.h"
 #include "tessdb/schema.h"
 #include "transfer/csv_reader.h"
 #include "transfer/row_list.h"

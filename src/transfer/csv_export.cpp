@@ -1,8 +1,8 @@
 #include "transfer/csv_export.h"
 
 #include "common/errors.h"
-#include "program/conversion.h"
-#include "program/operators.h"
+#include "engine/program/conversion.h"
+#include "engine/program/operators.h"
 #include "text/csv_field.h"
 #include "transfer/formula_guard.h"
 #include "transfer/progress.h"

@@ -3,7 +3,7 @@
 #include <future>
 
 #include "common/errors.h"
-#include "program/sequences.h"
+#include "engine/program/sequences.h"
 #include "transfer/csv_converter.h"
 #include "transfer/progress.h"
 

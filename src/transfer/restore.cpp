@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "common/errors.h"
-#include "program/sequences.h"
+#include "engine/program/sequences.h"
 #include "transfer/backup.h"
 #include "transfer/bulk_loader.h"
 #include "transfer/progress.h"

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "program/codecs.h"
+#include "engine/program/codecs.h"
 
 namespace tessdb::transfer {
 

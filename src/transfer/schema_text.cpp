@@ -10,8 +10,8 @@
 #include <map>
 
 #include "common/errors.h"
-#include "program/codecs.h"
-#include "program/conversion.h"
+#include "engine/program/codecs.h"
+#include "engine/program/conversion.h"
 #include "transfer/value_text.h"
 
 namespace tessdb::transfer {

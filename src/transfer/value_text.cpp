@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "common/errors.h"
-#include "program/conversion.h"
+#include "engine/program/conversion.h"
 #include "text/scalar_text.h"
 #include "text/time_text.h"
 

@@ -8,6 +8,8 @@ import pytest
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2] / "src"
 COMPONENT_DIRECTORIES = {path.parent.name: path.parent
                          for path in SOURCE_DIRECTORY.rglob("CMakeLists.txt")}
+INCLUDE_PATTERN = re.compile(r'^#include "(?:(?:benchmarks|cluster|engine|testing)/)?(\w+)/',
+                             re.MULTILINE)
 TEST_FILE_PATTERN = re.compile(r"^test_|_fixture\.h$|_(test|benchmark|fuzz)\.cpp$")
 
 
@@ -31,7 +33,7 @@ def test_component_includes_only_its_dependencies(component):
     violations = [
         f"{path.name} includes {included}"
         for pattern in ("*.h", "*.cpp") for path in COMPONENT_DIRECTORIES[component].rglob(pattern)
-        for included in re.findall(r'^#include "(\w+)/', path.read_text(), re.MULTILINE)
+        for included in INCLUDE_PATTERN.findall(path.read_text())
         if included != "tessdb"
         and included not in allowed[bool(TEST_FILE_PATTERN.search(path.name))]]
     assert violations == []

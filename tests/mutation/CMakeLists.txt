@@ -22,8 +22,8 @@ function(tessdb_add_mutant name)
     VERBATIM)
   add_executable(mutant_${name} EXCLUDE_FROM_ALL ${name}.cpp $<TARGET_OBJECTS:tessdb_sim_program>)
   set_target_properties(mutant_${name} PROPERTIES UNITY_BUILD OFF)
-  cmake_path(GET source PARENT_PATH component_directory)
-  set_source_files_properties(${source} DIRECTORY ${component_directory}
+  string(REGEX MATCH "^((cluster|engine)/)?[a-z_]+" component ${ARG_SOURCE})
+  set_source_files_properties(${source} DIRECTORY ${PROJECT_SOURCE_DIR}/src/${component}
                               PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
   target_link_libraries(mutant_${name} PRIVATE tessdb_sim)
   add_dependencies(mutants mutant_${name})
@@ -34,77 +34,77 @@ function(tessdb_add_mutant name)
 endfunction()
 
 tessdb_add_mutant(early_reply
-  SOURCE transaction/reply_queue.cpp
+  SOURCE engine/transaction/reply_queue.cpp
   ORIGINAL "log_.get_confirmed_barrier()"
   REPLACEMENT "log_.get_confirmed_barrier() + 1"
   FAULTS crash,partition
   EXPECTED "P[12]: an acknowledged commit is missing")
 
 tessdb_add_mutant(unconfirmed_read
-  SOURCE transaction/request_batch.cpp
+  SOURCE engine/transaction/request_batch.cpp
   ORIGINAL "request_barrier()"
   REPLACEMENT "get_confirmed_barrier()"
   FAULTS partition,pause
   EXPECTED "P[34]: a read")
 
 tessdb_add_mutant(unvalidated_read
-  SOURCE transaction/participant.cpp
+  SOURCE engine/transaction/participant/participant.cpp
   ORIGINAL "evaluator.get_output().read_version > *step.committed_version"
   REPLACEMENT "false"
   FAULTS pause
   EXPECTED "serializability")
 
 tessdb_add_mutant(double_grant
-  SOURCE membership/acceptor.cpp
+  SOURCE cluster/membership/acceptor.cpp
   ORIGINAL "vote.accepted = state_.accepted"
   REPLACEMENT "vote.accepted = context_.self.node == kArbitratorId ? std::nullopt : state_.accepted"
   FAULTS partition
   EXPECTED "P5")
 
 tessdb_add_mutant(missing_sync
-  SOURCE durability/log_segment.cpp
+  SOURCE cluster/durability/log_segment.cpp
   ORIGINAL "file_->sync()"
   REPLACEMENT "Status()"
   FAULTS power
   EXPECTED "(P2|liveness)")
 
 tessdb_add_mutant(unconditional_expiry
-  SOURCE transaction/row_expirer.cpp
+  SOURCE engine/transaction/maintenance/row_expirer.cpp
   ORIGINAL "column(table.schema.expiry_column) <= parameter(0)"
   REPLACEMENT "row_exists()"
   FAULTS delay,pause
   EXPECTED "P2: a renewed row is missing")
 
 tessdb_add_mutant(repeated_prepare
-  SOURCE transaction/participant.cpp
+  SOURCE engine/transaction/participant/participant.cpp
   ORIGINAL "primary_.state.get_prepare_table().find_prepare(step.id) != nullptr"
   REPLACEMENT "false"
   FAULTS link
-  EXPECTED "src/partition/partition_state.cpp:[0-9]+: check failed: is_applied")
+  EXPECTED "src/engine/partition/partition_state.cpp:[0-9]+: check failed: is_applied")
 
 tessdb_add_mutant(unvalidated_reference
-  SOURCE transaction/dependent_read.cpp
+  SOURCE engine/transaction/coordinator/dependent_read.cpp
   ORIGINAL "access.read.version > last_round_version_"
   REPLACEMENT "false"
   FAULTS delay,pause
   EXPECTED "serializability")
 
 tessdb_add_mutant(unlocked_id
-  SOURCE transaction/outcome_service.cpp
+  SOURCE engine/transaction/outcome_service.cpp
   ORIGINAL "prepares.get_holders(hash_identity(identity)).empty()"
   REPLACEMENT "true"
   FAULTS crash,pause
   EXPECTED "P[2346]")
 
 tessdb_add_mutant(unlocked_range
-  SOURCE transaction/range_conflicts.cpp
+  SOURCE engine/transaction/participant/range_conflicts.cpp
   ORIGINAL "blocked_key_ = read.key_hash"
   REPLACEMENT "blocked_key_.reset()"
   FAULTS pause
   EXPECTED "ranges")
 
 tessdb_add_mutant(unnoticed_range_removal
-  SOURCE storage/secondary_index.cpp
+  SOURCE engine/storage/secondary_index.cpp
   ORIGINAL "std::max(gap_version, version)"
   REPLACEMENT "0"
   FAULTS pause
@@ -118,21 +118,21 @@ tessdb_add_mutant(unconfirmed_term
   EXPECTED "P4: a read")
 
 tessdb_add_mutant(uncommitted_version
-  SOURCE transaction/outcome_service.cpp
+  SOURCE engine/transaction/outcome_service.cpp
   ORIGINAL "read_version > make_row_version(*commit)"
   REPLACEMENT "false"
   FAULTS partition,pause
   EXPECTED "P[34]: a read")
 
 tessdb_add_mutant(ignored_seal
-  SOURCE transaction/participant.cpp
+  SOURCE engine/transaction/participant/participant.cpp
   ORIGINAL "decisions.find(attempt)"
   REPLACEMENT "decisions.end()"
   FAULTS offline
   EXPECTED "P3")
 
 tessdb_add_mutant(ignored_return
-  SOURCE membership/recovery_planner.cpp
+  SOURCE cluster/membership/recovery_planner.cpp
   ORIGINAL "restart_epoch < group.seal->resume_epoch"
   REPLACEMENT "true"
   FAULTS offline,power

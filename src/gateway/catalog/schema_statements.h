@@ -1,8 +1,8 @@
 #pragma once
 
+#include "engine/program/catalog_change.h"
 #include "gateway/catalog/sql_table.h"
 #include "gateway/types/time_zone.h"
-#include "program/catalog_change.h"
 
 namespace tessdb::gateway {
 

@@ -1,9 +1,9 @@
 #include "gateway/catalog/sql_table.h"
 
+#include "engine/program/codecs.h"
+#include "engine/program/column_type.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/value_format.h"
-#include "program/codecs.h"
-#include "program/column_type.h"
 #include "tessdb/limits.h"
 
 namespace tessdb::gateway {

@@ -3,9 +3,9 @@
 #include <map>
 #include <memory>
 
+#include "engine/program/table.h"
 #include "gateway/parser/parse_tree.h"
 #include "gateway/types/sql_type.h"
-#include "program/table.h"
 
 namespace tessdb::gateway {
 

@@ -2,9 +2,9 @@
 
 // Translates the parts of a table. Errors throw SqlError. `time` applies to literals.
 
+#include "engine/program/catalog_change.h"
 #include "gateway/catalog/sql_table.h"
 #include "gateway/types/time_zone.h"
-#include "program/catalog_change.h"
 
 namespace tessdb::gateway {
 

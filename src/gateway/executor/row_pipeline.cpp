@@ -1,7 +1,7 @@
 #include "gateway/executor/row_pipeline.h"
 
-#include "program/conversion.h"
-#include "program/operators.h"
+#include "engine/program/conversion.h"
+#include "engine/program/operators.h"
 
 namespace tessdb::gateway {
 namespace {

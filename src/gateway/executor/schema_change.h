@@ -1,7 +1,7 @@
 #pragma once
 
+#include "engine/program/catalog_change.h"
 #include "gateway/runtime/cluster_context.h"
-#include "program/catalog_change.h"
 
 namespace tessdb::gateway {
 

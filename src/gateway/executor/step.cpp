@@ -2,7 +2,7 @@
 
 #include <boost/container_hash/hash.hpp>
 
-#include "program/key_encoding.h"
+#include "engine/program/key_encoding.h"
 
 namespace tessdb::gateway {
 namespace {

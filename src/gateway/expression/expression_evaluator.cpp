@@ -1,11 +1,11 @@
 #include "gateway/expression/expression_evaluator.h"
 
+#include "engine/program/column_type.h"
+#include "engine/program/key_encoding.h"
+#include "engine/program/operators.h"
 #include "gateway/expression/functions.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/array_value.h"
-#include "program/column_type.h"
-#include "program/key_encoding.h"
-#include "program/operators.h"
 #include "security/crypto.h"
 #include "tessdb/limits.h"
 

@@ -3,9 +3,9 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 
+#include "engine/program/scratch_arena.h"
 #include "gateway/expression/sql_expression.h"
 #include "gateway/types/time_zone.h"
-#include "program/scratch_arena.h"
 
 namespace tessdb::gateway {
 

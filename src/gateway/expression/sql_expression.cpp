@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/program/column_type.h"
 #include "gateway/sql_error.h"
-#include "program/column_type.h"
 #include "tessdb/limits.h"
 
 namespace tessdb::gateway {

@@ -1,8 +1,8 @@
 #include "gateway/expression/stored_expression.h"
 
+#include "engine/program/opcode_table.h"
 #include "gateway/expression/expression_evaluator.h"
 #include "gateway/sql_error.h"
-#include "program/opcode_table.h"
 
 namespace tessdb::gateway {
 namespace {

@@ -1,8 +1,8 @@
 #include "gateway/planner/operation_template.h"
 
+#include "engine/program/codecs.h"
+#include "engine/program/expression_rewriting.h"
 #include "gateway/sql_error.h"
-#include "program/codecs.h"
-#include "program/expression_rewriting.h"
 #include "tessdb/limits.h"
 
 namespace tessdb::gateway {

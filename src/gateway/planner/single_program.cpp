@@ -1,7 +1,7 @@
 #include "gateway/planner/single_program.h"
 
+#include "engine/program/expression_rewriting.h"
 #include "gateway/planner/plan.h"
-#include "program/expression_rewriting.h"
 
 namespace tessdb::gateway {
 namespace {

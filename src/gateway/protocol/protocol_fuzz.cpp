@@ -7,7 +7,7 @@
 #include "common/errors.h"
 #include "gateway/protocol/query_protocol.h"
 #include "gateway/protocol/startup.h"
-#include "sim/cluster.h"
+#include "testing/sim/cluster.h"
 
 namespace tessdb::gateway {
 namespace {

@@ -5,8 +5,8 @@
 
 #include <vector>
 
+#include "engine/program/codecs.h"
 #include "gateway/sql_error.h"
-#include "program/codecs.h"
 
 namespace tessdb::gateway {
 

@@ -4,11 +4,11 @@
 #include <cmath>
 
 #include "common/user_text.h"
+#include "engine/program/conversion.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/array_value.h"
 #include "gateway/types/datetime.h"
 #include "gateway/types/value_format.h"
-#include "program/conversion.h"
 #include "text/scalar_text.h"
 
 namespace tessdb::gateway {

@@ -1,0 +1,81 @@
+#include "benchmarks/bench/dataset_registry.h"
+
+#include <fmt/format.h>
+
+#include "benchmarks/bench/charging/dataset.h"
+#include "benchmarks/bench/tatp/dataset.h"
+#include "benchmarks/bench/telco/dataset.h"
+#include "common/errors.h"
+
+namespace tessdb::bench {
+
+const std::vector<DatasetKind>& list_dataset_kinds() {
+  static const std::vector<DatasetKind> kinds = {
+      {"telco", {"telco", "hot_debit", "hot_debit_insert"}, telco::create_dataset},
+      {"charging", {"charging", "hot_fleet", "hot_fleet_moves"}, charging::create_dataset},
+      {"tatp", {"tatp"}, tatp::create_dataset}};
+  return kinds;
+}
+
+std::vector<std::string> list_workload_names() {
+  std::vector<std::string> names;
+  for (const DatasetKind& kind : list_dataset_kinds()) {
+    names.insert(names.end(), kind.workload_names.begin(), kind.workload_names.end());
+  }
+  return names;
+}
+
+Result<const DatasetKind*> find_dataset_kind(const std::string& workload_name) {
+  for (const DatasetKind& kind : list_dataset_kinds()) {
+    if (std::count(kind.workload_names.begin(), kind.workload_names.end(), workload_name) > 0) {
+      return &kind;
+    }
+  }
+  return make_error(ErrorCode::kInvalidArgument, "workload is \"{}\"; expected one of: {}",
+                    workload_name, fmt::join(list_workload_names(), ", "));
+}
+
+Result<std::unique_ptr<Client>> connect_bulk_client(const std::string& config_path) {
+  return Client::connect(config_path, {.threading = Threading::kCallerDriven,
+                                       .default_timeout = 30s,
+                                       .hint_cache_bytes = 0,
+                                       .unavailable_timeout = 5s});
+}
+
+Result<std::uint32_t> read_subscriber_count(Client& client, const DatasetKind& kind) {
+  Program program;
+  program.read("bench_dataset", {kind.name}).returning_columns({"subscriber_count"});
+  const TransactionResult result = client.execute(program);
+  if (result.get_code() == ErrorCode::kUnknownTable || (result.is_ok() && !result[0].has_row())) {
+    return make_error(ErrorCode::kNotFound,
+                      "{0} is not loaded; run `tessdb bench load --workload {0}`", kind.name);
+  }
+  TESSDB_RETURN_IF_ERROR(result.get_status());
+  return static_cast<std::uint32_t>(result[0].get_value(0).get_int64());
+}
+
+Status write_subscriber_count(Client& client, const DatasetKind& kind,
+                              std::uint32_t subscriber_count) {
+  Status status = client.create_table(
+      {.name = "bench_dataset",
+       .columns = {{"name", ValueType::kText}, {"subscriber_count", ValueType::kInt64, false}},
+       .primary_key = {"name"}});
+  if (!status.is_ok() && status.get_code() != ErrorCode::kAlreadyExists) {
+    return status;
+  }
+  Program program;
+  program.upsert("bench_dataset", {kind.name}).set("subscriber_count", subscriber_count);
+  return client.execute(program, {}, {.timeout = 10min, .waits_for_durability = true}).get_status();
+}
+
+Result<std::unique_ptr<Dataset>> open_dataset(Client& client, const DatasetKind& kind) {
+  TESSDB_ASSIGN_OR_RETURN(subscriber_count, read_subscriber_count(client, kind));
+  if (subscriber_count == 0) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the load of {0} has not finished; run `tessdb bench load --workload {0}`",
+                      kind.name);
+  }
+  return kind.create_dataset(subscriber_count);
+}
+
+}  // namespace tessdb::bench

@@ -1,0 +1,30 @@
+#pragma once
+
+// The known workloads, and the table bench_dataset, which records the datasets of a cluster.
+
+#include "benchmarks/bench/dataset.h"
+
+namespace tessdb::bench {
+
+struct DatasetKind {
+  std::string name;
+  std::vector<std::string> workload_names;
+  std::unique_ptr<Dataset> (*create_dataset)(std::uint32_t subscriber_count);
+};
+
+const std::vector<DatasetKind>& list_dataset_kinds();
+Result<const DatasetKind*> find_dataset_kind(const std::string& workload_name);
+
+// Returns a caller-driven client whose timeout suits bulk work.
+Result<std::unique_ptr<Client>> connect_bulk_client(const std::string& config_path);
+
+// Returns 0 for a load that has started but not finished, and kNotFound if none has started.
+Result<std::uint32_t> read_subscriber_count(Client& client, const DatasetKind& kind);
+// Returns when the change is durable.
+Status write_subscriber_count(Client& client, const DatasetKind& kind,
+                              std::uint32_t subscriber_count);
+
+// Returns the dataset as it was loaded, or kNotFound.
+Result<std::unique_ptr<Dataset>> open_dataset(Client& client, const DatasetKind& kind);
+
+}  // namespace tessdb::bench

@@ -1,0 +1,62 @@
+#include "benchmarks/bench/table_checks.h"
+
+#include "benchmarks/bench/call_window.h"
+
+namespace tessdb::bench {
+namespace {
+
+ScanQuery make_query(const RowScan& scan) {
+  ScanQuery query;
+  query.program.scan(scan.table).returning_columns(scan.columns);
+  return query;
+}
+
+}  // namespace
+
+Status scan_rows(Client& client, const std::vector<RowScan>& scans) {
+  std::vector<ScanQuery> queries(scans.size());
+  std::transform(scans.begin(), scans.end(), queries.begin(), make_query);
+  const auto visit_page = [&](const ScanPage& page) {
+    transfer::visit_rows(page, scans[page.query_index].visit_row);
+    return Status();
+  };
+  return client.scan(std::move(queries), visit_page).get_status();
+}
+
+Status check_unique_index(Client& client, const std::string& table,
+                          const std::string& primary_key_column, const std::string& unique_key) {
+  Program program;
+  program.read(table, by_unique_key(unique_key, {parameter(0)}))
+      .returning_columns({primary_key_column});
+  const PreparedTransaction lookup(program);
+  CallWindow window(client, 2048);
+  const auto look_up_row = [&](std::span<const ValueView> row) {
+    window.begin_call();
+    client.execute_async(
+        lookup, {row[1]}, {}, [&window, key = row[0].get_int64()](const TransactionResult& result) {
+          window.end_call(result.is_ok()
+                              ? check_invariant(result[0].get_value(0) == key,
+                                                "the unique key of row {} does not find it", key)
+                              : result.get_status());
+        });
+  };
+  const RowScan table_scan{table, {primary_key_column, unique_key}, look_up_row};
+  ScanQuery index_query;
+  index_query.program.scan(table + "." + unique_key);
+
+  std::size_t row_counts[2] = {};
+  const Result<Epoch> epoch =
+      client.scan({make_query(table_scan), index_query}, [&](const ScanPage& page) {
+        row_counts[page.query_index] += page.rows.get_row_count();
+        if (page.query_index == 0 && !window.has_failed()) {
+          transfer::visit_rows(page, look_up_row);
+        }
+        return Status();
+      });
+  TESSDB_RETURN_IF_ERROR(window.wait_for_calls());
+  TESSDB_RETURN_IF_ERROR(epoch.get_status());
+  return check_invariant(row_counts[0] == row_counts[1], "{} has {} rows, but {} has {} entries",
+                         table, row_counts[0], unique_key, row_counts[1]);
+}
+
+}  // namespace tessdb::bench

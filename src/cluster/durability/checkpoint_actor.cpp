@@ -1,0 +1,145 @@
+#include "cluster/durability/checkpoint_actor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/durability/damage_report.h"
+
+namespace tessdb {
+
+CheckpointActor::CheckpointActor(const ActorContext& context, FileSystem& files,
+                                 FormatUpgrader upgrader)
+    : context_(context),
+      settings_(context.config.durability),
+      files_(files),
+      upgrader_(upgrader),
+      workers_(context.transport),
+      written_bytes_(context.metrics.get_counter("checkpoint_written_bytes_total",
+                                                 "Bytes written to checkpoints, copies included")),
+      restored_bytes_(context.metrics.get_counter("restored_bytes_total",
+                                                  "Checkpoint and log bytes restored from disk")) {}
+
+void CheckpointActor::handle_message(const Message& message, TimePoint /*now*/) {
+  dispatch_message<CreateCheckpoint>(message,
+                                     [&](const auto& request) { create_checkpoint(request); });
+  dispatch_message<WritePiece>(message, [&](const auto& request) { write_piece(request); });
+  dispatch_message<FinishCheckpoint>(
+      message, [&](const auto& request) { finish_checkpoint(request.checkpoint); });
+  dispatch_message<CancelDiskWork>(message, [&](const auto& request) {
+    workers_.record_worker(request.partition, message.sender);
+    cancel_work(request.partition);
+  });
+  dispatch_message<RemoveFiles>(message, [&](const RemoveFiles& request) {
+    for (const std::string& name : request.names) {
+      remove_file(name);
+    }
+  });
+  dispatch_message<RestorePlanned>(message, [&](auto& request) { start_read(std::move(request)); });
+  dispatch_message<RestoreDataConsumed>(message, [&](const RestoreDataConsumed& consumed) {
+    if (const auto read = reads_.find(consumed.partition); read != reads_.end()) {
+      read->second.unconsumed_bytes -= consumed.byte_count;
+    }
+  });
+}
+
+TimePoint CheckpointActor::poll(TimePoint now) {
+  TimePoint next_poll_time = kNever;
+  for (auto read = reads_.begin(); read != reads_.end();) {
+    if (read->second.unconsumed_bytes >= settings_.restore_window_bytes) {
+      ++read;
+    } else {
+      read = continue_read(read->first, read->second) ? std::next(read) : reads_.erase(read);
+      next_poll_time = now;
+    }
+  }
+  return next_poll_time;
+}
+
+void CheckpointActor::create_checkpoint(const CreateCheckpoint& request) {
+  writes_.erase(request.partition);
+  auto writer =
+      CheckpointWriter::create(files_, request.partition, request.id, settings_.disk_io_bytes);
+  if (writer.is_ok()) {
+    writes_.emplace(request.partition, Write{request.id, std::move(*writer)});
+  } else {
+    fail_checkpoint(request.partition, request.id, writer.get_status());
+  }
+}
+
+void CheckpointActor::write_piece(const WritePiece& request) {
+  const ByteView piece = request.piece.bytes;
+  if (const auto write = writes_.find(request.partition); write != writes_.end()) {
+    if (const Status status = write->second.writer.append_piece(piece); status.is_ok()) {
+      written_bytes_.add(static_cast<std::int64_t>(piece.size()));
+    } else {
+      fail_checkpoint(request.partition, write->second.id, status);
+    }
+  }
+  backlogs_[request.partition].release_bytes(context_, workers_, request.partition, piece.size());
+}
+
+void CheckpointActor::finish_checkpoint(CheckpointHeader checkpoint) {
+  auto write = writes_.extract(checkpoint.partition);
+  if (write.empty()) {
+    return;  // It has failed already.
+  }
+  if (const Status status = write.mapped().writer.finish(checkpoint); status.is_ok()) {
+    workers_.send(CheckpointWritten{checkpoint.partition, checkpoint, status});
+  } else {
+    remove_file(format_checkpoint_name(checkpoint.partition, checkpoint.id));
+    fail_checkpoint(checkpoint.partition, checkpoint.id, status);
+  }
+}
+
+void CheckpointActor::fail_checkpoint(PartitionId partition, CheckpointId id, const Status& error) {
+  report_checkpoint_error(context_, partition, error);
+  cancel_work(partition);
+  workers_.send(CheckpointWritten{partition, {.id = id}, error});
+}
+
+// Every partition starts with a cancellation, which also removes what an earlier process left.
+void CheckpointActor::cancel_work(PartitionId partition) {
+  reads_.erase(partition);
+  writes_.erase(partition);
+  remove_file(format_partial_checkpoint_name(partition));
+}
+
+// A removal need not be durable or succeed: the next process finds the file obsolete again.
+void CheckpointActor::remove_file(const std::string& name) {
+  const Status status = files_.remove_file(name);
+  if (status.is_ok()) {
+    context_.metrics.get_counter("removed_files_total", "Log segments and checkpoints removed")
+        .add();
+  } else if (status.get_code() != ErrorCode::kNotFound) {
+    spdlog::warn("cannot remove the obsolete file {}: {}", name, status);
+  }
+}
+
+void CheckpointActor::start_read(RestorePlanned request) {
+  reads_.erase(request.partition);
+  reads_.emplace(
+      request.partition,
+      Read{request.restore_id, ImageReader(files_, request.partition, std::move(request.plan),
+                                           settings_.disk_io_bytes, upgrader_)});
+}
+
+// Frames leave when poll returns, so sending the window in parts overlaps reading with installing.
+bool CheckpointActor::continue_read(PartitionId partition, Read& read) {
+  const std::uint64_t limit = read.unconsumed_bytes + settings_.restore_window_bytes / 4;
+  while (read.unconsumed_bytes <= limit) {
+    const Result<ImageData> data = read.reader.read_next();
+    if (!data.is_ok() || data->kind == ImageDataKind::kEnd) {
+      RestoreEnded ended{partition, read.restore_id, data.get_status(), read.reader.get_position()};
+      if (const auto& checkpoint = read.reader.get_unread_checkpoint()) {
+        ended.unread_checkpoint = checkpoint->id;
+      }
+      workers_.send(ended);
+      return false;
+    }
+    workers_.send(RestoreData{partition, read.restore_id, data->kind, {data->bytes}});
+    read.unconsumed_bytes += data->bytes.size();
+    restored_bytes_.add(static_cast<std::int64_t>(data->bytes.size()));
+  }
+  return true;
+}
+
+}  // namespace tessdb

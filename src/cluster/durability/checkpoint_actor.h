@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/durability/disk_messages.h"
+
+namespace tessdb {
+
+// Runs on a checkpoint lane. For each of its partitions it writes one checkpoint or reads one image
+// at a time, as the partition's worker directs.
+class CheckpointActor final : public Actor {
+ public:
+  CheckpointActor(const ActorContext& context, FileSystem& files, FormatUpgrader upgrader);
+
+  void handle_message(const Message& message, TimePoint now) override;
+  TimePoint poll(TimePoint now) override;
+
+ private:
+  struct Write {
+    CheckpointId id;
+    CheckpointWriter writer;
+  };
+  struct Read {
+    RestoreId restore_id = 0;
+    ImageReader reader;
+    std::uint64_t unconsumed_bytes = 0;
+  };
+
+  void create_checkpoint(const CreateCheckpoint& request);
+  void write_piece(const WritePiece& request);
+  void finish_checkpoint(CheckpointHeader checkpoint);
+  void fail_checkpoint(PartitionId partition, CheckpointId id, const Status& error);
+  void cancel_work(PartitionId partition);
+  void remove_file(const std::string& name);
+
+  void start_read(RestorePlanned request);
+  // Sends a part of the restore window. Returns false once the read has ended.
+  bool continue_read(PartitionId partition, Read& read);
+
+  ActorContext context_;
+  const DurabilitySettings& settings_;
+  FileSystem& files_;
+  FormatUpgrader upgrader_;
+  PartitionWorkers workers_;
+  std::map<PartitionId, Write> writes_;
+  std::map<PartitionId, Read> reads_;
+  std::map<PartitionId, BacklogReleaser> backlogs_;
+  Metric& written_bytes_;
+  Metric& restored_bytes_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,111 @@
+#include "cluster/durability/checkpoint_scheduler.h"
+
+namespace tessdb {
+namespace {
+
+constexpr double kProgressStep = 0.002;
+// A sync that closes more epochs shows that the disk is overloaded.
+constexpr std::uint64_t kMaxEpochsPerSync = 2;
+constexpr Duration kLogDelayDuration = 1s;
+
+std::uint64_t sum_data_bytes(const DataDirectory& directory) {
+  std::uint64_t data_bytes = 0;
+  for (const auto& [partition, images] : directory.get_partitions()) {
+    data_bytes += images.get_data_bytes();
+  }
+  return data_bytes;
+}
+
+// A superseded checkpoint stays on disk until its successor's epoch is durable.
+bool has_superseded_checkpoint(const DataDirectory& directory) {
+  const DataDirectory::PartitionMap& partitions = directory.get_partitions();
+  return std::any_of(partitions.begin(), partitions.end(), [](const auto& entry) {
+    return entry.second.count_current_checkpoints() > 1;
+  });
+}
+
+}  // namespace
+
+void CheckpointScheduler::record_end(PartitionId partition, bool is_written,
+                                     const DataDirectory& directory, TimePoint now) {
+  Origin origin{directory.get_appended_bytes(), now};
+  if (running_ && running_->partition == partition) {
+    origin = running_->origin;
+    running_.reset();
+  }
+  PartitionSchedule& state = states_[partition];
+  if (is_written) {
+    state.origin = origin;
+  } else {
+    state.has_writes = true;
+    state.retry_time = now + context_.config.durability.disk_retry_interval;
+  }
+}
+
+void CheckpointScheduler::poll(const DataDirectory& directory, TimePoint now) {
+  const Epoch previous_epoch = std::exchange(synced_epoch_, directory.get_closed_epoch());
+  if (synced_epoch_.generation == previous_epoch.generation &&
+      synced_epoch_.number > previous_epoch.number + kMaxEpochsPerSync) {
+    log_delay_end_time_ = now + kLogDelayDuration;
+  }
+  if (running_) {
+    require_progress(*running_, directory, now < log_delay_end_time_);
+  } else {
+    start_due_checkpoint(directory, now);
+  }
+}
+
+void CheckpointScheduler::start_due_checkpoint(const DataDirectory& directory, TimePoint now) {
+  const DurabilitySettings& settings = context_.config.durability;
+  const std::uint64_t data_bytes = sum_data_bytes(directory);
+  const bool awaits_removal = has_superseded_checkpoint(directory);
+  std::optional<PartitionId> chosen;
+  std::uint64_t max_log_bytes = 0;
+  for (const auto& [partition, images] : directory.get_partitions()) {
+    if (!directory.is_stored(partition) || !workers_.has_worker(partition)) {
+      continue;
+    }
+    PartitionSchedule& state = states_[partition];
+    const Origin origin = state.origin.value_or(Origin{0, now});
+    state.origin = origin;
+    const std::uint64_t log_bytes = directory.get_appended_bytes() - origin.log_bytes;
+    // The epoch records of an idle node also fill the log.
+    const bool is_outdated =
+        state.has_writes || log_bytes > data_bytes + settings.log_segment_bytes;
+    const bool is_due = log_bytes > settings.checkpoint_log_bytes + data_bytes / 8 ||
+                        (is_outdated && now - origin.time >= settings.checkpoint_interval);
+    if ((images.lacks_base() || (is_due && !awaits_removal)) && now >= state.retry_time &&
+        log_bytes > max_log_bytes) {
+      chosen = partition;
+      max_log_bytes = log_bytes;
+    }
+  }
+  if (chosen) {
+    states_[*chosen].has_writes = false;
+    running_ = RunningCheckpoint{*chosen, {directory.get_appended_bytes(), now}};
+    workers_.send(
+        StartCheckpoint{*chosen, static_cast<std::uint32_t>(directory.get_partitions().size())});
+  }
+}
+
+void CheckpointScheduler::require_progress(RunningCheckpoint& running,
+                                           const DataDirectory& directory, bool is_log_delayed) {
+  const std::uint64_t round_log_bytes =
+      context_.config.durability.checkpoint_log_bytes + sum_data_bytes(directory) / 4;
+  const std::uint64_t log_bytes = directory.get_appended_bytes() - running.origin.log_bytes;
+  // Without a base the disk restores nothing, so that checkpoint runs at the highest rate.
+  const auto images = directory.get_partitions().find(running.partition);
+  const bool lacks_base = images != directory.get_partitions().end() && images->second.lacks_base();
+  const double fraction =
+      lacks_base ? 1
+                 : static_cast<double>(log_bytes * directory.get_partitions().size()) /
+                       static_cast<double>(std::max<std::uint64_t>(round_log_bytes, 1));
+  if (fraction >= running.required_fraction + kProgressStep ||
+      is_log_delayed != running.is_log_delayed) {
+    running.is_log_delayed = is_log_delayed;
+    running.required_fraction = fraction;
+    workers_.send(RequireProgress{running.partition, fraction, is_log_delayed});
+  }
+}
+
+}  // namespace tessdb

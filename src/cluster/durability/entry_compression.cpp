@@ -1,0 +1,47 @@
+#include "cluster/durability/entry_compression.h"
+
+#include <lz4.h>
+
+namespace tessdb {
+namespace {
+
+// A third faster than the default of 1, for 2% more bytes (journal/charging_log_volume.md).
+constexpr int kAcceleration = 4;
+
+}  // namespace
+
+std::string encode_compressed_entry(LogEntry entry) {
+  const int size = static_cast<int>(entry.records.bytes.size());
+  const int max_size = size - size / 8;
+  thread_local Buffer block;
+  block.clear();
+  block.truncate(LZ4_compress_fast(entry.records.bytes.data(), block.extend(max_size), size,
+                                   max_size, kAcceleration));
+  if (!block.empty()) {
+    entry.uncompressed_bytes = size;
+    entry.records = {block.get_view()};
+  }
+  const ByteView records = std::exchange(entry.records, {}).bytes;
+  return encode_to_string(entry).append(records);
+}
+
+Result<ByteView> decompress_records(const LogEntry& entry, Buffer& storage) {
+  constexpr std::size_t kMaxCompressionRatio = 255;
+  const ByteView block = entry.records.bytes;
+  if (entry.uncompressed_bytes == 0) {
+    return block;
+  }
+  const int capacity = static_cast<int>(std::min<std::size_t>(
+      {entry.uncompressed_bytes, kMaxCompressionRatio * block.size(), LZ4_MAX_INPUT_SIZE}));
+  storage.clear();
+  const int size = LZ4_decompress_safe(block.data(), storage.extend(capacity),
+                                       static_cast<int>(block.size()), capacity);
+  if (std::cmp_not_equal(size, entry.uncompressed_bytes)) {
+    return make_error(ErrorCode::kCorruption,
+                      "the log entry of partition {} at LSN {} is not an LZ4 block of {} bytes",
+                      entry.partition, entry.first_lsn, entry.uncompressed_bytes);
+  }
+  return storage.get_view();
+}
+
+}  // namespace tessdb

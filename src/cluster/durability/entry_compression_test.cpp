@@ -1,0 +1,48 @@
+#include "cluster/durability/entry_compression.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace tessdb {
+namespace {
+
+TEST(EntryCompressionTest, CompressesOnlyCompressibleRecords) {
+  for (const std::string& records : {std::string(100 * kKiB, 'r'), std::string("0123456789")}) {
+    const std::string encoded = encode_compressed_entry({.records = {records}});
+    const auto entry = Decoder(encoded).read<LogEntry>();
+    EXPECT_EQ(entry.uncompressed_bytes != 0, records.size() > kKiB);
+    EXPECT_LT(encoded.size(), kKiB);
+    Buffer storage;
+    EXPECT_EQ(*decompress_records(entry, storage), records);
+  }
+}
+
+// LZ4 needs 13 bytes for a match, changes its hash table at 65,547 and looks back 65,535 bytes.
+TEST(EntryCompressionTest, RecordsSurviveAtEverySizeAndPeriodAroundTheLibrarysThresholds) {
+  std::mt19937 random(1);
+  for (const std::size_t size : {1, 12, 13, 270, 65'546, 65'547, 65'548, 1'000'000}) {
+    for (const std::size_t period : {1, 7, 8, 255, 65'535, 65'536}) {
+      std::string records(size, '\0');
+      for (std::size_t index = 0; index < size; ++index) {
+        records[index] = index < period ? static_cast<char>(random()) : records[index - period];
+      }
+      const std::string encoded = encode_compressed_entry({.records = {records}});
+      Buffer storage;
+      ASSERT_TRUE(*decompress_records(Decoder(encoded).read<LogEntry>(), storage) == records);
+    }
+  }
+}
+
+TEST(EntryCompressionTest, RejectsAWrongUncompressedSize) {
+  const std::string encoded = encode_compressed_entry({.records = {std::string(1000, 'r')}});
+  auto entry = Decoder(encoded).read<LogEntry>();
+  for (const std::uint32_t size : {999U, 1001U, UINT32_MAX}) {
+    entry.uncompressed_bytes = size;
+    Buffer storage;
+    EXPECT_EQ(decompress_records(entry, storage).get_code(), ErrorCode::kCorruption);
+  }
+}
+
+}  // namespace
+}  // namespace tessdb

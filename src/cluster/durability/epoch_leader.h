@@ -1,0 +1,64 @@
+#pragma once
+
+#include <optional>
+
+#include "cluster/durability/epoch_messages.h"
+#include "common/time.h"
+
+namespace tessdb {
+
+// The leader's part of the epoch protocol, within one generation. It concludes only from facts
+// about synced data, so a deposed leader's announcements are still true. Performs no I/O.
+class EpochLeader {
+ public:
+  // `view` is the node's current view. It outlives this object, and handle_view_change follows each
+  // change of it.
+  EpochLeader(const View& view, Duration disk_timeout);
+
+  void handle_view_change() {
+    stop_epoch_.reset();
+    nodes_.resize(view_.topology.nodes.size());
+  }
+  // Precondition: `sender` is a data node, and `report` belongs to the view's generation.
+  void record_report(Member sender, EpochReport report);
+  void record_confirmation(const WatermarkConfirmation& confirmation) {
+    arbitrator_watermark_ = confirmation.watermark;
+  }
+  // Returns the announcement that follows `previous`, the newest state known to this node.
+  EpochAnnouncement make_announcement(const EpochAnnouncement& previous, TimePoint now);
+
+ private:
+  struct NodeProgress {
+    Incarnation incarnation;  // Of the report; 0 without one.
+    EpochReport report;
+    int unanswered_count = 0;  // Announcements since the report.
+    // A peer had synced `lag_target` at `lag_start_time`, and this node has not synced it yet.
+    std::optional<Epoch> lag_target;
+    TimePoint lag_start_time;
+    std::optional<Epoch> unhealthy_since;  // The first announcement that lists the disk.
+  };
+
+  // Returns an empty report if `member` has sent none.
+  [[nodiscard]] const EpochReport& get_report(Member member) const;
+  [[nodiscard]] bool are_live_replicas_fenced() const;
+
+  void update_disk_health(NodeId node, Epoch announced, TimePoint now);
+  // Returns true if the live replica `member` counts for P2 at `watermark`.
+  [[nodiscard]] bool is_durable_replica(Member member, Epoch watermark) const;
+  [[nodiscard]] bool can_skip_disk(Member member, Epoch watermark) const;
+  [[nodiscard]] std::optional<Epoch> find_watermark(Epoch announced, Epoch watermark) const;
+  [[nodiscard]] Epoch find_durable_epoch(Epoch watermark) const;
+  [[nodiscard]] std::optional<GroupId> find_silent_group() const;
+  void list_exceptional_nodes(EpochAnnouncement& announcement) const;
+  void advance_stop_phase(EpochAnnouncement& announcement);
+
+  const View& view_;
+  Duration disk_timeout_;
+  std::vector<NodeProgress> nodes_;  // Indexed by NodeId. Element 0 stays empty.
+  Epoch arbitrator_watermark_;
+  // The stop phase `stop_epoch_phase_` ends when `stop_epoch_` is durable.
+  std::optional<Epoch> stop_epoch_;
+  StopPhase stop_epoch_phase_ = StopPhase::kRunning;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,73 @@
+#pragma once
+
+// The epoch protocol. In each epoch the leader sends one announcement to every node, and every node
+// sends one report. Both carry the sender's whole state, so any of them may be lost or reordered.
+
+#include "cluster/durability/disk_summary.h"
+#include "protocol/frame.h"
+
+namespace tessdb {
+
+// The progress of a clean stop. It only advances, until a new generation resets it.
+enum class StopPhase : std::uint8_t {
+  kRunning,
+  kRefusingWrites,
+  // ControlDurability has sent ServingUpdate{false}. The controller must not send `true` any more.
+  kRefusingRequests,
+  // Every acknowledged commit is durable. The controller answers the stop request, tells the
+  // arbitrator to exit and proposes no more views.
+  kStopped,
+  kExiting,  // The other nodes had time to learn of the stop. The controller ends the process.
+};
+
+// Writes stop after this many epochs without a report of a group, or without an announcement. That
+// bounds the commits that a cluster recovery discards.
+inline constexpr int kMaxSilentEpochCount = 4;
+
+// Leader to every data node, and to the arbitrator while only one data node is live.
+struct EpochAnnouncement {
+  static constexpr bool kIsExtensible = true;
+  static constexpr MessageType kType = make_message_type(MessageFamily::kDurability, 0);
+  ViewNumber view_number;
+  Epoch announced;
+  Epoch watermark;
+  Epoch durable;
+  StopPhase stop_phase = StopPhase::kRunning;
+  // Both lists are normally empty, which keeps the message size independent of the node count.
+  std::vector<NodeId> non_durable_replicas;  // Live nodes that do not count for P2.
+  std::vector<NodeId> unhealthy_disks;
+  // A group whose loss would discard the other groups' commits, and that no longer reports.
+  std::optional<GroupId> silent_group;
+};
+
+// Data node to leader.
+struct EpochReport {
+  static constexpr bool kIsExtensible = true;
+  static constexpr MessageType kType = make_message_type(MessageFamily::kDurability, 1);
+  Term term;  // Of the sender's group, in the sender's view.
+  Epoch announced;
+  Epoch closed;            // Closed and synced in every partition of the sender.
+  Epoch last_write_epoch;  // The first epoch that a partition closed after the last write.
+  DiskSummary disk;
+  bool has_disk_failure = false;
+  StopPhase stop_phase = StopPhase::kRunning;
+  bool is_fenced = false;  // No worker of the sender acknowledges any more commits.
+
+  friend bool operator==(const EpochReport&, const EpochReport&) = default;
+};
+
+// Arbitrator to leader: the watermark that it has synced. Without a second record of each durable
+// epoch, an old copy of the only live node's disk would pass for the current one.
+struct WatermarkConfirmation {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kDurability, 7);
+  Epoch watermark;
+};
+
+// Control to worker and back. The echo proves that the worker has seen the preceding ServingUpdate.
+struct StopFence {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kDurability, 2);
+  std::uint32_t generation = 0;
+  Epoch partition_epoch;  // In the echo: the highest epoch of the worker's partitions.
+};
+
+}  // namespace tessdb

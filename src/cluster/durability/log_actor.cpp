@@ -1,0 +1,249 @@
+#include "cluster/durability/log_actor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/durability/damage_report.h"
+#include "cluster/durability/entry_compression.h"
+
+namespace tessdb {
+
+LogActor::LogActor(const ActorContext& context, FileSystem& files)
+    : context_(context),
+      settings_(context.config.durability),
+      files_(files),
+      workers_(context.transport),
+      scheduler_(context, workers_),
+      sync_count_(context.metrics.get_counter("log_syncs_total", "Syncs of the redo log")),
+      written_bytes_(context.metrics.get_counter("log_written_bytes_total",
+                                                 "Bytes written to the redo log, with padding")),
+      file_bytes_(context.metrics.get_gauge("disk_used_bytes",
+                                            "Size of the redo log and the complete checkpoints")) {}
+
+void LogActor::handle_message(const Message& message, TimePoint now) {
+  dispatch_message<AppendEntry>(message,
+                                [&](const AppendEntry& request) { queue_entry(request, now); });
+  dispatch_message<SyncWatermark>(
+      message, [&](SyncWatermark& request) { pending_watermark_ = std::move(request); });
+  dispatch_message<CheckpointEnded>(
+      message, [&](const CheckpointEnded& ended) { ended_checkpoints_.push_back(ended); });
+  dispatch_message<PlanRestore>(message, [&](PlanRestore& request) {
+    workers_.record_worker(request.partition, message.sender);
+    queue_restore(std::move(request));
+  });
+  dispatch_message<SetStoredPartitions>(
+      message, [&](SetStoredPartitions& request) { stored_partitions_ = std::move(request); });
+}
+
+TimePoint LogActor::poll(TimePoint now) {
+  if (now >= retry_time_.value_or(now)) {
+    record_disk_status(write_pending_data(now), now);
+  }
+  if (directory_) {
+    answer_worker_requests(now);
+  }
+  send_report();
+  if (retry_time_) {
+    return *retry_time_;
+  }
+  scheduler_.poll(*directory_, now);
+  return std::max(now, get_batch_deadline());
+}
+
+void LogActor::queue_entry(const AppendEntry& request, TimePoint now) {
+  const LogEntry& entry = request.entry;
+  pending_entries_.push_back(
+      {entry.partition, entry.records.bytes.size(), now, encode_compressed_entry(entry)});
+  pending_bytes_ += entry.records.bytes.size();
+  PartitionInput& input = inputs_[entry.partition];
+  if (request.attributes.has_state_records) {
+    input.has_unclosed_writes = true;
+    scheduler_.record_write(entry.partition);
+  }
+  if (entry.closed_epoch != Epoch{}) {
+    input.closed_epoch = entry.closed_epoch;
+    first_closed_epochs_.try_emplace(request.attributes.closed_term, entry.closed_epoch);
+    if (std::exchange(input.has_unclosed_writes, false)) {
+      last_write_epoch_ = std::max(last_write_epoch_, entry.closed_epoch);
+    }
+  }
+}
+
+void LogActor::release_entry(const PendingEntry& entry) {
+  pending_bytes_ -= entry.record_bytes;
+  inputs_[entry.partition].backlog.release_bytes(context_, workers_, entry.partition,
+                                                 entry.record_bytes);
+}
+
+// The restore ends within the synced log, and the worker appends from there.
+void LogActor::queue_restore(PlanRestore request) {
+  if (request.continued_image) {
+    restore_requests_.push_back(std::move(request));
+    return;
+  }
+  std::erase_if(pending_entries_, [&](const PendingEntry& entry) {
+    if (entry.partition == request.partition) {
+      release_entry(entry);
+    }
+    return entry.partition == request.partition;
+  });
+  inputs_[request.partition].closed_epoch = {};
+  restore_requests_.push_back(std::move(request));
+}
+
+void LogActor::answer_worker_requests(TimePoint now) {
+  for (const CheckpointEnded& ended : std::exchange(ended_checkpoints_, {})) {
+    if (ended.checkpoint) {
+      directory_->get_images(ended.partition).add_checkpoint(*ended.checkpoint);
+    }
+    scheduler_.record_end(ended.partition, ended.checkpoint.has_value(), *directory_, now);
+  }
+  for (const PlanRestore& request : std::exchange(restore_requests_, {})) {
+    PartitionImages& images = directory_->get_images(request.partition);
+    if (request.damaged_source) {
+      images.discard_source(request.damaged_source->image, request.damaged_source->checkpoint);
+    }
+    const Result<RestorePlan> plan =
+        request.continued_image
+            ? images.plan_continued_restore(*request.continued_image, request.restart_epochs.back())
+            : images.plan_restore(request.target, request.restart_epochs, request.sealed_end);
+    workers_.send(RestorePlanned{request.partition, request.restore_id, plan.get_status(),
+                                 plan.is_ok() ? *plan : RestorePlan{}});
+  }
+}
+
+Status LogActor::write_pending_data(TimePoint now) {
+  if (!directory_) {
+    TESSDB_RETURN_IF_ERROR(open_directory());
+  }
+  if (std::exchange(applied_partitions_number_, stored_partitions_.number) !=
+      stored_partitions_.number) {
+    directory_->set_stored_partitions(stored_partitions_.owned, stored_partitions_.incoming);
+  }
+  if (pending_watermark_) {
+    TESSDB_RETURN_IF_ERROR(write_watermark(*pending_watermark_));
+    pending_watermark_.reset();
+  }
+  // Entries of an earlier image must precede the checkpoint of a copy in the index, or that image
+  // would become the current one again, and the checkpoint would be removed as obsolete.
+  const bool precedes_checkpoint = !pending_entries_.empty() && !ended_checkpoints_.empty();
+  return precedes_checkpoint || now >= get_batch_deadline() ? write_batch() : Status();
+}
+
+Status LogActor::open_directory() {
+  TESSDB_ASSIGN_OR_RETURN(directory,
+                          DataDirectory::open(files_, context_.config, context_.self.node));
+  directory_ = std::move(directory);
+  for (const Status& damage : directory_->get_damage()) {
+    report_damage(context_, damage);
+  }
+  return {};
+}
+
+Status LogActor::write_watermark(const SyncWatermark& request) {
+  Term covered_term;
+  for (const auto& [term, epoch] : first_closed_epochs_) {
+    covered_term = epoch <= request.watermark ? term : covered_term;
+  }
+  TESSDB_RETURN_IF_ERROR(
+      directory_->write_watermark(request.cluster_id, request.watermark, covered_term));
+  std::erase_if(first_closed_epochs_,
+                [&](const auto& entry) { return entry.first < covered_term; });
+  synced_request_number_ = request.request_number;
+  durable_epoch_ = request.durable;
+  directory_->set_closing_epoch(request.closing_epoch);
+
+  // Nothing is removed until the generation has a durable epoch of its own: if the recovery cannot
+  // complete, damaged files may be all that is left of the group's data.
+  if (request.durable.generation > request.restart_epochs.size()) {
+    RemoveFiles removal{
+        directory_->release_obsolete_files(request.durable, request.restart_epochs)};
+    if (!removal.names.empty()) {
+      context_.transport.send({context_.self.node, kFirstCheckpointLane}, removal);
+    }
+  }
+  file_bytes_.set(static_cast<std::int64_t>(directory_->sum_file_bytes()));
+  return {};
+}
+
+Status LogActor::write_batch() {
+  std::vector<ByteView> batch;
+  std::size_t batch_bytes = 0;
+  for (const PendingEntry& entry : pending_entries_) {
+    batch.push_back(entry.encoded_entry);
+    batch_bytes += entry.encoded_entry.size();
+    if (batch_bytes >= settings_.log_batch_bytes) {
+      break;
+    }
+  }
+  const std::uint64_t previous_bytes = directory_->get_appended_bytes();
+  TESSDB_RETURN_IF_ERROR(directory_->append_entries(batch));
+  sync_count_.add();
+  written_bytes_.add(static_cast<std::int64_t>(directory_->get_appended_bytes() - previous_bytes));
+  for (std::size_t count = 0; count < batch.size(); ++count) {
+    release_entry(pending_entries_.front());
+    pending_entries_.pop_front();
+  }
+  return {};
+}
+
+// A sync advances the node's closed epoch only once every partition has closed a later epoch, so
+// entries wait for that, within limits of size and time.
+TimePoint LogActor::get_batch_deadline() const {
+  if (pending_entries_.empty()) {
+    return kNever;
+  }
+  const Epoch synced_epoch = directory_->get_closed_epoch();
+  // A copy that is current joins the batch, or it would never be as far as the other partitions.
+  const auto is_awaited = [&](PartitionId partition, bool is_copy) {
+    const auto input = inputs_.find(partition);
+    const Epoch closed_epoch = input == inputs_.end() ? Epoch{} : input->second.closed_epoch;
+    return is_copy ? closed_epoch == synced_epoch : closed_epoch <= synced_epoch;
+  };
+  const bool is_due =
+      (std::ranges::none_of(directory_->get_counted_partitions(),
+                            [&](PartitionId partition) { return is_awaited(partition, false); }) &&
+       std::ranges::none_of(stored_partitions_.incoming,
+                            [&](PartitionId partition) { return is_awaited(partition, true); })) ||
+      pending_bytes_ >= settings_.log_batch_bytes;
+  return pending_entries_.front().arrival_time + (is_due ? 0ns : settings_.epoch_interval);
+}
+
+void LogActor::record_disk_status(const Status& status, TimePoint now) {
+  if (status.is_ok()) {
+    if (std::exchange(retry_time_, std::nullopt)) {
+      spdlog::info("the redo log is writable again");
+    }
+  } else if (status.get_code() == ErrorCode::kFailedPrecondition) {
+    retry_time_ = kNever;
+    context_.process.request_exit(status);
+  } else {
+    if (!std::exchange(retry_time_, now + settings_.disk_retry_interval)) {
+      spdlog::error("the redo log is not writable: {}", status);
+    }
+    context_.metrics.get_counter("log_errors_total", "Failed disk operations of the redo log")
+        .add();
+  }
+}
+
+void LogActor::send_report() {
+  DiskReport report{.synced_request_number = synced_request_number_,
+                    .last_write_epoch = last_write_epoch_,
+                    .has_error = retry_time_.has_value()};
+  if (directory_) {
+    directory_->count_current_copies(durable_epoch_, highest_reported_epoch_);
+    report.summary = directory_->summarize();
+    report.closed_epoch = directory_->get_closed_epoch();
+    highest_reported_epoch_ = std::max(highest_reported_epoch_, report.closed_epoch);
+    report.stored_partitions_number = applied_partitions_number_;
+    std::ranges::copy_if(stored_partitions_.incoming, std::back_inserter(report.counted_copies),
+                         [&](PartitionId partition) {
+                           return directory_->get_counted_partitions().contains(partition);
+                         });
+  }
+  if (report != last_report_) {
+    context_.transport.send(get_control_endpoint(context_.self.node), report);
+    last_report_ = std::move(report);
+  }
+}
+
+}  // namespace tessdb

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+
+#include "cluster/durability/checkpoint_scheduler.h"
+#include "cluster/durability/disk_messages.h"
+
+namespace tessdb {
+
+// Runs on kLogLane and owns the node's DataDirectory. It keeps each entry in memory until it is
+// synced, so after a disk error it writes the entry again instead of repeating the sync.
+class LogActor final : public Actor {
+ public:
+  LogActor(const ActorContext& context, FileSystem& files);
+
+  void handle_message(const Message& message, TimePoint now) override;
+  TimePoint poll(TimePoint now) override;
+
+ private:
+  struct PendingEntry {
+    PartitionId partition;
+    std::size_t record_bytes = 0;
+    TimePoint arrival_time;
+    std::string encoded_entry;
+  };
+  struct PartitionInput {
+    Epoch closed_epoch;  // Includes pending entries.
+    bool has_unclosed_writes = false;
+    BacklogReleaser backlog;
+  };
+
+  void queue_entry(const AppendEntry& request, TimePoint now);
+  void release_entry(const PendingEntry& entry);
+  void queue_restore(PlanRestore request);
+  void answer_worker_requests(TimePoint now);
+
+  // Performs the disk operations that are due.
+  Status write_pending_data(TimePoint now);
+  Status open_directory();
+  Status write_watermark(const SyncWatermark& request);
+  Status write_batch();
+  [[nodiscard]] TimePoint get_batch_deadline() const;
+  void record_disk_status(const Status& status, TimePoint now);
+  void send_report();
+
+  ActorContext context_;
+  const DurabilitySettings& settings_;
+  FileSystem& files_;
+  std::unique_ptr<DataDirectory> directory_;
+  PartitionWorkers workers_;
+  CheckpointScheduler scheduler_;
+  SetStoredPartitions stored_partitions_;
+  std::uint64_t applied_partitions_number_ = 0;
+  Epoch durable_epoch_;
+  Epoch highest_reported_epoch_;  // Of DiskReport::closed_epoch.
+
+  std::deque<PendingEntry> pending_entries_;
+  std::size_t pending_bytes_ = 0;
+  std::map<PartitionId, PartitionInput> inputs_;
+  std::optional<SyncWatermark> pending_watermark_;
+  std::vector<CheckpointEnded> ended_checkpoints_;
+  std::vector<PlanRestore> restore_requests_;
+  // The first epoch closed in each term that the watermark does not cover yet.
+  std::map<Term, Epoch> first_closed_epochs_;
+
+  Epoch last_write_epoch_;
+  std::uint64_t synced_request_number_ = 0;
+  std::optional<TimePoint> retry_time_;  // Set while the last disk operation has failed.
+  DiskReport last_report_;
+
+  Metric& sync_count_;
+  Metric& written_bytes_;
+  Metric& file_bytes_;
+};
+
+}  // namespace tessdb

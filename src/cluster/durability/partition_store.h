@@ -1,0 +1,71 @@
+#pragma once
+
+#include "cluster/durability/checkpointer.h"
+#include "cluster/durability/restorer.h"
+#include "cluster/replication/replica_store.h"
+
+namespace tessdb {
+
+// The ReplicaStore of one partition. It runs on the worker and leaves all I/O to the disk lanes.
+class PartitionStore final : public ReplicaStore {
+ public:
+  PartitionStore(const ActorContext& context, PartitionId partition, ReplicatedState& state);
+
+  void start_restore(const View& view, RestoreTarget target) override;
+  std::optional<Result<LogPosition>> poll_restore() override;
+  void resume_restore() override { restorer_.resume(); }
+  [[nodiscard]] bool can_continue_log() const override {
+    return restorer_.get_continued_image().has_value();
+  }
+  void continue_log(LogPosition position) override;
+  void append_committed(ByteView records, LogPosition last) override;
+  void set_applied_position(LogPosition position) override { applied_ = position; }
+  void handle_revocation() override;
+  void start_copy(const View& view, LogPosition start) override;
+  void append_copy_piece(ByteView piece) override;
+  void finish_copy() override;
+  [[nodiscard]] bool is_backlogged() const override { return channel_.is_backlogged(); }
+
+  // While the view lists the disk as bad, records that it cannot keep up with are skipped. A
+  // checkpoint then replaces them.
+  void set_disk_counted(bool is_counted) { is_disk_counted_ = is_counted; }
+  // Cancels any restore, copy or checkpoint and clears the state.
+  void clear();
+
+  [[nodiscard]] PartitionId get_partition() const { return channel_.get_partition(); }
+  [[nodiscard]] Epoch get_epoch() const { return state_.get_epoch(); }
+  // Precondition: `message` comes from a disk lane and names this partition.
+  void handle_message(const Message& message, TimePoint now);
+  TimePoint poll(TimePoint now);
+
+ private:
+  void reset(const View& view);
+  void continue_image(ImageId image, LogPosition position);
+  void hold_buffered_records();
+  void send_held_records();
+  void send_buffered_records();
+  void update_skipping();
+  void start_checkpoint(TimePoint now);
+  CheckpointHeader make_checkpoint_header();
+  std::uint64_t generate_id();
+
+  DiskChannel channel_;
+  ReplicatedState& state_;
+  Restorer restorer_;
+  Checkpointer checkpointer_;
+  std::uint64_t id_count_ = 0;
+
+  bool is_state_complete_ = false;  // False before and during a restore or a copy.
+  bool is_disk_counted_ = true;
+  bool is_skipping_records_ = false;
+  bool is_ahead_of_restore_ = false;
+  LogPosition applied_;
+  LogPosition committed_;
+  AppendEntry next_entry_;  // Describes buffered_records_.
+  Buffer buffered_records_;
+  // A full entry waits for the next one, so that more of it can be trimmed.
+  AppendEntry held_entry_;
+  Buffer held_records_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "cluster/durability/disk_channel.h"
+#include "engine/partition/replicated_state.h"
+
+namespace tessdb {
+
+// The point from which a restored partition appends.
+struct RestoredImage {
+  std::optional<ImageId> image;  // std::nullopt for the empty log.
+  LogPosition position;
+};
+
+// The worker's side of restoring one partition. It installs at most restore_window_bytes between
+// two polls of the worker. If a source is damaged, it restarts from the next best one.
+class Restorer {
+ public:
+  // Both arguments outlive this object.
+  Restorer(DiskChannel& channel, ReplicatedState& state) : channel_(channel), state_(state) {}
+
+  // Precondition: the state is empty.
+  void start(RestoreTarget target, const View& view);
+  // Lets a restore of kDeferredRestartEpoch read.
+  void resume();
+  void cancel();
+  // For kDeferredRestartEpoch: the image of the first plan. No later attempt uses another one.
+  [[nodiscard]] std::optional<ImageId> get_continued_image() const {
+    return request_.continued_image;
+  }
+  // Returns the outcome once, when the restore has ended. After an error the state is empty.
+  std::optional<Result<RestoredImage>> take_outcome() { return std::exchange(outcome_, {}); }
+
+  void handle_message(const Message& message, TimePoint now);
+  TimePoint poll(TimePoint now);
+
+ private:
+  void handle_plan(const RestorePlanned& planned);
+  void handle_data(const RestoreData& data, TimePoint now);
+  void handle_end(const RestoreEnded& ended, TimePoint now);
+  Status replay_records(ByteView records);
+  // `checkpoint` is set if `error` occurred in the checkpoint rather than in the log.
+  void fail_attempt(const Status& error, std::optional<CheckpointId> checkpoint, TimePoint now);
+
+  DiskChannel& channel_;
+  ReplicatedState& state_;
+  PlanRestore request_;  // Replies with another restore_id are ignored.
+  bool is_deferred_ = false;
+  std::optional<RestorePlanned> deferred_read_;
+  std::optional<ImageId> image_;
+  std::optional<CheckpointId> checkpoint_;
+  std::uint64_t consumed_bytes_ = 0;
+  std::uint32_t io_error_count_ = 0;
+  TimePoint retry_time_ = kNever;
+  std::optional<Result<RestoredImage>> outcome_;
+};
+
+}  // namespace tessdb

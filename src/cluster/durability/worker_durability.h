@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "cluster/replication/replica_store.h"
+#include "engine/partition/replicated_state.h"
+#include "protocol/actor.h"
+
+namespace tessdb {
+
+class PartitionStore;
+
+// The durability part of a worker: it connects the worker's partitions to the disk lanes. It
+// handles the families kDurability and kLocal, and is polled after replication.
+class WorkerDurability final : public Actor {
+ public:
+  explicit WorkerDurability(const ActorContext& context);
+  ~WorkerDurability() override;
+
+  // `state` must outlive this object. The result lives as long as this object, and is the same if
+  // the partition returns, so that late replies of the disk lanes find it.
+  ReplicaStore& add_partition(PartitionId partition, ReplicatedState& state);
+  // Cancels the partition's disk work and clears its state.
+  void remove_partition(PartitionId partition);
+
+  void handle_message(const Message& message, TimePoint now) override;
+  TimePoint poll(TimePoint now) override;
+
+ private:
+  ActorContext context_;
+  std::map<PartitionId, std::unique_ptr<PartitionStore>> stores_;
+  std::vector<PartitionStore*> active_stores_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,194 @@
+#include "cluster/membership/acceptor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cluster/durability/epoch_messages.h"
+#include "protocol/admin_messages.h"
+
+namespace tessdb {
+namespace {
+
+// A view can name an older incarnation only if the process restarted this often without a vote.
+constexpr std::size_t kMaxIncarnationCount = 32;
+
+}  // namespace
+
+void Acceptor::handle_message(const Message& message, TimePoint now) {
+  dispatch_message<VoteRequest>(
+      message, [&](VoteRequest& request) { handle_request(request, message.sender.node, now); });
+  dispatch_message<EpochAnnouncement>(message, [&](const EpochAnnouncement& announcement) {
+    record_watermark(announcement.watermark);
+  });
+  if (message.sender == Endpoint{context_.self.node, kVoterStoreLane}) {
+    dispatch_message<VoterStateLoaded>(
+        message, [&](VoterStateLoaded& loaded) { handle_loaded(loaded, now); });
+    dispatch_message<VoterStateSaved>(
+        message, [&](const VoterStateSaved& saved) { handle_saved(saved.status, now); });
+  }
+}
+
+TimePoint Acceptor::poll(TimePoint now) {
+  if (is_store_busy_ || (is_loaded_ && !is_dirty_)) {
+    return kNever;
+  }
+  if (now < retry_time_) {
+    return retry_time_;
+  }
+  is_store_busy_ = true;
+  const Endpoint store{context_.self.node, kVoterStoreLane};
+  if (is_loaded_) {
+    is_dirty_ = false;
+    saving_view_ = state_.chosen ? state_.chosen->view.number : ViewNumber{};
+    saving_votes_ = std::exchange(unsaved_votes_, {});
+    saving_watermark_ =
+        std::exchange(needs_confirmation_, false) ? std::optional(state_.watermark) : std::nullopt;
+    context_.transport.send(store, SaveVoterState{state_});
+  } else {
+    context_.transport.send(store, LoadVoterState{});
+  }
+  return kNever;
+}
+
+void Acceptor::record_chosen(Proposal chosen) {
+  TESSDB_CHECK(is_ready_);
+  TESSDB_CHECK(!state_.chosen || chosen.view.number > state_.chosen->view.number,
+               "view {} does not follow the chosen view", chosen.view.number);
+  state_.chosen = std::move(chosen);
+  state_.promised = {};
+  state_.accepted.reset();
+  is_contested_ = false;
+  reserved_until_ = TimePoint::min();
+  unsaved_votes_.clear();
+  is_dirty_ = true;
+}
+
+bool Acceptor::is_voter() const {
+  return state_.chosen && std::ranges::any_of(state_.incarnations, [&](Incarnation incarnation) {
+           return get_node_state(state_.chosen->view, {context_.self.node, incarnation}) ==
+                  NodeState::kLive;
+         });
+}
+
+void Acceptor::handle_loaded(VoterStateLoaded& loaded, TimePoint now) {
+  if (loaded.status.get_code() == ErrorCode::kFailedPrecondition) {
+    context_.process.request_exit(loaded.status);
+    return;
+  }
+  record_disk_status(loaded.status, now);
+  if (loaded.status.is_ok()) {
+    state_ = std::move(loaded.state);
+    add_own_incarnation();
+    is_loaded_ = is_dirty_ = true;
+  }
+}
+
+void Acceptor::handle_saved(const Status& status, TimePoint now) {
+  record_disk_status(status, now);
+  const std::map<NodeId, ViewVote> votes = std::exchange(saving_votes_, {});
+  if (!status.is_ok()) {
+    is_dirty_ = true;
+    return;
+  }
+  is_ready_ = true;
+  saved_view_ = saving_view_;
+  for (const auto& [proposer, vote] : votes) {
+    context_.transport.send(get_control_endpoint(proposer), vote);
+  }
+  if (saving_watermark_) {
+    context_.transport.send(get_control_endpoint(state_.chosen->view.leader),
+                            WatermarkConfirmation{*saving_watermark_});
+  }
+}
+
+void Acceptor::record_disk_status(const Status& status, TimePoint now) {
+  is_store_busy_ = false;
+  if (!status.is_ok()) {
+    if (disk_status_.is_ok()) {
+      spdlog::error("cannot vote until the voter state is accessible: {}", status);
+    }
+    context_.metrics
+        .get_counter("voter_store_errors_total", "Failed reads and writes of the voter state")
+        .add();
+    retry_time_ = now + kProposalTimeout;
+  }
+  disk_status_ = status;
+}
+
+void Acceptor::add_own_incarnation() {
+  std::vector<Incarnation>& incarnations = state_.incarnations;
+  if (incarnations.size() >= kMaxIncarnationCount) {
+    const Member* listed =
+        state_.chosen ? find_member(state_.chosen->view, context_.self.node) : nullptr;
+    const bool keeps_oldest = listed != nullptr && listed->incarnation == incarnations.front();
+    incarnations.erase(incarnations.begin() + (keeps_oldest ? 1 : 0));
+  }
+  incarnations.push_back(context_.incarnation);
+}
+
+void Acceptor::record_watermark(Epoch watermark) {
+  if (state_.chosen) {
+    state_.watermark = std::max(state_.watermark, watermark);
+    needs_confirmation_ = is_dirty_ = true;
+  }
+}
+
+void Acceptor::handle_request(VoteRequest& request, NodeId proposer, TimePoint now) {
+  if (!is_ready_ || !is_voter() || request.instance != get_instance(state_.chosen->view) ||
+      (request.proposal && !is_well_formed(request.proposal->view))) {
+    return;
+  }
+  ViewVote vote{request.instance, request.ballot, ViewVoteKind::kRejected, state_.promised};
+  if (request.ballot < state_.promised || is_reserved_for_other_proposer(request, now)) {
+    context_.transport.send(get_control_endpoint(proposer), vote);
+    return;
+  }
+  record_promise(request.ballot, now);
+  if (request.proposal) {
+    if (!state_.accepted || state_.accepted->ballot != request.ballot) {
+      state_.accepted = {request.ballot, std::move(*request.proposal)};
+      is_dirty_ = true;
+    }
+    vote.kind = ViewVoteKind::kAcceptedInMemory;
+    context_.transport.send(get_control_endpoint(proposer), vote);
+    vote.kind = ViewVoteKind::kAccepted;
+  } else {
+    vote.kind = ViewVoteKind::kPromised;
+    vote.accepted = state_.accepted;
+    vote.is_contested = is_contested_;
+  }
+  if (request.proposal || request.ballot.is_recovery) {
+    send_after_sync(proposer, std::move(vote));
+  } else {
+    context_.transport.send(get_control_endpoint(proposer), vote);
+  }
+}
+
+void Acceptor::record_promise(Ballot ballot, TimePoint now) {
+  TESSDB_CHECK(ballot >= state_.promised, "round {} is below the promised round {}", ballot.round,
+               state_.promised.round);
+  if (ballot.proposer != state_.promised.proposer) {
+    reserved_until_ = now + kProposalTimeout;
+    is_contested_ |= state_.promised != Ballot{};
+  }
+  is_dirty_ |= ballot.is_recovery && ballot != state_.promised;
+  state_.promised = ballot;
+}
+
+void Acceptor::send_after_sync(NodeId proposer, ViewVote vote) {
+  if (is_dirty_ || is_store_busy_) {
+    (is_dirty_ ? unsaved_votes_ : saving_votes_)[proposer] = std::move(vote);
+  } else {
+    context_.transport.send(get_control_endpoint(proposer), vote);
+  }
+}
+
+// The two sides of a split cannot hear each other, so only the arbitrator can keep their proposers
+// from preempting each other.
+bool Acceptor::is_reserved_for_other_proposer(const VoteRequest& request, TimePoint now) const {
+  return context_.self.node == kArbitratorId && !request.proposal && now < reserved_until_ &&
+         request.ballot.proposer != state_.promised.proposer;
+}
+
+}  // namespace tessdb

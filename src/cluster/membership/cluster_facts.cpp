@@ -1,0 +1,133 @@
+#include "cluster/membership/cluster_facts.h"
+
+namespace tessdb {
+
+ClusterFacts::ClusterFacts(const View& view, NodeId proposer, std::vector<NodeFacts> nodes)
+    : view_(view),
+      proposer_(proposer),
+      nodes_(std::move(nodes)),
+      evidence_{make_node_set(view.topology), true} {
+  for (std::size_t index = 0; index < nodes_.size(); ++index) {
+    const NodeReport* report = nodes_[index].report;
+    // A node that has left its group may exit at any time, and a new one may never start.
+    const NodeId node{static_cast<std::uint16_t>(index)};
+    const bool is_expected = node == kArbitratorId ||
+                             (view.topology.is_member(node) && !view.get_group(node).is_vacant());
+    evidence_.is_every_process_present &=
+        report != nullptr ? report->view == view.number : !is_expected;
+    if (report == nullptr) {
+      continue;
+    }
+    processes_.push_back({NodeId{static_cast<std::uint16_t>(index)}, nodes_[index].incarnation});
+    if (!report->is_voter && nodes_[index].is_replaced) {
+      evidence_.nodes_without_voter_state.push_back(processes_.back().node);
+    }
+    for (const Member declared : report->declared_stopped) {
+      const Member* listed = find_member(view, declared.node);
+      // A listed process that answers disproves the declaration.
+      if (listed == nullptr ? declared.incarnation == Incarnation{}
+                            : *listed == declared && find_report(declared) == nullptr) {
+        evidence_.declared_stopped[declared.node.value] = true;
+      }
+    }
+  }
+}
+
+const NodeReport* ClusterFacts::find_report(Member member) const {
+  const NodeFacts& node = get_node(member.node);
+  return node.incarnation == member.incarnation ? node.report : nullptr;
+}
+
+const WorkerReport& ClusterFacts::get_replication_report(Member member) const {
+  static const WorkerReport kEmptyReport;
+  const NodeReport* report = find_report(member);
+  return report != nullptr && report->replication.term == view_.get_group(member.node).term
+             ? report->replication
+             : kEmptyReport;
+}
+
+bool ClusterFacts::has_lost_memory(Member member) const {
+  return get_node(member.node).is_replaced || evidence_.declared_stopped[member.node.value] ||
+         get_replication_report(member).has_lost_data;
+}
+
+std::optional<LogState> ClusterFacts::find_log_state(Member member) const {
+  const WorkerReport& report = get_replication_report(member);
+  return report.term == Term{} ? std::nullopt : std::optional(report.log_state);
+}
+
+// A node counts as restoring until all its workers have reported on the term. That neither starts
+// nor cancels a seal.
+bool ClusterFacts::is_promotion_stalled(Member member) const {
+  const GroupView& group = view_.get_group(member.node);
+  const LogState state = find_log_state(member).value_or(LogState::kRestoring);
+  return group.is_promoting && contains_member(group.live, member) &&
+         (state == LogState::kRestoring ? group.is_offline() : state >= LogState::kFarBehind);
+}
+
+// Among equals, the process that was suspended last has the shortest backlog.
+std::optional<Member> ClusterFacts::find_promotion_candidate(GroupId group_id) const {
+  const GroupView& group = view_.groups[group_id.value];
+  std::vector<Member> candidates;
+  for (const NodeId node : view_.topology.list_members(group_id)) {
+    const Member process{node, get_node(node).incarnation};
+    if (!group.witnesses.empty() && !contains_member(group.live, process) &&
+        find_log_state(process).value_or(LogState::kUnusable) <= LogState::kBehind) {
+      candidates.push_back(process);
+    }
+  }
+  const auto best = std::ranges::min_element(candidates, {}, [&](Member process) {
+    return std::tuple(find_log_state(process), find_report(process)->is_draining,
+                      -std::int64_t{group.get_suspension_term(process).value});
+  });
+  return best == candidates.end() ? std::nullopt : std::optional(*best);
+}
+
+std::vector<NodeId> ClusterFacts::list_possible_survivors(GroupId group_id) const {
+  const GroupView& group = view_.groups[group_id.value];
+  const auto has_memory = [&](Member witness) { return !has_lost_memory(witness); };
+  const bool has_witness_log = std::ranges::any_of(group.witnesses, has_memory);
+  // A blocked node waits for a witness that never answers if all of them have restarted.
+  const LogState min_unusable_state = std::ranges::any_of(group.list_log_holders(), has_memory)
+                                          ? LogState::kUnusable
+                                          : LogState::kBlocked;
+  std::vector<NodeId> nodes = view_.topology.list_members(group_id);
+  std::erase_if(nodes, [&](NodeId node) {
+    const bool is_unusable =
+        find_log_state({node, get_node(node).incarnation}) >= min_unusable_state;
+    const Member* live = find_member(group.live, node);
+    if (live != nullptr && !has_lost_memory(*live)) {
+      return is_unusable;
+    }
+    const bool is_gone = evidence_.declared_stopped[node.value] && get_node(node).report == nullptr;
+    return !has_witness_log || is_unusable || is_gone;
+  });
+  return nodes;
+}
+
+bool ClusterFacts::has_unfinished_round() const {
+  return std::ranges::any_of(nodes_, [&](const NodeFacts& node) {
+    return node.report != nullptr && node.report->view == view_.number &&
+           (node.has_undecided_vote || node.report->fenced_disk);
+  });
+}
+
+Member ClusterFacts::get_arbitrator() const {
+  const NodeFacts& node = get_node(kArbitratorId);
+  return node.is_replaced && node.report != nullptr ? Member{kArbitratorId, node.incarnation}
+                                                    : view_.arbitrator;
+}
+
+Responders ClusterFacts::get_responders() const {
+  Responders responders(view_.topology);
+  for (const Member process : processes_) {
+    // The report of a listed incarnation may predate the view that admitted it.
+    const Member* listed = find_member(view_, process.node);
+    if ((listed != nullptr && *listed == process) || find_report(process)->is_voter) {
+      responders.add_process(view_, process);
+    }
+  }
+  return responders;
+}
+
+}  // namespace tessdb

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/membership/node_report.h"
+#include "cluster/membership/quorum.h"
+
+namespace tessdb {
+
+// What a proposer knows about one node.
+struct NodeFacts {
+  // The process that answered recently, which need not be the incarnation that the view lists.
+  // `report` is nullptr if none did.
+  Incarnation incarnation;
+  const NodeReport* report = nullptr;
+  bool has_undecided_vote = false;
+  // Another process has answered at the address of the incarnation that the view lists.
+  bool is_replaced = false;
+  bool is_refusing = false;  // Its port refuses connections.
+  bool is_overdue = false;   // The listed process has not answered for control_timeout.
+};
+
+// The input of the planners. It refers to the view and the reports, which must outlive it.
+class ClusterFacts {
+ public:
+  // `nodes` is indexed by NodeId, and every report in it is well-formed.
+  ClusterFacts(const View& view, NodeId proposer, std::vector<NodeFacts> nodes);
+
+  [[nodiscard]] const View& get_view() const { return view_; }
+  [[nodiscard]] NodeId get_proposer() const { return proposer_; }
+  [[nodiscard]] const NodeFacts& get_node(NodeId node) const { return nodes_[node.value]; }
+  // Returns the processes that answered, in node order.
+  [[nodiscard]] const std::vector<Member>& get_processes() const { return processes_; }
+
+  // Returns nullptr unless exactly this incarnation answered.
+  [[nodiscard]] const NodeReport* find_report(Member member) const;
+  // Returns an empty report unless the data node `member` has reported on its group's current term.
+  [[nodiscard]] const WorkerReport& get_replication_report(Member member) const;
+  // Returns true if the listed data node `member` is known to have lost its memory. Silence and
+  // refused connections prove nothing.
+  [[nodiscard]] bool has_lost_memory(Member member) const;
+  // Returns std::nullopt unless `member` has reported on its group's current term.
+  [[nodiscard]] std::optional<LogState> find_log_state(Member member) const;
+  // Returns true if `member` is being promoted, and reports that it cannot serve soon.
+  [[nodiscard]] bool is_promotion_stalled(Member member) const;
+  // Returns the process of `group_id` that is not live and can take over soonest, if there is one.
+  [[nodiscard]] std::optional<Member> find_promotion_candidate(GroupId group_id) const;
+  // Returns the nodes of `group_id` that have the group's commits or may get them from its
+  // witnesses, as far as is known. Without one, only a cluster recovery brings the group back.
+  [[nodiscard]] std::vector<NodeId> list_possible_survivors(GroupId group_id) const;
+  // Returns true if a vote or a fence in the current view awaits the next view.
+  [[nodiscard]] bool has_unfinished_round() const;
+  // Returns the running arbitrator, or the view's if none answered.
+  [[nodiscard]] Member get_arbitrator() const;
+
+  // Returns the voters that answered.
+  [[nodiscard]] Responders get_responders() const;
+  [[nodiscard]] const RecoveryEvidence& get_recovery_evidence() const { return evidence_; }
+
+ private:
+  const View& view_;
+  NodeId proposer_;
+  std::vector<NodeFacts> nodes_;
+  std::vector<Member> processes_;
+  RecoveryEvidence evidence_;
+};
+
+}  // namespace tessdb

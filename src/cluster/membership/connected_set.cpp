@@ -1,0 +1,137 @@
+#include "cluster/membership/connected_set.h"
+
+#include <tuple>
+
+namespace tessdb {
+namespace {
+
+// A suspicion between two live nodes that both answer the proposer: a partial or one-way partition,
+// a stalled worker or a slow node.
+struct Conflict {
+  NodeId reporter;
+  NodeId suspect;
+  Fault fault = Fault::kNone;
+};
+
+class ConnectedSetSelector {
+ public:
+  explicit ConnectedSetSelector(const ClusterFacts& facts)
+      : facts_(facts), view_(facts.get_view()), health_(view_.topology.get_node_count() + 1) {}
+
+  std::vector<NodeHealth> select_nodes() && {
+    for (const GroupView& group : view_.groups) {
+      initialize_health(group.live);
+      initialize_health(group.suspended);
+    }
+    for (const GroupView& group : view_.groups) {
+      for (const Member member : group.live) {
+        collect_suspicions(member);
+      }
+    }
+    while (const std::optional<NodeId> suspect = choose_suspect()) {
+      disconnect_node(*suspect);
+    }
+    for (const Conflict& conflict : conflicts_) {
+      raise_fault(conflict.suspect, conflict.fault);
+    }
+    return std::move(health_);
+  }
+
+ private:
+  void initialize_health(const std::vector<Member>& members) {
+    for (const Member member : members) {
+      NodeHealth& health = health_[member.node.value];
+      if (facts_.has_lost_memory(member)) {
+        health.fault = Fault::kStopped;
+      } else if (facts_.is_promotion_stalled(member)) {
+        health.fault = Fault::kUnreachable;
+      } else {
+        health.is_connected = facts_.find_report(member) != nullptr;
+      }
+    }
+  }
+
+  void collect_suspicions(Member reporter) {
+    if (!health_[reporter.node.value].is_connected) {
+      return;
+    }
+    const NodeReport& report = *facts_.find_report(reporter);
+    for (const Suspicion& suspicion : report.suspicions) {
+      // To a node that loses packets, healthy peers are often silent for a moment.
+      if (report.has_lossy_link && suspicion.fault == Fault::kSilent) {
+        continue;
+      }
+      const NodeId node = suspicion.suspect.node;
+      const Member* listed = find_member(view_, node);
+      if (node == kArbitratorId || listed == nullptr || *listed != suspicion.suspect) {
+        continue;
+      }
+      if (!health_[node.value].is_connected) {
+        raise_fault(node, suspicion.fault);
+      } else if (contains_member(view_.get_group(node).live, *listed)) {
+        // The suspect answers, so it has not stopped.
+        const Fault fault =
+            suspicion.fault == Fault::kStopped ? Fault::kUnreachable : suspicion.fault;
+        conflicts_.push_back({reporter.node, node, fault});
+      }
+    }
+  }
+
+  void raise_fault(NodeId node, Fault fault) {
+    health_[node.value].fault = std::max(health_[node.value].fault, fault);
+  }
+
+  [[nodiscard]] bool has_other_connected(const std::vector<Member>& members, NodeId node) const {
+    return std::ranges::any_of(members, [&](Member member) {
+      return member.node != node && health_[member.node.value].is_connected;
+    });
+  }
+
+  // Among suspects with equally many reporters, avoids a promotion, then the loss of a good disk,
+  // and then a change of leader.
+  [[nodiscard]] std::optional<NodeId> choose_suspect() const {
+    std::vector<std::uint32_t> reporter_counts(health_.size());
+    for (const Conflict& conflict : conflicts_) {
+      ++reporter_counts[conflict.suspect.value];
+    }
+    std::optional<std::tuple<std::uint32_t, bool, bool, bool, NodeId>> best;
+    for (const Conflict& conflict : conflicts_) {
+      const NodeId node = conflict.suspect;
+      const GroupView& group = view_.get_group(node);
+      const bool has_live_peer = has_other_connected(group.live, node);
+      const std::tuple rank{reporter_counts[node.value], has_live_peer,
+                            find_member(group.bad_disks, node) != nullptr, node != view_.leader,
+                            node};
+      if ((has_live_peer || facts_.find_promotion_candidate(view_.topology.get_group(node))) &&
+          (!best || *best < rank)) {
+        best = rank;
+      }
+    }
+    return best ? std::optional(std::get<NodeId>(*best)) : std::nullopt;
+  }
+
+  void disconnect_node(NodeId node) {
+    health_[node.value].is_connected = false;
+    for (const Conflict& conflict : conflicts_) {
+      if (conflict.suspect == node) {
+        raise_fault(node, conflict.fault);
+      }
+    }
+    std::erase_if(conflicts_, [&](const Conflict& conflict) {
+      return conflict.reporter == node || conflict.suspect == node;
+    });
+  }
+
+  const ClusterFacts& facts_;
+  const View& view_;
+  std::vector<NodeHealth> health_;
+  std::vector<Conflict> conflicts_;
+};
+
+}  // namespace
+
+std::vector<NodeHealth> select_connected_set(const ClusterFacts& facts) {
+  return ConnectedSetSelector(facts).select_nodes();
+}
+
+}  // namespace tessdb

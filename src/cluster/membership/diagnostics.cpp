@@ -1,0 +1,171 @@
+#include "cluster/membership/diagnostics.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+namespace tessdb {
+namespace {
+
+// A declaration cannot replace the last disk of a group.
+bool has_process_of_each_group(const ClusterFacts& facts) {
+  std::set<GroupId> groups;
+  for (const GroupId group : list_offline_groups(facts.get_view())) {
+    if (!facts.get_view().groups[group.value].has_ack_set()) {
+      groups.insert(group);
+    }
+  }
+  for (const Member process : facts.get_processes()) {
+    if (process.node != kArbitratorId) {
+      groups.insert(facts.get_view().topology.get_group(process.node));
+    }
+  }
+  // The view also has an entry for each retired group.
+  const Topology& topology = facts.get_view().topology;
+  return std::ranges::all_of(topology.list_groups(), [&](GroupId group) {
+    return groups.contains(group) || topology.list_partitions(group).empty();
+  });
+}
+
+}  // namespace
+
+std::string describe_processes(const std::vector<NodeId>& nodes) {
+  std::vector<std::string> names(nodes.size());
+  std::ranges::transform(nodes, names.begin(), get_process_name);
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+Blocker describe_missing_quorum(const ClusterFacts& facts) {
+  const Responders responders = facts.get_responders();
+  Blocker blocker{fmt::format("no quorum of view {} is reachable", facts.get_view().number)};
+  blocker.allows_declaration = has_process_of_each_group(facts);
+  for (const Member voter : list_voters(facts.get_view())) {
+    if (responders.contains(voter.node)) {
+      continue;
+    }
+    blocker.awaited_nodes.push_back(voter.node);
+    if (facts.get_node(voter.node).report != nullptr) {
+      blocker.reason += fmt::format("; node {} restarted without its voter state", voter.node);
+    }
+  }
+  if (std::ranges::all_of(blocker.awaited_nodes,
+                          [&](NodeId node) { return facts.get_node(node).report != nullptr; })) {
+    // Every voter runs. Only an absent process can know a later view: see is_recovery_quorum.
+    for (const NodeId node : facts.get_view().topology.list_members()) {
+      if (facts.get_node(node).report == nullptr) {
+        blocker.awaited_nodes.push_back(node);
+      }
+    }
+  }
+  return blocker;
+}
+
+Blocker describe_unavailable_groups(const ClusterFacts& facts) {
+  if (has_single_counted_disk(facts.get_view()) &&
+      facts.get_node(kArbitratorId).report == nullptr) {
+    return {
+        "no epoch becomes durable until the arbitrator or a second data node with a working disk "
+        "runs",
+        {kArbitratorId}};
+  }
+  Blocker blocker;
+  std::vector<GroupId> groups;
+  for (GroupId group; group.value < facts.get_view().topology.group_count; ++group.value) {
+    const std::vector<NodeId> survivors = facts.list_possible_survivors(group);
+    const auto is_absent = [&](NodeId node) { return facts.get_node(node).report == nullptr; };
+    if (facts.get_view().groups[group.value].has_ack_set() &&
+        std::ranges::all_of(survivors, is_absent)) {
+      groups.push_back(group);
+      blocker.awaited_nodes.insert(blocker.awaited_nodes.end(), survivors.begin(), survivors.end());
+    }
+  }
+  if (!groups.empty()) {
+    blocker.reason = fmt::format("no replica of group {} is reachable", fmt::join(groups, ", "));
+    blocker.allows_declaration = has_process_of_each_group(facts);
+  }
+  return blocker;
+}
+
+std::string describe_return(const View& view, NodeId node, const NodeReport& report) {
+  const WorkerReport& replication = report.replication;
+  const PartitionId holder = view.get_group(node).seal.value().partitions.front().holder;
+  if (replication.is_at_seal) {
+    return report.has_bad_disk ? "the group is offline, and this node's disk does not work"
+                               : "the group returns when this node reaches all others";
+  }
+  if (replication.log_state == LogState::kRestoring) {
+    return "the group is offline while this node restores its disk";
+  }
+  if (view.get_group(holder).is_offline()) {
+    return fmt::format("the group is offline, and so is group {}, which holds the end of its log",
+                       view.topology.get_group(holder));
+  }
+  return replication.log_state <= LogState::kBehind
+             ? "the group is offline while this node fetches its log"
+             : "the group is offline, and this node's disk ends before the records that other "
+               "groups hold; start the node that stopped last";
+}
+
+std::vector<NodeId> list_nodes_to_declare(const NodeStatus& status,
+                                          const std::vector<Member>& running_processes) {
+  if (!status.allows_declaration || !status.view) {
+    return {};
+  }
+  std::vector<NodeId> nodes;
+  for (const NodeId node : status.view->topology.list_processes()) {
+    const Member* listed = find_member(*status.view, node);
+    const bool is_awaited = std::ranges::count(status.awaited_nodes, node) > 0;
+    if (is_awaited && listed != nullptr && contains_member(running_processes, *listed)) {
+      return {};
+    }
+    // The next step of the recovery would wait for another listed node that does not answer.
+    if (is_awaited || (listed != nullptr && find_member(running_processes, node) == nullptr)) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
+std::string describe_declaration(const View& view, const std::vector<Member>& declared) {
+  if (declared.empty()) {
+    return fmt::format("View {} lists none of these nodes, so nothing changes.", view.number);
+  }
+  std::vector<NodeId> nodes(declared.size());
+  std::ranges::transform(declared, nodes.begin(), &Member::node);
+  if (std::ranges::none_of(nodes,
+                           [&](NodeId node) { return find_member(view, node) != nullptr; })) {
+    return fmt::format(
+        "The cluster recovers without the watermark of {}, and loses the commits above the last "
+        "durable epoch that a remaining disk knows.",
+        describe_processes(nodes));
+  }
+  std::string text = fmt::format(
+      "The votes of {} no longer count in view {}.\n"
+      "A later view that only these processes know is lost, with every commit made in it. If any "
+      "of them still runs, two clusters may serve at once.",
+      describe_processes(nodes), view.number);
+  for (std::size_t index = 0; index < view.groups.size(); ++index) {
+    if (view.groups[index].is_sealed()) {
+      continue;
+    }
+    const std::vector<Member> replicas = view.groups[index].get_replicas();
+    const auto declared_count = std::ranges::count_if(
+        replicas, [&](Member member) { return contains_member(declared, member); });
+    if (declared_count == std::ssize(replicas)) {
+      text += fmt::format(
+          "\nGroup {} loses every replica, so the cluster recovers from disk and loses the commits "
+          "above the last durable epoch that a remaining disk knows. If no disk of the group "
+          "restores that epoch, restore a backup.",
+          index);
+    } else if (declared_count > 0) {
+      text += fmt::format(
+          "\nGroup {} loses {} of {} replicas. If the others have restarted, the cluster recovers "
+          "from disk and loses the commits above the last durable epoch that a remaining disk "
+          "knows.",
+          index, declared_count, replicas.size());
+    }
+  }
+  return text;
+}
+
+}  // namespace tessdb

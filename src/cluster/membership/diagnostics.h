@@ -1,0 +1,30 @@
+#pragma once
+
+// Explanations for the operator.
+
+#include "cluster/membership/cluster_facts.h"
+#include "protocol/admin_messages.h"
+
+namespace tessdb {
+
+// Returns a text such as "the arbitrator, node 3".
+std::string describe_processes(const std::vector<NodeId>& nodes);
+
+// Names the voters that have not answered, or that have restarted without their voter state.
+Blocker describe_missing_quorum(const ClusterFacts& facts);
+
+// Names the nodes that may still hold the rows of a group of which no replica answers.
+Blocker describe_unavailable_groups(const ClusterFacts& facts);
+
+// Returns why the sealed group of `node` has not returned with that node, whose report is `report`.
+std::string describe_return(const View& view, NodeId node, const NodeReport& report);
+
+// Returns the arguments of the declaration that ends the wait of `status`, or nothing if none does
+// or if an awaited process is among `running_processes`.
+std::vector<NodeId> list_nodes_to_declare(const NodeStatus& status,
+                                          const std::vector<Member>& running_processes);
+
+// Says what may be lost if `declared`, which `view` lists, are declared permanently stopped.
+std::string describe_declaration(const View& view, const std::vector<Member>& declared);
+
+}  // namespace tessdb

@@ -1,0 +1,50 @@
+#include "cluster/membership/disk_planner.h"
+
+#include <fmt/format.h>
+
+namespace tessdb {
+namespace {
+
+// Like an admitted node, it has not synced the earlier watermarks.
+void include_disk(ViewDraft& draft, GroupView& group, Member member) {
+  View& next = draft.get_next_view();
+  std::erase(group.bad_disks, member);
+  next.live_since[member.node.value] = next.number;
+  draft.add_cause(fmt::format("the disk of node {} counts again", member.node));
+}
+
+void plan_group_disks(ViewDraft& draft, GroupView& group) {
+  std::erase_if(group.bad_disks,
+                [&](Member member) { return !contains_member(group.live, member); });
+  const bool has_counted_disk = !group.list_counted_disks().empty();
+  for (const Member member : group.live) {
+    const NodeReport* report = draft.get_facts().find_report(member);
+    if (contains_member(group.bad_disks, member)) {
+      if (!has_counted_disk || (report != nullptr && !report->has_bad_disk)) {
+        include_disk(draft, group, member);
+      }
+    } else if (report != nullptr && report->has_bad_disk &&
+               std::ranges::any_of(group.live,
+                                   [&](Member peer) { return can_take_over(draft, peer); })) {
+      group.bad_disks.push_back(member);
+      draft.add_cause(fmt::format("the disk of node {} is bad", member.node));
+    }
+  }
+}
+
+}  // namespace
+
+bool can_take_over(const ViewDraft& draft, Member peer) {
+  const NodeReport* report = draft.get_facts().find_report(peer);
+  return draft.is_connected(peer) && report->has_complete_memory && report->has_complete_disk &&
+         !report->has_bad_disk &&
+         !contains_member(draft.get_facts().get_view().get_group(peer.node).bad_disks, peer);
+}
+
+void plan_bad_disks(ViewDraft& draft) {
+  for (GroupView& group : draft.get_next_view().groups) {
+    plan_group_disks(draft, group);
+  }
+}
+
+}  // namespace tessdb

@@ -1,0 +1,174 @@
+#include "cluster/membership/local_replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace tessdb {
+
+LocalReplica::LocalReplica(const ActorContext& context, ControlDurability& durability)
+    : context_(context),
+      self_{context.self.node, context.incarnation},
+      durability_(durability),
+      workers_(context),
+      flap_damper_(context.config.membership) {}
+
+void LocalReplica::record_view(const std::optional<View>& previous, const View& view,
+                               TimePoint now) {
+  const GroupView& group = view.get_group(self_.node);
+  const bool is_same_generation = previous && previous->get_generation() == view.get_generation();
+  has_complete_memory_ &= is_same_generation && contains_member(group.live, self_);
+  for (const NodeId node : view.topology.list_peers(self_.node)) {
+    const bool was_live =
+        is_same_generation && find_member(previous->get_group(self_.node).live, node) != nullptr;
+    const bool is_live = find_member(group.live, node) != nullptr;
+    if (was_live && !is_live) {
+      record_removal(node, now);
+    } else if (is_live && !was_live) {
+      flap_damper_.record_admission(node, now);
+    }
+  }
+  install_view(view, false, now);
+  if (std::exchange(is_fencing_, false)) {
+    durability_.set_frozen(false);
+  }
+}
+
+void LocalReplica::install_view(const View& view, bool is_in_service, TimePoint now) {
+  if (view.number != placed_view_) {
+    placed_view_ = view.number;
+    group_peers_ = view.topology.list_peers(self_.node);
+    durability_.set_placement(view);
+  }
+  // Other nodes address the workers by the view's count, so a restart with another one waits.
+  if (view.topology.get_worker_count(self_.node) != context_.get_worker_count()) {
+    return;
+  }
+  if (view.number == installed_view_ || (installed_view_ == ViewNumber{} && !is_in_service &&
+                                         get_node_state(view, self_) == NodeState::kJoining)) {
+    return;
+  }
+  TESSDB_CHECK(view.number > installed_view_, "view {} follows view {}", view.number,
+               installed_view_);
+  installed_view_ = view.number;
+  workers_.install_view(view);
+  durability_.install_view(view, now);
+}
+
+bool LocalReplica::install_provisional_view(const View& view) {
+  if (is_fencing_ || view.number.value != installed_view_.value + 1) {
+    return false;
+  }
+  spdlog::info("provisional view {} [{}]", view.number, format_groups(view));
+  context_.metrics
+      .get_counter("provisional_views_total", "Views that the node used before they were synced")
+      .add();
+  workers_.install_view(view);
+  return true;
+}
+
+void LocalReplica::start_fence(const View& view) {
+  if (std::exchange(is_fencing_, true)) {
+    return;
+  }
+  spdlog::warn("ending the service of view {} for a cluster recovery", view.number);
+  context_.metrics.get_counter("recovery_fences_total", "Stops of service for a cluster recovery")
+      .add();
+  durability_.set_frozen(true);
+  workers_.set_serving({false, "cluster recovery is starting"});
+  workers_.start_fence(view.number);
+}
+
+TimePoint LocalReplica::update_report(const View& view, NodeReport& report, TimePoint now) {
+  const GroupView& group = view.get_group(self_.node);
+  for (const Suspicion& suspicion : workers_.list_suspicions()) {
+    add_suspicion(report, suspicion);
+  }
+  report.replication = workers_.merge_reports(group.term);
+  record_replication(group, report.replication, now);
+  report.sealed_logs = workers_.collect_sealed_logs(view);
+  report.is_return_durable = group.seal && !group.is_offline() &&
+                             durability_.get_epochs().durable >= group.seal->resume_epoch;
+  report.has_complete_memory = has_complete_memory_;
+  report.has_complete_disk = has_complete_memory_ && durability_.is_durable_replica(self_.node);
+  report.has_bad_disk |= durability_.has_unhealthy_disk(self_.node);
+  // Without a watermark, a node that became the last replica would block a cluster recovery.
+  report.has_bad_disk |=
+      get_node_state(view, self_) == NodeState::kJoining && durability_.lacks_watermark();
+  durability_.report_copies(view, report.placement, now);
+  if (is_fencing_ && workers_.is_fenced(view.number)) {
+    report.fenced_disk = durability_.get_disk_summary();
+  }
+  return hold_learners(view, report, now);
+}
+
+void LocalReplica::fill_status(NodeStatus& status, TimePoint now) const {
+  status.copied_bytes = copy_.copied_bytes;
+  status.copy_total_bytes = copy_.total_bytes;
+  if (copy_.copied_bytes > 0 && copy_.total_bytes > copy_.copied_bytes) {
+    const double remaining_ratio =
+        static_cast<double>(copy_.total_bytes - copy_.copied_bytes) / copy_.copied_bytes;
+    status.copy_time_remaining =
+        std::chrono::duration_cast<Duration>((now - copy_.start_time) * remaining_ratio);
+  }
+  status.announced_epoch = durability_.get_epochs().announced;
+  status.durable_epoch = durability_.get_epochs().durable;
+}
+
+void LocalReplica::record_removal(NodeId node, TimePoint now) {
+  if (const Duration delay = flap_damper_.record_removal(node, now); delay > Duration{}) {
+    spdlog::warn("node {} flaps; delaying its readmission by {} ms", node, delay / 1ms);
+    context_.metrics
+        .get_counter("delayed_readmissions_total", "Readmissions delayed because a node flaps")
+        .add();
+  }
+}
+
+// Takes the copy progress out of `replication`, because each change of the report is published.
+void LocalReplica::record_replication(const GroupView& group, WorkerReport& replication,
+                                      TimePoint now) {
+  has_complete_memory_ |= replication.is_started && contains_member(group.live, self_);
+  if (copy_.copied_bytes == 0 || replication.copied_bytes < copy_.copied_bytes) {
+    copy_.start_time = now;
+  }
+  copy_.copied_bytes = std::exchange(replication.copied_bytes, 0);
+  copy_.total_bytes = std::exchange(replication.copy_total_bytes, 0);
+  if (replication.needs_new_term &&
+      std::exchange(stalled_learner_term_, group.term) != group.term) {
+    for (const NodeId node : group_peers_) {
+      if (find_member(group.live, node) == nullptr) {
+        record_removal(node, now);
+      }
+    }
+  }
+}
+
+TimePoint LocalReplica::hold_learners(const View& view, NodeReport& report, TimePoint now) {
+  const GroupView& group = view.get_group(self_.node);
+  std::vector<NodeId> held_nodes;
+  TimePoint deadline = kNever;
+  for (const NodeId node : group_peers_) {
+    if (find_member(group.live, node) != nullptr) {
+      continue;
+    }
+    // A node that loses packets is itself the cause of its peers' suspensions.
+    const TimePoint readmission_time =
+        report.has_lossy_link ? now : flap_damper_.get_readmission_time(node);
+    if (readmission_time > now) {
+      deadline = std::min(deadline, readmission_time);
+    }
+    if (readmission_time > now || has_suspicion(report, node, Fault::kSlow)) {
+      held_nodes.push_back(node);
+    }
+  }
+  if (report.has_bad_disk || report.is_draining || report.yields_to_peer) {
+    held_nodes.push_back(self_.node);
+  }
+  std::erase_if(report.replication.ready_learners, [&](const WorkerReport::ReadyLearner& ready) {
+    return std::ranges::count(held_nodes, ready.learner.node) > 0;
+  });
+  workers_.hold_learners({std::move(held_nodes), report.has_lossy_link});
+  return deadline;
+}
+
+}  // namespace tessdb

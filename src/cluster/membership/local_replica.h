@@ -1,0 +1,63 @@
+#pragma once
+
+#include "cluster/durability/control_durability.h"
+#include "cluster/membership/flap_damper.h"
+#include "cluster/membership/worker_channel.h"
+#include "protocol/admin_messages.h"
+
+namespace tessdb {
+
+// A data node's own part in its group. It passes views and the serving state to the workers and to
+// the epoch protocol, and reports their condition.
+class LocalReplica {
+ public:
+  // `durability` must outlive this object.
+  LocalReplica(const ActorContext& context, ControlDurability& durability);
+
+  void handle_message(const Message& message) { workers_.handle_message(message); }
+  // Call for every new view. `previous` is absent for the first view of the process.
+  void record_view(const std::optional<View>& previous, const View& view, TimePoint now);
+  // Passes `view` on, unless that has happened. The workers start to restore from disk with their
+  // first view, so that one must list this process or have `is_in_service` set.
+  void install_view(const View& view, bool is_in_service, TimePoint now);
+  // Passes `view` to the workers only, so no epoch becomes durable by its rules. Returns false if
+  // the node is fenced or `view` does not follow the installed one.
+  bool install_provisional_view(const View& view);
+  void set_serving(const ServingUpdate& update) { workers_.set_serving(update); }
+  // Stops serving, acknowledging and making epochs durable until the view after `view`.
+  void start_fence(const View& view);
+
+  // Sets the fields of `report` that describe the replica, and tells the workers which learners
+  // cannot be admitted now. Returns the time at which that next changes.
+  TimePoint update_report(const View& view, NodeReport& report, TimePoint now);
+  void fill_status(NodeStatus& status, TimePoint now) const;
+
+  [[nodiscard]] bool is_fencing() const { return is_fencing_; }
+  [[nodiscard]] const ControlDurability& get_durability() const { return durability_; }
+
+ private:
+  struct CopyProgress {
+    TimePoint start_time;
+    std::uint64_t copied_bytes = 0;
+    std::uint64_t total_bytes = 0;
+  };
+
+  void record_removal(NodeId node, TimePoint now);
+  void record_replication(const GroupView& group, WorkerReport& replication, TimePoint now);
+  TimePoint hold_learners(const View& view, NodeReport& report, TimePoint now);
+
+  ActorContext context_;
+  Member self_;
+  std::vector<NodeId> group_peers_;
+  ControlDurability& durability_;
+  WorkerChannel workers_;
+  FlapDamper flap_damper_;
+  ViewNumber placed_view_;
+  ViewNumber installed_view_;
+  Term stalled_learner_term_;
+  bool has_complete_memory_ = false;
+  bool is_fencing_ = false;
+  CopyProgress copy_;
+};
+
+}  // namespace tessdb

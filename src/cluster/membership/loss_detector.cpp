@@ -1,0 +1,60 @@
+#include "cluster/membership/loss_detector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace tessdb {
+namespace {
+
+constexpr std::size_t kRequiredPeerCount = 3;
+
+}  // namespace
+
+LossDetector::LossDetector(const MembershipSettings& settings, std::size_t peer_count)
+    : settings_(settings), required_peer_count_(std::min(kRequiredPeerCount, peer_count)) {}
+
+TimePoint LossDetector::record_run(TimePoint now) {
+  if (std::exchange(run_time_, now) < now - kControlHeartbeatInterval * 5 / 8) {
+    stall_end_time_ = now;
+  }
+  return now + kControlHeartbeatInterval / 2;
+}
+
+void LossDetector::record_reply(NodeId peer, TimePoint probe_time, TimePoint now) {
+  Path& path = paths_[peer];
+  path.shortest_round_trip = std::min(path.shortest_round_trip, now - probe_time);
+  const Duration delay = now - probe_time - path.shortest_round_trip;
+  if (delay < kControlHeartbeatInterval * 3 / 4) {
+    path.timely_reply_time = now;
+    return;
+  }
+  if (delay >= settings_.control_timeout) {
+    record_heal(now);
+  }
+  // Probes that overlap count once, because one partition or pause delays all of them.
+  if (probe_time <= std::max(stall_end_time_, late_reply_time_) ||
+      path.timely_reply_time <= heal_time_) {
+    return;
+  }
+  const bool was_lossy = is_lossy(now);
+  path.late_reply_time = late_reply_time_ = now;
+  const std::ptrdiff_t peer_count = std::ranges::count_if(paths_, [&](const auto& entry) {
+    return entry.second.late_reply_time >
+           std::max(heal_time_, now - settings_.max_readmission_delay);
+  });
+  is_lossy_ = was_lossy || peer_count >= required_peer_count_;
+  if (is_lossy_ && !was_lossy) {
+    spdlog::warn("this host's network loses packets: {} processes have replied late", peer_count);
+  }
+}
+
+bool LossDetector::was_stalled(TimePoint now) const {
+  return stall_end_time_ > now - kControlHeartbeatInterval / 2;
+}
+
+bool LossDetector::has_late_reply(TimePoint now) const {
+  return late_reply_time_ > now - settings_.max_readmission_delay;
+}
+
+}  // namespace tessdb

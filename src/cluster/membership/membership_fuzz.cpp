@@ -1,0 +1,62 @@
+// Decodes the input as a voter state file and as each membership message. Also reads it as a
+// sequence of node reports, and runs the planners on them.
+
+#include "cluster/membership/diagnostics.h"
+#include "cluster/membership/test_facts.h"
+#include "cluster/membership/voter_file.h"
+#include "common/errors.h"
+#include "protocol/admin_messages.h"
+
+namespace tessdb {
+namespace {
+
+template <typename M>
+void check_round_trip(ByteView input) {
+  if (const std::optional<M> message = decode<M>(input)) {
+    TESSDB_CHECK(decode<M>(encode_to_string(*message)).has_value());
+  }
+}
+
+void check_voter_file(ByteView input) {
+  std::ignore = decode_voter_file(input);
+  if (const std::optional<VoterRecord> record = decode<VoterRecord>(input)) {
+    const Result<VoterRecord> decoded = decode_voter_file(encode_voter_file(*record));
+    TESSDB_CHECK(!decoded.is_ok() || encode_to_string(*decoded) == encode_to_string(*record));
+  }
+}
+
+void plan_views(ByteView input) {
+  TestFacts facts(2, 3);
+  Decoder decoder(input);
+  while (decoder.is_ok()) {
+    const std::uint16_t node = decoder.read<std::uint8_t>() % 7;
+    facts.set_answering(node, decoder.read<bool>());
+    auto report = decoder.read<NodeReport>();
+    remove_unknown_ids(report, facts.get_view().topology);
+    facts.get_report(node) = std::move(report);
+    describe_missing_quorum(facts.collect_facts());
+    plan_recovery(facts.collect_facts(), GroupId{0});
+    facts.change_view();
+    TESSDB_CHECK(is_well_formed(facts.get_view()));
+  }
+}
+
+}  // namespace
+}  // namespace tessdb
+
+extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
+  using namespace tessdb;
+  const ByteView input(data, size);
+  check_round_trip<Heartbeat>(input);
+  check_round_trip<ChosenView>(input);
+  check_round_trip<ProvisionalView>(input);
+  check_round_trip<VoteRequest>(input);
+  check_round_trip<ViewVote>(input);
+  check_round_trip<WorkerProgressReply>(input);
+  check_round_trip<AdminRequest>(input);
+  check_round_trip<NodeStatus>(input);
+  check_round_trip<LoadReport>(input);
+  check_voter_file(input);
+  plan_views(input);
+  return 0;
+}

@@ -1,0 +1,400 @@
+#include "cluster/membership/membership_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/membership/diagnostics.h"
+#include "cluster/membership/view_metrics.h"
+
+namespace tessdb {
+
+MembershipService::MembershipService(const ActorContext& context, ControlDurability* durability)
+    : context_(context),
+      acceptor_(context),
+      peers_(context.config, {context.self.node, context.incarnation}),
+      heartbeats_(context, peers_),
+      view_changer_(context, acceptor_, peers_, heartbeats_),
+      serving_gauge_(context.metrics.get_gauge("serving", "1 if the process accepts requests")),
+      arbitrator_gauge_(context.metrics.get_gauge(
+          "arbitrator_reachable", "0 if the arbitrator does not answer this process")) {
+  if (durability != nullptr) {
+    replica_.emplace(context, *durability);
+  }
+}
+
+void MembershipService::handle_message(const Message& message, TimePoint now) {
+  if (message.sender.node != context_.self.node && !is_peer(message.sender)) {
+    return;
+  }
+  acceptor_.handle_message(message, now);
+  if (replica_) {
+    replica_->handle_message(message);
+  }
+  dispatch_message<ViewVote>(message, [&](ViewVote& vote) {
+    view_changer_.handle_vote({message.sender.node, message.incarnation}, std::move(vote));
+  });
+  dispatch_message<ProvisionalView>(message, [&](ProvisionalView& provisional) {
+    handle_provisional_view(std::move(provisional.view));
+  });
+  if (is_ready_ && is_peer(message.sender)) {
+    handle_peer_message(message, now);
+  }
+}
+
+void MembershipService::handle_link_failure(Endpoint peer, LinkFailure failure,
+                                            std::string_view reason, TimePoint now) {
+  if (is_ready_ && is_peer(peer)) {
+    heartbeats_.handle_link_failure(peer.node, failure, reason, now);
+  }
+}
+
+TimePoint MembershipService::poll(TimePoint now) {
+  start_if_ready(now);
+  TimePoint deadline = kNever;
+  if (is_ready_) {
+    update_report(now);
+    deadline = heartbeats_.poll(now);
+    if (get_view() && get_stop_phase() < StopPhase::kStopped) {
+      while (std::optional<Proposal> chosen = view_changer_.poll(now)) {
+        count_view_changes(context_.metrics, *get_view(), chosen->view);
+        publish_view(std::move(*chosen), now);
+      }
+      deadline = std::min(deadline, view_changer_.get_deadline());
+    }
+    update_replica(now);
+    deadline = std::min(deadline, update_report(now));
+    exit_if_retired();
+    exit_if_rejected(now);
+    update_ack_set_contact(now);
+  }
+  update_serving(now);
+  arbitrator_gauge_.set(peers_.get_fault(kArbitratorId) == Fault::kNone);
+  return std::min({deadline, acceptor_.poll(now),
+                   has_quorum(now) ? heartbeats_.get_quorum_deadline() : kNever});
+}
+
+void MembershipService::publish_view(Proposal chosen, TimePoint now) {
+  TESSDB_CHECK(is_ready_);
+  ChosenView message{std::move(chosen)};
+  const Topology& topology = message.proposal.view.topology;
+  context_.learn_addresses(topology);
+  for (NodeId node; node.value < topology.nodes.size(); ++node.value) {
+    if (node != context_.self.node &&
+        (topology.has_process(node) || get_topology().has_process(node))) {
+      context_.transport.send(get_control_endpoint(node), message);
+    }
+  }
+  handle_chosen_view(std::move(message.proposal), now);
+}
+
+NodeState MembershipService::get_state() const {
+  return get_view() ? get_node_state(*get_view(), {context_.self.node, context_.incarnation})
+                    : NodeState::kJoining;
+}
+
+NodeStatus MembershipService::get_status(TimePoint now) const {
+  const NodeReport& report = peers_.get_self().report;
+  NodeStatus status{.process = {context_.self.node, context_.incarnation},
+                    .pid = context_.process.get_pid(),
+                    .state = get_state(),
+                    .view = get_view(),
+                    .is_serving = serving_.is_serving,
+                    .reason = serving_.reason,
+                    .has_complete_memory = report.has_complete_memory,
+                    .has_complete_disk = report.has_complete_disk,
+                    .is_draining = intent_.is_draining};
+  if (replica_) {
+    replica_->fill_status(status, now);
+  }
+  if (replica_ && status.state == NodeState::kLive && !report.has_complete_memory) {
+    // After a cluster recovery, a durable epoch shows that every primary serves.
+    const View& view = *get_view();
+    if (view.live_since[context_.self.node.value] == Term{} && view.get_generation() > 1 &&
+        status.durable_epoch.generation == view.get_generation()) {
+      status.reason = "the node is restoring its backup partitions";
+    } else {
+      status.state = NodeState::kJoining;
+      status.is_serving = false;
+      status.reason = "the group is restoring its partitions";
+    }
+  }
+  if (replica_ && get_view() && get_view()->get_group(context_.self.node).is_sealed()) {
+    status.reason = describe_return(*get_view(), context_.self.node, report);
+  }
+  if (!acceptor_.get_disk_status().is_ok()) {
+    status.reason = fmt::format("the voter state is inaccessible: {}", acceptor_.get_disk_status());
+  } else if (const Blocker* blocker = find_blocker(now)) {
+    status.reason = blocker->reason;
+    status.awaited_nodes = blocker->awaited_nodes;
+    status.allows_declaration = blocker->allows_declaration;
+  }
+  return status;
+}
+
+bool MembershipService::is_peer(Endpoint endpoint) const {
+  return endpoint.lane == kControlLane && endpoint.node != context_.self.node &&
+         endpoint.node.value < peers_.get_peers().size();
+}
+
+void MembershipService::handle_peer_message(const Message& message, TimePoint now) {
+  dispatch_message<Heartbeat>(message, [&](Heartbeat& heartbeat) {
+    handle_heartbeat({message.sender.node, message.incarnation}, heartbeat, now);
+  });
+  dispatch_message<ChosenView>(
+      message, [&](ChosenView& chosen) { handle_chosen_view(std::move(chosen.proposal), now); });
+}
+
+void MembershipService::handle_heartbeat(Member sender, Heartbeat& heartbeat, TimePoint now) {
+  const std::optional<View>& view = get_view();
+  const bool is_foreign =
+      view && heartbeat.cluster_id != ClusterId{} && heartbeat.cluster_id != view->cluster_id;
+  if (is_foreign) {
+    return;
+  }
+  remove_unknown_ids(heartbeat.report, get_topology());
+  const bool is_outdated = view && heartbeat.report.view < view->number;
+  if (get_topology().has_process(sender.node)) {
+    heartbeats_.handle_heartbeat(sender, heartbeat, now);
+  }
+  if (is_outdated) {
+    context_.transport.send(get_control_endpoint(sender.node), ChosenView{*acceptor_.get_chosen()});
+  }
+}
+
+void MembershipService::handle_chosen_view(Proposal chosen, TimePoint now) {
+  const std::optional<View>& current = get_view();
+  const View& view = chosen.view;
+  // A new node waits for the view that adds it.
+  if (!is_well_formed(view) || context_.self.node.value >= view.topology.nodes.size() ||
+      (current && (view.cluster_id != current->cluster_id || view.number <= current->number))) {
+    return;
+  }
+  if (Status status = check_compatibility(view, context_.self.node); !status.is_ok()) {
+    context_.process.request_exit(std::move(status));
+    return;
+  }
+  spdlog::info("view {}: {} [{}]", view.number, chosen.cause, format_groups(view));
+  acceptor_.record_chosen(std::move(chosen));
+  install_view(acceptor_.get_chosen()->view, now);
+}
+
+void MembershipService::handle_provisional_view(View view) {
+  const std::optional<View>& current = get_view();
+  if (current && replica_ && is_well_formed(view) && view.cluster_id == current->cluster_id &&
+      view.topology.nodes == current->topology.nodes && replica_->install_provisional_view(view)) {
+    provisional_view_ = std::move(view);
+  }
+}
+
+void MembershipService::install_view(const View& view, TimePoint now) {
+  provisional_view_.reset();
+  if (!get_view()) {
+    context_.process.set_cluster_id(view.cluster_id);
+  }
+  if (replica_ && acceptor_.has_saved_view()) {
+    replica_->record_view(get_view(), view, now);
+  }
+  view_changer_.start_instance();
+  peers_.install_view(view, now);
+  heartbeats_.handle_view_change();
+  context_.learn_addresses(view.topology);
+  set_view_gauges(context_.metrics, view, {context_.self.node, context_.incarnation});
+  update_report(now);
+}
+
+// A process without a view also waits for its disk summary, which tells whether it is empty.
+void MembershipService::start_if_ready(TimePoint now) {
+  if (is_ready_ || has_retired_ || !acceptor_.is_ready()) {
+    return;
+  }
+  if (const std::optional<Proposal>& chosen = acceptor_.get_chosen()) {
+    spdlog::info("the disk holds view {} of cluster {:016x}", chosen->view.number,
+                 chosen->view.cluster_id);
+    install_view(chosen->view, now);
+  } else if (replica_) {
+    const std::optional<DiskSummary> summary = replica_->get_durability().get_disk_summary();
+    if (!summary) {
+      return;
+    }
+    has_data_files_ = summary->watermark_state != WatermarkState::kAbsent;
+  }
+  is_ready_ = true;
+  next_rejection_check_ = now + context_.config.membership.get_quorum_timeout();
+}
+
+void MembershipService::exit_if_retired() {
+  if (!get_topology().has_process(context_.self.node) && std::exchange(is_ready_, false)) {
+    spdlog::info("exiting: node {} is retired, and its data directory can be deleted",
+                 context_.self.node);
+    has_retired_ = true;
+    context_.process.request_exit({});
+  }
+}
+
+// One rejection may come from a misconfigured peer. Two, without any answer, show that this process
+// is the misconfigured one.
+void MembershipService::exit_if_rejected(TimePoint now) {
+  if (now < next_rejection_check_) {
+    return;
+  }
+  next_rejection_check_ = now + context_.config.membership.get_quorum_timeout();
+  std::vector<std::string_view> rejections;
+  for (const PeerTable::Peer& peer : peers_.get_peers()) {
+    if (peer.report_sequence > 0) {
+      next_rejection_check_ = kNever;
+      return;
+    }
+    if (!peer.rejection.empty()) {
+      rejections.push_back(peer.rejection);
+    }
+  }
+  if (rejections.size() >= 2) {
+    context_.process.request_exit(make_error(ErrorCode::kFailedPrecondition,
+                                             "cannot join the cluster: {}", rejections.front()));
+  }
+}
+
+bool MembershipService::is_fence_requested() const {
+  return std::ranges::any_of(peers_.get_peers(), [&](const PeerTable::Peer& peer) {
+    return peer.report.requests_fence && peer.report.view == get_view()->number;
+  });
+}
+
+// The cluster ID reaches the disk before any data does, so `cluster init` never overwrites data.
+void MembershipService::update_replica(TimePoint now) {
+  if (!replica_ || !acceptor_.has_saved_view()) {
+    return;
+  }
+  const View& view = *get_view();
+  if (is_fence_requested()) {
+    replica_->start_fence(view);
+  }
+  const bool has_log_source =
+      !view.get_group(context_.self.node).has_ack_set() ||
+      std::ranges::any_of(view.get_group(context_.self.node).get_ack_set(), [&](Member member) {
+        return peers_.get_peer(member.node).incarnation == member.incarnation;
+      });
+  replica_->install_view(view, has_log_source && has_quorum(now) && !replica_->is_fencing(), now);
+}
+
+TimePoint MembershipService::update_report(TimePoint now) {
+  NodeReport report{.is_voter = acceptor_.is_voter(),
+                    .is_empty = !get_view() && !has_data_files_,
+                    .has_bad_disk = !acceptor_.get_disk_status().is_ok(),
+                    .is_draining = intent_.is_draining,
+                    .has_lossy_link = heartbeats_.has_lossy_link(now),
+                    .declared_stopped = intent_.declared_stopped,
+                    .requested_version = intent_.requested_version};
+  report.description = context_.config.topology.get_description(context_.self.node);
+  TimePoint deadline = kNever;
+  if (get_view()) {
+    report.view = get_view()->number;
+    report.placement.desired_nodes = intent_.desired_nodes;
+    if (intent_.placement_view == report.view) {
+      report.placement.changes = intent_.placement_changes;
+    }
+    report.placement.has_synced_removal =
+        acceptor_.has_synced_latest_view() &&
+        std::ranges::count(get_topology().nodes, NodeStage::kRemoved, &NodePlacement::stage) > 0;
+  }
+  if (get_view() && replica_) {
+    report.suspicions = peers_.list_suspicions();
+    report.yields_to_peer =
+        report.has_lossy_link &&
+        std::ranges::any_of(get_view()->get_group(context_.self.node).live, [&](Member member) {
+          return member.node != context_.self.node &&
+                 !peers_.get_peer(member.node).report.has_lossy_link;
+        });
+    deadline = replica_->update_report(*get_view(), report, now);
+    view_changer_.fill_report(report);
+  } else if (get_view() && is_fence_requested()) {
+    report.fenced_disk = {.watermark = acceptor_.get_watermark()};
+  }
+  if (peers_.set_own_report(std::move(report), acceptor_.has_undecided_vote())) {
+    heartbeats_.publish_report(now);
+  }
+  return deadline;
+}
+
+void MembershipService::update_serving(TimePoint now) {
+  const std::string_view reason = find_refusal_reason(now);
+  if (reason == serving_.reason && reason.empty() == serving_.is_serving) {
+    return;
+  }
+  if (reason.empty()) {
+    spdlog::info("serving in view {}", get_view()->number);
+  } else if (serving_.is_serving) {
+    spdlog::warn("refusing requests: {}", reason);
+    context_.metrics
+        .get_counter("service_interruptions_total", "Times that the process stopped serving")
+        .add();
+  }
+  serving_ = {reason.empty(), std::string(reason)};
+  serving_gauge_.set(serving_.is_serving);
+  if (replica_) {
+    replica_->set_serving(serving_);
+  }
+}
+
+// Returns an empty text if the process may serve.
+std::string_view MembershipService::find_refusal_reason(TimePoint now) const {
+  if (!is_ready_) {
+    return "the process is reading its data directory";
+  }
+  if (!get_view()) {
+    return "the process belongs to no cluster yet; a new cluster needs `tessdb cluster init`, and "
+           "a new node `tessdb cluster reconfigure`";
+  }
+  if (intent_.is_terminating) {
+    return "the process is stopping";
+  }
+  if (get_stop_phase() >= StopPhase::kRefusingRequests) {
+    return "the cluster is stopping";
+  }
+  if (replica_ && replica_->is_fencing()) {
+    return "cluster recovery is in progress";
+  }
+  if (get_state() != NodeState::kLive) {
+    return "the view does not list the process as live";
+  }
+  if (!has_quorum(now)) {
+    return "the process has no evidence of a quorum";
+  }
+  return ack_set_contact_time_ < now - context_.config.membership.get_quorum_timeout()
+             ? "a replica or witness of the node's group is unreachable and cannot be replaced"
+             : "";
+}
+
+// Both sides of a split have a quorum if they reach the arbitrator and no view can remove the other
+// side, because no other group is left to witness. Neither side can commit then.
+void MembershipService::update_ack_set_contact(TimePoint now) {
+  const auto is_silent_member = [&](const Suspicion& suspicion) {
+    return suspicion.fault != Fault::kSlow &&
+           contains_member(get_view()->get_group(context_.self.node).get_ack_set(),
+                           suspicion.suspect);
+  };
+  if (std::ranges::none_of(peers_.get_self().report.suspicions, is_silent_member)) {
+    ack_set_contact_time_ = now;
+  }
+}
+
+// Only supervising nodes diagnose the cluster; the others repeat what one of them has reported.
+const Blocker* MembershipService::find_blocker(TimePoint now) const {
+  const NodeReport& own = peers_.get_self().report;
+  if (!own.blocker.reason.empty()) {
+    return &own.blocker;
+  }
+  for (const PeerTable::Peer& peer : peers_.get_peers()) {
+    if (!serving_.is_serving && !peer.report.blocker.reason.empty() &&
+        peer.report.view == own.view &&
+        peer.reported_at >= now - context_.config.membership.control_timeout) {
+      return &peer.report.blocker;
+    }
+  }
+  return nullptr;
+}
+
+StopPhase MembershipService::get_stop_phase() const {
+  return replica_ ? replica_->get_durability().get_stop_phase() : StopPhase::kRunning;
+}
+
+}  // namespace tessdb

@@ -1,0 +1,94 @@
+#pragma once
+
+#include "cluster/membership/local_replica.h"
+#include "cluster/membership/view_changer.h"
+
+namespace tessdb {
+
+// What the operator's running commands and the balancer ask of this process.
+struct OperatorIntent {
+  bool is_draining = false;
+  bool is_terminating = false;  // The process refuses requests, because it is about to exit.
+  std::vector<Member> declared_stopped;
+  ProtocolVersion requested_version;
+  std::vector<NodePlacement> desired_nodes;
+  // The balancer's, for the successor of `placement_view`.
+  std::vector<PlacementChange> placement_changes;
+  ViewNumber placement_view;
+};
+
+// The membership part of the control thread of a data node or the arbitrator. It learns, votes on
+// and proposes views, and decides whether the process serves. It handles the messages of the
+// families kMembership and kLocal.
+class MembershipService final : public Actor {
+ public:
+  // `durability` is nullptr on the arbitrator, and otherwise must outlive this object.
+  MembershipService(const ActorContext& context, ControlDurability* durability);
+
+  void handle_message(const Message& message, TimePoint now) override;
+  void handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
+                           TimePoint now) override;
+  TimePoint poll(TimePoint now) override;
+
+  // Changes take effect in the next poll.
+  OperatorIntent& get_intent() { return intent_; }
+  // Precondition of both: is_ready().
+  void probe_all(TimePoint now) { heartbeats_.probe_all(now); }
+  // Installs a chosen view, or the first view of a cluster, and sends it to every process.
+  void publish_view(Proposal chosen, TimePoint now);
+
+  // Returns true once the process has read its disk and exchanges heartbeats.
+  [[nodiscard]] bool is_ready() const { return is_ready_; }
+  [[nodiscard]] bool is_serving() const { return serving_.is_serving; }
+  [[nodiscard]] bool has_quorum(TimePoint now) const {
+    return now < heartbeats_.get_quorum_deadline();
+  }
+  [[nodiscard]] bool has_saved_view() const { return acceptor_.has_saved_view(); }
+  [[nodiscard]] const std::optional<View>& get_view() const { return peers_.get_view(); }
+  // Returns the view by which workers and clients route requests: the provisional one, if any.
+  [[nodiscard]] const std::optional<View>& get_routing_view() const {
+    return provisional_view_ ? provisional_view_ : get_view();
+  }
+  [[nodiscard]] const Topology& get_topology() const { return peers_.get_topology(); }
+  [[nodiscard]] const PeerTable& get_peers() const { return peers_; }
+  [[nodiscard]] NodeState get_state() const;
+  [[nodiscard]] NodeStatus get_status(TimePoint now) const;
+
+ private:
+  [[nodiscard]] bool is_peer(Endpoint endpoint) const;
+  void handle_peer_message(const Message& message, TimePoint now);
+  void handle_heartbeat(Member sender, Heartbeat& heartbeat, TimePoint now);
+  void handle_chosen_view(Proposal chosen, TimePoint now);
+  void handle_provisional_view(View view);
+  void install_view(const View& view, TimePoint now);
+  void start_if_ready(TimePoint now);
+  void exit_if_retired();
+  void exit_if_rejected(TimePoint now);
+  [[nodiscard]] bool is_fence_requested() const;
+  void update_replica(TimePoint now);
+  TimePoint update_report(TimePoint now);
+  void update_ack_set_contact(TimePoint now);
+  void update_serving(TimePoint now);
+  [[nodiscard]] std::string_view find_refusal_reason(TimePoint now) const;
+  [[nodiscard]] const Blocker* find_blocker(TimePoint now) const;
+  [[nodiscard]] StopPhase get_stop_phase() const;
+
+  ActorContext context_;
+  Acceptor acceptor_;
+  PeerTable peers_;
+  HeartbeatExchange heartbeats_;
+  ViewChanger view_changer_;
+  std::optional<LocalReplica> replica_;  // Absent on the arbitrator.
+  std::optional<View> provisional_view_;
+  OperatorIntent intent_;
+  ServingUpdate serving_;
+  bool is_ready_ = false;
+  bool has_retired_ = false;
+  bool has_data_files_ = false;
+  TimePoint next_rejection_check_ = kNever;
+  TimePoint ack_set_contact_time_;  // When no member of the ack set was last silent.
+  Metric& serving_gauge_;
+  Metric& arbitrator_gauge_;
+};
+
+}  // namespace tessdb

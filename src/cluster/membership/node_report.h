@@ -1,0 +1,82 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/durability/disk_summary.h"
+#include "protocol/local_messages.h"
+#include "protocol/placement_messages.h"
+
+namespace tessdb {
+
+// In ascending order of severity.
+enum class Fault : std::uint8_t {
+  kNone,
+  kSilent,       // For the adaptive timeout. It justifies a suspension, but no promotion.
+  kSlow,         // The node answers, but it has delayed its peers for slow_node_timeout.
+  kUnreachable,  // Silent for exclusion_timeout or control_timeout.
+  kStopped,      // The port refuses connections, or the node has lost its memory.
+};
+
+// Returns "healthy", "silent", "slow", "unreachable" or "stopped".
+std::string_view to_string(Fault fault);
+
+struct Suspicion {
+  Member suspect;
+  Fault fault = Fault::kNone;
+
+  friend bool operator==(const Suspicion&, const Suspicion&) = default;
+};
+
+// Why the cluster, or one group, cannot serve. `reason` is empty if nothing is blocked.
+struct Blocker {
+  std::string reason;
+  std::vector<NodeId> awaited_nodes;
+  bool allows_declaration = false;  // `cluster declare-stopped` can end the wait.
+
+  friend bool operator==(const Blocker&, const Blocker&) = default;
+};
+
+// Everything that a proposer needs to know about one process.
+struct NodeReport {
+  static constexpr bool kIsExtensible = true;
+  ViewNumber view;        // The latest view that the process knows; 0 if it has none.
+  bool is_voter = false;  // It has the voter state of the incarnation that `view` lists.
+  bool is_empty = false;  // Its disk belongs to no cluster.
+  std::vector<Suspicion> suspicions;
+  WorkerReport replication;  // Of all workers together, without the copy progress.
+  bool has_complete_memory = false;
+  bool has_complete_disk = false;
+  bool has_bad_disk = false;
+  bool is_draining = false;
+  bool has_lossy_link = false;  // By its own LossDetector.
+  bool yields_to_peer = false;  // It has a lossy link, and a live peer has none.
+  // Present once the node has stopped serving and acknowledging in `view`, for a cluster recovery.
+  // The arbitrator sets only the watermark.
+  std::optional<DiskSummary> fenced_disk;
+  std::vector<Member> declared_stopped;  // By a running command of the operator.
+  VersionRange supported_versions = get_supported_versions();
+  ProtocolVersion requested_version;  // By a running `cluster finalize`.
+  // The copies that this node has completed as a holder, for groups that are being sealed.
+  std::vector<PartitionSeal> sealed_logs;
+  bool is_return_durable = false;  // The resume epoch of this node's group is durable.
+  NodeDescription description;
+  PlacementReport placement;
+  // The remaining fields are set only by nodes that probe every process.
+  bool is_proposer = false;  // It reaches a quorum.
+  bool requests_fence = false;
+  Blocker blocker;
+
+  friend bool operator==(const NodeReport&, const NodeReport&) = default;
+};
+
+// Keeps one suspicion for each suspect: the most severe.
+void add_suspicion(NodeReport& report, Suspicion suspicion);
+// Returns true if `report` suspects any incarnation of `node` of exactly `fault`.
+bool has_suspicion(const NodeReport& report, NodeId node, Fault fault);
+
+// Drops what concerns IDs outside `topology`. The sender may have a later view with more nodes.
+void remove_unknown_ids(NodeReport& report, const Topology& topology);
+
+}  // namespace tessdb

@@ -1,0 +1,301 @@
+#include "cluster/membership/offline_planner.h"
+
+#include <fmt/format.h>
+
+namespace tessdb {
+namespace {
+
+// Moves one group to its next SealState.
+class OfflinePlanner {
+ public:
+  OfflinePlanner(ViewDraft& draft, GroupId group_id)
+      : draft_(draft),
+        facts_(draft.get_facts()),
+        next_(draft.get_next_view()),
+        group_id_(group_id),
+        group_(next_.groups[group_id.value]) {}
+
+  void plan_seal() {
+    if (!group_.seal) {
+      return group_.primaries.empty() ? stop_empty_group() : start_seal();
+    }
+    Seal& seal = *group_.seal;
+    switch (seal.state) {
+      case SealState::kSealing:
+        return continue_seal(seal);
+      case SealState::kSealed:
+        return start_return(seal);
+      case SealState::kReturning:
+        return continue_return(seal);
+      case SealState::kResumed:
+        return drop_seal();
+    }
+  }
+
+ private:
+  [[nodiscard]] bool is_serving(const GroupView& group) const {
+    return !group.is_offline() && !group.primaries.empty() &&
+           std::ranges::all_of(group.live,
+                               [&](Member member) { return draft_.is_connected(member); });
+  }
+
+  // A group that is still restoring would report a new term late, and the watermark waits for that.
+  [[nodiscard]] bool can_start_term(const GroupView& group) const {
+    return is_serving(group) && std::ranges::all_of(group.live, [&](Member member) {
+             return facts_.find_report(member)->has_complete_memory;
+           });
+  }
+
+  // A broken link to the proposer alone does not stop the group, so a witness must agree.
+  [[nodiscard]] bool is_lost(Member member) const {
+    const auto suspects_member = [&](Member witness) {
+      return draft_.is_connected(witness) &&
+             std::ranges::any_of(facts_.find_report(witness)->suspicions, [&](Suspicion suspicion) {
+               return suspicion.suspect == member && suspicion.fault >= Fault::kUnreachable;
+             });
+    };
+    return !draft_.is_connected(member) &&
+           (facts_.has_lost_memory(member) || facts_.is_promotion_stalled(member) ||
+            std::ranges::any_of(group_.witnesses, suspects_member));
+  }
+
+  // Going offline fails requests, so it waits for a replica that may be about to answer.
+  [[nodiscard]] bool has_waited_for_promotion() const {
+    const auto cannot_serve_soon = [&](NodeId node) {
+      const NodeFacts& facts = facts_.get_node(node);
+      return facts.is_refusing ||
+             facts_.find_log_state({node, facts.incarnation}) == LogState::kUnusable;
+    };
+    const auto is_overdue = [&](Member member) {
+      return facts_.get_node(member.node).is_overdue ||
+             draft_.get_health(member).fault == Fault::kUnreachable;
+    };
+    return std::ranges::all_of(next_.topology.list_members(group_id_), cannot_serve_soon) ||
+           std::ranges::all_of(group_.live, is_overdue);
+  }
+
+  [[nodiscard]] bool is_witness_group() const {
+    return std::ranges::any_of(next_.groups, [&](const GroupView& other) {
+      return std::ranges::find_first_of(other.witnesses, group_.live) != other.witnesses.end();
+    });
+  }
+
+  // Prefers a group without a fault, and then one that is not the witnesses' group: a returning
+  // replica then has two sources for the end of its log.
+  [[nodiscard]] std::optional<GroupId> choose_holder_group() const {
+    const auto get_rank = [&](GroupId candidate_id) {
+      const GroupView& candidate = next_.groups[candidate_id.value];
+      return std::tuple(
+          std::ranges::all_of(candidate.get_ack_set(),
+                              [&](Member member) { return draft_.is_healthy(member); }),
+          std::ranges::find_first_of(candidate.live, group_.witnesses) == candidate.live.end(),
+          candidate.live.size());
+    };
+    std::optional<GroupId> best;
+    for (std::size_t offset = 1; offset < next_.groups.size(); ++offset) {
+      const GroupId candidate{
+          static_cast<std::uint16_t>((group_id_.value + offset) % next_.groups.size())};
+      if (is_serving(next_.groups[candidate.value]) &&
+          (!best || get_rank(candidate) > get_rank(*best))) {
+        best = candidate;
+      }
+    }
+    return best;
+  }
+
+  void assign_holders(Seal& seal, GroupId holder_group) const {
+    const Topology& topology = next_.topology;
+    seal.partitions.resize(group_.primaries.size());
+    const std::vector<PartitionId> holders = topology.list_partitions(holder_group);
+    for (const PartitionId partition : topology.list_partitions(group_id_)) {
+      const std::uint32_t index = topology.get_index_in_group(partition);
+      seal.partitions[index] = {.log = {partition, seal.term},
+                                .holder = holders[index % holders.size()]};
+    }
+  }
+
+  // A group without partitions has no log to seal. It starts again like a new group.
+  void stop_empty_group() {
+    const auto is_unreachable = [&](Member member) {
+      return !draft_.is_connected(member) && draft_.get_health(member).fault >= Fault::kUnreachable;
+    };
+    if (!group_.is_vacant() && std::ranges::all_of(group_.live, is_unreachable) &&
+        !is_witness_group()) {
+      group_ = {.term = group_.term};
+      draft_.add_cause(fmt::format("stopped group {}, which has no partition", group_id_));
+    }
+  }
+
+  // A group for which this one witnesses needs a third group in its place.
+  void start_seal() {
+    if (!std::ranges::all_of(group_.live, [&](Member member) { return is_lost(member); }) ||
+        !draft_.has_connected(group_.witnesses) || !has_waited_for_promotion() ||
+        std::ranges::count_if(next_.groups, [&](const GroupView& other) {
+          return is_serving(other);
+        }) < (is_witness_group() ? 2 : 1)) {
+      return;
+    }
+    assign_holders(group_.seal.emplace(Seal{.term = next_.number}), choose_holder_group().value());
+    draft_.add_cause(fmt::format("sealing group {}, which has no running replica", group_id_));
+  }
+
+  void continue_seal(Seal& seal) {
+    if (draft_.has_connected(group_.live) && draft_.has_connected(group_.witnesses)) {
+      group_.seal.reset();
+      draft_.add_cause(fmt::format("cancelled the seal of group {}", group_id_));
+    } else if (std::optional<std::vector<PartitionSeal>> copies = collect_copies(seal)) {
+      complete_seal(seal, std::move(*copies));
+    } else if (const std::optional<GroupId> holder_group = choose_holder_group();
+               holder_group && next_.get_group(seal.partitions.front().holder).is_offline()) {
+      assign_holders(seal, *holder_group);
+      draft_.add_cause(fmt::format("replaced the holders of group {}", group_id_));
+    }
+  }
+
+  // Returns std::nullopt unless each holder has committed a copy.
+  [[nodiscard]] std::optional<std::vector<PartitionSeal>> collect_copies(const Seal& seal) const {
+    std::vector<PartitionSeal> copies = seal.partitions;
+    for (PartitionSeal& copy : copies) {
+      const auto is_match = [&](const PartitionSeal& reported) {
+        return reported.log.partition == copy.log.partition &&
+               reported.log.seal_term == seal.term && reported.holder == copy.holder;
+      };
+      for (const Member holder : facts_.get_view().get_group(copy.holder).live) {
+        if (const NodeReport* report = facts_.find_report(holder)) {
+          const auto match = std::ranges::find_if(report->sealed_logs, is_match);
+          copy = match == report->sealed_logs.end() ? copy : *match;
+        }
+      }
+      if (copy.epoch == Epoch{}) {
+        return std::nullopt;
+      }
+    }
+    return copies;
+  }
+
+  // The former nodes and witnesses stay listed, so that they keep the logs that they hold.
+  void complete_seal(Seal& seal, std::vector<PartitionSeal> copies) {
+    const auto is_serving = [this](const GroupView& other) { return this->is_serving(other); };
+    if (is_witness_group() || draft_.has_connected(group_.live) ||
+        std::ranges::none_of(next_.groups, is_serving)) {
+      return;
+    }
+    seal.state = SealState::kSealed;
+    seal.epoch = std::ranges::max(copies, {}, &PartitionSeal::epoch).epoch;
+    seal.partitions = std::move(copies);
+    group_ = {.term = group_.term,
+              .suspended = group_.get_replicas(),
+              .former_witnesses = group_.list_witness_sets(),
+              .primaries = group_.primaries,
+              .seal = seal};
+    draft_.add_cause(
+        fmt::format("group {} is offline from epoch {}", group_id_, group_.seal.value().epoch));
+  }
+
+  [[nodiscard]] std::optional<Member> find_returning_replica() const {
+    for (const NodeId node : next_.topology.list_members(group_id_)) {
+      const Member process{node, facts_.get_node(node).incarnation};
+      if (facts_.get_replication_report(process).is_at_seal && draft_.is_admissible(process)) {
+        return process;
+      }
+    }
+    return std::nullopt;
+  }
+
+  void start_return(Seal& seal) {
+    if (const std::optional<Member> replica = find_returning_replica();
+        replica &&
+        std::ranges::any_of(next_.groups, std::bind_front(&OfflinePlanner::can_start_term, this))) {
+      seal.state = SealState::kReturning;
+      seal.return_term = next_.number;
+      draft_.add_cause(
+          fmt::format("node {} has reached the seal of group {}", replica->node, group_id_));
+      start_term_elsewhere(seal);
+    }
+  }
+
+  // A leader of an earlier view ignores the reports of that term, so it closes no further epoch.
+  void start_term_elsewhere(const Seal& seal) {
+    const auto other =
+        std::ranges::find_if(next_.groups, std::bind_front(&OfflinePlanner::can_start_term, this));
+    if (other != next_.groups.end() &&
+        std::ranges::none_of(next_.groups, [&](const GroupView& candidate) {
+          return can_start_term(candidate) && candidate.term >= seal.return_term;
+        })) {
+      other->term = next_.number;
+      draft_.add_cause(fmt::format("started a term of group {}", other - next_.groups.begin()));
+    }
+  }
+
+  // Returns an epoch above every watermark of a view before `seal.return_term`.
+  [[nodiscard]] std::optional<Epoch> find_resume_epoch(const Seal& seal) const {
+    Epoch epoch = std::max(seal.epoch, {next_.get_generation(), 1});
+    bool is_known = false;
+    for (const GroupView& other : facts_.get_view().groups) {
+      if (other.seal) {
+        epoch = std::max(epoch, other.seal->resume_epoch);
+      }
+      bool is_started = is_serving(other) && other.term >= seal.return_term;
+      for (const Member member : other.live) {
+        const WorkerReport& report = facts_.get_replication_report(member);
+        is_started &= report.is_started;
+        epoch = std::max(epoch, report.start_epoch);
+      }
+      is_known |= is_started;
+    }
+    return is_known ? std::optional(epoch) : std::nullopt;
+  }
+
+  void continue_return(Seal& seal) {
+    const std::optional<Member> replica = find_returning_replica();
+    if (!replica) {
+      // Another proposer may reach the replica, and would start the return again at once.
+      if (std::ranges::any_of(next_.topology.list_members(group_id_), [&](NodeId node) {
+            const NodeFacts& facts = facts_.get_node(node);
+            return facts.report == nullptr && !facts.is_refusing && !facts.is_overdue;
+          })) {
+        return;
+      }
+      seal.state = SealState::kSealed;
+      draft_.add_cause(fmt::format("cancelled the return of group {}", group_id_));
+    } else if (const std::optional<Epoch> epoch = find_resume_epoch(seal);
+               epoch && choose_holder_group()) {
+      seal.state = SealState::kResumed;
+      seal.return_term = next_.number;
+      seal.resume_epoch = *epoch;
+      group_.last_outage = {seal.epoch, *epoch};
+      draft_.make_live(*replica,
+                       fmt::format("group {} is online from epoch {} with", group_id_, *epoch));
+      draft_.mark_connected(*replica);
+    } else {
+      start_term_elsewhere(seal);
+    }
+  }
+
+  void drop_seal() {
+    if (std::ranges::any_of(group_.live, [&](Member member) {
+          const NodeReport* report = facts_.find_report(member);
+          return report != nullptr && report->view == facts_.get_view().number &&
+                 report->is_return_durable;
+        })) {
+      group_.seal.reset();
+      draft_.add_cause(fmt::format("the return of group {} is durable", group_id_));
+    }
+  }
+
+  ViewDraft& draft_;
+  const ClusterFacts& facts_;
+  View& next_;
+  GroupId group_id_;
+  GroupView& group_;
+};
+
+}  // namespace
+
+void plan_offline_groups(ViewDraft& draft) {
+  for (GroupId group; group.value < draft.get_next_view().groups.size(); ++group.value) {
+    OfflinePlanner(draft, group).plan_seal();
+  }
+}
+
+}  // namespace tessdb

@@ -1,0 +1,296 @@
+#include "cluster/membership/placement_planner.h"
+
+#include <fmt/format.h>
+
+#include "cluster/membership/diagnostics.h"
+#include "cluster/membership/disk_planner.h"
+#include "cluster/placement/reconfiguration.h"
+
+namespace tessdb {
+namespace {
+
+// A new term ends every requirement and report of readiness that concerns the group.
+void start_term(View& next, GroupId group) { next.groups[group.value].term = next.number; }
+
+void cancel_move(ViewDraft& draft, PartitionId partition) {
+  View& next = draft.get_next_view();
+  next.topology.partitions[partition.value].move_target.reset();
+  start_term(next, next.topology.get_group(partition));
+  draft.add_cause(fmt::format("cancelled the move of partition {}", partition));
+}
+
+class PlacementPlanner {
+ public:
+  explicit PlacementPlanner(ViewDraft& draft)
+      : draft_(draft),
+        facts_(draft.get_facts()),
+        view_(facts_.get_view()),
+        next_(draft.get_next_view()),
+        topology_(next_.topology) {}
+
+  // Each step relies on reports about the current view, so only one of them changes it.
+  void plan_placement() {
+    for (const auto step :
+         {&PlacementPlanner::apply_descriptions, &PlacementPlanner::apply_reconfiguration,
+          &PlacementPlanner::finish_moves, &PlacementPlanner::start_new_groups,
+          &PlacementPlanner::remove_retiring_nodes, &PlacementPlanner::retire_removed_nodes,
+          &PlacementPlanner::apply_changes}) {
+      if (!draft_.has_cause()) {
+        (this->*step)();
+      }
+    }
+  }
+
+ private:
+  // Returns nullptr unless `node` has reported on the current view.
+  [[nodiscard]] const NodeReport* find_current_report(NodeId node) const {
+    const NodeReport* report = facts_.get_node(node).report;
+    return report != nullptr && report->view == view_.number ? report : nullptr;
+  }
+
+  [[nodiscard]] bool is_healthy(GroupId group) const {
+    return is_group_complete(view_, group) &&
+           std::ranges::all_of(view_.groups[group.value].live,
+                               [&](Member member) { return draft_.is_connected(member); });
+  }
+
+  void apply_descriptions() {
+    if (const std::vector<NodeId> nodes = update_descriptions(facts_, next_); !nodes.empty()) {
+      draft_.add_cause(fmt::format("took the configuration of {}", describe_processes(nodes)));
+    }
+  }
+
+  void apply_reconfiguration() {
+    for (const Member process : facts_.get_processes()) {
+      const std::vector<NodePlacement>& desired =
+          facts_.find_report(process)->placement.desired_nodes;
+      if (desired.empty() || find_current_report(process.node) == nullptr) {
+        continue;
+      }
+      if (Result<Topology> topology = apply_desired_nodes(topology_, desired);
+          topology.is_ok() && *topology != topology_) {
+        topology_ = std::move(*topology);
+        next_.groups.resize(topology_.group_count);
+        next_.live_since.resize(topology_.nodes.size(), kNeverLive);
+        draft_.add_cause("changed the set of nodes");
+        return;
+      }
+    }
+  }
+
+  // The source's primary waits for the target's acknowledgements until its term ends, and the
+  // watermark waits for the target's disks.
+  [[nodiscard]] bool is_move_ready(PartitionId partition, GroupId target_id) const {
+    const GroupView& source = view_.get_group(partition);
+    const GroupView& target = view_.groups[target_id.value];
+    const Member primary = *find_member(source.live, view_.get_primary(partition));
+    return std::ranges::all_of(target.live, [&](Member learner) {
+      const PlacementReport& report = facts_.find_report(learner)->placement;
+      return std::ranges::count(facts_.get_replication_report(primary).ready_learners,
+                                WorkerReport::ReadyLearner{partition, learner}) > 0 &&
+             report.term == target.term &&
+             std::ranges::count(report.durable_copies, std::pair(partition, source.term)) > 0;
+    });
+  }
+
+  void finish_moves() {
+    for (PartitionId partition; partition.value < topology_.partitions.size(); ++partition.value) {
+      const GroupId source = topology_.get_group(partition);
+      const std::optional<GroupId> target = topology_.get_target_group(partition);
+      if (target && is_healthy(source) && is_healthy(*target) &&
+          is_move_ready(partition, *target)) {
+        topology_.assign_partition(partition, *topology_.partitions[partition.value].move_target);
+        start_term(next_, source);
+        start_term(next_, *target);
+        draft_.add_cause(fmt::format("moved partition {} from group {} to group {}", partition,
+                                     source, *target));
+      }
+    }
+  }
+
+  // A new group has no partition, so its nodes need nothing but the view.
+  void start_new_groups() {
+    for (const GroupId id : topology_.list_groups()) {
+      const std::vector<NodeId> nodes = topology_.list_active_members(id);
+      const auto is_ready = [&](NodeId node) {
+        const NodeReport* report = find_current_report(node);
+        return report != nullptr && !report->has_bad_disk && !report->is_draining;
+      };
+      if (!view_.is_vacant(id) || nodes.empty() || !std::ranges::all_of(nodes, is_ready)) {
+        continue;
+      }
+      for (const NodeId node : nodes) {
+        const Member member{node, facts_.get_node(node).incarnation};
+        next_.groups[id.value].live.push_back(member);
+        next_.live_since[node.value] = next_.number;
+        draft_.mark_connected(member);
+      }
+      next_.groups[id.value].start_term = next_.number;
+      draft_.add_cause(fmt::format("started group {} with {}", id, describe_processes(nodes)));
+    }
+  }
+
+  [[nodiscard]] bool holds_witness_log(NodeId node) const {
+    return std::ranges::any_of(view_.groups, [&](const GroupView& group) {
+      return find_member(group.list_log_holders(), node) != nullptr;
+    });
+  }
+
+  // Returns true if the group of a retiring node keeps P1 and P2 without it.
+  [[nodiscard]] bool can_spare_retiring_nodes(GroupId id) const {
+    const GroupView& group = view_.groups[id.value];
+    const std::vector<NodeId> members = topology_.list_members(id);
+    if (topology_.list_stored_partitions(members.front()).empty()) {
+      return true;
+    }
+    const std::vector<NodeId> remaining = topology_.list_active_members(id);
+    return !remaining.empty() && !group.is_promoting &&
+           std::ranges::all_of(remaining, [&](NodeId node) {
+             const Member* member = find_member(group.live, node);
+             return member != nullptr && draft_.is_healthy(*member) &&
+                    can_take_over(draft_, *member);
+           });
+  }
+
+  void remove_retiring_nodes() {
+    for (const GroupId id : topology_.list_groups()) {
+      std::vector<NodeId> nodes = topology_.list_members(id);
+      std::erase_if(nodes, [&](NodeId node) {
+        return topology_.nodes[node.value].stage != NodeStage::kRetiring;
+      });
+      if (nodes.empty() || !can_spare_retiring_nodes(id) ||
+          std::ranges::any_of(nodes, [&](NodeId node) { return holds_witness_log(node); })) {
+        continue;
+      }
+      for (const NodeId node : nodes) {
+        remove_node(id, node);
+      }
+      draft_.add_cause(fmt::format("removed {} from group {}", describe_processes(nodes), id));
+    }
+  }
+
+  void remove_node(GroupId id, NodeId node) {
+    const auto is_removed = [&](Member member) { return member.node == node; };
+    GroupView& group = next_.groups[id.value];
+    std::erase_if(group.live, is_removed);
+    std::erase_if(group.suspended, is_removed);
+    std::erase_if(group.bad_disks, is_removed);
+    topology_.nodes[node.value].stage = NodeStage::kRemoved;
+    // Only a group without partitions gives up its last good disk or its last live node.
+    if (group.list_counted_disks().empty()) {
+      group.bad_disks.clear();
+    }
+    if (topology_.list_active_members(id).empty() || group.live.empty()) {
+      group = {.term = group.term};
+    }
+    const auto count_partitions = [&](NodeId member) {
+      return std::ranges::count(topology_.partitions, member,
+                                &PartitionPlacement::preferred_primary);
+    };
+    for (PartitionId partition; partition.value < topology_.partitions.size(); ++partition.value) {
+      if (topology_.get_preferred_primary(partition) == node) {
+        topology_.partitions[partition.value].preferred_primary =
+            std::ranges::min(topology_.list_active_members(id), {}, count_partitions);
+      }
+    }
+  }
+
+  void retire_removed_nodes() {
+    std::vector<NodeId> nodes = topology_.list_processes();
+    std::erase_if(nodes, [&](NodeId node) {
+      return topology_.nodes[node.value].stage != NodeStage::kRemoved;
+    });
+    const auto has_synced_removal = [&](Member voter) {
+      const NodeReport* report = find_current_report(voter.node);
+      return report != nullptr && report->placement.has_synced_removal;
+    };
+    if (nodes.empty() || !std::ranges::all_of(list_voters(view_), has_synced_removal)) {
+      return;
+    }
+    for (const NodeId node : nodes) {
+      topology_.nodes[node.value].stage = NodeStage::kRetired;
+    }
+    draft_.add_cause(fmt::format("retired {}", describe_processes(nodes)));
+  }
+
+  void apply_changes() {
+    const NodeReport* report = find_current_report(view_.leader);
+    if (report == nullptr) {
+      return;
+    }
+    std::vector<PartitionId> balanced_partitions;
+    for (const auto [partition, primary] : report->placement.changes) {
+      const GroupId source = topology_.get_group(partition);
+      if (!topology_.is_member(primary) || topology_.get_target_group(partition) ||
+          topology_.nodes[primary.value].stage != NodeStage::kActive || !is_healthy(source) ||
+          !is_healthy(topology_.get_group(primary))) {
+        continue;
+      }
+      if (topology_.get_group(primary) == source) {
+        topology_.assign_partition(partition, primary);
+        balanced_partitions.push_back(partition);
+      } else {
+        // A leader that does not know of the move ignores the source's reports from now on.
+        start_term(next_, source);
+        topology_.partitions[partition.value].move_target = primary;
+        draft_.add_cause(fmt::format("copying partition {} from group {} to group {}", partition,
+                                     source, topology_.get_group(primary)));
+      }
+    }
+    if (!balanced_partitions.empty()) {
+      draft_.add_cause(fmt::format("changed the primaries of partitions {} for load",
+                                   fmt::join(balanced_partitions, ", ")));
+    }
+  }
+
+  ViewDraft& draft_;
+  const ClusterFacts& facts_;
+  const View& view_;
+  View& next_;
+  Topology& topology_;
+};
+
+}  // namespace
+
+void plan_placement(ViewDraft& draft) { PlacementPlanner(draft).plan_placement(); }
+
+void cancel_interrupted_moves(ViewDraft& draft) {
+  const ClusterFacts& facts = draft.get_facts();
+  const View& next = draft.get_next_view();
+  const auto has_stalled_learner = [&](Member member) {
+    return facts.get_replication_report(member).needs_new_term;
+  };
+  const auto has_stalled_copy = [&](Member member) {
+    const NodeReport* report = facts.find_report(member);
+    return report != nullptr && report->view == facts.get_view().number &&
+           report->placement.has_stalled_copy;
+  };
+  for (PartitionId partition; partition.value < next.topology.partitions.size();
+       ++partition.value) {
+    const std::optional<NodeId> target = next.topology.partitions[partition.value].move_target;
+    if (target && (next.topology.nodes[target->value].stage != NodeStage::kActive ||
+                   !is_group_complete(next, next.topology.get_group(partition)) ||
+                   !is_group_complete(next, next.topology.get_group(*target)) ||
+                   std::ranges::any_of(next.get_group(partition).live, has_stalled_learner) ||
+                   std::ranges::any_of(next.get_group(*target).live, has_stalled_copy))) {
+      cancel_move(draft, partition);
+    }
+  }
+}
+
+std::vector<NodeId> update_descriptions(const ClusterFacts& facts, View& next) {
+  std::vector<NodeId> nodes;
+  for (const Member process : facts.get_processes()) {
+    const NodeDescription& reported = facts.find_report(process)->description;
+    NodeDescription& description = next.topology.nodes[process.node.value].description;
+    const Member* listed = find_member(next, process.node);
+    if (reported != description &&
+        (listed == nullptr || *listed == process || facts.get_node(process.node).is_replaced)) {
+      description = reported;
+      nodes.push_back(process.node);
+    }
+  }
+  return nodes;
+}
+
+}  // namespace tessdb

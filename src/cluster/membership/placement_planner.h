@@ -1,0 +1,20 @@
+#pragma once
+
+// The steps of the view planner that change the topology. docs/placement.md has the rules.
+
+#include "cluster/membership/view_draft.h"
+
+namespace tessdb {
+
+// Adds and removes nodes, and starts and ends moves. It changes nothing in a draft that has a
+// cause, so the reaction to a fault stays a view of its own.
+void plan_placement(ViewDraft& draft);
+
+// Cancels the moves from or to a group that the draft leaves incomplete, or that have stalled.
+void cancel_interrupted_moves(ViewDraft& draft);
+
+// Takes the description of each process in `facts` unless an earlier one may still run.
+// Returns the processes whose description has changed.
+std::vector<NodeId> update_descriptions(const ClusterFacts& facts, View& next);
+
+}  // namespace tessdb

@@ -1,0 +1,128 @@
+#include "cluster/membership/quorum.h"
+
+namespace tessdb {
+namespace {
+
+// Returns true if `responders` form a quorum, and intersect every quorum even without any one
+// unverified voter.
+bool tolerates_one_rollback(const View& view, const Responders& responders) {
+  if (!get_quorum_value(view, [&](Member voter) { return responders.contains(voter.node); })) {
+    return false;
+  }
+  return std::ranges::none_of(list_voters(view), [&](Member rolled_back) {
+    return responders.unverified[rolled_back.node.value] &&
+           get_quorum_value(view, [&](Member voter) {
+             return voter == rolled_back || !responders.contains(voter.node);
+           });
+  });
+}
+
+}  // namespace
+
+NodeSet make_node_set(const Topology& topology) { return NodeSet(topology.get_node_count() + 1); }
+
+std::vector<Member> list_voters(const View& view) {
+  std::vector<Member> voters{view.arbitrator};
+  for (const GroupView& group : view.groups) {
+    voters.insert(voters.end(), group.live.begin(), group.live.end());
+  }
+  return voters;
+}
+
+bool is_single_node_cluster(const View& view) {
+  return std::ranges::count(view.groups, false, &GroupView::is_vacant) == 1 &&
+         list_voters(view).size() == 2;
+}
+
+bool is_quorum(const View& view, const NodeSet& nodes) {
+  return get_quorum_value(view, [&](Member voter) -> bool { return nodes[voter.node.value]; });
+}
+
+void Responders::add_process(const View& view, Member process) {
+  const Member* voter = process.node == kArbitratorId
+                            ? &view.arbitrator
+                            : find_member(view.get_group(process.node).live, process.node);
+  if (voter != nullptr) {
+    (*voter == process ? verified : unverified)[process.node.value] = true;
+  }
+}
+
+bool is_recovery_quorum(const View& view, const Responders& responders,
+                        const RecoveryEvidence& evidence) {
+  if (tolerates_one_rollback(view, responders)) {
+    return true;
+  }
+  const std::vector<Member> voters = list_voters(view);
+  const auto has_responded = [&](Member voter) { return responders.contains(voter.node); };
+  const auto is_declared = [&](Member voter) -> bool {
+    return evidence.declared_stopped[voter.node.value];
+  };
+  if (std::ranges::any_of(voters, is_declared)) {
+    return std::ranges::any_of(voters, has_responded) &&
+           std::ranges::all_of(
+               voters, [&](Member voter) { return has_responded(voter) || is_declared(voter); });
+  }
+  // A view that was chosen and forgotten has had no effect if no process knows it. Some data node
+  // must have its voter state, or nodes whose disks are not mounted would start an empty database.
+  // If the only live node has lost it, the recovery planner checks the other nodes' disks instead.
+  const auto is_accounted_for = [&](Member voter) {
+    return has_responded(voter) ||
+           std::ranges::count(evidence.nodes_without_voter_state, voter.node) > 0;
+  };
+  return evidence.is_every_process_present && std::ranges::all_of(voters, is_accounted_for) &&
+         std::any_of(voters.begin() + (is_single_node_cluster(view) ? 0 : 1), voters.end(),
+                     has_responded);
+}
+
+bool is_visible_to_every_recovery(const View& view, const NodeSet& accepted,
+                                  const NodeSet& synced) {
+  const auto has_synced = [&](Member voter) -> bool { return synced[voter.node.value]; };
+  const std::vector<Member> voters = list_voters(view);
+  Responders unaware(view.topology);
+  for (const Member voter : voters) {
+    const std::size_t index = voter.node.value;
+    (accepted[index] ? unaware.unverified : unaware.verified)[index] = !synced[index];
+  }
+  const auto is_hidden_by_rollback = [&](Member voter) {
+    Responders responders = unaware;
+    responders.unverified[voter.node.value] = true;
+    return has_synced(voter) && tolerates_one_rollback(view, responders);
+  };
+  return std::ranges::any_of(voters, has_synced) &&
+         std::ranges::none_of(voters, is_hidden_by_rollback);
+}
+
+bool is_provisional_quorum(const View& view, NodeSet nodes) {
+  nodes[kArbitratorId.value] = false;
+  return is_quorum(view, nodes);
+}
+
+bool may_miss_provisional_view(const View& view, const Responders& responders) {
+  NodeSet others = responders.verified;
+  others.flip();
+  return is_provisional_quorum(view, std::move(others));
+}
+
+bool can_be_provisional(const View& view, const View& next) {
+  const auto is_fenced_with_view = [&](const GroupView& previous, const GroupView& group) {
+    return group == previous ||
+           (group.seal == previous.seal && contains_members(previous.live, group.live) &&
+            std::ranges::any_of(view.groups, [&](const GroupView& other) {
+              return other.has_ack_set() &&
+                     contains_members(group.get_ack_set(), other.get_ack_set());
+            }));
+  };
+  // A primary change is a change of its group, and a move may be cancelled.
+  const bool has_same_owners =
+      view.topology.nodes == next.topology.nodes &&
+      std::ranges::equal(view.topology.partitions, next.topology.partitions,
+                         [](const auto& left, const auto& right) {
+                           return left.group == right.group &&
+                                  (!right.move_target || left.move_target == right.move_target);
+                         });
+  return has_same_owners && next.get_generation() == view.get_generation() &&
+         next.groups != view.groups &&
+         std::ranges::equal(view.groups, next.groups, is_fenced_with_view);
+}
+
+}  // namespace tessdb

@@ -1,0 +1,98 @@
+#include "cluster/membership/quorum.h"
+
+#include <gtest/gtest.h>
+
+#include "cluster/membership/test_facts.h"
+
+namespace tessdb {
+namespace {
+
+// Bit n of `mask` stands for node n.
+NodeSet make_set(const View& view, unsigned mask) {
+  NodeSet nodes = make_node_set(view.topology);
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    nodes[index] = (mask >> index & 1) != 0;
+  }
+  return nodes;
+}
+
+bool can_recover(const View& view, unsigned verified, unsigned unverified, unsigned declared = 0,
+                 bool is_every_process_present = false) {
+  Responders responders(view.topology);
+  responders.verified = make_set(view, verified);
+  responders.unverified = make_set(view, unverified);
+  return is_recovery_quorum(view, responders, {make_set(view, declared), is_every_process_present});
+}
+
+TEST(QuorumTest, NeedsEveryAckSetAndATieBreaker) {
+  const View view = TestFacts(2, 3).get_view();
+  EXPECT_TRUE(is_quorum(view, make_set(view, 0b100'001'1)));
+  EXPECT_FALSE(is_quorum(view, make_set(view, 0b011'110'0)));
+  EXPECT_TRUE(is_quorum(view, make_set(view, 0b001'111'0)));
+  EXPECT_FALSE(is_quorum(view, make_set(view, 0b000'111'1)));
+}
+
+TEST(QuorumTest, AnyTwoQuorumsIntersect) {
+  TestFacts facts(3, 2);
+  const View complete = facts.get_view();
+  facts.silence_node(2, 1, Fault::kSilent);
+  ASSERT_EQ(facts.change_view(), "1 s2 w3 w4 | 3 4 | 5 6");
+  EXPECT_TRUE(is_quorum(facts.get_view(), make_set(complete, 0b01'01'00'1)));
+  for (const View& view : {complete, facts.get_view()}) {
+    for (unsigned mask = 0; mask < 1U << 7; ++mask) {
+      EXPECT_FALSE(is_quorum(view, make_set(view, mask)) && is_quorum(view, make_set(view, ~mask)));
+    }
+  }
+}
+
+TEST(QuorumTest, RecoveryToleratesOneRolledBackVoter) {
+  const View view = TestFacts(2, 2).get_view();
+  EXPECT_TRUE(can_recover(view, 0, 0b11'11'1));
+  EXPECT_TRUE(can_recover(view, 0, 0b11'10'1));
+  // The absent nodes 1 and 3 may have chosen a view with the arbitrator.
+  EXPECT_FALSE(can_recover(view, 0b10'10'0, 0b00'00'1));
+  // The absent arbitrator and node 1 may have chosen a view with node 3.
+  EXPECT_FALSE(can_recover(view, 0b10'10'0, 0b01'00'0));
+}
+
+TEST(QuorumTest, ProposalNeedsNoSyncOfALastReplicaIfEveryRecoveryFindsIt) {
+  View view = TestFacts(2, 2).get_view();
+  view.groups[0].live.pop_back();
+  const NodeSet accepted = make_set(view, 0b11'01'1);
+  EXPECT_TRUE(is_visible_to_every_recovery(view, accepted, make_set(view, 0b11'00'0)));
+  // Nodes 1 and 4 may restart without it, and node 3 with an old disk.
+  EXPECT_FALSE(is_visible_to_every_recovery(view, accepted, make_set(view, 0b01'00'1)));
+  EXPECT_FALSE(is_visible_to_every_recovery(view, accepted, make_set(view, 0)));
+}
+
+TEST(QuorumTest, OnlyASuspensionOntoAWholeAckSetCanBeProvisional) {
+  TestFacts facts(2, 2);
+  const View complete = facts.get_view();
+  facts.silence_node(2, 1, Fault::kStopped);
+  ASSERT_EQ(facts.change_view(), "1 s2 w3 w4 | 3 4");
+  const View suspension = facts.get_view();
+  facts.silence_node(4, 3, Fault::kStopped);
+  ASSERT_EQ(facts.change_view(), "1 s2 w3 | 3 s4 w1");
+  EXPECT_TRUE(can_be_provisional(complete, suspension));
+  EXPECT_FALSE(can_be_provisional(complete, facts.get_view()));
+  EXPECT_FALSE(can_be_provisional(suspension, facts.get_view()));
+}
+
+TEST(QuorumTest, DeclarationNeedsAllRemainingVoters) {
+  const View view = TestFacts(2, 2).get_view();
+  EXPECT_TRUE(can_recover(view, 0, 0b10'10'1, 0b01'01'0));
+  EXPECT_FALSE(can_recover(view, 0, 0b10'10'1, 0b01'00'0));
+  EXPECT_FALSE(can_recover(view, 0, 0, 0b11'11'1));
+}
+
+TEST(QuorumTest, RestartedOnlyNodeNeedsEveryProcess) {
+  TestFacts facts(1, 2);
+  facts.restart_node(2);
+  ASSERT_EQ(facts.change_view(), "1");
+  EXPECT_FALSE(can_recover(facts.get_view(), 0b00'1, 0b01'0));
+  EXPECT_TRUE(can_recover(facts.get_view(), 0b00'1, 0b01'0, 0, true));
+  EXPECT_FALSE(can_recover(facts.get_view(), 0, 0b01'0, 0, true));
+}
+
+}  // namespace
+}  // namespace tessdb

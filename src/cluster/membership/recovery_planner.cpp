@@ -1,0 +1,263 @@
+#include "cluster/membership/recovery_planner.h"
+
+#include <fmt/format.h>
+
+#include "cluster/membership/placement_planner.h"
+#include "cluster/membership/view_planner.h"
+
+namespace tessdb {
+namespace {
+
+// From the seal's epoch on, the holders restore the end of the group's log. Below it, and from the
+// resume epoch on, the watermark has waited for the group's own disks.
+bool stays_offline(const GroupView& group, Epoch restart_epoch) {
+  return group.seal && group.seal->state != SealState::kSealing &&
+         restart_epoch >= group.seal->epoch &&
+         (group.is_offline() || restart_epoch < group.seal->resume_epoch);
+}
+
+GroupView make_restarted_group(const GroupView& previous, Term term, Epoch restart_epoch) {
+  GroupView group{.term = term};
+  if (stays_offline(previous, restart_epoch)) {
+    const Seal& seal = previous.seal.value();
+    group.primaries = previous.primaries;
+    group.seal = {SealState::kSealed, seal.term, seal.partitions, seal.epoch};
+  } else if (previous.last_outage.end <= restart_epoch) {
+    group.last_outage = previous.last_outage;
+  }
+  return group;
+}
+
+// Replaces all groups of `view`. Precondition: `replicas` is sorted, and covers exactly the groups
+// that do not stay offline.
+void start_generation(View& view, const std::vector<Member>& replicas) {
+  view.leader = replicas.front().node;
+  view.live_since.assign(view.topology.get_node_count() + 1, Term{});
+  view.groups.resize(view.topology.group_count);
+  for (PartitionPlacement& partition : view.topology.partitions) {
+    partition.move_target.reset();
+  }
+  for (GroupView& group : view.groups) {
+    group = make_restarted_group(group, view.number, get_last_restart_epoch(view));
+  }
+  for (const Member replica : replicas) {
+    view.groups[view.topology.get_group(replica.node).value].live.push_back(replica);
+  }
+  for (std::uint16_t index = 0; index < view.topology.group_count; ++index) {
+    if (view.groups[index].has_ack_set()) {
+      assign_primaries(view.topology, GroupId{index}, view.groups[index]);
+    }
+  }
+}
+
+DiskSummaries collect_fenced_disks(const ClusterFacts& facts) {
+  DiskSummaries summaries;
+  for (const Member process : facts.get_processes()) {
+    const NodeReport& report = *facts.find_report(process);
+    if (facts.get_view().topology.is_member(process.node) &&
+        report.view == facts.get_view().number && report.fenced_disk) {
+      summaries[process.node] = *report.fenced_disk;
+    }
+  }
+  return summaries;
+}
+
+// One member that no longer acknowledges is enough to keep an ack set from confirming anything.
+bool is_generation_fenced(const ClusterFacts& facts, const DiskSummaries& summaries) {
+  return std::ranges::all_of(facts.get_view().groups, [&](const GroupView& group) {
+    return !group.has_ack_set() || std::ranges::any_of(group.get_ack_set(), [&](Member member) {
+      const bool is_fenced =
+          facts.find_report(member) != nullptr && summaries.contains(member.node);
+      return is_fenced || facts.has_lost_memory(member);
+    });
+  });
+}
+
+// Returns the data nodes without a summary, of `groups` or, if that is empty, of all groups.
+std::vector<NodeId> list_missing_disks(const Topology& topology, const DiskSummaries& summaries,
+                                       const std::vector<GroupId>& groups = {}) {
+  std::vector<NodeId> nodes;
+  for (const NodeId node : topology.list_members()) {
+    if (!summaries.contains(node) &&
+        (groups.empty() || std::ranges::count(groups, topology.get_group(node)) > 0)) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
+std::vector<NodeId> list_missing_watermarks(const Topology& topology, DiskSummaries summaries) {
+  std::erase_if(summaries, [](const auto& entry) {
+    return entry.second.watermark_state != WatermarkState::kValid;
+  });
+  return list_missing_disks(topology, summaries);
+}
+
+std::vector<GroupId> list_uncovered_groups(const View& view, Epoch restart_epoch,
+                                           const std::vector<Member>& replicas) {
+  const Topology& topology = view.topology;
+  std::vector<GroupId> groups;
+  for (GroupId group{0}; group.value < topology.group_count; ++group.value) {
+    if (!stays_offline(view.groups[group.value], restart_epoch) &&
+        !topology.list_partitions(group).empty() &&
+        std::ranges::none_of(
+            replicas, [&](Member replica) { return topology.get_group(replica.node) == group; })) {
+      groups.push_back(group);
+    }
+  }
+  return groups;
+}
+
+// Returns true if every live node has reported its disk or is declared stopped.
+bool are_live_disks_accounted_for(const ClusterFacts& facts, const DiskSummaries& summaries) {
+  const NodeSet& declared = facts.get_recovery_evidence().declared_stopped;
+  const std::vector<Member> voters = list_voters(facts.get_view());
+  return std::all_of(voters.begin() + 1, voters.end(), [&](Member voter) {
+    return summaries.contains(voter.node) || declared[voter.node.value];
+  });
+}
+
+// The disk of a restarted node may be an old copy, whose watermark looks valid.
+bool depends_on_one_restarted_disk(const ClusterFacts& facts, const DiskSummaries& summaries) {
+  return std::ranges::any_of(summaries, [&](const auto& entry) {
+    const Member* listed = find_member(facts.get_view(), entry.first);
+    if (listed != nullptr && facts.find_report(*listed) != nullptr) {
+      return false;
+    }
+    DiskSummaries others = summaries;
+    others.erase(entry.first);
+    return !covers_durable_epoch(facts.get_view(), others);
+  });
+}
+
+// The operator then accepts the loss of epochs that only the declared node knew to be durable.
+bool is_live_node_declared(const ClusterFacts& facts) {
+  const std::vector<Member> voters = list_voters(facts.get_view());
+  return std::any_of(voters.begin() + 1, voters.end(), [&](Member voter) {
+    return facts.get_recovery_evidence().declared_stopped[voter.node.value];
+  });
+}
+
+bool is_durable_epoch_known(const ClusterFacts& facts, const DiskSummaries& summaries) {
+  const View& view = facts.get_view();
+  const std::vector<NodeId> missing = list_missing_watermarks(view.topology, summaries);
+  if (is_single_node_cluster(view) && !facts.get_responders().contains(view.leader) &&
+      !is_live_node_declared(facts)) {
+    // That node has lost its disk. A second process has synced each durable epoch: another data
+    // node, or the arbitrator, whose watermark find_restart_epoch reads.
+    return missing.size() <= 1 && are_all_disks_reported(facts);
+  }
+  const bool is_covered = covers_durable_epoch(view, summaries);
+  if (is_covered && !depends_on_one_restarted_disk(facts, summaries)) {
+    return true;
+  }
+  const auto is_declared = [&](NodeId node) {
+    return facts.get_recovery_evidence().declared_stopped[node.value];
+  };
+  // A disk without a watermark is the one fault that is tolerated, so no other is an old copy.
+  const bool has_damaged_disk =
+      std::ranges::any_of(missing, [&](NodeId node) { return summaries.contains(node); });
+  return are_live_disks_accounted_for(facts, summaries) &&
+         ((is_covered && has_damaged_disk) || is_live_node_declared(facts) ||
+          std::ranges::all_of(missing, is_declared));
+}
+
+// A cluster with one unsealed group has no recovery quorum without the arbitrator, unless the
+// operator has declared a process stopped.
+std::variant<Epoch, Blocker> find_restart_epoch(const ClusterFacts& facts,
+                                                const DiskSummaries& summaries) {
+  const View& view = facts.get_view();
+  if (!is_durable_epoch_known(facts, summaries)) {
+    return Blocker{"cluster recovery waits for a disk that knows the last durable epoch",
+                   list_missing_watermarks(view.topology, summaries), /*allows_declaration=*/true};
+  }
+  const Epoch restart_epoch = choose_restart_epoch(view, summaries);
+  const NodeReport* report = facts.get_node(kArbitratorId).report;
+  if (!has_one_unsealed_group(view) || report == nullptr || is_live_node_declared(facts)) {
+    return restart_epoch;
+  }
+  if (report->view != view.number || !report->fenced_disk) {
+    return Blocker{"cluster recovery waits for the arbitrator's watermark", {kArbitratorId}};
+  }
+  const Epoch watermark = report->fenced_disk->watermark;
+  if (watermark <= restart_epoch || is_epoch_lost(view.restart_epochs, watermark)) {
+    return restart_epoch;
+  }
+  if (std::ranges::any_of(summaries,
+                          [&](const auto& entry) { return entry.second.can_restore(watermark); })) {
+    return watermark;
+  }
+  Blocker blocker{.reason = fmt::format(
+                      "a data directory is an old copy or damaged: the arbitrator has synced epoch "
+                      "{}, and the data nodes only epoch {}; put the current directory back",
+                      watermark, restart_epoch),
+                  .allows_declaration = true};
+  for (const Member member : view.get_group(view.leader).live) {
+    blocker.awaited_nodes.push_back(member.node);
+  }
+  return blocker;
+}
+
+}  // namespace
+
+View make_first_view(ClusterId cluster_id, const Topology& topology,
+                     const std::vector<Member>& processes) {
+  View view{.cluster_id = cluster_id,
+            .number = ViewNumber{1},
+            .topology = topology,
+            .arbitrator = processes.front()};
+  start_generation(view, {processes.begin() + 1, processes.end()});
+  return view;
+}
+
+std::optional<GroupId> find_lost_group(const ClusterFacts& facts) {
+  for (GroupId group; group.value < facts.get_view().topology.group_count; ++group.value) {
+    if (facts.get_view().groups[group.value].has_ack_set() &&
+        facts.list_possible_survivors(group).empty()) {
+      return group;
+    }
+  }
+  return std::nullopt;
+}
+
+bool are_all_disks_reported(const ClusterFacts& facts) {
+  return collect_fenced_disks(facts).size() == facts.get_view().topology.list_members().size();
+}
+
+std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts, GroupId lost_group) {
+  const View& view = facts.get_view();
+  const DiskSummaries summaries = collect_fenced_disks(facts);
+  if (!is_generation_fenced(facts, summaries)) {
+    return Blocker{"cluster recovery waits for a node of each group to stop serving",
+                   list_missing_disks(view.topology, summaries), /*allows_declaration=*/true};
+  }
+  const std::variant<Epoch, Blocker> result = find_restart_epoch(facts, summaries);
+  if (const Blocker* blocker = std::get_if<Blocker>(&result)) {
+    return *blocker;
+  }
+  const Epoch restart_epoch = std::get<Epoch>(result);
+  std::vector<Member> replicas;
+  for (const auto& [node, summary] : summaries) {
+    if (summary.can_restore(restart_epoch) && !stays_offline(view.get_group(node), restart_epoch)) {
+      replicas.push_back({node, facts.get_node(node).incarnation});
+    }
+  }
+  const std::vector<GroupId> uncovered = list_uncovered_groups(view, restart_epoch, replicas);
+  if (!uncovered.empty()) {
+    return Blocker{fmt::format("cluster recovery waits for a disk that restores epoch {} in group "
+                               "{}; if none is left, restore a backup",
+                               restart_epoch, fmt::join(uncovered, ", ")),
+                   list_missing_disks(view.topology, summaries, uncovered)};
+  }
+  View next = view;
+  next.number.value += 2;  // An absent node may use a provisional view with the next number.
+  next.restart_epochs.push_back(restart_epoch);
+  next.arbitrator = facts.get_arbitrator();
+  start_generation(next, replicas);
+  update_descriptions(facts, next);
+  return Proposal{std::move(next),
+                  fmt::format("cluster recovery to epoch {}, because group {} lost its memory",
+                              restart_epoch, lost_group)};
+}
+
+}  // namespace tessdb

@@ -1,0 +1,26 @@
+#pragma once
+
+// Pure functions that plan the first view of a generation.
+
+#include <variant>
+
+#include "cluster/membership/cluster_facts.h"
+#include "cluster/membership/messages.h"
+
+namespace tessdb {
+
+// Returns view 1. `processes` holds the arbitrator and every data node, in node order.
+View make_first_view(ClusterId cluster_id, const Topology& topology,
+                     const std::vector<Member>& processes);
+
+// Returns a group without a possible survivor. Only such a group justifies a cluster recovery.
+std::optional<GroupId> find_lost_group(const ClusterFacts& facts);
+
+// Returns true if every configured data node is fenced and has reported what its disk restores.
+bool are_all_disks_reported(const ClusterFacts& facts);
+
+// Returns the view that starts the next generation from the disks of the fenced nodes, or what that
+// view still needs.
+std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts, GroupId lost_group);
+
+}  // namespace tessdb

@@ -1,0 +1,137 @@
+#include <gmock/gmock.h>
+
+#include "cluster/membership/test_facts.h"
+
+namespace tessdb {
+namespace {
+
+using testing::ElementsAre;
+
+// The disk has the watermark 1.`watermark` and restores 1.1 to 1.`last_restorable`.
+DiskSummary make_summary(std::uint64_t watermark, std::uint64_t last_restorable) {
+  return {.watermark_state = WatermarkState::kValid,
+          .watermark = {1, watermark},
+          .covered_term = {1},
+          .restorable = {{{1, 1}, {1, last_restorable}}}};
+}
+
+class RecoveryPlannerTest : public testing::Test {
+ protected:
+  void fence_node(std::uint16_t node, std::uint64_t watermark, std::uint64_t last_restorable) {
+    facts_.get_report(node).fenced_disk = make_summary(watermark, last_restorable);
+  }
+
+  void lose_second_group() {
+    facts_.restart_node(3);
+    facts_.restart_node(4);
+  }
+
+  template <typename Outcome>
+  Outcome get_plan() {
+    return std::get<Outcome>(plan_recovery(facts_.collect_facts(), GroupId{1}));
+  }
+
+  TestFacts facts_{2, 2};
+};
+
+TEST_F(RecoveryPlannerTest, RefusedConnectionDoesNotProveALoss) {
+  facts_.restart_node(3);
+  facts_.silence_node(4, 1, Fault::kStopped);
+  EXPECT_EQ(find_lost_group(facts_.collect_facts()), std::nullopt);
+  facts_.restart_node(4);
+  EXPECT_EQ(find_lost_group(facts_.collect_facts()), GroupId{1});
+}
+
+TEST_F(RecoveryPlannerTest, GroupStaysOfflineFromItsSealUntilItsResumeEpoch) {
+  lose_second_group();
+  View view = facts_.get_view();
+  view.groups[0].seal =
+      Seal{.state = SealState::kResumed, .epoch = {1, 10}, .resume_epoch = {1, 20}};
+  facts_.install_view(view);
+  const auto stays_offline = [&](std::uint64_t watermark) {
+    for (const std::uint16_t node : {1, 2, 3, 4}) {
+      fence_node(node, watermark, 30);
+    }
+    const GroupView restarted = get_plan<Proposal>().view.groups[0];
+    EXPECT_EQ(restarted.live.empty(), restarted.is_sealed());
+    return restarted.seal.has_value();
+  };
+  EXPECT_FALSE(stays_offline(9));
+  EXPECT_TRUE(stays_offline(10));
+  EXPECT_TRUE(stays_offline(19));
+  EXPECT_FALSE(stays_offline(20));
+}
+
+TEST_F(RecoveryPlannerTest, DeclarationHoldsOnlyForASilentProcess) {
+  facts_.restart_node(3);
+  facts_.get_report(2).declared_stopped = {facts_.get_member(4)};
+  EXPECT_EQ(find_lost_group(facts_.collect_facts()), std::nullopt);
+  facts_.set_answering(4, false);
+  EXPECT_EQ(find_lost_group(facts_.collect_facts()), GroupId{1});
+}
+
+TEST_F(RecoveryPlannerTest, WaitsUntilEachSurvivingGroupIsFenced) {
+  lose_second_group();
+  fence_node(3, 8, 9);
+  fence_node(4, 8, 9);
+  EXPECT_THAT(get_plan<Blocker>().awaited_nodes, ElementsAre(NodeId{1}, NodeId{2}));
+  fence_node(2, 8, 9);
+  EXPECT_EQ(format_groups(get_plan<Proposal>().view), "2 | 3 4");
+}
+
+TEST_F(RecoveryPlannerTest, ListsOnlyDisksThatRestoreTheHighestWatermark) {
+  lose_second_group();
+  fence_node(1, 9, 10);
+  fence_node(2, 8, 9);
+  fence_node(3, 5, 6);
+  EXPECT_THAT(get_plan<Blocker>().awaited_nodes, ElementsAre(NodeId{4}));
+  fence_node(4, 8, 9);
+  const View view = get_plan<Proposal>().view;
+  EXPECT_EQ(format_groups(view), "1 2 | 4");
+  EXPECT_EQ(view.groups[1].live.front(), facts_.get_member(4));
+  EXPECT_THAT(view.restart_epochs, ElementsAre(Epoch{1, 9}));
+  EXPECT_TRUE(is_well_formed(view));
+}
+
+TEST_F(RecoveryPlannerTest, DoesNotTrustTheWatermarkOfASingleRestartedNode) {
+  TestFacts facts(1, 3);
+  for (const std::uint16_t node : {1, 2, 3}) {
+    facts.restart_node(node);
+  }
+  facts.get_report(1).fenced_disk = make_summary(4, 5);  // An old copy of the disk.
+  EXPECT_THAT(std::get<Blocker>(plan_recovery(facts.collect_facts(), GroupId{0})).awaited_nodes,
+              ElementsAre(NodeId{2}, NodeId{3}));
+  facts.get_report(2).fenced_disk = make_summary(11, 12);
+  facts.get_report(0).fenced_disk = DiskSummary{};
+  const View view = std::get<Proposal>(plan_recovery(facts.collect_facts(), GroupId{0})).view;
+  EXPECT_THAT(view.restart_epochs, ElementsAre(Epoch{1, 11}));
+}
+
+TEST_F(RecoveryPlannerTest, ANewlyAdmittedNodeDoesNotVouchForTheLastReplicaOfAnotherGroup) {
+  facts_.restart_node(2);
+  facts_.restart_node(4);
+  ASSERT_EQ(facts_.change_view(), "1 w3 | 3 w1");
+  View view = facts_.get_view();
+  view.live_since[1] = view.number;
+  facts_.install_view(view);
+  facts_.restart_node(3);
+  fence_node(1, 4, 12);
+  fence_node(3, 4, 5);  // An old copy of the disk.
+  EXPECT_THAT(get_plan<Blocker>().awaited_nodes, ElementsAre(NodeId{2}, NodeId{4}));
+}
+
+TEST_F(RecoveryPlannerTest, NamesTheNodeWhoseWatermarkIsDamaged) {
+  TestFacts facts(1, 2);
+  View view = facts.get_view();
+  view.live_since[1] = view.number;  // Node 1 has synced no watermark since its admission.
+  facts.install_view(view);
+  facts.restart_node(1);
+  facts.restart_node(2);
+  facts.get_report(1).fenced_disk = DiskSummary{WatermarkState::kValid, {1, 4}};
+  facts.get_report(2).fenced_disk = DiskSummary{WatermarkState::kDamaged};
+  EXPECT_THAT(std::get<Blocker>(plan_recovery(facts.collect_facts(), GroupId{0})).awaited_nodes,
+              ElementsAre(NodeId{2}));
+}
+
+}  // namespace
+}  // namespace tessdb

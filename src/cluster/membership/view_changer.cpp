@@ -1,0 +1,254 @@
+#include "cluster/membership/view_changer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/membership/connected_set.h"
+#include "cluster/membership/diagnostics.h"
+#include "cluster/membership/recovery_planner.h"
+#include "cluster/membership/view_planner.h"
+
+namespace tessdb {
+namespace {
+
+constexpr unsigned kMaxBackoffExponent = 5;
+
+// Through its witnesses, a side of a split can have a quorum although it lacks the live nodes of a
+// group. Such a side proposes later, so that a side with a live node of every group wins.
+bool may_be_incomplete_side(const ClusterFacts& facts) {
+  const std::vector<NodeHealth> health = select_connected_set(facts);
+  const auto has_fault = [&](Member member) {
+    return health[member.node.value].fault != Fault::kNone;
+  };
+  const auto is_affected = [&](const GroupView& group) {
+    return std::ranges::any_of(group.live, has_fault);
+  };
+  const auto is_missing = [&](const GroupView& group) {
+    return is_affected(group) && std::ranges::all_of(group.live, has_fault);
+  };
+  const std::vector<GroupView>& groups = facts.get_view().groups;
+  return std::ranges::any_of(groups, is_missing) && std::ranges::count_if(groups, is_affected) > 1;
+}
+
+}  // namespace
+
+ViewChanger::ViewChanger(const ActorContext& context, const Acceptor& acceptor, PeerTable& peers,
+                         HeartbeatExchange& heartbeats)
+    : context_(context),
+      settings_(context.config.membership),
+      acceptor_(acceptor),
+      peers_(peers),
+      heartbeats_(heartbeats),
+      random_(context.random_seed) {}
+
+void ViewChanger::start_instance() {
+  round_.reset();
+  attempts_ = {};
+  needs_cluster_recovery_ = false;
+  blocker_ = {};
+}
+
+void ViewChanger::handle_vote(Member voter, ViewVote vote) {
+  if (round_) {
+    round_->handle_vote(voter, std::move(vote));
+    attempts_.highest_ballot = round_->get_highest_ballot();
+  }
+}
+
+std::optional<Proposal> ViewChanger::poll(TimePoint now) {
+  TESSDB_CHECK(peers_.get_view().has_value());
+  if (!peers_.take_change_flag() && !round_ && now < deadline_) {
+    return std::nullopt;
+  }
+  deadline_ = kNever;
+  needs_cluster_recovery_ = false;
+  blocker_ = {};
+  if (round_ || heartbeats_.is_supervising(now)) {
+    return advance(now);
+  }
+  reaches_quorum_ = false;
+  outage_start_ = attempts_.needed_since = kNever;
+  // This node's turn to supervise may start just before the outage ends.
+  if (heartbeats_.is_quorum_evidence_stale(now) &&
+      std::ranges::count(peers_.list_suspicions(), Fault::kUnreachable, &Suspicion::fault) > 0) {
+    settled_at_ = now + settings_.control_timeout + 2 * kControlHeartbeatInterval;
+  }
+  return std::nullopt;
+}
+
+void ViewChanger::fill_report(NodeReport& report) const {
+  report.is_proposer = reaches_quorum_;
+  report.requests_fence = needs_cluster_recovery_;
+  report.blocker = blocker_;
+}
+
+std::optional<Proposal> ViewChanger::advance(TimePoint now) {
+  const ClusterFacts facts = peers_.collect_facts(now - settings_.control_timeout);
+  update_reachability(facts, now);
+  if (!reaches_quorum_) {
+    blocker_ = describe_missing_quorum(facts);
+    abandon_round();
+    return std::nullopt;
+  }
+  if (round_ && needs_recovery_round_ && !round_->is_recovery()) {
+    abandon_round();
+  }
+  if (round_ && round_->get_proposal()) {
+    if (has_quorum_of_votes(facts)) {
+      return round_->get_proposal();
+    }
+  } else if (std::optional<Proposal> plan = plan_successor(facts); !plan) {
+    abandon_round();
+  } else if (!round_) {
+    attempts_.needed_since = std::min(attempts_.needed_since, now);
+    if (const TimePoint start_time = get_start_time(facts); now < start_time) {
+      deadline_ = start_time;
+    } else {
+      spdlog::debug("proposing view {}: {}", plan->view.number, plan->cause);
+      start_round(now);
+    }
+  } else if (has_quorum_of_votes(facts)) {
+    start_phase_two(*plan, now);
+  }
+  if (round_) {
+    run_round_timers(now);
+  }
+  return std::nullopt;
+}
+
+// After an outage the links return one by one. Until all had time to, suspicions are outdated.
+void ViewChanger::update_reachability(const ClusterFacts& facts, TimePoint now) {
+  const Responders responders = facts.get_responders();
+  needs_recovery_round_ = !is_quorum(facts.get_view(), responders.verified);
+  reaches_quorum_ = !needs_recovery_round_ ||
+                    is_recovery_quorum(facts.get_view(), responders, facts.get_recovery_evidence());
+  outage_start_ = reaches_quorum_ ? kNever : std::min(outage_start_, now);
+  if (outage_start_ <= now - 2 * kControlHeartbeatInterval) {
+    settled_at_ = now + settings_.control_timeout;
+  }
+}
+
+std::optional<Proposal> ViewChanger::plan_successor(const ClusterFacts& facts) {
+  const std::optional<GroupId> lost_group = find_lost_group(facts);
+  if (!lost_group) {
+    blocker_ = describe_unavailable_groups(facts);
+    return plan_view(facts);
+  }
+  needs_cluster_recovery_ = true;
+  std::variant<Proposal, Blocker> plan = plan_recovery(facts, *lost_group);
+  if (Blocker* blocker = std::get_if<Blocker>(&plan)) {
+    blocker_ = std::move(*blocker);
+    return std::nullopt;
+  }
+  return std::get<Proposal>(std::move(plan));
+}
+
+bool ViewChanger::has_quorum_of_votes(const ClusterFacts& facts) const {
+  return round_->has_verified_quorum() ||
+         (needs_recovery_round_ && is_recovery_quorum(facts.get_view(), round_->get_responders(),
+                                                      facts.get_recovery_evidence()));
+}
+
+TimePoint ViewChanger::get_start_time(const ClusterFacts& facts) const {
+  const TimePoint turn = attempts_.needed_since + get_rank(facts) * kProposalTimeout;
+  if (!needs_cluster_recovery_) {
+    const Duration delay = may_be_incomplete_side(facts) ? kProposalTimeout : Duration{};
+    return std::max(turn + delay, settled_at_);
+  }
+  const bool is_complete =
+      facts.get_recovery_evidence().is_every_process_present && are_all_disks_reported(facts);
+  return is_complete ? turn : turn + settings_.recovery_delay;
+}
+
+// Returns the number of unsuspected proposers that precede this node: the leader, then by node ID.
+int ViewChanger::get_rank(const ClusterFacts& facts) const {
+  const auto get_order = [&](NodeId node) {
+    return std::pair(node != facts.get_view().leader, node);
+  };
+  const std::vector<Suspicion>& suspicions = peers_.get_self().report.suspicions;
+  return std::ranges::count_if(facts.get_processes(), [&](Member process) {
+    return get_order(process.node) < get_order(context_.self.node) &&
+           facts.find_report(process)->is_proposer &&
+           std::ranges::count(suspicions, process, &Suspicion::suspect) == 0;
+  });
+}
+
+void ViewChanger::start_round(TimePoint now) {
+  context_.metrics.get_counter("view_ballots_total", "Ballots that this node started").add();
+  const Ballot highest = std::max(attempts_.highest_ballot, acceptor_.get_promised_ballot());
+  attempts_.highest_ballot = {highest.is_recovery || needs_recovery_round_,
+                              highest.round + 1,
+                              {context_.self.node, context_.incarnation}};
+  attempts_.promised_at = kNever;
+  attempts_.round_start = now;
+  attempts_.resend_time = now + kProposalTimeout / 2;
+  attempts_.retry_time.reset();
+  heartbeats_.probe_all(now);
+  round_.emplace(context_.transport, *peers_.get_view(), attempts_.highest_ballot,
+                 attempts_.has_proposed);
+}
+
+void ViewChanger::start_phase_two(const Proposal& expected, TimePoint now) {
+  std::optional<Proposal> plan;
+  if (round_->get_prior_proposal()) {
+    context_.metrics
+        .get_counter("adopted_view_proposals_total", "Proposals taken over from an earlier ballot")
+        .add();
+    plan = round_->get_prior_proposal()->proposal;
+  } else if (needs_cluster_recovery_) {
+    plan = expected;
+  } else if (!may_miss_provisional_view(*peers_.get_view(), round_->get_responders())) {
+    plan = plan_from_fresh_replies(expected.view, now);
+  }
+  if (!plan) {
+    return;
+  }
+  if (needs_recovery_round_) {
+    context_.metrics
+        .get_counter("recovery_rounds_total", "Proposals without a quorum of verified voters")
+        .add();
+  }
+  attempts_.has_proposed = true;
+  round_->propose(std::move(*plan));
+}
+
+// The first quorum of replies may lack nodes that `expected` relies on, such as its witnesses.
+// In a split, the suspicions of the other side arrive within one heartbeat interval, so the same
+// wait settles it in one view.
+std::optional<Proposal> ViewChanger::plan_from_fresh_replies(const View& expected, TimePoint now) {
+  const TimePoint since = std::max(attempts_.round_start, now - settings_.control_timeout);
+  std::optional<Proposal> plan = plan_view(peers_.collect_facts(since));
+  attempts_.promised_at = std::min(attempts_.promised_at, now);
+  const TimePoint reply_deadline = attempts_.promised_at + kWorkerHeartbeatInterval;
+  // A node that refused the last probe may have started since, and can then avert an outage.
+  const bool starts_outage =
+      list_offline_groups(expected).size() > list_offline_groups(*peers_.get_view()).size();
+  if (plan && (plan->view != expected || starts_outage) && now < reply_deadline) {
+    deadline_ = reply_deadline;
+    return std::nullopt;
+  }
+  return plan;
+}
+
+// A ballot is resent, not replaced, until it is rejected, so it completes however slow the disks
+// are. A rejected ballot may still win while the backoff runs.
+void ViewChanger::run_round_timers(TimePoint now) {
+  if (round_->is_rejected() && !attempts_.retry_time) {
+    const Duration backoff =
+        kProposalTimeout * (1 << std::min(attempts_.rejection_count++, kMaxBackoffExponent));
+    attempts_.retry_time = now + backoff * static_cast<std::int64_t>(64 + random_() % 64) / 128;
+  }
+  if (now >= attempts_.retry_time.value_or(kNever)) {
+    start_round(now);
+  } else if (now >= attempts_.resend_time) {
+    attempts_.resend_time = now + kProposalTimeout / 2;
+    round_->send_requests();
+  }
+  deadline_ = std::min({deadline_, attempts_.resend_time, attempts_.retry_time.value_or(kNever)});
+}
+
+void ViewChanger::abandon_round() {
+  round_.reset();
+  attempts_.needed_since = kNever;
+}
+
+}  // namespace tessdb

@@ -1,0 +1,80 @@
+#include "cluster/membership/view_draft.h"
+
+#include <fmt/format.h>
+
+#include "common/errors.h"
+
+namespace tessdb {
+namespace {
+
+// The member that two ack sets share is what keeps a deposed primary from committing.
+void check_group_change(const GroupView& previous, const GroupView& next, ViewNumber number) {
+  TESSDB_CHECK(next == previous || next.term == number || !next.has_ack_set(),
+               "an online group changes without a new term");
+  if (previous.has_ack_set() && next.has_ack_set()) {
+    const std::vector<Member> ack_set = next.get_ack_set();
+    TESSDB_CHECK(std::ranges::find_first_of(ack_set, previous.get_ack_set()) != ack_set.end(),
+                 "view {} replaces a whole ack set", number);
+    TESSDB_CHECK(!next.list_counted_disks().empty(), "view {} counts no disk of a group", number);
+  }
+}
+
+}  // namespace
+
+ViewDraft::ViewDraft(const ClusterFacts& facts)
+    : facts_(facts), health_(select_connected_set(facts)), next_(facts.get_view()) {
+  ++next_.number.value;
+}
+
+const NodeHealth& ViewDraft::get_health(Member member) const {
+  static constexpr NodeHealth kReplacedProcess{Fault::kStopped, false};
+  const NodeHealth& health = health_[member.node.value];
+  return health.is_connected && facts_.find_report(member) == nullptr ? kReplacedProcess : health;
+}
+
+bool ViewDraft::is_healthy(Member member) const {
+  const NodeHealth& health = get_health(member);
+  return health.is_connected && health.fault == Fault::kNone &&
+         !facts_.find_report(member)->is_draining &&
+         next_.topology.nodes[member.node.value].stage == NodeStage::kActive;
+}
+
+bool ViewDraft::has_connected(const std::vector<Member>& members) const {
+  return std::ranges::any_of(members,
+                             [&](Member member) { return get_health(member).is_connected; });
+}
+
+bool ViewDraft::is_admissible(Member process) const {
+  const NodeReport* report = facts_.find_report(process);
+  if (report == nullptr || report->has_bad_disk || report->is_draining) {
+    return false;
+  }
+  return std::ranges::none_of(list_voters(facts_.get_view()), [&](Member voter) {
+    return is_connected(voter) &&
+           (has_suspicion(*report, voter.node, Fault::kUnreachable) ||
+            has_suspicion(*facts_.find_report(voter), process.node, Fault::kUnreachable));
+  });
+}
+
+void ViewDraft::make_live(Member member, std::string_view action) {
+  GroupView& group = next_.groups[next_.topology.get_group(member.node).value];
+  std::erase_if(group.suspended, [&](Member other) { return other.node == member.node; });
+  group.live.insert(std::ranges::upper_bound(group.live, member), member);
+  next_.live_since[member.node.value] = next_.number;
+  add_cause(fmt::format("{} node {}", action, member.node));
+}
+
+void ViewDraft::mark_connected(Member member) {
+  TESSDB_CHECK(facts_.find_report(member) != nullptr, "node {} has not answered", member.node);
+  health_[member.node.value] = {Fault::kNone, true};
+}
+
+Proposal ViewDraft::take_proposal() {
+  TESSDB_CHECK(is_well_formed(next_), "planned the groups {}", format_groups(next_));
+  for (std::size_t index = 0; index < facts_.get_view().groups.size(); ++index) {
+    check_group_change(facts_.get_view().groups[index], next_.groups[index], next_.number);
+  }
+  return {std::move(next_), fmt::format("{}", fmt::join(causes_, "; "))};
+}
+
+}  // namespace tessdb

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <string>
+
+#include "cluster/membership/connected_set.h"
+#include "cluster/membership/messages.h"
+
+namespace tessdb {
+
+// The successor of a view while the steps of the planner change it, and their causes.
+class ViewDraft {
+ public:
+  // `facts` must outlive the draft.
+  explicit ViewDraft(const ClusterFacts& facts);
+
+  [[nodiscard]] const ClusterFacts& get_facts() const { return facts_; }
+  [[nodiscard]] const View& get_next_view() const { return next_; }
+  View& get_next_view() { return next_; }
+
+  // Only a process that the current or the next view lists can be connected.
+  [[nodiscard]] const NodeHealth& get_health(Member member) const;
+  [[nodiscard]] bool is_connected(Member member) const { return get_health(member).is_connected; }
+  // Returns true if `member` is connected, no node suspects it, and it does not intend to leave.
+  [[nodiscard]] bool is_healthy(Member member) const;
+  [[nodiscard]] bool has_connected(const std::vector<Member>& members) const;
+  // Returns false for a process that the following view would have to remove again.
+  [[nodiscard]] bool is_admissible(Member process) const;
+  // Adds `member` to the live nodes of its group. `action` starts the cause.
+  void make_live(Member member, std::string_view action);
+  // Call for a process that the next view makes live.
+  void mark_connected(Member member);
+
+  void add_cause(std::string cause) { causes_.push_back(std::move(cause)); }
+  [[nodiscard]] bool has_cause() const { return !causes_.empty(); }
+  Proposal take_proposal();
+
+ private:
+  const ClusterFacts& facts_;
+  std::vector<NodeHealth> health_;
+  View next_;
+  std::vector<std::string> causes_;
+};
+
+}  // namespace tessdb

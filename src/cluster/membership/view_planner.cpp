@@ -1,0 +1,279 @@
+#include "cluster/membership/view_planner.h"
+
+#include <fmt/format.h>
+
+#include "cluster/membership/disk_planner.h"
+#include "cluster/membership/offline_planner.h"
+#include "cluster/membership/placement_planner.h"
+#include "cluster/membership/version_planner.h"
+#include "cluster/membership/view_draft.h"
+#include "cluster/membership/witness_planner.h"
+#include "common/errors.h"
+
+namespace tessdb {
+namespace {
+
+// Decides which replicas of each group are live.
+class ViewPlanner {
+ public:
+  explicit ViewPlanner(const ClusterFacts& facts)
+      : facts_(facts), view_(facts.get_view()), draft_(facts), next_(draft_.get_next_view()) {}
+
+  // Witnesses come from the nodes that remain live, so all groups choose those first.
+  std::optional<Proposal> plan_view() && {
+    for (const auto step : {&ViewPlanner::remove_lost_nodes, &ViewPlanner::promote_absent_node,
+                            &ViewPlanner::remove_faulty_nodes, &ViewPlanner::remove_leaving_nodes,
+                            &ViewPlanner::admit_learners, &ViewPlanner::complete_promotion}) {
+      apply_to_groups(step);
+    }
+    plan_offline_groups(draft_);
+    plan_bad_disks(draft_);
+    if (!draft_.has_cause() && !facts_.has_unfinished_round()) {
+      plan_placement(draft_);
+    }
+    plan_witnesses(draft_);
+    cancel_interrupted_moves(draft_);
+    apply_to_groups(&ViewPlanner::finish_group);
+    choose_leader();
+    next_.arbitrator = facts_.get_arbitrator();
+    if (next_.arbitrator != view_.arbitrator) {
+      draft_.add_cause("admitted a new arbitrator process");
+    }
+    if (!draft_.has_cause() && facts_.has_unfinished_round()) {
+      draft_.add_cause("completed an interrupted view change");
+    }
+    return draft_.has_cause() ? draft_.take_proposal() : plan_finalization(facts_);
+  }
+
+ private:
+  void apply_to_groups(void (ViewPlanner::*step)(GroupId, GroupView&)) {
+    for (GroupId group_id; group_id.value < view_.topology.group_count; ++group_id.value) {
+      if (!next_.is_vacant(group_id)) {
+        (this->*step)(group_id, next_.groups[group_id.value]);
+      }
+    }
+  }
+
+  [[nodiscard]] const NodeHealth& get_health(Member member) const {
+    return draft_.get_health(member);
+  }
+
+  [[nodiscard]] bool has_reported(const std::vector<Member>& members,
+                                  bool WorkerReport::*flag) const {
+    return std::ranges::any_of(
+        members, [&](Member member) { return facts_.get_replication_report(member).*flag; });
+  }
+
+  // Without witnesses, only the last online group gives up a node that may have its memory.
+  [[nodiscard]] bool can_remove_node(GroupId group_id) const {
+    return can_have_witnesses(draft_, group_id) || has_one_unsealed_group(view_);
+  }
+
+  // A node that is being promoted may still lack records, so its earlier suspension term stays.
+  void remove_live_node(GroupId group_id, Member member, std::string_view reason) {
+    GroupView& group = next_.groups[group_id.value];
+    std::erase(group.live, member);
+    if (facts_.has_lost_memory(member) || !can_have_witnesses(draft_, group_id)) {
+      draft_.add_cause(fmt::format("failed node {} ({})", member.node, reason));
+      return;
+    }
+    group.suspended.push_back(member);
+    if (!view_.groups[group_id.value].is_promoting) {
+      group.suspension_terms[member] = next_.number;
+    }
+    draft_.add_cause(fmt::format("suspended node {} ({})", member.node, reason));
+  }
+
+  void remove_lost_nodes(GroupId /*group_id*/, GroupView& group) {
+    for (const Member member : std::vector(group.suspended)) {
+      if (facts_.has_lost_memory(member)) {
+        std::erase(group.suspended, member);
+        draft_.add_cause(fmt::format("failed node {} (stopped)", member.node));
+      }
+    }
+  }
+
+  // The promoted node verifies that it can complete its log, so a wrong choice costs only time.
+  void promote_absent_node(GroupId group_id, GroupView& group) {
+    const std::optional<Member> candidate = facts_.find_promotion_candidate(group_id);
+    const auto remains_in_ack_set = [&](Member witness) {
+      return get_health(witness).is_connected &&
+             contains_member(next_.get_group(witness.node).live, witness);
+    };
+    if (!candidate || std::ranges::none_of(group.witnesses, remains_in_ack_set)) {
+      return;
+    }
+    const auto is_lost = [&](Member member) {
+      return !get_health(member).is_connected && get_health(member).fault >= Fault::kUnreachable;
+    };
+    const auto is_worse = [&](Member member) {
+      const std::optional<LogState> state = facts_.find_log_state(member);
+      return group.is_promoting && !draft_.has_cause() && state != LogState::kRestoring &&
+             state > facts_.find_log_state(*candidate);
+    };
+    if (!std::ranges::all_of(group.live,
+                             [&](Member member) { return is_lost(member) || is_worse(member); })) {
+      return;
+    }
+    for (const Member member : std::vector(group.live)) {
+      remove_live_node(group_id, member,
+                       is_worse(member) ? "it lacks records" : to_string(get_health(member).fault));
+    }
+    draft_.make_live(*candidate, "promoted");
+    group.is_promoting = true;
+    draft_.mark_connected(*candidate);
+  }
+
+  void remove_faulty_nodes(GroupId group_id, GroupView& group) {
+    if (!draft_.has_connected(group.live)) {
+      return;
+    }
+    // A short silence justifies only a suspension, and only in a group that serves: the workers of
+    // a group that restores its partitions are late by design.
+    const bool can_suspend = can_have_witnesses(draft_, group_id);
+    const bool is_serving = std::ranges::any_of(group.live, [&](Member member) {
+      return get_health(member).is_connected && facts_.find_report(member)->has_complete_memory;
+    });
+    const Fault min_fault = can_suspend && is_serving ? Fault::kSilent : Fault::kSlow;
+    for (const Member member : std::vector(group.live)) {
+      if (const NodeHealth& health = get_health(member);
+          !health.is_connected && health.fault >= min_fault &&
+          (can_remove_node(group_id) || facts_.has_lost_memory(member))) {
+        remove_live_node(group_id, member, to_string(health.fault));
+      }
+    }
+  }
+
+  // A node may leave by choice only if a peer counts for both P1 and P2. It waits for a view
+  // without other changes, because a promotion may rely on it as a witness.
+  void remove_leaving_nodes(GroupId group_id, GroupView& group) {
+    if (draft_.has_cause() || !can_remove_node(group_id)) {
+      return;
+    }
+    for (const Member member : std::vector(group.live)) {
+      const NodeReport* report = facts_.find_report(member);
+      if (report != nullptr && (report->is_draining || report->yields_to_peer) &&
+          std::ranges::any_of(group.live, [&](Member peer) {
+            return peer != member && can_take_over(draft_, peer);
+          })) {
+        remove_live_node(group_id, member, report->is_draining ? "drained" : "packet loss");
+      }
+    }
+  }
+
+  void admit_learners(GroupId group_id, GroupView& group) {
+    if (group.is_promoting || group.is_offline() || group != view_.groups[group_id.value]) {
+      return;
+    }
+    for (const NodeId node : view_.topology.list_members(group_id)) {
+      const Member learner{node, facts_.get_node(node).incarnation};
+      if (find_member(group.live, node) == nullptr && is_ready(group_id, learner) &&
+          draft_.is_admissible(learner) && !facts_.find_report(learner)->yields_to_peer) {
+        draft_.make_live(learner,
+                         contains_member(group.suspended, learner) ? "resumed" : "admitted");
+        draft_.mark_connected(learner);
+      }
+    }
+  }
+
+  [[nodiscard]] bool is_ready(GroupId group_id, Member learner) const {
+    const GroupView& group = view_.groups[group_id.value];
+    for (const PartitionId partition : view_.topology.list_partitions(group_id)) {
+      const Member primary = *find_member(group.live, view_.get_primary(partition));
+      const WorkerReport::ReadyLearner expected{partition, learner};
+      if (std::ranges::count(facts_.get_replication_report(primary).ready_learners, expected) ==
+          0) {
+        return false;
+      }
+    }
+    // In a group without partitions, only the learner's own report shows that it has the view.
+    return !group.primaries.empty() || facts_.get_replication_report(learner).term == group.term;
+  }
+
+  void complete_promotion(GroupId group_id, GroupView& group) {
+    if (group.is_promoting && group.live == view_.groups[group_id.value].live &&
+        has_reported(group.live, &WorkerReport::is_started)) {
+      group.is_promoting = false;
+      draft_.add_cause(fmt::format("completed the promotion of node {}", group.live.front().node));
+    }
+  }
+
+  void finish_group(GroupId group_id, GroupView& group) {
+    const GroupView& previous = view_.groups[group_id.value];
+    if (group.is_sealed()) {
+      // No replica acts on a later term, and reports about the seal must stay valid.
+      group.term = previous.is_sealed() ? previous.term : next_.number;
+      return;
+    }
+    std::erase_if(group.suspension_terms, [&](const auto& entry) {
+      return !contains_member(group.suspended, entry.first) &&
+             !(group.is_promoting && contains_member(group.live, entry.first));
+    });
+    if (next_.topology.list_partitions(group_id) != view_.topology.list_partitions(group_id)) {
+      group.primaries.clear();
+    }
+    assign_primaries(next_.topology, group_id, group);
+    TESSDB_CHECK(group.suspended.empty() || !group.witnesses.empty(),
+                 "group {} has a suspended node and no witness", group_id);
+    if (group != previous) {
+      group.term = next_.number;
+    } else if (has_reported(group.live, &WorkerReport::needs_new_term)) {
+      group.term = next_.number;
+      draft_.add_cause(fmt::format("released a stalled learner of group {}", group_id));
+    }
+  }
+
+  void choose_leader() {
+    const Member* leader = find_member(next_.get_group(view_.leader).live, view_.leader);
+    if (leader != nullptr && get_health(*leader).fault < Fault::kUnreachable) {
+      return;
+    }
+    std::vector<Member> candidates = list_voters(next_);
+    std::erase(candidates, next_.arbitrator);
+    const Member best = *std::ranges::max_element(candidates, {}, [&](Member member) {
+      return std::tuple(draft_.is_healthy(member), get_health(member).is_connected,
+                        member.node == facts_.get_proposer());
+    });
+    // The two sides of a split may both have a quorum while neither can commit.
+    const bool can_commit =
+        std::ranges::all_of(next_.get_group(best.node).get_ack_set(),
+                            [&](Member member) { return draft_.is_connected(member); });
+    if (leader == nullptr || (draft_.is_healthy(best) && can_commit)) {
+      next_.leader = best.node;
+      draft_.add_cause(fmt::format("node {} is the leader", best.node));
+    }
+  }
+
+  const ClusterFacts& facts_;
+  const View& view_;
+  ViewDraft draft_;
+  View& next_;
+};
+
+}  // namespace
+
+std::optional<Proposal> plan_view(const ClusterFacts& facts) {
+  return ViewPlanner(facts).plan_view();
+}
+
+void assign_primaries(const Topology& topology, GroupId group_id, GroupView& group) {
+  std::vector<NodeId>& primaries = group.primaries;
+  const std::vector<PartitionId> partitions = topology.list_partitions(group_id);
+  primaries.resize(partitions.size(), kArbitratorId);
+  for (std::size_t index = 0; index < primaries.size(); ++index) {
+    const NodeId preferred = topology.get_preferred_primary(partitions[index]);
+    if (find_member(group.live, preferred) != nullptr) {
+      primaries[index] = preferred;
+    }
+  }
+  const auto count_partitions = [&](Member member) {
+    return std::ranges::count(primaries, member.node);
+  };
+  for (NodeId& primary : primaries) {
+    if (find_member(group.live, primary) == nullptr) {
+      primary = std::ranges::min_element(group.live, {}, count_partitions)->node;
+    }
+  }
+}
+
+}  // namespace tessdb

@@ -1,0 +1,62 @@
+#include "cluster/membership/voter_file.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "common/errors.h"
+#include "common/file_system.h"
+
+namespace tessdb {
+namespace {
+
+constexpr std::uint32_t kMagic = 0x544F5654;  // "TVOT"
+
+struct VoterFileHeader {
+  std::uint32_t magic = 0;
+  std::uint32_t version = 0;
+  std::uint32_t body_size = 0;
+  std::uint64_t checksum = 0;
+};
+
+// The version is the seed, so that a damaged version field is not mistaken for a later format.
+std::uint64_t compute_checksum(ByteView body, std::uint32_t version) {
+  return XXH3_64bits_withSeed(body.data(), body.size(), version);
+}
+
+bool has_well_formed_views(const VoterState& state) {
+  return (!state.chosen || is_well_formed(state.chosen->view)) &&
+         (!state.accepted || is_well_formed(state.accepted->proposal.view));
+}
+
+}  // namespace
+
+std::string encode_voter_file(const VoterRecord& record) {
+  const std::string body = encode_to_string(record);
+  const VoterFileHeader header{kMagic, kFileFormatVersion, static_cast<std::uint32_t>(body.size()),
+                               compute_checksum(body, kFileFormatVersion)};
+  std::string contents = encode_to_string(header) + body;
+  contents.resize((contents.size() + kDiskBlockSize - 1) / kDiskBlockSize * kDiskBlockSize);
+  return contents;
+}
+
+Result<VoterRecord> decode_voter_file(ByteView contents, FormatUpgrader upgrader) {
+  Decoder decoder(contents);
+  const auto header = decoder.read<VoterFileHeader>();
+  const ByteView body = decoder.read_bytes(header.body_size);
+  if (!decoder.is_ok() || header.magic != kMagic ||
+      header.checksum != compute_checksum(body, header.version)) {
+    return make_error(ErrorCode::kCorruption, "the header or the checksum is invalid");
+  }
+  TESSDB_RETURN_IF_ERROR(check_format_version("the voter state", header.version));
+  TESSDB_ASSIGN_OR_RETURN(current_body,
+                          header.version == kFileFormatVersion
+                              ? std::string(body)
+                              : upgrader(StoredData::kVoterRecord, header.version, body));
+  std::optional<VoterRecord> record = decode<VoterRecord>(current_body);
+  if (!record || !has_well_formed_views(record->state)) {
+    return make_error(ErrorCode::kCorruption, "the record is malformed");
+  }
+  return std::move(*record);
+}
+
+}  // namespace tessdb

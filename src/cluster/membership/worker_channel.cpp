@@ -1,0 +1,84 @@
+#include "cluster/membership/worker_channel.h"
+
+#include <algorithm>
+
+#include "protocol/seal_messages.h"
+
+namespace tessdb {
+
+WorkerChannel::WorkerChannel(const ActorContext& context)
+    : context_(context), workers_(context.get_worker_count()) {}
+
+void WorkerChannel::handle_message(const Message& message) {
+  const std::uint32_t index = message.sender.lane - kFirstWorkerLane;
+  if (message.sender.node != context_.self.node || index >= workers_.size()) {
+    return;
+  }
+  WorkerState& worker = workers_[index];
+  dispatch_message<WorkerReport>(message,
+                                 [&](WorkerReport& report) { worker.report = std::move(report); });
+  dispatch_message<WorkerSuspicions>(
+      message, [&](WorkerSuspicions& update) { worker.suspicions = std::move(update.suspicions); });
+  dispatch_message<SealedLogReport>(
+      message, [&](SealedLogReport& report) { sealed_logs_.push_back(std::move(report.seal)); });
+  dispatch_message<WorkerFence>(message,
+                                [&](const WorkerFence& fence) { worker.fenced_view = fence.view; });
+}
+
+void WorkerChannel::hold_learners(LearnerHold hold) {
+  if (hold != learner_hold_) {
+    learner_hold_ = std::move(hold);
+    send_to_workers(learner_hold_);
+  }
+}
+
+bool WorkerChannel::is_fenced(ViewNumber view) const {
+  return std::ranges::all_of(workers_,
+                             [&](const WorkerState& worker) { return worker.fenced_view == view; });
+}
+
+WorkerReport WorkerChannel::merge_reports(Term term) const {
+  WorkerReport merged{.term = term,
+                      .is_started = true,
+                      .is_at_seal = true,
+                      .backfilled_groups = workers_.front().report.backfilled_groups};
+  for (const WorkerState& worker : workers_) {
+    const WorkerReport& report = worker.report;
+    merged.is_started &= report.term == term && report.is_started;
+    merged.is_at_seal &= report.term == term && report.is_at_seal;
+    merged.log_state =
+        std::max(merged.log_state, report.term == term ? report.log_state : LogState::kRestoring);
+    std::erase_if(merged.backfilled_groups, [&](const auto& entry) {
+      return std::ranges::count(report.backfilled_groups, entry) == 0;
+    });
+    if (report.term != term) {
+      continue;
+    }
+    merged.ready_learners.insert(merged.ready_learners.end(), report.ready_learners.begin(),
+                                 report.ready_learners.end());
+    merged.start_epoch = std::max(merged.start_epoch, report.start_epoch);
+    merged.needs_new_term |= report.needs_new_term;
+    merged.has_lost_data |= report.has_lost_data;
+    merged.copied_bytes += report.copied_bytes;
+    merged.copy_total_bytes += report.copy_total_bytes;
+  }
+  return merged;
+}
+
+const std::vector<PartitionSeal>& WorkerChannel::collect_sealed_logs(const View& view) {
+  std::erase_if(sealed_logs_, [&](const PartitionSeal& copy) {
+    const std::optional<Seal>& seal = view.get_group(copy.log.partition).seal;
+    return !seal || seal->term != copy.log.seal_term || seal->state != SealState::kSealing;
+  });
+  return sealed_logs_;
+}
+
+std::vector<Suspicion> WorkerChannel::list_suspicions() const {
+  std::vector<Suspicion> suspicions;
+  for (const WorkerState& worker : workers_) {
+    suspicions.insert(suspicions.end(), worker.suspicions.begin(), worker.suspicions.end());
+  }
+  return suspicions;
+}
+
+}  // namespace tessdb

@@ -1,0 +1,42 @@
+#include "cluster/node/actor_factory.h"
+
+#include "cluster/durability/disk_actors.h"
+#include "cluster/durability/witness_store.h"
+#include "cluster/membership/voter_store.h"
+#include "cluster/migration/upgrade_format.h"
+#include "cluster/node/controller.h"
+#include "cluster/node/worker.h"
+
+namespace tessdb {
+
+std::vector<Lane> list_lanes(const ClusterConfig& config, NodeId node) {
+  std::vector<Lane> lanes = {kControlLane, kVoterStoreLane};
+  if (node != kArbitratorId) {
+    for (std::uint32_t index = 0; index < config.topology.get_worker_count(node); ++index) {
+      lanes.push_back(kFirstWorkerLane + index);
+    }
+    lanes.push_back(kWitnessStoreLane);
+    const std::vector<Lane> durability_lanes =
+        list_durability_lanes(config.topology.get_worker_count(node));
+    lanes.insert(lanes.end(), durability_lanes.begin(), durability_lanes.end());
+  }
+  return lanes;
+}
+
+std::unique_ptr<Actor> create_actor(const ActorContext& context, FileSystem& file_system) {
+  if (context.self.lane == kControlLane) {
+    return std::make_unique<Controller>(context);
+  }
+  if (context.self.lane < kFirstDiskLane) {
+    return std::make_unique<Worker>(context);
+  }
+  if (context.self.lane == kVoterStoreLane) {
+    return std::make_unique<VoterStore>(context, file_system, upgrade_format);
+  }
+  if (context.self.lane == kWitnessStoreLane) {
+    return std::make_unique<WitnessStore>(context, file_system);
+  }
+  return create_durability_actor(context, file_system, upgrade_format);
+}
+
+}  // namespace tessdb

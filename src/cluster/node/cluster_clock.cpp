@@ -1,0 +1,69 @@
+#include "cluster/node/cluster_clock.h"
+
+namespace tessdb {
+namespace {
+
+constexpr Duration kClockInterval = 1s;
+constexpr std::int64_t kMaxMicroseconds = Duration::max() / 1us;
+
+std::int64_t find_lower_median(std::vector<std::int64_t> values) {
+  std::ranges::sort(values);
+  return values[(values.size() - 1) / 2];
+}
+
+}  // namespace
+
+ClusterClock::ClusterClock(const ActorContext& context)
+    : context_(context),
+      clock_error_(context.metrics.get_gauge(
+          "clock_error_milliseconds", "This process's wall clock minus the cluster's median")) {}
+
+void ClusterClock::record_contact(NodeId peer, TimePoint now) {
+  TimePoint& report_time = next_report_times_.try_emplace(peer, now).first->second;
+  if (now >= report_time) {
+    report_time = now + kClockInterval;
+    context_.transport.send(get_control_endpoint(peer),
+                            ClockReport{context_.process.get_unix_time(now) / 1us},
+                            Urgency::kDeferred);
+  }
+}
+
+void ClusterClock::handle_report(NodeId peer, const std::string& host, const ClockReport& report,
+                                 TimePoint now) {
+  hosts_[peer] = host;
+  monotonic_offsets_[peer] =
+      std::clamp(report.unix_microseconds, -kMaxMicroseconds, kMaxMicroseconds) -
+      now.time_since_epoch() / 1us;
+}
+
+void ClusterClock::poll(TimePoint now) {
+  if (now < next_update_time_ || monotonic_offsets_.empty()) {
+    return;
+  }
+  next_update_time_ = now + kClockInterval;
+  const NodeId self = context_.self.node;
+  hosts_[self] = context_.config.topology.get_description(self).host;
+  monotonic_offsets_[self] = (context_.process.get_unix_time(now) - now.time_since_epoch()) / 1us;
+  const std::int64_t median_offset = compute_median_offset();
+  clock_error_.set((monotonic_offsets_[self] - median_offset) / 1000);
+  if (self != kArbitratorId) {
+    for (std::uint32_t index = 0; index < context_.get_worker_count(); ++index) {
+      context_.transport.send(get_worker_endpoint(self, index), ClusterTimeUpdate{median_offset});
+    }
+  }
+}
+
+std::int64_t ClusterClock::compute_median_offset() const {
+  std::map<std::string_view, std::vector<std::int64_t>> offsets_by_host;
+  for (const auto& [node, offset] : monotonic_offsets_) {
+    offsets_by_host[hosts_.at(node)].push_back(offset);
+  }
+  std::vector<std::int64_t> host_offsets;
+  host_offsets.reserve(offsets_by_host.size());
+  for (const auto& [host, offsets] : offsets_by_host) {
+    host_offsets.push_back(find_lower_median(offsets));
+  }
+  return find_lower_median(host_offsets);
+}
+
+}  // namespace tessdb

@@ -1,0 +1,202 @@
+#include "cluster/node/controller.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tessdb {
+namespace {
+
+constexpr std::size_t kMaxRunningCommandCount = 64;
+
+void answer_progress_query(const ActorContext& context, Endpoint worker, Lane lane) {
+  if (const auto progress = context.process.get_thread_progress(lane)) {
+    context.transport.send(worker, WorkerProgressReply{lane, *progress});
+  }
+}
+
+}  // namespace
+
+Controller::Controller(const ActorContext& context)
+    : context_(context),
+      malformed_messages_(context.metrics),
+      durability_(context.self.node == kArbitratorId
+                      ? nullptr
+                      : std::make_unique<ControlDurability>(context)),
+      membership_(context, durability_.get()),
+      subscriptions_(context) {}
+
+void Controller::handle_message(const Message& message, TimePoint now) {
+  const MessageFamily family = get_family(message.type);
+  if (family == MessageFamily::kAdmin) {
+    handle_admin_message(message, now);
+  } else if (message.sender.is_client()) {
+    return;
+  } else if (family == MessageFamily::kDurability && durability_) {
+    durability_->handle_message(message, now);
+  } else if (message.type == ClockReport::kType) {
+    dispatch_message<ClockReport>(message, [&](const ClockReport& report) {
+      const NodeId peer = message.sender.node;
+      if (const Topology& topology = membership_.get_topology(); topology.has_process(peer)) {
+        clock_.handle_report(peer, topology.get_description(peer).host, report, now);
+      }
+    });
+  } else if (message.type == LoadReport::kType) {
+    dispatch_message<LoadReport>(message, [&](LoadReport& report) {
+      load_monitor_.handle_report(membership_.get_view(), message.sender, std::move(report));
+    });
+  } else if (message.type == WorkerProgressQuery::kType) {
+    dispatch_message<WorkerProgressQuery>(message, [&](const WorkerProgressQuery& query) {
+      answer_progress_query(context_, message.sender, query.lane);
+    });
+  } else if (!dispatch_message<ClusterStopped>(message, [&](const ClusterStopped& stopped) {
+               handle_cluster_stopped(stopped);
+             })) {
+    membership_.handle_message(message, now);
+    if (message.sender.node != context_.self.node) {
+      clock_.record_contact(message.sender.node, now);
+    }
+  }
+  malformed_messages_.record_if_malformed(message, now);
+}
+
+void Controller::handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
+                                     TimePoint now) {
+  if (peer.is_client()) {
+    subscriptions_.remove_subscriber(peer);
+  } else {
+    membership_.handle_link_failure(peer, failure, reason, now);
+  }
+}
+
+TimePoint Controller::poll(TimePoint now) {
+  last_poll_time_ = now;
+  for (auto command = commands_.begin(); command != commands_.end();) {
+    command = poll_command(*command, now) ? commands_.erase(command) : std::next(command);
+  }
+  finish_cluster_stop();
+  clock_.poll(now);
+  TimePoint deadline = membership_.poll(now);
+  if (const std::optional<View>& view = membership_.get_view()) {
+    OperatorIntent& intent = membership_.get_intent();
+    std::vector<PlacementChange> changes = load_monitor_.plan_changes(*view, now);
+    deadline = changes != intent.placement_changes ? now : deadline;
+    intent.placement_changes = std::move(changes);
+    intent.placement_view = view->number;
+  }
+  EpochNotification epochs;
+  if (durability_) {
+    const StopPhase stop_phase = durability_->get_stop_phase();
+    deadline = std::min(deadline, durability_->poll(now));
+    if (durability_->get_stop_phase() != stop_phase) {
+      deadline = now;
+    }
+    epochs = {membership_.is_serving(), durability_->get_epochs().announced,
+              durability_->get_epochs().durable};
+  }
+  subscriptions_.publish_state(membership_.get_routing_view(), epochs);
+  return deadline;
+}
+
+void Controller::handle_admin_message(const Message& message, TimePoint now) {
+  bool is_known = dispatch_message<StatusRequest>(message, [&](const StatusRequest& request) {
+    NodeStatus status = membership_.get_status(now);
+    status.request_id = request.request_id;
+    status.load = load_monitor_.get_load();
+    if (request.includes_metrics) {
+      status.metrics = context_.process.collect_metrics();
+    }
+    context_.transport.send(message.sender, status);
+  });
+  is_known |= dispatch_message<SubscribeRequest>(message, [&](const SubscribeRequest& request) {
+    subscriptions_.add_subscriber(message.sender, request);
+  });
+  is_known |= dispatch_message<AdminRequest>(
+      message, [&](const AdminRequest& request) { start_command(message, request, now); });
+  if (!is_known && message.sender.is_client()) {
+    refuse_unknown_request(message);
+  }
+}
+
+// In every version, the first field of a request that has a reply is its ID.
+void Controller::refuse_unknown_request(const Message& message) {
+  struct AnyRequest {
+    std::uint32_t size;
+    std::uint64_t request_id;
+  };
+  message.is_malformed = true;
+  context_.transport.send(
+      message.sender,
+      AdminReply{
+          Decoder(message.payload).read<AnyRequest>().request_id,
+          make_error(ErrorCode::kInvalidArgument,
+                     "{} does not know the request of type {:#06x} and {} bytes; it supports "
+                     "protocol versions up to {}",
+                     get_process_name(context_.self.node), static_cast<unsigned>(message.type),
+                     message.payload.size(), get_supported_versions().max)});
+}
+
+void Controller::start_command(const Message& message, const AdminRequest& request, TimePoint now) {
+  Status refusal;
+  if (message.role < Role::kAdmin) {
+    refusal = make_error(ErrorCode::kPermissionDenied, "user \"{}\" does not have the admin role",
+                         message.user);
+  } else if (message.sender.is_client() && commands_.size() >= kMaxRunningCommandCount) {
+    refusal = make_error(ErrorCode::kOverloaded, "{} administrative commands are already running",
+                         commands_.size());
+  }
+  if (!refusal.is_ok()) {
+    spdlog::warn("refused an administrative command: {}", refusal);
+    context_.transport.send(message.sender, AdminReply{request.request_id, refusal});
+    return;
+  }
+  commands_.push_back(
+      {message.sender, request.request_id,
+       create_admin_operation({context_, membership_, durability_.get()}, request.command, now)});
+  spdlog::info("{} requested by {}", commands_.back().operation->get_description(),
+               message.sender.is_client() ? fmt::format("user \"{}\"", message.user) : "a signal");
+  context_.metrics.get_counter("admin_commands_total", "Administrative commands started").add();
+}
+
+bool Controller::poll_command(RunningCommand& command, TimePoint now) {
+  const AdminOperation::Progress result = command.operation->poll(now);
+  if (!result) {
+    return false;
+  }
+  const AdminReply reply{command.request_id, result->get_status(), result->is_ok() ? **result : ""};
+  if (result->is_ok()) {
+    spdlog::info("{} completed: {}", command.operation->get_description(), reply.text);
+  } else {
+    spdlog::warn("{} failed: {}", command.operation->get_description(), reply.status);
+  }
+  context_.transport.send(command.client, reply);
+  if (command.operation->ends_process(reply.status)) {
+    exit_process();
+  }
+  return true;
+}
+
+void Controller::handle_cluster_stopped(const ClusterStopped& stopped) {
+  if (stopped.arbitrator == context_.incarnation && !is_exiting_) {
+    spdlog::info("exiting after a clean stop of the cluster");
+    exit_process();
+  }
+}
+
+void Controller::finish_cluster_stop() {
+  const StopPhase phase = durability_ ? durability_->get_stop_phase() : StopPhase::kRunning;
+  if (phase >= StopPhase::kStopped && !std::exchange(has_stopped_arbitrator_, true)) {
+    spdlog::info("exiting after a clean stop at epoch {}", durability_->get_epochs().durable);
+    context_.transport.send(get_control_endpoint(kArbitratorId),
+                            ClusterStopped{membership_.get_view()->arbitrator.incarnation});
+  }
+  if (phase == StopPhase::kExiting) {
+    exit_process();
+  }
+}
+
+void Controller::exit_process() {
+  if (!std::exchange(is_exiting_, true)) {
+    context_.process.request_exit({});
+  }
+}
+
+}  // namespace tessdb

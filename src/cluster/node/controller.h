@@ -1,0 +1,58 @@
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "cluster/node/admin_operations.h"
+#include "cluster/node/cluster_clock.h"
+#include "cluster/node/load_monitor.h"
+#include "cluster/node/malformed_message_log.h"
+#include "cluster/node/subscriptions.h"
+
+namespace tessdb {
+
+// The actor of the control thread of a data node or the arbitrator: membership, administrative
+// requests and, on a data node, the epoch protocol.
+class Controller final : public Actor {
+ public:
+  explicit Controller(const ActorContext& context);
+
+  void handle_message(const Message& message, TimePoint now) override;
+  void handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
+                           TimePoint now) override;
+  TimePoint poll(TimePoint now) override;
+
+  // Returns the status as of the last poll, without metrics.
+  [[nodiscard]] NodeStatus get_status() const { return membership_.get_status(last_poll_time_); }
+  [[nodiscard]] const MembershipService& get_membership() const { return membership_; }
+
+ private:
+  struct RunningCommand {
+    Endpoint client;
+    std::uint64_t request_id = 0;
+    std::unique_ptr<AdminOperation> operation;
+  };
+
+  void handle_admin_message(const Message& message, TimePoint now);
+  void refuse_unknown_request(const Message& message);
+  void start_command(const Message& message, const AdminRequest& request, TimePoint now);
+  // Returns true if the command has ended.
+  bool poll_command(RunningCommand& command, TimePoint now);
+  void handle_cluster_stopped(const ClusterStopped& stopped);
+  void finish_cluster_stop();
+  void exit_process();
+
+  ActorContext context_;
+  MalformedMessageLog malformed_messages_;
+  std::unique_ptr<ControlDurability> durability_;  // nullptr on the arbitrator.
+  MembershipService membership_;
+  Subscriptions subscriptions_;
+  LoadMonitor load_monitor_{context_};
+  ClusterClock clock_{context_};
+  std::list<RunningCommand> commands_;
+  TimePoint last_poll_time_;
+  bool has_stopped_arbitrator_ = false;
+  bool is_exiting_ = false;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,90 @@
+#include "cluster/node/worker.h"
+
+#include "protocol/client_messages.h"
+
+namespace tessdb {
+
+Worker::Worker(const ActorContext& context)
+    : context_(context),
+      malformed_messages_(context.metrics),
+      transactions_(context),
+      durability_(context),
+      monitor_(context),
+      replication_(context, transactions_, [this](NodeId node, Duration delay, TimePoint now) {
+        monitor_.record_ack_delay(node, delay, now);
+      }) {}
+
+void Worker::handle_message(const Message& message, TimePoint now) {
+  switch (get_family(message.type)) {
+    case MessageFamily::kClient:
+    case MessageFamily::kTransaction:
+      // A confirmation of the term stands for an acknowledgement.
+      if (message.type != TermConfirmationRequest::kType || !monitor_.is_fenced()) {
+        transactions_.handle_message(message, now);
+      }
+      break;
+    case MessageFamily::kReplication:
+      monitor_.record_contact(message.sender, now);
+      // A node that has voted for a cluster recovery acknowledges nothing more.
+      if (!monitor_.is_fenced()) {
+        replication_.handle_message(message, now);
+      }
+      break;
+    case MessageFamily::kMembership:
+      monitor_.handle_message(message, now);
+      break;
+    case MessageFamily::kDurability:
+      durability_.handle_message(message, now);
+      break;
+    case MessageFamily::kLocal:
+      visit_components([&](auto& component) {
+        component.handle_message(message, now);
+        if constexpr (std::is_same_v<decltype(component), TransactionService&>) {
+          dispatch_message<InstallView>(message, [&](const InstallView& install) {
+            install_topology(install.view.topology, now);
+          });
+        }
+      });
+      break;
+    case MessageFamily::kSession:
+    case MessageFamily::kAdmin:
+      break;
+  }
+  malformed_messages_.record_if_malformed(message, now);
+}
+
+void Worker::install_topology(const Topology& topology, TimePoint now) {
+  context_.learn_addresses(topology);
+  std::vector<PartitionId> partitions = topology.list_stored_partitions(context_.self.node);
+  std::erase_if(partitions, [&](PartitionId partition) {
+    return get_partition_endpoint(topology, partition, context_.self.node) != context_.self;
+  });
+  for (const PartitionId partition : partitions_) {
+    if (!std::ranges::binary_search(partitions, partition)) {
+      replication_.remove_partition(partition, now);
+      durability_.remove_partition(partition);
+    }
+  }
+  for (const PartitionId partition : partitions) {
+    if (!std::ranges::binary_search(partitions_, partition)) {
+      ReplicatedState& state = transactions_.get_state(partition);
+      replication_.add_partition(partition, state, durability_.add_partition(partition, state));
+    }
+  }
+  partitions_ = std::move(partitions);
+}
+
+void Worker::handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
+                                 TimePoint now) {
+  visit_components(
+      [&](auto& component) { component.handle_link_failure(peer, failure, reason, now); });
+}
+
+TimePoint Worker::poll(TimePoint now) {
+  monitor_.set_restoring(replication_.is_restoring());
+  TimePoint deadline = kNever;
+  visit_components([&](auto& component) { deadline = std::min(deadline, component.poll(now)); });
+  return deadline;
+}
+
+}  // namespace tessdb

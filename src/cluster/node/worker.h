@@ -1,0 +1,45 @@
+#pragma once
+
+#include "cluster/durability/worker_durability.h"
+#include "cluster/membership/worker_monitor.h"
+#include "cluster/node/malformed_message_log.h"
+#include "cluster/replication/replication_service.h"
+#include "engine/transaction/transaction_service.h"
+
+namespace tessdb {
+
+// The actor of a worker thread. It connects the components that serve the worker's partitions.
+class Worker final : public Actor {
+ public:
+  explicit Worker(const ActorContext& context);
+
+  void handle_message(const Message& message, TimePoint now) override;
+  void handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
+                           TimePoint now) override;
+  TimePoint poll(TimePoint now) override;
+
+ private:
+  // Calls `function` for each component. In this order the transaction service knows a view before
+  // it becomes primary in it, and a record is sent and stored in the poll that appends it.
+  template <typename Function>
+  void visit_components(Function&& function) {
+    function(transactions_);
+    function(replication_);
+    function(durability_);
+    function(monitor_);
+  }
+
+  // Adds and removes replicas. The transaction service has the view, and replication gets it next.
+  void install_topology(const Topology& topology, TimePoint now);
+
+  ActorContext context_;
+  std::vector<PartitionId> partitions_;  // Those that the worker stores, in ascending order.
+  MalformedMessageLog malformed_messages_;
+  // Later members refer to earlier ones.
+  TransactionService transactions_;
+  WorkerDurability durability_;
+  WorkerMonitor monitor_;
+  ReplicationService replication_;
+};
+
+}  // namespace tessdb

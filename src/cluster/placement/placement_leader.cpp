@@ -1,0 +1,97 @@
+#include "cluster/placement/placement_leader.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tessdb {
+namespace {
+
+// The median of this many samples ignores the stall of a failover and the burst after it.
+constexpr std::size_t kSampleCount = 5;
+// Changes for load need this many uneven intervals, so that short phases of a workload cause none.
+constexpr std::size_t kMinUnevenIntervalCount = 8;
+// The intervals between two rounds of such changes. A scan that is repeated becomes long meanwhile.
+constexpr std::size_t kPauseIntervalCount = 2;
+
+// Nodes report at different times, so their sizes cannot be compared during a bulk load.
+bool are_sizes_steady(const std::vector<std::deque<PartitionLoad>>& partitions) {
+  constexpr double kMaxChange = 0.05;
+  double first_bytes = 0;
+  double last_bytes = 0;
+  for (const std::deque<PartitionLoad>& samples : partitions) {
+    first_bytes += kBasePartitionBytes + static_cast<double>(samples.front().bytes);
+    last_bytes += kBasePartitionBytes + static_cast<double>(samples.back().bytes);
+  }
+  return std::abs(last_bytes - first_bytes) <= kMaxChange * last_bytes;
+}
+
+double find_median_rate(const std::deque<PartitionLoad>& samples) {
+  std::vector<PartitionLoad> sorted(samples.begin(), samples.end());
+  std::ranges::sort(sorted, {}, &PartitionLoad::request_rate);
+  return sorted[sorted.size() / 2].request_rate;
+}
+
+}  // namespace
+
+void PlacementLeader::record_report(const View& view, NodeId sender, const LoadReport& report) {
+  samples_.resize(view.topology.get_partition_count());
+  memory_limits_.resize(view.topology.nodes.size());
+  if (!view.topology.is_member(sender)) {
+    return;
+  }
+  memory_limits_[sender.value] = report.memory_limit_bytes;
+  for (const auto& [partition, load] : report.partitions) {
+    if (partition.value < samples_.size() && view.get_group(partition).has_ack_set() &&
+        view.get_primary(partition) == sender && load.request_rate >= 0) {
+      std::deque<PartitionLoad>& samples = samples_[partition.value];
+      samples.push_back(load);
+      if (samples.size() > kSampleCount) {
+        samples.pop_front();
+      }
+    }
+  }
+}
+
+const std::vector<PlacementChange>& PlacementLeader::plan_changes(const View& view, TimePoint now) {
+  if (view.number == planned_view_ && now < next_plan_time_) {
+    return changes_;
+  }
+  planned_view_ = view.number;
+  const bool is_new_interval = now >= next_plan_time_;
+  if (is_new_interval) {
+    next_plan_time_ = now + settings_.load_interval;
+  }
+  changes_.clear();
+  const std::size_t sample_count =
+      samples_.empty() ? 0
+                       : std::ranges::min(samples_, {}, &std::deque<PartitionLoad>::size).size();
+  if (sample_count == 0 || !are_sizes_steady(samples_)) {
+    return changes_;
+  }
+  ClusterLoad load{.memory_limits = memory_limits_};
+  load.memory_limits.resize(view.topology.nodes.size());
+  for (const std::deque<PartitionLoad>& samples : samples_) {
+    load.partitions.push_back({sample_count == kSampleCount ? find_median_rate(samples) : 0,
+                               samples.back().bytes, samples.back().has_long_scan});
+  }
+  std::vector<GroupId> complete_groups = view.topology.list_groups();
+  std::erase_if(complete_groups, [&](GroupId group) { return !is_group_complete(view, group); });
+  changes_ = plan_placement_changes(view.topology, load, complete_groups, settings_);
+  PlacementSettings without_load = settings_;
+  without_load.balances_load = false;
+  std::vector<PlacementChange> required_changes =
+      plan_placement_changes(view.topology, load, complete_groups, without_load);
+  if (is_new_interval) {
+    if (changes_ == required_changes) {
+      uneven_interval_count_ = 0;
+    } else if (++uneven_interval_count_ > kMinUnevenIntervalCount) {
+      uneven_interval_count_ = kMinUnevenIntervalCount - kPauseIntervalCount;
+    }
+  }
+  if (uneven_interval_count_ < kMinUnevenIntervalCount) {
+    changes_ = std::move(required_changes);
+  }
+  return changes_;
+}
+
+}  // namespace tessdb

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <deque>
+
+#include "cluster/placement/balancer.h"
+#include "common/time.h"
+
+namespace tessdb {
+
+// Collects the load reports of all nodes on the leader, and runs the balancer. Not thread-safe.
+class PlacementLeader {
+ public:
+  explicit PlacementLeader(const PlacementSettings& settings) : settings_(settings) {}
+
+  // Ignores partitions of which `sender` is not the primary in `view`.
+  void record_report(const View& view, NodeId sender, const LoadReport& report);
+
+  // Returns the changes for the successor of `view`. They change only with the view and once in
+  // each load_interval. There are none until every partition has been reported.
+  const std::vector<PlacementChange>& plan_changes(const View& view, TimePoint now);
+
+ private:
+  const PlacementSettings& settings_;
+  std::size_t uneven_interval_count_ = 0;  // Consecutive intervals with a plan for the load.
+  std::vector<std::deque<PartitionLoad>> samples_;  // Indexed by PartitionId; oldest first.
+  std::vector<std::uint64_t> memory_limits_;        // Indexed by NodeId.
+  ViewNumber planned_view_;
+  TimePoint next_plan_time_ = TimePoint::min();
+  std::vector<PlacementChange> changes_;
+};
+
+}  // namespace tessdb

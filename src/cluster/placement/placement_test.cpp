@@ -1,0 +1,181 @@
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <random>
+
+#include "cluster/placement/reconfiguration.h"
+
+namespace tessdb {
+namespace {
+
+using ::testing::HasSubstr;
+
+constexpr std::uint64_t kPartitionBytes = 60 * kMiB;
+
+Topology make_cluster(std::uint16_t group_count, std::uint16_t worker_count = 1) {
+  return Topology::make_uniform({group_count, 2, worker_count, 6});
+}
+
+Topology resize_cluster(const Topology& topology, std::uint16_t group_count) {
+  return *apply_desired_nodes(topology, make_cluster(group_count).nodes);
+}
+
+ClusterLoad make_load(const Topology& topology) {
+  return {std::vector<PartitionLoad>(topology.partitions.size(), {0, kPartitionBytes}),
+          std::vector<std::uint64_t>(topology.nodes.size())};
+}
+
+// Spreads 250,000 requests/s over 2 million keys with Zipf(0.99). Returns the hottest key's rate.
+double add_skewed_rates(ClusterLoad& load, std::uint64_t seed) {
+  constexpr double kHottestRate = 250'000 / 16.2;
+  constexpr int kHotKeyCount = 2000;
+  std::mt19937_64 random(seed);
+  double remaining_rate = 250'000;
+  for (int rank = 1; rank <= kHotKeyCount; ++rank) {
+    const double rate = kHottestRate / std::pow(rank, 0.99);
+    load.partitions[random() % load.partitions.size()].request_rate += rate;
+    remaining_rate -= rate;
+  }
+  for (PartitionLoad& partition : load.partitions) {
+    partition.request_rate += remaining_rate / static_cast<double>(load.partitions.size());
+  }
+  return kHottestRate;
+}
+
+// Applies changes until there are none. Returns the number of moves between groups.
+int balance_cluster(Topology& topology, const ClusterLoad& load) {
+  int move_count = 0;
+  for (int round = 0; round < 200; ++round) {
+    const auto changes = plan_placement_changes(topology, load, topology.list_groups(), {});
+    if (changes.empty()) {
+      return move_count;
+    }
+    for (const auto [partition, primary] : changes) {
+      move_count += topology.get_group(primary) == topology.get_group(partition) ? 0 : 1;
+      topology.assign_partition(partition, primary);
+    }
+  }
+  ADD_FAILURE() << "balancing does not end";
+  return move_count;
+}
+
+double find_highest_worker_load(const Topology& topology, const ClusterLoad& load) {
+  std::map<std::pair<NodeId, std::uint32_t>, double> loads;
+  double highest = 0;
+  for (PartitionId id; id.value < topology.partitions.size(); ++id.value) {
+    const NodeId node = topology.get_preferred_primary(id);
+    highest = std::max(highest, loads[{node, topology.get_worker_index(id, node)}] +=
+                                load.partitions[id.value].request_rate);
+  }
+  return highest;
+}
+
+TEST(BalancerTest, ResizingMovesTheMinimumAndSpreadsPrimaries) {
+  for (const auto& [from, to, minimum] : {std::tuple(6, 12, 36), {12, 4, 96}, {2, 12, 20}}) {
+    Topology topology = resize_cluster(make_cluster(from), to);
+    EXPECT_EQ(balance_cluster(topology, make_load(topology)), minimum);
+    for (NodeId node{1}; node.value <= 2 * to; ++node.value) {
+      EXPECT_EQ(
+          std::ranges::count(topology.partitions, node, &PartitionPlacement::preferred_primary),
+          6 * from / to);
+    }
+  }
+}
+
+TEST(BalancerTest, SkewedLoadEndsNearTheMeanOrTheHottestKey) {
+  for (const auto& [group_count, worker_count] : {std::pair(12, 1), {4, 1}, {2, 6}}) {
+    for (std::uint64_t seed = 0; seed < 20; ++seed) {
+      Topology topology = make_cluster(group_count, worker_count);
+      ClusterLoad load = make_load(topology);
+      const double hottest_rate = add_skewed_rates(load, seed);
+      balance_cluster(topology, load);
+      const double hottest_partition_rate =
+          std::ranges::max(load.partitions, {}, &PartitionLoad::request_rate).request_rate;
+      const double mean_rate = 250'000.0 / (2 * group_count * worker_count);
+      EXPECT_LE(find_highest_worker_load(topology, load),
+                std::max(1.15 * std::max(mean_rate, hottest_rate), 1.02 * hottest_partition_rate))
+          << group_count << " groups, seed " << seed;
+    }
+  }
+}
+
+TEST(BalancerTest, ChangesNothingInIncompleteGroupsOrAtLowRates) {
+  Topology topology = make_cluster(3);
+  ClusterLoad load = make_load(topology);
+  load.partitions[0].request_rate = load.partitions[2].request_rate = 1000;
+  EXPECT_TRUE(plan_placement_changes(topology, load, topology.list_groups(), {}).empty());
+  load.partitions[0].request_rate = load.partitions[2].request_rate = 100'000;
+  EXPECT_TRUE(plan_placement_changes(topology, load, {{1}, {2}}, {}).empty());
+  EXPECT_FALSE(plan_placement_changes(topology, load, topology.list_groups(), {}).empty());
+}
+
+TEST(BalancerTest, ANewGroupGetsAPartitionOfAGroupWithMoreWorkers) {
+  Topology topology = Topology::make_uniform({2, 2, 1, 1});
+  topology = resize_cluster(topology, 4);
+  for (const NodeId node : topology.list_members(GroupId{1})) {
+    topology.nodes[node.value].description.worker_count = 3;
+  }
+  balance_cluster(topology, make_load(topology));
+  for (const GroupId group : topology.list_groups()) {
+    EXPECT_EQ(topology.list_partitions(group).size(), 1U);
+  }
+}
+
+TEST(BalancerTest, ALongScanPostponesChanges) {
+  const Topology topology = make_cluster(12);
+  ClusterLoad load = make_load(topology);
+  add_skewed_rates(load, 1);
+  EXPECT_FALSE(plan_placement_changes(topology, load, topology.list_groups(), {}).empty());
+  load.partitions.back().has_long_scan = true;
+  EXPECT_TRUE(plan_placement_changes(topology, load, topology.list_groups(), {}).empty());
+}
+
+TEST(BalancerTest, MovesPartitionsAwayFromALargeOne) {
+  Topology topology = make_cluster(2);
+  ClusterLoad load = make_load(topology);
+  load.partitions[0].bytes = 9 * kPartitionBytes;
+  balance_cluster(topology, load);
+  EXPECT_EQ(topology.list_partitions({0}).size(), 9);
+}
+
+TEST(ReconfigurationTest, RefusesRowsThatDoNotFit) {
+  const Topology topology = resize_cluster(make_cluster(3), 1);
+  ClusterLoad load = make_load(topology);
+  load.memory_limits.assign(topology.nodes.size(), 36 * kPartitionBytes);
+  EXPECT_THAT(check_memory(topology, load).get_message(), HasSubstr("6 partitions with 360 MiB"));
+  load.memory_limits.assign(topology.nodes.size(), 43 * kPartitionBytes);
+  EXPECT_TRUE(check_memory(topology, load).is_ok());
+}
+
+TEST(ReconfigurationTest, RefusesInvalidNodes) {
+  Topology topology = make_cluster(2);
+  const auto get_error = [&](const std::vector<NodePlacement>& desired) {
+    return apply_desired_nodes(topology, desired).get_status().get_message();
+  };
+  std::vector<NodePlacement> desired = topology.nodes;
+  desired.pop_back();
+  EXPECT_THAT(get_error(desired), HasSubstr("group 1 has the nodes 3; expected 2 or 3"));
+  desired = topology.nodes;
+  desired[3].group = {0};
+  EXPECT_THAT(get_error(desired), HasSubstr("group of node 3 is 0; expected 1"));
+
+  for (NodeId node; node.value < topology.nodes.size(); ++node.value) {
+    topology.nodes[node.value].description.failure_domain = fmt::format("rack{}", node);
+  }
+  desired = topology.nodes;
+  desired[2].stage = NodeStage::kRetired;
+  desired.push_back(desired[1]);
+  EXPECT_THAT(get_error(desired), HasSubstr("\"rack1\" for nodes 1 and 5"));
+
+  desired = topology.nodes;
+  topology.nodes[4].stage = NodeStage::kRetired;
+  EXPECT_THAT(get_error(desired), HasSubstr("node 4 is retired"));
+}
+
+TEST(ReconfigurationTest, TheEarlierNodesCancelARetirement) {
+  const Topology topology = make_cluster(2);
+  EXPECT_EQ(resize_cluster(resize_cluster(topology, 1), 2), topology);
+}
+
+}  // namespace
+}  // namespace tessdb

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "cluster/replication/replica_log.h"
+#include "cluster/replication/replication_context.h"
+#include "protocol/local_messages.h"
+
+namespace tessdb {
+
+// The receiving end of the stream from one primary. Backups, witnesses and learners all use it:
+// they differ only in whether the primary waits for them.
+class Follower {
+ public:
+  // Follows the primary of the context's view.
+  Follower(ReplicationContext& context, PartitionId partition, ReplicaLog& log);
+
+  // Ignores messages that are not from the primary.
+  void handle_message(Member sender, const Message& message, TimePoint now);
+  // Continues in the term of the context's view. Precondition: can_continue().
+  void start_term();
+  // Abandons the stream or the request for one. Call it after any other change of the log.
+  void open_stream();
+  // See StreamRequest::accepts_copy.
+  void set_accepts_copy(bool accepts_copy);
+  TimePoint poll(TimePoint now);
+
+  // Returns false if the context's view deposes the primary of this stream.
+  [[nodiscard]] bool can_continue() const;
+  [[nodiscard]] bool has_stream() const { return header_.sequence > 0; }
+  // Returns true if the stream has started, and neither a copy nor a backlog of records is
+  // arriving.
+  [[nodiscard]] bool is_current() const {
+    return log_.is_complete() && has_stream() && !log_.lacks_committed_records();
+  }
+  void add_to_report(WorkerReport& report) const;
+
+ private:
+  // Returns true if `header` names the message that follows the received ones by `distance`. Opens
+  // a new stream if it reveals a gap.
+  bool accept_header(const StreamHeader& header, std::uint64_t distance, TimePoint now);
+  void handle_start(const StreamStart& start);
+  void handle_probe(const StreamProbe& probe, TimePoint now);
+
+  ReplicationContext& context_;
+  ReplicaLog& log_;
+  Member primary_;
+  StreamHeader header_;  // Of the last message received; sequence 0 before StreamStart.
+  bool accepts_copy_ = true;
+  bool needs_ack_ = false;
+  bool was_admissible_ = false;
+  TimePoint retransmit_time_;
+  std::uint64_t copied_bytes_ = 0;
+  std::uint64_t copy_total_bytes_ = 0;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,121 @@
+#pragma once
+
+// A primary sends each follower (backup, witness or learner) one stream of consecutively numbered
+// messages. The follower opens the stream, and opens a new one after any gap. It abandons the
+// stream when it installs a view with another primary, which is what fences a deposed primary.
+
+#include "cluster/replication/log_buffer.h"
+#include "protocol/actor.h"
+
+namespace tessdb {
+
+// Chosen by the follower. It increases within one worker of one incarnation, is requested in one
+// term only, and is started at most once.
+using StreamId = std::uint64_t;
+
+// The first field of every replication message starts with the PartitionId.
+struct StreamHeader {
+  PartitionId partition;
+  StreamId stream = 0;
+  std::uint64_t sequence = 0;
+};
+
+// Follower to primary. Repeated until StreamStart arrives.
+struct StreamRequest {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 0);
+  PartitionId partition;
+  StreamId stream = 0;
+  Term term;
+  std::optional<LogSummary> log;  // Absent if the follower is empty.
+  // False while witnesses may be able to extend `log`. A copy would discard it, and with it the
+  // group's protection against the loss of the primary.
+  bool accepts_copy = true;
+  // The follower is restoring the restart epoch, and has acknowledged nothing. It has no `log`.
+  bool is_at_restart_epoch = false;
+};
+
+// The first message of a stream. The follower discards its records after `start`.
+struct StreamStart {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 1);
+  StreamHeader header;
+  LogPosition start;
+  std::optional<std::uint64_t> copy_bytes;  // Present if a copy follows: its estimated size.
+};
+
+struct RelayedFrame {
+  Endpoint receiver;
+  ByteView frame;
+};
+
+struct LogBatch {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 2);
+  StreamHeader header;
+  Lsn commit_lsn = 0;
+  ByteView relayed_frames;  // Encoded RelayedFrames, which the follower sends on.
+  TrailingBytes records;
+};
+
+// A snapshot piece that was read at the last record sent before it. An empty piece ends the copy.
+struct CopyPiece {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 3);
+  StreamHeader header;
+  Lsn commit_lsn = 0;
+  TrailingBytes piece;
+};
+
+// Primary to follower, unnumbered: `header` names the last message sent. It carries the commit LSN
+// when no batch does, and reveals the loss of a stream's last messages. Stream 0 asks a follower to
+// repeat its StreamRequest.
+struct StreamProbe {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 4);
+  StreamHeader header;
+  Lsn commit_lsn = 0;
+  bool needs_ack = false;
+};
+
+// Follower to primary: acknowledges every message up to `header.sequence`.
+struct StreamAck {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 5);
+  StreamHeader header;
+  // No partition of the follower's worker is in a bulk transfer that would delay acknowledgements.
+  bool is_admissible = false;
+};
+
+// Absent or promoted replica to witness. Only a witness that has installed `term` answers.
+struct FetchRequest {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 6);
+  PartitionId partition;
+  Term term;
+  LogSummary log;
+  std::uint64_t window_bytes = 0;  // The witness sends further pieces until they reach this size.
+};
+
+struct FetchResponse {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 7);
+  PartitionId partition;
+  Term term;
+  LogPosition requester_tail;
+  Lsn requester_commit_lsn = 0;
+  LogPosition tail;
+  Lsn commit_lsn = 0;
+  bool has_next_piece = false;  // Another response to the same request follows.
+  LogPiece piece;  // Contains the first record that the requester lacks, if the witness has it.
+};
+
+// New witness to another witness or the primary: asks for the records up to `base`.
+struct BackfillRequest {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 8);
+  PartitionId partition;
+  LogPosition base;
+};
+
+struct BackfillResponse {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 9);
+  PartitionId partition;
+  LogPosition requester_base;
+  // The requester's log starts no later than a log for which no older record was available.
+  bool has_oldest_record = false;
+  LogPiece piece;
+};
+
+}  // namespace tessdb

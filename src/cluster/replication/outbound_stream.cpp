@@ -1,0 +1,149 @@
+#include "cluster/replication/outbound_stream.h"
+
+namespace tessdb {
+
+OutboundStream::OutboundStream(ReplicationContext& context, const ReplicaLog& log, Member follower,
+                               const StreamRequest& request, Lsn start_lsn, bool is_copy,
+                               TimePoint now)
+    : context_(context),
+      log_(log),
+      follower_(follower),
+      header_{request.partition, request.stream},
+      sent_{start_lsn},
+      backlog_bytes_(count_unsent_bytes()) {
+  StreamStart start{add_message(0, now), log.get_buffer().get_position(start_lsn)};
+  if (is_copy) {
+    cursor_ = log.get_state().start_snapshot();
+    start.copy_bytes = log.get_state().estimate_snapshot_bytes();
+  }
+  context_.send(follower_.node, start);
+  if (is_copy) {
+    send_piece(
+        now);  // The first piece shows the state at `start_lsn`, so it precedes every record.
+  }
+}
+
+StreamHeader OutboundStream::add_message(std::size_t byte_count, TimePoint now) {
+  if (in_flight_.empty()) {
+    probe_time_ = now + context_.settings.retransmit_interval;
+  }
+  sent_.byte_count += byte_count;
+  sent_.time = now;
+  in_flight_.push_back(sent_);
+  ++header_.sequence;
+  return header_;
+}
+
+bool OutboundStream::can_send_batch(bool is_required) const {
+  const ReplicationSettings& settings = context_.settings;
+  if (in_flight_.empty()) {
+    return true;
+  }
+  if (get_bytes_in_flight() >=
+      (is_required ? settings.uncommitted_log_bytes : settings.learner_window_bytes)) {
+    return false;
+  }
+  return in_flight_.size() < settings.max_batches_in_flight || is_copying() ||
+         count_unsent_bytes() >= settings.copy_piece_bytes;
+}
+
+TimePoint OutboundStream::send_batches(Barrier barrier, bool is_required, TimePoint now) {
+  bool has_reached_quota = false;
+  while ((sent_.lsn < log_.get_tail().lsn || (is_required && sent_.barrier < barrier)) &&
+         can_send_batch(is_required) && !has_reached_quota) {
+    send_batch(barrier, now);
+    has_reached_quota =
+        !is_required && count_unsent_bytes() + context_.settings.copy_piece_bytes <= backlog_bytes_;
+  }
+  backlog_bytes_ = is_required ? 0 : count_unsent_bytes();
+  return std::min(send_probe(now), has_reached_quota ? now : kNever);
+}
+
+void OutboundStream::send_batch(Barrier barrier, TimePoint now) {
+  const Lsn tail_lsn = log_.get_tail().lsn;
+  const RecordRange range =
+      sent_.lsn < tail_lsn
+          ? log_.get_buffer().read(sent_.lsn, tail_lsn, context_.settings.copy_piece_bytes)
+          : RecordRange{{}, tail_lsn};
+  sent_.lsn = range.last_lsn;
+  if (sent_.lsn == tail_lsn) {
+    sent_.barrier = barrier;
+  }
+  sent_commit_lsn_ = log_.get_commit_lsn();
+  const ByteView relayed_frames = sent_.lsn == tail_lsn ? relayed_frames_.get_view() : ByteView();
+  context_.send(
+      follower_.node,
+      LogBatch{
+          add_message(range.bytes.size(), now), sent_commit_lsn_, relayed_frames, {range.bytes}});
+  if (!relayed_frames.empty()) {
+    relayed_frames_.clear();
+  }
+}
+
+TimePoint OutboundStream::send_probe(TimePoint now) {
+  const Lsn commit_lsn = log_.get_commit_lsn();
+  if (in_flight_.empty()) {
+    if (std::exchange(sent_commit_lsn_, commit_lsn) < commit_lsn) {
+      context_.send(follower_.node, StreamProbe{header_, commit_lsn, false}, Urgency::kDeferred);
+    }
+    return kNever;
+  }
+  if (now >= probe_time_) {
+    context_.send_unless_backlogged(follower_.node, StreamProbe{header_, commit_lsn, true});
+    probe_time_ = now + context_.settings.retransmit_interval;
+  }
+  return probe_time_;
+}
+
+bool OutboundStream::can_send_piece() const {
+  // The log has priority, so a copy accumulates no backlog.
+  return is_copying() && sent_.lsn == log_.get_tail().lsn && can_send_batch(false);
+}
+
+void OutboundStream::send_piece(TimePoint now) {
+  // The cursor writes straight into the send buffer.
+  Buffer& output = context_.actor.transport.get_send_buffer(
+      context_.get_endpoint(follower_.node, header_.partition), Urgency::kImmediate);
+  const std::size_t frame_offset = begin_frame(output, CopyPiece::kType);
+  sent_commit_lsn_ = log_.get_commit_lsn();
+  encode(output,
+         CopyPiece{{header_.partition, header_.stream, header_.sequence + 1}, sent_commit_lsn_});
+  const std::size_t piece_offset = output.size();
+  while (cursor_ && output.size() == piece_offset) {
+    if (!cursor_->read_piece(output, context_.settings.copy_piece_bytes)) {
+      cursor_.reset();
+    }
+  }
+  finish_frame(output, frame_offset);
+  add_message(output.size() - piece_offset, now);
+}
+
+std::optional<Duration> OutboundStream::handle_ack(const StreamAck& ack, TimePoint now) {
+  is_admissible_ = ack.is_admissible;
+  const std::uint64_t remaining_count = header_.sequence - ack.header.sequence;
+  if (remaining_count >= in_flight_.size()) {
+    return std::nullopt;
+  }
+  while (in_flight_.size() > remaining_count) {
+    acked_ = in_flight_.front();
+    in_flight_.pop_front();
+  }
+  probe_time_ = now + context_.settings.retransmit_interval;
+  ack_delay_ = now - acked_.time;
+  return ack_delay_;
+}
+
+void OutboundStream::handle_link_failure(TimePoint now) {
+  // The delay bounds the rate of probes to a peer that refuses connections.
+  probe_time_ = std::min(probe_time_, now + context_.settings.retransmit_interval / 16);
+}
+
+bool OutboundStream::is_nearly_current(TimePoint now) const {
+  const LogBuffer& buffer = log_.get_buffer();
+  return is_admissible_ && !is_copying() &&
+         now < get_ack_deadline(context_.settings.learner_timeout) &&
+         acked_.lsn >= buffer.get_base().lsn &&
+         buffer.count_bytes_after(acked_.lsn) <= context_.settings.learner_window_bytes / 8;
+}
+
+}  // namespace tessdb

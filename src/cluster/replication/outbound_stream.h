@@ -1,0 +1,85 @@
+#pragma once
+
+#include <deque>
+
+#include "cluster/replication/primary_log.h"
+#include "cluster/replication/replica_log.h"
+#include "cluster/replication/replication_context.h"
+
+namespace tessdb {
+
+// The primary's end of the stream to one follower: flow control, acknowledgements and loss probes.
+class OutboundStream {
+ public:
+  // Sends StreamStart. With `is_copy`, `start_lsn` must be the tail of `log`.
+  OutboundStream(ReplicationContext& context, const ReplicaLog& log, Member follower,
+                 const StreamRequest& request, Lsn start_lsn, bool is_copy, TimePoint now);
+
+  // Sends the records that the window allows. A required follower also gets an empty batch if
+  // `barrier` is new. Any other follower gets the new records and one piece of its backlog, so that
+  // requests do not wait for a whole window. Returns the time of the next call.
+  TimePoint send_batches(Barrier barrier, bool is_required, TimePoint now);
+
+  [[nodiscard]] bool can_send_piece() const;
+  void send_piece(TimePoint now);
+
+  // Returns the delay of the newest message that `ack` newly acknowledges, if there is one.
+  std::optional<Duration> handle_ack(const StreamAck& ack, TimePoint now);
+  // Makes the next loss probe due soon.
+  void handle_link_failure(TimePoint now);
+
+  [[nodiscard]] Member get_follower() const { return follower_; }
+  [[nodiscard]] StreamId get_id() const { return header_.stream; }
+  [[nodiscard]] Lsn get_sent_lsn() const { return sent_.lsn; }
+  [[nodiscard]] Lsn get_acked_lsn() const { return acked_.lsn; }
+  [[nodiscard]] Barrier get_acked_barrier() const { return acked_.barrier; }
+  [[nodiscard]] bool is_copying() const { return cursor_ != nullptr; }
+  // Returns true if requiring this follower's acknowledgements would cost about one round trip.
+  [[nodiscard]] bool is_nearly_current(TimePoint now) const;
+  [[nodiscard]] Duration get_ack_delay() const { return ack_delay_; }
+  // Returns when the oldest unacknowledged message will be `timeout` old, or kNever without one.
+  [[nodiscard]] TimePoint get_ack_deadline(Duration timeout) const {
+    return in_flight_.empty() ? kNever : in_flight_.front().time + timeout;
+  }
+
+  // Encoded RelayedFrames for the next batch that reaches the tail of the log.
+  Buffer& get_relayed_frames() { return relayed_frames_; }
+
+ private:
+  // The totals of the stream up to and including one message.
+  struct Progress {
+    Lsn lsn = 0;
+    Barrier barrier = 0;
+    std::uint64_t byte_count = 0;
+    TimePoint time;
+  };
+
+  [[nodiscard]] std::uint64_t get_bytes_in_flight() const {
+    return sent_.byte_count - acked_.byte_count;
+  }
+  [[nodiscard]] bool can_send_batch(bool is_required) const;
+  [[nodiscard]] std::uint64_t count_unsent_bytes() const {
+    return log_.get_buffer().count_bytes_after(sent_.lsn);
+  }
+  void send_batch(Barrier barrier, TimePoint now);
+  // Records a message of `byte_count` bytes as in flight and returns its header.
+  StreamHeader add_message(std::size_t byte_count, TimePoint now);
+  TimePoint send_probe(TimePoint now);
+
+  ReplicationContext& context_;
+  const ReplicaLog& log_;
+  Member follower_;
+  Buffer relayed_frames_;
+  StreamHeader header_;  // Of the last message sent.
+  std::unique_ptr<SnapshotCursor> cursor_;
+  Progress sent_;
+  Progress acked_;
+  std::deque<Progress> in_flight_;
+  Lsn sent_commit_lsn_ = 0;
+  std::uint64_t backlog_bytes_;  // The records that send_batches last left unsent to a learner.
+  TimePoint probe_time_;
+  Duration ack_delay_{};
+  bool is_admissible_ = false;
+};
+
+}  // namespace tessdb

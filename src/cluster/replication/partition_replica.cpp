@@ -1,0 +1,277 @@
+#include "cluster/replication/partition_replica.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tessdb {
+
+void PartitionReplica::install_view(TimePoint now) {
+  const bool is_new_term = std::exchange(term_, get_group().term) != get_group().term;
+  if (std::exchange(generation_, context_.view.get_generation()) !=
+      context_.view.get_generation()) {
+    // Memory of an earlier generation is never reused. A node that is listed in the first view that
+    // it sees of a generation cannot have been a learner, so it is one of the initial replicas.
+    clear_role(now);
+    fetched_state_ = LogState::kCurrent;
+    const bool is_listed = contains_member(get_group().get_replicas(), context_.get_self());
+    is_restore_deferred_ = is_backup();
+    log_.start_restore(context_.view, is_restore_deferred_ ? RestoreTarget::kDeferredRestartEpoch
+                                      : is_listed          ? RestoreTarget::kRestartEpoch
+                                                           : RestoreTarget::kEndOfLog);
+  } else if (is_new_term && !is_restoring()) {
+    assign_role(now);
+  } else if (is_new_term && follower_ && is_backup() && follower_->can_continue()) {
+    follower_->start_term();
+  } else if (is_new_term) {
+    clear_role(now);
+  }
+}
+
+bool PartitionReplica::is_backup() const {
+  const GroupView& group = get_group();
+  return is_live() && !group.is_offline() && !group.is_promoting &&
+         context_.get_primary(partition_) != context_.get_self();
+}
+
+void PartitionReplica::resume_restore() {
+  if (std::exchange(is_restore_deferred_, false)) {
+    log_.resume_restore();
+  }
+}
+
+void PartitionReplica::follow_during_restore() {
+  if (!is_backup()) {
+    resume_restore();
+  } else if (!follower_ && log_.can_follow_during_restore() &&
+             log_.get_tail().term <= get_group().term) {
+    follower_.emplace(context_, partition_, log_);
+  }
+}
+
+void PartitionReplica::poll_restore(TimePoint now) {
+  const std::optional<Status> status = log_.poll_restore();
+  if (!status) {
+    follow_during_restore();
+    return;
+  }
+  is_restore_deferred_ = false;
+  if (status->is_ok()) {
+    spdlog::info("partition {}: restored up to LSN {}", partition_, log_.get_tail().lsn);
+  } else if (!is_incoming()) {
+    spdlog::warn("partition {}: not restored from disk: {}", partition_, *status);
+    clear_role(now);
+  }
+  assign_role(now);
+}
+
+void PartitionReplica::assign_role(TimePoint now) {
+  const GroupView& group = get_group();
+  stop_fetcher();
+  if (log_.get_tail().term > group.term || (is_live() && !log_.is_complete())) {
+    // The stream is ahead of this view, or add_to_report asks for a view without this node.
+    return;
+  }
+  if (precedes_return(context_.view, partition_, log_)) {
+    clear_role(now);
+    truncate_to_seal(context_.view, partition_, log_);
+  }
+  if (group.is_offline()) {
+    clear_role(now);
+    return;
+  }
+  catch_up_lsn_.reset();
+  if (group.live.size() <
+      context_.view.topology.list_members(context_.view.topology.get_group(partition_)).size()) {
+    catch_up_lsn_ = log_.get_buffer().get_base().lsn;
+  }
+  const Member primary = context_.get_primary(partition_);
+  if (primary != context_.get_self()) {
+    if (follower_ && follower_->can_continue()) {
+      follower_->start_term();
+    } else {
+      clear_role(now);
+      // A restarted node can see a view whose primary is its own earlier incarnation.
+      if (primary.node != context_.get_self().node) {
+        follower_.emplace(context_, partition_, log_);
+      }
+    }
+  } else if (group.is_promoting &&
+             !(primary_ && context_.view.live_since[primary.node.value] <= primary_since_)) {
+    // A primary that was promoted again has missed the commits of the views that it skipped.
+    clear_role(now);
+    fetcher_.emplace(context_, partition_, log_, fetched_state_, now);
+  } else if (primary_) {
+    primary_->start_term();
+  } else {
+    start_primary(now);
+  }
+}
+
+void PartitionReplica::start_primary(TimePoint now) {
+  clear_role(now);
+  primary_since_ = term_;
+  fetched_state_ = LogState::kCurrent;
+  context_.count_event("replication_takeovers_total", "Times that a replica became primary");
+  observer_.start_primary(partition_, primary_.emplace(context_, partition_, log_), now);
+}
+
+void PartitionReplica::clear_role(TimePoint now) {
+  if (primary_) {
+    observer_.stop_primary(partition_, now);
+    primary_.reset();
+    if (log_.revoke_uncommitted_records() > 0) {
+      context_.count_event("replication_revocations_total",
+                           "Times that a deposed primary revoked uncommitted records");
+    }
+  }
+  follower_.reset();
+  stop_fetcher();
+}
+
+void PartitionReplica::handle_message(Member sender, const Message& message, TimePoint now) {
+  if (primary_) {
+    dispatch_message<StreamAck>(
+        message, [&](const StreamAck& ack) { primary_->handle_stream_ack(sender, ack, now); });
+    dispatch_message<StreamRequest>(message, [&](const StreamRequest& request) {
+      primary_->handle_stream_request(sender, request, now);
+    });
+    dispatch_message<BackfillRequest>(message, [&](const BackfillRequest& request) {
+      LogPiece piece = log_.get_buffer().copy_piece(request.base.lsn, ReadDirection::kBackward,
+                                                    context_.settings.copy_piece_bytes);
+      context_.send(sender.node,
+                    BackfillResponse{partition_, request.base, false, std::move(piece)});
+    });
+    return;
+  }
+  if (follower_) {
+    follower_->handle_message(sender, message, now);
+    if (follower_->has_stream()) {
+      fetcher_.reset();
+      fetched_state_ = LogState::kCurrent;
+    }
+  }
+  dispatch_message<SealedLogResponse>(message, [&](const SealedLogResponse& response) {
+    if (!has_stream() && seal_fetcher_.handle_response(response) && follower_) {
+      follower_->open_stream();
+    }
+  });
+  if (fetcher_) {
+    dispatch_message<FetchResponse>(message, [&](const FetchResponse& response) {
+      handle_fetch_response(sender, response, now);
+    });
+  }
+}
+
+void PartitionReplica::handle_fetch_response(Member sender, const FetchResponse& response,
+                                             TimePoint now) {
+  if (fetcher_->handle_response(sender, response, now) && follower_) {
+    follower_->open_stream();
+  }
+  if (is_live() && !get_group().is_offline() && fetcher_->has_all_commits()) {
+    context_.count_event("replication_promotions_total",
+                         "Partitions promoted from a witness's log");
+    start_primary(now);
+  }
+}
+
+// A primary that has the records starts the stream within one round trip.
+void PartitionReplica::update_fetcher(TimePoint now) {
+  const GroupView& group = get_group();
+  const bool can_fetch = !group.list_witness_sets().empty() && !is_at_seal() &&
+                         log_.is_complete() && log_.get_tail().term <= group.term &&
+                         (!is_live() || (group.is_promoting && group.is_offline()));
+  if (!fetcher_ && can_fetch && !has_stream()) {
+    const bool is_urgent =
+        group.is_promoting || group.is_offline() || fetched_state_ != LogState::kCurrent;
+    fetcher_.emplace(context_, partition_, log_, fetched_state_,
+                     is_urgent ? now : now + context_.settings.retransmit_interval);
+  }
+  if (follower_) {
+    follower_->set_accepts_copy(!can_fetch || get_log_state() >= LogState::kBlocked);
+  }
+}
+
+void PartitionReplica::stop_fetcher() {
+  if (fetcher_) {
+    fetched_state_ = fetcher_->get_state();
+    fetcher_.reset();
+  }
+}
+
+bool PartitionReplica::is_at_seal() const {
+  return get_group().is_sealed() && log_.is_complete() &&
+         log_.get_tail() == context_.view.get_seal(partition_).end &&
+         log_.get_commit_lsn() == log_.get_tail().lsn;
+}
+
+LogState PartitionReplica::get_log_state() const {
+  if (!log_.is_complete()) {
+    return is_restoring() ? LogState::kRestoring : LogState::kUnusable;
+  }
+  if (is_at_seal()) {
+    return LogState::kCurrent;
+  }
+  if (seal_fetcher_.has_source()) {
+    return LogState::kBehind;
+  }
+  if (fetcher_) {
+    return fetcher_->get_state();
+  }
+  if (get_group().is_sealed()) {
+    return LogState::kUnusable;  // No witness is left.
+  }
+  return !is_live() && log_.lacks_committed_records() ? LogState::kBehind : LogState::kCurrent;
+}
+
+void PartitionReplica::handle_link_failure(NodeId node, TimePoint now) {
+  if (primary_) {
+    primary_->handle_link_failure(node, now);
+  }
+}
+
+TimePoint PartitionReplica::poll(TimePoint now) {
+  if (is_restoring()) {
+    poll_restore(now);
+  }
+  trim_log();
+  if (primary_) {
+    return primary_->poll(now);
+  }
+  if (has_stream()) {
+    return follower_->poll(now);
+  }
+  update_fetcher(now);
+  const bool needs_witnesses =
+      fetcher_ && !(get_group().is_sealed() && (is_at_seal() || seal_fetcher_.has_source()));
+  return std::min({needs_witnesses ? fetcher_->poll(now) : kNever, seal_fetcher_.poll(now),
+                   follower_ ? follower_->poll(now) : kNever});
+}
+
+void PartitionReplica::trim_log() {
+  const auto get_limit = [this](bool is_required_only) {
+    return primary_ ? primary_->get_trim_limit(is_required_only) : log_.get_commit_lsn();
+  };
+  // A primary without backups commits a whole burst at once. That alone must not end a stream.
+  log_.trim(context_.get_max_log_memory_bytes(), get_limit(/*is_required_only=*/true));
+  // Witnesses start their log at the durable LSN, so that it extends the disk of a crashed replica.
+  const bool awaits_catch_up = catch_up_lsn_ == log_.get_buffer().get_base().lsn;
+  log_.trim(
+      std::max(awaits_catch_up ? context_.get_catch_up_bytes() : 0, context_.get_retained_bytes()),
+      std::min(log_.get_durable_lsn(), get_limit(/*is_required_only=*/false)));
+}
+
+void PartitionReplica::add_to_report(WorkerReport& report) const {
+  const bool is_listed = is_live();
+  report.is_started &= is_listed && log_.is_complete() &&
+                       log_.get_buffer().get_position(log_.get_commit_lsn()).term >= term_;
+  report.is_at_seal &= is_at_seal();
+  report.start_epoch = std::max(report.start_epoch, log_.get_state().get_epoch());
+  report.has_lost_data |= is_listed && !log_.is_complete() && !is_restoring();
+  report.log_state = std::max(report.log_state, get_log_state());
+  if (primary_) {
+    primary_->add_to_report(report);
+  } else if (follower_ && !is_listed) {
+    follower_->add_to_report(report);
+  }
+}
+
+}  // namespace tessdb

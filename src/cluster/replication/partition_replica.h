@@ -1,0 +1,85 @@
+#pragma once
+
+#include <optional>
+
+#include "cluster/replication/follower.h"
+#include "cluster/replication/log_fetcher.h"
+#include "cluster/replication/primary.h"
+#include "cluster/replication/seal_fetcher.h"
+
+namespace tessdb {
+
+// One partition that the node's group owns or is receiving. Takes the role that the view assigns to
+// it: primary or follower, and only that of a backup while it restores. It fetches from the
+// witnesses before it starts as a promoted primary, and while it is absent and has no stream.
+class PartitionReplica {
+ public:
+  PartitionReplica(ReplicationContext& context, PartitionId partition, ReplicatedState& state,
+                   ReplicaStore& store, PrimaryObserver& observer)
+      : context_(context), partition_(partition), observer_(observer), log_(state, store) {}
+
+  // Acts on the context's view, which has just changed.
+  void install_view(TimePoint now);
+  void handle_message(Member sender, const Message& message, TimePoint now);
+  void handle_link_failure(NodeId node, TimePoint now);
+  void record_durable_epoch(Epoch durable) { log_.record_durable_epoch(durable); }
+  TimePoint poll(TimePoint now);
+  // Stops being a primary, follower or fetcher.
+  void clear_role(TimePoint now);
+
+  [[nodiscard]] PartitionId get_partition() const { return partition_; }
+  // Returns true while the partition is being moved to the node's group.
+  [[nodiscard]] bool is_incoming() const { return context_.is_incoming(partition_); }
+  [[nodiscard]] bool is_current_follower() const { return follower_ && follower_->is_current(); }
+  [[nodiscard]] std::uint64_t estimate_data_bytes() const {
+    return log_.get_state().estimate_snapshot_bytes();
+  }
+  void add_to_report(WorkerReport& report) const;
+  [[nodiscard]] bool is_restoring() const {
+    return log_.get_content() == ReplicaLog::Content::kRestoring;
+  }
+  // After a cluster recovery a backup follows its primary at once, but reads its disk only after
+  // resume_restore, or when it stops being a backup.
+  [[nodiscard]] bool is_reading_disk() const { return is_restoring() && !is_restore_deferred_; }
+  [[nodiscard]] bool can_resume_restore() const {
+    return is_restore_deferred_ && log_.is_ahead_of_restore();
+  }
+  void resume_restore();
+
+ private:
+  [[nodiscard]] const GroupView& get_group() const { return context_.view.get_group(partition_); }
+  [[nodiscard]] bool is_live() const {
+    return contains_member(get_group().live, context_.get_self());
+  }
+  [[nodiscard]] bool has_stream() const { return follower_ && follower_->has_stream(); }
+  [[nodiscard]] bool is_at_seal() const;
+  [[nodiscard]] LogState get_log_state() const;
+  [[nodiscard]] bool is_backup() const;
+  void poll_restore(TimePoint now);
+  void follow_during_restore();
+  void assign_role(TimePoint now);
+  void handle_fetch_response(Member sender, const FetchResponse& response, TimePoint now);
+  void update_fetcher(TimePoint now);
+  void stop_fetcher();
+  void start_primary(TimePoint now);
+  void trim_log();
+
+  ReplicationContext& context_;
+  PartitionId partition_;
+  PrimaryObserver& observer_;
+  ReplicaLog log_;
+  std::uint32_t generation_ = 0;
+  bool is_restore_deferred_ = false;
+  Term term_;
+  Term primary_since_;  // The term in which `primary_` started.
+  // The log after this LSN is kept for an absent replica, up to its share of catch_up_log_bytes.
+  std::optional<Lsn> catch_up_lsn_;
+
+  std::optional<Primary> primary_;
+  std::optional<Follower> follower_;
+  std::optional<LogFetcher> fetcher_;
+  SealFetcher seal_fetcher_{context_, partition_, log_};
+  LogState fetched_state_ = LogState::kCurrent;  // Of the last fetcher, until a stream starts.
+};
+
+}  // namespace tessdb

@@ -1,0 +1,306 @@
+#include "cluster/replication/primary.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "common/errors.h"
+
+namespace tessdb {
+
+Primary::Primary(ReplicationContext& context, PartitionId partition, ReplicaLog& log)
+    : context_(context),
+      partition_(partition),
+      log_(log),
+      copy_pacer_(context.settings.copy_latency_budget) {
+  log_.apply_uncommitted_records();
+  start_term();
+}
+
+void Primary::start_term() {
+  end_relay();
+  const GroupView& group = context_.view.get_group(partition_);
+  const bool has_same_witness_log = group.witness_term == group_.witness_term;
+  group_ = group;
+  if (!has_same_witness_log) {
+    witness_start_lsn_ = log_.get_durable_lsn();
+  }
+  // Other streams continue, so a copy survives the view change and a suspended node is a learner.
+  std::erase_if(streams_, [&](const auto& stream) {
+    const Member follower = stream->get_follower();
+    return !is_group_peer(follower.node) &&
+           !(has_same_witness_log && contains_member(group_.witnesses, follower));
+  });
+  required_followers_ = group_.get_ack_set();
+  std::erase(required_followers_, context_.get_self());
+  required_learners_.clear();
+  last_started_streams_.clear();
+  needs_new_term_ = false;
+  term_start_lsn_ = append_record(RecordType::kTermStart, {}).lsn;
+  for (const Member follower : required_followers_) {
+    if (find_stream(follower) == nullptr) {
+      context_.send(follower.node, StreamProbe{{partition_}});
+    }
+  }
+}
+
+LogPosition Primary::append_record(RecordType type, ByteView payload) {
+  return log_.append_and_apply(type, group_.term, payload);
+}
+
+Barrier Primary::request_barrier() {
+  is_barrier_requested_ = true;
+  return issued_barrier_ + 1;
+}
+
+RelayId Primary::relay_frame(Endpoint receiver, ByteView frame) {
+  constexpr std::size_t kMaxRelayedSize = 8 * kMiB;
+  OutboundStream* stream =
+      has_only_one_backup() ? find_stream(required_followers_.front()) : nullptr;
+  if (stream == nullptr || stream->get_relayed_frames().size() + frame.size() > kMaxRelayedSize) {
+    return kNoRelay;
+  }
+  encode(stream->get_relayed_frames(), RelayedFrame{receiver, frame});
+  return relay_;
+}
+
+std::optional<LogPosition> Primary::find_confirmable_commit() const {
+  const Lsn commit_lsn = log_.get_commit_lsn();
+  return has_only_one_backup() && commit_lsn >= term_start_lsn_
+             ? std::optional(LogPosition{group_.term, commit_lsn})
+             : std::nullopt;
+}
+
+void Primary::end_relay() {
+  ++relay_;
+  for (const auto& stream : streams_) {
+    stream->get_relayed_frames().clear();
+  }
+}
+
+bool Primary::is_congested() const {
+  return log_.get_buffer().count_bytes_after(log_.get_commit_lsn()) >
+         context_.settings.uncommitted_log_bytes;
+}
+
+OutboundStream* Primary::find_stream(Member follower) const {
+  const auto iterator = std::find_if(streams_.begin(), streams_.end(), [&](const auto& stream) {
+    return stream->get_follower() == follower;
+  });
+  return iterator == streams_.end() ? nullptr : iterator->get();
+}
+
+bool Primary::is_group_peer(NodeId node) const {
+  const Topology& topology = context_.view.topology;
+  return topology.is_member(node) &&
+         (topology.get_group(node) == topology.get_group(partition_) ||
+          topology.get_group(node) == topology.get_target_group(partition_));
+}
+
+std::optional<Lsn> Primary::find_start_lsn(Member follower, const StreamRequest& request) const {
+  // Nothing has committed in this generation without a follower that is still live.
+  if (request.is_at_restart_epoch && contains_member(group_.live, follower)) {
+    return log_.get_commit_lsn();
+  }
+  const LogBuffer& buffer = log_.get_buffer();
+  const std::optional<Lsn> common_lsn =
+      request.log ? buffer.find_common_prefix(*request.log) : std::nullopt;
+  if (!contains_member(group_.witnesses, follower)) {
+    return common_lsn;
+  }
+  // Commits wait until a witness has its backlog, so one with an outdated log starts a new one.
+  const Lsn start_lsn = std::max(witness_start_lsn_, buffer.get_base().lsn);
+  const bool can_continue =
+      common_lsn && buffer.count_bytes_after(*common_lsn) <=
+                        buffer.count_bytes_after(start_lsn) + context_.get_retained_bytes();
+  return can_continue ? *common_lsn : start_lsn;
+}
+
+void Primary::handle_stream_request(Member sender, const StreamRequest& request, TimePoint now) {
+  if (request.term != group_.term || !(is_group_peer(sender.node) || is_required(sender))) {
+    return;
+  }
+  StreamId& last_started_stream = last_started_streams_[sender];
+  if (request.stream <= last_started_stream) {
+    if (find_stream(sender) == nullptr) {
+      reject_stream(sender, request.stream);
+    }
+    return;
+  }
+  const std::optional<Lsn> start_lsn = find_start_lsn(sender, request);
+  if (!start_lsn) {
+    TESSDB_CHECK(!is_required(sender), "partition {}: the log of node {} lacks committed records",
+                 partition_, sender.node);
+    if (!request.accepts_copy) {
+      return;
+    }
+    spdlog::info("partition {}: copying to node {}", partition_, sender.node);
+  }
+  end_relay();
+  std::erase_if(streams_, [&](const auto& stream) {
+    const Member follower = stream->get_follower();
+    return follower == sender || (follower.node == sender.node && !is_required(follower));
+  });
+  last_started_stream = request.stream;
+  streams_.push_back(std::make_unique<OutboundStream>(
+      context_, log_, sender, request, start_lsn.value_or(log_.get_tail().lsn), !start_lsn, now));
+}
+
+// Shows the follower a gap, which makes it open a new stream if it has not done so.
+void Primary::reject_stream(Member follower, StreamId stream) const {
+  context_.send(follower.node,
+                StreamProbe{{partition_, stream, std::numeric_limits<std::uint64_t>::max()}});
+}
+
+void Primary::handle_stream_ack(Member sender, const StreamAck& ack, TimePoint now) {
+  OutboundStream* stream = find_stream(sender);
+  if (stream == nullptr || stream->get_id() != ack.header.stream) {
+    reject_stream(sender, ack.header.stream);
+    return;
+  }
+  const std::optional<Duration> delay = stream->handle_ack(ack, now);
+  if (!delay) {
+    return;
+  }
+  if (contains_member(group_.live, sender) || contains_member(group_.witnesses, sender)) {
+    context_.record_ack_delay(sender.node, *delay, now);
+  }
+  advance_commit(now);
+}
+
+void Primary::require_if_current(const OutboundStream& stream, TimePoint now) {
+  const Member learner = stream.get_follower();
+  if (is_required(learner) || context_.is_held(learner.node) || group_.is_promoting ||
+      std::min(log_.get_commit_lsn(), stream.get_acked_lsn()) < term_start_lsn_ ||
+      !stream.is_nearly_current(now)) {
+    return;
+  }
+  // The timeout allows for a slow network. It is bounded, because the delay may include a pause.
+  // On a lossy link it outlasts TCP's retransmissions, or the peer could never replace this node.
+  const Duration base_timeout = context_.learner_hold.has_lossy_link
+                                    ? context_.actor.config.membership.get_quorum_timeout()
+                                    : context_.settings.learner_timeout;
+  end_relay();
+  required_followers_.push_back(learner);
+  required_learners_.push_back(
+      {learner, log_.get_tail().lsn,
+       base_timeout + std::min(4 * stream.get_ack_delay(), 2 * base_timeout)});
+}
+
+TimePoint Primary::check_required_learners(TimePoint now) {
+  TimePoint deadline = kNever;
+  for (RequiredLearner& learner : required_learners_) {
+    const OutboundStream& stream = *find_stream(learner.member);
+    learner.is_ready |= stream.get_acked_lsn() >= learner.ready_lsn;
+    deadline = std::min(deadline, stream.get_ack_deadline(learner.timeout));
+  }
+  if (now >= deadline && !std::exchange(needs_new_term_, true)) {
+    context_.count_event("replication_learner_stalls_total",
+                         "Required learners that stalled before admission");
+  }
+  return needs_new_term_ ? kNever : deadline;
+}
+
+void Primary::handle_link_failure(NodeId node, TimePoint now) {
+  for (const auto& stream : streams_) {
+    if (stream->get_follower().node == node) {
+      stream->handle_link_failure(now);
+    }
+  }
+}
+
+TimePoint Primary::poll(TimePoint now) {
+  if (std::exchange(is_barrier_requested_, false)) {
+    ++issued_barrier_;
+    if (sampled_barrier_ == 0) {
+      sampled_barrier_ = issued_barrier_;
+      // The requests of this batch may have waited for the previous piece.
+      sample_start_time_ = last_piece_time_.value_or(now);
+    }
+  }
+  // Without followers the batch commits here, and its results are released by the next poll.
+  TimePoint deadline = required_followers_.empty() && advance_commit(now) ? now : kNever;
+  remove_stale_streams(now);
+  for (const auto& stream : streams_) {
+    require_if_current(*stream, now);
+    deadline = std::min(
+        deadline, stream->send_batches(issued_barrier_, is_required(stream->get_follower()), now));
+  }
+  deadline = std::min(deadline, send_pieces(now));
+  return std::min(deadline, check_required_learners(now));
+}
+
+void Primary::remove_stale_streams(TimePoint now) {
+  const Duration timeout = 200 * context_.settings.retransmit_interval;
+  std::erase_if(streams_, [&](const auto& stream) {
+    return !is_required(stream->get_follower()) &&
+           (stream->get_sent_lsn() < log_.get_buffer().get_base().lsn ||
+            now >= stream->get_ack_deadline(timeout));
+  });
+}
+
+// Sends at most one piece for each stream, so a request never waits for more than that.
+TimePoint Primary::send_pieces(TimePoint now) {
+  last_piece_time_.reset();
+  for (const auto& stream : streams_) {
+    if (stream->can_send_piece()) {
+      if (now < copy_pacer_.get_next_piece_time()) {
+        return copy_pacer_.get_next_piece_time();
+      }
+      stream->send_piece(now);
+      last_piece_time_ = now;
+    }
+  }
+  if (!last_piece_time_) {
+    return kNever;
+  }
+  copy_pacer_.record_piece(now);
+  return now;
+}
+
+bool Primary::advance_commit(TimePoint now) {
+  Lsn commit_lsn = log_.get_tail().lsn;
+  Barrier barrier = issued_barrier_;
+  for (const Member follower : required_followers_) {
+    const OutboundStream* stream = find_stream(follower);
+    if (stream == nullptr || stream->get_acked_lsn() < term_start_lsn_) {
+      return false;
+    }
+    commit_lsn = std::min(commit_lsn, stream->get_acked_lsn());
+    barrier = std::min(barrier, stream->get_acked_barrier());
+  }
+  log_.advance_commit(commit_lsn);
+  if (barrier <= confirmed_barrier_) {
+    return false;
+  }
+  confirmed_barrier_ = barrier;
+  if (sampled_barrier_ != 0 && barrier >= sampled_barrier_) {
+    const bool is_copying = std::any_of(streams_.begin(), streams_.end(),
+                                        [](const auto& stream) { return stream->is_copying(); });
+    copy_pacer_.record_commit_latency(now - sample_start_time_, is_copying);
+    sampled_barrier_ = 0;
+  }
+  return true;
+}
+
+Lsn Primary::get_trim_limit(bool is_required_only) const {
+  Lsn limit = log_.get_commit_lsn();
+  for (const auto& stream : streams_) {
+    if (!is_required_only || is_required(stream->get_follower())) {
+      limit = std::min(limit, stream->get_acked_lsn());
+    }
+  }
+  return limit;
+}
+
+void Primary::add_to_report(WorkerReport& report) const {
+  for (const RequiredLearner& learner : required_learners_) {
+    if (learner.is_ready && !needs_new_term_) {
+      report.ready_learners.push_back({partition_, learner.member});
+    }
+  }
+  report.needs_new_term |= needs_new_term_;
+}
+
+}  // namespace tessdb

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "cluster/replication/copy_pacer.h"
+#include "cluster/replication/outbound_stream.h"
+#include "protocol/local_messages.h"
+
+namespace tessdb {
+
+// The primary role of one partition replica: streams the log to all followers, commits what the
+// required ones have acknowledged, and brings learners to admission.
+class Primary final : public PrimaryLog {
+ public:
+  // Adopts all of `log`, which must be complete, and starts the term of the context's view.
+  Primary(ReplicationContext& context, PartitionId partition, ReplicaLog& log);
+
+  // Continues as primary in the term of the context's view.
+  void start_term();
+
+  void handle_stream_request(Member sender, const StreamRequest& request, TimePoint now);
+  void handle_stream_ack(Member sender, const StreamAck& ack, TimePoint now);
+  void handle_link_failure(NodeId node, TimePoint now);
+  TimePoint poll(TimePoint now);
+
+  // Returns the last LSN that no stream, or no stream of a required follower, needs any more.
+  [[nodiscard]] Lsn get_trim_limit(bool is_required_only) const;
+  void add_to_report(WorkerReport& report) const;
+
+  LogPosition append_record(RecordType type, ByteView payload) override;
+  Barrier request_barrier() override;
+  [[nodiscard]] Barrier get_confirmed_barrier() const override { return confirmed_barrier_; }
+  RelayId relay_frame(Endpoint receiver, ByteView frame) override;
+  [[nodiscard]] RelayId get_relay() const override { return relay_; }
+  [[nodiscard]] std::optional<LogPosition> find_confirmable_commit() const override;
+  [[nodiscard]] bool is_congested() const override;
+  [[nodiscard]] Term get_term() const override { return group_.term; }
+
+ private:
+  // A learner whose acknowledgements every commit needs until the term ends.
+  struct RequiredLearner {
+    Member member;
+    Lsn ready_lsn = 0;  // The tail when the requirement began.
+    Duration timeout{};
+    bool is_ready = false;
+  };
+
+  [[nodiscard]] OutboundStream* find_stream(Member follower) const;
+  [[nodiscard]] bool is_required(Member follower) const {
+    return contains_member(required_followers_, follower);
+  }
+  [[nodiscard]] bool has_only_one_backup() const {
+    return required_followers_.size() == 1 &&
+           contains_member(group_.live, required_followers_.front());
+  }
+  [[nodiscard]] bool is_group_peer(NodeId node) const;
+  [[nodiscard]] std::optional<Lsn> find_start_lsn(Member follower,
+                                                  const StreamRequest& request) const;
+  void reject_stream(Member follower, StreamId stream) const;
+  void require_if_current(const OutboundStream& stream, TimePoint now);
+  TimePoint check_required_learners(TimePoint now);
+  // Call it before the required followers or their streams change.
+  void end_relay();
+  void remove_stale_streams(TimePoint now);
+  TimePoint send_pieces(TimePoint now);
+  // Returns true if the confirmed barrier advanced.
+  bool advance_commit(TimePoint now);
+
+  ReplicationContext& context_;
+  PartitionId partition_;
+  ReplicaLog& log_;
+  GroupView group_;
+  Lsn term_start_lsn_ = 0;
+  Lsn witness_start_lsn_ = 0;
+
+  std::vector<std::unique_ptr<OutboundStream>> streams_;
+  std::map<Member, StreamId> last_started_streams_;  // In this term.
+  std::vector<Member> required_followers_;  // The rest of the ack set, and the required learners.
+  std::vector<RequiredLearner> required_learners_;
+  bool needs_new_term_ = false;
+
+  Barrier issued_barrier_ = 0;
+  Barrier confirmed_barrier_ = 0;
+  bool is_barrier_requested_ = false;
+  RelayId relay_ = kNoRelay + 1;
+
+  CopyPacer copy_pacer_;
+  Barrier sampled_barrier_ = 0;  // The barrier whose latency is being measured; 0 if none.
+  TimePoint sample_start_time_;
+  std::optional<TimePoint> last_piece_time_;  // Set if the previous poll sent a piece.
+};
+
+}  // namespace tessdb

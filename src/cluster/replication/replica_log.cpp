@@ -1,0 +1,187 @@
+#include "cluster/replication/replica_log.h"
+
+#include <limits>
+
+#include "common/errors.h"
+
+namespace tessdb {
+namespace {
+
+constexpr std::size_t kUnlimitedBytes = std::numeric_limits<std::size_t>::max();
+// Bounds the memory while no epoch becomes durable.
+constexpr std::size_t kMaxTrackedEpochCount = 256;
+
+}  // namespace
+
+void ReplicaLog::reset(LogPosition base, Content content) {
+  buffer_.reset(base);
+  content_ = content;
+  is_ahead_of_restore_ = false;
+  commit_lsn_ = applied_lsn_ = durable_lsn_ = base.lsn;
+  epoch_lsns_.clear();
+  reported_commit_lsn_ = 0;
+  pending_pieces_.clear();
+}
+
+void ReplicaLog::start_restore(const View& view, RestoreTarget target) {
+  reset({}, Content::kRestoring);
+  store_->start_restore(view, target);
+}
+
+std::optional<Status> ReplicaLog::poll_restore() {
+  const std::optional<Result<LogPosition>> result = store_->poll_restore();
+  if (!result) {
+    return std::nullopt;
+  }
+  if (result->is_ok() && is_ahead_of_restore_) {
+    TESSDB_CHECK(**result == buffer_.get_base(), "restored up to LSN {}; expected LSN {}",
+                 (*result)->lsn, buffer_.get_base().lsn);
+    content_ = Content::kComplete;
+    is_ahead_of_restore_ = false;
+    apply_records(commit_lsn_, false);
+  } else if (result->is_ok()) {
+    reset(**result, Content::kComplete);
+    store_->set_applied_position(**result);
+  } else {
+    reset({}, Content::kEmpty);
+  }
+  return result->get_status();
+}
+
+void ReplicaLog::continue_during_restore(LogPosition position) {
+  reset(position, Content::kRestoring);
+  is_ahead_of_restore_ = true;
+  store_->continue_log(position);
+}
+
+void ReplicaLog::start_copy(const View& view, LogPosition start) {
+  reset(start, Content::kCopying);
+  store_->start_copy(view, start);
+  store_->set_applied_position(start);
+}
+
+void ReplicaLog::add_copy_piece(ByteView piece) {
+  TESSDB_CHECK(content_ == Content::kCopying);
+  if (reported_commit_lsn_ >= get_tail().lsn) {
+    advance_commit(reported_commit_lsn_);
+    install_copy_piece(piece);
+  } else {
+    pending_pieces_.push_back({get_tail().lsn, std::string(piece)});
+  }
+}
+
+void ReplicaLog::install_copy_piece(ByteView piece) {
+  if (piece.empty()) {
+    store_->finish_copy();
+    content_ = Content::kComplete;
+    return;
+  }
+  const Status status = state_->install_piece(piece);
+  TESSDB_CHECK(status.is_ok(), "the primary sent an invalid snapshot piece: {}", status);
+  store_->append_copy_piece(piece);
+}
+
+void ReplicaLog::truncate_after(Lsn lsn) {
+  TESSDB_CHECK(lsn >= commit_lsn_, "lsn is {}; expected at least commit_lsn ({})", lsn,
+               commit_lsn_);
+  buffer_.truncate_after(lsn);
+}
+
+bool ReplicaLog::merge_piece(const LogPiece& piece, Lsn commit_lsn) {
+  TESSDB_CHECK(is_complete() && applied_lsn_ <= commit_lsn_,
+               "applied_lsn is {}; expected a complete log and at most commit_lsn ({})",
+               applied_lsn_, commit_lsn_);
+  const LogSummary before = summarize();
+  ByteView records = piece.records;
+  LogPosition last = piece.base;
+  while (const std::optional<LogRecord> record = consume_log_record(records)) {
+    if (record->position.lsn > commit_lsn_ && !buffer_.contains(record->position)) {
+      if (!buffer_.contains(last)) {
+        return false;
+      }
+      if (last.lsn < get_tail().lsn) {
+        truncate_after(last.lsn);
+      }
+      buffer_.append(*record);
+    }
+    last = record->position;
+  }
+  if (buffer_.contains(last)) {
+    advance_commit(std::min(commit_lsn, last.lsn));
+  }
+  return get_tail() != before.get_tail() || commit_lsn_ != before.commit.lsn;
+}
+
+void ReplicaLog::record_durable_epoch(Epoch durable) {
+  if (!is_complete()) {
+    return;
+  }
+  if (epoch_lsns_.size() < kMaxTrackedEpochCount) {
+    epoch_lsns_.emplace_back(state_->get_epoch(), commit_lsn_);
+  }
+  while (!epoch_lsns_.empty() && epoch_lsns_.front().first <= durable) {
+    durable_lsn_ = epoch_lsns_.front().second;
+    epoch_lsns_.pop_front();
+  }
+}
+
+void ReplicaLog::apply_uncommitted_records() { apply_records(get_tail().lsn, true); }
+
+LogPosition ReplicaLog::append_and_apply(RecordType type, Term term, ByteView payload) {
+  const LogRecord record{type, {term, ++applied_lsn_}, payload};
+  buffer_.append(record);
+  state_->apply_record(record, true);
+  store_->set_applied_position(record.position);
+  return record.position;
+}
+
+std::uint64_t ReplicaLog::revoke_uncommitted_records() {
+  const std::uint64_t record_count = applied_lsn_ - commit_lsn_;
+  if (record_count > 0) {
+    state_->revoke_records();
+    applied_lsn_ = commit_lsn_;
+    store_->handle_revocation();
+    store_->set_applied_position(buffer_.get_position(applied_lsn_));
+  }
+  return record_count;
+}
+
+void ReplicaLog::advance_commit(Lsn commit_lsn) {
+  reported_commit_lsn_ = std::max(reported_commit_lsn_, commit_lsn);
+  while (!pending_pieces_.empty() && pending_pieces_.front().lsn <= commit_lsn) {
+    commit_records(pending_pieces_.front().lsn);
+    install_copy_piece(pending_pieces_.front().bytes);
+    pending_pieces_.pop_front();
+  }
+  commit_records(std::min(commit_lsn, get_tail().lsn));
+}
+
+void ReplicaLog::apply_records(Lsn last_lsn, bool is_revocable) {
+  while (applied_lsn_ < last_lsn) {
+    const RecordRange range = buffer_.read(applied_lsn_, last_lsn, kUnlimitedBytes);
+    state_->apply_records(range.bytes, is_revocable);
+    applied_lsn_ = range.last_lsn;
+    store_->set_applied_position(buffer_.get_position(applied_lsn_));
+  }
+}
+
+void ReplicaLog::commit_records(Lsn last_lsn) {
+  if (last_lsn <= commit_lsn_) {
+    return;
+  }
+  if (is_witness()) {
+    commit_lsn_ = last_lsn;
+    return;
+  }
+  if (!is_ahead_of_restore_) {
+    apply_records(last_lsn, false);
+    state_->confirm_records(last_lsn);
+  }
+  while (commit_lsn_ < last_lsn) {
+    const RecordRange range = buffer_.read(commit_lsn_, last_lsn, kUnlimitedBytes);
+    commit_lsn_ = range.last_lsn;
+    store_->append_committed(range.bytes, buffer_.get_position(commit_lsn_));
+  }
+}
+
+}  // namespace tessdb

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <functional>
+
+#include "cluster/replication/messages.h"
+#include "protocol/actor.h"
+#include "protocol/local_messages.h"
+
+namespace tessdb {
+
+// Receives the time that a member of the ack set took to acknowledge a batch.
+using AckDelayObserver = std::function<void(NodeId node, Duration delay, TimePoint now)>;
+
+// What the partition replicas of one worker share.
+struct ReplicationContext {
+  ActorContext actor;
+  const ReplicationSettings& settings;
+  AckDelayObserver record_ack_delay;
+  View view;
+  LearnerHold learner_hold;
+  bool is_admissible = false;  // See StreamAck.
+  StreamId last_stream = 0;
+  std::uint64_t last_witness_piece = 0;
+  std::uint64_t partition_bytes = 0;  // The size of the worker's largest partition.
+  std::size_t node_partition_count = 1;
+  Metric& witness_overflow_counter = actor.metrics.get_counter(
+      "witness_log_overflows_total", "Times that a witness dropped the oldest records of a log");
+
+  [[nodiscard]] Member get_self() const { return {actor.self.node, actor.incarnation}; }
+  [[nodiscard]] Member get_primary(PartitionId partition) const {
+    return *find_member(view.get_group(partition).live, view.get_primary(partition));
+  }
+  [[nodiscard]] bool is_incoming(PartitionId partition) const {
+    return view.topology.get_target_group(partition) == view.topology.get_group(actor.self.node);
+  }
+  [[nodiscard]] bool is_held(NodeId node) const {
+    return std::ranges::count(learner_hold.nodes, node) > 0;
+  }
+  // Beyond the size of a partition, a copy of it costs less than its log. All partitions have about
+  // the same size.
+  [[nodiscard]] std::uint64_t get_witness_log_limit() const {
+    return std::max<std::uint64_t>(partition_bytes,
+                                   settings.min_witness_log_bytes / node_partition_count);
+  }
+  // Returns one partition's share of a size that applies to the worker.
+  [[nodiscard]] std::size_t get_partition_share(std::size_t bytes) const {
+    return std::min(bytes, bytes * actor.get_worker_count() / node_partition_count);
+  }
+  [[nodiscard]] std::size_t get_retained_bytes() const {
+    return get_partition_share(settings.retained_log_bytes);
+  }
+  [[nodiscard]] std::size_t get_catch_up_bytes() const {
+    return get_partition_share(settings.catch_up_log_bytes);
+  }
+  // Returns the most committed log that one partition keeps in memory. A burst of uncommitted
+  // records can commit at once, so it is at least their size.
+  [[nodiscard]] std::size_t get_max_log_memory_bytes() const {
+    return std::max(get_catch_up_bytes(), settings.uncommitted_log_bytes);
+  }
+  [[nodiscard]] Endpoint get_endpoint(NodeId node, PartitionId partition) const {
+    return get_partition_endpoint(view.topology, partition, node);
+  }
+  // Every message starts with the partition whose worker handles it.
+  template <typename M>
+  static PartitionId get_message_partition(const M& message) {
+    if constexpr (std::is_same_v<M, PartitionId>) {
+      return message;
+    } else {
+      return get_message_partition(boost::pfr::get<0>(message));
+    }
+  }
+
+  template <typename M>
+  void send(NodeId node, const M& message, Urgency urgency = Urgency::kImmediate) const {
+    actor.transport.send(get_endpoint(node, get_message_partition(message)), message, urgency);
+  }
+
+  // Sends a periodic message, unless earlier frames are still queued for a stalled peer.
+  template <typename M>
+  void send_unless_backlogged(NodeId node, const M& message) const {
+    if (actor.transport.get_queued_bytes(get_endpoint(node, get_message_partition(message))) <=
+        settings.uncommitted_log_bytes + 16 * kMiB) {
+      send(node, message);
+    }
+  }
+  void count_event(std::string_view name, std::string_view help) const {
+    actor.metrics.get_counter(name, help).add();
+  }
+};
+
+}  // namespace tessdb

@@ -1,0 +1,178 @@
+#include "cluster/replication/replication_service.h"
+
+#include <algorithm>
+
+namespace tessdb {
+
+ReplicationService::ReplicationService(const ActorContext& context, PrimaryObserver& observer,
+                                       AckDelayObserver record_ack_delay)
+    : context_{context, context.config.replication, std::move(record_ack_delay)},
+      observer_(observer) {
+  // Frames for an earlier incarnation can reach this one, so they must not share stream IDs.
+  context_.last_stream = context.incarnation.value >> 1;
+}
+
+void ReplicationService::add_partition(PartitionId partition, ReplicatedState& state,
+                                       ReplicaStore& store) {
+  replicas_.push_back(
+      std::make_unique<PartitionReplica>(context_, partition, state, store, observer_));
+  replica_by_partition_.resize(
+      std::max<std::size_t>(replica_by_partition_.size(), partition.value + 1));
+  replica_by_partition_[partition.value] = replicas_.back().get();
+}
+
+void ReplicationService::remove_partition(PartitionId partition, TimePoint now) {
+  PartitionReplica* replica = std::exchange(replica_by_partition_[partition.value], nullptr);
+  replica->clear_role(now);
+  std::erase_if(replicas_, [&](const auto& other) { return other.get() == replica; });
+}
+
+void ReplicationService::handle_message(const Message& message, TimePoint now) {
+  if (get_family(message.type) == MessageFamily::kReplication ||
+      message.sender == Endpoint{context_.actor.self.node, kWitnessStoreLane}) {
+    route_message(message, now);
+    return;
+  }
+  dispatch_message<InstallView>(
+      message, [&](InstallView& install) { install_view(std::move(install.view), now); });
+  dispatch_message<EpochUpdate>(message, [&](const EpochUpdate& update) { record_epochs(update); });
+  dispatch_message<LearnerHold>(
+      message, [&](LearnerHold& hold) { context_.learner_hold = std::move(hold); });
+}
+
+void ReplicationService::route_message(const Message& message, TimePoint now) {
+  const auto partition = Decoder(message.payload).read<PartitionId>();
+  const Member sender{message.sender.node, message.incarnation};
+  if (!has_view() || sender.node.value >= context_.view.topology.nodes.size()) {
+    return;
+  }
+  if (partition.value < replica_by_partition_.size() &&
+      replica_by_partition_[partition.value] != nullptr) {
+    replica_by_partition_[partition.value]->handle_message(sender, message, now);
+    return;
+  }
+  if (const auto witness = witnesses_.find(partition); witness != witnesses_.end()) {
+    witness->second.handle_message(sender, message, now);
+  }
+}
+
+void ReplicationService::record_epochs(const EpochUpdate& update) {
+  context_.partition_bytes = 0;
+  for (const auto& replica : replicas_) {
+    replica->record_durable_epoch(update.durable);
+    context_.partition_bytes = std::max(context_.partition_bytes, replica->estimate_data_bytes());
+  }
+}
+
+void ReplicationService::install_view(View view, TimePoint now) {
+  context_.view = std::move(view);
+  context_.node_partition_count =
+      std::max<std::size_t>(context_.view.get_group(context_.actor.self.node).primaries.size(), 1);
+  for (const auto& replica : replicas_) {
+    replica->install_view(now);
+  }
+  for (auto witness = witnesses_.begin(); witness != witnesses_.end();) {
+    witness = witness->second.install_view() ? std::next(witness) : witnesses_.erase(witness);
+  }
+  for (GroupId group; group.value < context_.view.topology.group_count; ++group.value) {
+    add_witnesses(group);
+  }
+}
+
+void ReplicationService::add_witnesses(GroupId group) {
+  if (contains_member(context_.view.groups[group.value].list_log_holders(), context_.get_self())) {
+    for (const PartitionId partition : context_.view.topology.list_partitions(group)) {
+      if (context_.get_endpoint(context_.actor.self.node, partition) == context_.actor.self) {
+        witnesses_.try_emplace(partition, context_, partition);
+      }
+    }
+  }
+}
+
+std::vector<std::pair<GroupId, Term>> ReplicationService::list_backfilled_groups() const {
+  const View& view = context_.view;
+  std::map<GroupId, bool> is_backfilled_by_group;
+  for (const auto& [partition, witness] : witnesses_) {
+    if (!view.get_group(partition).former_witnesses.empty()) {
+      is_backfilled_by_group.try_emplace(view.topology.get_group(partition), true).first->second &=
+          witness.has_whole_log();
+    }
+  }
+  std::vector<std::pair<GroupId, Term>> groups;
+  for (const auto& [group, is_backfilled] : is_backfilled_by_group) {
+    if (is_backfilled) {
+      groups.emplace_back(group, view.groups[group.value].witness_term);
+    }
+  }
+  return groups;
+}
+
+void ReplicationService::handle_link_failure(Endpoint peer, LinkFailure /*failure*/,
+                                             std::string_view /*reason*/, TimePoint now) {
+  for (const auto& replica : replicas_) {
+    replica->handle_link_failure(peer.node, now);
+  }
+}
+
+TimePoint ReplicationService::poll(TimePoint now) {
+  if (!has_view()) {
+    return kNever;
+  }
+  context_.is_admissible = !context_.is_held(context_.actor.self.node) &&
+                           std::all_of(replicas_.begin(), replicas_.end(), [](const auto& replica) {
+                             return replica->is_current_follower() || replica->is_incoming();
+                           });
+  TimePoint deadline = kNever;
+  for (const auto& replica : replicas_) {
+    deadline = std::min(deadline, replica->poll(now));
+  }
+  if (resume_deferred_restore()) {
+    deadline = now;
+  }
+  for (auto& [partition, witness] : witnesses_) {
+    deadline = std::min(deadline, witness.poll(now));
+  }
+  send_report(now);
+  return deadline;
+}
+
+// Service waits only for the primaries, so they have the disk first. The backups then restore one
+// at a time, which bounds the delay of requests.
+bool ReplicationService::resume_deferred_restore() {
+  const auto next = std::ranges::find_if(replicas_, &PartitionReplica::can_resume_restore);
+  if (next == replicas_.end() ||
+      std::ranges::any_of(replicas_, &PartitionReplica::is_reading_disk)) {
+    return false;
+  }
+  (*next)->resume_restore();
+  return true;
+}
+
+void ReplicationService::send_report(TimePoint now) {
+  constexpr Duration kProgressInterval = 100ms;
+  WorkerReport report{.term = context_.view.get_group(context_.actor.self.node).term,
+                      .is_started = true,
+                      .is_at_seal = true,
+                      .backfilled_groups = list_backfilled_groups()};
+  for (const auto& replica : replicas_) {
+    if (!replica->is_incoming()) {
+      replica->add_to_report(report);
+    }
+  }
+  if (!report.is_started) {
+    report.start_epoch = {};
+  } else if (sent_report_.is_started && sent_report_.term == report.term) {
+    report.start_epoch = sent_report_.start_epoch;
+  }
+  if (now < next_progress_time_) {
+    report.copied_bytes = sent_report_.copied_bytes;
+    report.copy_total_bytes = sent_report_.copy_total_bytes;
+  }
+  if (report != sent_report_) {
+    context_.actor.transport.send(get_control_endpoint(context_.actor.self.node), report);
+    sent_report_ = std::move(report);
+    next_progress_time_ = now + kProgressInterval;
+  }
+}
+
+}  // namespace tessdb

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "cluster/replication/partition_replica.h"
+#include "cluster/replication/witness.h"
+
+namespace tessdb {
+
+// The replication of all partitions of one worker: those of its own group, and those that it
+// witnesses. Handles kReplication and kLocal messages, and sends WorkerReport to the control
+// thread.
+class ReplicationService final : public Actor {
+ public:
+  // `observer` must outlive the service.
+  ReplicationService(const ActorContext& context, PrimaryObserver& observer,
+                     AckDelayObserver record_ack_delay);
+
+  // Call both before the InstallView that adds or removes the partition. The referents must outlive
+  // the service.
+  void add_partition(PartitionId partition, ReplicatedState& state, ReplicaStore& store);
+  void remove_partition(PartitionId partition, TimePoint now);
+
+  // Returns true while any partition is being restored from disk.
+  [[nodiscard]] bool is_restoring() const {
+    return std::ranges::any_of(replicas_, &PartitionReplica::is_restoring);
+  }
+
+  void handle_message(const Message& message, TimePoint now) override;
+  void handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
+                           TimePoint now) override;
+  TimePoint poll(TimePoint now) override;
+
+ private:
+  [[nodiscard]] bool has_view() const { return !context_.view.groups.empty(); }
+  void install_view(View view, TimePoint now);
+  void add_witnesses(GroupId group);
+  void record_epochs(const EpochUpdate& update);
+  [[nodiscard]] std::vector<std::pair<GroupId, Term>> list_backfilled_groups() const;
+  void route_message(const Message& message, TimePoint now);
+  // Returns true if it has resumed one.
+  bool resume_deferred_restore();
+  void send_report(TimePoint now);
+
+  ReplicationContext context_;
+  PrimaryObserver& observer_;
+  std::vector<std::unique_ptr<PartitionReplica>> replicas_;
+  std::vector<PartitionReplica*> replica_by_partition_;
+  std::map<PartitionId, Witness> witnesses_;
+  WorkerReport sent_report_;
+  TimePoint next_progress_time_;
+};
+
+}  // namespace tessdb

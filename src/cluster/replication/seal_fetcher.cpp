@@ -1,0 +1,67 @@
+#include "cluster/replication/seal_fetcher.h"
+
+namespace tessdb {
+
+const PartitionSeal* find_complete_seal(const View& view, PartitionId partition) {
+  const std::optional<Seal>& seal = view.get_group(partition).seal;
+  return seal && seal->state != SealState::kSealing ? &view.get_seal(partition) : nullptr;
+}
+
+bool precedes_return(const View& view, PartitionId partition, const ReplicaLog& log) {
+  // A worker has no view before its first restore.
+  const PartitionSeal* seal = log.is_complete() ? find_complete_seal(view, partition) : nullptr;
+  return seal != nullptr && log.get_tail().term < seal->log.seal_term;
+}
+
+void truncate_to_seal(const View& view, PartitionId partition, ReplicaLog& log) {
+  const LogPosition end = view.get_seal(partition).end;
+  const Lsn last_lsn = log.get_buffer().contains(end) ? end.lsn : log.get_commit_lsn();
+  log.truncate_after(last_lsn);
+  log.advance_commit(last_lsn);
+}
+
+bool SealFetcher::can_fetch() const {
+  if (!precedes_return(context_.view, partition_, log_)) {
+    return false;
+  }
+  const PartitionSeal& seal = context_.view.get_seal(partition_);
+  return log_.get_commit_lsn() < seal.end.lsn && !context_.view.get_group(seal.holder).is_offline();
+}
+
+bool SealFetcher::has_source() const {
+  return can_fetch() &&
+         (was_answered_ || log_.get_commit_lsn() >= context_.view.get_seal(partition_).base.lsn);
+}
+
+bool SealFetcher::handle_response(const SealedLogResponse& response) {
+  if (!can_fetch()) {
+    return false;
+  }
+  const PartitionSeal& seal = context_.view.get_seal(partition_);
+  if (response.log != seal.log ||
+      !log_.merge_piece({response.base, std::string(response.records.bytes)}, seal.end.lsn)) {
+    return false;
+  }
+  context_.count_event("replication_sealed_fetches_total",
+                       "Log pieces that a replica fetched from the holder of its seal");
+  request_time_ = TimePoint::min();
+  was_answered_ = true;
+  return true;
+}
+
+TimePoint SealFetcher::poll(TimePoint now) {
+  if (!can_fetch() || log_.is_backlogged()) {
+    return kNever;
+  }
+  if (now >= request_time_) {
+    was_answered_ &= request_time_ == TimePoint::min();
+    const PartitionSeal& seal = context_.view.get_seal(partition_);
+    context_.send_unless_backlogged(
+        context_.view.get_primary(seal.holder),
+        SealedLogRequest{seal.holder, seal.log, log_.summarize().commit});
+    request_time_ = now + context_.settings.retransmit_interval;
+  }
+  return request_time_;
+}
+
+}  // namespace tessdb

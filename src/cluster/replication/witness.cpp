@@ -1,0 +1,225 @@
+#include "cluster/replication/witness.h"
+
+#include <algorithm>
+
+#include "cluster/replication/seal_fetcher.h"
+
+namespace tessdb {
+namespace {
+
+// A piece from the archive may continue after `last_lsn`.
+WitnessTailResponse make_tail_response(const WitnessTailRequest& request, Lsn last_lsn,
+                                       const LogPiece& piece) {
+  WitnessTailResponse response{request.holder, request.log, piece.base, {.lsn = last_lsn}};
+  ByteView remainder = piece.records;
+  while (const std::optional<LogRecord> record = consume_log_record(remainder)) {
+    if (record->position.lsn == last_lsn) {
+      response.last = record->position;
+      response.records = {ByteView(piece.records.data(), remainder.data())};
+      break;
+    }
+  }
+  return response;
+}
+
+}  // namespace
+
+Witness::Witness(ReplicationContext& context, PartitionId partition)
+    : context_(context),
+      partition_(partition),
+      generation_(context.view.get_generation()),
+      log_(context, partition),
+      backfill_(Backfill{}) {
+  update_role();
+}
+
+bool Witness::install_view() {
+  if (context_.view.get_generation() != generation_ ||
+      !contains_member(get_group().list_log_holders(), context_.get_self())) {
+    log_.discard_archive();
+    return false;
+  }
+  update_role();
+  return true;
+}
+
+void Witness::update_role() {
+  const GroupView& group = get_group();
+  const bool is_new_set = std::exchange(witness_term_, group.witness_term) != group.witness_term;
+  if (precedes_return(context_.view, partition_, log_.get_recent_log())) {
+    follower_.reset();
+    truncate_to_seal(context_.view, partition_, log_.get_recent_log());
+  }
+  if (group.is_offline() || !contains_member(group.witnesses, context_.get_self())) {
+    follower_.reset();
+  } else if (!is_new_set && follower_ && follower_->can_continue()) {
+    follower_->start_term();
+  } else {
+    follower_.emplace(context_, partition_, log_.get_recent_log());
+  }
+  if (group.former_witnesses.empty()) {
+    backfill_.reset();
+  } else if (is_new_set && backfill_) {
+    backfill_ = Backfill{};
+  }
+}
+
+bool Witness::has_whole_log() const {
+  return follower_ && !backfill_ && log_.get_tail().term >= witness_term_;
+}
+
+void Witness::handle_message(Member sender, const Message& message, TimePoint now) {
+  if (get_family(message.type) == MessageFamily::kLocal) {
+    log_.handle_disk_message(message, now);
+    return;
+  }
+  if (follower_) {
+    dispatch_message<StreamStart>(
+        message, [&](const StreamStart& start) { log_.prepare_start(start.start); });
+    follower_->handle_message(sender, message, now);
+    if (log_.handle_restart() && !get_group().former_witnesses.empty()) {
+      backfill_ = Backfill{};
+    }
+  }
+  dispatch_message<FetchRequest>(message, [&](const FetchRequest& request) {
+    send_fetched_pieces(sender, request, log_.find_common_lsn(request.log));
+  });
+  dispatch_message<WitnessTailRequest>(
+      message, [&](const WitnessTailRequest& request) { answer_holder(sender, request); });
+  dispatch_message<BackfillRequest>(
+      message, [&](const BackfillRequest& request) { answer_backfill_request(sender, request); });
+  dispatch_message<BackfillResponse>(
+      message, [&](BackfillResponse& response) { handle_backfill_response(sender, response); });
+}
+
+TimePoint Witness::poll(TimePoint now) {
+  const TimePoint deadline =
+      follower_ ? std::min(follower_->poll(now), poll_backfill(now)) : kNever;
+  if (!backfill_) {
+    log_.discard_earlier_archives();
+  }
+  return std::min(deadline, log_.poll(now));
+}
+
+void Witness::send_fetched_pieces(Member requester, FetchRequest request, Lsn after_lsn) {
+  // If the stream is ahead of the installed view, a later view has ended the requester's term.
+  if (request.term != get_group().term || log_.get_tail().term > request.term) {
+    return;
+  }
+  FetchResponse response{.partition = partition_,
+                         .term = request.term,
+                         .requester_tail = request.log.get_tail(),
+                         .requester_commit_lsn = request.log.commit.lsn,
+                         .tail = log_.get_tail(),
+                         .commit_lsn = log_.get_commit_lsn()};
+  if (response.tail <= response.requester_tail) {
+    context_.send(requester.node, response);
+    return;
+  }
+  log_.read_piece(after_lsn + 1, ReadDirection::kForward, requester.node,
+                  [this, requester, request, response](const LogPiece& piece) mutable {
+                    response.has_next_piece = !piece.records.empty() &&
+                                              piece.last_lsn < response.tail.lsn &&
+                                              piece.records.size() < request.window_bytes;
+                    response.piece = piece;
+                    context_.send(requester.node, response);
+                    if (response.has_next_piece) {
+                      request.window_bytes -= piece.records.size();
+                      send_fetched_pieces(requester, std::move(request), piece.last_lsn);
+                    }
+                  });
+}
+
+// Nothing commits without a current witness, and a primary had all earlier commits when it wrote
+// the last record of this log.
+bool Witness::has_all_commits() const {
+  const std::vector<WitnessSet> sets = get_group().list_witness_sets();
+  for (auto set = sets.rbegin(); set != sets.rend(); ++set) {
+    if (!contains_member(set->members, context_.get_self())) {
+      return false;
+    }
+    if (set->term <= log_.get_tail().term) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void Witness::answer_holder(Member sender, const WitnessTailRequest& request) {
+  const std::optional<Seal>& seal = get_group().seal;
+  if (!seal || seal->term != request.log.seal_term || log_.get_tail().term >= seal->term ||
+      (seal->state == SealState::kSealing && !has_all_commits())) {
+    return;
+  }
+  const Lsn last_lsn = request.last_lsn.value_or(log_.get_tail().lsn);
+  log_.read_piece(last_lsn, ReadDirection::kBackward, sender.node,
+                  [this, sender, request, last_lsn](const LogPiece& piece) {
+                    context_.send(sender.node, make_tail_response(request, last_lsn, piece));
+                  });
+}
+
+void Witness::answer_backfill_request(Member sender, const BackfillRequest& request) {
+  const bool has_oldest_record = log_.is_started() && !backfill_ &&
+                                 request.base.lsn <= log_.get_base().lsn &&
+                                 !log_.get_archive().has_dropped_piece();
+  log_.read_piece(
+      request.base.lsn, ReadDirection::kBackward, sender.node,
+      [this, sender, base = request.base, has_oldest_record](const LogPiece& piece) {
+        context_.send(sender.node, BackfillResponse{partition_, base, has_oldest_record, piece});
+      });
+}
+
+void Witness::handle_backfill_response(Member sender, BackfillResponse& response) {
+  if (!follower_ || !backfill_ || response.requester_base != log_.get_base()) {
+    return;
+  }
+  if (log_.prepend_piece(std::move(response.piece))) {
+    context_.count_event("replication_backfilled_pieces_total",
+                         "Log pieces that a new witness copied from another holder");
+    backfill_ = Backfill{.source = sender};
+    return;
+  }
+  backfill_->exhausted_holders.push_back(sender);
+  backfill_->has_reached_oldest_record |= response.has_oldest_record;
+  if (backfill_->source == sender) {
+    backfill_->source.reset();
+    backfill_->request_time = TimePoint::min();
+  }
+}
+
+TimePoint Witness::poll_backfill(TimePoint now) {
+  if (!backfill_ || !follower_->has_stream()) {
+    return kNever;
+  }
+  if (now < backfill_->request_time) {
+    return backfill_->request_time;
+  }
+  // A replica may still have the records of a witness that is lost.
+  std::vector<Member> holders = get_group().list_log_holders();
+  holders.push_back(context_.get_primary(partition_));
+  std::erase_if(holders, [&](Member holder) {
+    return (holder == context_.get_self() && !log_.has_earlier_archives()) ||
+           contains_member(backfill_->exhausted_holders, holder);
+  });
+  const LogArchive& archive = log_.get_archive();
+  const bool has_waited = backfill_->request_time != TimePoint::min();
+  if (holders.empty() || (backfill_->has_reached_oldest_record && has_waited) ||
+      archive.has_dropped_piece()) {
+    backfill_.reset();
+    return kNever;
+  }
+  if (archive.get_memory_bytes() >
+      std::min(context_.settings.learner_window_bytes, context_.get_max_log_memory_bytes() / 2)) {
+    return kNever;
+  }
+  if (backfill_->source && !has_waited) {
+    holders = {*backfill_->source};
+  }
+  for (const Member holder : holders) {
+    context_.send_unless_backlogged(holder.node, BackfillRequest{partition_, log_.get_base()});
+  }
+  backfill_->request_time = now + context_.settings.retransmit_interval;
+  return backfill_->request_time;
+}
+
+}  // namespace tessdb

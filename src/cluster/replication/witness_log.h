@@ -1,0 +1,58 @@
+#pragma once
+
+#include <list>
+
+#include "cluster/replication/log_archive.h"
+#include "cluster/replication/replica_log.h"
+
+namespace tessdb {
+
+// The consecutive records that a witness holds of one partition: the recent ones in memory, and the
+// others in an archive on disk. It ends with the process. A witness that returns after a gap keeps
+// its earlier archives until its backfill ends, because they may be the only copies.
+class WitnessLog {
+ public:
+  WitnessLog(ReplicationContext& context, PartitionId partition);
+
+  // The part that a Follower extends. Call prepare_start before it handles a StreamStart, and
+  // handle_restart after each message that it has handled.
+  ReplicaLog& get_recent_log() { return recent_log_; }
+  // Archives all committed records if a stream that begins at `start` would restart the log.
+  void prepare_start(LogPosition start);
+  // Starts a new archive and returns true if the follower has restarted the log after a gap.
+  bool handle_restart();
+  // Adds the records of `piece` up to get_base(). Returns false if it does not contain the base.
+  bool prepend_piece(LogPiece piece);
+  // Frees the disk space. Call it before the destructor, unless the process ends.
+  void discard_archive();
+  void discard_earlier_archives();
+
+  // Calls `callback` with a piece that contains `lsn`, or without records if the log lacks `lsn`.
+  // A piece from memory starts (kForward) or ends (kBackward) at `lsn`. One from the archive may
+  // extend in both directions, and arrives later if it is on disk: only the last such callback of
+  // each `reader` is kept.
+  void read_piece(Lsn lsn, ReadDirection direction, NodeId reader, PieceCallback callback);
+
+  void handle_disk_message(const Message& message, TimePoint now);
+  TimePoint poll(TimePoint now);
+
+  // Returns false until a primary has named the base.
+  [[nodiscard]] bool is_started() const { return recent_log_.is_complete(); }
+  [[nodiscard]] LogPosition get_base() const { return get_archive().get_base(); }
+  [[nodiscard]] LogPosition get_tail() const { return recent_log_.get_tail(); }
+  [[nodiscard]] Lsn get_commit_lsn() const { return recent_log_.get_commit_lsn(); }
+  // Returns the last LSN up to which a log with `summary` is known to equal this one.
+  [[nodiscard]] Lsn find_common_lsn(const LogSummary& summary) const;
+  [[nodiscard]] const LogArchive& get_archive() const { return archives_.back(); }
+  [[nodiscard]] bool has_earlier_archives() const { return archives_.size() > 1; }
+
+ private:
+  void archive_records(std::size_t retained_bytes);
+
+  ReplicationContext& context_;
+  PartitionId partition_;
+  ReplicaLog recent_log_;           // Its base is at most the end of the last archive.
+  std::list<LogArchive> archives_;  // Oldest first; never empty.
+};
+
+}  // namespace tessdb

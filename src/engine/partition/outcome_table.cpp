@@ -1,0 +1,194 @@
+#include "engine/partition/outcome_table.h"
+
+#include "common/errors.h"
+#include "protocol/encoded_sequence.h"
+
+namespace tessdb {
+namespace {
+
+constexpr std::size_t kPagesFreedPerStep = 16;
+// One session may use this fraction of the reply limit, so it cannot displace all others.
+constexpr std::size_t kSessionShareDivisor = 4;
+
+}  // namespace
+
+template <typename Predicate>
+bool OutcomeTable::free_replies_while(const SessionId& id, ActiveSession& session,
+                                      Predicate&& is_obsolete) {
+  reply_bytes_ -= session.replies.get_byte_count();
+  session.replies.free_replies_while(is_obsolete);
+  reply_bytes_ += session.replies.get_byte_count();
+  if (session.replies.get_byte_count() > 0) {
+    return false;
+  }
+  archive_.put_value(id, encode_to_string(session.outcomes));
+  return true;
+}
+
+const SequenceOutcomes* OutcomeTable::find_session(const SessionId& id) const {
+  if (is_expired(id)) [[unlikely]] {
+    return nullptr;
+  }
+  if (const ActiveSession* session = find_active_session(id)) [[likely]] {
+    return &session->outcomes;
+  }
+  const std::optional<ByteView> archived = archive_.find_value(id);
+  return archived ? &decode_archived_outcomes(*archived) : nullptr;
+}
+
+std::optional<RetainedReply> OutcomeTable::find_reply(const SessionId& id,
+                                                      std::uint32_t sequence) const {
+  const ActiveSession* session = find_active_session(id);
+  return session != nullptr ? session->replies.find_reply(sequence) : std::nullopt;
+}
+
+bool OutcomeTable::add_outcome(const OutcomeRecord& record, Epoch epoch) {
+  const WriteIdentity& identity = record.identity;
+  // A handed-off transaction can end after its session has expired. That session may be freed at
+  // any time, so the outcome could not be undone.
+  if (is_expired(identity.session)) [[unlikely]] {
+    return false;
+  }
+  ActiveSession& session = activate_session(identity.session);
+  if (session.outcomes.find_outcome(identity.sequence).has_value()) {
+    return false;
+  }
+  session.outcomes.add_outcome(identity.sequence, record.is_committed);
+
+  RetainedReplies& replies = session.replies;
+  const std::size_t other_bytes = reply_bytes_ - replies.get_byte_count();
+  const std::size_t session_limit =
+      std::min(reply_limit_bytes_ / kSessionShareDivisor,
+               reply_limit_bytes_ - std::min(reply_limit_bytes_, other_bytes));
+  replies.add_reply({identity.sequence, epoch, record.reply.bytes});
+  replies.free_replies_while([&](const RetainedReply& reply) {
+    return reply.sequence < identity.acknowledged_below || replies.get_byte_count() > session_limit;
+  });
+  reply_bytes_ = other_bytes + replies.get_byte_count();
+  return true;
+}
+
+void OutcomeTable::remove_outcome(const SessionId& id, std::uint32_t sequence) {
+  activate_session(id).outcomes.remove_outcome(sequence);
+}
+
+void OutcomeTable::free_acknowledged_replies(const SessionId& id,
+                                             std::uint32_t acknowledged_below) {
+  const auto entry = active_sessions_.find(id);
+  if (entry != active_sessions_.end() &&
+      free_replies_while(id, *entry->second, [&](const RetainedReply& reply) {
+        return reply.sequence < acknowledged_below;
+      })) {
+    active_sessions_.erase(entry);
+  }
+}
+
+void OutcomeTable::free_replies_before(Epoch epoch) {
+  erase_if(active_sessions_, [&](const auto& entry) {
+    return free_replies_while(entry.first, *entry.second,
+                              [&](const RetainedReply& reply) { return reply.epoch < epoch; });
+  });
+}
+
+bool OutcomeTable::free_expired_sessions() {
+  for (std::size_t count = 0; count < kPagesFreedPerStep; ++count) {
+    const std::vector<SessionId> ids = archive_.erase_first_page_before(expiry_epoch_);
+    if (ids.empty()) {
+      return false;
+    }
+    for (const SessionId& id : ids) {
+      erase_active_session(id);
+    }
+  }
+  return true;
+}
+
+std::optional<SessionId> OutcomeTable::write_sessions(SessionId first, std::size_t target_bytes,
+                                                      Buffer& output) const {
+  const std::size_t start_size = output.size();
+  std::optional<SessionId> next_session;
+  archive_.visit_sessions(std::max(first, SessionId{expiry_epoch_}),
+                          [&](const SessionId& id, ByteView archived) {
+                            if (output.size() - start_size > target_bytes) {
+                              next_session = id;
+                            } else if (const ActiveSession* session = find_active_session(id)) {
+                              encode(output, StoredSession{id, encode_to_string(session->outcomes),
+                                                           session->replies.get_encoding()});
+                            } else {
+                              encode(output, StoredSession{id, archived});
+                            }
+                            return !next_session;
+                          });
+  return next_session;
+}
+
+Status OutcomeTable::verify_sessions(ByteView encoded) {
+  bool are_sessions_valid = true;
+  const bool is_complete = visit_encoded<StoredSession>(encoded, [&](const StoredSession& session) {
+    are_sessions_valid &= decode<SequenceOutcomes>(session.outcomes).has_value() &&
+                          visit_encoded<RetainedReply>(session.replies, [](const auto&) {});
+  });
+  return is_complete && are_sessions_valid
+             ? Status()
+             : make_error(ErrorCode::kCorruption, "malformed session in a piece of {} bytes",
+                          encoded.size());
+}
+
+Status OutcomeTable::install_sessions(ByteView encoded) {
+  TESSDB_RETURN_IF_ERROR(verify_sessions(encoded));
+  visit_encoded<StoredSession>(encoded, [&](const StoredSession& stored) {
+    erase_active_session(stored.id);
+    archive_.put_value(stored.id, stored.outcomes);
+    if (!stored.replies.empty()) {
+      activate_session(stored.id).replies = RetainedReplies(stored.replies);
+      reply_bytes_ += stored.replies.size();
+    }
+  });
+  return {};
+}
+
+void OutcomeTable::write_summary(Buffer& output) const {
+  archive_.visit_sessions({expiry_epoch_}, [&](const SessionId& id, ByteView archived) {
+    const ActiveSession* session = find_active_session(id);
+    const SequenceOutcomes& outcomes =
+        session != nullptr ? session->outcomes : decode_archived_outcomes(archived);
+    // A revocation can leave a session without outcomes on one replica only.
+    if (const std::uint64_t outcome_count = outcomes.count_outcomes(); outcome_count > 0) {
+      encode(output, id, outcome_count, outcomes.count_aborts());
+    }
+    return true;
+  });
+}
+
+const OutcomeTable::ActiveSession* OutcomeTable::find_active_session(const SessionId& id) const {
+  const auto entry = active_sessions_.find(id);
+  return entry != active_sessions_.end() ? entry->second.get() : nullptr;
+}
+
+const SequenceOutcomes& OutcomeTable::decode_archived_outcomes(ByteView encoded) const {
+  Decoder decoder(encoded);
+  decoder.read_into(decoded_outcomes_);
+  TESSDB_CHECK(decoder.is_complete(), "malformed archived session of {} bytes", encoded.size());
+  return decoded_outcomes_;
+}
+
+OutcomeTable::ActiveSession& OutcomeTable::activate_session(const SessionId& id) {
+  std::unique_ptr<ActiveSession>& session = active_sessions_[id];
+  if (session == nullptr) [[unlikely]] {
+    session = std::make_unique<ActiveSession>();
+    if (const std::optional<ByteView> archived = archive_.find_value(id)) {
+      session->outcomes = decode_archived_outcomes(*archived);
+    }
+    archive_.put_value(id, {});
+  }
+  return *session;
+}
+
+void OutcomeTable::erase_active_session(const SessionId& id) {
+  if (const ActiveSession* session = find_active_session(id)) {
+    reply_bytes_ -= session->replies.get_byte_count();
+    active_sessions_.erase(id);
+  }
+}
+
+}  // namespace tessdb

@@ -1,0 +1,166 @@
+// Writes and installs the snapshots of PartitionState.
+
+#include "common/errors.h"
+#include "engine/partition/snapshot_format.h"
+
+namespace tessdb {
+namespace {
+
+Status make_unknown_kind_error(PieceKind kind) {
+  return make_error(ErrorCode::kCorruption, "snapshot piece has the unknown kind {}",
+                    static_cast<int>(kind));
+}
+
+Result<SealedPieceRecord> decode_sealed_piece(ByteView encoded) {
+  if (const std::optional<SealedPieceRecord> record = decode<SealedPieceRecord>(encoded)) {
+    return *record;
+  }
+  return make_error(ErrorCode::kCorruption, "malformed piece of a sealed log of {} bytes",
+                    encoded.size());
+}
+
+class PartitionSnapshotCursor final : public SnapshotCursor {
+ public:
+  PartitionSnapshotCursor(const PartitionState& state, Buffer header)
+      : sealed_logs_(state.get_sealed_logs()),
+        outcomes_(state.get_outcomes()),
+        header_(std::move(header)),
+        rows_(state.get_store()) {}
+
+  bool read_piece(Buffer& output, std::size_t target_bytes) override {
+    if (!header_.empty()) {
+      encode(output, PieceKind::kHeader, TrailingBytes{header_.get_view()});
+      header_ = Buffer();
+      return true;
+    }
+    if (read_sealed_piece(output)) {
+      return true;
+    }
+    if (next_session_) {
+      encode(output, PieceKind::kSessions);
+      next_session_ = outcomes_.write_sessions(*next_session_, target_bytes, output);
+      return true;
+    }
+    const std::size_t start_size = output.size();
+    encode(output, PieceKind::kRows);
+    const bool has_rows = rows_.read_piece(output, target_bytes);
+    if (!has_rows) {
+      output.truncate(start_size);
+    }
+    return has_rows;
+  }
+
+ private:
+  bool read_sealed_piece(Buffer& output) {
+    const SealedLogTable::PieceMap& pieces = sealed_logs_.get_pieces();
+    const auto piece = last_sealed_key_ ? pieces.upper_bound(*last_sealed_key_) : pieces.end();
+    if (piece == pieces.end()) {
+      last_sealed_key_.reset();
+      return false;
+    }
+    last_sealed_key_ = piece->first;
+    encode(output, PieceKind::kSealedPiece,
+           SealedPieceRecord{piece->first.log, piece->first.base, {piece->second}});
+    return true;
+  }
+
+  const SealedLogTable& sealed_logs_;
+  const OutcomeTable& outcomes_;
+  Buffer header_;  // Empty once it is read.
+  std::optional<SealedLogTable::Key> last_sealed_key_ = SealedLogTable::Key();
+  std::optional<SessionId> next_session_ = SessionId();
+  RowSnapshotCursor rows_;
+};
+
+}  // namespace
+
+std::unique_ptr<SnapshotCursor> PartitionState::start_snapshot() {
+  Buffer header;
+  write_header(header, false);
+  return std::make_unique<PartitionSnapshotCursor>(*this, std::move(header));
+}
+
+Status PartitionState::install_piece(ByteView piece) {
+  digest_.reset();
+  Decoder decoder(piece);
+  const auto kind = decoder.read<PieceKind>();
+  switch (kind) {
+    case PieceKind::kHeader:
+      return install_header(decoder.get_remainder());
+    case PieceKind::kSessions:
+      return outcomes_.install_sessions(decoder.get_remainder());
+    case PieceKind::kRows:
+      return store_.install_piece(decoder.get_remainder());
+    case PieceKind::kSealedPiece: {
+      TESSDB_ASSIGN_OR_RETURN(record, decode_sealed_piece(decoder.get_remainder()));
+      sealed_logs_.add_piece(record);
+      return {};
+    }
+  }
+  return make_unknown_kind_error(kind);
+}
+
+Status PartitionState::verify_piece(ByteView piece) const {
+  Decoder decoder(piece);
+  const auto kind = decoder.read<PieceKind>();
+  switch (kind) {
+    case PieceKind::kHeader:
+      return PartitionState(0, 0).install_header(decoder.get_remainder());
+    case PieceKind::kSessions:
+      return OutcomeTable::verify_sessions(decoder.get_remainder());
+    case PieceKind::kRows:
+      return store_.verify_piece(decoder.get_remainder());
+    case PieceKind::kSealedPiece:
+      return decode_sealed_piece(decoder.get_remainder()).get_status();
+  }
+  return make_unknown_kind_error(kind);
+}
+
+std::uint64_t PartitionState::estimate_snapshot_bytes() const {
+  return store_.get_logical_bytes() + sealed_logs_.get_bytes() + outcomes_.get_reply_bytes() +
+         outcomes_.get_archive_bytes();
+}
+
+void PartitionState::write_header(Buffer& output, bool is_for_digest) const {
+  SnapshotHeader header{epoch_,
+                        closed_epoch_,
+                        outcomes_.get_expiry_epoch(),
+                        get_catalog(),
+                        {},
+                        {decisions_.begin(), decisions_.end()}};
+  prepares_.visit_prepares([&](const Prepare& prepare) {
+    header.prepares.push_back({prepare.position, prepare.vote_epoch, prepare.get_payload()});
+  });
+  if (is_for_digest) {
+    for (auto& [attempt, decision] : header.decisions) {
+      decision.remote_effects.clear();
+    }
+  }
+  // The header is part of the digest, which must be equal on all replicas.
+  std::ranges::sort(header.prepares, {}, &StoredPrepare::position);
+  encode(output, header);
+}
+
+Status PartitionState::install_header(ByteView encoded) {
+  std::optional<SnapshotHeader> header = decode<SnapshotHeader>(encoded);
+  if (!header) {
+    return make_error(ErrorCode::kCorruption, "malformed snapshot header of {} bytes",
+                      encoded.size());
+  }
+  clear();
+  epoch_ = header->epoch;
+  closed_epoch_ = header->closed_epoch;
+  outcomes_.set_expiry_epoch(header->expiry_epoch);
+  store_.set_catalog(std::move(header->catalog));
+  decisions_.insert(header->decisions.begin(), header->decisions.end());
+  for (const StoredPrepare& stored : header->prepares) {
+    const auto prepare = Prepare::parse_record(stored.payload, stored.position, stored.vote_epoch);
+    if (!prepare || !prepares_.add_prepare(prepare)) {
+      return make_error(ErrorCode::kCorruption, "snapshot has an invalid prepare of LSN {}",
+                        stored.position.lsn);
+    }
+  }
+  return {};
+}
+
+}  // namespace tessdb

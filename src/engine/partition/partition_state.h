@@ -1,0 +1,153 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+
+#include "engine/partition/decision.h"
+#include "engine/partition/outcome_table.h"
+#include "engine/partition/prepare_table.h"
+#include "engine/partition/replicated_state.h"
+#include "engine/partition/sealed_log_table.h"
+#include "engine/partition/undo_log.h"
+#include "engine/storage/row_cursors.h"
+#include "engine/storage/row_store.h"
+
+namespace tessdb {
+
+using DecisionMap = absl::btree_map<AttemptId, Decision>;
+
+// Only `closed_epoch` changes the state. With the other fields, the log from this record on tells
+// which attempts have committed, and in which epochs, to a reader that has no state.
+struct EpochCloseRecord {
+  static constexpr RecordType kType = RecordType::kEpochClose;
+  Epoch closed_epoch;
+  Epoch partition_epoch;
+  // Those that some participant has not acknowledged. Large ones are not repeated in every epoch.
+  std::optional<DecisionMap> undelivered_decisions;
+};
+
+// Sees each write set before it is applied.
+class WriteObserver {
+ public:
+  virtual ~WriteObserver() = default;
+  virtual void observe_write(ByteView write_set, Epoch commit_epoch) = 0;
+};
+
+// Everything that the replicas of a partition agree on. Only log records and snapshot pieces change
+// it, on primaries, backups and learners alike. Not thread-safe.
+class PartitionState final : public ReplicatedState {
+ public:
+  PartitionState(std::uint64_t hash_seed, std::size_t retained_result_bytes,
+                 std::shared_ptr<RowMemory> memory = nullptr);
+  PartitionState(const PartitionState&) = delete;
+  PartitionState& operator=(const PartitionState&) = delete;
+
+  void apply_record(const LogRecord& record, bool is_revocable) override;
+  void apply_records(ByteView records, bool is_revocable) override;
+  void confirm_records(Lsn commit_lsn) override;
+  void revoke_records() override;
+  Status replay_record(const LogRecord& record, const std::vector<Epoch>& restart_epochs) override;
+  [[nodiscard]] ByteView trim_disk_records(ByteView records, Buffer& storage) const override;
+  std::unique_ptr<SnapshotCursor> start_snapshot() override;
+  Status install_piece(ByteView piece) override;
+  Status verify_piece(ByteView piece) const override;
+  void clear() override;
+  // After a replay it may be a lost epoch, until the next generation's first advance.
+  [[nodiscard]] Epoch get_epoch() const override { return epoch_; }
+  [[nodiscard]] std::uint64_t estimate_snapshot_bytes() const override;
+
+  // Returns the position of the last record that was applied, even if it was revoked since.
+  [[nodiscard]] LogPosition get_last_position() const { return position_; }
+  [[nodiscard]] Epoch get_closed_epoch() const { return closed_epoch_; }
+  [[nodiscard]] const RowStore& get_store() const { return store_; }
+  [[nodiscard]] const Catalog& get_catalog() const { return store_.get_catalog(); }
+  [[nodiscard]] const PrepareTable& get_prepare_table() const { return prepares_; }
+  [[nodiscard]] const DecisionTable& get_decisions() const { return decisions_; }
+  [[nodiscard]] const OutcomeTable& get_outcomes() const { return outcomes_; }
+  [[nodiscard]] const SealedLogTable& get_sealed_logs() const { return sealed_logs_; }
+
+  // Needs no record, because retained replies are a cache.
+  void free_acknowledged_replies(const SessionId& session, std::uint32_t acknowledged_below) {
+    outcomes_.free_acknowledged_replies(session, acknowledged_below);
+  }
+
+  // `observer` may be null. It is not told about revocations.
+  void set_write_observer(WriteObserver* observer) { write_observer_ = observer; }
+
+  // Frees a bounded amount of discarded data and digests about `digest_bytes` of rows. Returns true
+  // if work remains.
+  bool run_background_step(std::size_t digest_bytes);
+  // Returns what counts toward the memory limit beside the rows.
+  [[nodiscard]] std::uint64_t get_metadata_bytes() const {
+    return prepares_.get_reserved_bytes() + outcomes_.get_archive_bytes();
+  }
+  [[nodiscard]] std::uint64_t get_used_bytes() const {
+    return store_.get_used_bytes() + sealed_logs_.get_bytes() + get_metadata_bytes();
+  }
+  bool update_indexes(std::size_t row_limit, bool has_memory) {
+    return store_.update_indexes(row_limit, has_memory);
+  }
+
+  // Returns true if the digest of the record at `lsn` is running or complete. A later digest
+  // record, a catalog change, a revocation or a snapshot piece cancels it.
+  [[nodiscard]] bool has_digest(Lsn lsn) const { return digest_ && digest_->lsn == lsn; }
+  // Returns that digest once it is complete.
+  [[nodiscard]] std::optional<StateDigest> get_digest(Lsn lsn) const;
+
+ private:
+  struct DigestJob {
+    Lsn lsn = 0;
+    StateDigest digest;
+    std::unique_ptr<DigestCursor> cursor;  // Null once `digest` is complete.
+  };
+
+  // These return false if the record is malformed or contradicts the state.
+  bool dispatch_record(const LogRecord& record, bool is_revocable);
+  template <typename Record>
+  bool apply_payload(ByteView payload);
+  bool apply_change(const OutcomeRecord& record);
+  bool apply_change(const ResolveRecord& record);
+  bool apply_change(const DecisionRecord& record);
+  bool apply_change(const ForgetDecisionsRecord& record);
+  bool apply_change(const ExpireOutcomesRecord& record);
+  bool apply_change(const SealedPieceRecord& record);
+  bool apply_change(const DropSealedLogRecord& record);
+  bool apply_outcome(const OutcomeRecord& record, Epoch commit_epoch);
+  bool apply_prepare(ByteView payload);
+  bool apply_epoch(ByteView payload, Epoch& field);
+  bool apply_effects(const Effects& effects, Epoch commit_epoch);
+  bool apply_write_set(ByteView write_set, Epoch commit_epoch);
+  bool apply_catalog_change(ByteView encoded_change);
+
+  // Keeps `undo` if the current record is revocable.
+  template <typename Action>
+  void add_undo_action(Action&& undo);
+  void start_digest();
+  // Appends the part of a snapshot that is captured atomically.
+  // A digest omits the remote effects of decisions, which a disk need not keep once delivered.
+  void write_header(Buffer& output, bool is_for_digest) const;
+  Status install_header(ByteView encoded);
+
+  std::size_t retained_result_bytes_;
+  RowStore store_;
+  PrepareTable prepares_;
+  DecisionTable decisions_;
+  OutcomeTable outcomes_;
+  SealedLogTable sealed_logs_;
+  Epoch epoch_;
+  Epoch closed_epoch_;
+
+  // The record that is being applied.
+  LogPosition position_;
+  bool is_revocable_ = false;
+
+  UndoLog undo_log_;
+  // The last unconfirmed record that drops a table or expires sessions, or 0. Their memory is kept
+  // until it is confirmed.
+  Lsn unconfirmed_removal_lsn_ = 0;
+  WriteObserver* write_observer_ = nullptr;
+  std::optional<DigestJob> digest_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+#include <span>
+
+#include "engine/partition/state_records.h"
+
+namespace tessdb {
+
+// An unresolved PrepareRecord.
+struct Prepare {
+  // Copies `payload`. Returns nullptr if it is not a PrepareRecord.
+  static std::shared_ptr<const Prepare> parse_record(ByteView payload, LogPosition position,
+                                                     Epoch vote_epoch);
+
+  Prepare() = default;
+  Prepare(const Prepare&) = delete;
+  Prepare& operator=(const Prepare&) = delete;
+
+  [[nodiscard]] ByteView get_payload() const { return {payload.data(), payload.size()}; }
+
+  absl::InlinedVector<char, 128> payload;
+  PrepareRecord record;  // Points into `payload`.
+  LogPosition position;
+  Epoch vote_epoch;
+};
+
+struct LockHolder {
+  const Prepare* prepare = nullptr;
+  bool is_exclusive = false;
+};
+
+// The unresolved prepares of a partition, and the locks that they hold. No other lock exists.
+class PrepareTable {
+ public:
+  // Returns false, without a change, if the table has a prepare with the same ID.
+  bool add_prepare(const std::shared_ptr<const Prepare>& prepare);
+  // Returns the removed prepare, or nullptr if there is none.
+  std::shared_ptr<const Prepare> remove_prepare(const PrepareId& id);
+
+  [[nodiscard]] bool empty() const { return prepares_.empty(); }
+  [[nodiscard]] std::size_t size() const { return prepare_count_; }
+  // Returns the prepares of `attempt` in step order, valid until the table changes.
+  [[nodiscard]] std::span<const std::shared_ptr<const Prepare>> get_prepares(
+      const AttemptId& attempt) const {
+    const auto found = prepares_.find(attempt);
+    if (found == prepares_.end()) {
+      return {};
+    }
+    return {found->second.data(), found->second.size()};
+  }
+  [[nodiscard]] const Prepare* find_prepare(const PrepareId& id) const;
+  // The order differs between replicas.
+  template <typename Visitor>
+  void visit_prepares(Visitor&& visit) const {
+    for (const auto& [attempt, prepares] : prepares_) {
+      for (const std::shared_ptr<const Prepare>& prepare : prepares) {
+        visit(*prepare);
+      }
+    }
+  }
+  // The result is valid until the table changes.
+  [[nodiscard]] std::span<const LockHolder> get_holders(std::uint64_t key_hash) const {
+    const auto found = holders_by_key_.find(key_hash);
+    if (found == holders_by_key_.end()) {
+      return {};
+    }
+    return {found->second.data(), found->second.size()};
+  }
+  // Returns the prepares that have read a range.
+  [[nodiscard]] std::span<const Prepare* const> get_range_holders() const { return range_holders_; }
+  [[nodiscard]] std::size_t get_locked_key_count() const { return holders_by_key_.size(); }
+  // Returns true while a catalog change is prepared. It excludes all other transactions.
+  [[nodiscard]] bool is_catalog_locked() const { return catalog_change_count_ > 0; }
+  // Returns the memory that the pending writes add if they commit.
+  [[nodiscard]] std::uint64_t get_reserved_bytes() const { return reserved_bytes_; }
+
+ private:
+  boost::unordered_flat_map<AttemptId, absl::InlinedVector<std::shared_ptr<const Prepare>, 1>>
+      prepares_;
+  std::size_t prepare_count_ = 0;
+  boost::unordered_flat_map<std::uint64_t, absl::InlinedVector<LockHolder, 1>> holders_by_key_;
+  std::vector<const Prepare*> range_holders_;
+  std::uint32_t catalog_change_count_ = 0;
+  std::uint64_t reserved_bytes_ = 0;
+};
+
+}  // namespace tessdb

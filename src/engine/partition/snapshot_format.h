@@ -1,0 +1,28 @@
+#pragma once
+
+// The snapshot format of PartitionState. A piece is a PieceKind and its content. One header comes
+// first, then the sealed logs, the sessions and the rows.
+
+#include "engine/partition/partition_state.h"
+
+namespace tessdb {
+
+enum class PieceKind : std::uint8_t { kHeader = 1, kSessions, kRows, kSealedPiece };
+
+struct StoredPrepare {
+  LogPosition position;
+  Epoch vote_epoch;
+  ByteView payload;
+};
+
+struct SnapshotHeader {
+  static constexpr bool kIsExtensible = true;
+  Epoch epoch;
+  Epoch closed_epoch;
+  Epoch expiry_epoch;
+  Catalog catalog;
+  std::vector<StoredPrepare> prepares;
+  DecisionMap decisions;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "common/topology.h"
+#include "engine/program/evaluator.h"
+
+namespace tessdb {
+
+// An entry of a unique key's hidden table.
+struct IndexKey {
+  [[nodiscard]] std::uint64_t get_hash() const { return hash_partition_key(key); }
+
+  TableId index;
+  ByteView key;
+};
+
+// The encoded primary key of the row that has a unique key's value, or std::nullopt if none has it.
+// The hints of a request are encode(output, hint) for each of unique_key_operations.
+using UniqueKeyHint = std::optional<ByteView>;
+
+struct OperationRoute {
+  // The hash of the partition key, which is the unit of locking. All reference tables share one.
+  std::uint64_t key_hash = 0;
+  PartitionId partition;
+  bool is_write = false;      // The operation needs an exclusive lock.
+  bool is_reference = false;  // It runs in every participant; `partition` is the home.
+  // False if only execution can find the row of a dependent program. `partition` is then the home.
+  bool is_known = true;
+  UniqueKeyHint hint;
+};
+
+// A program with the parameters of one execution, and the partition of each operation. Client and
+// server compute the same routes. It refers to the program, the parameters and the hints, and it
+// allocates nothing when it is reused. After an error, only bind and set_parameters may be called.
+class BoundProgram {
+ public:
+  static constexpr std::size_t kRetainedKeyCount = 8;
+
+  // set_parameters, then route_operations.
+  Status bind(const CompiledProgram& program, ByteView parameters, ByteView hints,
+              const Topology& topology);
+
+  // For a dependent execution, which finds the rows itself. Only get_program, get_parameters and
+  // get_routes may follow. Precondition: the program needs no hint.
+  Status bind_without_routes(const CompiledProgram& program, ByteView parameters);
+
+  // `parameters` is the output of encode_parameters.
+  Status set_parameters(const CompiledProgram& program, ByteView parameters);
+  // Returns the entry to look up for one of unique_key_operations, valid until the next call on
+  // this object. Precondition: set_parameters succeeded.
+  Result<IndexKey> get_index_key(std::uint32_t operation_index);
+  // An operation by unique key goes to the partition of the hinted row, or to that of the index
+  // entry if the hint is std::nullopt. Precondition: set_parameters succeeded.
+  Status route_operations(ByteView hints, const Topology& topology);
+
+  // Makes `home` the only partition, if the program only reads reference tables. Returns false, and
+  // changes nothing, for any other program. Precondition: route_operations succeeded.
+  bool move_reference_reads(PartitionId home);
+
+  [[nodiscard]] const CompiledProgram& get_program() const { return *program_; }
+  [[nodiscard]] std::span<const ValueView> get_parameters() const { return parameters_; }
+  // One route for each operation.
+  [[nodiscard]] std::span<const OperationRoute> get_routes() const { return routes_; }
+  // Returns the hint of an operation, or else its encoded partition key or unique key.
+  // Precondition: `operation_index` < kRetainedKeyCount.
+  [[nodiscard]] ByteView get_routing_key(std::size_t operation_index) const {
+    return routes_[operation_index].hint.value_or(
+        ByteView(retained_keys_.data() + key_offsets_[operation_index],
+                 retained_keys_.data() + key_offsets_[operation_index + 1]));
+  }
+  // Returns the partition of the home operation or, if that is not known, of the first known one.
+  [[nodiscard]] PartitionId get_home() const { return home_; }
+  // Returns true if the participants cannot evaluate their operations by themselves: the program
+  // is dependent, or an operation outside the home's key uses a result from another key.
+  [[nodiscard]] bool is_dependent() const { return is_dependent_; }
+  // Returns the partitions that execute operations, in ascending order and with the home. Index
+  // changes can add further participants.
+  [[nodiscard]] std::span<const PartitionId> get_partitions() const { return partitions_; }
+
+ private:
+  ByteView encode_routing_key(const CompiledOperation& operation);
+  Status get_operation_error(std::size_t operation_index) const;
+  Status route_operation(std::size_t operation_index, const Topology& topology);
+  [[nodiscard]] bool exports_results() const;
+  [[nodiscard]] PartitionId choose_home(const Topology& topology) const;
+  void collect_partitions(const Topology& topology);
+
+  const CompiledProgram* program_ = nullptr;
+  ByteView encoded_parameters_;
+  PartitionId home_;
+  bool is_dependent_ = false;
+  std::vector<ValueView> parameters_;
+  std::vector<OperationRoute> routes_;
+  std::vector<PartitionId> partitions_;
+  Evaluator evaluator_;
+  Buffer key_;
+  Buffer retained_keys_;
+  std::array<std::uint32_t, kRetainedKeyCount + 1> key_offsets_{};
+};
+
+}  // namespace tessdb

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "engine/program/catalog_change.h"
+#include "engine/program/table.h"
+
+namespace tessdb {
+
+// A program names the hidden table of a table's sequences "TABLE.$sequences", and a table that is
+// being restored "TABLE.$restoring".
+inline constexpr std::string_view kSequencesSuffix = ".$sequences";
+inline constexpr std::string_view kRestoringSuffix = ".$restoring";
+
+// The encoding of a Catalog.
+struct StoredCatalog {
+  static constexpr bool kIsExtensible = true;
+  SchemaVersion version;
+  TableId next_table_id;
+  std::vector<std::pair<TableIds, TableSchema>> tables;
+};
+
+Status make_unknown_table_error(std::string_view name);
+
+// The tables at one schema version. Immutable, thread-safe and cheap to copy (one shared_ptr).
+// The default value is the empty catalog, at version 0.
+class Catalog {
+ public:
+  using TableMap = std::map<std::string, std::shared_ptr<const Table>, std::less<>>;
+
+  [[nodiscard]] SchemaVersion get_version() const { return version_; }
+  // Distinguishes catalogs of the same version, which arise when a change is undone.
+  [[nodiscard]] std::uint64_t get_fingerprint() const { return fingerprint_; }
+  // All IDs below this one are or were in use.
+  [[nodiscard]] TableId get_next_table_id() const { return next_table_id_; }
+  // Excludes the hidden tables.
+  [[nodiscard]] const TableMap& get_tables() const;
+  // Fails with kUnknownTable. The table lives as long as any copy of this catalog.
+  [[nodiscard]] Result<const Table*> find_table(std::string_view name) const;
+  // Like find_table, for the name in an operation.
+  [[nodiscard]] Result<const Table*> resolve_table(std::string_view name) const;
+
+  // Returns the catalog of the next version, or the reason why `change` is invalid. Deterministic.
+  [[nodiscard]] Result<Catalog> apply_change(const CatalogChange& change) const;
+  // Like apply_change, for a committed change. It omits the checks that an earlier version lacked.
+  [[nodiscard]] Result<Catalog> replay_change(const CatalogChange& change) const;
+
+ private:
+  friend struct Codec<Catalog>;
+
+  void update_fingerprint();
+
+  SchemaVersion version_;
+  std::uint64_t fingerprint_ = 0;
+  TableId next_table_id_{1};
+  std::shared_ptr<const TableMap> tables_;
+};
+
+template <>
+struct Codec<Catalog> {
+  static void write(Buffer& output, const Catalog& catalog);
+  static void read(Decoder& input, Catalog& catalog);
+};
+
+}  // namespace tessdb

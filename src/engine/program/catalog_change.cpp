@@ -1,0 +1,60 @@
+#include "engine/program/catalog_change.h"
+
+#include <fmt/format.h>
+
+#include "common/user_text.h"
+
+namespace tessdb {
+namespace {
+
+std::string quote_name(std::string_view name) { return quote_excerpt(name, 200); }
+
+struct ChangeDescriber {
+  std::string operator()(const CreateTable& change) const {
+    return fmt::format("create table {}", quote_name(change.schema.name));
+  }
+  std::string operator()(const DropTable& change) const {
+    return fmt::format("drop table {}", quote_name(change.table));
+  }
+  std::string operator()(const AddColumn& change) const {
+    return fmt::format("add column {} to table {}", quote_name(change.column.name),
+                       quote_name(change.table));
+  }
+  std::string operator()(const CreateIndex& change) const {
+    return fmt::format("create index {} of table {}", quote_name(change.index.name),
+                       quote_name(change.table));
+  }
+  std::string operator()(const AddUniqueKey& change) const {
+    return fmt::format("add unique key {} to table {}", quote_name(change.key.name),
+                       quote_name(change.table));
+  }
+  std::string operator()(const FinishIndex& change) const {
+    return fmt::format("finish index {} of table {}", quote_name(change.name),
+                       quote_name(change.table));
+  }
+  std::string operator()(const DropIndex& change) const {
+    return fmt::format("drop index {} of table {}", quote_name(change.name),
+                       quote_name(change.table));
+  }
+  std::string operator()(const TruncateTable& change) const {
+    return fmt::format("truncate table {}", quote_name(change.table));
+  }
+  std::string operator()(const FinishRestore& change) const {
+    return fmt::format("finish restore {:016x}", change.restore_id);
+  }
+  std::string operator()(const ReplaceTables& change) const {
+    std::string names;
+    for (const TableReplacement& replacement : change.replacements) {
+      names += fmt::format(" {}", quote_name(replacement.table));
+    }
+    return fmt::format("replace or drop tables{:.1000}", names);
+  }
+};
+
+}  // namespace
+
+std::string describe_change(const CatalogChange& change) {
+  return std::visit(ChangeDescriber(), change);
+}
+
+}  // namespace tessdb

@@ -1,0 +1,86 @@
+#pragma once
+
+// The changes of a catalog. They are stored in the log, so alternatives and fields may only be
+// appended.
+
+#include <string>
+#include <variant>
+
+#include "common/ids.h"
+#include "engine/program/codecs.h"
+
+namespace tessdb {
+
+struct CreateTable {
+  static constexpr bool kIsExtensible = true;
+  TableSchema schema;
+};
+
+struct DropTable {
+  static constexpr bool kIsExtensible = true;
+  std::string table;
+};
+
+// Existing rows are not rewritten: they read as the column's default.
+struct AddColumn {
+  static constexpr bool kIsExtensible = true;
+  std::string table;
+  ColumnSchema column;
+};
+
+// The next two add an index or a key that writes maintain, but that is not ready. They succeed
+// without an effect if the same one is being built already.
+struct CreateIndex {
+  static constexpr bool kIsExtensible = true;
+  std::string table;
+  IndexSchema index;
+};
+
+struct AddUniqueKey {
+  static constexpr bool kIsExtensible = true;
+  std::string table;
+  UniqueKeySchema key;
+};
+
+// Makes an index or a unique key ready. `id` tells it from a later one with the same name.
+struct FinishIndex {
+  static constexpr bool kIsExtensible = true;
+  std::string table;
+  std::string name;
+  TableId id;
+};
+
+// Drops an index or a unique key.
+struct DropIndex {
+  static constexpr bool kIsExtensible = true;
+  std::string table;
+  std::string name;
+};
+
+// Replaces the table by an empty one with new IDs.
+struct TruncateTable {
+  static constexpr bool kIsExtensible = true;
+  std::string table;
+  bool restarts_sequences = false;
+};
+
+// Clears TableSchema::restore_id in every table that has this one.
+struct FinishRestore {
+  static constexpr bool kIsExtensible = true;
+  std::uint64_t restore_id = 0;
+};
+
+// Makes all replacements, or none.
+struct ReplaceTables {
+  static constexpr bool kIsExtensible = true;
+  std::vector<TableReplacement> replacements;
+};
+
+using CatalogChange =
+    std::variant<CreateTable, DropTable, AddColumn, CreateIndex, AddUniqueKey, FinishIndex,
+                 DropIndex, TruncateTable, FinishRestore, ReplaceTables>;
+
+// Returns one line for the server's log, with names escaped and shortened.
+std::string describe_change(const CatalogChange& change);
+
+}  // namespace tessdb

@@ -1,0 +1,208 @@
+#include "engine/program/catalog_editor.h"
+
+#include <algorithm>
+
+#include "common/errors.h"
+#include "tessdb/limits.h"
+
+namespace tessdb {
+namespace {
+
+template <typename Element>
+std::optional<std::size_t> find_name(const std::vector<Element>& elements, std::string_view name) {
+  const auto match = std::ranges::find(elements, name, &Element::name);
+  return match == elements.end() ? std::nullopt
+                                 : std::optional<std::size_t>(match - elements.begin());
+}
+
+// Each handler edits a copy of one table's definition, and then builds the table from it.
+class CatalogEditor {
+ public:
+  CatalogEditor(Catalog::TableMap& tables, TableId& next_table_id)
+      : tables_(tables), next_table_id_(next_table_id) {}
+
+  Status operator()(const CreateTable& change) {
+    if (tables_.contains(change.schema.name)) {
+      return make_error(ErrorCode::kAlreadyExists, "table '{}' already exists", change.schema.name);
+    }
+    if (tables_.size() >= kMaxTableCount) {
+      return make_error(ErrorCode::kLimitExceeded, "the catalog has the maximum of {} tables",
+                        kMaxTableCount);
+    }
+    schema_ = change.schema;
+    return store_empty_table();
+  }
+
+  Status operator()(const DropTable& change) {
+    TESSDB_RETURN_IF_ERROR(load_table(change.table));
+    tables_.erase(change.table);
+    return {};
+  }
+
+  Status operator()(const AddColumn& change) {
+    TESSDB_RETURN_IF_ERROR(load_table(change.table));
+    schema_.columns.push_back(change.column);
+    TESSDB_RETURN_IF_ERROR(store_table());
+    if (!change.column.computed_default.is_empty()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "added column '{}' has a computed default; expected a constant, which the "
+                        "existing rows get",
+                        change.column.name);
+    }
+    if (!change.column.is_nullable && change.column.default_value.is_null()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "added column '{}' is not nullable, so it requires a default",
+                        change.column.name);
+    }
+    return {};
+  }
+
+  Status operator()(const CreateIndex& change) {
+    TESSDB_RETURN_IF_ERROR(load_table(change.table));
+    return start_build(change.index, schema_.indexes, ids_.indexes);
+  }
+
+  Status operator()(const AddUniqueKey& change) {
+    TESSDB_RETURN_IF_ERROR(load_table(change.table));
+    return start_build(change.key, schema_.unique_keys, ids_.unique_keys);
+  }
+
+  Status operator()(const FinishIndex& change) {
+    return edit_index(change.table, change.name, [&](auto& elements, auto& ids, std::size_t index) {
+      if (!elements[index].is_ready && ids[index] != change.id) {
+        return make_error(ErrorCode::kNotFound, "index '{}' was dropped while it was built",
+                          change.name);
+      }
+      elements[index].is_ready = true;
+      return Status();
+    });
+  }
+
+  Status operator()(const DropIndex& change) {
+    return edit_index(change.table, change.name, [](auto& elements, auto& ids, std::size_t index) {
+      elements.erase(elements.begin() + index);
+      ids.erase(ids.begin() + index);
+      return Status();
+    });
+  }
+
+  Status operator()(const TruncateTable& change) {
+    TESSDB_RETURN_IF_ERROR(load_table(change.table));
+    ids_ = {.sequences = change.restarts_sequences ? TableId() : ids_.sequences};
+    return store_empty_table();
+  }
+
+  Status operator()(const FinishRestore& change) {
+    for (const auto& [name, table] : Catalog::TableMap(tables_)) {
+      if (table->schema.restore_id == change.restore_id) {
+        TESSDB_RETURN_IF_ERROR(load_table(name));
+        schema_.restore_id = 0;
+        TESSDB_RETURN_IF_ERROR(store_table());
+      }
+    }
+    return {};
+  }
+
+  Status operator()(const ReplaceTables& change) {
+    for (const TableReplacement& replacement : change.replacements) {
+      TESSDB_RETURN_IF_ERROR(replacement.source.empty() ? (*this)(DropTable{replacement.table})
+                                                        : replace_table(replacement));
+    }
+    return {};
+  }
+
+ private:
+  Status replace_table(const TableReplacement& replacement) {
+    TESSDB_RETURN_IF_ERROR(load_table(replacement.table));
+    const std::string definition = encode_to_string(schema_);
+    const TableId sequences = ids_.sequences;
+    TESSDB_RETURN_IF_ERROR(load_table(replacement.source));
+    schema_.name = replacement.table;
+    if (encode_to_string(schema_) != definition) {
+      return make_error(ErrorCode::kConflict, "tables '{}' and '{}' have different definitions",
+                        replacement.table, replacement.source);
+    }
+    ids_.sequences = sequences;
+    tables_.erase(replacement.source);
+    return store_table();
+  }
+
+  TableId allocate_id() { return {next_table_id_.value++}; }
+
+  Status load_table(std::string_view name) {
+    const auto entry = tables_.find(name);
+    if (entry == tables_.end()) {
+      return make_unknown_table_error(name);
+    }
+    schema_ = entry->second->schema;
+    ids_ = entry->second->list_ids();
+    return {};
+  }
+
+  Status store_table() {
+    TESSDB_ASSIGN_OR_RETURN(table, build_table(ids_, std::move(schema_)));
+    tables_[table->schema.name] = table;
+    return {};
+  }
+
+  // The order of the IDs is part of the log format.
+  Status store_empty_table() {
+    ids_.table = allocate_id();
+    for (UniqueKeySchema& key : schema_.unique_keys) {
+      key.is_ready = true;
+      ids_.unique_keys.push_back(allocate_id());
+    }
+    for (IndexSchema& index : schema_.indexes) {
+      index.is_ready = true;
+      ids_.indexes.push_back(allocate_id());
+    }
+    if (ids_.sequences == TableId() && std::ranges::any_of(schema_.columns, has_sequence)) {
+      ids_.sequences = allocate_id();
+    }
+    return store_table();
+  }
+
+  template <typename Element>
+  Status start_build(Element added, std::vector<Element>& elements, std::vector<TableId>& ids) {
+    if (schema_.restore_id != 0) {
+      return make_error(ErrorCode::kFailedPrecondition, "table '{}' is being restored",
+                        schema_.name);
+    }
+    added.is_ready = false;
+    if (const auto index = find_name(elements, added.name);
+        index && encode_to_string(elements[*index]) == encode_to_string(added)) {
+      return {};
+    }
+    elements.push_back(std::move(added));
+    ids.push_back(allocate_id());
+    return store_table();
+  }
+
+  // Calls edit(elements, ids, index) for the index or the unique key `name`.
+  template <typename Edit>
+  Status edit_index(std::string_view table, std::string_view name, Edit edit) {
+    TESSDB_RETURN_IF_ERROR(load_table(table));
+    if (const auto index = find_name(schema_.indexes, name)) {
+      TESSDB_RETURN_IF_ERROR(edit(schema_.indexes, ids_.indexes, *index));
+    } else if (const auto key_index = find_name(schema_.unique_keys, name)) {
+      TESSDB_RETURN_IF_ERROR(edit(schema_.unique_keys, ids_.unique_keys, *key_index));
+    } else {
+      return make_error(ErrorCode::kNotFound, "table '{}' has no index or unique key '{}'", table,
+                        name.substr(0, kMaxNameSize));
+    }
+    return store_table();
+  }
+
+  Catalog::TableMap& tables_;
+  TableId& next_table_id_;
+  TableSchema schema_;
+  TableIds ids_;
+};
+
+}  // namespace
+
+Status edit_tables(const CatalogChange& change, Catalog::TableMap& tables, TableId& next_table_id) {
+  return std::visit(CatalogEditor(tables, next_table_id), change);
+}
+
+}  // namespace tessdb

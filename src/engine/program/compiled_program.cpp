@@ -1,0 +1,579 @@
+#include "engine/program/compiled_program.h"
+
+#include <bitset>
+#include <set>
+
+#include "common/errors.h"
+#include "engine/program/computed_defaults.h"
+#include "engine/program/conversion.h"
+#include "engine/program/index_key.h"
+#include "engine/program/key_encoding.h"
+#include "engine/program/program_errors.h"
+#include "tessdb/limits.h"
+
+namespace tessdb {
+namespace {
+
+Status make_invalid(std::string message) {
+  return {ErrorCode::kInvalidArgument, std::move(message)};
+}
+
+// Rejects the combinations of fields that have no meaning, so that none is silently ignored.
+Status check_structure(const Operation& operation) {
+  const OperationKind kind = operation.kind;
+  const bool can_insert = kind == OperationKind::kInsert || kind == OperationKind::kUpsert;
+  if (kind > OperationKind::kErase || operation.key.kind > KeyKind::kRange) {
+    return make_invalid("the operation kind or key kind is unknown");
+  }
+  if (can_insert && operation.key.kind != KeyKind::kPrimary) {
+    return make_invalid("insert and upsert require a primary key");
+  }
+  if (!operation.assignments.empty() && !can_insert && kind != OperationKind::kUpdate) {
+    return make_invalid("set requires an insert, upsert or update");
+  }
+  if (!operation.conflict_assignments.empty() && kind != OperationKind::kUpsert) {
+    return make_invalid("set_on_conflict requires an upsert");
+  }
+  if (operation.key.kind != KeyKind::kPrefix && operation.key.kind != KeyKind::kRange &&
+      (!operation.row_limit.is_empty() || !operation.start_key.empty() ||
+       !operation.end_key.empty() || operation.is_descending)) {
+    return make_invalid(
+        "limit_rows, order_descending and bounds require by_prefix, by_index or by_key_range");
+  }
+  if (operation.key.kind == KeyKind::kScan &&
+      (kind != OperationKind::kRead || operation.returns_version ||
+       !operation.expected_version.is_empty() || !operation.expected_result.is_empty() ||
+       !operation.guard.is_empty())) {
+    return make_invalid("a scan accepts only conditions and returned values");
+  }
+  if (operation.skipped_operation_count && operation.key.kind != KeyKind::kValues) {
+    return make_invalid("skipped_operation_count requires a return");
+  }
+  return {};
+}
+
+Status check_tableless_structure(const Operation& operation) {
+  const KeyKind kind = operation.key.kind;
+  if (operation.kind != OperationKind::kRead || !operation.table.empty() ||
+      operation.returns_all_columns || operation.returns_version ||
+      !operation.expected_version.is_empty()) {
+    return make_invalid("an operation without a table cannot have columns, versions or writes");
+  }
+  const bool has_valid_values =
+      kind == KeyKind::kValues ? operation.key.values.empty()
+      : kind == KeyKind::kAssignment
+          ? operation.key.values.size() == 1 && operation.returned_values.size() == 1 &&
+                operation.conditions.empty()
+          : operation.key.values.size() == 2 && operation.returned_values.empty() &&
+                operation.conditions.empty();
+  return has_valid_values
+             ? Status()
+             : make_invalid("assign and read_list accept no further values or conditions");
+}
+
+const Table& get_empty_table() {
+  static const Table kTable{.schema = {.is_reference = true}};
+  return kTable;
+}
+
+Result<const UniqueKey*> find_unique_key(const Table& table, std::string_view name) {
+  for (std::size_t index = 0; index < table.unique_keys.size(); ++index) {
+    if (table.schema.unique_keys[index].name != name) {
+      continue;
+    }
+    if (!table.unique_keys[index].is_ready) {
+      return make_error(ErrorCode::kFailedPrecondition, "unique key '{}' is being built", name);
+    }
+    return &table.unique_keys[index];
+  }
+  return make_error(ErrorCode::kUnknownColumn, "table '{}' has no unique key '{}'",
+                    table.schema.name, name.substr(0, kMaxNameSize));
+}
+
+// An empty `name` selects the index on the primary key, or null if there is none.
+Result<const Index*> find_range_index(const Table& table, std::string_view name) {
+  for (std::size_t position = 0; position < table.indexes.size(); ++position) {
+    const Index& index = table.indexes[position];
+    if (name.empty() ? index.is_key_order && index.is_ready
+                     : table.schema.indexes[position].name == name) {
+      return &index;
+    }
+  }
+  if (name.empty()) {
+    return nullptr;
+  }
+  return make_error(ErrorCode::kUnknownColumn, "table '{}' has no index '{}'", table.schema.name,
+                    name.substr(0, kMaxNameSize));
+}
+
+Result<const Table*> resolve_table(const Catalog& catalog, const Operation& operation) {
+  if (!CompiledOperation{.key_kind = operation.key.kind}.has_table()) {
+    TESSDB_RETURN_IF_ERROR(check_tableless_structure(operation));
+    return &get_empty_table();
+  }
+  const std::string_view name = operation.table;
+  const std::size_t period = name.find('.');
+  if (operation.key.kind != KeyKind::kScan || period == std::string_view::npos ||
+      name.ends_with(kSequencesSuffix) || name.ends_with(kRestoringSuffix)) {
+    return catalog.resolve_table(name);
+  }
+  TESSDB_ASSIGN_OR_RETURN(table, catalog.find_table(name.substr(0, period)));
+  TESSDB_ASSIGN_OR_RETURN(unique_key, find_unique_key(*table, name.substr(period + 1)));
+  return unique_key->index.get();
+}
+
+bool contains_column(const std::vector<std::uint16_t>& columns, std::uint16_t column_index) {
+  return std::find(columns.begin(), columns.end(), column_index) != columns.end();
+}
+
+// Compiles one operation, given the earlier ones in `program`.
+class OperationCompiler {
+ public:
+  OperationCompiler(const Operation& source, const Table& table, CompiledProgram& program)
+      : source_(source), table_(table), program_(program) {}
+
+  Result<CompiledOperation> compile_operation() {
+    operation_.kind = source_.kind;
+    operation_.key_kind = source_.key.kind;
+    operation_.table = &table_;
+    operation_.returns_version = source_.returns_version;
+    operation_.reads_version = source_.returns_version || !source_.expected_version.is_empty();
+    operation_.is_start_exclusive = source_.is_start_exclusive;
+    operation_.is_end_exclusive = source_.is_end_exclusive;
+    operation_.is_descending = source_.is_descending;
+    operation_.returns_all_columns = source_.returns_all_columns;
+    operation_.skipped_operation_count = source_.skipped_operation_count;
+    TESSDB_RETURN_IF_ERROR(!operation_.has_table()                  ? compile_tableless_key()
+                           : is_key_assigned()                      ? compile_assigned_key()
+                           : operation_.key_kind == KeyKind::kRange ? compile_range()
+                                                                    : compile_key());
+    TESSDB_RETURN_IF_ERROR(compile_options());
+    TESSDB_RETURN_IF_ERROR(compile_conditions());
+    const ColumnMask selecting_columns = operation_.read_columns;
+    TESSDB_RETURN_IF_ERROR(compile_assignments(source_.assignments, ExpressionScope::kRow,
+                                               is_key_assigned(), operation_.assignments));
+    TESSDB_RETURN_IF_ERROR(compile_assignments(source_.conflict_assignments,
+                                               ExpressionScope::kNewRow, false,
+                                               operation_.conflict_assignments));
+    TESSDB_RETURN_IF_ERROR(compile_returned_values());
+    if (operation_.key_kind == KeyKind::kRange && operation_.reads_version) {
+      return make_invalid("a range has no version; use expect_result");
+    }
+    operation_.range_columns = operation_.is_write() ? selecting_columns : operation_.read_columns;
+    if (operation_.is_write()) {
+      operation_.moved_indexes = find_moved_indexes();
+      // Checks, unique keys and the row size limit can depend on any column.
+      operation_.read_columns = ~ColumnMask{0};
+    }
+    return std::move(operation_);
+  }
+
+ private:
+  [[nodiscard]] bool is_key_assigned() const {
+    return operation_.can_insert() && source_.key.values.empty();
+  }
+
+  Result<ExpressionId> compile_expression(const Expression& expression, ExpressionScope scope) {
+    const std::size_t first_node = program_.expressions.get_nodes().size();
+    TESSDB_ASSIGN_OR_RETURN(root, program_.expressions.add_expression(expression, table_, scope));
+    for (std::size_t index = first_node; index <= root; ++index) {
+      TESSDB_RETURN_IF_ERROR(record_reference(program_.expressions.get_mutable_node(index)));
+    }
+    return root;
+  }
+
+  Status record_reference(CompiledNode& node) {
+    const std::uint32_t index = node.operands[0];
+    if (node.opcode == Opcode::kParameter) {
+      if (index >= kMaxParameterCount) {
+        return make_limit_error("parameter count", index + std::size_t{1}, kMaxParameterCount);
+      }
+      program_.parameter_count = std::max(program_.parameter_count, index + 1);
+    } else if (node.opcode == Opcode::kColumn || node.opcode == Opcode::kNewColumn) {
+      operation_.read_columns |= get_column_bit(index);
+      reads_new_row_ |= node.opcode == Opcode::kNewColumn;
+    } else if (node.opcode == Opcode::kRowVersion) {
+      operation_.reads_version = true;
+    } else if (node.opcode == Opcode::kResult || node.opcode == Opcode::kResultRowCount) {
+      return record_dependency(node);
+    }
+    return {};
+  }
+
+  Status record_dependency(CompiledNode& node) {
+    const std::uint32_t index = node.operands[0];
+    if (index >= program_.operations.size()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "uses the result of operation {}; expected an earlier operation", index);
+    }
+    CompiledOperation& dependency = program_.operations[index];
+    if (std::exchange(node.follows_all_columns, false) && dependency.returns_all_columns) {
+      node.operands[1] += dependency.table->layout.get_column_count();
+    }
+    if (node.opcode == Opcode::kResult && node.operands[1] >= dependency.value_count) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "uses value {} of operation {}, which returns {} values", node.operands[1],
+                        index, dependency.value_count);
+    }
+    dependency.is_result_used = true;
+    dependency.are_later_rows_used |= node.operands[2] > 0;
+    program_.is_dependent |= dependency.are_later_rows_used;
+    operation_.dependencies.push_back(index);
+    return {};
+  }
+
+  // Returns `value` as `column_index` stores it in a key. Only an insertion rounds or cuts it: a
+  // lookup of a value that the column cannot hold must find no row.
+  [[nodiscard]] Expression normalize_key_value(const Expression& value,
+                                               std::uint16_t column_index) const {
+    const ColumnType type = table_.schema.columns[column_index].get_type();
+    if (!table_.fitted_columns[column_index] || !can_change_values(type) || value.is_empty()) {
+      return value;
+    }
+    if (operation_.can_insert()) {
+      return Expression::apply_operator(Opcode::kAssign, value, Expression(pack_column_type(type)));
+    }
+    return type.modifier.variant == TypeVariant::kChar ? trim_trailing_spaces(value) : value;
+  }
+
+  [[nodiscard]] const std::vector<std::uint16_t>& get_key_columns() const {
+    return operation_.unique_key != nullptr ? operation_.unique_key->columns
+           : operation_.index != nullptr    ? operation_.index->columns
+                                            : table_.key_columns;
+  }
+
+  [[nodiscard]] std::uint32_t find_moved_indexes() const {
+    static_assert(kMaxIndexCount <= 32);
+    std::uint32_t moved_indexes = 0;
+    for (std::size_t position = 0; position < table_.indexes.size(); ++position) {
+      const auto is_indexed = [&](const CompiledAssignment& assignment) {
+        return table_.indexes[position].used_columns[assignment.column_index];
+      };
+      if (operation_.can_insert() || std::ranges::any_of(operation_.assignments, is_indexed)) {
+        moved_indexes |= 1U << position;
+      }
+    }
+    return moved_indexes;
+  }
+
+  Status compile_range() {
+    TESSDB_ASSIGN_OR_RETURN(index, find_range_index(table_, source_.key.unique_key));
+    operation_.index = index;
+    const std::vector<std::uint16_t>& columns = get_key_columns();
+    const std::size_t prefix_length = source_.key.values.size();
+    if (prefix_length + get_bound_length() > columns.size()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "prefix has {} values and a bound has {}; expected at most {} in total",
+                        prefix_length, get_bound_length(), columns.size());
+    }
+    const auto partition_key = std::span(table_.key_columns).first(table_.partition_key_length);
+    operation_.spans_partitions =
+        prefix_length < partition_key.size() ||
+        !std::equal(partition_key.begin(), partition_key.end(), columns.begin());
+    for (std::size_t column_index = 0; column_index < kMaxColumnCount; ++column_index) {
+      if (!is_key_order(index) && index->used_columns[column_index]) {
+        operation_.read_columns |= get_column_bit(column_index);
+      }
+    }
+    for (const Expression& value : source_.key.values) {
+      TESSDB_RETURN_IF_ERROR(add_key_value(value));
+    }
+    return {};
+  }
+
+  [[nodiscard]] std::size_t get_bound_length() const {
+    return std::max(source_.start_key.size(), source_.end_key.size());
+  }
+
+  Status compile_bound(const std::vector<Expression>& values, std::vector<ExpressionId>& roots) {
+    for (const Expression& source : values) {
+      const Expression value =
+          normalize_key_value(source, get_key_columns()[operation_.key.size() + roots.size()]);
+      TESSDB_RETURN_IF_ERROR(compile_list({&value, 1}, ExpressionScope::kResults, roots));
+    }
+    return {};
+  }
+
+  Status add_key_value(const Expression& source) {
+    const Expression value = normalize_key_value(source, get_key_columns()[operation_.key.size()]);
+    const bool is_routed = operation_.key_kind == KeyKind::kUnique ||
+                           operation_.key.size() < table_.partition_key_length;
+    const std::size_t dependency_count = operation_.dependencies.size();
+    TESSDB_RETURN_IF_ERROR(compile_list({&value, 1}, ExpressionScope::kResults, operation_.key));
+    operation_.has_derived_key |= is_routed && operation_.dependencies.size() > dependency_count;
+    return {};
+  }
+
+  Status compile_tableless_key() {
+    TESSDB_RETURN_IF_ERROR(
+        compile_list(source_.key.values, ExpressionScope::kResults, operation_.key));
+    if (operation_.key_kind != KeyKind::kList) {
+      return {};
+    }
+    const ExpressionNode& root = source_.key.values.back().get_nodes().back();
+    const ValueView width = root.opcode == Opcode::kLiteral ? root.value.get_view() : ValueView();
+    if (width.get_type() != ValueType::kInt64 || width.get_int64() < 1 ||
+        std::cmp_greater(width.get_int64(), kMaxReturnedValueCount)) {
+      return make_error(ErrorCode::kInvalidArgument, "values_per_row is {}; expected 1 to {}",
+                        to_string(width), kMaxReturnedValueCount);
+    }
+    operation_.value_count = width.get_int64();
+    return {};
+  }
+
+  Status compile_key() {
+    const KeySelector& key = source_.key;
+    std::size_t max_length = key.kind == KeyKind::kScan ? 0 : table_.key_types.size();
+    if (key.kind == KeyKind::kUnique) {
+      TESSDB_ASSIGN_OR_RETURN(unique_key, find_unique_key(table_, key.unique_key));
+      operation_.unique_key = unique_key;
+      for (const std::uint16_t column_index : unique_key->columns) {
+        operation_.read_columns |= get_column_bit(column_index);
+      }
+      max_length = unique_key->columns.size();
+    }
+    if (key.kind != KeyKind::kPrefix && key.values.size() != max_length) {
+      return make_error(ErrorCode::kInvalidArgument, "key has {} values; expected {}",
+                        key.values.size(), max_length);
+    }
+    if (key.kind == KeyKind::kPrefix && (key.values.size() < table_.partition_key_length ||
+                                         key.values.size() + get_bound_length() > max_length)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "prefix has {} values and a bound has {}; expected at least {} in the "
+                        "prefix and at most {} in total",
+                        key.values.size(), get_bound_length(), table_.partition_key_length,
+                        max_length);
+    }
+    for (const Expression& value : key.values) {
+      TESSDB_RETURN_IF_ERROR(add_key_value(value));
+    }
+    return {};
+  }
+
+  Status compile_assigned_key() {
+    for (const std::uint16_t column_index : table_.key_columns) {
+      const ColumnSchema& column = table_.schema.columns[column_index];
+      const auto match = std::find_if(
+          source_.assignments.begin(), source_.assignments.end(),
+          [&](const Assignment& assignment) { return assignment.column == column.name; });
+      TESSDB_RETURN_IF_ERROR(match == source_.assignments.end()
+                                 ? add_key_value(column.default_value)
+                                 : add_key_value(match->value));
+    }
+    return {};
+  }
+
+  Status compile_list(std::span<const Expression> expressions, ExpressionScope scope,
+                      std::vector<ExpressionId>& roots) {
+    for (const Expression& expression : expressions) {
+      TESSDB_ASSIGN_OR_RETURN(root, compile_expression(expression, scope));
+      roots.push_back(root);
+    }
+    return {};
+  }
+
+  Status compile_options() {
+    for (const auto& [expression, target] :
+         {std::pair(&source_.expected_version, &operation_.expected_version),
+          std::pair(&source_.expected_result, &operation_.expected_result),
+          std::pair(&source_.row_limit, &operation_.row_limit),
+          std::pair(&source_.guard, &operation_.guard)}) {
+      if (!expression->is_empty()) {
+        TESSDB_ASSIGN_OR_RETURN(root, compile_expression(*expression, ExpressionScope::kResults));
+        *target = root;
+      }
+    }
+    TESSDB_RETURN_IF_ERROR(compile_bound(source_.start_key, operation_.start_key));
+    return compile_bound(source_.end_key, operation_.end_key);
+  }
+
+  Status compile_conditions() {
+    const auto scope = operation_.can_insert() ? ExpressionScope::kNewRow : ExpressionScope::kRow;
+    for (const Condition& condition : source_.conditions) {
+      if (condition.action > ConditionAction::kExceedLimit) {
+        return make_invalid("a condition has an unknown action");
+      }
+      TESSDB_ASSIGN_OR_RETURN(root, compile_expression(condition.predicate, scope));
+      operation_.conditions.push_back({root, condition.action});
+    }
+    operation_.conditions_read_new_row = reads_new_row_;
+    return {};
+  }
+
+  Status compile_assignments(const std::vector<Assignment>& assignments, ExpressionScope scope,
+                             bool includes_key, std::vector<CompiledAssignment>& compiled) {
+    std::bitset<kMaxColumnCount> is_assigned;
+    for (const Assignment& assignment : assignments) {
+      TESSDB_ASSIGN_OR_RETURN(column_index, table_.resolve_column(assignment.column));
+      if (is_assigned[column_index]) {
+        return make_error(ErrorCode::kInvalidArgument, "column '{}' is set twice",
+                          assignment.column);
+      }
+      is_assigned[column_index] = true;
+      if (!contains_column(table_.key_columns, column_index)) {
+        TESSDB_ASSIGN_OR_RETURN(root, compile_expression(assignment.value, scope));
+        TESSDB_RETURN_IF_ERROR(check_literal_type(assignment.value, column_index));
+        compiled.push_back({column_index, root});
+      } else if (!includes_key) {
+        return make_error(ErrorCode::kInvalidArgument, "primary key column '{}' cannot be set",
+                          assignment.column);
+      }
+    }
+    return {};
+  }
+
+  // The types of other expressions depend on the parameters, so the executor checks them.
+  Status check_literal_type(const Expression& expression, std::uint16_t column_index) const {
+    const ExpressionNode& root = expression.get_nodes().back();
+    const ValueView value = root.value;
+    const ColumnSchema& column = table_.schema.columns[column_index];
+    return root.opcode != Opcode::kLiteral || is_assignable(value.get_type(), column.type)
+               ? Status()
+               : make_column_type_error(column, value);
+  }
+
+  Status compile_returned_values() {
+    const std::uint32_t column_count =
+        source_.returns_all_columns ? table_.layout.get_column_count() : 0;
+    const std::size_t value_count = column_count + source_.returned_values.size();
+    if (value_count > kMaxReturnedValueCount) {
+      return make_limit_error("returned value count", value_count, kMaxReturnedValueCount);
+    }
+    operation_.value_count += value_count;
+    const Opcode opcode =
+        source_.kind == OperationKind::kErase ? Opcode::kColumn : Opcode::kNewColumn;
+    for (std::uint32_t column_index = 0; column_index < column_count; ++column_index) {
+      operation_.returned_values.push_back(program_.expressions.add_node({opcode, {column_index}}));
+      operation_.read_columns |= get_column_bit(column_index);
+    }
+    return compile_list(source_.returned_values, ExpressionScope::kNewRow,
+                        operation_.returned_values);
+  }
+
+  const Operation& source_;
+  const Table& table_;
+  CompiledProgram& program_;
+  CompiledOperation operation_;
+  bool reads_new_row_ = false;
+};
+
+bool can_add_entry(const CompiledOperation& operation, const UniqueKey& unique_key) {
+  return operation.can_insert() ||
+         std::any_of(operation.assignments.begin(), operation.assignments.end(),
+                     [&](const CompiledAssignment& assignment) {
+                       return contains_column(unique_key.columns, assignment.column_index);
+                     });
+}
+
+// `extended_indexes` are the hidden tables to which the earlier operations can add entries.
+Status add_operation(const Operation& source, CompiledProgram& program,
+                     std::set<TableId>& extended_indexes) {
+  TESSDB_RETURN_IF_ERROR(check_structure(source));
+  TESSDB_ASSIGN_OR_RETURN(table, resolve_table(program.catalog, source));
+  TESSDB_ASSIGN_OR_RETURN(operation,
+                          OperationCompiler(source, *table, program).compile_operation());
+  if (operation.unique_key != nullptr) {
+    // A hint describes the index before the transaction, so it would miss the new entry.
+    if (extended_indexes.contains(operation.unique_key->index->id)) {
+      return make_invalid(
+          "by_unique_key cannot follow an insert into its table or an assignment to its columns");
+    }
+    operation.has_hint = !operation.has_derived_key && operation.guard == kNoExpression;
+  }
+  if (operation.has_hint) {
+    program.unique_key_operations.push_back(program.operations.size());
+  }
+  for (const UniqueKey& unique_key : table->unique_keys) {
+    const bool can_extend = can_add_entry(operation, unique_key);
+    if (can_extend) {
+      extended_indexes.insert(unique_key.index->id);
+    }
+    program.can_change_unique_keys |= can_extend || operation.kind == OperationKind::kErase ||
+                                      (!unique_key.is_ready && operation.is_write());
+  }
+  program.omits_computed_defaults |= omits_computed_default(source, *table);
+  program.is_dependent |= operation.has_derived_key || operation.guard != kNoExpression ||
+                          !operation.has_table() || operation.key_kind == KeyKind::kRange;
+  program.is_read_only &= !operation.is_write();
+  program.is_scan |= operation.key_kind == KeyKind::kScan;
+  program.writes_reference_table |= operation.is_write() && table->schema.is_reference;
+  program.operations.push_back(std::move(operation));
+  return {};
+}
+
+// Returns the first write, or else the first read, preferring partitioned tables. A row that is
+// reached through a reference is likely to be shared, so such a write comes first.
+std::uint32_t choose_home_operation(const std::vector<CompiledOperation>& operations) {
+  const auto get_rank = [](const CompiledOperation& operation) {
+    return std::tuple(operation.table->schema.is_reference, !operation.is_write(),
+                      operation.is_write() != operation.has_derived_key);
+  };
+  return std::min_element(operations.begin(), operations.end(),
+                          [&](const auto& left, const auto& right) {
+                            return get_rank(left) < get_rank(right);
+                          }) -
+         operations.begin();
+}
+
+}  // namespace
+
+Status CompiledProgram::check_schema_version(const Catalog& current) const {
+  if (catalog.get_fingerprint() != current.get_fingerprint()) {
+    return make_error(ErrorCode::kSchemaChanged, "the program has schema version {}; expected {}",
+                      get_schema_version(), current.get_version());
+  }
+  return {};
+}
+
+Result<std::shared_ptr<const CompiledProgram>> compile_program(const Program& program,
+                                                               const Catalog& catalog) {
+  const std::size_t operation_count = program.operations.size();
+  if (operation_count == 0) {
+    return make_invalid("the program has no operation");
+  }
+  if (operation_count > kMaxOperationCount) {
+    return make_limit_error("operation count", operation_count, kMaxOperationCount);
+  }
+  if (program.home_operation >= operation_count) {
+    return make_error(ErrorCode::kInvalidArgument, "home_operation is {}; expected less than {}",
+                      *program.home_operation, operation_count);
+  }
+  auto compiled = std::make_shared<CompiledProgram>();
+  compiled->catalog = catalog;
+  compiled->operations.reserve(operation_count);
+  std::set<TableId> extended_indexes;
+  for (const Operation& operation : program.operations) {
+    if (const Status status = add_operation(operation, *compiled, extended_indexes);
+        !status.is_ok()) {
+      return add_operation_context(status, compiled->operations.size(), operation.table);
+    }
+  }
+  if (compiled->is_scan && operation_count > 1) {
+    return make_invalid("a scan must be the only operation of its program");
+  }
+  compiled->home_operation =
+      program.home_operation.value_or(choose_home_operation(compiled->operations));
+  compiled->has_fixed_home = program.home_operation || compiled->is_dependent ||
+                             std::any_of(compiled->operations.begin(), compiled->operations.end(),
+                                         [](const CompiledOperation& operation) {
+                                           return !operation.dependencies.empty();
+                                         });
+  return std::shared_ptr<const CompiledProgram>(std::move(compiled));
+}
+
+Result<std::shared_ptr<const CompiledProgram>> compile_program(ByteView encoded_program,
+                                                               const Catalog& catalog) {
+  Decoder decoder(encoded_program);
+  decoder.set_memory_limit(kMaxProgramMemory);
+  const auto program = decoder.read<Program>();
+  if (decoder.is_memory_limit_exceeded()) {
+    return make_error(ErrorCode::kLimitExceeded, "the decoded program exceeds {} bytes",
+                      kMaxProgramMemory);
+  }
+  if (!decoder.is_complete()) {
+    return make_invalid("the encoded program is malformed");
+  }
+  return compile_program(program, catalog);
+}
+
+}  // namespace tessdb

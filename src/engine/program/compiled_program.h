@@ -1,0 +1,104 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "engine/program/catalog.h"
+
+namespace tessdb {
+
+struct CompiledCondition {
+  ExpressionId predicate = kNoExpression;
+  ConditionAction action = ConditionAction::kAbort;
+};
+
+struct CompiledAssignment {
+  std::uint16_t column_index = 0;
+  ExpressionId value = kNoExpression;
+};
+
+// A set of columns. Columns from 63 on share the last bit.
+using ColumnMask = std::uint64_t;
+constexpr ColumnMask get_column_bit(std::size_t column_index) {
+  return ColumnMask{1} << std::min<std::size_t>(column_index, 63);
+}
+
+// An Operation with its names resolved.
+struct CompiledOperation {
+  [[nodiscard]] bool is_write() const { return kind != OperationKind::kRead; }
+  [[nodiscard]] bool can_insert() const {
+    return kind == OperationKind::kInsert || kind == OperationKind::kUpsert;
+  }
+  // An operation without a table has an empty reference table.
+  [[nodiscard]] bool has_table() const {
+    return key_kind != KeyKind::kValues && key_kind != KeyKind::kAssignment &&
+           key_kind != KeyKind::kList;
+  }
+
+  OperationKind kind = OperationKind::kRead;
+  KeyKind key_kind = KeyKind::kPrimary;
+  bool returns_version = false;
+  bool reads_version = false;
+  bool conditions_read_new_row = false;
+  bool is_result_used = false;       // By a later operation.
+  bool are_later_rows_used = false;  // A later operation uses a row other than the first.
+  bool has_derived_key = false;      // The partition key or unique key uses a result.
+  bool has_hint = false;             // It is one of unique_key_operations.
+  bool returns_all_columns = false;
+  bool is_start_exclusive = false;
+  bool is_end_exclusive = false;
+  bool is_descending = false;
+  bool spans_partitions = false;  // It is a range of several partition keys.
+  const Table* table = nullptr;
+  const UniqueKey* unique_key = nullptr;  // For KeyKind::kUnique.
+  const Index* index = nullptr;           // For KeyKind::kRange; null for key order without one.
+  ColumnMask read_columns = 0;
+  ColumnMask range_columns = 0;     // Of a range: those that select and order the rows to write.
+  std::uint32_t moved_indexes = 0;  // As in OpenWrite.
+  std::uint32_t value_count = 0;    // Of each row of the result.
+  std::optional<std::uint32_t> skipped_operation_count;
+  ExpressionId guard = kNoExpression;
+  ExpressionId expected_version = kNoExpression;
+  ExpressionId expected_result = kNoExpression;
+  ExpressionId row_limit = kNoExpression;
+  std::vector<ExpressionId> key;
+  std::vector<ExpressionId> start_key;
+  std::vector<ExpressionId> end_key;
+  std::vector<CompiledCondition> conditions;
+  std::vector<CompiledAssignment> assignments;
+  std::vector<CompiledAssignment> conflict_assignments;
+  std::vector<ExpressionId> returned_values;
+  std::vector<std::uint32_t> dependencies;  // The operations whose results this one uses.
+};
+
+// A Program that is valid for one schema version. Immutable and thread-safe.
+struct CompiledProgram {
+  [[nodiscard]] SchemaVersion get_schema_version() const { return catalog.get_version(); }
+  // Fails with kSchemaChanged unless the program was compiled for `current`.
+  Status check_schema_version(const Catalog& current) const;
+
+  Catalog catalog;
+  ExpressionPool expressions;
+  std::vector<CompiledOperation> operations;         // Not empty.
+  std::vector<std::uint32_t> unique_key_operations;  // Each needs a hint, in this order.
+  std::uint32_t home_operation = 0;
+  std::uint32_t parameter_count = 0;
+  bool has_fixed_home = false;  // The program names its home, or uses results of its operations.
+  // It has a derived key, a range, a guard, a loop or an operation without a table, so it is
+  // dependent whatever its parameters are. See BoundProgram::is_dependent.
+  bool is_dependent = false;
+  bool is_read_only = true;
+  bool is_scan = false;
+  bool writes_reference_table = false;
+  bool omits_computed_defaults = false;  // It cannot execute before assign_computed_defaults.
+  bool can_change_unique_keys = false;   // If false, no execution outputs an IndexChange.
+};
+
+// Takes time and memory linear in the size of the untrusted program. An error names the operation.
+Result<std::shared_ptr<const CompiledProgram>> compile_program(const Program& program,
+                                                               const Catalog& catalog);
+// `encoded_program` is encode_to_string(program).
+Result<std::shared_ptr<const CompiledProgram>> compile_program(ByteView encoded_program,
+                                                               const Catalog& catalog);
+
+}  // namespace tessdb

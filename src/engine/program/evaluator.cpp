@@ -1,0 +1,216 @@
+#include "engine/program/evaluator.h"
+
+#include "engine/program/conversion.h"
+#include "engine/program/key_encoding.h"
+#include "engine/program/operators.h"
+#include "engine/program/program_errors.h"
+
+namespace tessdb {
+namespace {
+
+constexpr std::size_t kBytesPerStep = 16;
+
+// Precondition: `value` is null or a bool.
+bool is_true(ValueView value) { return value.get_bits() != 0; }
+
+}  // namespace
+
+void Evaluator::reset(const ExpressionPool* expressions, std::span<const ValueView> parameters) {
+  inputs_ = {expressions, parameters};
+  arena_.clear();
+  step_count_ = 0;
+  if (has_failed()) {
+    error_ = {};
+  }
+}
+
+ValueView Evaluator::convert_operand(ValueView value, ValueType type, std::string_view subject) {
+  if (!is_assignable(value.get_type(), type)) {
+    set_error(make_type_error(subject, value, type));
+    return {};
+  }
+  return has_failed() ? ValueView() : convert_value(value, type, arena_, error_);
+}
+
+ValueView Evaluator::assign_to_column(ValueView value, const ColumnSchema& column) {
+  Status error;
+  const ValueView assigned = assign_value(value, column.get_type(), arena_, error);
+  if (!error.is_ok()) [[unlikely]] {
+    set_error(is_assignable(value.get_type(), column.type) ? add_column_context(error, column)
+                                                           : make_column_type_error(column, value));
+  }
+  return assigned;
+}
+
+bool Evaluator::evaluate_key(std::span<const ExpressionId> values, std::span<const ValueType> types,
+                             Buffer& key, ValueView* decoded) {
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    const ValueView value = evaluate_as_type(values[index], types[index], "key value");
+    if (value.is_null()) {
+      return false;
+    }
+    if (value.get_string_size() <= kMaxKeySize) {
+      append_key_value(key, value);
+    }
+    if (const std::size_t size = std::max(key.size(), value.get_string_size());
+        size > kMaxKeySize) {
+      set_error(make_limit_error("key size", size, kMaxKeySize));
+      return false;
+    }
+    if (decoded != nullptr) {
+      decoded[index] = value;
+    }
+  }
+  return !has_failed();
+}
+
+bool Evaluator::check_conditions(const CompiledOperation& operation) {
+  for (std::size_t index = 0; index < operation.conditions.size() && consume_steps(1); ++index) {
+    const CompiledCondition& condition = operation.conditions[index];
+    if (is_true(evaluate_as_type(condition.predicate, ValueType::kBool, "condition"))) {
+      continue;
+    }
+    switch (condition.action) {
+      case ConditionAction::kSkip:
+        break;
+      case ConditionAction::kAbort:
+      case ConditionAction::kConflict:
+        set_error(make_error(
+            condition.action == ConditionAction::kAbort ? ErrorCode::kConditionFailed
+                                                        : ErrorCode::kConflict,
+            "condition {} is not true{}", index,
+            inputs_.row.is_present() || !operation.has_table() ? "" : "; the row does not exist"));
+        break;
+      case ConditionAction::kExceedLimit:
+        set_error({ErrorCode::kLimitExceeded, "for_each_row has more rows than max_row_count"});
+        break;
+    }
+    return false;
+  }
+  return !has_failed();
+}
+
+void Evaluator::append_returned_values(const CompiledOperation& operation, Buffer& output,
+                                       std::size_t size_limit) {
+  for (const ExpressionId root : operation.returned_values) {
+    encode(output, evaluate_expression(root));
+    if (output.size() > size_limit) {
+      set_error(
+          make_error(ErrorCode::kLimitExceeded, "the results exceed {} bytes", kMaxResultsSize));
+      return;
+    }
+  }
+}
+
+void Evaluator::fail_step_limit() {
+  if (!has_failed()) {
+    set_error(make_limit_error("evaluation step count", step_count_, kMaxEvaluationStepCount));
+  }
+}
+
+void Evaluator::set_error(Status error) {
+  if (!has_failed()) {
+    error_ = std::move(error);
+  }
+}
+
+ValueView Evaluator::evaluate_node(const CompiledNode& node) {
+  const auto& operands = node.operands;
+  switch (node.opcode) {
+    case Opcode::kLiteral:
+      return inputs_.expressions->get_literal(operands[0]);
+    case Opcode::kNewColumn:
+      return inputs_.new_row.get_column(operands[0]);
+    case Opcode::kRowExists:
+      return inputs_.row.is_present();
+    case Opcode::kRowVersion:
+      return inputs_.row_version;
+    case Opcode::kResult:
+    case Opcode::kResultRowCount:
+      return evaluate_result(node);
+    case Opcode::kAnd:
+    case Opcode::kOr:
+      return evaluate_logical(node);
+    case Opcode::kCheckRange:
+      return evaluate_range_check(node);
+    default:
+      return evaluate_operator(node);
+  }
+}
+
+ValueView Evaluator::evaluate_result(const CompiledNode& node) {
+  const auto [operation_index, value_index, row_index] = node.operands;
+  const OperationResult& result = inputs_.results[operation_index];
+  if (result.get_fingerprint().data.empty()) {
+    if (!has_failed()) {
+      error_ = {ErrorCode::kAborted, "missing result"};  // Short enough not to allocate.
+    }
+    return {};
+  }
+  if (node.opcode == Opcode::kResultRowCount) {
+    return result.get_row_count();
+  }
+  if (row_index == 0) {
+    return consume_steps(value_index) ? result.get_value(value_index) : ValueView();
+  }
+  return row_index < result.get_row_count()
+             ? inputs_.result_values[operation_index]
+                                    [row_index * result.get_value_count() + value_index]
+             : ValueView();
+}
+
+ValueView Evaluator::evaluate_operator(const CompiledNode& node) {
+  const auto& operands = node.operands;
+  if (node.opcode == Opcode::kIfElse) {
+    const ValueView condition =
+        evaluate_as_type(operands[0], ValueType::kBool, "if_else condition");
+    return consume_steps(1) ? evaluate_expression(operands[is_true(condition) ? 1 : 2])
+                            : ValueView();
+  }
+  const ValueView left = evaluate_expression(operands[0]);
+  if (node.opcode == Opcode::kCoalesce) {
+    return consume_steps(1) && left.is_null() ? evaluate_expression(operands[1]) : left;
+  }
+  const bool is_unary = get_operand_count(node.opcode) == 1;
+  return apply_operator(node.opcode, left,
+                        is_unary ? ValueView() : evaluate_expression(operands[1]));
+}
+
+ValueView Evaluator::evaluate_logical(const CompiledNode& node) {
+  const bool deciding_value = node.opcode == Opcode::kOr;
+  bool has_null = false;
+  consume_steps(1);
+  for (const ExpressionId operand : std::span(node.operands).first<2>()) {
+    const ValueView value = evaluate_as_type(operand, ValueType::kBool, "operand of && or ||");
+    if (!value.is_null() && value.get_bool() == deciding_value) {
+      return value;
+    }
+    has_null |= value.is_null();
+  }
+  return has_null ? ValueView() : ValueView(!deciding_value);
+}
+
+ValueView Evaluator::evaluate_range_check(const CompiledNode& node) {
+  const ValueView value = evaluate_expression(node.operands[0]);
+  const ValueView lowest = evaluate_expression(node.operands[1]);
+  const ValueView highest = evaluate_expression(node.operands[2]);
+  if (value.get_type() == ValueType::kText || value.get_type() == ValueType::kBytes) {
+    set_error(make_type_error("operand of check_range", value, ValueType::kInt64));
+  }
+  const bool is_below = is_true(apply_operator(Opcode::kLess, value, lowest));
+  const bool is_above = is_true(apply_operator(Opcode::kGreater, value, highest));
+  if (is_below || is_above) {
+    set_error(make_error(ErrorCode::kOverflow, "value is out of the range from {} to {}",
+                         to_string(lowest), to_string(highest)));
+  }
+  return value;
+}
+
+ValueView Evaluator::apply_operator(Opcode opcode, ValueView left, ValueView right) {
+  if (!consume_steps(1 + (left.get_string_size() + right.get_string_size()) / kBytesPerStep)) {
+    return {};
+  }
+  return tessdb::apply_operator(opcode, left, right, arena_, error_);
+}
+
+}  // namespace tessdb

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <span>
+
+#include "engine/program/compiled_program.h"
+#include "engine/program/scratch_arena.h"
+#include "tessdb/limits.h"
+#include "tessdb/result_set.h"
+
+namespace tessdb {
+
+// A stored row, a row that the transaction has written, or no row.
+struct RowImage {
+  [[nodiscard]] bool is_present() const { return body != nullptr || values != nullptr; }
+  [[nodiscard]] ValueView get_column(std::size_t column_index) const {
+    if (values != nullptr) {
+      return values[column_index];
+    }
+    return body != nullptr ? layout->read_column(body, column_index) : ValueView();
+  }
+
+  const RowLayout* layout = nullptr;
+  const char* body = nullptr;
+  const ValueView* values = nullptr;
+};
+
+// What the leaves of an expression refer to.
+struct EvaluationInputs {
+  const ExpressionPool* expressions = nullptr;
+  std::span<const ValueView> parameters;
+  std::span<const OperationResult> results;
+  // For each operation with are_later_rows_used: the values of all rows, row after row.
+  std::span<const std::span<const ValueView>> result_values;
+  RowImage row;
+  RowImage new_row;
+  std::uint64_t row_version = 0;
+};
+
+// Evaluates the expressions of operations. The first error is kept until `reset`, and later results
+// are meaningless but safe, so a caller checks has_failed once, before it acts on them.
+class Evaluator {
+ public:
+  // Clears the error, the step count, the arena and the inputs.
+  void reset(const ExpressionPool* expressions, std::span<const ValueView> parameters);
+
+  [[nodiscard]] EvaluationInputs& get_inputs() { return inputs_; }
+  [[nodiscard]] ScratchArena& get_arena() { return arena_; }
+
+  ValueView evaluate_expression(ExpressionId root) {
+    const CompiledNode& node = inputs_.expressions->get_nodes()[root];
+    if (node.opcode == Opcode::kColumn) {
+      return inputs_.row.get_column(node.operands[0]);
+    }
+    return node.opcode == Opcode::kParameter ? inputs_.parameters[node.operands[0]]
+                                             : evaluate_node(node);
+  }
+  // Returns null, or a value of `type`. `subject` names the expression in a type error.
+  ValueView evaluate_as_type(ExpressionId root, ValueType type, std::string_view subject) {
+    const ValueView value = evaluate_expression(root);
+    return value.get_type() == type ? value : convert_operand(value, type, subject);
+  }
+  // Returns what `column` stores for `value`.
+  ValueView assign_to_column(ValueView value, const ColumnSchema& column);
+
+  // Appends the encoding of `values`, which have the first of `types`, to `key`, and stores them in
+  // `decoded` unless that is null. Returns false if it stops at a null value or an error.
+  bool evaluate_key(std::span<const ExpressionId> values, std::span<const ValueType> types,
+                    Buffer& key, ValueView* decoded = nullptr);
+  // Returns false if a condition skips the row or fails.
+  bool check_conditions(const CompiledOperation& operation);
+  // Appends the operation's returned values to `output`, whose size must stay within `size_limit`.
+  void append_returned_values(const CompiledOperation& operation, Buffer& output,
+                              std::size_t size_limit);
+
+  // Fails once the total exceeds kMaxEvaluationStepCount. Returns false after any error.
+  bool consume_steps(std::size_t step_count) {
+    step_count_ += step_count;
+    if (step_count_ > kMaxEvaluationStepCount) [[unlikely]] {
+      fail_step_limit();
+    }
+    return !has_failed();
+  }
+  [[nodiscard]] std::size_t get_step_count() const { return step_count_; }
+
+  [[gnu::cold]] void set_error(Status error);
+  void clear_error() { error_ = {}; }
+  [[nodiscard]] bool has_failed() const { return !error_.is_ok(); }
+  [[nodiscard]] const Status& get_error() const { return error_; }
+
+ private:
+  [[gnu::cold]] void fail_step_limit();
+  ValueView convert_operand(ValueView value, ValueType type, std::string_view subject);
+  ValueView evaluate_node(const CompiledNode& node);
+  ValueView evaluate_result(const CompiledNode& node);
+  ValueView evaluate_operator(const CompiledNode& node);
+  ValueView evaluate_logical(const CompiledNode& node);
+  ValueView evaluate_range_check(const CompiledNode& node);
+  ValueView apply_operator(Opcode opcode, ValueView left, ValueView right);
+
+  EvaluationInputs inputs_;
+  ScratchArena arena_;
+  std::size_t step_count_ = 0;
+  Status error_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,114 @@
+#include "engine/program/result_codec.h"
+
+#include "engine/program/codecs.h"
+#include "tessdb/limits.h"
+
+namespace tessdb {
+namespace {
+
+constexpr std::uint8_t kSkippedFlag = 1;
+constexpr std::uint8_t kVersionFlag = 2;
+constexpr std::uint8_t kReturnFlag = 4;
+
+std::size_t get_varint_size(std::uint32_t value) { return (std::bit_width(value | 1) + 6) / 7; }
+
+Decoder open_values(ByteView fingerprint) {
+  Decoder decoder(fingerprint);
+  decoder.read_varint();
+  decoder.read_varint();
+  return decoder;
+}
+
+}  // namespace
+
+ByteView ResultCodec::append_result(Buffer& output, const ResultHeader& header, ByteView values) {
+  encode_varint(output, header.operation_index);
+  encode(output, static_cast<std::uint8_t>((header.is_skipped ? kSkippedFlag : 0) |
+                                           (header.is_return ? kReturnFlag : 0) |
+                                           (header.version ? kVersionFlag : 0)));
+  if (header.version) {
+    encode(output, *header.version);
+  }
+  encode_varint(output, get_varint_size(header.row_count) + get_varint_size(header.value_count) +
+                            values.size());
+  const std::size_t fingerprint_offset = output.size();
+  encode_varint(output, header.row_count);
+  encode_varint(output, header.value_count);
+  output.append(values);
+  return output.get_view().substr(fingerprint_offset);
+}
+
+bool ResultCodec::parse_results(ByteView encoded, std::vector<OperationResult>& results) {
+  Decoder decoder(encoded);
+  while (!decoder.get_remainder().empty()) {
+    const std::uint64_t operation_index = decoder.read_varint();
+    const auto flags = decoder.read<std::uint8_t>();
+    OperationResult result;
+    result.is_skipped_ = (flags & kSkippedFlag) != 0;
+    result.is_return_ = (flags & kReturnFlag) != 0;
+    result.version_ = (flags & kVersionFlag) != 0 ? decoder.read<std::int64_t>() : 0;
+    result.fingerprint_ = decoder.read<ByteView>();
+    if (operation_index >= kMaxOperationCount || !parse_fingerprint(result)) {
+      return false;
+    }
+    if (operation_index >= results.size()) {
+      results.resize(operation_index);
+      results.push_back(result);
+    } else {
+      results[operation_index] = result;
+    }
+  }
+  return true;
+}
+
+bool ResultCodec::parse_fingerprint(OperationResult& result) {
+  Decoder decoder(result.fingerprint_);
+  const std::uint64_t row_count = decoder.read_varint();
+  const std::uint64_t value_count = decoder.read_varint();
+  if (row_count > kMaxExaminedRowCount || value_count > kMaxReturnedValueCount) {
+    return false;
+  }
+  result.row_count_ = row_count;
+  result.value_count_ = value_count;
+  for (std::uint64_t count = row_count * value_count; count > 0 && decoder.is_ok(); --count) {
+    decoder.read<ValueView>();
+  }
+  return decoder.is_complete();
+}
+
+ValueView OperationResult::get_value(std::size_t value_index) const {
+  ValueView value;
+  if (has_row() && value_index < value_count_) {
+    Decoder decoder = open_values(fingerprint_);
+    for (std::size_t index = 0; index <= value_index; ++index) {
+      decoder.read_into(value);
+    }
+  }
+  return value;
+}
+
+std::vector<ResultRow> OperationResult::get_rows() const {
+  Decoder decoder = open_values(fingerprint_);
+  std::vector<ResultRow> rows(row_count_, ResultRow(value_count_));
+  for (ResultRow& row : rows) {
+    std::generate(row.begin(), row.end(), [&] { return decoder.read<ValueView>(); });
+  }
+  return rows;
+}
+
+void OperationResult::read_values(std::vector<ValueView>& values) const {
+  Decoder decoder = open_values(fingerprint_);
+  values.resize(std::size_t{row_count_} * value_count_);
+  std::generate(values.begin(), values.end(), [&] { return decoder.read<ValueView>(); });
+}
+
+Status ResultSet::parse(std::string_view encoded) {
+  results_.clear();
+  if (!ResultCodec::parse_results(encoded, results_)) {
+    results_.clear();
+    return {ErrorCode::kCorruption, "the encoded results are malformed"};
+  }
+  return {};
+}
+
+}  // namespace tessdb

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <bitset>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "common/ids.h"
+#include "engine/program/compiled_expression.h"
+#include "engine/program/row_format.h"
+#include "tessdb/limits.h"
+#include "tessdb/schema.h"
+
+namespace tessdb {
+
+struct Table;
+
+// A unique key is a hidden table. Its key is the encoded values of `columns`, and its only column
+// is the encoded primary key of the base row.
+struct UniqueKey {
+  std::vector<std::uint16_t> columns;
+  std::shared_ptr<const Table> index;
+  bool is_ready = true;  // Otherwise rows that are older than the key may lack their entries.
+};
+
+// An IndexSchema with its names resolved. Each partition indexes its own rows.
+struct Index {
+  TableId id;
+  std::vector<std::uint16_t> columns;
+  std::vector<ValueType> types;               // Of `columns`.
+  ExpressionId predicate = kNoExpression;     // In Table::expressions.
+  std::bitset<kMaxColumnCount> used_columns;  // By `columns` and `predicate`.
+  bool is_key_order = false;  // It has all rows, and its columns are the primary key.
+  bool is_ready = true;
+};
+
+// The IDs of a table and of its parts, all from one counter.
+struct TableIds {
+  static constexpr bool kIsExtensible = true;
+  TableId table;
+  std::vector<TableId> unique_keys;  // Parallel to TableSchema::unique_keys.
+  std::vector<TableId> indexes;      // Parallel to TableSchema::indexes.
+  TableId sequences;                 // 0 if no column has a sequence.
+};
+
+// The hidden table of a table's sequences has a row for each one that was used.
+inline constexpr std::string_view kSequenceNameColumn = "column";
+inline constexpr std::string_view kSequenceValueColumn = "last_value";
+
+// A validated TableSchema with its names resolved. Immutable. A ColumnId is the column's index.
+struct Table {
+  [[nodiscard]] std::optional<std::uint16_t> find_column(std::string_view name) const;
+  // Like find_column, with a kUnknownColumn error.
+  [[nodiscard]] Result<std::uint16_t> resolve_column(std::string_view name) const;
+  // Returns hash_partition_key of the partition key with which the encoded `key` starts.
+  [[nodiscard]] std::uint64_t hash_key(ByteView key) const;
+  // Returns true if several rows can have the same partition key.
+  [[nodiscard]] bool is_ordered() const { return partition_key_length < key_types.size(); }
+  // Returns null if the table has no such index.
+  [[nodiscard]] const Index* find_index(TableId index_id) const;
+  [[nodiscard]] TableIds list_ids() const;
+
+  TableId id;
+  TableSchema schema;  // For a hidden table, schema.name is "TABLE.UNIQUE_KEY".
+  std::map<std::string, std::uint16_t, std::less<>> column_indexes;  // By name.
+  RowLayout layout;
+  std::vector<std::uint16_t> key_columns;  // Empty for the hidden table of a unique key.
+  std::vector<ValueType> key_types;
+  std::size_t partition_key_length = 0;  // 0 for a reference table.
+  std::vector<UniqueKey> unique_keys;    // Parallel to schema.unique_keys.
+  ExpressionPool expressions;
+  std::vector<ExpressionId> checks;             // Parallel to schema.checks.
+  std::optional<std::uint16_t> expiry_column;   // Absent while the table is being restored.
+  std::vector<Index> indexes;                   // Parallel to schema.indexes.
+  std::shared_ptr<const Table> sequences;       // Null if no column has a sequence.
+  std::vector<std::uint16_t> computed_columns;  // Those with a computed default.
+  std::vector<std::uint16_t> required_columns;  // Those that cannot be null.
+  // The columns whose values need fit_value. None while the table is being restored.
+  std::bitset<kMaxColumnCount> fitted_columns;
+};
+
+bool has_sequence(const ColumnSchema& column);
+
+// Validates `schema`. IDs that `ids` lacks are 0.
+Result<std::shared_ptr<const Table>> build_table(TableIds ids, TableSchema schema);
+
+}  // namespace tessdb

@@ -1,0 +1,209 @@
+#include "engine/storage/executor.h"
+
+#include "engine/program/program_errors.h"
+#include "engine/program/result_codec.h"
+#include "engine/storage/write_set_builder.h"
+#include "protocol/encoded_sequence.h"
+
+namespace tessdb {
+
+struct Executor::Workspace : ExecutionState {
+  WriteSetBuilder writes;
+  RowFetcher fetcher;
+};
+
+namespace {
+
+Status fail_operation(const CompiledProgram& program, std::uint32_t operation_index,
+                      const ExecutionState& state, ExecutionOutput& output) {
+  output.failed_operation = operation_index;
+  return add_operation_context(state.evaluator.get_error(), operation_index,
+                               program.operations[operation_index].table->schema.name);
+}
+
+Status validate_read_set(const RowStore& store, ByteView read_set, RowLocator& locator) {
+  bool has_changed = false;
+  visit_encoded<ReadSetEntry>(read_set, [&](const ReadSetEntry& entry) {
+    const TableStore* table = store.find_table(entry.read.table);
+    if (table == nullptr) {
+      has_changed = true;
+      return;
+    }
+    RowAccess access{.partition = entry.partition, .read = entry.read};
+    access.read.columns = 0;
+    const std::optional<RowSource> source = locator.open_rows(*table, access);
+    has_changed |= source && source->get_version() != entry.read.version;
+  });
+  return has_changed ? make_read_set_conflict() : Status();
+}
+
+void lock_reference_tables(RowLocator& locator) {
+  const std::uint32_t partition_count = locator.get_inputs().topology->get_partition_count();
+  for (PartitionId partition; partition.value < partition_count; ++partition.value) {
+    locator.require_lock({.partition = partition,
+                          .is_exclusive = true,
+                          .reserved_bytes = kDefaultReservedBytes,
+                          .read = {.table = kLockOnlyTableId, .key_hash = hash_partition_key({})}});
+  }
+}
+
+}  // namespace
+
+Executor::Executor() : workspace_(std::make_unique<Workspace>()) {}
+
+Executor::~Executor() = default;
+
+void Executor::reset() {
+  output_.results.clear();
+  output_.write_set.clear();
+  output_.index_changes.clear();
+  output_.memory_growth = 0;
+  output_.reads.clear();
+  output_.read_version = 0;
+  output_.failed_operation.reset();
+  output_.has_stale_hint = false;
+  output_.remote_writes.clear();
+  output_.accesses = output_.missing_accesses = {};
+  output_.home_partition.reset();
+  workspace_->is_dependent = false;
+  workspace_->writes.clear();
+  workspace_->evaluator.reset(nullptr, {});
+  workspace_->overlay.clear();
+  workspace_->examined_row_count = 0;
+}
+
+Status Executor::start_program(const RowStore& store, const BoundProgram& program) {
+  const CompiledProgram& compiled = program.get_program();
+  ExecutionState& state = *workspace_;
+  state.results.assign(compiled.operations.size(), {});
+  state.result_values.resize(compiled.operations.size());
+  state.evaluator.get_inputs() = {&compiled.expressions, program.get_parameters(), state.results,
+                                  state.result_values};
+  return compiled.check_schema_version(store.get_catalog());
+}
+
+Status Executor::execute(const RowStore& store, const BoundProgram& program,
+                         const ExecutionOptions& options) {
+  TESSDB_CHECK(!program.is_dependent());
+  reset();
+  TESSDB_RETURN_IF_ERROR(start_program(store, program));
+  ExecutionState& state = *workspace_;
+  if (!options.imported_results.empty() &&
+      (!ResultCodec::parse_results(options.imported_results, state.results) ||
+       state.results.size() != program.get_routes().size())) {
+    return {ErrorCode::kCorruption, "the results of a participant are malformed"};
+  }
+  const std::span<const OperationRoute> routes = program.get_routes();
+  for (std::uint32_t index = 0; index < routes.size(); ++index) {
+    const std::size_t results_size = output_.results.size();
+    if (routes[index].partition == options.partition) {
+      run_operation(store, program, index, state, output_);
+    } else if (routes[index].is_reference) {
+      run_operation(store, program, index, state, output_);
+      output_.results.truncate(results_size);  // The home reports this result.
+    }
+    if (state.evaluator.has_failed()) {
+      return fail_operation(program.get_program(), index, state, output_);
+    }
+  }
+  if (const std::optional<std::uint32_t> failed_index =
+          workspace_->writes.add_written_rows(program.get_program(), state, output_)) {
+    return fail_operation(program.get_program(), *failed_index, state, output_);
+  }
+  return check_memory_limit(store, output_.memory_growth, options.memory_limit);
+}
+
+Status Executor::execute_dependent(const BoundProgram* program, const DependentOptions& options) {
+  reset();
+  const RowStore& store = *options.rows.store;
+  ExecutionState& state = *workspace_;
+  RowLocator& locator = state.locator;
+  state.is_dependent = true;
+  if (!locator.reset(options.rows, state.evaluator.get_arena())) {
+    return {ErrorCode::kCorruption, "the rows of a participant are malformed"};
+  }
+  Status status = validate_read_set(store, options.read_set, locator);
+  output_.validated_access_count = locator.get_accesses().size();
+  if (status.is_ok() && program != nullptr) {
+    status = run_dependent_operations(store, *program);
+  }
+  if (status.is_ok() && locator.get_missing_accesses().empty()) {
+    status = check_memory_limit(store, output_.memory_growth, options.memory_limit);
+  }
+  if (status.is_ok() && locator.get_missing_accesses().empty()) {
+    status = workspace_->writes.reserve_remote_growth(locator);
+  }
+  output_.accesses = locator.get_accesses();
+  output_.missing_accesses = locator.get_missing_accesses();
+  return status;
+}
+
+Status Executor::run_dependent_operations(const RowStore& store, const BoundProgram& program) {
+  TESSDB_RETURN_IF_ERROR(start_program(store, program));
+  const CompiledProgram& compiled = program.get_program();
+  ExecutionState& state = *workspace_;
+  const auto lacks_rows = [&] { return !state.locator.get_missing_accesses().empty(); };
+  std::uint32_t skipped_count = 0;
+  for (std::uint32_t index = 0; index < compiled.operations.size(); ++index) {
+    if (skipped_count > 0) {
+      --skipped_count;
+      skip_operation(compiled.operations[index], index, state, output_);
+      continue;
+    }
+    skipped_count = run_operation(store, program, index, state, output_);
+    if (state.evaluator.has_failed()) {
+      if (!lacks_rows()) {
+        return fail_operation(compiled, index, state, output_);
+      }
+      state.evaluator.clear_error();  // The later operations may name further rows.
+      state.results[index] = {};
+    }
+  }
+  if (compiled.writes_reference_table) {
+    lock_reference_tables(state.locator);
+  }
+  if (lacks_rows() && !compiled.can_change_unique_keys) {
+    return {};
+  }
+  if (const std::optional<std::uint32_t> failed_index =
+          workspace_->writes.add_written_rows(compiled, state, output_)) {
+    return fail_operation(compiled, *failed_index, state, output_);
+  }
+  return workspace_->writes.add_index_entries(store, output_.index_changes, state, output_);
+}
+
+Status Executor::fetch_rows(const RowStore& store, ByteView accesses, RowVersion partition_version,
+                            std::uint64_t memory_limit) {
+  reset();
+  std::uint64_t free_bytes = memory_limit - std::min(memory_limit, store.get_used_bytes());
+  const bool is_well_formed = visit_encoded<RowAccess>(accesses, [&](RowAccess access) {
+    if (output_.results.size() > kMaxResultsSize) {
+      return;
+    }
+    const bool is_memory_exhausted = access.reserved_bytes > free_bytes;
+    access.reserved_bytes = std::min<std::uint64_t>(access.reserved_bytes, free_bytes);
+    free_bytes -= access.reserved_bytes;
+    output_.memory_growth += access.reserved_bytes;
+    access.partition_version = partition_version;
+    access.read.version = workspace_->fetcher.fetch_rows(store, {access, is_memory_exhausted},
+                                                         kMaxResultsSize, output_.results);
+    add_read(output_, access.read);
+  });
+  TESSDB_RETURN_IF_ERROR(workspace_->fetcher.take_error());
+  if (!is_well_formed) {
+    return {ErrorCode::kCorruption, "the accesses of a step are malformed"};
+  }
+  return output_.results.size() > kMaxResultsSize
+             ? make_limit_error("size of the rows fetched from another partition",
+                                output_.results.size(), kMaxResultsSize)
+             : Status();
+}
+
+Status Executor::execute_index_changes(const RowStore& store, std::span<const IndexChange> changes,
+                                       std::uint64_t memory_limit) {
+  TESSDB_RETURN_IF_ERROR(
+      workspace_->writes.add_index_entries(store, changes, *workspace_, output_));
+  return check_memory_limit(store, output_.memory_growth, memory_limit);
+}
+
+}  // namespace tessdb

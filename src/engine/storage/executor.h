@@ -1,0 +1,113 @@
+#pragma once
+
+#include <limits>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "engine/storage/row_locator.h"
+
+namespace tessdb {
+
+// An entry to add to or remove from a unique key, in the partition of entry.get_hash().
+struct IndexChange {
+  friend bool operator==(const IndexChange& left, const IndexChange& right) {
+    return left.entry.index == right.entry.index && left.entry.key == right.entry.key &&
+           left.is_insert == right.is_insert && left.primary_key == right.primary_key;
+  }
+
+  IndexKey entry;
+  bool is_insert = false;
+  ByteView primary_key;
+  std::uint32_t operation_index = 0;  // The last operation that wrote the row.
+};
+
+inline constexpr std::uint64_t kNoMemoryLimit = std::numeric_limits<std::uint64_t>::max();
+
+struct ExecutionOptions {
+  PartitionId partition;  // Selects the operations to execute.
+  // For the home: the concatenated results of the other participants. An operation that uses a
+  // result which is missing here fails with kAborted.
+  ByteView imported_results;
+  // A write set that grows RowStore::get_logical_bytes beyond this fails with kOutOfMemory.
+  std::uint64_t memory_limit = kNoMemoryLimit;
+};
+
+struct DependentOptions {
+  RowLocator::Inputs rows;
+  ByteView read_set;  // Encoded ReadSetEntries of all partitions, to validate first.
+  std::uint64_t memory_limit = kNoMemoryLimit;
+};
+
+// The views are valid until the next Executor::execute or reset, even if the store changes.
+struct ExecutionOutput {
+  // The concatenation of all participants' results, in any order, is the input of ResultSet::parse.
+  Buffer results;
+  Buffer write_set;
+  // The net changes in deterministic order, those of this partition included. They are not part of
+  // `write_set` until they are passed to execute_index_changes in their partition.
+  std::vector<IndexChange> index_changes;
+  std::int64_t memory_growth = 0;  // What applying `write_set` adds to get_logical_bytes.
+
+  // The following fields are also valid after an error, which depends on the reads too.
+  std::vector<RowRead> reads;
+  // The highest version among `reads`. If a second execution has the same value, none of the rows
+  // was written between the two.
+  RowVersion read_version = 0;
+  std::optional<std::uint32_t> failed_operation;
+  // After `execute`, the error is kConflict, because of failed_operation's hint.
+  bool has_stale_hint = false;
+
+  // The remaining fields belong to execute_dependent, which leaves `reads` empty.
+  Buffer remote_writes;  // Encoded RemoteWrites.
+  // Those of the validated read set come first. They may point into the options.
+  std::span<const RowAccess> accesses;
+  std::size_t validated_access_count = 0;
+  // If there are any, the execution must be repeated with them, and all other output is only a
+  // prediction.
+  std::span<const RowAccess> missing_accesses;
+  std::optional<PartitionId> home_partition;  // Of the home operation's row, if it was reached.
+};
+
+// Evaluates operations without changing the store. Each operation sees the writes of the earlier
+// ones. Deterministic. Keep one for each thread: it reuses its buffers, so small transactions
+// allocate nothing. Not thread-safe.
+class Executor {
+ public:
+  Executor();
+  ~Executor();
+
+  // Replaces the output. Fails with kSchemaChanged if the program's schema version is not that of
+  // the store. After an error, the transaction must abort.
+  Status execute(const RowStore& store, const BoundProgram& program,
+                 const ExecutionOptions& options);
+
+  // Like `execute` for all operations and index changes, in whichever partition. `program` is null
+  // if there is only a read set.
+  Status execute_dependent(const BoundProgram* program, const DependentOptions& options);
+  // Replaces the output. Its results are FetchedRows for the encoded `accesses`, and its memory
+  // growth is what they reserve.
+  Status fetch_rows(const RowStore& store, ByteView accesses, RowVersion partition_version,
+                    std::uint64_t memory_limit);
+
+  // Empties the output, for a participant that has only index changes.
+  void reset();
+  // Adds to the write set, the reads and the memory growth of the output. `changes` are all of the
+  // transaction's changes for this partition, in any order, and may be the output's own. Fails
+  // with kDuplicateKey or kOutOfMemory.
+  Status execute_index_changes(const RowStore& store, std::span<const IndexChange> changes,
+                               std::uint64_t memory_limit = kNoMemoryLimit);
+
+  [[nodiscard]] const ExecutionOutput& get_output() const { return output_; }
+
+ private:
+  struct Workspace;
+
+  Status start_program(const RowStore& store, const BoundProgram& program);
+  Status run_dependent_operations(const RowStore& store, const BoundProgram& program);
+
+  ExecutionOutput output_;
+  std::unique_ptr<Workspace> workspace_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "engine/storage/row_allocator.h"
+#include "engine/storage/row_index.h"
+
+namespace tessdb {
+
+// Extendible hashing. The high bits of a hash select a 4 KiB segment, which is a linear-probing
+// table. Growth splits one segment at a time and reads no row, so it causes no pause. A row's
+// position is its hash, which neither splits nor merges change.
+class HashIndex final : public RowIndex, private BlockOwner {
+  struct Segment;
+
+ public:
+  // A lookup that has not read the index yet. It is valid until the next insertion or removal.
+  struct Probe {
+    Segment* const* segment;
+    std::uint64_t hash;
+  };
+
+  HashIndex(RowAllocator& allocator, std::uint64_t seed) : BlockOwner(allocator), seed_(seed) {}
+  HashIndex(const HashIndex&) = delete;
+  ~HashIndex() override;
+
+  [[nodiscard]] Row** find_slot(ByteView key) const override;
+  Row* put_row(Row* row) override;
+  Row* remove_row(ByteView key) override;
+  void visit_rows(TableCursor& cursor, RowVisitor visit) const override;
+  [[nodiscard]] std::string get_position(ByteView key) const override;
+
+  // Precondition: the index is not empty.
+  [[nodiscard]] Probe make_probe(ByteView key) const;
+  // `probes` may belong to different indexes.
+  static void prefetch_entries(std::span<const Probe> probes);
+  static void prefetch_rows(std::span<const Probe> probes);
+
+ private:
+  void replace_block(const void* old_address, void* new_address) override;
+  // Directs the hashes of `segment` to it.
+  void link_segment(Segment* segment);
+  [[nodiscard]] std::uint64_t hash_key(ByteView key) const;
+  [[nodiscard]] std::size_t get_directory_index(std::uint64_t hash) const;
+  [[nodiscard]] Segment& get_segment(std::uint64_t hash) const;
+  // Directs all hashes that share `depth` high bits with `hash` to a new, empty segment.
+  void create_segment(std::uint64_t hash, unsigned depth);
+  // Moves the entries of a segment that has left the directory to its successors, and frees it.
+  void redistribute_segment(Segment& segment);
+  void split_segment(std::uint64_t hash);
+  void merge_sparse_segments(std::uint64_t hash);
+
+  std::uint64_t seed_;
+  unsigned depth_ = 0;
+  std::vector<Segment*> directory_;  // 2^depth_ elements, or none before the first insertion.
+};
+
+}  // namespace tessdb

@@ -1,0 +1,582 @@
+#include "engine/storage/operation_runner.h"
+
+#include "engine/program/key_encoding.h"
+#include "engine/program/program_errors.h"
+#include "engine/program/result_codec.h"
+#include "engine/storage/range_bounds.h"
+#include "engine/storage/range_merger.h"
+#include "protocol/encoded_sequence.h"
+
+namespace tessdb {
+namespace {
+
+// It never reaches a client, and is short enough not to allocate.
+Status make_missing_rows_error() { return {ErrorCode::kAborted, "missing rows"}; }
+
+// Appends a result, whose values are in state.payload, and keeps it for later operations.
+ByteView add_result(const CompiledOperation& operation, const ResultHeader& header,
+                    ExecutionState& state, ExecutionOutput& output) {
+  const std::size_t offset = output.results.size();
+  const ByteView fingerprint =
+      ResultCodec::append_result(output.results, header, state.payload.get_view());
+  if (!operation.is_result_used) {
+    return fingerprint;
+  }
+  // Later rows may point to these values, so they need an address that does not change.
+  ScratchArena& arena = state.evaluator.get_arena();
+  const ByteView copy = arena.copy_bytes(output.results.get_view().substr(offset));
+  TESSDB_CHECK(ResultCodec::parse_results(copy, state.results));
+  const std::size_t value_count = std::size_t{header.row_count} * header.value_count;
+  if (operation.are_later_rows_used && state.evaluator.consume_steps(value_count)) {
+    const std::span<ValueView> values = arena.allocate_array<ValueView>(value_count);
+    Decoder decoder(copy.substr(copy.size() - state.payload.size()));
+    std::ranges::generate(values, [&] { return decoder.read<ValueView>(); });
+    state.result_values[header.operation_index] = values;
+  }
+  return fingerprint;
+}
+
+class OperationRunner {
+ public:
+  OperationRunner(const RowStore& store, const BoundProgram& program, std::uint32_t operation_index,
+                  ExecutionState& state, ExecutionOutput& output)
+      : store_(store),
+        operation_(program.get_program().operations[operation_index]),
+        route_(program.get_routes()[operation_index]),
+        table_(*operation_.table),
+        is_home_(operation_index == program.get_program().home_operation),
+        state_(state),
+        evaluator_(state.evaluator),
+        inputs_(evaluator_.get_inputs()),
+        output_(output),
+        result_{operation_index, operation_.value_count} {}
+
+  std::uint32_t run_operation() {
+    state_.key.clear();
+    state_.payload.clear();
+    inputs_.row = inputs_.new_row = {};
+    inputs_.row_version = 0;
+    if (operation_.guard == kNoExpression || check_guard()) [[likely]] {
+      select_rows();
+    } else if (operation_.key_kind == KeyKind::kAssignment) {
+      encode(state_.payload, evaluator_.evaluate_expression(operation_.key.front()));
+      result_.row_count = 1;
+    } else {
+      result_.is_skipped = true;
+    }
+    if (evaluator_.has_failed()) {
+      return 0;
+    }
+    result_.is_return = operation_.skipped_operation_count && result_.row_count > 0;
+    finish_result();
+    return result_.is_return ? *operation_.skipped_operation_count : 0;
+  }
+
+ private:
+  bool check_guard() {
+    const ValueView value =
+        evaluator_.evaluate_as_type(operation_.guard, ValueType::kBool, "only_if condition");
+    if (!evaluator_.has_failed()) {
+      return value == ValueView(true);
+    }
+    // Once rows are missing, the execution only predicts the rows that the next one may need.
+    if (state_.locator.get_missing_accesses().empty() || operation_.skipped_operation_count) {
+      return false;
+    }
+    evaluator_.clear_error();
+    return true;
+  }
+
+  void select_rows() {
+    switch (operation_.key_kind) {
+      case KeyKind::kPrimary:
+        return run_by_primary_key();
+      case KeyKind::kUnique:
+        return run_by_unique_key();
+      case KeyKind::kPrefix:
+        return run_by_prefix();
+      case KeyKind::kRange:
+        return run_by_range();
+      case KeyKind::kValues:
+      case KeyKind::kAssignment:
+        return run_without_table();
+      case KeyKind::kList:
+        return run_list();
+      case KeyKind::kScan:
+        TESSDB_CHECK(false, "a scan is not routed");
+    }
+  }
+
+  void run_without_table() {
+    result_.is_skipped = !evaluator_.check_conditions(operation_);
+    if (!result_.is_skipped) {
+      add_result_row();
+    }
+  }
+
+  void run_list() {
+    const ValueView value =
+        evaluator_.evaluate_as_type(operation_.key.front(), ValueType::kBytes, "list");
+    const ByteView list = value.is_null() ? ByteView() : value.get_string();
+    std::size_t value_count = 0;
+    const bool is_well_formed = visit_encoded<ValueView>(list, [&](ValueView) { ++value_count; });
+    const std::size_t row_count = value_count / result_.value_count;
+    if (!is_well_formed || value_count % result_.value_count != 0) {
+      evaluator_.set_error(make_error(
+          ErrorCode::kInvalidArgument,
+          "the list is not the result of encode_list for a multiple of values_per_row ({}) values",
+          result_.value_count));
+    } else if (row_count > kMaxExaminedRowCount) {
+      evaluator_.set_error(make_limit_error("list row count", row_count, kMaxExaminedRowCount));
+    } else if (const std::size_t size = output_.results.size() + list.size();
+               size > kMaxResultsSize) {
+      evaluator_.set_error(make_limit_error("size of the results", size, kMaxResultsSize));
+    } else if (evaluator_.consume_steps(value_count)) {
+      result_.row_count = row_count;
+      state_.payload.append(list);
+    }
+  }
+
+  void run_by_primary_key() {
+    if (operation_.can_insert()) {
+      key_values_ = evaluator_.get_arena().allocate_array<ValueView>(operation_.key.size()).data();
+    }
+    if (evaluator_.evaluate_key(operation_.key, table_.key_types, state_.key, key_values_)) {
+      const ByteView key = copy_key();
+      if (const std::optional<RowState> row = open_row(key, get_key_hash(key))) {
+        process_single_row(*row);
+      }
+    } else if (evaluator_.has_failed()) {
+      return;
+    } else if (operation_.can_insert()) {
+      evaluator_.set_error({ErrorCode::kNullViolation, "a primary key value is null"});
+    } else {
+      process_single_row({&table_});
+    }
+  }
+
+  void run_by_unique_key() {
+    const UniqueKey& unique_key = *operation_.unique_key;
+    const bool has_key =
+        evaluator_.evaluate_key(operation_.key, unique_key.index->key_types, state_.key);
+    if (evaluator_.has_failed()) {
+      return;
+    }
+    if (!has_key && state_.is_dependent) {
+      return process_single_row({&table_});
+    }
+    const ByteView index_key = copy_key();
+    std::optional<RowState> row;
+    if (route_.hint) {
+      row = open_row(evaluator_.get_arena().copy_bytes(*route_.hint), route_.key_hash);
+      if (row && (!encode_index_key(unique_key, row->get_stored_image(), state_.key) ||
+                  state_.key.get_view() != index_key)) {
+        row.reset();
+        report_stale_hint();
+      }
+    }
+    if (!row && !evaluator_.has_failed()) {
+      row = find_row_in_index(index_key);
+    }
+    if (row) {
+      process_single_row(*row);
+    }
+  }
+
+  // A dependent execution can go on through the index; any other cannot reach the row's partition.
+  void report_stale_hint() {
+    output_.has_stale_hint = true;
+    if (!state_.is_dependent) {
+      evaluator_.set_error({ErrorCode::kConflict, "the unique key hint is stale"});
+    }
+  }
+
+  std::optional<RowState> find_row_in_index(ByteView index_key) {
+    const Table& index = *operation_.unique_key->index;
+    const std::optional<RowSource> source = open_rows(*store_.find_table(index.id),
+                                                      {.table = index.id,
+                                                       .reads_version = operation_.reads_version,
+                                                       .columns = ~ColumnMask{0},
+                                                       .key_hash = hash_partition_key(index_key),
+                                                       .key = index_key},
+                                                      false, std::nullopt, state_, output_);
+    if (!source) {
+      return std::nullopt;
+    }
+    inputs_.row_version = source->get_version();
+    const Row* entry = source->get_row();
+    if (entry == nullptr) {
+      return RowState{&table_};
+    }
+    if (!state_.is_dependent) {
+      report_stale_hint();
+      return std::nullopt;
+    }
+    const ByteView key = evaluator_.get_arena().copy_bytes(
+        index.layout.read_column(entry->get_body().data(), 0).get_string());
+    return open_row(key, table_.hash_key(key));
+  }
+
+  void run_by_prefix() {
+    const bool has_prefix = evaluator_.evaluate_key(operation_.key, table_.key_types, state_.key);
+    const ByteView prefix = copy_key();
+    const std::int64_t row_limit = evaluate_row_limit();
+    const std::optional<KeyRange> range = has_prefix && row_limit != 0
+                                              ? evaluate_bounds(operation_, evaluator_, state_.key)
+                                              : std::nullopt;
+    if (evaluator_.has_failed()) {
+      return;
+    }
+    const std::optional<RowSource> source =
+        has_prefix ? open_source(prefix, get_key_hash(prefix), describe_range(range, row_limit),
+                                 operation_.key.size() < table_.key_types.size())
+                   : std::nullopt;
+    check_version();
+    if (!source || !range || evaluator_.has_failed()) {
+      return;
+    }
+    bool needs_more_rows = true;
+    state_.overlay.visit_range(table_, *source, *range, [&](const RowState& row) {
+      if (count_examined_row(state_) && row.get_image().is_present()) {
+        process_row(row);
+      }
+      return needs_more_rows = !evaluator_.has_failed() && result_.row_count < row_limit;
+    });
+    if (needs_more_rows && source->is_truncated()) {
+      state_.locator.extend_last_range();
+      evaluator_.set_error(make_missing_rows_error());
+    }
+  }
+
+  void run_by_range() {
+    const std::int64_t row_limit = evaluate_row_limit();
+    std::optional<KeyRange> bounds = evaluate_bounds(operation_, evaluator_, state_.key);
+    if (!bounds || evaluator_.has_failed()) {
+      return;
+    }
+    std::optional<std::uint64_t> key_hash;
+    if (!operation_.spans_partitions) {
+      state_.key.clear();
+      evaluator_.evaluate_key(std::span(operation_.key).first(table_.partition_key_length),
+                              table_.key_types, state_.key);
+      key_hash = hash_partition_key(state_.key.get_view());
+    }
+    std::int64_t missing_count = 0;
+    const bool is_complete =
+        RangeMerger(*store_.find_table(table_.id), operation_, *std::move(bounds), key_hash, state_)
+            .visit_rows(row_limit, [&](const RowState& row) {
+              if (!operation_.is_write()) {
+                process_row(row);
+              } else if (!write_range_row(row)) {
+                ++missing_count;
+              }
+              return !evaluator_.has_failed() && result_.row_count + missing_count < row_limit;
+            });
+    if (!is_complete || missing_count > 0) {
+      evaluator_.set_error(make_missing_rows_error());
+    }
+  }
+
+  // A range takes no exclusive lock and lacks some columns, so a row that passes the conditions is
+  // opened by itself. Returns false if it must be fetched.
+  bool write_range_row(const RowState& row) {
+    inputs_.row = inputs_.new_row = row.get_image();
+    if (!evaluator_.check_conditions(operation_)) {
+      result_.is_skipped = true;
+      return true;
+    }
+    const ByteView key = evaluator_.get_arena().copy_bytes(row.key);
+    const std::optional<RowState> opened = open_row(key, table_.hash_key(key));
+    opened ? process_row(*opened) : evaluator_.clear_error();
+    return opened.has_value();
+  }
+
+  std::optional<RangeAccess> describe_range(const std::optional<KeyRange>& range,
+                                            std::int64_t row_limit) {
+    if (!range || !state_.is_dependent) {
+      return std::nullopt;
+    }
+    ScratchArena& arena = evaluator_.get_arena();
+    return RangeAccess{
+        arena.copy_bytes(range->lower), arena.copy_bytes(range->upper), range->is_descending,
+        static_cast<std::uint32_t>(std::min<std::int64_t>(row_limit, kMaxExaminedRowCount + 1))};
+  }
+
+  std::int64_t evaluate_row_limit() {
+    const ValueView limit =
+        operation_.row_limit == kNoExpression
+            ? ValueView()
+            : evaluator_.evaluate_as_type(operation_.row_limit, ValueType::kInt64, "row limit");
+    if (limit.get_bits() < 0) {
+      evaluator_.set_error(make_error(ErrorCode::kInvalidArgument,
+                                      "row limit is {}; expected at least 0", limit.get_bits()));
+    }
+    return limit.is_null() ? INT64_MAX : limit.get_bits();
+  }
+
+  ByteView copy_key() { return evaluator_.get_arena().copy_bytes(state_.key.get_view()); }
+
+  [[nodiscard]] std::uint64_t get_key_hash(ByteView key) const {
+    return route_.is_known ? route_.key_hash : table_.hash_key(key);
+  }
+
+  std::optional<RowSource> open_source(ByteView key, std::uint64_t key_hash,
+                                       const std::optional<RangeAccess>& range, bool is_prefix) {
+    if (is_home_ && state_.is_dependent) {
+      output_.home_partition = state_.locator.get_partition(table_, key_hash);
+    }
+    const std::optional<RowSource> source = open_rows(
+        *store_.find_table(table_.id),
+        {table_.id, is_prefix, operation_.reads_version, operation_.read_columns, key_hash, 0, key},
+        operation_.is_write(), range, state_, output_, operation_.moved_indexes);
+    inputs_.row_version = source ? source->get_version() : 0;
+    return source;
+  }
+
+  std::optional<RowState> open_row(ByteView key, std::uint64_t key_hash) {
+    const std::optional<RowSource> source = open_source(key, key_hash, std::nullopt, false);
+    return source ? std::optional(state_.overlay.find_row(table_, key, source->get_row()))
+                  : std::nullopt;
+  }
+
+  void check_version() {
+    if (operation_.expected_version != kNoExpression &&
+        evaluator_.evaluate_as_type(operation_.expected_version, ValueType::kInt64,
+                                    "expected version") != ValueView(inputs_.row_version)) {
+      evaluator_.set_error({ErrorCode::kConflict, "the version differs from the expected version"});
+    }
+  }
+
+  void process_single_row(const RowState& row) {
+    check_version();
+    process_row(row);
+  }
+
+  void process_row(const RowState& row) {
+    inputs_.row = inputs_.new_row = row.get_image();
+    std::span<ValueView> proposed_row;
+    if (operation_.conditions_read_new_row) {
+      proposed_row = build_proposed_row();
+    }
+    if (!evaluator_.check_conditions(operation_)) {
+      result_.is_skipped = true;
+      return;
+    }
+    if (!inputs_.row.is_present() && !operation_.can_insert()) {
+      return;
+    }
+    if (operation_.is_write()) {
+      const ValueView* values = build_new_row(proposed_row).data();
+      if (evaluator_.has_failed()) {
+        return;
+      }
+      state_.overlay.write_row(row, values, assigned_columns_, result_.operation_index);
+      inputs_.new_row = {.values = values};
+    }
+    add_result_row();
+  }
+
+  void add_result_row() {
+    ++result_.row_count;
+    const std::size_t used_size = std::min(output_.results.size(), kMaxResultsSize);
+    evaluator_.append_returned_values(operation_, state_.payload, kMaxResultsSize - used_size);
+  }
+
+  // Returns the row after the operation; empty if there is none.
+  std::span<ValueView> build_new_row(std::span<ValueView> proposed_row) {
+    if (operation_.kind == OperationKind::kErase) {
+      return {};
+    }
+    if (!is_insertion_attempted()) {
+      return build_updated_row(operation_.assignments);
+    }
+    if (proposed_row.empty()) {
+      proposed_row = build_proposed_row();
+    }
+    if (!inputs_.row.is_present()) {
+      return proposed_row;
+    }
+    if (operation_.kind == OperationKind::kInsert) {
+      evaluator_.set_error(
+          {ErrorCode::kDuplicateKey, "a row with this primary key already exists"});
+      return {};
+    }
+    return build_updated_row(operation_.conflict_assignments);
+  }
+
+  // An upsert without conflict assignments is a plain update of an existing row.
+  [[nodiscard]] bool is_insertion_attempted() const {
+    return !inputs_.row.is_present() || operation_.kind == OperationKind::kInsert ||
+           !operation_.conflict_assignments.empty();
+  }
+
+  std::span<ValueView> allocate_row() {
+    evaluator_.consume_steps(table_.layout.get_column_count());
+    return evaluator_.get_arena().allocate_array<ValueView>(table_.layout.get_column_count());
+  }
+
+  std::span<ValueView> build_proposed_row() {
+    const std::span<ValueView> values = allocate_row();
+    assigned_columns_ = ~ColumnMask{0};
+    for (std::size_t index = 0; index < values.size(); ++index) {
+      values[index] = table_.layout.get_default(index);
+    }
+    for (std::size_t index = 0; index < table_.key_columns.size(); ++index) {
+      values[table_.key_columns[index]] =
+          inputs_.row.is_present() ? key_values_[index]
+                                   : fit_to_column(key_values_[index], table_.key_columns[index]);
+    }
+    assign_columns(operation_.assignments, values);
+    if (is_insertion_attempted()) {
+      check_constraints(values);
+    }
+    inputs_.new_row = {.values = values.data()};
+    return values;
+  }
+
+  std::span<ValueView> build_updated_row(const std::vector<CompiledAssignment>& assignments) {
+    const std::span<ValueView> values = allocate_row();
+    if (inputs_.row.values != nullptr) {
+      std::copy_n(inputs_.row.values, values.size(), values.begin());
+    } else {
+      table_.layout.read_columns(inputs_.row.body, values);
+    }
+    assign_columns(assignments, values);
+    check_constraints(values);
+    return values;
+  }
+
+  void assign_columns(const std::vector<CompiledAssignment>& assignments,
+                      std::span<ValueView> values) {
+    for (const auto& [column_index, root] : assignments) {
+      values[column_index] = fit_to_column(evaluator_.evaluate_expression(root), column_index);
+      assigned_columns_ |= get_column_bit(column_index);
+    }
+  }
+
+  ValueView fit_to_column(ValueView value, std::uint16_t column_index) {
+    const bool is_unchanged = (value.get_type() == table_.layout.get_type(column_index) &&
+                               !table_.fitted_columns[column_index]) ||
+                              value.is_null();
+    return is_unchanged ? value
+                        : evaluator_.assign_to_column(value, table_.schema.columns[column_index]);
+  }
+
+  void check_constraints(std::span<const ValueView> values) {
+    for (const std::uint16_t column_index : table_.required_columns) {
+      if (values[column_index].is_null()) {
+        evaluator_.set_error(make_error(ErrorCode::kNullViolation, "column '{}' cannot be null",
+                                        table_.schema.columns[column_index].name));
+        return;
+      }
+    }
+    // The defaults of added columns must not make an existing row too large.
+    const RowLayout& layout = table_.layout;
+    if (layout.compute_body_size(values) > kMaxRowSize) [[unlikely]] {
+      if (const std::size_t size = layout.compute_body_size(layout.omit_defaults(values));
+          size > kMaxRowSize) {
+        evaluator_.set_error(make_limit_error("row size", size, kMaxRowSize));
+      }
+    }
+    if (!table_.checks.empty()) {
+      evaluate_checks(values);
+    }
+  }
+
+  void evaluate_checks(std::span<const ValueView> values) {
+    const EvaluationInputs operation_inputs = std::exchange(
+        inputs_, {.expressions = &table_.expressions, .row = {.values = values.data()}});
+    for (std::size_t index = 0; index < table_.checks.size(); ++index) {
+      if (evaluator_.evaluate_as_type(table_.checks[index], ValueType::kBool, "check") ==
+          ValueView(false)) {
+        evaluator_.set_error(make_error(ErrorCode::kCheckViolation, "the row violates check '{}'",
+                                        table_.schema.checks[index].name));
+      }
+    }
+    inputs_ = operation_inputs;
+  }
+
+  void finish_result() {
+    if (operation_.returns_version) {
+      result_.version = inputs_.row_version;
+    }
+    const ByteView fingerprint = add_result(operation_, result_, state_, output_);
+    if (operation_.expected_result != kNoExpression &&
+        evaluator_.evaluate_as_type(operation_.expected_result, ValueType::kBytes,
+                                    "expected result") != ValueView(Bytes{fingerprint})) {
+      evaluator_.set_error({ErrorCode::kConflict, "the result differs from the expected result"});
+    }
+  }
+
+  const RowStore& store_;
+  const CompiledOperation& operation_;
+  const OperationRoute& route_;
+  const Table& table_;
+  const bool is_home_;
+  ExecutionState& state_;
+  Evaluator& evaluator_;
+  EvaluationInputs& inputs_;
+  ExecutionOutput& output_;
+  ResultHeader result_;
+  ColumnMask assigned_columns_ = 0;
+  ValueView* key_values_ = nullptr;  // Of an insert or upsert.
+};
+
+}  // namespace
+
+std::uint32_t run_operation(const RowStore& store, const BoundProgram& program,
+                            std::uint32_t operation_index, ExecutionState& state,
+                            ExecutionOutput& output) {
+  return OperationRunner(store, program, operation_index, state, output).run_operation();
+}
+
+std::optional<RowSource> open_rows(const TableStore& table, RowRead read, bool is_write,
+                                   const std::optional<RangeAccess>& range, ExecutionState& state,
+                                   ExecutionOutput& output, std::uint32_t moved_indexes) {
+  if (!state.is_dependent) [[likely]] {
+    const RowSource source(table, read);
+    read.version = source.get_version();
+    add_read(output, read);
+    return source;
+  }
+  const std::optional<RowSource> source = state.locator.open_rows(
+      table, {.partition = state.locator.get_partition(table.get_table(), read.key_hash),
+              .is_exclusive = is_write,
+              .is_reference = table.get_table().schema.is_reference,
+              .reserved_bytes = is_write ? kDefaultReservedBytes : 0,
+              .moved_indexes = moved_indexes,
+              .read = read,
+              .range = range});
+  if (!source) {
+    state.evaluator.set_error(make_missing_rows_error());
+  }
+  return source;
+}
+
+bool count_examined_row(ExecutionState& state) {
+  if (++state.examined_row_count > kMaxExaminedRowCount) {
+    state.evaluator.set_error(
+        make_limit_error("examined row count", state.examined_row_count, kMaxExaminedRowCount));
+  }
+  return !state.evaluator.has_failed();
+}
+
+void skip_operation(const CompiledOperation& operation, std::uint32_t operation_index,
+                    ExecutionState& state, ExecutionOutput& output) {
+  state.payload.clear();
+  add_result(operation, {operation_index, operation.value_count, 0, true}, state, output);
+}
+
+bool encode_index_key(const UniqueKey& unique_key, const RowImage& row, Buffer& key) {
+  key.clear();
+  for (const std::uint16_t column_index : unique_key.columns) {
+    const ValueView value = row.get_column(column_index);
+    if (value.is_null()) {
+      return false;
+    }
+    append_key_value(key, value);
+  }
+  return true;
+}
+
+}  // namespace tessdb

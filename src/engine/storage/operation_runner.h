@@ -1,0 +1,48 @@
+#pragma once
+
+#include "engine/storage/executor.h"
+#include "engine/storage/overlay.h"
+
+namespace tessdb {
+
+// The state that the operations of one execution share.
+struct ExecutionState {
+  Evaluator evaluator;  // Holds the error and the arena.
+  Overlay overlay;
+  std::vector<OperationResult> results;  // Of the operations whose results are used.
+  std::vector<std::span<const ValueView>> result_values;
+  bool is_dependent = false;  // Rows are opened through `locator`.
+  RowLocator locator;
+  std::size_t examined_row_count = 0;
+  Buffer key;      // Scratch space.
+  Buffer payload;  // Scratch space.
+};
+
+// Runs one operation: adds its writes to the overlay, and its read and its result to `output`.
+// state.evaluator reports an error. Returns the number of later operations to skip.
+std::uint32_t run_operation(const RowStore& store, const BoundProgram& program,
+                            std::uint32_t operation_index, ExecutionState& state,
+                            ExecutionOutput& output);
+
+// Returns the stored rows of a read or write in `table`, and records the read. Returns
+// std::nullopt, with an error in state.evaluator, if a dependent execution lacks them.
+std::optional<RowSource> open_rows(const TableStore& table, RowRead read, bool is_write,
+                                   const std::optional<RangeAccess>& range, ExecutionState& state,
+                                   ExecutionOutput& output, std::uint32_t moved_indexes = 0);
+
+// Returns false, with an error in state.evaluator, beyond kMaxExaminedRowCount or after any error.
+bool count_examined_row(ExecutionState& state);
+
+// Adds the result of an operation that a return has skipped.
+void skip_operation(const CompiledOperation& operation, std::uint32_t operation_index,
+                    ExecutionState& state, ExecutionOutput& output);
+
+// Replaces `key` with the entry of `row` in `unique_key`. Returns false if the row has none.
+bool encode_index_key(const UniqueKey& unique_key, const RowImage& row, Buffer& key);
+
+inline void add_read(ExecutionOutput& output, const RowRead& read) {
+  output.reads.push_back(read);
+  output.read_version = std::max(output.read_version, read.version);
+}
+
+}  // namespace tessdb

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "engine/program/evaluator.h"
+#include "engine/storage/row_locator.h"
+
+namespace tessdb {
+
+// A row as a transaction sees it.
+struct RowState {
+  static constexpr std::uint32_t kNotWritten = UINT32_MAX;
+
+  [[nodiscard]] RowImage get_stored_image() const {
+    return {&table->layout, stored != nullptr ? stored->get_body().data() : nullptr};
+  }
+  [[nodiscard]] RowImage get_image() const {
+    return overlay_index == kNotWritten ? get_stored_image() : RowImage{.values = values};
+  }
+
+  const Table* table = nullptr;
+  ByteView key;
+  const Row* stored = nullptr;        // Null if the store has no such row.
+  const ValueView* values = nullptr;  // Of a written row: all columns, or null if it is erased.
+  std::uint32_t overlay_index = kNotWritten;
+  std::uint32_t operation_index = 0;  // Of the last write.
+  ColumnMask assigned_columns = 0;    // The other columns of `values` are those of `stored`.
+};
+
+// The rows that one transaction has written, on top of the store. It owns no keys or values.
+class Overlay {
+ public:
+  void clear();
+
+  // `stored` is the row with `key` before the transaction, or nullptr.
+  RowState find_row(const Table& table, ByteView key, const Row* stored);
+  // Visits the existing rows of `range` in order until `visit` returns false. It also visits erased
+  // rows, so that the caller can bound its work. `visit` may call write_row, but not find_row.
+  void visit_range(const Table& table, const RowSource& source, const KeyRange& range,
+                   absl::FunctionRef<bool(const RowState&)> visit);
+  // `row` comes from find_row or visit_range. Null `values` erase it.
+  void write_row(const RowState& row, const ValueView* values, ColumnMask assigned_columns,
+                 std::uint32_t operation_index);
+
+  // In the order of their first writes.
+  [[nodiscard]] const std::vector<RowState>& get_written_rows() const { return rows_; }
+
+ private:
+  void update_sorted_index();
+
+  std::vector<RowState> rows_;
+  // Covers a prefix of `rows_`. Small transactions never build it.
+  absl::btree_map<std::pair<TableId, ByteView>, std::uint32_t> sorted_index_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "engine/storage/row_allocator.h"
+
+namespace tessdb {
+
+// The memory of the RowStores of one worker. They share it, so that a partition costs no partly
+// filled page. Not thread-safe.
+class RowMemory {
+ public:
+  // The sums over the stores.
+  struct Contents {
+    std::uint64_t logical_bytes = 0;
+    std::uint64_t garbage_bytes = 0;
+  };
+
+  StoreAllocators& get_allocators() { return allocators_; }
+
+  // The stores report each change of their logical size by a write.
+  void record_growth(std::int64_t bytes) { recent_growth_ += bytes; }
+  // Limits the growth of all stores together from now on.
+  void set_growth_limit(std::int64_t bytes) {
+    growth_limit_ = bytes;
+    recent_growth_ = 0;
+  }
+  [[nodiscard]] std::int64_t get_remaining_growth() const { return growth_limit_ - recent_growth_; }
+
+  // Includes free blocks and garbage.
+  [[nodiscard]] std::uint64_t get_allocated_bytes() const;
+  // Returns the free blocks beyond an allowance. They count toward the memory limit.
+  [[nodiscard]] std::uint64_t count_excess_bytes(const Contents& contents) const;
+
+  // Moves a bounded number of rows if free blocks take much memory, and sooner above
+  // `memory_limit`. It counts as a mutation of every store. Returns true if work remains. Call it
+  // in each poll.
+  bool compact_rows(const Contents& contents, std::uint64_t memory_limit);
+
+ private:
+  StoreAllocators allocators_;
+  std::int64_t growth_limit_ = 0;
+  std::int64_t recent_growth_ = 0;
+};
+
+}  // namespace tessdb

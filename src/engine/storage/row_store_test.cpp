@@ -1,0 +1,235 @@
+#include <gtest/gtest.h>
+
+#include <random>
+#include <set>
+
+#include "engine/storage/row_memory.h"
+#include "engine/storage/table_scan.h"
+#include "engine/storage/table_store.h"
+#include "engine/storage/test_database.h"
+
+namespace tessdb {
+namespace {
+
+// Everything in which two replicas must agree.
+auto describe_store(const RowStore& store) {
+  std::vector<TableStore::StripeVersions> stripes;
+  for (TableId id{1}; id < store.get_catalog().get_next_table_id(); ++id.value) {
+    if (const TableStore* table = store.find_table(id)) {
+      stripes.push_back(table->list_stripe_versions());
+    }
+  }
+  return std::tuple(TestDatabase::compute_digest(store), store.get_logical_bytes(),
+                    store.get_row_count(), stripes);
+}
+
+class RowStoreTest : public testing::Test {
+ protected:
+  struct LogEntry {
+    Catalog catalog;
+    std::string write_set;
+    RowVersion version;
+  };
+
+  RowStoreTest() {
+    create_test_tables(database_);
+    write_random_rows(3000);
+  }
+
+  // Writes rows of all partitioned tables, including the last column, with varying sizes.
+  LogEntry write_random_rows(int count, int erase_percent = 25) {
+    Program program;
+    for (const auto& [name, table] : database_.get_catalog().get_tables()) {
+      for (int index = 0; index < count && !table->schema.is_reference; ++index) {
+        const KeySelector key = table->is_ordered() ? KeySelector{random_() % 50, random_() % 40}
+                                                    : KeySelector{random_() % 2000};
+        const ColumnSchema& last = table->schema.columns.back();
+        if (static_cast<int>(random_() % 100) < erase_percent) {
+          program.erase(name, key);
+        } else if (random_() % 2 == 0) {
+          program.upsert(name, key).set(
+              last.name, ValueView(last.type, std::string(random_() % 4 * 30, 'a' + index % 26)));
+        } else {
+          program.upsert(name, key).set(table->schema.columns[2].name, random_() % 1000);
+        }
+      }
+    }
+    EXPECT_EQ(to_string(database_.commit(program)), "ok");
+    return {database_.get_catalog(),
+            std::string(database_.executors[0].get_output().write_set.get_view()),
+            database_.version};
+  }
+
+  void change_catalog(const CatalogChange& change) {
+    ASSERT_TRUE(database_.change_catalog(change).is_ok());
+  }
+
+  void change_catalog_randomly(int step) {
+    const std::string table = random_() % 2 == 0 ? "account" : "session";
+    if (step % 7 == 3) {
+      change_catalog(
+          AddColumn{table, {fmt::format("c{}", random_()), ValueType::kText, true, "default"}});
+    } else if (step == 40) {
+      change_catalog(DropTable{"session"});
+      change_catalog(CreateTable{make_session_schema()});
+    }
+  }
+
+  static void replay_entry(const LogEntry& entry, RowStore& store) {
+    store.set_catalog(entry.catalog);
+    store.release_dropped_tables();
+    ASSERT_TRUE(store.apply(entry.write_set, entry.version, nullptr));
+  }
+
+  std::unique_ptr<TableScan> open_scan(const std::string& table, std::size_t memory_limit = kGiB) {
+    Program program;
+    program.scan(table).skip_unless(column("id") % parameter(0) != 0).returning_all_columns();
+    return *TableScan::create(store_, *compile_program(program, store_.get_catalog()),
+                              encode_to_string(ValueView(3)), memory_limit);
+  }
+
+  static std::multiset<std::string> read_all_pages(TableScan& scan,
+                                                   const std::function<void()>& run_between_pages) {
+    std::multiset<std::string> rows;
+    for (bool has_more = true; has_more;) {
+      run_between_pages();
+      Buffer page;
+      has_more = *scan.read_page(page, 4000);
+      ResultSet results;
+      EXPECT_TRUE(results.parse(page.get_view()).is_ok());
+      for (const ResultRow& row : results[0].get_rows()) {
+        rows.insert(encode_to_string(row));
+      }
+    }
+    return rows;
+  }
+
+  TestDatabase database_;
+  RowStore& store_ = database_.stores[0];
+  std::mt19937 random_{1};
+};
+
+TEST_F(RowStoreTest, RevertRestoresRowsVersionsAndCatalog) {
+  const auto initial_state = describe_store(store_);
+  std::vector<std::pair<Catalog, std::string>> history;
+  for (int step = 0; step < 50; ++step) {
+    const Catalog catalog = store_.get_catalog();
+    change_catalog_randomly(step);
+    database_.undo.clear();
+    write_random_rows(50);
+    write_random_rows(50);
+    history.emplace_back(catalog, database_.undo.get_view());
+  }
+  for (; !history.empty(); history.pop_back()) {
+    store_.revert(history.back().second);
+    store_.set_catalog(history.back().first);
+  }
+  EXPECT_EQ(describe_store(store_), initial_state);
+}
+
+TEST_F(RowStoreTest, FuzzySnapshotRestoresAsCheckpointAndAsCopy) {
+  for (const std::size_t piece_size : {8000, 5000, 2000}) {
+    RowStore copy(2), restored(4);
+    copy.set_catalog(store_.get_catalog());
+    restored.set_catalog(store_.get_catalog());
+    std::vector<LogEntry> log;
+    RowSnapshotCursor cursor(store_);
+    for (Buffer piece; cursor.read_piece(piece, piece_size); piece.clear()) {
+      ASSERT_TRUE(copy.install_piece(piece.get_view()).is_ok());
+      ASSERT_TRUE(restored.install_piece(piece.get_view()).is_ok());
+      change_catalog_randomly(static_cast<int>(log.size()));
+      store_.release_dropped_tables();
+      log.push_back(write_random_rows(40));
+      replay_entry(log.back(), copy);
+    }
+    for (const LogEntry& entry : log) {
+      replay_entry(entry, restored);
+    }
+    EXPECT_EQ(describe_store(copy), describe_store(store_));
+    EXPECT_EQ(describe_store(restored), describe_store(store_));
+  }
+}
+
+TEST_F(RowStoreTest, ScanShowsItsSnapshotWhileTheIndexGrowsAndShrinks) {
+  for (const char* table : {"account", "session"}) {
+    const auto expected_rows = read_all_pages(*open_scan(table), [] {});
+    ASSERT_GT(expected_rows.size(), 500);
+    const auto scan = open_scan(table);
+    database_.observe_write_set = [&](ByteView write_set) { scan->preserve_rows(write_set); };
+    change_catalog(AddColumn{table, {"added", ValueType::kText}});
+    int step = 0;
+    EXPECT_EQ(read_all_pages(*scan, [&] { write_random_rows(600, step++ % 20 < 10 ? 100 : 0); }),
+              expected_rows);
+    database_.observe_write_set = nullptr;
+    write_random_rows(3000);
+  }
+}
+
+TEST_F(RowStoreTest, ScanFailsAtItsMemoryLimitOrAfterADrop) {
+  const auto limited_scan = open_scan("account", 1000);
+  database_.observe_write_set = [&](ByteView write_set) { limited_scan->preserve_rows(write_set); };
+  write_random_rows(100);
+  Buffer page;
+  EXPECT_EQ(limited_scan->read_page(page, 1).get_code(), ErrorCode::kOutOfMemory);
+  const auto scan = open_scan("account");
+  change_catalog(DropTable{"account"});
+  EXPECT_EQ(scan->read_page(page, 1).get_code(), ErrorCode::kSchemaChanged);
+}
+
+TEST_F(RowStoreTest, DigestIgnoresConcurrentWrites) {
+  const std::uint64_t expected_digest = TestDatabase::compute_digest(store_);
+  const std::uint64_t expected_row_count = store_.get_row_count();
+  DigestCursor cursor(store_);
+  database_.observe_write_set = [&](ByteView write_set) { cursor.begin_write(write_set); };
+  while (cursor.digest_rows(5000)) {
+    cursor.finish_write(write_random_rows(50).write_set);
+  }
+  EXPECT_EQ(cursor.get_digest(), expected_digest);
+  EXPECT_EQ(cursor.get_row_count(), expected_row_count);
+  EXPECT_NE(TestDatabase::compute_digest(store_), expected_digest);
+}
+
+TEST_F(RowStoreTest, ClearFreesMemoryIncrementally) {
+  Program program;
+  for (int id = 0; id < 2000; ++id) {
+    program.upsert("account", {id}).set("data", parameter(0));
+  }
+  ASSERT_TRUE(database_.commit(program, {Bytes{std::string(10000, 'x')}}).is_ok());
+  store_.clear();
+  EXPECT_EQ(describe_store(store_), describe_store(RowStore()));
+  EXPECT_GT(store_.get_memory().get_allocated_bytes(), 19 * kMiB);
+  int step_count = 0;
+  while (store_.free_garbage(100)) {
+    ++step_count;
+  }
+  EXPECT_GT(step_count, 30);
+  // The allocators keep their small first chunks and one free huge page.
+  EXPECT_LE(store_.get_memory().get_allocated_bytes(), 4 * kMiB + 64 * kKiB);
+}
+
+TEST_F(RowStoreTest, ExpiryVisitsOnlyExpiredRows) {
+  change_catalog(CreateTable{{.name = "event",
+                              .columns = {{"id"}, {"expires_at", ValueType::kTimestamp}},
+                              .primary_key = {"id"},
+                              .expiry_column = "expires_at"}});
+  Program program;
+  program.insert("event", {-1});
+  for (int id = 0; id < 1000; ++id) {
+    program.insert("event", {id}).set("expires_at", Timestamp(std::chrono::seconds(id)));
+  }
+  ASSERT_TRUE(database_.commit(program).is_ok());
+  const std::uint64_t row_count = store_.get_row_count();
+  ExpiryCursor cursor;
+  Program erasures;
+  const auto erase_row = [&](const Table& table, std::span<const ValueView> key) {
+    EXPECT_LE(key[0].get_int64(), 299);
+    erasures.erase(table.schema.name, {key[0]});
+  };
+  while (cursor.visit_expired_rows(store_, Timestamp(std::chrono::seconds(299)), 64, erase_row)) {
+  }
+  ASSERT_TRUE(database_.commit(erasures).is_ok());
+  EXPECT_EQ(store_.get_row_count(), row_count - 300);
+}
+
+}  // namespace
+}  // namespace tessdb

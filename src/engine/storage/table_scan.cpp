@@ -1,0 +1,175 @@
+#include "engine/storage/table_scan.h"
+
+#include <map>
+
+#include "engine/program/program_errors.h"
+#include "engine/program/result_codec.h"
+#include "engine/storage/table_store.h"
+
+namespace tessdb {
+namespace {
+
+// Keeps a page within kMaxExaminedRowCount and kMaxResultsSize.
+constexpr std::size_t kMaxPageBytes = 4 * kMiB;
+// A row's long strings cost only if they are returned or are operands.
+constexpr std::size_t kBytesPerExaminedRow = 128;
+constexpr std::size_t kBeforeImageOverhead = 160;
+
+class TableScanImpl final : public TableScan {
+ public:
+  TableScanImpl(const RowStore& store, std::shared_ptr<const CompiledProgram> program,
+                ByteView parameters, std::size_t memory_limit)
+      : store_(store),
+        program_(std::move(program)),
+        operation_(program_->operations.front()),
+        parameters_(parameters),
+        memory_limit_(memory_limit) {}
+
+  Status bind_parameters() { return bound_program_.set_parameters(*program_, parameters_); }
+
+  void preserve_rows(ByteView write_set) override {
+    const TableStore* table = store_.find_table(operation_.table->id);
+    visit_writes(write_set, [&](const RowWrite& write) {
+      if (table != nullptr && write.table == table->get_id() && error_.is_ok()) {
+        preserve_row(*table, write.key);
+      }
+    });
+  }
+
+  Result<bool> read_page(Buffer& output, std::size_t target_bytes) override {
+    TESSDB_RETURN_IF_ERROR(error_);
+    const TableStore* table = store_.find_table(operation_.table->id);
+    if (table == nullptr) {
+      return make_error(ErrorCode::kSchemaChanged, "table '{}' was dropped during the scan",
+                        operation_.table->schema.name);
+    }
+    page_ = {0, static_cast<std::uint32_t>(operation_.returned_values.size())};
+    values_.clear();
+    examined_bytes_ = 0;
+    target_bytes_ = std::clamp<std::size_t>(target_bytes, 1, kMaxPageBytes);
+    examine_passed_images(*table);
+    if (has_capacity()) {
+      examine_stored_rows(*table);
+      examine_passed_images(*table);
+    }
+    TESSDB_RETURN_IF_ERROR(error_);
+    ResultCodec::append_result(output, page_, values_.get_view());
+    return !cursor_.is_finished || !before_images_.empty();
+  }
+
+ private:
+  struct BeforeImage {
+    RowVersion version = 0;
+    std::string body;  // Empty if the row was absent.
+  };
+  using ImageKey = std::pair<std::string, std::string>;  // The row's position and key.
+
+  static ImageKey make_image_key(const TableStore& table, ByteView key) {
+    return {table.get_index().get_position(key), std::string(key)};
+  }
+
+  static std::size_t get_image_size(const ImageKey& key, const BeforeImage& image) {
+    return kBeforeImageOverhead + key.first.size() + key.second.size() + image.body.size();
+  }
+
+  void preserve_row(const TableStore& table, ByteView key) {
+    ImageKey image_key = make_image_key(table, key);
+    if (cursor_.has_visited(image_key.first) || before_images_.contains(image_key)) {
+      return;
+    }
+    BeforeImage image;
+    if (const Row* row = table.find_row(key)) {
+      image = {row->version, std::string(row->get_body())};
+    }
+    image_bytes_ += get_image_size(image_key, image);
+    before_images_.emplace(std::move(image_key), std::move(image));
+    if (image_bytes_ > memory_limit_) {
+      error_ = make_error(ErrorCode::kOutOfMemory,
+                          "the before-images of the scan of '{}' exceed the limit of {} bytes",
+                          operation_.table->schema.name, memory_limit_);
+      before_images_.clear();
+    }
+  }
+
+  [[nodiscard]] bool has_capacity() const {
+    return error_.is_ok() && std::max(examined_bytes_, values_.size()) < target_bytes_;
+  }
+
+  void examine_stored_rows(const TableStore& table) {
+    table.get_index().visit_rows(cursor_, [&](const Row& row) {
+      examined_bytes_ += kBytesPerExaminedRow;
+      if (before_images_.empty() ||
+          !before_images_.contains(make_image_key(table, row.get_key()))) {
+        examine_row(table, row.get_body(), row.version);
+      }
+      return has_capacity();
+    });
+  }
+
+  // An image hides its stored row until the cursor has passed it.
+  void examine_passed_images(const TableStore& table) {
+    while (has_capacity() && !before_images_.empty() &&
+           cursor_.has_visited(before_images_.begin()->first.first)) {
+      const auto entry = before_images_.extract(before_images_.begin());
+      const BeforeImage& image = entry.mapped();
+      const std::size_t size = get_image_size(entry.key(), image);
+      image_bytes_ -= size;
+      examined_bytes_ += size;
+      if (!image.body.empty()) {
+        examine_row(table, image.body, image.version);
+      }
+    }
+  }
+
+  // Uses the store's layout, because a row may have columns that were added after compilation.
+  void examine_row(const TableStore& table, ByteView body, RowVersion version) {
+    evaluator_.reset(&program_->expressions, bound_program_.get_parameters());
+    EvaluationInputs& inputs = evaluator_.get_inputs();
+    inputs.row = inputs.new_row = {&table.get_table().layout, body.data()};
+    inputs.row_version = version;
+    if (evaluator_.check_conditions(operation_)) {
+      evaluator_.append_returned_values(operation_, values_, kMaxResultsSize);
+      ++page_.row_count;
+    }
+    examined_bytes_ += evaluator_.get_step_count();
+    if (evaluator_.has_failed()) {
+      error_ = add_operation_context(evaluator_.get_error(), 0, operation_.table->schema.name);
+    }
+  }
+
+  const RowStore& store_;
+  const std::shared_ptr<const CompiledProgram> program_;
+  const CompiledOperation& operation_;
+  const std::string parameters_;
+  const std::size_t memory_limit_;
+  BoundProgram bound_program_;
+  Evaluator evaluator_;
+  TableCursor cursor_;
+  std::map<ImageKey, BeforeImage> before_images_;
+  std::size_t image_bytes_ = 0;
+  Status error_;
+
+  // The page under construction.
+  ResultHeader page_;
+  Buffer values_;
+  std::size_t examined_bytes_ = 0;
+  std::size_t target_bytes_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<TableScan>> TableScan::create(const RowStore& store,
+                                                     std::shared_ptr<const CompiledProgram> program,
+                                                     ByteView parameters,
+                                                     std::size_t memory_limit) {
+  if (!program->is_scan) {
+    return Status(ErrorCode::kInvalidArgument,
+                  "the program of a scan must come from Program::scan");
+  }
+  TESSDB_RETURN_IF_ERROR(program->check_schema_version(store.get_catalog()));
+  auto scan = std::make_unique<TableScanImpl>(store, std::move(program), parameters, memory_limit);
+  TESSDB_RETURN_IF_ERROR(scan->bind_parameters());
+  return std::unique_ptr<TableScan>(std::move(scan));
+}
+
+}  // namespace tessdb

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "engine/storage/ordered_index.h"
+#include "engine/storage/table_indexes.h"
+#include "engine/storage/write_set.h"
+
+namespace tessdb {
+
+// Returns what a row adds to RowStore::get_logical_bytes. The constant covers the allocator's
+// header and padding, the Row header and an index entry at the lowest load after a split.
+constexpr std::int64_t get_logical_row_size(std::size_t key_size, std::size_t body_size) {
+  return static_cast<std::int64_t>(key_size + body_size) + 72;
+}
+
+// The rows of one table in one partition. Destruction frees the index but not the rows.
+//
+// Absent rows and prefixes take their versions from a fixed number of stripes, selected by the hash
+// of the partition key. A stripe has the version of its last erasure or, in an ordered table, of
+// its last write. A collision can cause a needless conflict, but never hides one.
+class TableStore final : private BlockOwner {
+ public:
+  using StripeVersions = std::vector<std::pair<std::uint16_t, RowVersion>>;
+
+  TableStore(std::shared_ptr<const Table> table, StoreAllocators& allocators,
+             std::uint64_t hash_seed, std::uint64_t& index_bytes);
+
+  [[nodiscard]] TableId get_id() const { return id_; }
+  [[nodiscard]] const Table& get_table() const { return *table_; }
+  [[nodiscard]] const RowIndex& get_index() const { return *index_; }
+  [[nodiscard]] const TableIndexes& get_indexes() const { return indexes_; }
+  TableIndexes& get_indexes() { return indexes_; }
+  [[nodiscard]] std::uint64_t get_row_count() const { return row_count_; }
+  [[nodiscard]] std::uint64_t get_logical_bytes() const { return logical_bytes_; }
+
+  [[nodiscard]] bool is_dropped() const { return is_dropped_; }
+  void set_dropped() { is_dropped_ = true; }
+  // Ends the dropped state. Precondition: no row stores a column that `table` lacks.
+  void set_table(std::shared_ptr<const Table> table);
+
+  [[nodiscard]] const Row* find_row(ByteView key) const {
+    Row* const* slot = index_->find_slot(key);
+    return slot != nullptr ? *slot : nullptr;
+  }
+  // Returns false if `visit` ended the iteration. Unless the table is ordered, range.lower is a
+  // whole key.
+  bool visit_range(const KeyRange& range, RowVisitor visit) const;
+  // Returns null while all stripes have version 0.
+  [[nodiscard]] const RowVersion* find_stripe(std::uint64_t key_hash) const;
+  [[nodiscard]] RowVersion get_stripe_version(std::uint64_t key_hash) const;
+  // Returns at least the version of each write of which the indexes have no trace, because a
+  // snapshot already had its effect.
+  [[nodiscard]] RowVersion get_untracked_version() const { return untracked_version_; }
+  [[nodiscard]] RowVersion get_last_write_version() const {
+    return std::max(last_write_version_, untracked_version_);
+  }
+
+  // Appends one undo entry to `undo` unless it is null. Returns false, without any effect, if
+  // `write` is malformed.
+  bool apply_write(const RowWrite& write, RowVersion version, Buffer* undo);
+  // An undo entry is the inverse RowWrite, an UndoState and the size of the two (4 bytes).
+  struct UndoState {
+    RowVersion row_version = 0;
+    std::optional<RowVersion> stripe_version;
+  };
+  void revert_write(const RowWrite& inverse, const UndoState& state);
+
+  // For snapshots. The functions that return bool reject malformed input.
+  bool install_row(ByteView key, ByteView body, RowVersion version);
+  [[nodiscard]] StripeVersions list_stripe_versions() const;
+  bool install_stripe_versions(const StripeVersions& versions);
+
+  // Frees about `row_limit` rows. Returns true if anything remains.
+  // Precondition: the table receives no further writes.
+  bool free_rows(std::size_t row_limit);
+
+ private:
+  void replace_block(const void* old_address, void* new_address) override;
+  RowVersion& get_stripe(ByteView key);
+  Row* create_row(ByteView key, std::size_t body_size);
+  void destroy_row(Row* row);
+  // These return the row's previous version, or std::nullopt if `write` is malformed. They append
+  // the inverse write to `undo` unless it is null.
+  std::optional<RowVersion> change_row(const RowWrite& write, RowVersion version, Buffer* undo);
+  std::optional<RowVersion> change_indexed_row(const RowWrite& write, RowVersion version,
+                                               Buffer* undo);
+  std::optional<RowVersion> update_row(const RowWrite& write, RowVersion version, Buffer* undo);
+  bool decode_column_writes(ByteView payload);
+  void append_inverse_update(const Row& row, Buffer& undo);
+  Row* build_updated_row(const Row& row);
+
+  TableId id_;
+  bool is_dropped_ = false;
+  std::unique_ptr<RowIndex> index_;
+  std::shared_ptr<const Table> table_;
+  TableIndexes indexes_;
+  RowVersion last_write_version_ = 0;
+  RowVersion untracked_version_ = 0;
+  std::uint64_t row_count_ = 0;
+  std::uint64_t logical_bytes_ = 0;
+  std::vector<RowVersion> stripe_versions_;  // Empty while all are 0.
+  TableCursor free_cursor_;
+
+  // Reused by update_row.
+  std::vector<ColumnWrite> column_writes_;
+  std::vector<ValueView> values_;
+  Buffer inverse_payload_;
+};
+
+}  // namespace tessdb

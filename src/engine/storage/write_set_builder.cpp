@@ -1,0 +1,248 @@
+#include "engine/storage/write_set_builder.h"
+
+#include <tuple>
+
+#include "engine/program/program_errors.h"
+
+namespace tessdb {
+namespace {
+
+// Erasing or resizing a row copies all of it, however small the write is.
+constexpr std::size_t kCopiedBytesPerStep = 16;
+
+// Encodes a kPut RowWrite with its body in place. Returns the row's logical size.
+std::int64_t append_put(const Table& table, ByteView key, std::span<const ValueView> values,
+                        Buffer& write_set) {
+  std::size_t body_size = table.layout.compute_body_size(values);
+  // A restored row takes no more memory than its original, which may predate some columns.
+  if (table.schema.restore_id != 0 || body_size > kMaxRowSize) [[unlikely]] {
+    values = table.layout.omit_defaults(values);
+    body_size = table.layout.compute_body_size(values);
+  }
+  encode(write_set, WriteKind::kPut, table.id, key);
+  encode_varint(write_set, body_size);
+  table.layout.write_body(values, write_set.extend(body_size));
+  return get_logical_row_size(key.size(), body_size);
+}
+
+// Encodes the changed columns. Returns the row's new logical size.
+std::int64_t append_update(const RowState& row, std::span<const ValueView> values,
+                           ExecutionState& state, Buffer& write_set) {
+  const RowLayout& layout = row.table->layout;
+  const char* body = row.stored->get_body().data();
+  std::size_t column_count = RowLayout::get_stored_column_count(body);
+  bool is_resized = false;
+  state.payload.clear();
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    if ((row.assigned_columns & get_column_bit(index)) == 0) {
+      continue;
+    }
+    if (const ValueView stored = layout.read_column(body, index); values[index] != stored) {
+      encode(state.payload, ColumnWrite{static_cast<std::uint8_t>(index), values[index]});
+      is_resized |=
+          index >= column_count || values[index].get_string_size() != stored.get_string_size();
+      column_count = std::max(column_count, index + 1);
+    }
+  }
+  if (is_resized) {
+    state.evaluator.consume_steps(row.stored->body_size / kCopiedBytesPerStep);
+  }
+  encode(write_set, RowWrite{WriteKind::kUpdate, row.table->id, row.key, state.payload.get_view()});
+  return get_logical_row_size(row.key.size(), layout.compute_body_size(values.first(column_count)));
+}
+
+// Adds the difference between the stored and the final state of `row` to the write set.
+void add_write(const RowState& row, ExecutionState& state, ExecutionOutput& output) {
+  if (row.stored != nullptr) {
+    output.memory_growth -= get_logical_row_size(row.key.size(), row.stored->body_size);
+  }
+  if (row.values != nullptr) {
+    const std::span values(row.values, row.table->layout.get_column_count());
+    output.memory_growth += row.stored != nullptr
+                                ? append_update(row, values, state, output.write_set)
+                                : append_put(*row.table, row.key, values, output.write_set);
+  } else if (row.stored != nullptr) {
+    state.evaluator.consume_steps(row.stored->body_size / kCopiedBytesPerStep);
+    encode(output.write_set, RowWrite{WriteKind::kErase, row.table->id, row.key});
+  }
+}
+
+void add_index_changes(const RowState& row, ExecutionState& state, ExecutionOutput& output) {
+  ScratchArena& arena = state.evaluator.get_arena();
+  const RowImage old_image = row.get_stored_image();
+  const RowImage new_image = row.get_image();
+  for (const UniqueKey& unique_key : row.table->unique_keys) {
+    // An update without assignments rewrites the entry, which is how a key is built.
+    const bool is_backfill = !unique_key.is_ready && row.assigned_columns == 0;
+    if (!is_backfill && std::ranges::all_of(unique_key.columns, [&](std::uint16_t index) {
+          return old_image.get_column(index) == new_image.get_column(index);
+        })) {
+      continue;
+    }
+    for (const bool is_insert : {false, true}) {
+      if (!encode_index_key(unique_key, is_insert ? new_image : old_image, state.key)) {
+        continue;
+      }
+      if (state.key.size() > kMaxKeySize) {
+        state.evaluator.set_error(
+            make_limit_error("unique key size", state.key.size(), kMaxKeySize));
+        return;
+      }
+      // The steps bound the memory of the index changes.
+      state.evaluator.consume_steps((state.key.size() + row.key.size()) / 4);
+      output.index_changes.push_back(
+          {{unique_key.index->id, arena.copy_bytes(state.key.get_view())},
+           is_insert,
+           arena.copy_bytes(row.key),
+           row.operation_index});
+    }
+  }
+}
+
+}  // namespace
+
+std::optional<std::uint32_t> WriteSetBuilder::add_written_rows(const CompiledProgram& program,
+                                                               ExecutionState& state,
+                                                               ExecutionOutput& output) {
+  for (const RowState& row : state.overlay.get_written_rows()) {
+    add_row(row, state, output);
+    if (program.can_change_unique_keys) {
+      add_index_changes(row, state, output);
+    }
+    if (state.evaluator.has_failed()) {
+      return row.operation_index;
+    }
+  }
+  return std::nullopt;
+}
+
+void WriteSetBuilder::add_row(const RowState& row, ExecutionState& state, ExecutionOutput& output) {
+  const std::size_t offset = output.write_set.size();
+  const std::int64_t earlier_growth = output.memory_growth;
+  add_write(row, state, output);
+  if (state.is_dependent) {
+    const RowLocator::Inputs& inputs = state.locator.get_inputs();
+    const std::uint64_t key_hash = row.table->hash_key(row.key);
+    const PartitionId partition = state.locator.get_partition(*row.table, key_hash);
+    const ByteView write = output.write_set.get_view().substr(offset);
+    const std::int64_t growth = output.memory_growth - earlier_growth;
+    if (row.table->schema.is_reference) {
+      encode(output.remote_writes, RemoteWrite{std::nullopt, write});
+      for (PartitionId other; other.value < inputs.topology->get_partition_count(); ++other.value) {
+        add_remote_growth({other, key_hash, other == partition ? 0 : growth});
+      }
+    } else if (partition != inputs.partition) {
+      encode(output.remote_writes, RemoteWrite{partition, write});
+      add_remote_growth({partition, key_hash, growth});
+      output.write_set.truncate(offset);
+      output.memory_growth = earlier_growth;
+    }
+  }
+  if (const std::size_t size = output.write_set.size() + output.remote_writes.size();
+      size > kMaxWriteSetSize) {
+    state.evaluator.set_error(make_limit_error("size of the written data", size, kMaxWriteSetSize));
+  }
+}
+
+void WriteSetBuilder::add_remote_growth(const RemoteGrowth& growth) {
+  const auto entry =
+      std::ranges::lower_bound(remote_growths_, growth.partition, {}, &RemoteGrowth::partition);
+  if (entry != remote_growths_.end() && entry->partition == growth.partition) {
+    entry->byte_count += growth.byte_count;
+  } else {
+    remote_growths_.insert(entry, growth);
+  }
+}
+
+Status WriteSetBuilder::reserve_remote_growth(RowLocator& locator) const {
+  for (const RemoteGrowth& growth : remote_growths_) {
+    if (growth.byte_count <= 0) {
+      continue;
+    }
+    const RowLocator::Reservation reservation = locator.get_reservation(growth.partition);
+    if (std::cmp_less_equal(growth.byte_count, reservation.byte_count)) {
+      continue;
+    }
+    if (reservation.is_memory_exhausted) {
+      return make_error(ErrorCode::kOutOfMemory,
+                        "the write adds {} bytes to partition {}, which has {} below its memory "
+                        "limit",
+                        growth.byte_count, growth.partition, reservation.byte_count);
+    }
+    locator.add_missing_access(
+        {.partition = growth.partition,
+         .is_exclusive = true,
+         .reserved_bytes = static_cast<std::uint32_t>(growth.byte_count - reservation.byte_count),
+         .read = {.table = kLockOnlyTableId, .key_hash = growth.key_hash}});
+  }
+  return {};
+}
+
+Status WriteSetBuilder::add_index_entries(const RowStore& store,
+                                          std::span<const IndexChange> changes,
+                                          ExecutionState& state, ExecutionOutput& output) {
+  std::vector<IndexChange>& sorted = sorted_changes_;
+  sorted.assign(changes.begin(), changes.end());
+  const auto get_sort_key = [](const IndexChange& change) {
+    return std::tie(change.entry.index, change.entry.key, change.is_insert, change.operation_index);
+  };
+  std::sort(sorted.begin(), sorted.end(), [&](const IndexChange& left, const IndexChange& right) {
+    return get_sort_key(left) < get_sort_key(right);
+  });
+  for (auto first = sorted.begin(); first != sorted.end();) {
+    const auto last = std::find_if(first, sorted.end(), [&](const IndexChange& change) {
+      return change.entry.index != first->entry.index || change.entry.key != first->entry.key;
+    });
+    TESSDB_RETURN_IF_ERROR(change_index_entry(store, {first, last}, state, output));
+    first = last;
+  }
+  return {};
+}
+
+// `changes` concern one entry, and an erasure comes first.
+Status WriteSetBuilder::change_index_entry(const RowStore& store,
+                                           std::span<const IndexChange> changes,
+                                           ExecutionState& state, ExecutionOutput& output) {
+  const IndexKey& entry = changes.front().entry;
+  const TableStore* index = store.find_table(entry.index);
+  if (index == nullptr || !index->get_table().key_columns.empty()) {
+    return make_error(ErrorCode::kSchemaChanged, "unique key {} does not exist", entry.index);
+  }
+  const ByteView key = state.evaluator.get_arena().copy_bytes(entry.key);
+  const std::optional<RowSource> source =
+      open_rows(*index, {entry.index, false, false, ~ColumnMask{0}, entry.get_hash(), 0, key}, true,
+                std::nullopt, state, output);
+  if (!source) {
+    state.evaluator.clear_error();  // The other entries are fetched in the same round.
+    return {};
+  }
+  RowState row{&index->get_table(), key, source->get_row()};
+  ValueView primary_key = row.get_stored_image().get_column(0);
+  for (const IndexChange& change : changes) {
+    if (!change.is_insert) {
+      // While a key is being built, the entry may belong to another row with the same values.
+      primary_key = primary_key == Bytes{change.primary_key} ? ValueView() : primary_key;
+    } else if (!std::exchange(primary_key, Bytes{change.primary_key}).is_null()) {
+      output.failed_operation = change.operation_index;
+      return add_operation_context(
+          {ErrorCode::kDuplicateKey, "a row with this unique key already exists"},
+          change.operation_index, row.table->schema.name);
+    }
+  }
+  row.values = primary_key.is_null() ? nullptr : &primary_key;
+  row.assigned_columns = get_column_bit(0);
+  add_row(row, state, output);
+  return state.evaluator.get_error();
+}
+
+Status check_memory_limit(const RowStore& store, std::int64_t growth, std::uint64_t memory_limit) {
+  if (growth > 0 && store.get_used_bytes() + growth > memory_limit) {
+    return make_error(
+        ErrorCode::kOutOfMemory,
+        "the write adds {} bytes; the memory limit (transaction.memory_limit_bytes) leaves {}",
+        growth, memory_limit - std::min(memory_limit, store.get_used_bytes()));
+  }
+  return {};
+}
+
+}  // namespace tessdb

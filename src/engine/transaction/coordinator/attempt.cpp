@@ -1,0 +1,148 @@
+#include "engine/transaction/coordinator/attempt.h"
+
+#include <algorithm>
+
+#include "common/errors.h"
+#include "tessdb/limits.h"
+
+namespace tessdb {
+
+void Attempt::send_step(StepRequest request) {
+  const WorkerEnvironment& environment = primary_.environment;
+  request.id = {id_, static_cast<std::uint32_t>(steps_.size())};
+  request.coordinator = environment.context.self;
+  Step step{request.partition, request.kind, environment.get_primary_endpoint(request.partition),
+            environment.get_term(request.partition)};
+  if (!environment.is_offline(step.partition)) [[likely]] {
+    environment.context.transport.send(step.receiver, request);
+  }
+  if (request.kind == StepKind::kRead && request.accesses.empty()) {
+    request.kind = StepKind::kValidate;
+    append_frame(step.validation_frame, request);
+  }
+  has_locking_steps_ |= takes_locks(step.kind);
+  ++pending_vote_count_;
+  steps_.push_back(std::move(step));
+}
+
+void Attempt::expect_vote(const SentStep& step) {
+  steps_.push_back({step.partition, StepKind::kPrepare, step.receiver,
+                    primary_.environment.get_term(step.partition)});
+  has_locking_steps_ = true;
+  ++pending_vote_count_;
+}
+
+void Attempt::require_read_confirmations(std::size_t step_count) {
+  for (Step& step : std::span(steps_).last(std::min(step_count, steps_.size()))) {
+    if (step.kind == StepKind::kRead && step.confirmed_fingerprint != step.fingerprint) {
+      step.kind = StepKind::kProbe;
+      step.is_pending = true;
+      ++pending_vote_count_;
+    }
+  }
+}
+
+void Attempt::send_validations() {
+  for (Step& step : steps_) {
+    if (step.kind == StepKind::kRead) {
+      step.kind = StepKind::kValidate;
+      step.receiver = primary_.environment.get_primary_endpoint(step.partition);
+      step.term = primary_.environment.get_term(step.partition);
+      step.is_pending = true;
+      ++pending_vote_count_;
+      primary_.environment.context.transport.get_send_buffer(step.receiver, Urgency::kPaced)
+          .append(step.validation_frame.get_view());
+    }
+  }
+}
+
+void Attempt::send_aborts() {
+  const WorkerEnvironment& environment = primary_.environment;
+  for (const Step& step : steps_) {
+    if ((takes_locks(step.kind) || step.is_pending) && !environment.is_offline(step.partition)) {
+      environment.context.transport.send(environment.get_primary_endpoint(step.partition),
+                                         Resolution{step.partition, id_});
+    }
+  }
+}
+
+bool Attempt::record_vote(const Vote& vote) {
+  Step* step = vote.id.step_index < steps_.size() ? &steps_[vote.id.step_index] : nullptr;
+  if (step == nullptr) {
+    return false;
+  }
+  primary_.environment.committed_versions.record_version(step->partition,
+                                                         make_row_version(vote.position));
+  if (vote.step_kind == StepKind::kProbe && vote.kind == VoteKind::kEvaluated) {
+    // A confirmation counts only for its own evaluation. A backup relays it, so it can overtake
+    // that evaluation's rows.
+    step->confirmed_fingerprint = vote.fingerprint;
+    if (vote.fingerprint != step->fingerprint) {
+      return false;
+    }
+  }
+  if (!step->is_pending || step->kind != vote.step_kind) {
+    return false;
+  }
+  step->is_pending = false;
+  --pending_vote_count_;
+  has_changed_reads_ |= step->kind == StepKind::kValidate && step->fingerprint != vote.fingerprint;
+  step->fingerprint = vote.fingerprint;
+  if (vote.kind == VoteKind::kUnchanged) {
+    step->confirmed_fingerprint = vote.fingerprint;
+    ++unchanged_vote_count_;
+  }
+
+  if (takes_locks(step->kind)) {
+    totals_.prepares.push_back({step->partition, vote.position});
+  }
+  if (vote.failure.precedes(totals_.failure)) {
+    totals_.failure = vote.failure;
+  }
+  totals_.epoch = std::max(totals_.epoch, vote.epoch);
+  totals_.read_set.append(vote.read_set);
+  totals_.index_changes.append(vote.index_changes);
+  if (totals_.results.size() + vote.results.size() <= kMaxResultsSize) {
+    totals_.results.append(vote.results);
+  } else {
+    totals_.failure = {make_error(ErrorCode::kLimitExceeded,
+                                  "the results of the participants exceed {} bytes",
+                                  kMaxResultsSize)};
+  }
+  return true;
+}
+
+std::size_t Attempt::count_steps(PartitionId partition) const {
+  return std::ranges::count(steps_, partition, &Step::partition);
+}
+
+std::vector<PartitionId> Attempt::list_pending_partitions() const {
+  std::vector<PartitionId> partitions;
+  for (const Step& step : steps_) {
+    if (step.is_pending) {
+      partitions.push_back(step.partition);
+    }
+  }
+  return partitions;
+}
+
+std::optional<PartitionId> Attempt::find_offline_partition() const {
+  const auto step = std::ranges::find_if(steps_, [&](const Step& candidate) {
+    return candidate.is_pending && primary_.environment.is_offline(candidate.partition);
+  });
+  return step == steps_.end() ? std::nullopt : std::optional(step->partition);
+}
+
+bool Attempt::has_lost_step(std::optional<Endpoint> failed_peer) const {
+  const WorkerEnvironment& environment = primary_.environment;
+  return std::any_of(steps_.begin(), steps_.end(), [&](const Step& step) {
+    const GroupView& group = environment.view.get_group(step.partition);
+    // The primary's backup may send the vote.
+    return step.is_pending &&
+           (step.term != group.term ||
+            step.receiver != environment.get_primary_endpoint(step.partition) ||
+            (failed_peer && find_member(group.live, failed_peer->node) != nullptr));
+  });
+}
+
+}  // namespace tessdb

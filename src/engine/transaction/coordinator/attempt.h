@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "engine/transaction/outcome_service.h"
+
+namespace tessdb {
+
+// The remote side of one run of a transaction: the steps that its coordinator has sent, and what
+// their votes add up to.
+class Attempt {
+ public:
+  struct Totals {
+    [[nodiscard]] ReplyContent get_result() const {
+      return {failure, read_set.get_view(), results.get_view()};
+    }
+
+    Failure failure;  // The first in operation order.
+    Epoch epoch;      // The highest.
+    Buffer results;
+    Buffer read_set;
+    Buffer index_changes;
+    PrepareLocations prepares;
+  };
+
+  Attempt(PrimaryPartition& primary, const AttemptId& id) : primary_(primary), id_(id) {}
+
+  // Fills in the step's ID and coordinator, and sends it to the primary of its partition.
+  void send_step(StepRequest request);
+  // Adds a kPrepare step that the initiator of a handoff has sent.
+  void expect_vote(const SentStep& step);
+  // Makes the attempt wait for the second votes of its last `step_count` steps, of which each kRead
+  // has `confirms_read`.
+  void require_read_confirmations(std::size_t step_count);
+  // Sends each kRead step again as kValidate.
+  void send_validations();
+  // Makes every participant release the attempt's locks and drop its waiting steps. It needs no
+  // barrier, because only this coordinator could have committed the attempt.
+  void send_aborts();
+
+  // Returns false, without a change, if no step waits for `vote`.
+  bool record_vote(const Vote& vote);
+
+  [[nodiscard]] const AttemptId& get_id() const { return id_; }
+  [[nodiscard]] Totals& get_totals() { return totals_; }
+  [[nodiscard]] bool has_pending_votes() const { return pending_vote_count_ > 0; }
+  [[nodiscard]] bool has_locking_steps() const { return has_locking_steps_; }
+  // Returns true if a kValidate step found that its rows were written after the kRead.
+  [[nodiscard]] bool has_changed_reads() const { return has_changed_reads_; }
+  // Returns true if each step has voted kUnchanged.
+  [[nodiscard]] bool are_all_reads_unchanged() const {
+    return unchanged_vote_count_ == steps_.size();
+  }
+  [[nodiscard]] std::size_t count_steps(PartitionId partition) const;
+  [[nodiscard]] std::vector<PartitionId> list_pending_partitions() const;
+  // Returns a partition of an offline group whose vote is pending.
+  [[nodiscard]] std::optional<PartitionId> find_offline_partition() const;
+  // Returns true if a pending step went to the group of `failed_peer`, or to a group that has
+  // changed since.
+  [[nodiscard]] bool has_lost_step(std::optional<Endpoint> failed_peer) const;
+
+ private:
+  struct Step {
+    PartitionId partition;
+    StepKind kind{};
+    Endpoint receiver;
+    Term term;  // Of the partition's group when the step was sent.
+    bool is_pending = true;
+    std::uint64_t fingerprint = 0;
+    std::optional<std::uint64_t> confirmed_fingerprint;  // Of a kRead.
+    Buffer validation_frame;                             // For a kRead without accesses.
+  };
+
+  PrimaryPartition& primary_;
+  AttemptId id_;
+  absl::InlinedVector<Step, 2> steps_;
+  std::uint32_t pending_vote_count_ = 0;
+  std::uint32_t unchanged_vote_count_ = 0;
+  bool has_locking_steps_ = false;
+  bool has_changed_reads_ = false;
+  Totals totals_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,309 @@
+#include "engine/transaction/coordinator/coordinator.h"
+
+#include <algorithm>
+
+#include "common/errors.h"
+#include "engine/storage/row_prefetcher.h"
+#include "engine/transaction/coordinator/delegated_write.h"
+#include "engine/transaction/coordinator/dependent_read.h"
+#include "engine/transaction/coordinator/dependent_write.h"
+#include "engine/transaction/coordinator/planned_read.h"
+#include "engine/transaction/coordinator/planned_write.h"
+#include "engine/transaction/coordinator/schema_change.h"
+
+namespace tessdb {
+namespace {
+
+// Most transactions finish long before their wake time, so they get a timer only when it is near.
+constexpr Duration kSweepInterval = 20ms;
+
+// A request that cannot be bound yet is dependent, because that protocol runs every program.
+TransactionKind classify_request(PrimaryPartition& primary, const TransactionRequest& request) {
+  WorkerEnvironment& environment = primary.environment;
+  InternedProgram& program = request.get_program();
+  const Catalog& catalog = primary.state.get_catalog();
+  const bool is_planned = program.encoded.empty() ||
+                          (request.get_fields().schema_version == catalog.get_version() &&
+                           environment.programs.compile(program, catalog).is_ok() &&
+                           bind_execute_request(request.get_fields(), *program.compiled,
+                                                environment.topology, environment.bound_program)
+                               .is_ok() &&
+                           can_plan(environment.bound_program, primary.id));
+  return is_planned ? TransactionKind::kPlanned : TransactionKind::kDependent;
+}
+
+std::unique_ptr<RunningTransaction> create_transaction(const HomeServices& home,
+                                                       std::uint64_t number,
+                                                       TransactionRequest&& request,
+                                                       TransactionKind kind) {
+  if (request.changes_catalog()) {
+    return std::make_unique<SchemaChange>(home, number, std::move(request));
+  }
+  const bool is_write = request.get_fields().identity.has_value();
+  if ((is_write && request.get_fields().decider) ||
+      (kind == TransactionKind::kUnknown ? classify_request(home.primary, request) : kind) ==
+          TransactionKind::kDependent) {
+    if (is_write) {
+      return std::make_unique<DependentWrite>(home, number, std::move(request));
+    }
+    return std::make_unique<DependentRead>(home, number, std::move(request));
+  }
+  if (is_write) {
+    return std::make_unique<PlannedWrite>(home, number, std::move(request));
+  }
+  return std::make_unique<PlannedRead>(home, number, std::move(request));
+}
+
+}  // namespace
+
+Coordinator::Coordinator(const HomeServices& home)
+    : home_(home), next_number_(home.primary.environment.random() / 2) {}
+
+template <typename Update>
+void Coordinator::update_transaction(std::uint64_t number, Update&& update) {
+  const auto entry = entries_.find(number);
+  TESSDB_CHECK(entry != entries_.end());
+  RunningTransaction& transaction = *entry->second.transaction;
+  update(transaction);
+  if (!transaction.is_finished()) {
+    return schedule_timer(number, entry->second);
+  }
+  if (entry->second.timer_time != kNever) {
+    timers_.erase({entry->second.timer_time, number});
+  }
+  if (const auto& identity = transaction.get_request().get_fields().identity) {
+    numbers_by_id_.erase(get_id(*identity));
+  }
+  Load& load = get_load(transaction.get_request());
+  --load.transaction_count;
+  load.request_bytes -= transaction.get_request().get_payload().size();
+  entries_.erase(entry);
+}
+
+void Coordinator::schedule_timer(std::uint64_t number, Entry& entry) {
+  const TimePoint wake_time = entry.transaction->get_wake_time();
+  if (wake_time < std::min(entry.timer_time, home_.primary.environment.now + 2 * kSweepInterval)) {
+    timers_.erase({entry.timer_time, number});
+    entry.timer_time = wake_time;
+    timers_.emplace(wake_time, number);
+  }
+}
+
+template <typename Update>
+void Coordinator::update_all_transactions(Update&& update) {
+  std::vector<std::uint64_t> numbers;
+  numbers.reserve(entries_.size());
+  for (const auto& entry : entries_) {
+    numbers.push_back(entry.first);
+  }
+  std::sort(numbers.begin(), numbers.end());
+  for (const std::uint64_t number : numbers) {
+    update_transaction(number, update);
+  }
+}
+
+void Coordinator::start_transaction(const Requester* requester, TransactionRequest&& stored_request,
+                                    TransactionKind kind) {
+  const ExecuteRequest& request = stored_request.get_fields();
+  if (requester != nullptr && request.identity && is_running(*request.identity)) {
+    home_.primary.environment.count_event("joined_resends_total",
+                                          "Resent writes that joined their running transaction");
+    update_transaction(numbers_by_id_.at(get_id(*request.identity)),
+                       [&](RunningTransaction& joined) {
+                         if (joined.add_requester(*requester)) {
+                           joined.extend_deadline(request.header.timeout_milliseconds);
+                         } else {
+                           refuse_as_overloaded(requester);
+                         }
+                       });
+    return;
+  }
+  if (!has_capacity(request, own_load_)) {
+    refuse_as_overloaded(requester);
+    return;
+  }
+  const std::uint64_t number = next_number_++;
+  std::unique_ptr<RunningTransaction> transaction =
+      create_transaction(home_, number, std::move(stored_request), kind);
+  if (requester != nullptr) {
+    transaction->add_requester(*requester);
+  }
+  transaction->handle_timer();
+  add_transaction(number, std::move(transaction));
+}
+
+void Coordinator::add_transaction(std::uint64_t number,
+                                  std::unique_ptr<RunningTransaction> transaction) {
+  if (transaction->is_finished()) {
+    return;
+  }
+  const TransactionRequest& request = transaction->get_request();
+  if (const auto& identity = request.get_fields().identity) {
+    numbers_by_id_.emplace(get_id(*identity), number);
+  }
+  Load& load = get_load(request);
+  ++load.transaction_count;
+  load.request_bytes += request.get_payload().size();
+  schedule_timer(number, entries_.emplace(number, Entry{std::move(transaction)}).first->second);
+}
+
+void Coordinator::handle_handoff(const Handoff& handoff) {
+  WorkerEnvironment& environment = home_.primary.environment;
+  // The row's two cache misses overlap with the set-up of the transaction.
+  RowPrefetcher prefetcher;
+  prefetcher.add_row(home_.primary.state.get_store(), handoff.predicted_row.table,
+                     handoff.predicted_row.key);
+  prefetcher.prefetch_index_entries();
+  const AttemptId& attempt = handoff.vote.id.attempt;
+  const std::optional<PartitionId> initiator = find_initiator(attempt);
+  const std::optional<ExecuteRequest> request = decode<ExecuteRequest>(handoff.request.bytes);
+  const auto is_valid_step = [&](const SentStep& step) {
+    return step.partition.value < environment.topology.get_partition_count();
+  };
+  if (!initiator || !request || !request->identity || handoff.steps.empty() ||
+      handoff.steps.front().partition != initiator ||
+      !std::ranges::all_of(handoff.steps, is_valid_step) ||
+      attempt.term > home_.primary.log.get_term()) {
+    return;  // The initiator will ask.
+  }
+  InternedProgram* program = home_.handoffs.find_program(handoff, *request);
+  const bool is_admitted = program != nullptr && home_.handoffs.is_open(attempt) &&
+                           has_capacity(*request, delegated_load_) &&
+                           environment.serving_status.is_ok();
+  home_.handoffs.close_attempt(attempt);
+  if (!is_admitted) {
+    for (const SentStep& step : handoff.steps) {
+      handle_resolution_request({attempt, step.partition});
+    }
+    return;
+  }
+  TransactionRequest stored_request(handoff.request.bytes, *program);
+  stored_request.delegate_identity();
+  const std::uint64_t number = next_number_++;
+  auto transaction =
+      std::make_unique<DelegatedWrite>(home_, number, handoff, std::move(stored_request));
+  prefetcher.prefetch_all();
+  const auto handle_vote = [&](const Vote& vote) {
+    if (transaction->is_running(attempt)) {
+      transaction->handle_vote(vote);
+    }
+  };
+  handle_vote(handoff.vote);
+  if (handoff.steps.size() > 1) {
+    visit_encoded<Vote>(home_.handoffs.take_early_votes(attempt).get_view(), handle_vote);
+    transaction->handle_route_change(std::nullopt);  // The initiator may have another view.
+  }
+  if (!transaction->is_finished()) {
+    home_.handoffs.add_attempt(attempt, number);
+    add_transaction(number, std::move(transaction));
+  }
+}
+
+void Coordinator::handle_resolution(const Resolution& resolution) {
+  if (find_initiator(resolution.attempt) != home_.primary.id) {
+    return;
+  }
+  if (const std::optional<std::uint64_t> number = home_.handoffs.find_number(resolution.attempt)) {
+    update_transaction(*number, [&](RunningTransaction& transaction) {
+      transaction.handle_resolution(resolution);
+    });
+  }
+}
+
+void Coordinator::handle_vote(const Vote& vote) {
+  // A late vote needs no answer: an abort follows its step, or the participant will ask.
+  const AttemptId& attempt = vote.id.attempt;
+  if (const std::optional<std::uint64_t> number = find_running(attempt)) {
+    update_transaction(*number,
+                       [&](RunningTransaction& transaction) { transaction.handle_vote(vote); });
+  } else if (find_initiator(attempt) && home_.handoffs.is_open(attempt)) {
+    home_.handoffs.add_early_vote(vote);
+  }
+}
+
+void Coordinator::handle_resolution_request(const ResolutionRequest& request) {
+  const AttemptId& attempt = request.attempt;
+  if (request.contention != LockContention::kNone) {
+    home_.decisions.handle_contention();
+  }
+  if (const std::optional<std::uint64_t> number = find_running(attempt)) {
+    if (request.contention == LockContention::kPersistent) {
+      update_transaction(*number, std::mem_fn(&RunningTransaction::handle_blocking_report));
+    }
+    return;
+  }
+  if (find_initiator(attempt) && home_.handoffs.is_open(attempt)) {
+    // A request about a new lock overtakes the Handoff.
+    if (request.contention == LockContention::kNew || attempt.term > home_.primary.log.get_term()) {
+      return;
+    }
+    home_.handoffs.close_attempt(attempt);
+  }
+  home_.decisions.answer_participant(request);
+}
+
+void Coordinator::handle_lock_release(const AttemptId& attempt) {
+  if (const std::optional<std::uint64_t> number = find_running(attempt)) {
+    update_transaction(*number, std::mem_fn(&RunningTransaction::handle_lock_release));
+  }
+}
+
+void Coordinator::handle_route_change(std::optional<Endpoint> failed_peer) {
+  update_all_transactions(
+      [&](RunningTransaction& transaction) { transaction.handle_route_change(failed_peer); });
+}
+
+void Coordinator::refuse_all(RefusalReason reason, const Status& status) {
+  update_all_transactions(
+      [&](RunningTransaction& transaction) { transaction.refuse(reason, status); });
+}
+
+TimePoint Coordinator::poll() {
+  const TimePoint now = home_.primary.environment.now;
+  if (now >= next_sweep_time_) {
+    next_sweep_time_ = now + kSweepInterval;
+    for (auto& [number, entry] : entries_) {
+      schedule_timer(number, entry);
+    }
+  }
+  while (!timers_.empty() && timers_.begin()->first <= now) {
+    const std::uint64_t number = timers_.extract(timers_.begin()).value().second;
+    entries_.at(number).timer_time = kNever;
+    update_transaction(number, [&](RunningTransaction& transaction) {
+      if (transaction.get_wake_time() <= now) {
+        transaction.handle_timer();
+      }
+    });
+  }
+  return std::min(entries_.empty() ? kNever : next_sweep_time_,
+                  timers_.empty() ? kNever : timers_.begin()->first);
+}
+
+std::optional<std::uint64_t> Coordinator::find_running(const AttemptId& attempt) const {
+  const std::optional<std::uint64_t> number =
+      find_initiator(attempt) ? home_.handoffs.find_number(attempt) : attempt.transaction_number;
+  const auto entry = number ? entries_.find(*number) : entries_.end();
+  return entry != entries_.end() && entry->second.transaction->is_running(attempt) ? number
+                                                                                   : std::nullopt;
+}
+
+bool Coordinator::has_capacity(const ExecuteRequest& request, const Load& load) const {
+  const TransactionSettings& settings = home_.primary.environment.settings;
+  return is_below_limit(load.transaction_count, settings.max_running_transactions, request) &&
+         is_below_limit(load.request_bytes, settings.running_transaction_bytes, request);
+}
+
+void Coordinator::refuse_as_overloaded(const Requester* requester) {
+  const TransactionSettings& settings = home_.primary.environment.settings;
+  if (requester != nullptr) {
+    home_.primary.environment.refuse_request(
+        *requester, RefusalReason::kOverloaded,
+        make_error(ErrorCode::kOverloaded,
+                   "partition {} has {} transactions of {} bytes that wait for locks or votes; "
+                   "max_running_transactions is {} and running_transaction_bytes is {}",
+                   home_.primary.id, own_load_.transaction_count, own_load_.request_bytes,
+                   settings.max_running_transactions, settings.running_transaction_bytes));
+  }
+}
+
+}  // namespace tessdb

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "engine/transaction/primary_partition.h"
+
+namespace tessdb {
+
+// The second phase at the home: delivers each logged decision until all of its participants have
+// acknowledged it, and answers participants about attempts that are not running. A new primary
+// takes over by constructing one, because it needs nothing but the partition's state.
+class DecisionService {
+ public:
+  explicit DecisionService(PrimaryPartition& primary);
+
+  // A busy home defers the commit until its next packet to the participant, unless its locks are
+  // contended or it must answer the client. Precondition: the state has a decision for `attempt`.
+  void start_delivery(const AttemptId& attempt);
+  // Reports that a transaction waits for a lock of one of this home's attempts.
+  void handle_contention();
+  // Returns true if a decision with `remote_write_size` bytes may be logged. Undelivered decisions
+  // are part of each epoch's close record, which must fit one message.
+  [[nodiscard]] bool has_capacity(std::size_t remote_write_size) const {
+    return remote_write_size == 0 || effect_bytes_ + remote_write_size <= kMaxNodePayloadSize / 2;
+  }
+  void handle_acknowledgement(const CommitAcknowledgement& acknowledgement);
+  // Precondition: this primary is not running request.attempt.
+  void answer_participant(const ResolutionRequest& request);
+
+  // Returns the decisions that some participant has not acknowledged.
+  [[nodiscard]] DecisionMap collect_undelivered_decisions() const;
+
+  // Resends all decisions, because a participant may have a new primary.
+  void handle_view_change();
+  // Resends overdue decisions and forgets acknowledged ones. Returns the time of the next call.
+  TimePoint poll();
+
+ private:
+  struct Delivery {
+    absl::InlinedVector<PartitionId, 4> participants;  // Those yet to acknowledge.
+    std::size_t effect_size = 0;
+    TimePoint send_time;
+    Barrier barrier = 0;  // Of the last send.
+  };
+
+  Delivery& add_delivery(const AttemptId& attempt);
+  void send_decision(const AttemptId& attempt, Delivery& delivery,
+                     Urgency urgency = Urgency::kPaced);
+
+  PrimaryPartition& primary_;
+  boost::unordered_flat_map<AttemptId, Delivery> deliveries_;
+  ForgetDecisionsRecord acknowledged_;
+  std::size_t effect_bytes_ = 0;  // The sum of Delivery::effect_size.
+  Buffer selected_effects_;
+  TimePoint next_check_time_;
+  std::uint32_t immediate_commit_count_ = 0;  // The next commits that must not be deferred.
+};
+
+}  // namespace tessdb

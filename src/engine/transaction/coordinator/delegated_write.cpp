@@ -1,0 +1,29 @@
+#include "engine/transaction/coordinator/delegated_write.h"
+
+namespace tessdb {
+
+DelegatedWrite::DelegatedWrite(const HomeServices& home, std::uint64_t number,
+                               const Handoff& handoff, TransactionRequest&& request)
+    : DependentTransaction(home, number, std::move(request)), attempt_id_(handoff.vote.id.attempt) {
+  adopt_attempt(handoff);
+}
+
+bool DelegatedWrite::run_stage() {
+  if (!environment_.epochs.write_refusal.is_ok() || primary_.log.is_congested()) {
+    retry_attempt();
+    return false;
+  }
+  if (!execute_program()) {
+    return false;
+  }
+  const ExecutionOutput& output = environment_.evaluator.get_output();
+  if (lacks_rows()) {
+    fetch_rows(output.missing_accesses, StepKind::kPrepare);
+    return true;
+  }
+  store_outcome();
+  finish_delegated_write(output.write_set.get_view(), output.remote_writes.get_view());
+  return false;
+}
+
+}  // namespace tessdb

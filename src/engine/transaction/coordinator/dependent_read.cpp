@@ -1,0 +1,124 @@
+#include "engine/transaction/coordinator/dependent_read.h"
+
+#include <map>
+
+namespace tessdb {
+namespace {
+
+// Locks delay the writers of a hot row, so they are the last resort.
+constexpr std::uint32_t kMaxFailedValidationCount = 3;
+
+}  // namespace
+
+bool DependentRead::begin_attempt() {
+  is_validating_ = false;
+  last_partition_.reset();
+  start_versions_.reset();
+  return DependentTransaction::begin_attempt();
+}
+
+bool DependentRead::run_stage() {
+  if (is_validating_) {
+    finish_validation();
+    return false;
+  }
+  if (!execute_program()) {
+    return false;
+  }
+  if (lacks_rows()) {
+    fetch_missing_rows();
+    return true;
+  }
+  Failure& failure = get_attempt().get_totals().failure;
+  if (!failure.is_set() && are_all_rows_older_than_start()) {
+    environment_.metrics.one_round_reads.add();
+    get_attempt().require_read_confirmations(SIZE_MAX);
+  } else {
+    read_barrier_ = primary_.log.request_barrier();
+    if (!takes_locks() && !failure.is_set()) {
+      send_validations();
+    }
+  }
+  store_outcome();
+  failure_ = std::exchange(failure, {});
+  is_validating_ = true;
+  return true;
+}
+
+bool DependentRead::takes_locks() const {
+  return failed_validation_count_ >= kMaxFailedValidationCount;
+}
+
+void DependentRead::extend_step(StepRequest& step) const {
+  if (sends_committed_versions_) {
+    step.committed_version = CommittedVersions::get_version(*start_versions_, step.partition);
+  }
+}
+
+void DependentRead::fetch_missing_rows() {
+  last_round_version_ = make_row_version(primary_.state.get_last_position());
+  if (!start_versions_ && !takes_locks()) {
+    start_versions_ = environment_.committed_versions.get_snapshot(environment_.now);
+    start_version_ = last_round_version_;
+    read_barrier_ = primary_.log.request_barrier();
+  }
+  const std::span<const RowAccess> missing = environment_.evaluator.get_output().missing_accesses;
+  sends_committed_versions_ =
+      start_versions_ && std::ranges::any_of(missing, [&](const RowAccess& access) {
+        return access.read.is_range && access.partition != missing.front().partition;
+      });
+  const std::span<const AccessBatch::Part> parts =
+      fetch_rows(missing, takes_locks() ? StepKind::kLockForRead : StepKind::kRead, !takes_locks());
+  last_partition_.reset();
+  if (parts.size() == 1 && get_attempt().count_steps(parts.front().partition) == 1) {
+    last_partition_ = parts.front().partition;
+  }
+}
+
+bool DependentRead::are_all_rows_older_than_start() const {
+  return start_versions_ &&
+         std::ranges::all_of(
+             environment_.evaluator.get_output().accesses, [&](const RowAccess& access) {
+               return access.read.version <=
+                      (access.partition == primary_.id
+                           ? start_version_
+                           : CommittedVersions::get_version(*start_versions_, access.partition));
+             });
+}
+
+void DependentRead::send_validations() {
+  const std::span<const RowAccess> accesses = environment_.evaluator.get_output().accesses;
+  if (std::ranges::any_of(accesses, [&](const RowAccess& access) {
+        return access.partition == primary_.id && access.read.version > last_round_version_;
+      })) {
+    last_partition_.reset();
+  }
+  if (last_partition_) {
+    get_attempt().require_read_confirmations(1);
+  }
+  std::map<PartitionId, Buffer> read_sets;
+  for (const RowAccess& access : accesses) {
+    if (access.partition != primary_.id && access.partition != last_partition_) {
+      append_read_set_entry(access, read_sets[access.partition]);
+    }
+  }
+  for (const auto& [partition, read_set] : read_sets) {
+    StepRequest step = build_step(partition, StepKind::kValidate, read_sets.size());
+    step.read_set = read_set.get_view();
+    get_attempt().send_step(step);
+  }
+}
+
+void DependentRead::finish_validation() {
+  Failure& failure = get_attempt().get_totals().failure;
+  if (failure.is_set()) {
+    count_failed_validation();
+    ++failed_validation_count_;
+    retry_attempt();
+    return;
+  }
+  failure = std::move(failure_);
+  finish_read(read_barrier_);
+}
+
+}  // namespace tessdb

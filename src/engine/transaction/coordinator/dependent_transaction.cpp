@@ -1,0 +1,107 @@
+#include "engine/transaction/coordinator/dependent_transaction.h"
+
+#include "engine/program/program_errors.h"
+#include "engine/transaction/coordinator/transaction_plan.h"
+
+namespace tessdb {
+
+bool DependentTransaction::begin_attempt() {
+  round_count_ = 0;
+  return admit_schema_version();
+}
+
+bool DependentTransaction::execute_program() {
+  if (!admit_at_home()) {
+    return false;
+  }
+  if (!has_schema_version(get_fields().schema_version)) {
+    retry_attempt();
+    return false;
+  }
+  Attempt::Totals& totals = get_attempt().get_totals();
+  if (totals.failure.is_set()) {
+    return true;
+  }
+  LocalWork work{primary_.id, nullptr, get_fields().read_set, totals.results.get_view()};
+  if (const Status status = bind_program(work); !status.is_ok()) {
+    refuse(RefusalReason::kInvalid, status);
+    return false;
+  }
+  if (const std::optional<Lock> lock = environment_.evaluator.evaluate_dependent(
+          primary_.state, environment_.topology, work, is_write())) {
+    const bool will_lock =
+        get_fields().identity && lacks_rows() &&
+        (get_fields().decider || environment_.evaluator.get_output().home_partition != primary_.id);
+    wait_for_key(lock->key_hash, will_lock && lock->is_exclusive,
+                 environment_.evaluator.list_dependent_ranges(primary_.id));
+    return false;
+  }
+  if (environment_.evaluator.get_output().has_stale_hint && handle_stale_hint()) {
+    return false;
+  }
+  if (lacks_rows() && round_count_ >= kMaxFetchRoundCount) {
+    totals.failure = {make_limit_error("number of rounds that fetch rows from other partitions",
+                                       round_count_ + 1, kMaxFetchRoundCount)};
+  }
+  return true;
+}
+
+Status DependentTransaction::bind_program(LocalWork& work) {
+  TESSDB_RETURN_IF_ERROR(check_read_set(get_fields().read_set, environment_.topology));
+  InternedProgram& program = get_request().get_program();
+  if (program.encoded.empty()) {
+    return {};
+  }
+  TESSDB_RETURN_IF_ERROR(environment_.programs.compile(program, primary_.state.get_catalog()));
+  work.program = &environment_.bound_program;
+  if (get_fields().hints.empty() && program.compiled->unique_key_operations.empty() &&
+      !program.compiled->is_scan && (is_write() || program.compiled->is_read_only)) {
+    return environment_.bound_program.bind_without_routes(*program.compiled,
+                                                          get_fields().parameters.bytes);
+  }
+  return bind_execute_request(get_fields(), *program.compiled, environment_.topology,
+                              environment_.bound_program);
+}
+
+bool DependentTransaction::lacks_rows() const {
+  return !get_attempt().get_totals().failure.is_set() &&
+         !environment_.evaluator.get_output().missing_accesses.empty();
+}
+
+std::span<const AccessBatch::Part> DependentTransaction::fetch_rows(
+    std::span<const RowAccess> accesses, StepKind kind, bool confirms_read) {
+  ++round_count_;
+  const std::span<const AccessBatch::Part> parts = environment_.access_batch.split_accesses(
+      accesses, [&](const RowAccess& access) { return access.partition != primary_.id; });
+  for (const AccessBatch::Part& part : parts) {
+    StepRequest step = build_step(part.partition, kind, parts.size());
+    step.returns_read_set = false;
+    step.confirms_read = confirms_read;
+    extend_step(step);
+    step.accesses = part.accesses;
+    get_attempt().send_step(step);
+  }
+  return parts;
+}
+
+void DependentTransaction::store_outcome() {
+  Attempt::Totals& totals = get_attempt().get_totals();
+  if (totals.failure.is_set()) {
+    return;
+  }
+  TESSDB_CHECK(!lacks_rows(), "a prediction is not an outcome");
+  const WorkEvaluator& evaluator = environment_.evaluator;
+  totals.failure = evaluator.get_failure();
+  if ((get_fields().flags & kReturnReadSetFlag) != 0) {
+    evaluator.write_dependent_read_set(totals.read_set);
+  }
+  totals.results.clear();
+  totals.results.append(evaluator.get_output().results.get_view());
+}
+
+bool DependentTransaction::handle_stale_hint() {
+  refuse_stale_hint({{ErrorCode::kConflict, "a unique key hint is stale"}});
+  return true;
+}
+
+}  // namespace tessdb

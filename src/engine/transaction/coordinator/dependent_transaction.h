@@ -1,0 +1,44 @@
+#pragma once
+
+#include "engine/transaction/coordinator/running_transaction.h"
+
+namespace tessdb {
+
+// A transaction whose rows, or whose writes in other partitions, depend on what it reads. One
+// partition executes the whole program, on its own rows and on copies of the others. An execution
+// that lacks rows names them; they are fetched, and the program runs again from the start. Only the
+// last execution counts, so the executing partition locks none of its own rows.
+class DependentTransaction : public RunningTransaction {
+ public:
+  using RunningTransaction::RunningTransaction;
+
+ protected:
+  bool begin_attempt() override;
+
+  // Executes the program on the fetched rows, which are the results in the attempt's totals.
+  // Returns false if the attempt has ended or waits. Otherwise the evaluator holds the output,
+  // unless the totals have a failure.
+  bool execute_program();
+  // Returns true if the last execution must be repeated with more rows.
+  [[nodiscard]] bool lacks_rows() const;
+  // Sends one round of steps. Returns their partitions' parts, valid until the next execution.
+  std::span<const AccessBatch::Part> fetch_rows(std::span<const RowAccess> accesses, StepKind kind,
+                                                bool confirms_read = false);
+  // Replaces the fetched rows in the attempt's totals with the outcome of the last execution.
+  void store_outcome();
+
+  // Returns true if the transaction logs its outcome.
+  [[nodiscard]] virtual bool is_write() const = 0;
+  // Adds to a step of fetch_rows before it is sent.
+  virtual void extend_step(StepRequest& /*step*/) const {}
+  // Returns true if it has ended the attempt.
+  virtual bool handle_stale_hint();
+
+ private:
+  // Binds the environment's scratch program, unless the request has no program.
+  Status bind_program(LocalWork& work);
+
+  std::uint32_t round_count_ = 0;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,230 @@
+#include "engine/transaction/coordinator/dependent_write.h"
+
+#include "common/errors.h"
+#include "engine/transaction/participant/participant.h"
+#include "engine/transaction/participant/range_conflicts.h"
+
+namespace tessdb {
+namespace {
+
+// A handoff copies the request and the home's rows into one message.
+constexpr std::size_t kMaxHandoffSize = 4 * kMiB;
+// After a view change, the decider's new primary may not have started yet.
+constexpr Duration kQueryIntervalAfterRouteChange = 1ms;
+
+PredictedRow predict_row(std::span<const RowAccess> accesses, PartitionId partition) {
+  const auto access = std::ranges::find_if(accesses, [&](const RowAccess& each) {
+    return each.partition == partition && !each.is_reference && !each.read.is_prefix;
+  });
+  return access != accesses.end() ? PredictedRow{access->read.table, std::string(access->read.key)}
+                                  : PredictedRow();
+}
+
+}  // namespace
+
+DependentWrite::~DependentWrite() { end_delegation(); }
+
+void DependentWrite::handle_timer() {
+  if (!delegation_ || is_past_deadline()) {
+    return RunningTransaction::handle_timer();
+  }
+  const AttemptId attempt = delegation_->attempt;
+  // The reply rule keeps the request behind the Handoff, which it would otherwise abort.
+  if (!environment_.is_offline(attempt.home)) {
+    primary_.replies.queue_message(
+        environment_.get_primary_endpoint(attempt.home),
+        ResolutionRequest{
+            attempt, primary_.id,
+            delegation_->may_lack_step ? LockContention::kPersistent : LockContention::kNone});
+  }
+  delegation_->query_interval =
+      std::min(2 * delegation_->query_interval, environment_.settings.attempt_timeout);
+  set_wake_time(environment_.now + delegation_->query_interval);
+}
+
+void DependentWrite::handle_route_change(std::optional<Endpoint> failed_peer) {
+  if (!delegation_) {
+    return RunningTransaction::handle_route_change(failed_peer);
+  }
+  delegation_->may_lack_step |= failed_peer.has_value();
+  delegation_->query_interval = kQueryIntervalAfterRouteChange;
+  set_wake_time(std::min(get_wake_time(), environment_.now + kQueryIntervalAfterRouteChange));
+}
+
+void DependentWrite::handle_resolution(const Resolution& resolution) {
+  end_delegation();
+  const std::optional<OutcomeRecord> outcome =
+      resolution.decision ? find_initiator_outcome(*resolution.decision) : std::nullopt;
+  if (outcome) {
+    finish_with_decided_reply(resolution.decision->commit_epoch, outcome->reply.bytes);
+  } else {
+    retry_attempt();
+  }
+}
+
+void DependentWrite::refuse(RefusalReason reason, const Status& status) {
+  RunningTransaction::refuse(delegation_ ? RefusalReason::kInterrupted : reason, status);
+}
+
+bool DependentWrite::begin_attempt() {
+  is_decider_ = false;
+  return DependentTransaction::begin_attempt();
+}
+
+bool DependentWrite::run_stage() {
+  if (!execute_program()) {
+    return false;
+  }
+  const ExecutionOutput& output = environment_.evaluator.get_output();
+  const Attempt::Totals& totals = get_attempt().get_totals();
+  const bool uses_unlocked_rows = !is_decider_ && !totals.results.empty();
+  if (!totals.failure.is_set() && !is_decider_ && (lacks_rows() || uses_unlocked_rows)) {
+    return choose_decider();
+  }
+  if (lacks_rows()) {
+    fetch_rows(output.missing_accesses, StepKind::kPrepare);
+    return true;
+  }
+  store_outcome();
+  finish_write({output.write_set.get_view()}, output.remote_writes.get_view());
+  return false;
+}
+
+bool DependentWrite::choose_decider() {
+  const ExecutionOutput& output = environment_.evaluator.get_output();
+  const std::optional<PartitionId> named_decider = get_fields().decider;
+  if (named_decider && named_decider->value >= environment_.topology.get_partition_count()) {
+    refuse(RefusalReason::kInvalid,
+           make_error(ErrorCode::kInvalidArgument, "decider is {}; expected less than {}",
+                      *named_decider, environment_.topology.get_partition_count()));
+    return false;
+  }
+  if (!named_decider && !output.home_partition && lacks_rows()) {
+    fetch_rows(output.missing_accesses, StepKind::kRead);
+    return true;
+  }
+  const PartitionId decider = named_decider.value_or(output.home_partition.value_or(primary_.id));
+  if (decider == primary_.id) {
+    fetch_rows(output.accesses, StepKind::kPrepare);
+  } else if (hand_off(decider)) {
+    return false;
+  }
+  is_decider_ = true;
+  get_attempt().get_totals().results.clear();
+  return true;
+}
+
+bool DependentWrite::hand_off(PartitionId decider) {
+  if (handoffs_.is_overloaded(decider)) [[unlikely]] {
+    refuse(RefusalReason::kOverloaded,
+           make_error(ErrorCode::kOverloaded,
+                      "partition {} is slow, and has its share of max_running_transactions ({}) "
+                      "from partition {}",
+                      decider, environment_.settings.max_running_transactions, primary_.id));
+    return true;
+  }
+  WorkEvaluator& evaluator = environment_.evaluator;
+  const std::span<const AccessBatch::Part> parts = environment_.access_batch.split_accesses(
+      evaluator.get_output().accesses, [&](const RowAccess& access) {
+        return access.partition != decider && (!access.is_reference || access.is_exclusive);
+      });
+  const auto offline_part = std::ranges::find_if(parts, [&](const AccessBatch::Part& part) {
+    return environment_.is_offline(part.partition);
+  });
+  if (const PartitionId partition = offline_part == parts.end() ? decider : offline_part->partition;
+      environment_.is_offline(partition)) [[unlikely]] {
+    refuse(RefusalReason::kGroupOffline, make_offline_error(environment_.view, partition));
+    return true;
+  }
+  const auto own_part = std::ranges::find(parts, primary_.id, &AccessBatch::Part::partition);
+  const LocalWork work{.partition = primary_.id,
+                       .accesses = own_part == parts.end() ? ByteView() : own_part->accesses};
+  const AttemptId attempt =
+      make_handoff_attempt(decider, environment_.get_term(decider), primary_.id,
+                           {primary_.log.get_term(), primary_.state.get_last_position().lsn});
+  PrepareRecord record{{attempt}, get_age(), collect_locks(work, true)};
+  evaluator.describe_footprint(work, true, record);
+  // New prepares queue behind a waiting catalog change, which would otherwise starve.
+  if (!primary_.state.get_prepare_table().empty() && primary_.waiters.has_waiters(kCatalogKey)) {
+    wait_for_key(kCatalogKey);
+    return true;
+  }
+  if (const std::optional<Lock> lock = find_blocked_lock(primary_, record)) {
+    wait_for_key(lock->key_hash, lock->is_exclusive, record.ranges);
+    return true;
+  }
+  if (RangeConflictFinder(primary_.state).overtakes_waiter(record, primary_.waiters)) {
+    retry_attempt();
+    return true;
+  }
+  const PredictedRow predicted_row = predict_row(evaluator.get_output().accesses, decider);
+  evaluator.evaluate(primary_.state, work);
+  if (evaluator.get_failure().is_set() ||
+      evaluator.get_output().results.size() + get_request().get_payload().size() >
+          kMaxHandoffSize) {
+    return false;
+  }
+  record.locks.push_back({hash_identity(get_fields().identity.value()), true});
+  record.reserved_bytes = evaluator.get_output().memory_growth;
+  send_handoff(attempt, parts, predicted_row, primary_.append_record(record));
+
+  environment_.metrics.handoffs.add();
+  abort_attempt();
+  delegation_ = {attempt, environment_.now,
+                 environment_.add_pacing_delay(environment_.settings.stall_timeout)};
+  handoffs_.add_attempt(attempt, get_number());
+  handoffs_.record_handoff(decider);
+  // A decider ignores a handoff while its view is older than the initiator's. At other times a
+  // query would only add to the load that has delayed the decision.
+  if (environment_.now < environment_.view_time + environment_.settings.attempt_timeout) {
+    set_wake_time(environment_.now + delegation_->query_interval);
+  }
+  return true;
+}
+
+void DependentWrite::send_handoff(const AttemptId& attempt,
+                                  std::span<const AccessBatch::Part> parts,
+                                  const PredictedRow& predicted_row, LogPosition prepare_position) {
+  const Endpoint decider = environment_.get_primary_endpoint(attempt.home);
+  Handoff handoff{.vote = {.id = {attempt},
+                           .step_kind = StepKind::kPrepare,
+                           .epoch = primary_.state.get_epoch(),
+                           .position = prepare_position,
+                           .results = environment_.evaluator.get_output().results.get_view()},
+                  .age = get_age(),
+                  .earlier_attempt_count = get_attempt().get_id().attempt_index,
+                  .steps = {{primary_.id, environment_.context.self}},
+                  .predicted_row = predicted_row,
+                  .request = {get_request().get_payload()}};
+  if (get_fields().inline_program.empty()) {
+    const InternedProgram& program = get_request().get_program();
+    handoff.program_key = program.key;
+    if (handoffs_.record_program(attempt, program.key) || handoff.earlier_attempt_count > 0) {
+      handoff.program = program.encoded;
+    }
+  }
+  for (const AccessBatch::Part& part : parts) {
+    if (part.partition == primary_.id) {
+      continue;
+    }
+    StepRequest step = build_step(part.partition, StepKind::kPrepare, parts.size() + 1);
+    step.id = {attempt, static_cast<std::uint32_t>(handoff.steps.size())};
+    step.coordinator = decider;
+    step.returns_read_set = false;
+    step.accesses = part.accesses;
+    const Endpoint receiver = environment_.get_primary_endpoint(part.partition);
+    environment_.context.transport.send(receiver, step);
+    handoff.steps.push_back({part.partition, receiver});
+  }
+  primary_.replies.queue_message(decider, handoff);
+}
+
+void DependentWrite::end_delegation() {
+  if (delegation_) {
+    handoffs_.remove_attempt(delegation_->attempt);
+    handoffs_.record_end(delegation_->attempt.home, environment_.now - delegation_->start_time);
+    delegation_.reset();
+  }
+}
+
+}  // namespace tessdb

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "engine/transaction/coordinator/dependent_transaction.h"
+
+namespace tessdb {
+
+// A dependent write at the home of its ID. The partition of the program's home operation must
+// decide it, so that this row is never locked. The home finds that partition with unlocked reads.
+// If it is the home itself, it locks and fetches the other rows, and decides. Otherwise it prepares
+// its own rows and the ID, hands the attempt off, and answers when the decision arrives.
+class DependentWrite final : public DependentTransaction {
+ public:
+  using DependentTransaction::DependentTransaction;
+  ~DependentWrite() override;
+
+  void handle_timer() override;
+  void handle_route_change(std::optional<Endpoint> failed_peer) override;
+  void handle_resolution(const Resolution& resolution) override;
+  void refuse(RefusalReason reason, const Status& status) override;
+
+ private:
+  // An attempt that another partition decides. Until then the home cannot abort it.
+  struct Delegation {
+    AttemptId attempt;
+    TimePoint start_time;
+    Duration query_interval;
+    bool may_lack_step = false;  // A link has failed, which the decider cannot know.
+  };
+
+  bool begin_attempt() override;
+  bool run_stage() override;
+  [[nodiscard]] bool is_write() const override { return true; }
+
+  // Continues after an execution on unlocked rows. Returns true if votes are pending.
+  bool choose_decider();
+  // Returns false, without a change, if the transaction is too large to be handed off.
+  // Otherwise the attempt is handed off, refused or waits for a lock.
+  bool hand_off(PartitionId decider);
+  void send_handoff(const AttemptId& attempt, std::span<const AccessBatch::Part> parts,
+                    const PredictedRow& predicted_row, LogPosition prepare_position);
+  void end_delegation();
+
+  bool is_decider_ = false;  // The fetched rows are locked.
+  std::optional<Delegation> delegation_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,122 @@
+#include "engine/transaction/coordinator/planned_transaction.h"
+
+namespace tessdb {
+namespace {
+
+// Returns true if `failure` may only mean that a participant that failed returned no results.
+bool may_lack_imported_result(const LocalWork& work, const Failure& failure) {
+  if (failure.operation_index == kNoOperationIndex) {
+    return failure.status.get_code() != ErrorCode::kConflict;
+  }
+  return !work.program->get_program().operations[failure.operation_index].dependencies.empty();
+}
+
+}  // namespace
+
+bool PlannedTransaction::begin_attempt() {
+  if (!admit_schema_version()) {
+    return false;
+  }
+  if (const Status status = plan_.bind_request(primary_); !status.is_ok()) {
+    refuse(RefusalReason::kInvalid, status);
+    return false;
+  }
+  sent_participant_count_ = 0;
+  index_prediction_ = {};
+  return true;
+}
+
+bool PlannedTransaction::run_stage() {
+  if (send_next_operations()) {
+    return true;
+  }
+  run_home();
+  return false;
+}
+
+void PlannedTransaction::append_home_output(Buffer& results, Buffer& read_set) const {
+  results.append(environment_.evaluator.get_output().results.get_view());
+  if ((get_fields().flags & kReturnReadSetFlag) != 0) {
+    environment_.evaluator.write_read_set(primary_.id, read_set);
+  }
+}
+
+bool PlannedTransaction::send_next_operations() {
+  const std::span<const PartitionId> remaining =
+      plan_.get_participants().subspan(sent_participant_count_);
+  const std::size_t count = std::min(remaining.size(), get_max_parallel_step_count());
+  for (const PartitionId partition : remaining.first(count)) {
+    StepRequest step = build_step(partition, get_step_kind(), count);
+    plan_.describe_step(step);
+    extend_step(step);
+    get_attempt().send_step(step);
+  }
+  sent_participant_count_ += count;
+  return count > 0;
+}
+
+void PlannedTransaction::run_home() {
+  if (!admit_at_home()) {
+    return;
+  }
+  if (!has_schema_version(get_fields().schema_version)) {
+    retry_attempt();
+    return;
+  }
+  Attempt::Totals& totals = get_attempt().get_totals();
+  LocalWork work = plan_.get_local_work();
+  work.imported_results = totals.results.get_view();
+  if (!evaluate_home(work)) {
+    return;
+  }
+  const Failure& home_failure = environment_.evaluator.get_failure();
+  if (environment_.evaluator.has_stale_hint()) {
+    refuse_stale_hint(home_failure);
+    return;
+  }
+  const bool has_remote_operation_failed =
+      totals.failure.is_set() && !index_prediction_.has_prediction();
+  // maintain_indexes may set `home_failure`.
+  if (!has_remote_operation_failed && !home_failure.is_set() && !maintain_indexes()) {
+    return;
+  }
+  if (has_remote_operation_failed
+          ? home_failure.precedes(totals.failure) && !may_lack_imported_result(work, home_failure)
+          : home_failure.is_set()) {
+    totals.failure = home_failure;
+  }
+  append_home_output(totals.results, totals.read_set);
+  decide_outcome();
+}
+
+bool PlannedTransaction::evaluate_home(const LocalWork& work) {
+  const std::optional<std::uint64_t> blocked_key = environment_.evaluator.evaluate_unless_blocked(
+      primary_.state, work, get_fields().identity.has_value());
+  if (blocked_key) {
+    wait_for_key(*blocked_key, false, environment_.evaluator.list_ranges(work));
+  }
+  return !blocked_key;
+}
+
+bool PlannedTransaction::maintain_indexes() {
+  TESSDB_CHECK(!environment_.evaluator.get_failure().is_set());
+  const std::optional<IndexPrediction::Routes> routes = index_prediction_.route_changes(
+      environment_.evaluator.get_output().index_changes,
+      get_attempt().get_totals().index_changes.get_view(), primary_.id, environment_.topology);
+  if (!routes) {
+    environment_.count_event("mispredicted_index_changes_total",
+                             "Attempts whose indexed columns changed after their pre-read");
+    retry_attempt();
+    return false;
+  }
+  for (const auto& [partition, changes] : routes->remote_changes) {
+    StepRequest step = build_step(partition, get_step_kind(), routes->remote_changes.size());
+    step.index_changes = changes.get_view();
+    get_attempt().send_step(step);
+  }
+  return routes->remote_changes.empty() &&
+         (routes->local_changes.empty() ||
+          evaluate_home({.partition = primary_.id, .index_changes = routes->local_changes}));
+}
+
+}  // namespace tessdb

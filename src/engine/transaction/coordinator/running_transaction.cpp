@@ -1,0 +1,333 @@
+#include "engine/transaction/coordinator/running_transaction.h"
+
+#include "common/backoff.h"
+#include "common/errors.h"
+
+namespace tessdb {
+namespace {
+
+constexpr std::size_t kMaxRequesterCount = 16;
+constexpr int kMaxBackoffFactor = 64;
+constexpr std::uint32_t kMaxTimeoutDoublings = 5;
+
+Duration double_timeout(Duration base, std::uint32_t count) {
+  return base * (1U << std::min(count, kMaxTimeoutDoublings));
+}
+
+}  // namespace
+
+RunningTransaction::RunningTransaction(const HomeServices& home, std::uint64_t number,
+                                       TransactionRequest&& request)
+    : primary_(home.primary),
+      environment_(primary_.environment),
+      handoffs_(home.handoffs),
+      outcomes_(home.outcomes),
+      decisions_(home.decisions),
+      number_(number),
+      // Any total order avoids deadlock. The wall clock only makes this one fair.
+      age_{environment_.get_wall_time().time_since_epoch().count(), number},
+      request_(std::move(request)) {
+  extend_deadline(get_fields().header.timeout_milliseconds);
+}
+
+bool RunningTransaction::add_requester(const Requester& requester) {
+  if (requesters_.size() == kMaxRequesterCount) {
+    return false;
+  }
+  requesters_.push_back(requester);
+  return true;
+}
+
+void RunningTransaction::extend_deadline(std::uint32_t timeout_milliseconds) {
+  deadline_ = std::max(deadline_, environment_.now + timeout_milliseconds * 1ms);
+}
+
+void RunningTransaction::handle_timer() {
+  if (is_past_deadline()) {
+    refuse(RefusalReason::kDeadlineExceeded,
+           make_error(ErrorCode::kDeadlineExceeded,
+                      "the deadline passed at partition {} after {} attempts", primary_.id,
+                      attempt_count_));
+  } else if (attempt_) {
+    environment_.count_event("attempt_timeouts_total", "Attempts that lacked a vote for too long");
+    abandon_stalled_attempt();
+  } else {
+    attempt_.emplace(primary_,
+                     AttemptId{primary_.id, primary_.log.get_term(), number_, attempt_count_++});
+    phase_ = Phase::kCreated;
+    advance_attempt();
+  }
+}
+
+void RunningTransaction::handle_vote(const Vote& vote) {
+  if (!get_attempt().record_vote(vote)) {
+    return;
+  }
+  // Workers install a view at different times, so a vote may come from another generation.
+  const bool is_other_generation = vote.step_kind != StepKind::kProbe &&
+                                   vote.epoch.generation != primary_.state.get_epoch().generation;
+  if (vote.kind == VoteKind::kOverloaded) {
+    refuse_for_full_queue();
+  } else if (vote.kind == VoteKind::kRetry || is_other_generation) {
+    retry_attempt();
+  } else if (vote.kind == VoteKind::kStaleHint) {
+    refuse_stale_hint(vote.failure);
+  } else if (!get_attempt().has_pending_votes()) {
+    advance_attempt();
+  }
+}
+
+void RunningTransaction::handle_lock_release() { advance_attempt(); }
+
+void RunningTransaction::handle_blocking_report() {
+  if (get_attempt().has_pending_votes() &&
+      environment_.now - step_send_time_ >=
+          double_timeout(environment_.add_pacing_delay(environment_.settings.stall_timeout),
+                         timeout_count_)) {
+    environment_.count_event("stalled_attempts_total",
+                             "Attempts that released their locks because a participant stalled");
+    abandon_stalled_attempt();
+  }
+}
+
+void RunningTransaction::handle_route_change(std::optional<Endpoint> failed_peer) {
+  if (refuse_if_offline()) {
+    return;
+  }
+  if (attempt_ && get_attempt().has_lost_step(failed_peer)) {
+    stalled_partitions_ = get_attempt().list_pending_partitions();
+    retry_attempt();
+  }
+  if (!attempt_ && !failed_peer) {
+    wake_time_ = environment_.now;  // The new view is likely what the backoff was waiting for.
+  }
+}
+
+void RunningTransaction::refuse(RefusalReason reason, const Status& status) {
+  environment_.refuse_requests(get_requesters(), reason, status);
+  finish_transaction();
+}
+
+void RunningTransaction::refuse_stale_hint(const Failure& failure) {
+  environment_.refuse_requests(get_requesters(), RefusalReason::kStaleHint, failure.status,
+                               failure.operation_index);
+  finish_transaction();
+}
+
+void RunningTransaction::adopt_attempt(const Handoff& handoff) {
+  age_ = handoff.age;
+  timeout_count_ = handoff.earlier_attempt_count;
+  attempt_.emplace(primary_, handoff.vote.id.attempt);
+  for (const SentStep& step : handoff.steps) {
+    get_attempt().expect_vote(step);
+  }
+  phase_ = Phase::kRunning;
+  start_vote_timer();
+}
+
+void RunningTransaction::advance_attempt() {
+  wake_time_ = kNever;
+  while (run_phase() && !get_attempt().has_pending_votes()) {
+  }
+  if (attempt_ && get_attempt().has_pending_votes() && !refuse_if_offline()) {
+    start_vote_timer();
+  }
+}
+
+void RunningTransaction::start_vote_timer() {
+  step_send_time_ = environment_.now;
+  // A probe is small, so it is repeated at the base timeout however often it is lost.
+  const std::uint32_t doublings = phase_ == Phase::kProbesSent ? 0 : timeout_count_;
+  wake_time_ = environment_.now +
+               double_timeout(environment_.add_pacing_delay(environment_.settings.attempt_timeout),
+                              doublings);
+}
+
+bool RunningTransaction::run_phase() {
+  switch (phase_) {
+    case Phase::kCreated:
+      if (!admit_at_home() || !begin_attempt()) {
+        return false;
+      }
+      phase_ = Phase::kProbesSent;
+      for (const PartitionId partition : stalled_partitions_) {
+        get_attempt().send_step({.partition = partition, .kind = StepKind::kProbe});
+      }
+      return true;
+    case Phase::kProbesSent:
+      phase_ = Phase::kRunning;
+      stalled_partitions_.clear();
+      return true;
+    case Phase::kRunning:
+      return run_stage();
+  }
+  return false;
+}
+
+bool RunningTransaction::admit_at_home() {
+  const ExecuteRequest& request = get_fields();
+  if (request.identity && !finish_unless(outcomes_.admit_write(get_requesters(), *request.identity,
+                                                               request.last_seen_epoch))) {
+    return false;
+  }
+  const PrepareTable& prepares = primary_.state.get_prepare_table();
+  const bool needs_all_locks = request_.changes_catalog() && get_attempt().has_locking_steps();
+  if (prepares.is_catalog_locked() || (needs_all_locks && !prepares.empty())) {
+    wait_for_key(kCatalogKey);
+    return false;
+  }
+  return true;
+}
+
+bool RunningTransaction::admit_schema_version() {
+  return finish_unless(
+      outcomes_.admit_schema_version(get_requesters(), get_fields().schema_version));
+}
+
+bool RunningTransaction::has_schema_version(SchemaVersion schema_version) const {
+  return schema_version == primary_.state.get_catalog().get_version() &&
+         !primary_.state.get_prepare_table().is_catalog_locked();
+}
+
+StepRequest RunningTransaction::build_step(PartitionId partition, StepKind kind,
+                                           std::size_t parallel_step_count) const {
+  return {.partition = partition,
+          .kind = kind,
+          .age = age_,
+          .holds_locks =
+              takes_locks(kind) && (get_attempt().has_locking_steps() || parallel_step_count > 1),
+          .returns_read_set = (get_fields().flags & kReturnReadSetFlag) != 0,
+          .schema_version = get_fields().schema_version};
+}
+
+std::size_t RunningTransaction::get_max_parallel_step_count() const {
+  return 1 + environment_.settings.running_transaction_bytes / (request_.get_payload().size() + 1);
+}
+
+void RunningTransaction::finish_write(const Effects& home_effects, ByteView remote_writes) {
+  if (!decisions_.has_capacity(remote_writes.size())) [[unlikely]] {
+    return retry_attempt();
+  }
+  const Attempt::Totals& totals = get_attempt().get_totals();
+  const std::span<const PrepareLocation> committed_prepares(
+      totals.prepares.data(), totals.failure.is_set() ? 0 : totals.prepares.size());
+  primary_.advance_epoch(totals.epoch);
+  outcomes_.finish_write(get_requesters(), get_fields().identity.value(), totals.get_result(),
+                         home_effects, {get_attempt().get_id(), committed_prepares, remote_writes});
+  if (!committed_prepares.empty()) {
+    deliver_decision();
+  }
+  finish_transaction();
+}
+
+void RunningTransaction::finish_delegated_write(ByteView write_set, ByteView remote_writes) {
+  const Attempt::Totals& totals = get_attempt().get_totals();
+  if (!decisions_.has_capacity(remote_writes.size() + totals.results.size())) [[unlikely]] {
+    return retry_attempt();
+  }
+  primary_.advance_epoch(totals.epoch);
+  outcomes_.finish_delegated_write(
+      request_.get_delegated_identity().value(), totals.get_result(), write_set,
+      {get_attempt().get_id(), {totals.prepares.data(), totals.prepares.size()}, remote_writes});
+  deliver_decision();
+  finish_transaction();
+}
+
+void RunningTransaction::deliver_decision() {
+  decisions_.start_delivery(get_attempt().get_id());
+  attempt_.reset();
+}
+
+void RunningTransaction::finish_with_decided_reply(Epoch epoch, ByteView reply_body) {
+  outcomes_.send_decided_reply(get_requesters(), epoch, reply_body);
+  finish_transaction();
+}
+
+void RunningTransaction::count_failed_validation() const {
+  environment_.count_event("failed_read_validations_total",
+                           "Multi-partition reads that were overtaken by a write");
+}
+
+void RunningTransaction::finish_read(Barrier barrier) {
+  const Attempt::Totals& totals = get_attempt().get_totals();
+  outcomes_.finish_read(get_requesters(), totals.get_result(),
+                        std::max(totals.epoch, primary_.state.get_epoch()), barrier);
+  finish_transaction();
+}
+
+void RunningTransaction::wait_for_key(std::uint64_t key_hash, bool excludes_others,
+                                      ByteView ranges) {
+  switch (primary_.waiters.add_waiter(key_hash, {get_attempt().get_id(),
+                                                 age_,
+                                                 get_attempt().has_locking_steps(),
+                                                 request_.changes_catalog(),
+                                                 excludes_others,
+                                                 {},
+                                                 std::string(ranges)})) {
+    case WaitResult::kWaiting:
+      environment_.metrics.lock_waits.add();
+      break;
+    case WaitResult::kMustDie:
+      retry_attempt();
+      break;
+    case WaitResult::kQueueFull:
+      refuse_for_full_queue();
+      break;
+  }
+}
+
+bool RunningTransaction::refuse_if_offline() {
+  const std::optional<PartitionId> partition =
+      attempt_ ? get_attempt().find_offline_partition() : std::nullopt;
+  if (partition) [[unlikely]] {
+    refuse(RefusalReason::kGroupOffline, make_offline_error(environment_.view, *partition));
+  }
+  return partition.has_value();
+}
+
+void RunningTransaction::refuse_for_full_queue() {
+  refuse(RefusalReason::kOverloaded,
+         make_error(ErrorCode::kOverloaded,
+                    "the queue for a key of the transaction is full; max_lock_waiters is {}",
+                    environment_.settings.max_lock_waiters));
+}
+
+void RunningTransaction::retry_attempt() {
+  if (request_.get_delegated_identity()) {
+    return finish_transaction();  // The initiator retries.
+  }
+  abort_attempt();
+  environment_.metrics.retries.add();
+  const Duration first_delay = environment_.settings.retry_backoff;
+  wake_time_ =
+      environment_.now + compute_backoff(attempt_count_ - 1, first_delay,
+                                         kMaxBackoffFactor * first_delay, environment_.random());
+}
+
+void RunningTransaction::abandon_stalled_attempt() {
+  timeout_count_ += phase_ == Phase::kProbesSent ? 0 : 1;
+  stalled_partitions_ = get_attempt().list_pending_partitions();
+  retry_attempt();
+}
+
+void RunningTransaction::abort_attempt() {
+  if (attempt_) {
+    primary_.waiters.remove_waiter(get_attempt().get_id());
+    get_attempt().send_aborts();
+    attempt_.reset();
+  }
+}
+
+bool RunningTransaction::finish_unless(bool is_admitted) {
+  if (!is_admitted) {
+    finish_transaction();
+  }
+  return is_admitted;
+}
+
+void RunningTransaction::finish_transaction() {
+  abort_attempt();
+  is_finished_ = true;
+}
+
+}  // namespace tessdb

@@ -1,0 +1,146 @@
+#pragma once
+
+#include "common/errors.h"
+#include "engine/transaction/coordinator/attempt.h"
+#include "engine/transaction/coordinator/decision_service.h"
+#include "engine/transaction/coordinator/handoff_registry.h"
+#include "engine/transaction/coordinator/transaction_request.h"
+#include "engine/transaction/outcome_service.h"
+
+namespace tessdb {
+
+// The components of the home that a transaction uses.
+struct HomeServices {
+  PrimaryPartition& primary;
+  OutcomeService& outcomes;
+  DecisionService& decisions;
+  HandoffRegistry& handoffs;
+};
+
+// A transaction that cannot finish at once, because it has other participants or waits for a lock.
+// This class starts, times out and retries attempts until the requesters are answered. A subclass
+// defines what an attempt does.
+class RunningTransaction {
+ public:
+  RunningTransaction(const HomeServices& home, std::uint64_t number, TransactionRequest&& request);
+  RunningTransaction(const RunningTransaction&) = delete;
+  RunningTransaction& operator=(const RunningTransaction&) = delete;
+  virtual ~RunningTransaction() = default;
+
+  // Adds a send of this transaction. Returns false if there are too many.
+  bool add_requester(const Requester& requester);
+  void extend_deadline(std::uint32_t timeout_milliseconds);
+
+  // Starts the first attempt, and handles the expiry of get_wake_time.
+  virtual void handle_timer();
+  // The next three functions require is_running for the attempt concerned.
+  void handle_vote(const Vote& vote);
+  void handle_lock_release();
+  // Releases the attempt's locks if it has waited too long for another vote.
+  void handle_blocking_report();
+  // Retries if a step may be lost; see Attempt::has_lost_step.
+  virtual void handle_route_change(std::optional<Endpoint> failed_peer);
+  // Receives the end of an attempt that this transaction has handed off.
+  virtual void handle_resolution(const Resolution& /*resolution*/) {}
+  // Finishes the transaction without an outcome.
+  virtual void refuse(RefusalReason reason, const Status& status);
+
+  [[nodiscard]] const TransactionRequest& get_request() const { return request_; }
+  [[nodiscard]] bool is_finished() const { return is_finished_; }
+  [[nodiscard]] bool is_running(const AttemptId& attempt) const {
+    return attempt_ && attempt_->get_id() == attempt;
+  }
+  [[nodiscard]] TimePoint get_wake_time() const { return std::min(wake_time_, deadline_); }
+
+ protected:
+  // Called once for each attempt, before it sends a step. Returns false if it has finished the
+  // transaction.
+  virtual bool begin_attempt() = 0;
+  // Called whenever no vote is pending, and after a lock release. Returns false if the attempt has
+  // ended or waits for a lock.
+  virtual bool run_stage() = 0;
+
+  // Returns false if the ID may not execute, or if the attempt must wait for a catalog change.
+  bool admit_at_home();
+  // Refuses the request and returns false unless the home has its schema version.
+  bool admit_schema_version();
+  // Returns false if the home's catalog differs from `schema_version`, or is about to.
+  [[nodiscard]] bool has_schema_version(SchemaVersion schema_version) const;
+  // `parallel_step_count` is the number of steps that are sent together with this one.
+  [[nodiscard]] StepRequest build_step(PartitionId partition, StepKind kind,
+                                       std::size_t parallel_step_count) const;
+  // Each step has a copy of the request, so a large one goes to a few participants at a time.
+  [[nodiscard]] std::size_t get_max_parallel_step_count() const;
+  // Logs the outcome that the attempt's totals describe, with the decision if they have prepares
+  // and no failure, and finishes the transaction.
+  void finish_write(const Effects& home_effects, ByteView remote_writes = {});
+  // Likewise for an adopted attempt, whose decision also carries a failure.
+  void finish_delegated_write(ByteView write_set, ByteView remote_writes);
+  void finish_with_decided_reply(Epoch epoch, ByteView reply_body);
+  // Answers with the attempt's totals once `barrier` is confirmed, and finishes the transaction.
+  void finish_read(Barrier barrier);
+
+  // Makes the attempt of `handoff` the only one of this transaction. It waits for all votes.
+  void adopt_attempt(const Handoff& handoff);
+  // `excludes_others` is that of LockWaiter.
+  void wait_for_key(std::uint64_t key_hash, bool excludes_others = false, ByteView ranges = {});
+  void refuse_stale_hint(const Failure& failure);
+  void retry_attempt();
+  // Ends the attempt without starting another.
+  void abort_attempt();
+  void count_failed_validation() const;
+  void set_wake_time(TimePoint time) { wake_time_ = time; }
+
+  [[nodiscard]] bool is_past_deadline() const { return environment_.now >= deadline_; }
+  [[nodiscard]] std::uint64_t get_number() const { return number_; }
+  [[nodiscard]] const TransactionAge& get_age() const { return age_; }
+  [[nodiscard]] const ExecuteRequest& get_fields() const { return request_.get_fields(); }
+  [[nodiscard]] Attempt& get_attempt() const {
+    TESSDB_CHECK(attempt_.has_value());
+    return *attempt_;
+  }
+
+  PrimaryPartition& primary_;
+  WorkerEnvironment& environment_;
+  HandoffRegistry& handoffs_;
+
+ private:
+  enum class Phase : std::uint8_t { kCreated, kProbesSent, kRunning };
+
+  // Runs stages until the attempt waits or ends.
+  void advance_attempt();
+  bool run_phase();
+  // Returns true if the transaction waited for the vote of an offline group, and has now ended.
+  bool refuse_if_offline();
+  void refuse_for_full_queue();
+  void abandon_stalled_attempt();
+  void start_vote_timer();
+  // Hands the attempt, whose decision is logged, to DecisionService.
+  void deliver_decision();
+  // Finishes the transaction if OutcomeService has answered it. Returns `is_admitted`.
+  bool finish_unless(bool is_admitted);
+  void finish_transaction();
+  [[nodiscard]] Requesters get_requesters() const {
+    return {requesters_.data(), requesters_.size()};
+  }
+
+  OutcomeService& outcomes_;
+  DecisionService& decisions_;
+  const std::uint64_t number_;
+  TransactionAge age_;
+  const TransactionRequest request_;
+  absl::InlinedVector<Requester, 1> requesters_;
+  TimePoint deadline_ = TimePoint::min();
+  TimePoint wake_time_;  // The next attempt's start, or the timeout of the pending votes.
+  bool is_finished_ = false;
+
+  std::uint32_t attempt_count_ = 0;
+  std::uint32_t timeout_count_ = 0;
+  std::vector<PartitionId> stalled_partitions_;  // The next attempt probes them before it locks.
+
+  mutable std::optional<Attempt> attempt_;  // Empty between attempts.
+  Phase phase_ = Phase::kCreated;
+  TimePoint step_send_time_;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,121 @@
+#include <gmock/gmock.h>
+
+#include "engine/transaction/test_client.h"
+
+namespace tessdb::transaction_testing {
+namespace {
+
+using ::testing::ElementsAre;
+
+struct SchemaChangeTest : ::testing::Test, AccountCluster {
+  std::vector<std::uint32_t> list_versions() {
+    std::vector<std::uint32_t> versions;
+    for (PartitionId partition; partition.value < ids.size(); ++partition.value) {
+      versions.push_back(get_state(partition).get_catalog().get_version().value);
+    }
+    return versions;
+  }
+
+  const AddColumn add_limit{"account", {.name = "limit", .default_value = 7}};
+};
+
+TEST_F(SchemaChangeTest, InvalidChangeAborts) {
+  EXPECT_EQ(find_code(send_schema_change(CreateTable{make_account_schema()})),
+            ErrorCode::kAlreadyExists);
+  EXPECT_THAT(list_versions(), ElementsAre(1, 1, 1, 1));
+}
+
+TEST_F(SchemaChangeTest, ReplacementOfAnEmptyTableChecksEveryPartition) {
+  TableSchema schema = make_account_schema();
+  schema.name = "copy";
+  send_schema_change(CreateTable{schema});
+  const ReplaceTables change{{{"copy", "account", true}}};
+  for (const std::int64_t id : ids) {
+    Program insertion, removal;
+    insertion.insert("copy", {id}).set("balance", 1);
+    removal.erase("copy", {id});
+    EXPECT_EQ(find_code(send_program(insertion)), ErrorCode::kOk);
+    EXPECT_EQ(find_code(send_schema_change(change)), ErrorCode::kConflict);
+    EXPECT_EQ(find_code(send_program(removal)), ErrorCode::kOk);
+  }
+  EXPECT_EQ(find_code(send_schema_change(change)), ErrorCode::kOk);
+}
+
+TEST_F(SchemaChangeTest, WaitsForOlderPreparesAtParticipantsAndAtTheHome) {
+  for (const std::int64_t destination : {ids[2], ids[0]}) {
+    hold_messages<Resolution>();
+    send_program(make_transfer(ids[1], destination, 30));
+    const RequestId change =
+        send_schema_change(AddColumn{"account", {fmt::format("c{}", destination)}});
+    EXPECT_FALSE(find_code(change));
+    release_held_frames();
+    EXPECT_EQ(find_code(change), ErrorCode::kOk);
+  }
+  EXPECT_THAT(read_balances(), ElementsAre(130, 40, 130, 100));
+}
+
+TEST_F(SchemaChangeTest, UndecidedTransactionYieldsToTheChange) {
+  hold_messages<Vote>();
+  const RequestId transfer = send_program(make_transfer(ids[1], ids[2], 30));
+  const RequestId change = send_schema_change(add_limit);
+  release_held_frames();
+  run_for(1ms);
+  EXPECT_EQ(find_code(change), ErrorCode::kOk);
+  EXPECT_EQ(find_refusal(transfer), RefusalReason::kSchemaChanged);
+  EXPECT_THAT(read_balances(), ElementsAre(100, 100, 100, 100));
+}
+
+TEST_F(SchemaChangeTest, AcknowledgedChangeIsVisibleInEveryPartition) {
+  hold_messages<Resolution>();
+  EXPECT_EQ(find_code(send_schema_change(add_limit)), ErrorCode::kOk);
+  const RequestId catalog = send_request(CatalogRequest{make_header({3})});
+  const RequestId read = send_program(make_read({ids[3]}, "limit"));
+  release_held_frames();
+  EXPECT_EQ(decode<Catalog>(get_answer<CatalogReply>(catalog).catalog.bytes)->get_version().value,
+            2);
+  EXPECT_THAT(get_values(read), ElementsAre(7));
+}
+
+TEST_F(SchemaChangeTest, ConcurrentChangesBothCommit) {
+  hold_messages<Vote>();
+  const RequestId first = send_schema_change(add_limit, {0});
+  const RequestId second = send_schema_change(AddColumn{"account", {"tariff"}}, {3});
+  release_held_frames();
+  run_for(5ms);
+  EXPECT_EQ(find_code(first), ErrorCode::kOk);
+  EXPECT_EQ(find_code(second), ErrorCode::kOk);
+  EXPECT_THAT(list_versions(), ElementsAre(3, 3, 3, 3));
+}
+
+TEST_F(SchemaChangeTest, StalledPartitionDelaysOthersBriefly) {
+  stalled_partitions.insert(PartitionId{3});
+  const RequestId change = send_schema_change(add_limit);
+  const RequestId debit = send_program(make_debit(ids[1], 1));
+  run_for(20ms);
+  EXPECT_EQ(find_code(debit), ErrorCode::kOk);
+  stalled_partitions.clear();
+  run_for(1ms);
+  EXPECT_EQ(find_code(change), ErrorCode::kOk);
+}
+
+TEST_F(SchemaChangeTest, ReferenceTableIsWrittenEverywhereAndReadLocally) {
+  send_schema_change(CreateTable{{.name = "tariff",
+                                  .columns = {{"id"}, {"price"}},
+                                  .primary_key = {"id"},
+                                  .is_reference = true}});
+  Program insert;
+  insert.insert("tariff", {1}).set("price", 9);
+  EXPECT_EQ(find_code(send_program(insert)), ErrorCode::kOk);
+  hold_messages<StepRequest>();
+  for (const std::int64_t id : ids) {
+    Program charge;
+    const auto tariff = charge.read("tariff", {1}).returning_columns({"price"});
+    charge.update("account", {id}).set("balance", column("balance") - tariff.get_result(0));
+    EXPECT_EQ(find_code(send_program(charge)), ErrorCode::kOk);
+  }
+  release_held_frames();
+  EXPECT_THAT(read_balances(), ElementsAre(91, 91, 91, 91));
+}
+
+}  // namespace
+}  // namespace tessdb::transaction_testing

@@ -1,0 +1,105 @@
+#include "engine/transaction/coordinator/transaction_plan.h"
+
+#include <algorithm>
+
+#include "common/errors.h"
+
+namespace tessdb {
+namespace {
+
+// Returns true if an operation uses a result from another partition.
+bool imports_results(const BoundProgram& program) {
+  const std::span<const OperationRoute> routes = program.get_routes();
+  for (std::size_t index = 0; index < routes.size(); ++index) {
+    for (const std::uint32_t dependency : program.get_program().operations[index].dependencies) {
+      if (!routes[dependency].is_reference &&
+          routes[dependency].partition != routes[index].partition) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+Status TransactionPlan::bind_request(const PrimaryPartition& home) {
+  home_ = home.id;
+  participants_.clear();
+  TESSDB_RETURN_IF_ERROR(bind_program(home));
+
+  TESSDB_RETURN_IF_ERROR(check_read_set(request_.read_set, home.environment.topology));
+  visit_encoded<ReadSetEntry>(request_.read_set, [&](const ReadSetEntry& entry) {
+    participants_.push_back(entry.partition);
+  });
+  std::sort(participants_.begin(), participants_.end());
+  const auto unique_end = std::unique(participants_.begin(), participants_.end());
+  participants_.erase(std::remove(participants_.begin(), unique_end, home_), participants_.end());
+  return {};
+}
+
+bool TransactionPlan::can_read_home_first() const {
+  return !request_.identity && !participants_.empty() &&
+         (!compiled_program_ ||
+          (!compiled_program_->can_change_unique_keys && !imports_results(bound_program_)));
+}
+
+LocalWork TransactionPlan::get_local_work() const {
+  return {home_, has_operations(home_) ? &bound_program_ : nullptr, request_.read_set};
+}
+
+void TransactionPlan::describe_step(StepRequest& step) const {
+  step.read_set = request_.read_set;
+  if (has_operations(step.partition)) {
+    step.program = program_.encoded;
+    step.hints = request_.hints;
+    step.parameters = request_.parameters.bytes;
+  }
+}
+
+Status TransactionPlan::bind_program(const PrimaryPartition& home) {
+  if (program_.encoded.empty()) {
+    return {};  // The request only validates its read set.
+  }
+  TESSDB_RETURN_IF_ERROR(home.environment.programs.compile(program_, home.state.get_catalog()));
+  compiled_program_ = program_.compiled;
+  TESSDB_RETURN_IF_ERROR(bind_execute_request(request_, *compiled_program_,
+                                              home.environment.topology, bound_program_));
+  const std::span<const PartitionId> partitions = bound_program_.get_partitions();
+  participants_.assign(partitions.begin(), partitions.end());
+  return {};
+}
+
+bool TransactionPlan::has_operations(PartitionId partition) const {
+  const std::span<const PartitionId> partitions = bound_program_.get_partitions();
+  return std::binary_search(partitions.begin(), partitions.end(), partition);
+}
+
+bool can_plan(const BoundProgram& program, PartitionId home) {
+  return !program.is_dependent() && (program.get_home() == home || !imports_results(program));
+}
+
+Status check_read_set(ByteView read_set, const Topology& topology) {
+  bool is_valid = true;
+  is_valid &= visit_encoded<ReadSetEntry>(read_set, [&](const ReadSetEntry& entry) {
+    is_valid &= entry.partition.value < topology.get_partition_count();
+  });
+  return is_valid ? Status()
+                  : make_error(ErrorCode::kInvalidArgument, "the read_set of {} bytes is malformed",
+                               read_set.size());
+}
+
+Status bind_execute_request(const ExecuteRequest& request, const CompiledProgram& program,
+                            const Topology& topology, BoundProgram& bound_program) {
+  if (request.mode == ExecuteMode::kRead && !program.is_read_only) [[unlikely]] {
+    return {ErrorCode::kInvalidArgument, "the mode is read, but the program has a write operation"};
+  }
+  TESSDB_RETURN_IF_ERROR(
+      bound_program.bind(program, request.parameters.bytes, request.hints, topology));
+  if (bound_program.get_home() != request.header.partition) [[unlikely]] {
+    bound_program.move_reference_reads(request.header.partition);
+  }
+  return {};
+}
+
+}  // namespace tessdb

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "engine/transaction/coordinator/transaction_request.h"
+#include "engine/transaction/primary_partition.h"
+
+namespace tessdb {
+
+// The partitions that evaluate a request under the home's current catalog.
+class TransactionPlan {
+ public:
+  // `request` has a program, and outlives the plan.
+  explicit TransactionPlan(const TransactionRequest& request)
+      : request_(request.get_fields()), program_(request.get_program()) {}
+
+  // Validates the request and finds its partitions. It precedes all other functions.
+  Status bind_request(const PrimaryPartition& home);
+
+  // Returns the partitions that are sent their operations.
+  [[nodiscard]] std::span<const PartitionId> get_participants() const {
+    return {participants_.data(), participants_.size()};
+  }
+
+  // Returns true if the transaction only reads, has other participants, and the home's work needs
+  // nothing from them.
+  [[nodiscard]] bool can_read_home_first() const;
+
+  // Returns the operations and validations that the coordinator evaluates itself.
+  [[nodiscard]] LocalWork get_local_work() const;
+  // Fills in what step.partition evaluates.
+  void describe_step(StepRequest& step) const;
+
+ private:
+  Status bind_program(const PrimaryPartition& home);
+  [[nodiscard]] bool has_operations(PartitionId partition) const;
+
+  const ExecuteRequest& request_;
+  InternedProgram& program_;
+
+  PartitionId home_;
+  std::shared_ptr<const CompiledProgram> compiled_program_;  // Null if there is no operation.
+  BoundProgram bound_program_;
+  absl::InlinedVector<PartitionId, 4> participants_;
+};
+
+// Returns true if a TransactionPlan can run `program` at `home`. Otherwise the transaction is
+// dependent.
+bool can_plan(const BoundProgram& program, PartitionId home);
+// Checks that the untrusted `read_set` is well-formed and names only existing partitions.
+Status check_read_set(ByteView read_set, const Topology& topology);
+// Checks that the request's mode allows `program`, and binds the request's parameters and hints.
+Status bind_execute_request(const ExecuteRequest& request, const CompiledProgram& program,
+                            const Topology& topology, BoundProgram& bound_program);
+
+}  // namespace tessdb

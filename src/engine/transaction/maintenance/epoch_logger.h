@@ -1,0 +1,33 @@
+#pragma once
+
+#include "engine/transaction/coordinator/decision_service.h"
+
+namespace tessdb {
+
+// Returns the epoch `count` surviving epochs before `epoch`, or the zero epoch if there is none.
+Epoch subtract_epochs(Epoch epoch, std::uint64_t count, const std::vector<Epoch>& restart_epochs);
+
+// Logs a primary's epoch advances and closes, and the expiry of what is retained for a time.
+// Retention is counted in epochs, so it survives failovers and excludes the cluster's downtime.
+class EpochLogger {
+ public:
+  // Advances the partition into the view's generation, and to the resume epoch of its group.
+  explicit EpochLogger(PrimaryPartition& primary);
+
+  void advance_to_announced_epoch();
+  // Closes the highest epoch that the partition has passed and that no unresolved prepare voted.
+  void close_epochs(const DecisionService& decisions);
+
+ private:
+  void append_close_record(Epoch closed_epoch, const DecisionService& decisions);
+  void expire_outcomes();
+
+  PrimaryPartition& primary_;
+  Epoch first_epoch_;  // This primary logs nothing in an earlier epoch, and closes none.
+  std::optional<PrepareId> blocking_prepare_;  // The one with the lowest vote, at the last search.
+  Epoch next_expiry_check_;
+  // The term and epoch number from which a close record repeats the undelivered decisions.
+  std::pair<Term, std::uint64_t> next_repetition_;
+};
+
+}  // namespace tessdb

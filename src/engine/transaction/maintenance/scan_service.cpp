@@ -1,0 +1,199 @@
+#include "engine/transaction/maintenance/scan_service.h"
+
+#include "common/errors.h"
+#include "tessdb/limits.h"
+
+namespace tessdb {
+
+void ScanService::open_scan(const Requester& requester, const OpenScanRequest& request) {
+  WorkerEnvironment& environment = primary_.environment;
+  close_scan(request.scan_id);
+  if (!outcomes_.admit_schema_version({&requester, 1}, request.schema_version)) {
+    return;
+  }
+  Scan scan{.epoch = request.epoch,
+            .open_time = environment.now,
+            .last_request_time = environment.now,
+            .idle_start_time = environment.now};
+  if (const Status status = create_table_scans(request, scan); !status.is_ok()) {
+    environment.refuse_request(requester, RefusalReason::kInvalid, status);
+    return;
+  }
+  if (!reserve_scan_slot()) {
+    environment.refuse_request(
+        requester, RefusalReason::kOverloaded,
+        make_error(ErrorCode::kOverloaded, "partition {} has max_scan_count ({}) open scans",
+                   primary_.id, environment.settings.max_scan_count));
+    return;
+  }
+  const Epoch epoch = primary_.state.get_epoch();
+  const bool is_open = epoch.generation == request.epoch.generation && epoch <= request.epoch;
+  if (is_open) {
+    scans_.emplace(request.scan_id, std::move(scan));
+    primary_.state.set_write_observer(this);
+    environment.count_event("scans_total", "Snapshot scans opened in a partition");
+  }
+  primary_.replies.queue_reply(requester, OpenScanReply{requester.request_id, is_open, epoch});
+}
+
+bool ScanService::has_open_scan(TimePoint opened_before) const {
+  return std::ranges::any_of(scans_, [&](const auto& entry) {
+    return !entry.second.is_finished() && entry.second.open_time < opened_before;
+  });
+}
+
+void ScanService::request_page(const Requester& requester, const ScanPageRequest& request) {
+  WorkerEnvironment& environment = primary_.environment;
+  const auto entry = scans_.find(request.scan_id);
+  if (entry == scans_.end()) {
+    primary_.replies.queue_reply(
+        requester,
+        ScanPageReply{requester.request_id,
+                      make_error(ErrorCode::kAborted,
+                                 "partition {} has no scan {:x}: the primary changed in a failover "
+                                 "or a resize, or the scan was idle "
+                                 "for scan_idle_timeout or while max_scan_count was reached",
+                                 primary_.id, request.scan_id)});
+    return;
+  }
+  Scan& scan = entry->second;
+  scan.last_request_time = environment.now;
+  scan.idle_start_time = environment.now + request.header.timeout_milliseconds * 1ms;
+  if (std::uint64_t{request.page_index} + 1 == scan.page_count) {
+    send_last_page(requester, scan);
+  } else if (request.page_index != scan.page_count || scan.is_finished()) {
+    // An open request that was resent after a failover leaves a scan on both primaries.
+    environment.refuse_request(
+        requester, RefusalReason::kInvalid,
+        make_error(ErrorCode::kAborted, "page_index is {}; this primary has read {} pages",
+                   request.page_index, scan.page_count));
+  } else if (const auto replaced = std::exchange(scan.requester, requester)) {
+    environment.refuse_request(*replaced, RefusalReason::kInterrupted,
+                               {ErrorCode::kUnavailable, "the page was requested again"});
+  }
+}
+
+void ScanService::close_scan(ScanId scan_id) {
+  const auto closed = scans_.extract(scan_id);
+  if (!closed.empty() && closed.mapped().requester) {
+    request_page(closed.mapped().requester.value_or(Requester()), {.scan_id = scan_id});
+  }
+}
+
+void ScanService::refuse_all(RefusalReason reason, const Status& status) {
+  for (auto& entry : scans_) {
+    if (const auto requester = std::exchange(entry.second.requester, std::nullopt)) {
+      primary_.environment.refuse_request(*requester, reason, status);
+    }
+  }
+}
+
+TimePoint ScanService::poll() {
+  if (scans_.empty()) {
+    primary_.state.set_write_observer(nullptr);
+    return kNever;
+  }
+  const TimePoint now = primary_.environment.now;
+  const Duration idle_timeout = primary_.environment.settings.scan_idle_timeout;
+  TimePoint wake_time = kNever;
+  Scan* next_scan = nullptr;  // The readable scan that has waited longest.
+  for (auto entry = scans_.begin(); entry != scans_.end();) {
+    auto& [scan_id, scan] = *entry++;
+    if (now >= scan.idle_start_time + idle_timeout) {
+      close_scan(scan_id);
+      continue;
+    }
+    wake_time = std::min(wake_time, scan.idle_start_time + idle_timeout);
+    if (scan.requester && scan.epoch <= primary_.state.get_closed_epoch() &&
+        (next_scan == nullptr || scan.last_request_time < next_scan->last_request_time)) {
+      next_scan = &scan;
+    }
+  }
+  if (next_scan == nullptr) {
+    return wake_time;
+  }
+  if (now >= next_page_time_) {
+    read_page(*next_scan);
+  }
+  return std::min(wake_time, next_page_time_);
+}
+
+void ScanService::observe_write(ByteView write_set, Epoch commit_epoch) {
+  for (auto& [scan_id, scan] : scans_) {
+    if (commit_epoch > scan.epoch) {
+      for (const auto& table : scan.tables) {
+        table->preserve_rows(write_set);
+      }
+    }
+  }
+}
+
+Status ScanService::create_table_scans(const OpenScanRequest& request, Scan& scan) {
+  constexpr std::size_t kMaxTargetCount = kMaxTableCount;
+  if (request.targets.empty() || request.targets.size() > kMaxTargetCount) {
+    return make_error(ErrorCode::kInvalidArgument, "the scan has {} targets; expected 1 to {}",
+                      request.targets.size(), kMaxTargetCount);
+  }
+  for (const ScanTarget& target : request.targets) {
+    TESSDB_ASSIGN_OR_RETURN(program, compile_program(target.program, primary_.state.get_catalog()));
+    if (!program->is_scan) {
+      return {ErrorCode::kInvalidArgument, "the program of a scan target is not a scan"};
+    }
+    TESSDB_ASSIGN_OR_RETURN(
+        table, TableScan::create(primary_.state.get_store(), program, target.parameters,
+                                 primary_.environment.settings.scan_memory_bytes));
+    scan.tables.push_back(std::move(table));
+  }
+  return {};
+}
+
+bool ScanService::reserve_scan_slot() {
+  const std::size_t limit = primary_.environment.settings.max_scan_count;
+  if (scans_.size() >= limit) {
+    std::erase_if(scans_, [](const auto& entry) { return entry.second.is_finished(); });
+  }
+  if (scans_.size() >= limit) {
+    // A reader that merely handles its other pages does not lose its scan.
+    constexpr Duration kMinEvictionIdleTime = 3s;
+    const auto oldest = std::ranges::min_element(
+        scans_, {}, [](const auto& entry) { return entry.second.idle_start_time; });
+    if (primary_.environment.now >= oldest->second.idle_start_time + kMinEvictionIdleTime) {
+      close_scan(oldest->first);
+      primary_.environment.count_event("evicted_scans_total",
+                                       "Idle scans that ended because max_scan_count was reached");
+    }
+  }
+  return scans_.size() < limit;
+}
+
+void ScanService::read_page(Scan& scan) {
+  const TransactionSettings& settings = primary_.environment.settings;
+  next_page_time_ = primary_.environment.now +
+                    Duration(1s) * settings.scan_page_bytes / settings.scan_bytes_per_second;
+  scan.last_rows.clear();
+  const Result<bool> has_more_rows =
+      scan.tables.front()->read_page(scan.last_rows, settings.scan_page_bytes);
+  scan.last_page = {.status = has_more_rows.get_status(), .target_index = scan.target_index};
+  if (!has_more_rows.is_ok()) {
+    primary_.environment.count_event("failed_scans_total", "Snapshot scans that ended in an error");
+    scan.last_rows.clear();
+    scan.tables.clear();
+  } else if (!*has_more_rows) {
+    scan.tables.pop_front();
+    ++scan.target_index;
+  }
+  scan.last_page.is_last = scan.is_finished();
+  scan.last_page.rows = {scan.last_rows.get_view()};
+  ++scan.page_count;
+  if (const auto requester = std::exchange(scan.requester, std::nullopt)) {
+    send_last_page(*requester, scan);
+  }
+}
+
+void ScanService::send_last_page(const Requester& requester, Scan& scan) {
+  scan.idle_start_time = primary_.environment.now;
+  scan.last_page.request_id = requester.request_id;
+  primary_.replies.queue_reply(requester, scan.last_page);
+}
+
+}  // namespace tessdb

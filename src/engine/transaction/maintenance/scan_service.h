@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "engine/storage/table_scan.h"
+#include "engine/transaction/outcome_service.h"
+
+namespace tessdb {
+
+// The snapshot scans of one primary. They are not replicated: a failover ends them.
+class ScanService final : public WriteObserver {
+ public:
+  ScanService(PrimaryPartition& primary, OutcomeService& outcomes)
+      : primary_(primary), outcomes_(outcomes) {}
+  ScanService(const ScanService&) = delete;
+  ScanService& operator=(const ScanService&) = delete;
+  ~ScanService() override { primary_.state.set_write_observer(nullptr); }
+
+  void open_scan(const Requester& requester, const OpenScanRequest& request);
+  void request_page(const Requester& requester, const ScanPageRequest& request);
+  void close_scan(ScanId scan_id);
+  // Refuses the page requests that wait. The scans stay open.
+  void refuse_all(RefusalReason reason, const Status& status);
+
+  [[nodiscard]] bool has_open_scan(TimePoint opened_before) const;
+
+  // Reads at most one page, and ends idle scans. Returns the time of the next call.
+  TimePoint poll();
+
+  void observe_write(ByteView write_set, Epoch commit_epoch) override;
+
+ private:
+  struct Scan {
+    [[nodiscard]] bool is_finished() const { return tables.empty(); }
+
+    Epoch epoch;
+    TimePoint open_time;
+    std::deque<std::unique_ptr<TableScan>> tables;  // The targets that remain.
+    std::uint32_t target_index = 0;                 // Of tables.front().
+    std::uint32_t page_count = 0;
+    ScanPageReply last_page;  // Points into `last_rows`.
+    Buffer last_rows;
+    std::optional<Requester> requester;  // Waits for the page at index `page_count`.
+    TimePoint last_request_time;
+    TimePoint idle_start_time;  // While a request waits, its deadline.
+  };
+
+  Status create_table_scans(const OpenScanRequest& request, Scan& scan);
+  // At `max_scan_count`, ends the scan that has been idle longest. Returns false if all are in use.
+  bool reserve_scan_slot();
+  void read_page(Scan& scan);
+  void send_last_page(const Requester& requester, Scan& scan);
+
+  PrimaryPartition& primary_;
+  OutcomeService& outcomes_;
+  // A finished scan stays until its slot is needed, so that its last page can be requested again.
+  std::map<ScanId, Scan> scans_;
+  TimePoint next_page_time_ = TimePoint::min();
+};
+
+}  // namespace tessdb

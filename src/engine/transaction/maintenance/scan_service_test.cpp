@@ -1,0 +1,107 @@
+#include <gmock/gmock.h>
+
+#include "engine/transaction/test_client.h"
+
+namespace tessdb::transaction_testing {
+namespace {
+
+using ::testing::ElementsAre;
+
+struct ScanTest : ::testing::Test, AccountCluster {
+  static constexpr ScanId kScanId = 5;
+  static constexpr Duration kIdleTimeout = 100ms;
+
+  ScanTest() : AccountCluster({.scan_idle_timeout = kIdleTimeout}) {}
+
+  bool open_scan(PartitionId partition, std::uint64_t epoch_number) {
+    Program program;
+    program.scan("account").returning_columns({"balance"});
+    const std::string encoded = encode_to_string(program);
+    return get_answer<OpenScanReply>(
+               send_request(OpenScanRequest{
+                   make_header(partition), kScanId, {1, epoch_number}, {1}, {{encoded}}}))
+        .is_open;
+  }
+
+  RequestId request_page(PartitionId partition, std::uint32_t page_index) {
+    const RequestId id = send_request(ScanPageRequest{make_header(partition), kScanId, page_index});
+    run_for(3ms);
+    return id;
+  }
+
+  std::vector<std::int64_t> scan_balances(PartitionId partition) {
+    std::vector<std::int64_t> balances;
+    ScanPageReply page;
+    for (std::uint32_t index = 0; !page.is_last && page.status.is_ok(); ++index) {
+      page = get_answer<ScanPageReply>(request_page(partition, index));
+      for (const std::int64_t balance : parse_values(page.rows.bytes)) {
+        balances.push_back(balance);
+      }
+    }
+    return balances;
+  }
+
+  DigestReply compute_digests(PartitionId partition) {
+    const RequestId id = send_request(DigestRequest{make_header(partition)});
+    run_for(20ms);
+    return get_answer<DigestReply>(id);
+  }
+};
+
+TEST_F(ScanTest, ShowsExactlyTheTransactionsUpToItsEpoch) {
+  ASSERT_TRUE(open_scan({0}, 1) && open_scan({2}, 1));
+  hold_messages<Resolution>();
+  send_program(make_transfer(ids[0], ids[2], 30));
+  announce_epoch(2);
+  EXPECT_FALSE(find_answer<ScanPageReply>(request_page({2}, 0)));
+  release_held_frames();
+  send_program(make_transfer(ids[0], ids[2], 5));
+  send_program(make_insert(allocate_key({0}), 1));
+  EXPECT_THAT(scan_balances({0}), ElementsAre(70));
+  EXPECT_THAT(scan_balances({2}), ElementsAre(130));
+}
+
+TEST_F(ScanTest, DoesNotOpenInAPassedEpoch) {
+  announce_epoch(3);
+  EXPECT_FALSE(open_scan({0}, 2));
+}
+
+TEST_F(ScanTest, IsIdleOnlyWhileNoRequestWaits) {
+  ASSERT_TRUE(open_scan({0}, 1));
+  const RequestId waiting = request_page({0}, 0);
+  run_for(2 * kIdleTimeout);
+  announce_epoch(2);
+  run_for(3ms);
+  EXPECT_TRUE(get_answer<ScanPageReply>(waiting).status.is_ok());
+  run_for(2 * kIdleTimeout);
+  EXPECT_EQ(get_answer<ScanPageReply>(request_page({0}, 0)).status.get_code(), ErrorCode::kAborted);
+}
+
+TEST_F(ScanTest, AbortsIfAnotherPrimaryServedTheEarlierPages) {
+  ASSERT_TRUE(open_scan({0}, 1));
+  EXPECT_EQ(get_answer<Refusal>(request_page({0}, 1)).status.get_code(), ErrorCode::kAborted);
+}
+
+TEST_F(ScanTest, EndsWithAFailover) {
+  ASSERT_TRUE(open_scan({0}, 1));
+  fail_over({0});
+  EXPECT_EQ(get_answer<ScanPageReply>(request_page({0}, 0)).status.get_code(), ErrorCode::kAborted);
+}
+
+TEST_F(ScanTest, DigestsDifferOnlyIfTheReplicasDo) {
+  const DigestReply equal = compute_digests({0});
+  ASSERT_EQ(equal.replicas.size(), 2);
+  EXPECT_EQ(equal.replicas[0].digest, equal.replicas[1].digest);
+  EXPECT_EQ(equal.replicas[0].digest.row_count, 1);
+
+  stalled_partitions.insert(PartitionId{0});
+  send_program(make_debit(ids[0], 1));
+  get_primary({0}).service.get_state({0}).revoke_records();
+  stalled_partitions.clear();
+  const DigestReply diverged = compute_digests({0});
+  EXPECT_NE(diverged.replicas[0].digest.row_hash, diverged.replicas[1].digest.row_hash);
+  EXPECT_NE(diverged.replicas[0].digest.metadata_hash, diverged.replicas[1].digest.metadata_hash);
+}
+
+}  // namespace
+}  // namespace tessdb::transaction_testing

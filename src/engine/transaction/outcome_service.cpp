@@ -1,0 +1,303 @@
+#include "engine/transaction/outcome_service.h"
+
+#include "common/errors.h"
+
+namespace tessdb {
+namespace {
+
+// An ExecuteReply whose fields from `status` on are already encoded.
+struct EncodedExecuteReply {
+  static constexpr MessageType kType = ExecuteReply::kType;
+  RequestId request_id = 0;
+  Epoch epoch;
+  TrailingBytes body;
+};
+
+// An UnconfirmedReply whose ExecuteReply is not encoded yet.
+struct NestedUnconfirmedReply {
+  static constexpr MessageType kType = UnconfirmedReply::kType;
+  ReadTicket ticket;
+  ExecuteReply reply;
+};
+
+ByteView get_results(const ReplyContent& result) {
+  return result.failure.is_set() ? ByteView() : result.results;
+}
+
+}  // namespace
+
+std::uint64_t hash_identity(const WriteIdentity& identity) {
+  const std::array<std::uint64_t, 3> fields = {
+      identity.session.nonce, identity.session.opening_epoch.number, identity.sequence};
+  return hash_partition_key({reinterpret_cast<const char*>(fields.data()), sizeof(fields)});
+}
+
+bool OutcomeService::admit_write(Requesters requesters, const WriteIdentity& identity,
+                                 Epoch last_seen_epoch) {
+  WorkerEnvironment& environment = primary_.environment;
+  const SequenceOutcomes* session = primary_.state.get_outcomes().find_session(identity.session);
+  if (session != nullptr) [[likely]] {
+    if (const std::optional<bool> is_committed = session->find_outcome(identity.sequence)) {
+      repeat_reply(requesters, identity, *is_committed);
+      return false;
+    }
+  }
+  if (!admit_undelegated(requesters, identity)) [[unlikely]] {
+    return false;
+  }
+  if (is_session_closed(identity.session, identity.sequence)) [[unlikely]] {
+    environment.refuse_requests(
+        requesters, RefusalReason::kSessionClosed,
+        make_error(ErrorCode::kAborted, "transaction {} can no longer execute in epoch {}",
+                   TransactionId{identity.session, primary_.id, identity.sequence},
+                   primary_.state.get_epoch()));
+    return false;
+  }
+  if (!environment.epochs.write_refusal.is_ok()) [[unlikely]] {
+    environment.refuse_requests(requesters, RefusalReason::kNotServing,
+                                environment.epochs.write_refusal);
+    return false;
+  }
+  if (last_seen_epoch > primary_.state.get_epoch()) [[unlikely]] {
+    if (const Status status = check_epoch_announced(last_seen_epoch); !status.is_ok()) {
+      environment.refuse_requests(requesters, RefusalReason::kNotServing, status);
+      return false;
+    }
+    primary_.advance_epoch(last_seen_epoch);
+  }
+  return session != nullptr || admit_session(requesters, identity.session);
+}
+
+bool OutcomeService::admit_schema_version(Requesters requesters, SchemaVersion schema_version) {
+  const SchemaVersion current_version = primary_.state.get_catalog().get_version();
+  if (schema_version != current_version) [[unlikely]] {
+    primary_.environment.refuse_requests(
+        requesters, RefusalReason::kSchemaChanged,
+        make_error(ErrorCode::kSchemaChanged, "schema_version is {}; partition {} has version {}",
+                   schema_version, primary_.id, current_version));
+  }
+  return schema_version == current_version;
+}
+
+void OutcomeService::finish_write(Requesters requesters, const WriteIdentity& identity,
+                                  const ReplyContent& result, const Effects& effects,
+                                  const Commit& commit) {
+  TransactionMetrics& metrics = primary_.environment.metrics;
+  const bool is_committed = !result.failure.is_set();
+  const OutcomeRecord record{
+      identity, is_committed, is_committed ? effects : Effects(), {encode_reply_body(result)}};
+  if (commit.prepares.empty()) {
+    primary_.append_record(record);
+  } else {
+    TESSDB_CHECK(is_committed);
+    append_decision(commit, {}, record);
+  }
+  (is_committed ? metrics.commits : metrics.aborts).add();
+  queue_write_replies(requesters, primary_.state.get_epoch(), record.reply.bytes);
+}
+
+void OutcomeService::finish_delegated_write(const WriteIdentity& identity,
+                                            const ReplyContent& result, ByteView write_set,
+                                            const Commit& commit) {
+  const bool is_committed = !result.failure.is_set();
+  append_decision(is_committed ? commit : Commit{commit.attempt, commit.prepares},
+                  is_committed ? write_set : ByteView(),
+                  {identity, is_committed, {}, {encode_reply_body(result)}});
+  TransactionMetrics& metrics = primary_.environment.metrics;
+  (is_committed ? metrics.commits : metrics.aborts).add();
+}
+
+void OutcomeService::append_decision(const Commit& commit, ByteView write_set,
+                                     const OutcomeRecord& outcome) {
+  DecisionRecord decision{.attempt = commit.attempt, .write_set = write_set};
+  decision.prepares.assign(commit.prepares.begin(), commit.prepares.end());
+  remote_effects_.clear();
+  if (find_initiator(commit.attempt)) {
+    encode(remote_effects_, RemoteEffects{commit.remote_writes}, outcome);
+  } else {
+    decision.outcome = outcome;
+    if (!commit.remote_writes.empty()) {
+      encode(remote_effects_, RemoteEffects{commit.remote_writes});
+    }
+  }
+  decision.remote_effects = remote_effects_.get_view();
+  primary_.append_record(decision);
+  primary_.environment.metrics.multi_partition_commits.add(outcome.is_committed ? 1 : 0);
+}
+
+void OutcomeService::send_decided_reply(Requesters requesters, Epoch epoch, ByteView body) {
+  queue_write_replies(requesters, epoch, body, primary_.log.get_confirmed_barrier());
+}
+
+bool OutcomeService::admit_undelegated(Requesters requesters, const WriteIdentity& identity) {
+  const PrepareTable& prepares = primary_.state.get_prepare_table();
+  if (prepares.empty() || prepares.get_holders(hash_identity(identity)).empty()) [[likely]] {
+    return true;
+  }
+  primary_.environment.refuse_requests(
+      requesters, RefusalReason::kInterrupted,
+      make_error(ErrorCode::kUnavailable,
+                 "transaction {} waits for the decision of another partition",
+                 TransactionId{identity.session, primary_.id, identity.sequence}));
+  return false;
+}
+
+void OutcomeService::finish_read(Requesters requesters, const ReplyContent& result, Epoch epoch,
+                                 Barrier barrier) {
+  primary_.environment.metrics.reads.add();
+  for (const Requester& requester : requesters) {
+    primary_.replies.queue_reply(requester,
+                                 ExecuteReply{requester.request_id,
+                                              epoch,
+                                              result.failure.status,
+                                              result.failure.operation_index,
+                                              result.read_set,
+                                              {get_results(result)}},
+                                 barrier);
+  }
+}
+
+bool OutcomeService::finish_unconfirmed_read(const Requester& requester, const ReadTicket& ticket,
+                                             const ReplyContent& result, RowVersion read_version) {
+  const std::optional<LogPosition> commit = primary_.log.find_confirmable_commit();
+  if (!commit || commit->term != ticket.term || read_version > make_row_version(*commit) ||
+      !requester.endpoint.is_client()) {
+    return false;
+  }
+  WorkerEnvironment& environment = primary_.environment;
+  environment.metrics.reads.add();
+  environment.metrics.unconfirmed_reads.add();
+  environment.metrics.record_latency(environment.now - requester.arrival_time);
+  environment.context.transport.send(requester.endpoint,
+                                     NestedUnconfirmedReply{ticket,
+                                                            {requester.request_id,
+                                                             primary_.state.get_epoch(),
+                                                             result.failure.status,
+                                                             result.failure.operation_index,
+                                                             result.read_set,
+                                                             {get_results(result)}}});
+  return true;
+}
+
+void OutcomeService::handle_outcome_request(const Requester& requester,
+                                            const OutcomeRequest& request) {
+  if (!admit_undelegated({&requester, 1}, {request.session, request.sequence})) {
+    return;
+  }
+  const OutcomeTable& outcomes = primary_.state.get_outcomes();
+  ErrorCode outcome = ErrorCode::kExpired;
+  if (!outcomes.is_expired(request.session)) {
+    const SequenceOutcomes* session = outcomes.find_session(request.session);
+    const std::optional<bool> is_committed =
+        session != nullptr ? session->find_outcome(request.sequence) : std::nullopt;
+    outcome = is_committed.value_or(false) ? ErrorCode::kOk : ErrorCode::kAborted;
+    if (!is_committed.has_value() && !is_session_closed(request.session, request.sequence)) {
+      if (session == nullptr && !admit_session({&requester, 1}, request.session)) {
+        return;
+      }
+      const Failure fence{{ErrorCode::kAborted, "get_outcome aborted the transaction"}};
+      finish_write({}, {request.session, request.sequence}, {fence}, {});
+      primary_.environment.count_event("fenced_transactions_total",
+                                       "IDs without an outcome that get_outcome aborted");
+    }
+  }
+  const std::optional<RetainedReply> retained =
+      outcome == ErrorCode::kExpired ? std::nullopt
+                                     : outcomes.find_reply(request.session, request.sequence);
+  const std::string execute_reply =
+      retained ? encode_to_string(
+                     EncodedExecuteReply{requester.request_id, retained->epoch, {retained->reply}})
+               : std::string();
+  primary_.replies.queue_durable_reply(
+      requester,
+      OutcomeReply{requester.request_id, outcome, primary_.state.get_epoch(), {execute_reply}},
+      primary_.state.get_epoch());
+}
+
+bool OutcomeService::is_session_closed(const SessionId& session, std::uint32_t sequence) const {
+  return sequence > kMaxSequence || primary_.state.get_outcomes().is_expired(session) ||
+         session.opening_epoch.generation < primary_.state.get_epoch().generation;
+}
+
+Status OutcomeService::check_epoch_announced(Epoch epoch) const {
+  // A client may learn the next epoch before this worker does, which must not delay its commit.
+  Epoch limit =
+      std::max(primary_.environment.epochs.announced, {primary_.state.get_epoch().generation, 1});
+  ++limit.number;
+  if (epoch <= primary_.state.get_epoch() ||
+      (epoch <= limit && epoch.generation == primary_.state.get_epoch().generation)) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable, "the request names epoch {}; partition {} is at {}",
+                    epoch, primary_.id, primary_.state.get_epoch());
+}
+
+bool OutcomeService::admit_session(Requesters requesters, const SessionId& session) {
+  WorkerEnvironment& environment = primary_.environment;
+  if (const Status status = check_epoch_announced(session.opening_epoch); !status.is_ok()) {
+    environment.refuse_requests(requesters, RefusalReason::kNotServing, status);
+    return false;
+  }
+  const Status status = check_session_capacity();
+  if (!status.is_ok()) {
+    environment.refuse_requests(requesters, RefusalReason::kOverloaded, status);
+  }
+  return status.is_ok();
+}
+
+Status OutcomeService::check_session_capacity() const {
+  const OutcomeTable& outcomes = primary_.state.get_outcomes();
+  const WorkerEnvironment& environment = primary_.environment;
+  if (outcomes.get_active_session_count() >= environment.settings.max_session_count) {
+    return make_error(ErrorCode::kOverloaded,
+                      "partition {} has transaction.max_session_count ({}) sessions with "
+                      "unacknowledged results",
+                      primary_.id, environment.settings.max_session_count);
+  }
+  if (outcomes.get_archive_bytes() >=
+      environment.memory_limit_bytes / (2 * environment.stored_partition_count)) {
+    return make_error(
+        ErrorCode::kOverloaded,
+        "the outcomes of {} sessions take {} bytes in partition {}, half of its share "
+        "of transaction.memory_limit_bytes",
+        outcomes.get_session_count(), outcomes.get_archive_bytes(), primary_.id);
+  }
+  return {};
+}
+
+void OutcomeService::repeat_reply(Requesters requesters, const WriteIdentity& identity,
+                                  bool is_committed) {
+  primary_.environment.metrics.resent_writes.add();
+  if (const std::optional<RetainedReply> retained =
+          primary_.state.get_outcomes().find_reply(identity.session, identity.sequence)) {
+    queue_write_replies(requesters, retained->epoch, retained->reply);
+    return;
+  }
+  const Failure discarded{
+      is_committed ? Status(ErrorCode::kResultsDiscarded,
+                            "the transaction committed; its results were freed")
+                   : Status(ErrorCode::kAborted, "the transaction aborted; its error was freed")};
+  queue_write_replies(requesters, primary_.state.get_epoch(), encode_reply_body({discarded}));
+}
+
+ByteView OutcomeService::encode_reply_body(const ReplyContent& result) {
+  reply_body_.clear();
+  encode(reply_body_, result.failure, result.read_set, TrailingBytes{get_results(result)});
+  return reply_body_.get_view();
+}
+
+void OutcomeService::queue_write_replies(Requesters requesters, Epoch epoch, ByteView body,
+                                         std::optional<Barrier> barrier) {
+  for (const Requester& requester : requesters) {
+    const EncodedExecuteReply reply{requester.request_id, epoch, {body}};
+    if (requester.waits_for_durability) [[unlikely]] {
+      primary_.replies.queue_durable_reply(requester, reply, epoch);
+    } else if (barrier) {
+      primary_.replies.queue_reply(requester, reply, *barrier);
+    } else {
+      primary_.replies.queue_reply(requester, reply);
+    }
+  }
+}
+
+}  // namespace tessdb

@@ -1,0 +1,131 @@
+#include "engine/transaction/participant/lock_waiters.h"
+
+namespace tessdb {
+namespace {
+
+// A waiter that takes an exclusive lock holds it for several round trips, so its queue is this much
+// shorter.
+constexpr std::size_t kLockingWaiterWeight = 64;
+
+}  // namespace
+
+WaitResult LockWaiters::add_waiter(std::uint64_t key_hash, LockWaiter waiter) {
+  if (!mark_blocking_attempts(key_hash, waiter) && waiter.holds_locks) {
+    return WaitResult::kMustDie;
+  }
+  const AttemptId attempt = waiter.attempt;
+  if (waiters_.contains(attempt)) {
+    return WaitResult::kWaiting;
+  }
+  std::vector<AttemptId>& queue = queues_[key_hash].get_queue(waiter);
+  if (queue.size() * (waiter.excludes_others ? kLockingWaiterWeight : 1) >= max_queue_length_) {
+    return WaitResult::kQueueFull;
+  }
+  queue.push_back(attempt);
+  if (!waiter.ranges.empty()) {
+    range_attempts_.insert(attempt);
+  }
+  waiters_.emplace(attempt, QueuedWaiter{key_hash, std::move(waiter)});
+  return WaitResult::kWaiting;
+}
+
+std::vector<const LockWaiter*> LockWaiters::list_range_waiters() {
+  std::erase_if(range_attempts_,
+                [&](const AttemptId& attempt) { return !waiters_.contains(attempt); });
+  std::vector<const LockWaiter*> range_waiters;
+  range_waiters.reserve(range_attempts_.size());
+  for (const AttemptId& attempt : range_attempts_) {
+    range_waiters.push_back(&waiters_.at(attempt).waiter);
+  }
+  return range_waiters;
+}
+
+void LockWaiters::remove_waiter(const AttemptId& attempt) {
+  const auto removed = waiters_.extract(attempt);
+  if (removed.empty()) {
+    return;
+  }
+  const QueuedWaiter& queued = removed.mapped();
+  if (queued.waiter.changes_catalog) {
+    wake_queue(kCatalogKey);  // The others may have been waiting only for their turn.
+  } else if (const auto queue = queues_.find(queued.key_hash); queue != queues_.end()) {
+    std::erase(queue->second.get_queue(queued.waiter), attempt);
+    if (queue->second.lock_free.empty() && queue->second.locking.empty()) {
+      queues_.erase(queue);
+    }
+  }
+}
+
+void LockWaiters::release_locks(const Prepare& prepare) {
+  blocking_attempts_.erase(prepare.record.id.attempt);
+  if (queues_.empty()) {
+    return;
+  }
+  for (const Lock& lock : prepare.record.locks) {
+    // While several attempts share the lock, every waiter would only wait again.
+    const std::span<const LockHolder> holders = prepares_.get_holders(lock.key_hash);
+    if (std::ranges::all_of(holders, [&](const LockHolder& holder) {
+          return holder.prepare->record.id.attempt == holders.front().prepare->record.id.attempt;
+        })) {
+      wake_queue(lock.key_hash);
+    }
+  }
+  if (prepares_.empty()) {
+    wake_queue(kCatalogKey);
+  }
+}
+
+std::optional<LockWaiter> LockWaiters::pop_woken_waiter() {
+  while (!woken_attempts_.empty()) {
+    const auto woken = waiters_.find(woken_attempts_.front());
+    woken_attempts_.pop_front();
+    if (woken == waiters_.end()) {
+      continue;
+    }
+    if (!can_keep_waiting(woken->second)) {
+      return std::move(waiters_.extract(woken).mapped().waiter);
+    }
+    queues_[woken->second.key_hash].locking.push_back(woken->first);
+  }
+  return std::nullopt;
+}
+
+bool LockWaiters::can_keep_waiting(const QueuedWaiter& queued) {
+  const std::span<const LockHolder> holders = prepares_.get_holders(queued.key_hash);
+  return queued.waiter.excludes_others && !holders.empty() && holders.front().is_exclusive &&
+         holders.front().prepare->record.id.attempt != queued.waiter.attempt &&
+         (mark_blocking_attempts(queued.key_hash, queued.waiter) || !queued.waiter.holds_locks);
+}
+
+bool LockWaiters::mark_blocking_attempts(std::uint64_t key_hash, const LockWaiter& waiter) {
+  // A catalog change counts as older than every other kind of transaction.
+  bool is_oldest = key_hash != kCatalogKey || waiter.changes_catalog;
+  const auto mark_attempt = [&](const PrepareRecord& holder) {
+    if (holder.id.attempt != waiter.attempt) {
+      if (blocking_attempts_.insert(holder.id.attempt).second) {
+        new_blocking_attempts_.push_back(holder.id.attempt);
+      }
+      is_oldest &= waiter.age < holder.age ||
+                   (waiter.changes_catalog && holder.effects.catalog_change.empty());
+    }
+  };
+  if (key_hash != kCatalogKey) {
+    for (const LockHolder& holder : prepares_.get_holders(key_hash)) {
+      mark_attempt(holder.prepare->record);
+    }
+  } else if (waiter.changes_catalog || prepares_.is_catalog_locked()) {
+    prepares_.visit_prepares([&](const Prepare& prepare) { mark_attempt(prepare.record); });
+  }
+  return is_oldest;
+}
+
+void LockWaiters::wake_queue(std::uint64_t key_hash) {
+  if (const auto queue = queues_.find(key_hash); queue != queues_.end()) {
+    for (const auto* attempts : {&queue->second.lock_free, &queue->second.locking}) {
+      woken_attempts_.insert(woken_attempts_.end(), attempts->begin(), attempts->end());
+    }
+    queues_.erase(queue);
+  }
+}
+
+}  // namespace tessdb

@@ -1,0 +1,269 @@
+#include "engine/transaction/participant/participant.h"
+
+#include <algorithm>
+#include <map>
+
+#include "common/errors.h"
+#include "engine/transaction/coordinator/schema_change.h"
+#include "engine/transaction/participant/range_conflicts.h"
+
+namespace tessdb {
+
+LockList collect_locks(const LocalWork& work, bool allows_exclusive) {
+  LockList locks;
+  work.visit_locks([&](Lock lock) {
+    locks.push_back({lock.key_hash, lock.is_exclusive && allows_exclusive});
+  });
+  std::sort(locks.begin(), locks.end(), std::greater<>());
+  locks.erase(std::unique(locks.begin(), locks.end(),
+                          [](Lock left, Lock right) { return left.key_hash == right.key_hash; }),
+              locks.end());
+  return locks;
+}
+
+std::optional<Lock> find_blocked_lock(const PrimaryPartition& primary,
+                                      const PrepareRecord& record) {
+  const PrepareTable& prepares = primary.state.get_prepare_table();
+  if (prepares.empty()) {
+    return std::nullopt;
+  }
+  for (const Lock lock : record.locks) {
+    // A shared lock does not overtake the waiters of its key.
+    const bool is_exclusive = lock.is_exclusive || primary.waiters.has_waiters(lock.key_hash);
+    if (is_lock_blocked(prepares, {lock.key_hash, is_exclusive}, record.id.attempt)) {
+      return lock;
+    }
+  }
+  RangeConflictFinder finder(primary.state, record.id.attempt);
+  visit_encoded<RowRead>(record.ranges, [&](const RowRead& read) { finder.check_read(read); });
+  finder.check_writes({}, record.open_writes);
+  const std::optional<std::uint64_t> blocked_key = finder.get_blocked_key();
+  return blocked_key ? std::optional(Lock{*blocked_key}) : std::nullopt;
+}
+
+void decline_step(WorkerEnvironment& environment, const StepRequest& step, VoteKind kind) {
+  environment.context.transport.send(step.coordinator, Vote{step.id, step.kind, kind});
+}
+
+void Participant::handle_step(const StepRequest& step) {
+  LocalWork work{primary_.id, nullptr, step.read_set, {}, {}, step.accesses};
+  primary_.environment.evaluator.clear_output();
+  if (primary_.state.get_prepare_table().find_prepare(step.id) != nullptr) {
+    primary_.environment.count_event("duplicate_prepares_total",
+                                     "Ignored requests for a prepare that exists");
+    return;
+  }
+  if (primary_.environment.is_offline(step.id.attempt.home)) {
+    return decline_step(primary_.environment, step);
+  }
+  if (step.kind == StepKind::kProbe) {
+    primary_.replies.queue_message(step.coordinator, Vote{step.id, step.kind});
+  } else if (must_wait_for_catalog(step)) {
+    wait_for_key(step, kCatalogKey, takes_locks(step.kind));
+  } else if (!bind_step(step, work)) {
+    decline_step(primary_.environment, step);
+  } else if (takes_locks(step.kind)) {
+    run_prepare(step, work);
+  } else {
+    run_read(step, work);
+  }
+}
+
+void Participant::handle_resolution(const Resolution& resolution) {
+  primary_.waiters.remove_waiter(resolution.attempt);
+  const PrepareTable& table = primary_.state.get_prepare_table();
+  for (std::size_t count = table.get_prepares(resolution.attempt).size(); count > 0; --count) {
+    const std::shared_ptr<const Prepare> prepare = table.get_prepares(resolution.attempt).front();
+    resolve_prepare(*prepare, resolution.decision);
+  }
+  // Until its return is durable, a recovery can take this group back to its seal, where the prepare
+  // needs the decision again. The home keeps resending it.
+  if (resolution.decision && !primary_.environment.is_offline(resolution.attempt.home) &&
+      !primary_.environment.view.get_group(primary_.id).seal) {
+    primary_.replies.queue_message(
+        primary_.environment.get_primary_endpoint(resolution.attempt.home),
+        CommitAcknowledgement{resolution.attempt, primary_.id}, Urgency::kDeferred);
+  }
+}
+
+// An attempt of a later term began after a return of which this worker does not know yet.
+void Participant::resolve_from_seals(absl::FunctionRef<void(const Resolution&)> resolve) {
+  const View& view = primary_.environment.view;
+  std::map<PartitionId, std::vector<AttemptId>> attempts_by_home;
+  primary_.state.get_prepare_table().visit_prepares([&](const Prepare& prepare) {
+    const AttemptId& attempt = prepare.record.id.attempt;
+    const GroupView& group = view.get_group(attempt.home);
+    if (group.is_sealed() && attempt.term < group.seal.value().term) {
+      attempts_by_home[attempt.home].push_back(attempt);
+    }
+  });
+  for (const auto& [home, attempts] : attempts_by_home) {
+    const DecisionMap decisions = decode<DecisionMap>(view.get_seal(home).decisions).value();
+    for (const AttemptId& attempt : attempts) {
+      const auto decision = decisions.find(attempt);
+      const bool is_committed = decision != decisions.end();
+      primary_.environment.count_event(
+          is_committed ? "sealed_commits_total" : "sealed_aborts_total",
+          "Prepares that the seal of their offline home resolved");
+      resolve({primary_.id, attempt,
+               is_committed ? std::optional(decision->second.get_view()) : std::nullopt});
+    }
+  }
+}
+
+bool Participant::bind_step(const StepRequest& step, LocalWork& work) {
+  WorkerEnvironment& environment = primary_.environment;
+  const Catalog& catalog = primary_.state.get_catalog();
+  const bool refuses_writes =
+      primary_.log.is_congested() || !environment.epochs.write_refusal.is_ok();
+  if (step.schema_version != catalog.get_version() ||
+      (step.kind == StepKind::kPrepare && refuses_writes)) {
+    return false;
+  }
+  if (!step.program.empty()) {
+    InternedProgram& program = environment.programs.intern_program(step.program);
+    if (!environment.programs.compile(program, catalog).is_ok() ||
+        !program_.bind(*program.compiled, step.parameters, step.hints, environment.topology)
+             .is_ok() ||
+        program_.is_dependent()) {
+      return false;
+    }
+    work.program = &program_;
+  }
+  index_changes_.clear();
+  const bool is_well_formed = visit_encoded<IndexChange>(
+      step.index_changes, [&](const IndexChange& change) { index_changes_.push_back(change); });
+  work.index_changes = index_changes_;
+  return is_well_formed;
+}
+
+bool Participant::must_wait_for_catalog(const StepRequest& step) const {
+  const PrepareTable& prepares = primary_.state.get_prepare_table();
+  // New prepares queue behind a waiting catalog change, which would otherwise starve.
+  return !prepares.empty() &&
+         (prepares.is_catalog_locked() || !step.catalog_change.empty() ||
+          (takes_locks(step.kind) && primary_.waiters.has_waiters(kCatalogKey)));
+}
+
+void Participant::run_read(const StepRequest& step, const LocalWork& work) {
+  WorkEvaluator& evaluator = primary_.environment.evaluator;
+  if (const auto key = evaluator.evaluate_unless_blocked(primary_.state, work, false)) {
+    wait_for_key(step, *key, false, evaluator.list_ranges(work));
+    return;
+  }
+  Vote vote = build_vote(step);
+  vote.fingerprint = evaluator.compute_fingerprint(primary_.log.get_term());
+  if (step.kind == StepKind::kRead) {
+    if (vote.kind != VoteKind::kEvaluated || !step.committed_version ||
+        evaluator.get_output().read_version > *step.committed_version) {
+      primary_.environment.context.transport.send(step.coordinator, vote);
+      if (step.confirms_read) {
+        primary_.replies.queue_message(step.coordinator,
+                                       Vote{.id = step.id,
+                                            .step_kind = StepKind::kProbe,
+                                            .position = primary_.state.get_last_position(),
+                                            .fingerprint = vote.fingerprint});
+      }
+      return;
+    }
+    vote.kind = VoteKind::kUnchanged;
+  }
+  vote.position = primary_.state.get_last_position();
+  primary_.replies.queue_message(step.coordinator, vote);
+}
+
+void Participant::run_prepare(const StepRequest& step, const LocalWork& work) {
+  PrepareRecord record{step.id, step.age, collect_locks(work, step.kind == StepKind::kPrepare)};
+  primary_.environment.evaluator.describe_footprint(work, step.kind == StepKind::kPrepare, record);
+  if (const std::optional<Lock> lock = find_blocked_lock(primary_, record)) {
+    wait_for_key(step, lock->key_hash, lock->is_exclusive, record.ranges);
+    return;
+  }
+  primary_.environment.evaluator.evaluate(primary_.state, work);
+  Vote vote = build_vote(step);
+  if (!step.catalog_change.empty() && !vote.failure.is_set()) {
+    vote.failure.status = check_change_rows(step.catalog_change, primary_.state.get_store());
+  }
+  // A step with a failure holds its locks too, so the abort is serialized like any other outcome.
+  if (vote.kind == VoteKind::kEvaluated) {
+    const ExecutionOutput& output = primary_.environment.evaluator.get_output();
+    if (step.kind == StepKind::kPrepare && !vote.failure.is_set()) {
+      record.reserved_bytes = std::max<std::int64_t>(output.memory_growth, 0);
+      record.effects = {output.write_set.get_view(), step.catalog_change};
+    }
+    RangeConflictFinder finder(primary_.state, step.id.attempt);
+    finder.check_writes(record.effects.write_set);
+    if (const std::optional<std::uint64_t> blocked_key = finder.get_blocked_key()) {
+      return wait_for_key(step, *blocked_key, false);
+    }
+    if (finder.overtakes_waiter(record, primary_.waiters)) {
+      return decline_step(primary_.environment, step);
+    }
+    vote.position = primary_.append_record(record);
+  }
+  primary_.replies.queue_message(step.coordinator, vote);
+}
+
+Vote Participant::build_vote(const StepRequest& step) {
+  const WorkEvaluator& evaluator = primary_.environment.evaluator;
+  Vote vote{step.id, step.kind,
+            evaluator.has_stale_hint() ? VoteKind::kStaleHint : VoteKind::kEvaluated,
+            primary_.state.get_epoch()};
+  vote.failure = evaluator.get_failure();
+  if (step.kind == StepKind::kValidate) {
+    return vote;
+  }
+  if (step.returns_read_set) {
+    read_set_.clear();
+    evaluator.write_read_set(primary_.id, read_set_);
+    vote.read_set = read_set_.get_view();
+  }
+  if (!vote.failure.is_set()) {
+    encoded_index_changes_.clear();
+    for (const IndexChange& change : evaluator.get_output().index_changes) {
+      encode(encoded_index_changes_, change);
+    }
+    vote.index_changes = encoded_index_changes_.get_view();
+    vote.results = evaluator.get_output().results.get_view();
+  }
+  return vote;
+}
+
+void Participant::wait_for_key(const StepRequest& step, std::uint64_t key_hash,
+                               bool excludes_others, ByteView ranges) {
+  const WaitResult result = primary_.waiters.add_waiter(
+      key_hash, {step.id.attempt, step.age, step.holds_locks, !step.catalog_change.empty(),
+                 excludes_others, encode_to_string(step), std::string(ranges)});
+  if (result == WaitResult::kWaiting) {
+    primary_.environment.metrics.lock_waits.add();
+  } else {
+    decline_step(primary_.environment, step,
+                 result == WaitResult::kMustDie ? VoteKind::kRetry : VoteKind::kOverloaded);
+  }
+}
+
+void Participant::resolve_prepare(const Prepare& prepare,
+                                  const std::optional<DecisionView>& decision) {
+  ResolveRecord record{prepare.record.id};
+  if (decision &&
+      std::find(decision->prepares.begin(), decision->prepares.end(),
+                PrepareLocation{primary_.id, prepare.position}) != decision->prepares.end()) {
+    primary_.advance_epoch(decision->commit_epoch);
+    record.commit_epoch = decision->commit_epoch;
+    // This prepare is resolved first, so all of the attempt's locks are still held.
+    if (std::ranges::find(decision->prepares, primary_.id, &PrepareLocation::partition)->position ==
+        prepare.position) {
+      remote_writes_.clear();
+      append_remote_writes(*decision, primary_.id, remote_writes_);
+      record.write_set = remote_writes_.get_view();
+      if (find_initiator(record.id.attempt) == primary_.id) {
+        record.outcome = find_initiator_outcome(*decision);
+        TESSDB_CHECK(record.outcome.has_value(), "the decision of a handoff has no outcome");
+      }
+    }
+  }
+  primary_.append_record(record);
+  primary_.waiters.release_locks(prepare);
+}
+
+}  // namespace tessdb

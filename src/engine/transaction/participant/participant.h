@@ -1,0 +1,55 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <vector>
+
+#include "engine/transaction/primary_partition.h"
+
+namespace tessdb {
+
+// The participant of two-phase commit at one primary. It never decides a prepare by itself: it
+// waits for a Resolution, which PrepareMonitor asks for, or reads the seal of an offline home.
+class Participant {
+ public:
+  explicit Participant(PrimaryPartition& primary) : primary_(primary) {}
+
+  // Votes, or queues the step as a lock waiter.
+  void handle_step(const StepRequest& step);
+  void handle_resolution(const Resolution& resolution);
+
+  // Resolves the prepares whose home is sealed: with its decision, or else by an abort.
+  // `resolve` must pass each resolution on to handle_resolution.
+  void resolve_from_seals(absl::FunctionRef<void(const Resolution&)> resolve);
+
+ private:
+  // Returns false if this partition cannot run `step` now, or cannot decode it.
+  bool bind_step(const StepRequest& step, LocalWork& work);
+  [[nodiscard]] bool must_wait_for_catalog(const StepRequest& step) const;
+  void run_read(const StepRequest& step, const LocalWork& work);
+  void run_prepare(const StepRequest& step, const LocalWork& work);
+  // Returns the vote for the last evaluation, valid until the next one.
+  Vote build_vote(const StepRequest& step);
+  void wait_for_key(const StepRequest& step, std::uint64_t key_hash, bool excludes_others,
+                    ByteView ranges = {});
+
+  void resolve_prepare(const Prepare& prepare, const std::optional<DecisionView>& decision);
+
+  PrimaryPartition& primary_;
+  BoundProgram program_;
+  std::vector<IndexChange> index_changes_;
+  Buffer encoded_index_changes_;
+  Buffer read_set_;
+  Buffer remote_writes_;
+};
+
+// Returns the strongest lock of each key.
+LockList collect_locks(const LocalWork& work, bool allows_exclusive);
+// Returns the first lock of `record` for which it must wait.
+std::optional<Lock> find_blocked_lock(const PrimaryPartition& primary, const PrepareRecord& record);
+
+// Tells the coordinator that `step` was not evaluated.
+void decline_step(WorkerEnvironment& environment, const StepRequest& step,
+                  VoteKind kind = VoteKind::kRetry);
+
+}  // namespace tessdb

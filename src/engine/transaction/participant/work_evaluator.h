@@ -1,0 +1,105 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "engine/program/read_set.h"
+#include "engine/storage/executor.h"
+#include "engine/transaction/transaction_messages.h"
+
+namespace tessdb {
+
+// The part of a transaction that one partition evaluates.
+struct LocalWork {
+  // Calls `visit` with each Lock that a write transaction needs. Keys may repeat.
+  template <typename Visitor>
+  void visit_locks(Visitor&& visit) const {
+    if (program != nullptr) {
+      for (const OperationRoute& route : program->get_routes()) {
+        if (route.partition == partition || route.is_reference) {
+          visit(Lock{route.key_hash, route.is_write});
+        }
+      }
+    }
+    visit_validated_reads([&](const RowRead& read) { visit(Lock{read.key_hash, false}); });
+    visit_encoded<RowAccess>(accesses, [&](const RowAccess& access) {
+      visit(Lock{access.read.key_hash, access.is_exclusive});
+    });
+    for (const IndexChange& change : index_changes) {
+      visit(Lock{change.entry.get_hash(), true});
+    }
+  }
+
+  template <typename Visitor>
+  void visit_validated_reads(Visitor&& visit) const {
+    visit_encoded<ReadSetEntry>(read_set, [&](const ReadSetEntry& entry) {
+      if (entry.partition == partition) {
+        visit(entry.read);
+      }
+    });
+  }
+
+  PartitionId partition;
+  const BoundProgram* program = nullptr;       // Null if the partition executes no operation.
+  ByteView read_set;                           // Of all partitions.
+  ByteView imported_results;                   // For a dependent transaction: encoded FetchedRows.
+  std::span<const IndexChange> index_changes;  // Of this partition; excludes the other work.
+  ByteView accesses;                           // Likewise: encoded RowAccesses to fetch.
+};
+
+// Returns true if a prepare of an attempt other than `attempt` holds a lock that excludes `lock`.
+bool is_lock_blocked(const PrepareTable& prepares, Lock lock, const AttemptId& attempt = {});
+
+// Appends the ReadSetEntry that validates `access`.
+void append_read_set_entry(const RowAccess& access, Buffer& output);
+
+// Evaluates LocalWork without changing the partition, for the home and for participants alike.
+// Each worker has one, and its results are valid until the next evaluation.
+class WorkEvaluator {
+ public:
+  // If `work` has index changes, adds them to the output, which must have no failure. Otherwise
+  // replaces the output: validates the read set, then executes the program.
+  void evaluate(const PartitionState& state, const LocalWork& work);
+  // Like evaluate, for work that takes no locks. Returns the key for which it must wait instead: a
+  // write waits for any conflicting lock, and a read only for a pending write of what it reads.
+  std::optional<std::uint64_t> evaluate_unless_blocked(const PartitionState& state,
+                                                       const LocalWork& work, bool is_write);
+  // Evaluates all of a dependent transaction, without taking locks. Returns the lock for which it
+  // must wait, by the same rules.
+  std::optional<Lock> evaluate_dependent(const PartitionState& state, const Topology& topology,
+                                         const LocalWork& work, bool is_write);
+  void clear_output();
+  // Both return encoded RowReads, valid until the next call of either or of describe_footprint: the
+  // ranges of `work`, and those that the last evaluate_dependent has read in `partition`.
+  ByteView list_ranges(const LocalWork& work);
+  ByteView list_dependent_ranges(PartitionId partition);
+  // Sets the ranges and the open writes of `record`, valid until the next call.
+  void describe_footprint(const LocalWork& work, bool allows_exclusive, PrepareRecord& record);
+
+  [[nodiscard]] const Failure& get_failure() const { return failure_; }
+  [[nodiscard]] bool has_stale_hint() const {
+    return failure_.is_set() && get_output().has_stale_hint;
+  }
+  [[nodiscard]] const ExecutionOutput& get_output() const { return executor_.get_output(); }
+
+  // Returns a value that differs between two evaluations in `term` if a row that they read was
+  // written in between.
+  [[nodiscard]] std::uint64_t compute_fingerprint(Term term) const;
+  // Appends the program's reads as ReadSetEntries.
+  void write_read_set(PartitionId partition, Buffer& output) const;
+  // Likewise after evaluate_dependent, for all partitions.
+  void write_dependent_read_set(Buffer& output) const;
+
+ private:
+  static std::uint64_t get_memory_limit(const PartitionState& state);
+  void add_range(const RowRead& read);
+  void record_status(Status status);
+
+  Executor executor_;
+  Failure failure_;
+  Buffer ranges_;
+  Buffer open_writes_;
+  RowVersion partition_version_ = 0;  // At the last evaluation.
+};
+
+}  // namespace tessdb

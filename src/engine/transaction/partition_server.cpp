@@ -1,0 +1,181 @@
+#include "engine/transaction/partition_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/errors.h"
+#include "engine/storage/row_prefetcher.h"
+
+namespace tessdb {
+
+PartitionServer::PartitionServer(WorkerEnvironment& environment, PartitionId partition,
+                                 PartitionState& state, PrimaryLog& log)
+    : primary_(environment, partition, state, log) {
+  resolve_from_seals();
+}
+
+// The initiator of a handoff must learn the decision: a retry could report a commit as a failure.
+void PartitionServer::handle_resolution(const Resolution& resolution) {
+  participant_.handle_resolution(resolution);
+  coordinator_.handle_resolution(resolution);
+}
+
+void PartitionServer::resolve_from_seals() {
+  participant_.resolve_from_seals(
+      [&](const Resolution& resolution) { handle_resolution(resolution); });
+}
+
+bool PartitionServer::handle_request(const Requester& requester, const Message& message) {
+  if (message.type == HintRequest::kType) {
+    return dispatch_message<HintRequest>(message, [&](const auto& request) {
+      hint_requests_.emplace_back(requester.endpoint, request);
+    });
+  }
+  const TransactionSettings& settings = primary_.environment.settings;
+  if (primary_.replies.get_queued_bytes() >= settings.pending_reply_bytes ||
+      catalog_requesters_.size() >= settings.max_lock_waiters) {
+    primary_.environment.refuse_request(
+        requester, RefusalReason::kOverloaded,
+        make_error(ErrorCode::kOverloaded,
+                   "partition {} has reached pending_reply_bytes ({}), or max_lock_waiters ({}) "
+                   "for the catalog",
+                   primary_.id, settings.pending_reply_bytes, settings.max_lock_waiters));
+    return true;
+  }
+  return dispatch_message<CatalogRequest>(
+             message, [&](const auto&) { catalog_requesters_.push_back(requester); }) ||
+         dispatch_message<SchemaChangeRequest>(
+             message,
+             [&](const auto& request) { start_schema_change(requester, request, message.user); }) ||
+         dispatch_message<OutcomeRequest>(
+             message,
+             [&](const auto& request) { outcomes_.handle_outcome_request(requester, request); }) ||
+         dispatch_message<OpenScanRequest>(
+             message, [&](const auto& request) { scans_.open_scan(requester, request); }) ||
+         dispatch_message<ScanPageRequest>(
+             message, [&](const auto& request) { scans_.request_page(requester, request); }) ||
+         dispatch_message<DigestRequest>(message,
+                                         [&](const auto&) { digests_.add_request(requester); });
+}
+
+void PartitionServer::handle_notification(const Message& message) {
+  // Senders repeat steps and resolution requests, which must not fill a stalled primary's queue.
+  const bool is_backlogged =
+      primary_.replies.get_queued_bytes() >= 2 * primary_.environment.settings.pending_reply_bytes;
+  dispatch_message<StepRequest>(message, [&](const auto& step) {
+    is_backlogged ? decline_step(primary_.environment, step) : participant_.handle_step(step);
+  });
+  dispatch_message<ResolutionRequest>(message, [&](const auto& request) {
+    if (!is_backlogged) {
+      coordinator_.handle_resolution_request(request);
+    }
+  });
+  dispatch_message<Vote>(message, [&](const auto& vote) { coordinator_.handle_vote(vote); });
+  dispatch_message<Handoff>(message, [&](const auto& handoff) {
+    if (!is_backlogged) {
+      coordinator_.handle_handoff(handoff);
+    }
+  });
+  dispatch_message<Resolution>(message,
+                               [&](const auto& resolution) { handle_resolution(resolution); });
+  dispatch_message<CommitAcknowledgement>(message, [&](const auto& acknowledgement) {
+    decisions_.handle_acknowledgement(acknowledgement);
+  });
+  dispatch_message<ReplicaDigestReply>(
+      message, [&](const auto& reply) { digests_.handle_reply(message.sender.node, reply); });
+  dispatch_message<CloseScan>(message,
+                              [&](const auto& close) { scans_.close_scan(close.scan_id); });
+  seal_holder_.handle_message(message);
+  seal_extender_.handle_message(message);
+  resume_woken_waiters();
+}
+
+void PartitionServer::handle_view_change() {
+  coordinator_.handle_route_change(std::nullopt);
+  decisions_.handle_view_change();
+  prepare_monitor_.handle_view_change();
+  resolve_from_seals();
+  seal_holder_.handle_view_change();
+  seal_extender_.handle_view_change();
+}
+
+void PartitionServer::refuse_all(RefusalReason reason, const Status& status) {
+  answer_hint_requests();  // A hint promises nothing.
+  batch_.refuse_all(reason, status);
+  coordinator_.refuse_all(reason, status);
+  scans_.refuse_all(reason, status);
+  digests_.refuse_all(reason, status);
+  primary_.environment.refuse_requests(std::exchange(catalog_requesters_, {}), reason, status);
+  primary_.replies.interrupt_requests(status);
+}
+
+TimePoint PartitionServer::poll() {
+  primary_.replies.release_confirmed_messages();
+  answer_hint_requests();
+  const TimePoint wake_time = std::min(
+      {row_expirer_.poll(), poll_coordinator(), prepare_monitor_.poll(), decisions_.poll()});
+  epoch_logger_.close_epochs(decisions_);
+  answer_catalog_requests();
+  return std::min(
+      {wake_time, scans_.poll(), digests_.poll(), seal_holder_.poll(), seal_extender_.poll()});
+}
+
+void PartitionServer::answer_hint_requests() {
+  const RowStore& store = primary_.state.get_store();
+  RowPrefetcher prefetcher;
+  for (const auto& [sender, request] : hint_requests_) {
+    prefetcher.add_row(store, request.index_table, request.key.bytes);
+  }
+  prefetcher.prefetch_all();
+  for (const auto& [sender, request] : hint_requests_) {
+    const UniqueKeyHint hint = store.find_hint({request.index_table, request.key.bytes});
+    primary_.environment.context.transport.send(
+        sender, HintReply{request.header.request_id, {hint.value_or(ByteView())}});
+  }
+  hint_requests_.clear();
+}
+
+void PartitionServer::start_schema_change(const Requester& requester,
+                                          const SchemaChangeRequest& request,
+                                          std::string_view user) {
+  if (const std::optional<CatalogChange> change = decode<CatalogChange>(request.change.bytes)) {
+    spdlog::info("schema change requested by {}: {}",
+                 requester.endpoint.is_client()
+                     ? fmt::format("user {}", user)
+                     : fmt::format("a client of node {}", requester.endpoint.node),
+                 describe_change(*change));
+  }
+  coordinator_.start_transaction(&requester, TransactionRequest(request));
+}
+
+void PartitionServer::answer_catalog_requests() {
+  if (catalog_requesters_.empty() || primary_.state.get_prepare_table().is_catalog_locked()) {
+    return;
+  }
+  const std::string catalog = encode_to_string(primary_.state.get_catalog());
+  for (const Requester& requester : std::exchange(catalog_requesters_, {})) {
+    primary_.replies.queue_reply(
+        requester, CatalogReply{requester.request_id, primary_.state.get_epoch(), {catalog}});
+  }
+}
+
+TimePoint PartitionServer::poll_coordinator() {
+  // A timer can wake waiters, and a resumed waiter can set a timer.
+  TimePoint wake_time = coordinator_.poll();
+  while (primary_.waiters.has_woken_waiters()) {
+    resume_woken_waiters();
+    wake_time = coordinator_.poll();
+  }
+  return wake_time;
+}
+
+void PartitionServer::resume_woken_waiters() {
+  while (const std::optional<LockWaiter> waiter = primary_.waiters.pop_woken_waiter()) {
+    if (const std::optional<StepRequest> step = decode<StepRequest>(waiter->step)) {
+      participant_.handle_step(*step);
+    } else {
+      coordinator_.handle_lock_release(waiter->attempt);
+    }
+  }
+}
+
+}  // namespace tessdb

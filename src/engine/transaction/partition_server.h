@@ -1,0 +1,75 @@
+#pragma once
+
+#include "engine/transaction/maintenance/digest_service.h"
+#include "engine/transaction/maintenance/epoch_logger.h"
+#include "engine/transaction/maintenance/row_expirer.h"
+#include "engine/transaction/maintenance/scan_service.h"
+#include "engine/transaction/maintenance/seal_extender.h"
+#include "engine/transaction/maintenance/seal_holder.h"
+#include "engine/transaction/participant/participant.h"
+#include "engine/transaction/participant/prepare_monitor.h"
+#include "engine/transaction/request_batch.h"
+
+namespace tessdb {
+
+// Everything that a worker does as the primary of one partition. None of it outlives the role: a
+// successor rebuilds what it needs from the partition's state.
+class PartitionServer {
+ public:
+  // The arguments must outlive the server.
+  PartitionServer(WorkerEnvironment& environment, PartitionId partition, PartitionState& state,
+                  PrimaryLog& log);
+
+  // The worker executes it before each poll.
+  RequestBatch& get_batch() { return batch_; }
+  // Handles a client request other than ExecuteRequest. Returns false if it is malformed.
+  bool handle_request(const Requester& requester, const Message& message);
+  // Handles a message that has no reply to a client.
+  void handle_notification(const Message& message);
+
+  void handle_view_change();
+  void handle_epoch_update() { epoch_logger_.advance_to_announced_epoch(); }
+  void handle_link_failure(Endpoint peer) { coordinator_.handle_route_change(peer); }
+  // Refuses every waiting request: with `reason` if it has not executed, else with kInterrupted.
+  void refuse_all(RefusalReason reason, const Status& status);
+
+  // Returns the time of the next call.
+  TimePoint poll();
+
+  [[nodiscard]] Duration get_oldest_prepare_age() const {
+    return prepare_monitor_.get_oldest_prepare_age();
+  }
+  [[nodiscard]] const ScanService& get_scans() const { return scans_; }
+  [[nodiscard]] std::size_t get_running_transaction_count() const {
+    return coordinator_.get_transaction_count();
+  }
+
+ private:
+  void handle_resolution(const Resolution& resolution);
+  void resolve_from_seals();
+  void answer_hint_requests();
+  void start_schema_change(const Requester& requester, const SchemaChangeRequest& request,
+                           std::string_view user);
+  void answer_catalog_requests();
+  TimePoint poll_coordinator();
+  void resume_woken_waiters();
+
+  PrimaryPartition primary_;
+  EpochLogger epoch_logger_{primary_};
+  OutcomeService outcomes_{primary_};
+  DecisionService decisions_{primary_};
+  HandoffRegistry handoffs_{primary_};
+  Coordinator coordinator_{{primary_, outcomes_, decisions_, handoffs_}};
+  Participant participant_{primary_};
+  PrepareMonitor prepare_monitor_{primary_};
+  RequestBatch batch_{primary_, outcomes_, coordinator_};
+  ScanService scans_{primary_, outcomes_};
+  DigestService digests_{primary_};
+  SealHolder seal_holder_{primary_};
+  SealExtender seal_extender_{primary_};
+  RowExpirer row_expirer_{primary_, coordinator_};
+  std::vector<std::pair<Endpoint, HintRequest>> hint_requests_;  // Since the last poll.
+  std::vector<Requester> catalog_requesters_;  // They wait while a catalog change is prepared.
+};
+
+}  // namespace tessdb

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "engine/partition/partition_state.h"
+#include "engine/transaction/participant/lock_waiters.h"
+#include "engine/transaction/reply_queue.h"
+
+namespace tessdb {
+
+// What the components of one partition's primary share. It exists while the worker is the primary.
+struct PrimaryPartition {
+  PrimaryPartition(WorkerEnvironment& worker_environment, PartitionId partition_id,
+                   PartitionState& partition_state, PrimaryLog& primary_log)
+      : environment(worker_environment),
+        id(partition_id),
+        state(partition_state),
+        log(primary_log),
+        replies(environment, log),
+        waiters(state.get_prepare_table(), environment.settings.max_lock_waiters) {}
+
+  // Appends `record` to the log, which applies it to `state`.
+  template <typename Record>
+  LogPosition append_record(const Record& record) {
+    record_buffer.clear();
+    encode(record_buffer, record);
+    return log.append_record(Record::kType, record_buffer.get_view());
+  }
+
+  // Does nothing if the partition has reached `epoch`.
+  void advance_epoch(Epoch epoch) {
+    if (epoch > state.get_epoch()) [[unlikely]] {
+      log.append_record(RecordType::kEpochAdvance, encode_to_string(epoch));
+    }
+  }
+
+  WorkerEnvironment& environment;
+  const PartitionId id;
+  PartitionState& state;
+  PrimaryLog& log;
+  ReplyQueue replies;
+  LockWaiters waiters;
+  Buffer& record_buffer = environment.record_buffer;
+};
+
+}  // namespace tessdb

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+#include <random>
+#include <vector>
+
+#include "engine/program/compiled_program.h"
+#include "protocol/actor.h"
+#include "protocol/client_messages.h"
+
+namespace tessdb {
+
+struct InternedProgram : std::enable_shared_from_this<InternedProgram> {
+  std::string encoded;
+  std::uint64_t key = 0;  // Random and not 0, so it identifies the program among all workers.
+  std::shared_ptr<const CompiledProgram> compiled;  // Null until the first use.
+  std::uint64_t invalidation_count = 0;             // The cache's, when `compiled` was set.
+};
+
+// The programs of one worker. Equal programs are compiled once, whichever connection sends them.
+// A returned InternedProgram is valid until release_programs; shared_from_this extends that.
+class ProgramRegistry {
+ public:
+  explicit ProgramRegistry(std::uint64_t random_seed) : random_(random_seed) {}
+
+  InternedProgram& intern_program(ByteView encoded);
+
+  // Ignores a registration whose ID or size is out of range.
+  void register_program(Endpoint client, const RegisterProgram& registration);
+  // Returns the request's inline or registered program, or nullptr if its ID is not registered.
+  InternedProgram* find_program(Endpoint client, const ExecuteRequest& request);
+  void remove_client(Endpoint client);
+
+  // Makes program.compiled valid for `catalog`.
+  Status compile(InternedProgram& program, const Catalog& catalog) const {
+    const bool is_current = program.compiled && program.invalidation_count == invalidation_count_ &&
+                            program.compiled->get_schema_version() == catalog.get_version();
+    return is_current ? Status() : recompile(program, catalog);
+  }
+  // A revoked or lost catalog change lets another catalog reuse its schema version.
+  void invalidate_compilations() { ++invalidation_count_; }
+
+  void release_programs() { retired_programs_.clear(); }
+
+ private:
+  using ProgramList = std::vector<std::shared_ptr<InternedProgram>>;
+
+  Status recompile(InternedProgram& program, const Catalog& catalog) const;
+
+  // The keys point into the values.
+  boost::unordered_flat_map<ByteView, std::shared_ptr<InternedProgram>, std::hash<ByteView>>
+      programs_;
+  boost::unordered_flat_map<Endpoint, ProgramList> registrations_;  // Indexed by ProgramId.
+  ProgramList retired_programs_;
+  std::mt19937_64 random_;
+  std::size_t cached_size_ = 0;
+  std::uint64_t invalidation_count_ = 0;
+};
+
+}  // namespace tessdb

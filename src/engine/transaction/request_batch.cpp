@@ -1,0 +1,149 @@
+#include "engine/transaction/request_batch.h"
+
+#include "common/errors.h"
+#include "engine/transaction/coordinator/transaction_plan.h"
+
+namespace tessdb {
+
+void RequestBatch::add_request(const QueuedRequest& queued) {
+  const std::size_t queued_count = queues_[0].size() + queues_[1].size();
+  if (!is_below_limit(queued_count, primary_.environment.settings.max_batch_requests,
+                      queued.request)) [[unlikely]] {
+    primary_.environment.refuse_request(
+        queued.requester, RefusalReason::kOverloaded,
+        make_error(ErrorCode::kOverloaded,
+                   "partition {} has {} queued requests; max_batch_requests is {}", primary_.id,
+                   queued_count, primary_.environment.settings.max_batch_requests));
+    return;
+  }
+  queues_[(queued.request.flags & kLowPriorityFlag) != 0 ? 1 : 0].push_back(queued);
+}
+
+void RequestBatch::refuse_all(RefusalReason reason, const Status& status) {
+  for (std::vector<QueuedRequest>& queue : queues_) {
+    for (const QueuedRequest& queued : queue) {
+      primary_.environment.refuse_request(queued.requester, reason, status);
+    }
+    queue.clear();
+  }
+}
+
+void RequestBatch::bind_request(BoundRequest& bound, RowPrefetcher& prefetcher) {
+  const BoundProgram& program = bound.program;
+  bound.kind = TransactionKind::kUnknown;
+  bound.is_local = false;
+  if (bind_simple_request(*bound.queued, bound.program)) {
+    bound.kind =
+        can_plan(program, primary_.id) ? TransactionKind::kPlanned : TransactionKind::kDependent;
+    bound.is_local = !program.is_dependent() && program.get_partitions().size() == 1 &&
+                     program.get_partitions()[0] == primary_.id;
+    primary_.environment.key_sampler.record_request(program);
+    prefetcher.add_program(primary_.state.get_store(), program, primary_.id);
+  }
+}
+
+void RequestBatch::execute_request(const BoundRequest& bound) {
+  const QueuedRequest& queued = *bound.queued;
+  if (check_backlog(queued) && !(bound.is_local && execute_local_request(queued, bound.program))) {
+    coordinator_.start_transaction(&queued.requester, {queued.payload, *queued.program},
+                                   bound.kind);
+  }
+}
+
+bool RequestBatch::bind_simple_request(const QueuedRequest& queued, BoundProgram& program) {
+  const ExecuteRequest& request = queued.request;
+  const Catalog& catalog = primary_.state.get_catalog();
+  const bool is_simple = request.read_set.empty() && request.header.timeout_milliseconds > 0;
+  return is_simple && request.schema_version == catalog.get_version() &&
+         !primary_.state.get_prepare_table().is_catalog_locked() &&
+         primary_.environment.programs.compile(*queued.program, catalog).is_ok() &&
+         !queued.program->compiled->can_change_unique_keys &&
+         bind_execute_request(request, *queued.program->compiled, primary_.environment.topology,
+                              program)
+             .is_ok();
+}
+
+bool RequestBatch::check_backlog(const QueuedRequest& queued) {
+  const std::size_t reply_bytes = primary_.replies.get_queued_bytes();
+  const bool is_admitted =
+      is_below_limit(reply_bytes, primary_.environment.settings.pending_reply_bytes,
+                     queued.request) &&
+      !(queued.request.identity && primary_.log.is_congested());
+  if (!is_admitted) [[unlikely]] {
+    primary_.environment.refuse_request(
+        queued.requester, RefusalReason::kOverloaded,
+        make_error(ErrorCode::kOverloaded,
+                   "partition {} waits for its replicas with {} bytes of replies; "
+                   "pending_reply_bytes is {} and uncommitted_log_bytes is {}",
+                   primary_.id, reply_bytes, primary_.environment.settings.pending_reply_bytes,
+                   primary_.environment.context.config.replication.uncommitted_log_bytes));
+  }
+  return is_admitted;
+}
+
+bool RequestBatch::execute_local_request(const QueuedRequest& queued, const BoundProgram& program) {
+  const std::optional<WriteIdentity>& identity = queued.request.identity;
+  const Requesters requesters(&queued.requester, 1);
+  if (identity && !outcomes_.admit_write(requesters, *identity, queued.request.last_seen_epoch)) {
+    return true;
+  }
+  WorkEvaluator& evaluator = primary_.environment.evaluator;
+  if (evaluator.evaluate_unless_blocked(primary_.state, {primary_.id, &program},
+                                        identity.has_value()) ||
+      evaluator.has_stale_hint()) [[unlikely]] {
+    return false;
+  }
+  const ExecutionOutput& output = evaluator.get_output();
+  read_set_.clear();
+  if ((queued.request.flags & kReturnReadSetFlag) != 0) {
+    evaluator.write_read_set(primary_.id, read_set_);
+  }
+  const ReplyContent result{evaluator.get_failure(), read_set_.get_view(),
+                            output.results.get_view()};
+  if (identity) {
+    outcomes_.finish_write(requesters, *identity, result, {output.write_set.get_view()});
+  } else if (!queued.request.read_ticket ||
+             !outcomes_.finish_unconfirmed_read(queued.requester, *queued.request.read_ticket,
+                                                result, output.read_version)) {
+    outcomes_.finish_read(requesters, result, primary_.state.get_epoch(),
+                          primary_.log.request_barrier());
+  }
+  return true;
+}
+
+void RequestWindow::execute_batches(std::span<RequestBatch* const> batches) {
+  for (const std::size_t priority : {0, 1}) {
+    for (RequestBatch* batch : batches) {
+      for (const QueuedRequest& queued : batch->queues_[priority]) {
+        // Compiling a program for another schema version would free the one that is bound.
+        if (request_count_ == kCapacity ||
+            (request_count_ > 0 &&
+             queued.request.schema_version != requests_[0].queued->request.schema_version)) {
+          execute_requests();
+        }
+        RequestBatch::BoundRequest& bound = requests_[request_count_++];
+        bound.batch = batch;
+        bound.queued = &queued;
+        batch->bind_request(bound, prefetcher_);
+      }
+    }
+  }
+  if (request_count_ == 0) {
+    return;
+  }
+  execute_requests();
+  for (RequestBatch* batch : batches) {
+    for (std::vector<QueuedRequest>& queue : batch->queues_) {
+      queue.clear();
+    }
+  }
+}
+
+void RequestWindow::execute_requests() {
+  prefetcher_.prefetch_all();
+  for (const auto& bound : std::span(requests_).first(std::exchange(request_count_, 0))) {
+    bound.batch->execute_request(bound);
+  }
+}
+
+}  // namespace tessdb

@@ -1,0 +1,154 @@
+#pragma once
+
+// The messages between the workers that run a multi-partition transaction. Each starts with the
+// partition whose primary handles it. docs/transactions.md describes the protocol.
+
+#include "engine/partition/partition_state.h"
+#include "protocol/actor.h"
+#include "protocol/client_messages.h"
+#include "protocol/encoded_sequence.h"
+
+namespace tessdb {
+
+// Why a transaction aborts. The default value means that it does not.
+struct Failure {
+  [[nodiscard]] bool is_set() const { return !status.is_ok(); }
+  // Returns true if serial execution would meet this failure before `other`. A failure without an
+  // operation, such as that of a read set, precedes all operations.
+  [[nodiscard]] bool precedes(const Failure& other) const {
+    return is_set() && (!other.is_set() || operation_index + 1 < other.operation_index + 1);
+  }
+
+  Status status;
+  std::uint32_t operation_index = kNoOperationIndex;
+};
+
+enum class StepKind : std::uint8_t {
+  kProbe,        // Votes under the reply rule, which shows that the partition is not stalled.
+  kRead,         // Evaluates without locks. It votes at once, unless the vote is kUnchanged.
+  kValidate,     // Repeats a kRead and votes, without results, under the reply rule.
+  kLockForRead,  // Prepares with shared locks and no effects.
+  kPrepare,
+};
+
+constexpr bool takes_locks(StepKind kind) { return kind >= StepKind::kLockForRead; }
+
+// Coordinator to participant. It has a catalog change, or index changes, or accesses, or any of a
+// program and a read set, of which the participant evaluates its own part.
+struct StepRequest {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 0);
+  PartitionId partition;
+  PrepareId id;
+  Endpoint coordinator;
+  StepKind kind{};
+  TransactionAge age;
+  bool holds_locks = false;  // The attempt has other locking steps, so waiting could deadlock.
+  bool returns_read_set = false;
+  bool confirms_read = false;  // A kRead votes a second time, as a kProbe under the reply rule.
+  SchemaVersion schema_version;
+  // For kRead, if the home has read first: a version that `partition` had committed before that.
+  std::optional<RowVersion> committed_version;
+  ByteView catalog_change;
+  ByteView index_changes;  // Encoded IndexChanges, without a count.
+  ByteView accesses;       // Encoded RowAccesses. The vote's results are their FetchedRows.
+  ByteView read_set;
+  ByteView program;
+  ByteView hints;
+  ByteView parameters;
+};
+
+enum class VoteKind : std::uint8_t {
+  kEvaluated,   // A locking step holds its locks even if it has a failure.
+  kRetry,       // The step lost a lock conflict, or this worker cannot run it now.
+  kOverloaded,  // The queue of one of its keys is full.
+  kStaleHint,   // For the operation of `failure`.
+  kUnchanged,   // Like kEvaluated, under the reply rule: no read is newer than committed_version.
+};
+
+struct Vote {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 1);
+  PrepareId id;
+  StepKind step_kind{};
+  VoteKind kind{};
+  Epoch epoch;
+  // Of the partition's last record, which is the prepare record of a locking step. Zero unless the
+  // vote follows the reply rule.
+  LogPosition position;
+  std::uint64_t fingerprint = 0;  // Equal for kRead and kValidate if nothing read was written.
+  Failure failure;
+  ByteView index_changes;
+  ByteView read_set;
+  ByteView results;
+};
+
+struct SentStep {
+  PartitionId partition;
+  Endpoint receiver;
+};
+
+// A row that the receiver will probably access, and may prefetch.
+struct PredictedRow {
+  TableId table;
+  std::string key;
+};
+
+// Initiator to decider, under the reply rule: decide the attempt of `vote`. The initiator has sent
+// a kPrepare for each of `steps`, whose votes go to the decider.
+struct Handoff {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 7);
+  Vote vote;  // Of the initiator, for the first step.
+  TransactionAge age;
+  std::uint32_t earlier_attempt_count = 0;
+  absl::InlinedVector<SentStep, 2> steps;
+  // Unless the request has its program inline. The decider may know the key already; if it does
+  // not, it aborts the attempt, and every later one has `program`.
+  std::uint64_t program_key = 0;
+  ByteView program;
+  PredictedRow predicted_row;
+  TrailingBytes request;  // The client's ExecuteRequest.
+};
+
+// Home to participant. Commits the attempt's prepares that `decision` names and aborts its others.
+struct Resolution {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 2);
+  PartitionId partition;
+  AttemptId attempt;
+  std::optional<DecisionView> decision;
+};
+
+// Participant to home, under the reply rule: `participant` has no prepare of a committed attempt.
+struct CommitAcknowledgement {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 3);
+  AttemptId attempt;
+  PartitionId participant;
+};
+
+enum class LockContention : std::uint8_t {
+  kNone,
+  kNew,  // Another transaction has begun to need a lock. The vote may not have been sent yet.
+  kPersistent,  // It needs a lock that was taken at least resolve_interval ago.
+};
+
+// Participant to home. The answer is a Resolution, unless the attempt is still running.
+struct ResolutionRequest {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 4);
+  AttemptId attempt;
+  PartitionId participant;
+  LockContention contention = LockContention::kNone;
+};
+
+// Primary to another replica, which answers once the digest of the record at `lsn` is complete.
+struct ReplicaDigestRequest {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 5);
+  PartitionId partition;
+  Lsn lsn = 0;
+};
+
+struct ReplicaDigestReply {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 6);
+  PartitionId partition;
+  Lsn lsn = 0;
+  StateDigest digest;
+};
+
+}  // namespace tessdb

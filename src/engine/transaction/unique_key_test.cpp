@@ -1,0 +1,136 @@
+#include <gmock/gmock.h>
+
+#include "engine/transaction/test_client.h"
+
+namespace tessdb::transaction_testing {
+namespace {
+
+using ::testing::ElementsAre;
+
+struct UniqueKeyTest : ::testing::Test, AccountCluster {
+  struct IndexEntry {
+    TableId index;
+    std::string key;
+    PartitionId partition;
+  };
+
+  static Program make_lookup(const std::string& phone) {
+    Program program;
+    program.read("account", by_unique_key("phone", {phone})).returning_columns({"id"});
+    return program;
+  }
+
+  static Program make_assignment(std::int64_t id, const std::string& phone) {
+    Program program;
+    program.update("account", {id}).set("phone", phone);
+    return program;
+  }
+
+  IndexEntry locate_entry(const std::string& phone) {
+    const auto program = compile_program(make_lookup(phone), get_state({0}).get_catalog());
+    BoundProgram bound;
+    EXPECT_TRUE(bound.set_parameters(**program, {}).is_ok());
+    const IndexKey entry = *bound.get_index_key(0);
+    return {entry.index, std::string(entry.key), get_topology().get_partition(entry.get_hash())};
+  }
+
+  // Returns a new phone number whose index entry is in `partition`.
+  std::string allocate_phone(PartitionId partition) {
+    while (locate_entry(std::to_string(++last_phone)).partition != partition) {
+    }
+    return std::to_string(last_phone);
+  }
+
+  std::string fetch_hint(const std::string& phone) {
+    const IndexEntry entry = locate_entry(phone);
+    const ByteView key =
+        get_answer<HintReply>(
+            send_request(HintRequest{make_header(entry.partition), entry.index, {entry.key}}))
+            .primary_key.bytes;
+    return encode_to_string(key.empty() ? UniqueKeyHint() : key);
+  }
+
+  std::vector<std::int64_t> find_owners(const std::string& phone) {
+    return get_values(send_request(build_request(make_lookup(phone), {}, fetch_hint(phone))));
+  }
+
+  int last_phone = 0;
+};
+
+TEST_F(UniqueKeyTest, RejectsDuplicatesWhereverTheEntryIs) {
+  for (const PartitionId partition : {PartitionId{0}, PartitionId{1}, PartitionId{2}}) {
+    const std::string phone = allocate_phone(partition);
+    EXPECT_EQ(find_code(send_program(make_assignment(ids[0], phone))), ErrorCode::kOk);
+    TestRequest duplicate = build_request(make_assignment(ids[1], phone));
+    EXPECT_EQ(find_code(send_request(duplicate)), ErrorCode::kDuplicateKey);
+    duplicate.fields.mode = ExecuteMode::kDryRun;
+    duplicate.fields.identity.reset();
+    EXPECT_EQ(find_code(send_request(duplicate)), ErrorCode::kDuplicateKey);
+    EXPECT_THAT(find_owners(phone), ElementsAre(ids[0]));
+  }
+  EXPECT_EQ(count_prepares(), 0);
+}
+
+TEST_F(UniqueKeyTest, SwapsValuesBetweenPartitions) {
+  const std::string first = allocate_phone({2});
+  const std::string second = allocate_phone({0});
+  send_program(make_assignment(ids[0], first));
+  send_program(make_assignment(ids[2], second));
+  Program swap = make_assignment(ids[0], second);
+  swap.update("account", {ids[2]}).set("phone", first);
+  EXPECT_EQ(find_code(send_program(swap)), ErrorCode::kOk);
+  EXPECT_THAT(find_owners(first), ElementsAre(ids[2]));
+  EXPECT_THAT(find_owners(second), ElementsAre(ids[0]));
+}
+
+TEST_F(UniqueKeyTest, RefusesStaleHints) {
+  const std::string phone = allocate_phone({2});
+  for (const std::string& new_phone : {phone, allocate_phone({3})}) {
+    const std::string hint = fetch_hint(phone);
+    send_program(make_assignment(ids[0], new_phone));
+    EXPECT_EQ(find_refusal(send_request(build_request(make_lookup(phone), {}, hint))),
+              RefusalReason::kStaleHint);
+  }
+  EXPECT_THAT(find_owners(phone), ElementsAre());
+}
+
+TEST_F(UniqueKeyTest, RetriesIfTheColumnChangesAfterItsPreRead) {
+  const std::string slow_phone = allocate_phone({2});
+  const std::string fast_phone = allocate_phone({3});
+  hold_messages<Vote>();
+  const RequestId slow = send_program(make_assignment(ids[0], slow_phone));
+  should_hold = nullptr;
+  EXPECT_EQ(find_code(send_program(make_assignment(ids[0], fast_phone))), ErrorCode::kOk);
+  release_held_frames();
+  run_for(1ms);
+  EXPECT_EQ(find_code(slow), ErrorCode::kOk);
+  EXPECT_THAT(find_owners(slow_phone), ElementsAre(ids[0]));
+  EXPECT_THAT(find_owners(fast_phone), ElementsAre());
+}
+
+TEST_F(UniqueKeyTest, RowExpiryDeletesRowsAndTheirEntries) {
+  send_schema_change(CreateTable{{.name = "token",
+                                  .columns = {{"id"}, {"code"}, {"until", ValueType::kTimestamp}},
+                                  .primary_key = {"id"},
+                                  .unique_keys = {{"code", {"code"}}},
+                                  .expiry_column = "until"}});
+  const auto insert_token = [&](std::int64_t id, std::int64_t code, Duration lifetime) {
+    const Timestamp until(
+        std::chrono::duration_cast<Timestamp::duration>(get_time().time_since_epoch() + lifetime));
+    Program program;
+    program.insert("token", {id}).set("code", code).set("until", until);
+    return find_code(send_program(program));
+  };
+  for (std::int64_t id = 0; id < 20; ++id) {
+    ASSERT_EQ(insert_token(id, id + 100, id < 10 ? 500ms : 1h), ErrorCode::kOk);
+  }
+  run_for(1100ms);
+  for (std::int64_t id = 0; id < 20; ++id) {
+    const ErrorCode expected = id < 10 ? ErrorCode::kOk : ErrorCode::kDuplicateKey;
+    EXPECT_EQ(insert_token(id + 1000, id + 100, 1h), expected);
+    EXPECT_EQ(insert_token(id, id + 2000, 1h), expected);
+  }
+}
+
+}  // namespace
+}  // namespace tessdb::transaction_testing

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <optional>
+#include <random>
+#include <span>
+
+#include "engine/transaction/coordinator/access_batch.h"
+#include "engine/transaction/coordinator/committed_versions.h"
+#include "engine/transaction/maintenance/key_sampler.h"
+#include "engine/transaction/participant/work_evaluator.h"
+#include "engine/transaction/program_registry.h"
+#include "engine/transaction/transaction_metrics.h"
+#include "protocol/actor.h"
+#include "protocol/local_messages.h"
+
+namespace tessdb {
+
+// The sender of one request: a client, or a worker that forwards for one.
+struct Requester {
+  Endpoint endpoint;
+  RequestId request_id = 0;
+  TimePoint arrival_time;
+  bool waits_for_durability = false;
+};
+
+// The sends of one transaction. Empty for a transaction that the server started.
+using Requesters = std::span<const Requester>;
+
+// Returns true if a queue of `size` admits `request`. Low priority may fill half of `limit`.
+inline bool is_below_limit(std::size_t size, std::size_t limit, const ExecuteRequest& request) {
+  return ((request.flags & kLowPriorityFlag) != 0 ? 2 * size : size) < limit;
+}
+
+// What the transaction components of one worker share.
+struct WorkerEnvironment {
+  explicit WorkerEnvironment(const ActorContext& actor_context);
+
+  // Precondition: has_view().
+  [[nodiscard]] Endpoint get_primary_endpoint(PartitionId partition) const {
+    return get_partition_endpoint(topology, partition, view.get_primary(partition));
+  }
+  // Precondition: has_view().
+  [[nodiscard]] bool is_offline(PartitionId partition) const {
+    return view.get_group(partition).is_offline();
+  }
+  // Precondition: has_view().
+  [[nodiscard]] Term get_term(PartitionId partition) const {
+    return view.get_group(partition).term;
+  }
+  // Returns the term of this node's group, or 0 unless this incarnation is live in it.
+  [[nodiscard]] Term find_own_term() const;
+  [[nodiscard]] bool has_view() const { return view.number != ViewNumber(); }
+  [[nodiscard]] Timestamp get_wall_time() const;
+  // Returns std::nullopt until another process has reported its clock.
+  [[nodiscard]] std::optional<Timestamp> get_cluster_time() const;
+  // Extends `timeout` by the pacing of a prepare, its vote and its decision.
+  [[nodiscard]] Duration add_pacing_delay(Duration timeout) const {
+    return timeout + 3 * context.transport.get_pacing_delay();
+  }
+
+  void refuse_request(const Requester& requester, RefusalReason reason, const Status& status,
+                      std::uint32_t operation_index = 0);
+  void refuse_requests(Requesters requesters, RefusalReason reason, const Status& status,
+                       std::uint32_t operation_index = 0);
+  // Counts a rare event.
+  void count_event(std::string_view name, std::string_view help) const {
+    context.metrics.get_counter(name, help).add();
+  }
+
+  const ActorContext context;
+  const TransactionSettings& settings;
+  const Topology& topology = view.topology;  // Empty before the first view.
+  TransactionMetrics metrics;
+  Buffer record_buffer;  // The last log record that a partition encoded.
+  ProgramRegistry programs;
+  WorkEvaluator evaluator;
+  std::mt19937_64 random;
+  // Scratch space of dependent transactions.
+  BoundProgram bound_program;
+  AccessBatch access_batch;
+
+  TimePoint now;        // Of the current call into the service.
+  View view;            // Its number is 0 before the first InstallView.
+  TimePoint view_time;  // At which `view` was installed.
+  CommittedVersions committed_versions;
+  EpochUpdate epochs;
+  std::uint64_t memory_limit_bytes = 0;      // This worker's share of the node's limit.
+  std::uint32_t stored_partition_count = 1;  // Of this worker.
+  KeySampler key_sampler;
+  std::optional<std::chrono::microseconds> cluster_time_offset;  // Of the last ClusterTimeUpdate.
+  Status serving_status;  // An error while the node refuses all requests.
+};
+
+}  // namespace tessdb

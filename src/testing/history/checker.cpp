@@ -1,0 +1,87 @@
+#include "testing/history/checker.h"
+
+#include <map>
+
+#include "testing/history/analysis.h"
+#include "testing/history/history_file.h"
+
+namespace tessdb::history {
+namespace {
+
+bool is_executed_transaction(const AnalyzedOperation& analyzed) {
+  return analyzed.operation->kind == OperationKind::kTransaction && analyzed.was_executed();
+}
+
+// Nodes of an earlier generation must not serve once a later generation has served.
+void check_generations(Analysis& analysis) {
+  std::map<std::uint32_t, const AnalyzedOperation*> first_by_generation;
+  for (const AnalyzedOperation& analyzed : analysis.operations) {
+    if (is_executed_transaction(analyzed)) {
+      const AnalyzedOperation*& first = first_by_generation[analyzed.generation];
+      first = first == nullptr || analyzed.latest_time < first->latest_time ? &analyzed : first;
+    }
+  }
+  for (const AnalyzedOperation& analyzed : analysis.operations) {
+    const auto later = first_by_generation.upper_bound(analyzed.generation);
+    if (is_executed_transaction(analyzed) && later != first_by_generation.end() &&
+        later->second->ends_before(analyzed)) {
+      analysis.add_violation("P5", "two generations serve", {later->second, &analyzed});
+    }
+  }
+}
+
+void check_splits(Analysis& analysis) {
+  const CheckOptions& options = analysis.options;
+  for (const Split& split : options.splits) {
+    const Timestamp refusal_time =
+        split.start_time + (options.refusal_timeout + options.clock_tolerance).count();
+    std::array<const AnalyzedOperation*, 2> served{};
+    for (const AnalyzedOperation& analyzed : analysis.operations) {
+      const bool is_served = is_executed_transaction(analyzed) &&
+                             analyzed.earliest_time > refusal_time &&
+                             analyzed.latest_time < split.end_time;
+      for (std::size_t side = 0; is_served && side < served.size(); ++side) {
+        if (split.clients[side].contains(analyzed.operation->get_client())) {
+          served[side] = &analyzed;
+        }
+      }
+    }
+    if (served[0] != nullptr && served[1] != nullptr) {
+      analysis.add_violation("P5", "both sides of a split serve", {served[0], served[1]});
+    }
+  }
+}
+
+void check_serial_order(Analysis& analysis) {
+  std::vector<PrecedenceGraph::Interval> intervals;
+  for (const AnalyzedOperation& analyzed : analysis.operations) {
+    if (is_executed_transaction(analyzed)) {
+      intervals.push_back({analyzed.vertex, analyzed.earliest_time, analyzed.latest_time});
+    }
+  }
+  analysis.graph.add_real_time_order(std::move(intervals));
+  std::string cycle;
+  for (const PrecedenceGraph::Edge& edge : analysis.graph.find_cycle()) {
+    cycle +=
+        fmt::format("\n  {}\n    {} {}", to_string(*analysis.operations[edge.source].operation),
+                    edge.reason, analysis.operations[edge.target].operation->id);
+  }
+  if (!cycle.empty()) {
+    analysis.add_violation("serializability", "no serial order exists" + cycle);
+  }
+}
+
+}  // namespace
+
+std::vector<Violation> check_history(const History& history, const CheckOptions& options) {
+  Analysis analysis(history, options);
+  for (const auto run_pass : {check_generations, check_splits, check_outcomes, check_versions,
+                              check_aliases, check_serial_order}) {
+    if (analysis.violations.empty()) {
+      run_pass(analysis);
+    }
+  }
+  return std::move(analysis.violations);
+}
+
+}  // namespace tessdb::history

@@ -1,0 +1,89 @@
+#include "testing/history/final_state.h"
+
+#include <numeric>
+#include <set>
+
+#include "common/errors.h"
+#include "testing/history/history_file.h"
+#include "testing/history/workload_schema.h"
+
+namespace tessdb::history {
+namespace {
+
+// Calls start(subject, callback) for each of `subjects`, with bounded concurrency.
+template <typename Subjects, typename Start>
+Status run_operations(const WaitFunction& wait_until, std::size_t concurrency,
+                      const Subjects& subjects, Start start) {
+  std::size_t unfinished_count = 0;
+  Status status;
+  for (auto subject = subjects.begin(); subject != subjects.end() && status.is_ok(); ++subject) {
+    ++unfinished_count;
+    start(*subject, [&](const Operation& operation) {
+      --unfinished_count;
+      if (operation.completion != Completion::kSucceeded) {
+        status =
+            make_error(ErrorCode::kUnavailable, "a final query failed: {}", to_string(operation));
+      }
+    });
+    wait_until([&] { return unfinished_count < concurrency; });
+  }
+  wait_until([&] { return unfinished_count == 0; });
+  return status;
+}
+
+Status resolve_outcomes(RecordingClient& client, const WaitFunction& wait_until,
+                        const History& history) {
+  // A sample of the known outcomes shows whether the outcome table agrees with the data.
+  constexpr std::size_t kSampleSize = 60;
+  const std::size_t sample_interval = history.operations.size() / kSampleSize + 1;
+  std::vector<Operation> writes;
+  for (std::size_t index = 0; index < history.operations.size(); ++index) {
+    const Operation& operation = history.operations[index];
+    if (operation.transaction_id != TransactionId{} &&
+        (operation.completion == Completion::kUnknown || index % sample_interval == 0)) {
+      writes.push_back(operation);
+    }
+  }
+  return run_operations(wait_until, 64, writes, [&](const Operation& write, const auto& callback) {
+    client.query_outcome(write, callback);
+  });
+}
+
+Status read_keys(RecordingClient& client, const WaitFunction& wait_until, Key key_count) {
+  std::vector<Key> keys(key_count - kReferenceKey);
+  std::iota(keys.begin(), keys.end(), kReferenceKey);
+  return run_operations(wait_until, 2, keys, [&](Key key, const auto& callback) {
+    client.execute_steps("final_read",
+                         {{StepKind::kReadRow, key}, {StepKind::kReadItems, key, kItemCount + 1}},
+                         {}, callback);
+  });
+}
+
+Status resolve_epochs(RecordingClient& client, const WaitFunction& wait_until,
+                      const History& history) {
+  std::set<Epoch> epochs;
+  for (const Operation& operation : history.operations) {
+    if (operation.epoch.generation != 0) {
+      epochs.insert(operation.epoch);
+    }
+  }
+  return run_operations(wait_until, 256, epochs, [&](Epoch epoch, const auto& callback) {
+    client.wait_for_epoch(epoch, callback);
+  });
+}
+
+}  // namespace
+
+Status collect_final_state(RecordingClient& client, const WaitFunction& wait_until, Key key_count,
+                           History& history) {
+  TESSDB_RETURN_IF_ERROR(resolve_outcomes(client, wait_until, history));
+  TESSDB_RETURN_IF_ERROR(read_keys(client, wait_until, key_count));
+  std::optional<Result<std::vector<LedgerEntry>>> result;
+  client.read_ledger([&](Result<std::vector<LedgerEntry>> ledger) { result = std::move(ledger); });
+  wait_until([&] { return result.has_value(); });
+  TESSDB_ASSIGN_OR_RETURN(ledger, *std::move(result));
+  history.ledger = std::move(ledger);
+  return resolve_epochs(client, wait_until, history);
+}
+
+}  // namespace tessdb::history

@@ -1,0 +1,133 @@
+#include <map>
+
+#include "testing/history/analysis.h"
+
+namespace tessdb::history {
+namespace {
+
+// For each epoch that a query reported durable or lost, that query.
+using EpochAnswers = std::map<Epoch, const AnalyzedOperation*>;
+
+void check_ledger(Analysis& analysis) {
+  std::map<OperationId, std::vector<Key>> keys_by_writer;
+  const LedgerEntry* previous = nullptr;
+  for (const LedgerEntry& entry : analysis.ledger) {
+    const bool is_first = previous == nullptr || previous->key != entry.key;
+    const std::int64_t expected = is_first ? 1 : previous->sequence + 1;
+    if (entry.sequence != expected) {
+      analysis.add_violation(
+          "serializability",
+          fmt::format("the ledger of key {} continues with sequence {}; expected {}", entry.key,
+                      entry.sequence, expected),
+          {is_first ? nullptr : analysis.find_operation(previous->writer),
+           analysis.find_operation(entry.writer)});
+    }
+    keys_by_writer[entry.writer].push_back(entry.key);
+    previous = &entry;
+  }
+  for (const auto& [id, keys] : keys_by_writer) {
+    AnalyzedOperation* writer = analysis.find_operation(id);
+    if (writer == nullptr) {
+      analysis.add_violation("P3",
+                             fmt::format("the ledger has write {}, which no client sent", id));
+      continue;
+    }
+    writer->is_in_ledger = true;
+    const std::vector<Key> expected = list_keys(writer->operation->writes);
+    if (!std::is_permutation(keys.begin(), keys.end(), expected.begin(), expected.end())) {
+      analysis.add_violation("P3", "a transaction is partially applied", {writer});
+    }
+  }
+}
+
+EpochAnswers collect_epoch_answers(Analysis& analysis) {
+  EpochAnswers answers;
+  for (const AnalyzedOperation& query : analysis.operations) {
+    const Answer answer = query.operation->answer;
+    if (answer != Answer::kDurable && answer != Answer::kLost) {
+      continue;
+    }
+    const AnalyzedOperation* first = answers.emplace(query.operation->epoch, &query).first->second;
+    if (first->operation->answer != answer) {
+      analysis.add_violation("P2", "an epoch is reported both durable and lost", {first, &query});
+    } else if (first == &query && answer == Answer::kLost && !analysis.options.allows_lost_epochs) {
+      analysis.add_violation("P1", "an epoch is lost although no group was lost", {&query});
+    }
+  }
+  const AnalyzedOperation* lost = nullptr;
+  for (const auto& [epoch, query] : answers) {
+    if (query->operation->answer == Answer::kLost) {
+      lost = query;
+    } else if (lost != nullptr && lost->generation == epoch.generation) {
+      analysis.add_violation("P2", "an epoch before a durable one is lost", {lost, query});
+    }
+  }
+  return answers;
+}
+
+void set_lost_flag(Analysis& analysis, const EpochAnswers& answers, AnalyzedOperation& analyzed) {
+  if (!analyzed.has_epoch()) {
+    const bool is_last_generation =
+        answers.empty() || analyzed.generation >= answers.rbegin()->first.generation;
+    analyzed.may_be_lost =
+        analysis.options.allows_lost_epochs && !analyzed.is_in_ledger && !is_last_generation;
+  } else if (const auto answer = answers.find(analyzed.operation->epoch); answer != answers.end()) {
+    analyzed.may_be_lost = answer->second->operation->answer == Answer::kLost;
+  } else {
+    analysis.add_violation("P2", "an epoch became neither durable nor lost", {&analyzed});
+  }
+}
+
+void check_write_reply(Analysis& analysis, const AnalyzedOperation& write) {
+  const Completion completion = write.operation->completion;
+  if (write.is_in_ledger) {
+    if (completion == Completion::kRejected || completion == Completion::kFailed) {
+      analysis.add_violation("P6", "a transaction that was reported as failed committed", {&write});
+    } else if (write.may_be_lost) {
+      analysis.add_violation("P2", "a transaction of a lost epoch survived", {&write});
+    }
+  } else if (completion == Completion::kSucceeded &&
+             (write.operation->is_durable || !write.may_be_lost)) {
+    analysis.add_violation(analysis.options.allows_lost_epochs ? "P2" : "P1",
+                           "an acknowledged commit is missing", {&write});
+  }
+}
+
+void check_outcome_queries(Analysis& analysis) {
+  for (const AnalyzedOperation& query : analysis.operations) {
+    const Answer answer = query.operation->answer;
+    AnalyzedOperation* write = analysis.find_operation(query.operation->target);
+    if (write == nullptr || answer == Answer::kNone) {
+      continue;
+    }
+    write->latest_time = std::min(write->latest_time, query.latest_time);
+    if (answer == Answer::kExpired ? !analysis.options.allows_expired_outcomes
+                                   : write->is_in_ledger != (answer == Answer::kCommitted)) {
+      analysis.add_violation("P6", "an outcome disagrees with the final data", {write, &query});
+    }
+  }
+  for (const AnalyzedOperation& write : analysis.operations) {
+    if (!write.operation->writes.empty() && write.latest_time == kNoCompletion) {
+      analysis.add_violation("P6", "a transaction has no final outcome", {&write});
+    }
+  }
+}
+
+}  // namespace
+
+void check_outcomes(Analysis& analysis) {
+  check_ledger(analysis);
+  const EpochAnswers answers = collect_epoch_answers(analysis);
+  for (AnalyzedOperation& analyzed : analysis.operations) {
+    if (analyzed.operation->completion == Completion::kInvalid) {
+      analysis.add_violation("answer", "a request received an impossible answer", {&analyzed});
+    }
+    set_lost_flag(analysis, answers, analyzed);
+    if (!analyzed.operation->writes.empty()) {
+      check_write_reply(analysis, analyzed);
+    }
+  }
+  check_outcome_queries(analysis);
+}
+
+}  // namespace tessdb::history

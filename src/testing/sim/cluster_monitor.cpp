@@ -1,0 +1,182 @@
+#include "testing/sim/cluster_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "protocol/admin_messages.h"
+#include "protocol/local_messages.h"
+
+namespace tessdb::sim {
+
+std::size_t count_started_groups(const View& view) {
+  return std::ranges::count(view.groups, false, &GroupView::is_vacant);
+}
+
+ClusterMonitor::ClusterMonitor(Simulation& simulation) : simulation_(simulation) {
+  simulation.add_observer([this](const FrameEvent& event) {
+    if (get_family(event.frame.type) == MessageFamily::kLocal &&
+        event.receiver.lane <= kFirstWorkerLane) {
+      observe_frame(event);
+    }
+  });
+}
+
+bool ClusterMonitor::is_live(NodeId node) const {
+  return !views_.empty() && get_view().topology.has_process(node) && simulation_.is_running(node) &&
+         get_node_state(get_view(), {node, simulation_.get_incarnation(node)}) == NodeState::kLive;
+}
+
+bool ClusterMonitor::is_suspended(NodeId node) const {
+  return find_member(get_view().get_group(node).suspended, node) != nullptr;
+}
+
+ClusterMonitor::ServiceState ClusterMonitor::get_service_state(NodeId node) const {
+  if (!simulation_.is_running(node)) {
+    return {};
+  }
+  const auto entry = service_states_.find({node, simulation_.get_incarnation(node)});
+  return entry == service_states_.end() ? ServiceState{} : entry->second;
+}
+
+Epoch ClusterMonitor::get_durable_epoch() const {
+  return durable_epoch_by_generation_.empty() ? Epoch{}
+                                              : durable_epoch_by_generation_.rbegin()->second;
+}
+
+void ClusterMonitor::report_violation(std::string description) {
+  if (violation_.is_ok()) {
+    spdlog::error("violation: {}", description);
+    violation_ = Status(ErrorCode::kFailedPrecondition, std::move(description));
+  }
+}
+
+bool ClusterMonitor::is_running(Member member) const {
+  return simulation_.is_running(member.node) &&
+         simulation_.get_incarnation(member.node) == member.incarnation;
+}
+
+void ClusterMonitor::observe_frame(const FrameEvent& event) {
+  const Member member{event.receiver.node, simulation_.get_incarnation(event.receiver.node)};
+  if (const auto install = event.decode_as<InstallView>()) {
+    record_view(install->view);
+  } else if (const auto serving = event.decode_as<ServingUpdate>()) {
+    service_states_[member].is_serving = serving->is_serving;
+  } else if (const auto report = event.decode_as<WorkerReport>(); report && report->has_lost_data) {
+    failed_restores_.insert(member);
+  } else if (const auto epochs = event.decode_as<EpochUpdate>()) {
+    service_states_[member].accepts_writes = epochs->write_refusal.is_ok();
+    Epoch& durable = durable_epoch_by_generation_[epochs->durable.generation];
+    durable = std::max(durable, epochs->durable);
+  }
+  check_durable_epochs();
+}
+
+void ClusterMonitor::record_view(const View& view) {
+  const auto [entry, is_new] = views_.try_emplace(view.number, view);
+  if (entry->second != view) {
+    report_violation(fmt::format("P5: two different views have number {}", view.number));
+  }
+  if (!is_new) {
+    return;
+  }
+  check_witness_rule(view);
+  if (entry != views_.begin()) {
+    record_view_change(std::prev(entry)->second, view);
+  }
+  if (view.get_generation() == get_view().get_generation()) {
+    for (const GroupView& group : view.groups) {
+      // A process that is promoted from its disk has no rows until the promotion is complete.
+      if (!group.is_promoting) {
+        replicas_.insert(group.live.begin(), group.live.end());
+      }
+    }
+  }
+}
+
+void ClusterMonitor::record_view_change(const View& previous, const View& view) {
+  const bool is_recovery = previous.get_generation() != view.get_generation();
+  if (view.number.value <= previous.number.value + (is_recovery ? 2 : 1)) {
+    if (is_recovery) {
+      check_recovery_cause(previous, view);
+    }
+    // A process that is admitted again has its rows again.
+    std::erase_if(failed_restores_, [&](Member member) {
+      return is_recovery || find_member(previous, member.node) == nullptr;
+    });
+  }
+  // Nothing holds the log for a node that is absent from the only group.
+  if (is_recovery || count_started_groups(previous) == 1) {
+    replicas_.clear();
+  }
+  if (has_one_unsealed_group(previous)) {
+    std::erase_if(replicas_,
+                  [&](Member member) { return find_member(view, member.node) == nullptr; });
+  }
+  std::erase_if(replicas_, [&](Member member) {
+    return failed_restores_.contains(member) && !has_rows(member);
+  });
+}
+
+bool ClusterMonitor::has_exceeded_witness_log() const {
+  return simulation_.sum_counters()["witness_log_overflows_total"] > 0;
+}
+
+bool ClusterMonitor::has_rows(Member member) const {
+  return is_running(member) && !(failed_restores_.contains(member) &&
+                                 simulation_.sum_metrics(member.node)["failed_restores_total"] > 0);
+}
+
+// It does not matter whether `view` still lists the survivor, except where nothing can hold the log
+// that it lacks: in a cluster of one group, and beyond the size limit of that log.
+bool ClusterMonitor::has_survivor(const View& view, const GroupView& group) const {
+  const bool has_witness_log =
+      std::ranges::all_of(group.list_witness_sets(), [&](const WitnessSet& set) {
+        return std::ranges::any_of(set.members, [&](Member member) { return is_running(member); });
+      });
+  const bool is_promotable =
+      count_started_groups(view) > 1 && has_witness_log && !has_exceeded_witness_log();
+  return std::ranges::any_of(replicas_, [&](Member member) {
+    if (!view.topology.is_member(member.node) || &view.get_group(member.node) != &group ||
+        !has_rows(member)) {
+      return false;
+    }
+    return is_promotable || (contains_member(group.live, member) && !group.is_promoting);
+  });
+}
+
+void ClusterMonitor::check_recovery_cause(const View& previous, const View& view) {
+  if (std::ranges::all_of(previous.groups, [&](const GroupView& group) {
+        return !group.has_ack_set() || has_survivor(previous, group);
+      })) {
+    report_violation(fmt::format(
+        "P1: view {} starts a cluster recovery although a node of each group has survived",
+        view.number));
+  }
+}
+
+void ClusterMonitor::check_witness_rule(const View& view) {
+  for (const GroupView& group : view.groups) {
+    const auto is_live = [&](Member member) {
+      return contains_member(view.get_group(member.node).live, member);
+    };
+    if (!std::ranges::all_of(group.witnesses, is_live)) {
+      report_violation(fmt::format("P5: view {} has a witness that is no voter", view.number));
+    }
+    if (group.witnesses.empty() && !group.is_sealed() &&
+        (group.is_promoting || !group.suspended.empty())) {
+      report_violation(fmt::format("P1: view {} suspends a node without witnesses", view.number));
+    }
+  }
+}
+
+void ClusterMonitor::check_durable_epochs() {
+  for (const auto& [generation, epoch] : durable_epoch_by_generation_) {
+    if (epoch.number != 0 && !views_.empty() && is_epoch_lost(get_view().restart_epochs, epoch)) {
+      report_violation(
+          fmt::format("P2: view {} discards the durable epoch {}", get_view().number, epoch));
+    }
+  }
+}
+
+}  // namespace tessdb::sim

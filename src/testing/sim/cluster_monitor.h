@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/view.h"
+#include "testing/sim_kernel/simulation.h"
+
+namespace tessdb::sim {
+
+// Returns the number of groups that are neither retired nor waiting for their start.
+std::size_t count_started_groups(const View& view);
+
+// Watches what the control threads tell their workers, and checks the invariants that a client's
+// history cannot show.
+class ClusterMonitor {
+ public:
+  explicit ClusterMonitor(Simulation& simulation);
+
+  [[nodiscard]] const std::map<ViewNumber, View>& get_views() const { return views_; }
+  // Returns the highest view that any node has installed. Precondition: there is one.
+  [[nodiscard]] const View& get_view() const { return views_.rbegin()->second; }
+  // Returns true if that view lists the running incarnation of the data node or arbitrator as live.
+  [[nodiscard]] bool has_view() const { return !views_.empty(); }
+  [[nodiscard]] bool is_live(NodeId node) const;
+  [[nodiscard]] bool is_suspended(NodeId node) const;
+  // Returns true if the node's workers accept requests.
+  [[nodiscard]] bool is_serving(NodeId node) const { return get_service_state(node).is_serving; }
+  [[nodiscard]] bool accepts_writes(NodeId node) const {
+    return get_service_state(node).accepts_writes;
+  }
+  [[nodiscard]] Epoch get_durable_epoch() const;
+
+  // Returns true if a replica was dropped because its witnesses' log reached its size limit.
+  [[nodiscard]] bool has_exceeded_witness_log() const;
+
+  // Only the first violation is kept.
+  void report_violation(std::string description);
+  [[nodiscard]] const Status& get_violation() const { return violation_; }
+
+ private:
+  struct ServiceState {
+    bool is_serving = false;
+    bool accepts_writes = true;
+  };
+
+  [[nodiscard]] ServiceState get_service_state(NodeId node) const;
+  [[nodiscard]] bool is_running(Member member) const;
+  void observe_frame(const FrameEvent& event);
+  void record_view(const View& view);
+  void record_view_change(const View& previous, const View& view);
+  [[nodiscard]] bool has_rows(Member member) const;
+  [[nodiscard]] bool has_survivor(const View& view, const GroupView& group) const;
+  void check_recovery_cause(const View& previous, const View& view);
+  void check_witness_rule(const View& view);
+  void check_durable_epochs();
+
+  Simulation& simulation_;
+  std::map<ViewNumber, View> views_;
+  std::map<Member, ServiceState> service_states_;
+  std::map<std::uint32_t, Epoch> durable_epoch_by_generation_;
+  std::set<Member> replicas_;         // The processes that have been live in the latest generation.
+  std::set<Member> failed_restores_;  // Listed processes that report the loss of their rows.
+  Status violation_;
+};
+
+}  // namespace tessdb::sim

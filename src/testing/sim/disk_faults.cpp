@@ -1,0 +1,184 @@
+#include <spdlog/spdlog.h>
+
+#include "testing/sim/fault_injector.h"
+
+namespace tessdb::sim {
+
+bool FaultInjector::reserve_disk_damage(NodeId target) {
+  if (damaged_node_ &&
+      (cluster_.is_retired(*damaged_node_) ||
+       (simulation_.get_disk(*damaged_node_).get_conditions().failing_sync_count == 0 &&
+        cluster_.is_complete(*damaged_node_)))) {
+    damaged_node_.reset();
+  }
+  if (damaged_node_) {
+    return false;
+  }
+  if (target != kArbitratorId) {
+    const std::vector<NodeId> peers = cluster_.list_peers(target);
+    if (std::none_of(peers.begin(), peers.end(),
+                     [&](NodeId peer) { return cluster_.is_complete(peer); })) {
+      return false;
+    }
+  }
+  damaged_node_ = target;
+  return true;
+}
+
+void FaultInjector::replace_disk(NodeId target, const DiskImage& image) {
+  simulation_.crash_process(target);
+  simulation_.get_disk(target).set_image(image);
+  schedule_restart(target);
+}
+
+void FaultInjector::set_disk_flag(NodeId target, bool DiskConditions::*flag) {
+  DiskConditions& conditions = simulation_.get_disk(target).get_conditions();
+  conditions.*flag = true;
+  schedule_action(draw_fault_duration(), [&conditions, target, flag] {
+    spdlog::info("repair the disk of node {}", target);
+    conditions.*flag = false;
+  });
+}
+
+bool FaultInjector::stall_disk(NodeId target) {
+  const Duration duration = draw_fault_duration();
+  spdlog::info("stall the disk of node {} for {} ms", target, duration / 1ms);
+  const TimePoint end_time = simulation_.get_time() + duration;
+  simulation_.get_disk(target).get_conditions().stalled_until = end_time;
+  last_stall_end_time_ = std::max(last_stall_end_time_, end_time);
+  return true;
+}
+
+bool FaultInjector::stall_voter_stores(NodeId target) {
+  const Duration duration = 100ms + draw_fault_duration();
+  const double probability = random_.draw_element({0.5, 1.0});
+  for (const NodeId node : cluster_.list_processes()) {
+    if (simulation_.is_running(node) && random_.draw_bool(probability)) {
+      spdlog::info("stall the voter store of node {} for {} ms", node, duration / 1ms);
+      simulation_.pause_thread({node, kVoterStoreLane}, duration);
+    }
+  }
+  simulation_.pause_process(target, random_.draw_duration({40ms, duration}));
+  return true;
+}
+
+bool FaultInjector::slow_down_disk(NodeId target) {
+  DurationRange& latency = simulation_.get_disk(target).get_conditions().sync_latency;
+  latency.maximum = random_.draw_element<Duration>({10ms, 50ms});
+  schedule_action(2 * draw_fault_duration(),
+                  [&latency] { latency = DiskConditions{}.sync_latency; });
+  return true;
+}
+
+bool FaultInjector::fill_disk(NodeId target) {
+  set_disk_flag(target, &DiskConditions::is_full);
+  return true;
+}
+
+bool FaultInjector::fail_disk(NodeId target) {
+  set_disk_flag(target, &DiskConditions::is_failing);
+  return true;
+}
+
+bool FaultInjector::fail_sync(NodeId target) {
+  if (!reserve_disk_damage(target)) {
+    return false;
+  }
+  simulation_.get_disk(target).get_conditions().failing_sync_count = 1;
+  return true;
+}
+
+bool FaultInjector::erase_disk(NodeId target) {
+  if (!reserve_disk_damage(target)) {
+    return false;
+  }
+  replace_disk(target, {});
+  return true;
+}
+
+bool FaultInjector::roll_back_disk(NodeId target) {
+  if (!old_images_.contains(target) || !reserve_disk_damage(target)) {
+    return false;
+  }
+  replace_disk(target, old_images_.at(target));
+  return true;
+}
+
+bool FaultInjector::roll_back_last_disk(NodeId target) {
+  if (damaged_node_ || target == kArbitratorId || !monitor_.is_live(target)) {
+    return false;
+  }
+  const std::vector<NodeId> peers = cluster_.list_peers(target);
+  for (const NodeId peer : peers) {
+    simulation_.crash_process(peer);
+  }
+  Disk& disk = simulation_.get_disk(target);
+  const DiskImage old_image = disk.get_durable_image();
+  cluster_.run_for(draw_fault_duration());
+  simulation_.crash_process(target);
+  damaged_node_ = target;
+  removed_disk_ = {target, monitor_.get_view().number, disk.get_image()};
+  replace_disk(target, old_image);
+  for (const NodeId peer : peers) {
+    schedule_restart(peer);
+  }
+  return true;
+}
+
+void FaultInjector::restore_current_disk() {
+  if (!removed_disk_ || cluster_.wait_until_healthy(3s).is_ok()) {
+    return;
+  }
+  const NodeId node = removed_disk_->node;
+  const View& view = monitor_.get_view();
+  // Until its return is durable, a group may have no other disk that restores the durable epoch.
+  if (view.get_group(node).seal ||
+      (view.get_generation() == monitor_.get_views().at(removed_disk_->view).get_generation() &&
+       (view.live_since[node.value] <= removed_disk_->view || view.get_group(node).is_promoting))) {
+    spdlog::info("put the current disk of node {} back", node);
+    simulation_.crash_process(node);
+    simulation_.get_disk(node).set_image(removed_disk_->image);
+    cluster_.start_process(node);
+    ++counters_["sim_restored_disks_total"];
+  }
+}
+
+bool FaultInjector::make_block_unreadable(NodeId target) {
+  if (!reserve_disk_damage(target)) {
+    return false;
+  }
+  simulation_.crash_process(target);
+  Disk& disk = simulation_.get_disk(target);
+  const auto [name, content] = random_.draw_element(disk.get_image());
+  const std::size_t offset = random_.draw_below(content.size() + 1);
+  spdlog::info("make byte {} of {} unreadable", offset, name);
+  disk.make_byte_unreadable(name, offset);
+  schedule_restart(target);
+  return true;
+}
+
+bool FaultInjector::corrupt_file(NodeId target) {
+  if (!reserve_disk_damage(target)) {
+    return false;
+  }
+  DiskImage image = simulation_.get_disk(target).get_image();
+  const std::string name = random_.draw_element(image).first;
+  std::string& content = image.at(name);
+  const std::size_t offset = random_.draw_below(content.size() + 1);
+  if (offset == content.size() || random_.draw_bool(0.2)) {
+    spdlog::info("remove {}", name);
+    image.erase(name);
+  } else if (random_.draw_bool(0.3)) {
+    spdlog::info("truncate {} from {} to {} bytes", name, content.size(), offset);
+    content.resize(offset);
+  } else {
+    // Padding is zero, and changing it is harmless.
+    const std::size_t position = std::min(offset, content.find_last_not_of('\0', offset));
+    spdlog::info("flip a bit of byte {} of {}, which has {} bytes", position, name, content.size());
+    content[position] ^= 1 << random_.draw_below(8);
+  }
+  replace_disk(target, image);
+  return true;
+}
+
+}  // namespace tessdb::sim

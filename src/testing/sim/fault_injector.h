@@ -1,0 +1,156 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "testing/sim/cluster.h"
+
+namespace tessdb::sim {
+
+// Injects random faults, within the limits under which the cluster must keep its promises and
+// recover: at most one disk has lost data at a time, and never a group's only complete disk.
+class FaultInjector {
+ public:
+  // Returns the names of the classes of faults, such as "partition".
+  static std::set<std::string> list_fault_classes();
+
+  // The injector must outlive every run of the cluster's scheduler.
+  FaultInjector(Cluster& cluster, const std::set<std::string>& fault_classes);
+
+  // Disables nodes indefinitely, except one of each group, and requires the remaining ones to
+  // serve. Precondition: the cluster is healthy.
+  Status check_availability();
+  // Crashes the peers of a node that has just recovered from a fault, and requires the cluster to
+  // serve without a recovery. Precondition: the cluster is healthy and has several groups.
+  Status check_survival();
+  // Runs the cluster for about `duration`, with about one fault per `mean_interval`.
+  void inject_faults(Duration duration, Duration mean_interval);
+  // Ends the faults, and puts back a last replica's current disk if the cluster waits for it.
+  void end_faults();
+
+  // Returns how often each fault was injected.
+  [[nodiscard]] const MetricTotals& get_counters() const { return counters_; }
+
+ private:
+  // The disk that `node` had in `view`, before an old copy replaced it.
+  struct RemovedDisk {
+    NodeId node;
+    ViewNumber view;
+    DiskImage image;
+  };
+
+  struct FaultType {
+    const char* fault_class;
+    const char* name;
+    int weight;
+    // Returns false if the fault is not applicable to the target now.
+    bool (FaultInjector::*inject)(NodeId target);
+  };
+  static const std::vector<FaultType>& list_fault_types();
+
+  NodeId wait_for_target(Duration mean_interval);
+  void observe_frame(const FrameEvent& event);
+  void start_burst(std::size_t operation_count);
+  Duration draw_fault_duration();
+  // Runs `action` after `delay`, unless the faults have ended.
+  void schedule_action(Duration delay, std::function<void()> action);
+  void schedule_restart(NodeId node);
+  void schedule_heal(Duration delay);
+  void schedule_heal() { schedule_heal(draw_fault_duration()); }
+  // Returns `target`, its peers, its group, one node of each group or all processes.
+  std::vector<NodeId> draw_targets(NodeId target);
+  void stop_processes(NodeId target, bool cuts_power);
+  std::array<std::vector<NodeId>, 2> draw_sides();
+  void disable_node(NodeId node);
+  void run_with_transient_fault(NodeId node);
+  bool reserve_disk_damage(NodeId target);
+  void replace_disk(NodeId target, const DiskImage& image);
+  void set_disk_flag(NodeId target, bool DiskConditions::*flag);
+
+  // Starts a new node and appends it to `nodes`.
+  void add_node(GroupId group, std::vector<NodePlacement>& nodes);
+  // Requests `nodes`, and returns at a random stage of the change.
+  bool reconfigure_cluster(std::vector<NodePlacement> nodes);
+
+  bool add_group(NodeId target);
+  bool retire_group(NodeId target);
+  bool change_replicas(NodeId target);
+  bool cancel_retirements(NodeId target);
+  bool change_worker_count(NodeId target);
+  bool delay_packets(NodeId target);
+  bool lose_packets(NodeId target);
+  bool delay_threads(NodeId target);
+  bool break_connections(NodeId target);
+  // Breaks connections of `target` or of a client, which reconnects before the failure reports.
+  bool delay_failure_reports(NodeId target);
+  bool delay_rare_frames(NodeId target);
+  // Exceeds the Transport contract. No coordinator resends a step, so only this fault tests the
+  // commit protocol's tolerance of duplicates.
+  bool duplicate_prepares(NodeId target);
+  void schedule_duplicate_prepare(const FrameEvent& event);
+  bool isolate_host(NodeId target);
+  bool split_network(NodeId target);
+  bool split_network_until_refusal(NodeId target);
+  bool split_network_until_grant(NodeId target);
+  bool cut_links(NodeId target);
+  bool block_one_direction(NodeId target);
+  bool crash_processes(NodeId target);
+  bool crash_peers_of_suspended_node(NodeId target);
+  bool crash_peers_after_transient_fault(NodeId target);
+  // Stops the peers of `target` and then `target`, and adds faults in random states of the seal.
+  bool take_group_offline(NodeId target);
+  void stop_nodes_for(const std::vector<NodeId>& nodes, Duration duration);
+  void stop_group_in_turn(NodeId last_node);
+  // `group` is the group of `target`, and has a seal.
+  void disturb_offline_group(NodeId target, const GroupView& group);
+  bool pause_processes(NodeId target);
+  bool pause_thread(NodeId target);
+  bool pause_client(NodeId target);
+  bool drain_node(NodeId target);
+  bool stop_cluster(NodeId target);
+  bool cut_power(NodeId target);
+  bool overload_cluster(NodeId target);
+  bool stall_disk(NodeId target);
+  // Also pauses `target`, so that the following faults meet a view that no disk holds.
+  bool stall_voter_stores(NodeId target);
+  bool slow_down_disk(NodeId target);
+  bool fill_disk(NodeId target);
+  bool fail_disk(NodeId target);
+  bool fail_sync(NodeId target);
+  bool erase_disk(NodeId target);
+  bool roll_back_disk(NodeId target);
+  // Crashes the peers of `target` first. The cluster must wait instead of losing a durable epoch,
+  // until restore_current_disk.
+  bool roll_back_last_disk(NodeId target);
+  void restore_current_disk();
+  bool corrupt_file(NodeId target);
+  bool make_block_unreadable(NodeId target);
+
+  Cluster& cluster_;
+  Simulation& simulation_;
+  Network& network_;
+  ClusterMonitor& monitor_;
+  Random random_;
+  std::vector<const FaultType*> weighted_types_;
+  bool has_ended_ = false;
+  MetricTotals counters_;
+
+  // A fault is aimed at a protocol state by waiting for a rare message or file operation.
+  bool awaits_trigger_ = false;
+  std::optional<NodeId> triggering_node_;
+  boost::unordered_flat_map<MessageType, std::uint64_t> frame_counts_;
+
+  std::optional<NodeId>
+      granted_node_;  // The last proposer that the arbitrator's acceptance reached.
+  std::uint64_t partition_number_ = 0;
+  TimePoint last_stall_end_time_;
+  TimePoint duplication_end_time_;
+  std::optional<RemovedDisk> removed_disk_;
+  std::optional<NodeId> damaged_node_;  // Its disk lost data and is not complete again.
+  std::map<NodeId, DiskImage> old_images_;
+};
+
+}  // namespace tessdb::sim

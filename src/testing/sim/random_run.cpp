@@ -1,0 +1,222 @@
+#include "testing/sim/random_run.h"
+
+#include <fmt/chrono.h>
+#include <spdlog/spdlog.h>
+
+#include "testing/sim/fault_injector.h"
+
+namespace tessdb::sim {
+namespace {
+
+UniformShape draw_shape(Random& random, const RunOptions& options) {
+  UniformShape shape{.group_count = random.draw_element<std::uint16_t>({1, 2, 2, 2, 3, 3, 3, 4}),
+                     .replica_count = random.draw_element<std::uint16_t>({2, 2, 3}),
+                     .worker_count = random.draw_element<std::uint16_t>({1, 1, 1, 1, 2}),
+                     .partitions_per_worker = random.draw_element<std::uint16_t>({1, 1, 2})};
+  if (options.replica_count != 0) {
+    shape.replica_count = options.replica_count;
+  }
+  if (options.worker_count != 0) {
+    shape.worker_count = options.worker_count;
+  }
+  if (options.node_count != 0) {
+    shape.group_count = std::max(1, options.node_count / shape.replica_count);
+  }
+  return shape;
+}
+
+// Replaces settings with small values, so that a short run reaches their limits.
+class SettingShrinker {
+ public:
+  explicit SettingShrinker(Random& random) : random_(random) {}
+
+  void shrink_settings(ReplicationSettings& settings) {
+    shrink(settings.retained_log_bytes, 0.7, 256, 32 * kKiB);
+    shrink(settings.catch_up_log_bytes, 0.6, 1 * kKiB, 64 * kKiB);
+    settings.retained_log_bytes =
+        std::min(settings.retained_log_bytes, settings.catch_up_log_bytes);
+    shrink(settings.min_witness_log_bytes, 0.1, 4 * kKiB, 256 * kKiB);
+    shrink(settings.uncommitted_log_bytes, 0.2, 8 * kKiB, 32 * kKiB);
+    shrink(settings.copy_piece_bytes, 0.9, 64, 1 * kKiB);
+    shrink(settings.learner_window_bytes, 0.8, 128, 4 * kKiB);
+  }
+
+  void shrink_settings(MembershipSettings& settings) {
+    shrink(settings.exclusion_timeout, 0.7, 50ms, 200ms);
+    shrink(settings.slow_node_timeout, 0.5, 200ms, 1s);
+    shrink(settings.flap_window, 0.9, 100ms, 500ms);
+    shrink(settings.max_readmission_delay, 0.9, 100ms, 500ms);
+    shrink(settings.recovery_delay, 0.9, 10ms, 300ms);
+  }
+
+  void shrink_settings(DurabilitySettings& settings) {
+    shrink(settings.epoch_interval, 0.2, 10ms, 100ms);
+    if (shrink(settings.disk_timeout, 0.8, 150ms, 500ms)) {
+      settings.max_durable_lag = 3 * settings.disk_timeout;
+    }
+    shrink(settings.disk_retry_interval, 0.8, 20ms, 200ms);
+    shrink(settings.log_segment_bytes, 1, 16 * kKiB, 128 * kKiB);
+    shrink(settings.log_entry_bytes, 0.5, 200, 2 * kKiB);
+    shrink(settings.checkpoint_interval, 0.8, 100ms, 1s);
+    shrink(settings.checkpoint_log_bytes, 0.3, 32 * kKiB, 256 * kKiB);
+    shrink(settings.checkpoint_piece_bytes, 0.9, 64, 1 * kKiB);
+    shrink(settings.checkpoint_bytes_per_second, 0.7, 20 * kKiB, 200 * kKiB);
+    settings.disk_io_bytes = kDiskBlockSize * random_.draw_element({1, 1, 4, 16});
+    shrink(settings.disk_backlog_bytes, 0.5, 4 * kKiB, 64 * kKiB);
+    shrink(settings.restore_window_bytes, 0.7, 512, 8 * kKiB);
+  }
+
+  void shrink_settings(TransactionSettings& settings) {
+    shrink(settings.outcome_retention, 0.05, 1s, 2s);
+    shrink(settings.result_retention, 0.2, 50ms, 500ms);
+    shrink(settings.retained_result_bytes, 0.1, 2 * kKiB, 8 * kKiB);
+    shrink(settings.max_batch_requests, 0.1, 4, 16);
+    shrink(settings.max_running_transactions, 0.1, 4, 16);
+    shrink(settings.max_lock_waiters, 0.2, 1, 4);
+    shrink(settings.scan_page_bytes, 0.8, 256, 2 * kKiB);
+    shrink(settings.scan_memory_bytes, 0.1, 512, 4 * kKiB);
+    shrink(settings.scan_idle_timeout, 1, 500ms, 1s);
+    shrink(settings.row_expiry_interval, 0.8, 20ms, 200ms);
+  }
+
+ private:
+  // With `probability`, draws `setting` from the range, with a bias toward `minimum`.
+  template <typename T>
+  bool shrink(T& setting, double probability, std::type_identity_t<T> minimum,
+              std::type_identity_t<T> maximum) {
+    const std::int64_t root = random_.draw_between(0, 100);
+    const bool is_replaced = random_.draw_bool(probability);
+    if (is_replaced) {
+      setting = minimum + (maximum - minimum) * root * root / 10'000;
+    }
+    return is_replaced;
+  }
+
+  Random& random_;
+};
+
+ClusterOptions draw_cluster_options(Random& random, const RunOptions& run_options) {
+  ClusterOptions options{.seed = random.draw_bits(), .trace_level = run_options.trace_level};
+  options.shape = draw_shape(random, run_options);
+  SettingShrinker shrinker(random);
+  shrinker.shrink_settings(options.config.replication);
+  shrinker.shrink_settings(options.config.membership);
+  shrinker.shrink_settings(options.config.durability);
+  shrinker.shrink_settings(options.config.transaction);
+  if (run_options.fault_classes.contains("placement")) {
+    options.config.placement = {
+        .min_worker_rate = random.draw_element<std::uint32_t>({10, 2000, 2000}),
+        .load_interval = random.draw_element<Duration>({20ms, 50ms, 200ms}),
+        .max_moves_per_group = random.draw_element<std::uint32_t>({1, 2, 4})};
+  }
+  options.client_count = random.draw_between(2, 3);
+  options.workload = {.key_count = random.draw_element({3, 8, 16, 32}),
+                      .timeout = random.draw_element<Duration>({50ms, 300ms, 1500ms}),
+                      .always_creates_id_first = false,
+                      .has_global_writes = random.draw_bool(0.6)};
+  options.client.default_timeout = std::max<Duration>(options.workload.timeout, 300ms);
+  options.has_expiry_workload = random.draw_bool(0.25);
+  const double clock_error = random.draw_element({0.0, 0.001, 0.2});
+  options.max_clock_error = run_options.fault_classes.contains("clock") ? clock_error : 0;
+  return options;
+}
+
+template <typename Settings>
+void log_changed_settings(Settings settings) {
+  const auto format_fields = [](Settings& source) {
+    std::set<std::string> fields;
+    source.visit_fields([&](const char* key, const auto& value, auto...) {
+      fields.insert(fmt::format("{}={}", key, value));
+    });
+    return fields;
+  };
+  Settings defaults;
+  std::set<std::string> changed = format_fields(settings);
+  for (const std::string& field : format_fields(defaults)) {
+    changed.erase(field);
+  }
+  spdlog::info("settings: {}", fmt::join(changed, " "));
+}
+
+void log_config(const ClusterConfig& config) {
+  spdlog::info("{} groups of {} nodes with {} workers; {} partitions", config.topology.group_count,
+               config.topology.list_members({0}).size(), config.topology.get_worker_count({1}),
+               config.topology.get_partition_count());
+  log_changed_settings(config.replication);
+  log_changed_settings(config.membership);
+  log_changed_settings(config.durability);
+  log_changed_settings(config.transaction);
+}
+
+MetricTotals collect_counters(Cluster& cluster) {
+  constexpr std::array kCompletionNames = {"unknown", "succeeded", "rejected", "failed", "invalid"};
+  std::array<std::int64_t, kCompletionNames.size()> completion_counts{};
+  for (const history::Operation& operation : cluster.get_history().operations) {
+    ++completion_counts[static_cast<std::size_t>(operation.completion)];
+  }
+  Simulation& simulation = cluster.get_simulation();
+  MetricTotals counters = simulation.sum_counters();
+  for (std::size_t index = 0; index < completion_counts.size(); ++index) {
+    counters[fmt::format("sim_operations_total{{completion=\"{}\"}}", kCompletionNames[index])] =
+        completion_counts[index];
+  }
+  counters["sim_events_total"] = simulation.get_scheduler().get_event_count();
+  counters["sim_milliseconds_total"] = simulation.get_time().time_since_epoch() / 1ms;
+  return counters;
+}
+
+}  // namespace
+
+std::set<std::string> list_fault_classes() {
+  std::set<std::string> names = FaultInjector::list_fault_classes();
+  names.insert("clock");
+  return names;
+}
+
+RunResult run_seed(std::uint64_t seed, const RunOptions& options) {
+  Random random(seed);
+  ClusterOptions cluster_options = draw_cluster_options(random, options);
+  cluster_options.has_range_workload = seed % 4 == 0;
+  Cluster cluster(cluster_options);
+  log_config(cluster.get_simulation().get_config());
+  if (const Status status = cluster.start(); !status.is_ok()) {
+    return {make_error(status.get_code(), "the start failed: {}", status), {}};
+  }
+  cluster.set_load(random.draw_element({50, 100, 200, 400}));
+  FaultInjector injector(cluster, options.fault_classes);
+  // A short retention can expire the ID of a write that waits for a failover.
+  if (random.draw_bool(0.3) && options.fault_classes == list_fault_classes() &&
+      !cluster.has_short_outcome_retention()) {
+    const bool checks_survival = random.draw_bool() && cluster.get_topology().group_count > 1;
+    const Status status =
+        checks_survival ? injector.check_survival() : injector.check_availability();
+    if (!status.is_ok()) {
+      return {make_error(status.get_code(), "with a node of each group: {}", status.get_message()),
+              {}};
+    }
+  }
+  const auto mean_interval = random.draw_element<Duration>({20ms, 100ms, 200ms, 400ms});
+  const int max_fault_count = random.draw_bool(0.03) ? 80 : 12;
+  injector.inject_faults(mean_interval * random.draw_between(4, max_fault_count), mean_interval);
+  injector.end_faults();
+  RunResult result{cluster.finish(), collect_counters(cluster)};
+  result.counters.insert(injector.get_counters().begin(), injector.get_counters().end());
+  return result;
+}
+
+std::string format_arguments(std::uint64_t seed, const RunOptions& options) {
+  std::string arguments = fmt::format("--seed {}", seed);
+  if (options.fault_classes != list_fault_classes()) {
+    arguments += fmt::format(" --faults {}", fmt::join(options.fault_classes, ","));
+  }
+  for (const auto& [name, count] :
+       {std::pair("nodes", options.node_count), std::pair("replicas", options.replica_count),
+        std::pair("workers", options.worker_count)}) {
+    if (count != 0) {
+      arguments += fmt::format(" --{} {}", name, count);
+    }
+  }
+  return arguments;
+}
+
+}  // namespace tessdb::sim

@@ -1,0 +1,106 @@
+#include <gtest/gtest.h>
+
+#include "testing/sim/cluster.h"
+
+namespace tessdb::sim {
+namespace {
+
+class RangeScenarios : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster_.start().is_ok());
+    get_client().create_table_async({.name = "item",
+                                     .columns = {{"id"}, {"amount", ValueType::kInt64, false, 0}},
+                                     .primary_key = {"id"},
+                                     .indexes = {{"by_id", {"id"}}}},
+                                    store_result_);
+    ASSERT_TRUE(wait_for_result().is_ok());
+  }
+
+  AsyncClient& get_client() {
+    return cluster_.get_client(cluster_.get_client_hosts().front()).get_library();
+  }
+
+  TransactionResult wait_for_result() {
+    EXPECT_TRUE(cluster_.run_until([&] { return result_.has_value(); }, 1min));
+    return std::exchange(result_, std::nullopt).value();
+  }
+
+  TransactionResult execute_program(const Program& program, const TransactionOptions& options) {
+    get_client().execute_async(program, {}, options, store_result_);
+    return wait_for_result();
+  }
+
+  Cluster cluster_{ClusterOptions{}};
+  std::optional<TransactionResult> result_;
+  const TransactionCallback store_result_ = [this](const TransactionResult& result) {
+    result_ = result;
+  };
+};
+
+class BackfillScenarios : public RangeScenarios, public testing::WithParamInterface<int> {};
+
+// Near the start of the build, and near its end, when the scan no longer notices a recovery.
+INSTANTIATE_TEST_SUITE_P(Milliseconds, BackfillScenarios, testing::Values(100, 190, 200));
+
+TEST_P(BackfillScenarios, PowerLossLeavesNoEntryOut) {
+  constexpr std::int64_t kRowCount = 20'000;
+  Program insertions;
+  Program lookups;
+  for (std::int64_t id = 0; id < kRowCount; ++id) {
+    insertions.insert("item", {id}).set("amount", id);
+  }
+  ASSERT_TRUE(execute_program(insertions, {.waits_for_durability = true}).is_ok());
+  get_client().add_unique_key_async("item", {"amount", {"amount"}}, store_result_);
+  cluster_.run_for(GetParam() * 1ms);
+  ASSERT_FALSE(result_);
+  for (const NodeId node : cluster_.list_processes()) {
+    cluster_.get_simulation().cut_power(node);
+  }
+  for (const NodeId node : cluster_.list_processes()) {
+    cluster_.start_process(node);
+  }
+  ASSERT_EQ(to_string(wait_for_result().get_status()), "ok");
+
+  // The samples are closer together than the rows of a batch.
+  for (std::int64_t id = 0; id < kRowCount; id += 11) {
+    lookups.read("item", by_unique_key("amount", {id})).abort_unless(row_exists());
+  }
+  EXPECT_EQ(to_string(execute_program(lookups, {}).get_status()), "ok");
+}
+
+// Each partition of the range has several prepared writes at any time.
+TEST_F(RangeScenarios, OverlappingWritersDoNotStarveARead) {
+  constexpr std::int64_t kRowCount = 100'000;
+  constexpr int kWriterCount = 600;
+  Program transfer;
+  for (const std::uint32_t index : {0, 1}) {
+    transfer.upsert("item", {parameter(index)})
+        .set("amount", coalesce(column("amount"), 0) + (index == 0 ? 1 : -1));
+  }
+  const PreparedTransaction prepared_transfer(transfer);
+  Random random(1);
+  const std::function<void()> start_transfer = [&] {
+    get_client().execute_async(
+        prepared_transfer, {random.draw_between(1, kRowCount), random.draw_between(1, kRowCount)},
+        {}, [&](const TransactionResult&) { start_transfer(); });
+  };
+  for (int count = 0; count < kWriterCount; ++count) {
+    start_transfer();
+  }
+  cluster_.run_for(5ms);
+
+  Program read;
+  read.read("item", by_key_range()).returning_columns({"amount"});
+  const TransactionResult rows = execute_program(read, {.timeout = 100ms});
+  ASSERT_EQ(to_string(rows.get_status()), "ok");
+  std::int64_t sum = 0;
+  for (const ResultRow& row : rows[0].get_rows()) {
+    sum += row[0].get_int64();
+  }
+  EXPECT_EQ(sum, 0);
+  EXPECT_GT(rows[0].get_row_count(), kWriterCount);
+}
+
+}  // namespace
+}  // namespace tessdb::sim

@@ -1,0 +1,65 @@
+// After a cluster recovery, a group serves before its backups have read their disks.
+
+#include "cluster/durability/disk_messages.h"
+#include "testing/sim/scenarios/scenario_fixture.h"
+
+namespace tessdb::sim {
+namespace {
+
+class RecoveryScenarioTest : public ScenarioTest {
+ protected:
+  // The backups read their disks after release_frames.
+  void recover_without_backups() {
+    start_cluster();
+    run_for(2s);  // Every partition gets a checkpoint.
+    commit_write({.is_durable = true});
+    cut_power(cluster_->list_processes());
+    intercept_frames<RestorePlanned>(
+        FrameAction::kHold, [&](const FrameEvent& event, const RestorePlanned& planned) {
+          return event.receiver.lane >= kFirstCheckpointLane &&
+                 get_view().get_primary(planned.partition) != event.receiver.node;
+        });
+    start_nodes(cluster_->list_processes());
+    wait_until("the recovery", [&] { return get_view().get_generation() == 2; });
+    run_for(2s);
+    ASSERT_FALSE(cluster_->is_complete(kB));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Replicas, RecoveryScenarioTest, testing::Values(2, 3),
+                         testing::PrintToStringParamName());
+
+TEST_P(RecoveryScenarioTest, RestoringBackupKeepsTheCommitsOfALostPrimary) {
+  recover_without_backups();
+  Call write = commit_write();
+  crash_nodes({kA});
+  get_disk(kA).set_image({});
+  release_frames();
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+  EXPECT_EQ(get_view().get_generation(), 2);
+}
+
+TEST_P(RecoveryScenarioTest, RestoringBackupMakesCommitsDurable) {
+  recover_without_backups();
+  Call write = commit_write({.is_durable = true});
+  crash_nodes({kA});
+  get_disk(kA).set_image({});
+  power_cycle_cluster();
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+}
+
+TEST_P(RecoveryScenarioTest, BackupWithUnreadableCheckpointsCatchesUp) {
+  recover_without_backups();
+  Call write = commit_write();
+  for (const auto& [name, content] : get_disk(kB).get_image()) {
+    if (name.starts_with("checkpoint")) {
+      get_disk(kB).make_byte_unreadable(name, 0);
+    }
+  }
+  release_frames();
+  serve_from(kB);
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+  EXPECT_EQ(get_view().get_generation(), 2);
+}
+
+}  // namespace
+}  // namespace tessdb::sim

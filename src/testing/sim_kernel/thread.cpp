@@ -1,0 +1,222 @@
+#include "testing/sim_kernel/thread.h"
+
+#include <boost/context/fixedsize_stack.hpp>
+
+#include "common/errors.h"
+
+namespace tessdb::sim {
+namespace {
+
+constexpr Duration kDeferredFlushDelay = 10ms;
+constexpr std::size_t kFiberStackBytes = 512 * kKiB;
+
+}  // namespace
+
+Thread::Thread(ThreadEnvironment& environment, const ProcessState& process, Endpoint endpoint)
+    : environment_(environment), process_(process), endpoint_(endpoint) {}
+
+void Thread::start_actor(std::unique_ptr<Actor> actor) {
+  actor_ = std::move(actor);
+  environment_.network.attach_owner(*this);
+  if (endpoint_.lane >= kFirstDiskLane) {
+    fiber_ =
+        boost::context::fiber(std::allocator_arg, boost::context::fixedsize_stack(kFiberStackBytes),
+                              [this](boost::context::fiber&& caller) {
+                                scheduler_fiber_ = std::move(caller);
+                                while (!is_stopped_) {
+                                  run_iteration();
+                                  scheduler_fiber_ = std::move(scheduler_fiber_).resume();
+                                }
+                                return std::move(scheduler_fiber_);
+                              });
+  }
+  wake_up();
+}
+
+void Thread::stop_actor(bool flushes_frames) {
+  if (flushes_frames) {
+    flush_queues(kNever);
+  }
+  is_stopped_ = true;
+  environment_.network.detach_owner(*this, flushes_frames);
+}
+
+void Thread::destroy_actor() {
+  environment_.running_thread = this;
+  while (fiber_) {
+    fiber_ = std::move(fiber_).resume();
+  }
+  actor_.reset();
+  environment_.running_thread = nullptr;
+  inbox_.clear();
+}
+
+// Iterations take no simulated time, so only a pause can use CPU time.
+std::optional<ThreadProgress> Thread::get_progress() const {
+  const TimePoint now = environment_.scheduler.get_time();
+  if (now < paused_until_ && pause_kind_ == PauseKind::kStopped) {
+    return std::nullopt;
+  }
+  return pause_kind_ == PauseKind::kComputing
+             ? ThreadProgress{std::min(now, paused_until_).time_since_epoch()}
+             : ThreadProgress{};
+}
+
+void Thread::pause_until(TimePoint time, PauseKind kind) {
+  pause_kind_ = kind;
+  paused_until_ = time;
+  wake_up();
+}
+
+void Thread::wake_up() {
+  const TimePoint now = environment_.scheduler.get_time();
+  if (run_time_ > now + environment_.wake_latency.maximum) {
+    schedule_run(now + environment_.random.draw_duration(environment_.wake_latency));
+  }
+}
+
+void Thread::block_until(TimePoint time) {
+  TESSDB_CHECK(endpoint_.lane >= kFirstDiskLane, "lane {} made a blocking call", endpoint_.lane);
+  blocked_until_ = time;
+  schedule_run(time);
+  scheduler_fiber_ = std::move(scheduler_fiber_).resume();
+}
+
+Buffer& Thread::get_send_buffer(Endpoint receiver, Urgency urgency) {
+  SendQueue& queue = send_queues_[receiver];
+  if (queue.flush_time == kNever) {
+    pending_receivers_.push_back(receiver);
+  }
+  const Duration delay = urgency == Urgency::kDeferred ? kDeferredFlushDelay : Duration{};
+  queue.flush_time = std::min(queue.flush_time, environment_.scheduler.get_time() + delay);
+  return queue.frames;
+}
+
+std::size_t Thread::get_queued_bytes(Endpoint receiver) const {
+  const auto queue = send_queues_.find(receiver);
+  return (queue == send_queues_.end() ? 0 : queue->second.frames.size()) +
+         environment_.network.get_queued_bytes(*this, receiver);
+}
+
+void Thread::close_link(Endpoint peer) {
+  if (peer.node != endpoint_.node && !is_stopped_) {
+    discard_queue(peer);
+    environment_.network.close_socket(*this, peer);
+  }
+}
+
+void Thread::push_event(SocketEvent event) {
+  inbox_.push_back(std::move(event));
+  wake_up();
+}
+
+void Thread::schedule_run(TimePoint time) {
+  run_time_ = std::max({std::min(run_time_, time), paused_until_, blocked_until_,
+                        environment_.scheduler.get_time()});
+  // An earlier event reschedules itself, so the queue does not fill with superseded timers.
+  if (run_time_ < (scheduled_times_.empty() ? kNever : scheduled_times_.back())) {
+    scheduled_times_.push_back(run_time_);
+    environment_.scheduler.schedule_at(run_time_, [this] { run_if_due(); });
+  }
+}
+
+void Thread::run_if_due() {
+  scheduled_times_.pop_back();
+  if (is_stopped_) {
+    return;
+  }
+  if (environment_.scheduler.get_time() < std::max(run_time_, paused_until_)) {
+    schedule_run(run_time_);
+    return;
+  }
+  run_time_ = kNever;
+  environment_.running_thread = this;
+  if (fiber_) {
+    fiber_ = std::move(fiber_).resume();
+  } else {
+    run_iteration();
+  }
+  environment_.running_thread = nullptr;
+}
+
+void Thread::run_iteration() {
+  current_events_.swap(inbox_);
+  for (const SocketEvent& event : current_events_) {
+    handle_event(event);
+  }
+  if (is_stopped_) {
+    return;
+  }
+  const TimePoint poll_time = to_simulated_time(actor_->poll(read_clock()));
+  current_events_.clear();
+  const TimePoint now = environment_.scheduler.get_time();
+  const TimePoint flush_time = flush_queues(now);
+  const TimePoint next_time = inbox_.empty() ? std::min(poll_time, flush_time) : now;
+  if (next_time != kNever) {
+    schedule_run(std::max(next_time, now) +
+                 environment_.random.draw_duration(environment_.wake_latency));
+  }
+}
+
+void Thread::handle_event(const SocketEvent& event) {
+  const TimePoint now = read_clock();
+  if (event.failure && !is_stopped_) {
+    discard_queue(event.peer);
+    environment_.network.acknowledge_failure(*this, event.peer);
+    actor_->handle_link_failure(event.peer, *event.failure, "simulated link failure", now);
+  }
+  const bool is_client = event.peer.is_client();
+  for (ByteView remainder = event.frames; !remainder.empty() && !is_stopped_;) {
+    const Frame frame = consume_frame(remainder).value();
+    for (const FrameObserver& observer : environment_.observers) {
+      observer({event.peer_host, endpoint_, frame});
+    }
+    if (!is_stopped_) {
+      actor_->handle_message({event.peer, event.incarnation, is_client ? Role::kAdmin : Role::kNode,
+                              is_client ? "admin" : "", frame.type, frame.payload},
+                             now);
+    }
+  }
+}
+
+TimePoint Thread::flush_queues(TimePoint time) {
+  TimePoint next_flush_time = kNever;
+  std::erase_if(pending_receivers_, [&](Endpoint receiver) {
+    SendQueue& queue = send_queues_.at(receiver);
+    if (queue.flush_time > time) {
+      next_flush_time = std::min(next_flush_time, queue.flush_time);
+      return false;
+    }
+    if (!queue.frames.empty() && !is_stopped_) {
+      environment_.network.send_frames(*this, receiver, queue.frames.get_view());
+    }
+    queue.frames.clear();
+    queue.flush_time = kNever;
+    return true;
+  });
+  return next_flush_time;
+}
+
+void Thread::discard_queue(Endpoint receiver) {
+  if (const auto queue = send_queues_.find(receiver); queue != send_queues_.end()) {
+    queue->second.frames.clear();
+  }
+}
+
+TimePoint Thread::read_clock() const {
+  const Duration elapsed = environment_.scheduler.get_time().time_since_epoch();
+  return TimePoint(process_.clock_offset +
+                   std::chrono::duration_cast<Duration>(elapsed * process_.clock_rate));
+}
+
+TimePoint Thread::to_simulated_time(TimePoint clock_time) const {
+  constexpr TimePoint kHorizon(24h * 365 * 30);
+  if (clock_time > kHorizon) {
+    return kNever;
+  }
+  const Duration elapsed =
+      std::max(clock_time.time_since_epoch(), process_.clock_offset) - process_.clock_offset;
+  return TimePoint(std::chrono::ceil<Duration>(elapsed / process_.clock_rate));
+}
+
+}  // namespace tessdb::sim

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <boost/context/fiber.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+#include <vector>
+
+#include "testing/sim_kernel/network.h"
+
+namespace tessdb::sim {
+
+class Thread;
+
+inline constexpr DurationRange kDefaultWakeLatency{1us, 30us};
+
+// Called just before an actor handles a frame. It may inject any fault.
+using FrameObserver = std::function<void(const FrameEvent&)>;
+
+// Why a thread handles no events.
+enum class PauseKind : std::uint8_t {
+  kStopped,      // By a signal or a debugger.
+  kDescheduled,  // It waits for a core.
+  kComputing,    // It uses CPU time in one long iteration.
+};
+
+// What all threads of a simulation share.
+struct ThreadEnvironment {
+  Scheduler& scheduler;
+  Network& network;
+  Random& random;
+  DurationRange wake_latency = kDefaultWakeLatency;
+  std::list<FrameObserver> observers;
+  Thread* running_thread = nullptr;
+};
+
+// What the threads of one process share.
+struct ProcessState {
+  Incarnation incarnation;
+  ClusterId cluster_id;
+  // The process's clock shows clock_offset + clock_rate * simulated time.
+  Duration clock_offset{};
+  double clock_rate = 1;
+};
+
+// The event loop and transport of one actor. A disk lane runs on a fiber, so that other threads
+// run, and faults occur, while it is blocked in a file system call.
+class Thread final : public Transport, public SocketOwner {
+ public:
+  Thread(ThreadEnvironment& environment, const ProcessState& process, Endpoint endpoint);
+
+  void start_actor(std::unique_ptr<Actor> actor);
+  // The actor receives no more calls. Safe at any time, also during one of the actor's calls.
+  void stop_actor(bool flushes_frames);
+  // Lets a blocked call return and destroys the actor. Precondition: it is stopped and no thread
+  // runs.
+  void destroy_actor();
+
+  // A later call replaces `time` and `kind`.
+  void pause_until(TimePoint time, PauseKind kind = PauseKind::kStopped);
+  // Schedules an iteration of the event loop.
+  void wake_up();
+  // Precondition: called by this thread's actor, on a disk lane.
+  void block_until(TimePoint time);
+
+  [[nodiscard]] Actor& get_actor() const { return *actor_; }
+  [[nodiscard]] bool is_stopped() const { return is_stopped_; }
+  [[nodiscard]] std::optional<ThreadProgress> get_progress() const;
+  MetricRegistry& get_metrics() { return metrics_; }
+
+  Buffer& get_send_buffer(Endpoint receiver, Urgency urgency) override;
+  [[nodiscard]] std::size_t get_queued_bytes(Endpoint receiver) const override;
+  void close_link(Endpoint peer) override;
+
+  [[nodiscard]] Endpoint get_endpoint() const override { return endpoint_; }
+  [[nodiscard]] Incarnation get_incarnation() const override { return process_.incarnation; }
+  [[nodiscard]] ClusterId get_cluster_id() const override { return process_.cluster_id; }
+  void push_event(SocketEvent event) override;
+
+ private:
+  struct SendQueue {
+    Buffer frames;
+    TimePoint flush_time = kNever;  // kNever if the receiver is not in `pending_receivers_`.
+  };
+
+  void schedule_run(TimePoint time);
+  void run_if_due();
+  void run_iteration();
+  void handle_event(const SocketEvent& event);
+  // Sends the queues that are due at `time`. Returns the earliest flush time of the others.
+  TimePoint flush_queues(TimePoint time);
+  void discard_queue(Endpoint receiver);
+  [[nodiscard]] TimePoint read_clock() const;
+  [[nodiscard]] TimePoint to_simulated_time(TimePoint clock_time) const;
+
+  ThreadEnvironment& environment_;
+  const ProcessState& process_;
+  Endpoint endpoint_;
+  MetricRegistry metrics_;
+  std::unique_ptr<Actor> actor_;
+  bool is_stopped_ = false;
+
+  TimePoint run_time_ = kNever;
+  std::vector<TimePoint> scheduled_times_;  // Of this thread's events, in descending order.
+  TimePoint paused_until_;
+  PauseKind pause_kind_ = PauseKind::kStopped;
+  TimePoint blocked_until_;
+  boost::context::fiber fiber_;
+  boost::context::fiber scheduler_fiber_;
+
+  std::vector<SocketEvent> inbox_;
+  std::vector<SocketEvent> current_events_;
+  boost::unordered_flat_map<Endpoint, SendQueue> send_queues_;
+  std::vector<Endpoint> pending_receivers_;
+};
+
+}  // namespace tessdb::sim
