@@ -74,6 +74,15 @@ TEST_F(OfflineGroupTest, RefusesOnlyTransactionsThatNeedTheGroup) {
   EXPECT_EQ(find_code(send_program(make_transfer(ids[2], ids[3], 1))), ErrorCode::kOk);
 }
 
+TEST_F(OfflineGroupTest, RefusesAHandoffWhoseDeciderNeedsTheGroup) {
+  install_seal(kGroup, make_seal(SealState::kSealing));
+  const RequestId request = send_program(make_chained_update(ids[2], ids[3], ids[0]));
+  ASSERT_EQ(find_refusal(request), RefusalReason::kGroupOffline);
+  EXPECT_EQ(get_answer<Refusal>(request).status.get_code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(sum_counter("handoffs_total"), 1);
+  EXPECT_EQ(count_prepares(), 0);
+}
+
 TEST_F(OfflineGroupTest, SealCommitsItsDecisionsAndAbortsOtherPrepares) {
   hold_messages<Resolution>();
   send_program(make_transfer(ids[0], ids[2], 30));

@@ -59,6 +59,16 @@ inline Program make_transfer(const Expression& source, const Expression& destina
   return program;
 }
 
+// The partition of `first` hands the write to that of `second`, which alone can compute the key
+// `third`. Precondition: the first two balances are 100.
+inline Program make_chained_update(std::int64_t first, std::int64_t second, std::int64_t third) {
+  Program program;
+  const Expression first_balance = program.read("account", {first}).get_column("balance");
+  const auto decided = program.update("account", {first_balance - 100 + second}).set("note", "a");
+  program.update("account", {decided.get_column("balance") - 100 + third}).set("note", "b");
+  return program;
+}
+
 inline Program make_read(const std::vector<Expression>& ids,
                          const std::string& column_name = "balance") {
   Program program;

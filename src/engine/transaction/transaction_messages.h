@@ -108,12 +108,21 @@ struct Handoff {
   TrailingBytes request;  // The client's ExecuteRequest.
 };
 
+// Why the decider of a handoff gave up, if another attempt would end likewise.
+struct DeciderRefusal {
+  RefusalReason reason{};
+  ErrorCode code{};
+  ByteView message;
+  ViewNumber view;  // The decider's.
+};
+
 // Home to participant. Commits the attempt's prepares that `decision` names and aborts its others.
 struct Resolution {
   static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 2);
   PartitionId partition;
   AttemptId attempt;
   std::optional<DecisionView> decision;
+  std::optional<DeciderRefusal> refusal{};
 };
 
 // Participant to home, under the reply rule: `participant` has no prepare of a committed attempt.

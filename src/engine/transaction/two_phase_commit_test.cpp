@@ -360,6 +360,22 @@ TEST(LargeTransactionTest, ManyReadsWaitInsteadOfExaminingALargePendingWrite) {
   EXPECT_EQ(cluster.find_code(read), ErrorCode::kOk);
 }
 
+TEST(LockQueueTest, RefusesAHandoffWhoseDeciderFindsAFullQueue) {
+  AccountCluster cluster({.max_lock_waiters = 1});
+  const auto& ids = cluster.ids;
+  cluster.hold_messages<Handoff>();
+  const RequestId oldest = cluster.send_program(make_chained_update(ids[0], ids[1], ids[2]));
+  cluster.run_for(1ms);
+  cluster.should_hold = [&](const SentFrame& frame) {
+    return frame.type == Resolution::kType && frame.receiver == cluster.get_primary({2}).endpoint;
+  };
+  cluster.send_program(make_transfer(ids[3], ids[2], 1));
+  cluster.send_program(make_transfer(ids[3], ids[2], 1));
+  cluster.deliver_frame(cluster.held_frames.front());
+  cluster.run_until_idle();
+  EXPECT_EQ(cluster.find_refusal(oldest), RefusalReason::kOverloaded);
+}
+
 TEST(LockQueueTest, RefusesWaitersAboveTheLimit) {
   AccountCluster cluster({.max_lock_waiters = 1});
   cluster.hold_messages<Resolution>();

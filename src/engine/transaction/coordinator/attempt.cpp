@@ -56,12 +56,12 @@ void Attempt::send_validations() {
   }
 }
 
-void Attempt::send_aborts() {
+void Attempt::send_aborts(const std::optional<DeciderRefusal>& refusal) {
   const WorkerEnvironment& environment = primary_.environment;
   for (const Step& step : steps_) {
     if ((takes_locks(step.kind) || step.is_pending) && !environment.is_offline(step.partition)) {
       environment.context.transport.send(environment.get_primary_endpoint(step.partition),
-                                         Resolution{step.partition, id_});
+                                         Resolution{step.partition, id_, std::nullopt, refusal});
     }
   }
 }

@@ -36,7 +36,7 @@ class Attempt {
   void send_validations();
   // Makes every participant release the attempt's locks and drop its waiting steps. It needs no
   // barrier, because only this coordinator could have committed the attempt.
-  void send_aborts();
+  void send_aborts(const std::optional<DeciderRefusal>& refusal);
 
   // Returns false, without a change, if no step waits for `vote`.
   bool record_vote(const Vote& vote);

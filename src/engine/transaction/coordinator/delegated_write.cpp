@@ -8,6 +8,16 @@ DelegatedWrite::DelegatedWrite(const HomeServices& home, std::uint64_t number,
   adopt_attempt(handoff);
 }
 
+// The other reasons concern this node or this attempt's deadline, so the initiator retries.
+void DelegatedWrite::refuse(RefusalReason reason, const Status& status) {
+  if (reason == RefusalReason::kGroupOffline || reason == RefusalReason::kOverloaded ||
+      reason == RefusalReason::kInvalid) {
+    abort_attempt(
+        DeciderRefusal{reason, status.get_code(), status.get_message(), environment_.view.number});
+  }
+  RunningTransaction::refuse(reason, status);
+}
+
 bool DelegatedWrite::run_stage() {
   if (!environment_.epochs.write_refusal.is_ok() || primary_.log.is_congested()) {
     retry_attempt();

@@ -12,6 +12,8 @@ class DelegatedWrite final : public DependentTransaction {
                  TransactionRequest&& request);
   ~DelegatedWrite() override { handoffs_.remove_attempt(attempt_id_); }
 
+  void refuse(RefusalReason reason, const Status& status) override;
+
  private:
   bool run_stage() override;
   [[nodiscard]] bool is_write() const override { return true; }

@@ -57,6 +57,9 @@ void DependentWrite::handle_resolution(const Resolution& resolution) {
       resolution.decision ? find_initiator_outcome(*resolution.decision) : std::nullopt;
   if (outcome) {
     finish_with_decided_reply(resolution.decision->commit_epoch, outcome->reply.bytes);
+  } else if (const std::optional<DeciderRefusal>& refusal = resolution.refusal;
+             refusal && refusal->view >= environment_.view.number) {
+    refuse(refusal->reason, {refusal->code, std::string(refusal->message)});
   } else {
     retry_attempt();
   }

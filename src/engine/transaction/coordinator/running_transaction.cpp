@@ -310,10 +310,10 @@ void RunningTransaction::abandon_stalled_attempt() {
   retry_attempt();
 }
 
-void RunningTransaction::abort_attempt() {
+void RunningTransaction::abort_attempt(const std::optional<DeciderRefusal>& refusal) {
   if (attempt_) {
     primary_.waiters.remove_waiter(get_attempt().get_id());
-    get_attempt().send_aborts();
+    get_attempt().send_aborts(refusal);
     attempt_.reset();
   }
 }

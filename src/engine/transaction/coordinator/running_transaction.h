@@ -87,7 +87,7 @@ class RunningTransaction {
   void refuse_stale_hint(const Failure& failure);
   void retry_attempt();
   // Ends the attempt without starting another.
-  void abort_attempt();
+  void abort_attempt(const std::optional<DeciderRefusal>& refusal = std::nullopt);
   void count_failed_validation() const;
   void set_wake_time(TimePoint time) { wake_time_ = time; }
 
