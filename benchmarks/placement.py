@@ -10,6 +10,8 @@ import json
 import statistics
 import time
 
+import psutil
+
 from benchmarks import common, fault_figures
 from harness.bench import BackgroundLoad
 from harness.cluster import Cluster
@@ -23,8 +25,10 @@ SAMPLE_COUNT = 5  # Of the load, one second apart.
 
 def get_change_counts(cluster: Cluster) -> dict[str, int]:
     """Count in the logs, because the counters of a retired leader are gone."""
-    causes = " ".join(event.text for event in read_view_changes(cluster))
-    return {"partition_move": causes.count("moved partition"),
+    views = [event.text for event in read_view_changes(cluster) if "provisional" not in event.text]
+    causes = " ".join(views)
+    return {"view_change": len(views), "partition_move": causes.count("moved partition"),
+            "cancelled_move": causes.count("cancelled the move"),
             "primary_change_view": causes.count("changed the primaries")}
 
 
@@ -36,13 +40,23 @@ def count_changes_since(cluster: Cluster, initial_counts: dict[str, int]) -> dic
 def summarize_load(load: BackgroundLoad) -> Json:
     intervals = load.take_intervals()
     figures = fault_figures.summarize_intervals(intervals, group_id=0)
-    return {name: figures[name]
-            for name in ("stall_ms", "late_percent", "median_p99_ms", "error_count")}
+    figures["cpu_steal_percent"] = psutil.cpu_times_percent().steal
+    return {name: figures[name] for name in ("stall_ms", "late_percent", "median_p99_ms",
+                                             "error_count", "cpu_steal_percent")}
 
 
 def start_load(cluster: Cluster, options: argparse.Namespace, *arguments: object) -> BackgroundLoad:
     return BackgroundLoad(cluster, options.rate, "--workload", options.workload, *arguments,
                           *options.bench_arguments)
+
+
+def measure_steady_load(cluster: Cluster, options: argparse.Namespace) -> Json:
+    counts = get_change_counts(cluster)
+    load = start_load(cluster, options)
+    psutil.cpu_times_percent()
+    time.sleep(options.steady_seconds)
+    figures = summarize_load(load) | count_changes_since(cluster, counts)
+    return figures | {"p99_ms": load.stop()["latency_ms"]["p99"]}
 
 
 def measure_resize(cluster: Cluster, load: BackgroundLoad, node_count: int) -> Json:
@@ -87,6 +101,8 @@ def parse_options() -> argparse.Namespace:
     common.add_cluster_options(parser)
     parser.add_argument("--rate", type=int, default=250_000 * min(common.CORE_COUNT, 32) // 32,
                         help="transactions per second")
+    parser.add_argument("--steady-seconds", type=float, default=0,
+                        help="duration of a load without a fault or a change")
     parser.add_argument("--resize", type=int, nargs="+", default=[], metavar="NODES",
                         help="node counts that follow --nodes")
     parser.add_argument("--rank-offsets", type=int, nargs="+", default=[], metavar="RANK",
@@ -105,6 +121,8 @@ def main() -> None:
         print(f"{name}:", ", ".join(f"{key} {value}" for key, value in figures.items()), flush=True)
 
     with common.open_loaded_cluster(options, spare_node_count=sum(options.resize)) as cluster:
+        if options.steady_seconds:
+            record_result("steady", measure_steady_load(cluster, options))
         if options.resize:
             load = start_load(cluster, options)
             time.sleep(options.settle_seconds / 3)
