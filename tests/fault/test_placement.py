@@ -4,6 +4,7 @@ import pytest
 
 from harness.bench import load_workload, verify_database
 from harness.cluster import ARBITRATOR
+from harness.logs import read_view_changes
 from harness.placement_scenarios import (prepare_resize, reconfigure_cluster, replace_node,
                                          resize_cluster)
 from harness.sql_servers import open_gateway
@@ -109,6 +110,19 @@ def test_resize_resumes_after_a_kill(start_cluster, under_load, role):
         cluster.wait_for_status(
             lambda status: [node["primary_count"] for node in status["nodes"]] == [4] * 6,
             "the end of the moves")
+
+
+def test_old_groups_serve_after_a_new_group_dies_in_its_first_copy(start_cluster, under_load):
+    cluster = start_cluster(spare_node_count=2, settings=SLOW_COPIES)
+    with under_load(cluster, subscriber_count=20_000) as trial:
+        start_slow_resize(cluster, 6)
+        cluster.pause_and_kill_nodes(5, 6)
+        assert not any("moved partition" in event.text for event in read_view_changes(cluster))
+        wait_until(lambda: any("stopped group 2" in event.text
+                               for event in read_view_changes(cluster)), "a view without group 2")
+        trial.hold_fault()
+        trial.restart_nodes(5, 6)
+        reconfigure_cluster(cluster, [])
 
 
 def test_retirement_resumes_after_all_processes_die(start_cluster, under_load):

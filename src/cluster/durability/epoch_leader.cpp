@@ -167,7 +167,8 @@ std::optional<GroupId> EpochLeader::find_silent_group() const {
                             std::ranges::any_of(group.live, [&](Member member) {
                               return get_report(member).disk.covered_term >= group.witness_term;
                             });
-    if (group.has_ack_set() && !is_covered && std::ranges::all_of(group.live, is_silent)) {
+    if (group.has_ack_set() && !group.primaries.empty() && !is_covered &&
+        std::ranges::all_of(group.live, is_silent)) {
       return group_id;
     }
   }

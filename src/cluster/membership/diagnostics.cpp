@@ -73,7 +73,7 @@ Blocker describe_unavailable_groups(const ClusterFacts& facts) {
   for (GroupId group; group.value < facts.get_view().topology.group_count; ++group.value) {
     const std::vector<NodeId> survivors = facts.list_possible_survivors(group);
     const auto is_absent = [&](NodeId node) { return facts.get_node(node).report == nullptr; };
-    if (facts.get_view().groups[group.value].has_ack_set() &&
+    if (is_quorum_group(facts.get_view().groups[group.value]) &&
         std::ranges::all_of(survivors, is_absent)) {
       groups.push_back(group);
       blocker.awaited_nodes.insert(blocker.awaited_nodes.end(), survivors.begin(), survivors.end());

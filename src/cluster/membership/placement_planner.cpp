@@ -39,6 +39,7 @@ class PlacementPlanner {
         (this->*step)();
       }
     }
+    move_leader_to_partitions();
   }
 
  private:
@@ -104,6 +105,22 @@ class PlacementPlanner {
         start_term(next_, *target);
         draft_.add_cause(fmt::format("moved partition {} from group {} to group {}", partition,
                                      source, *target));
+      }
+    }
+  }
+
+  // The leader's ack set supervises the cluster, so every quorum must have one of its members.
+  void move_leader_to_partitions() {
+    const auto has_partitions = [&](NodeId node) {
+      return !topology_.list_partitions(topology_.get_group(node)).empty();
+    };
+    for (const GroupView& group : next_.groups) {
+      for (const Member member : group.live) {
+        if (!has_partitions(next_.leader) && has_partitions(member.node) &&
+            draft_.is_healthy(member)) {
+          next_.leader = member.node;
+          draft_.add_cause(fmt::format("node {} is the leader", member.node));
+        }
       }
     }
   }

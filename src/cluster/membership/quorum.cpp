@@ -108,7 +108,7 @@ bool can_be_provisional(const View& view, const View& next) {
     return group == previous ||
            (group.seal == previous.seal && contains_members(previous.live, group.live) &&
             std::ranges::any_of(view.groups, [&](const GroupView& other) {
-              return other.has_ack_set() &&
+              return is_quorum_group(other) &&
                      contains_members(group.get_ack_set(), other.get_ack_set());
             }));
   };

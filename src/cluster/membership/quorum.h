@@ -1,7 +1,7 @@
 #pragma once
 
 // The quorum rules of a view change. A quorum has a member of every ack set, and either the
-// arbitrator or all members of one ack set. A sealed or vacant group has no ack set.
+// arbitrator or all members of one ack set. Only the ack sets of quorum groups count.
 
 #include <algorithm>
 #include <vector>
@@ -15,6 +15,12 @@ using NodeSet = std::vector<bool>;
 
 NodeSet make_node_set(const Topology& topology);
 
+// Returns true if `group` can commit records. A view change or a cluster recovery has nothing to
+// fence in any other group, so it does not wait for one. Its live nodes are voters all the same.
+inline bool is_quorum_group(const GroupView& group) {
+  return group.has_ack_set() && !group.primaries.empty();
+}
+
 // Returns the highest value that every member of some quorum reaches. `get_value` maps a voter
 // (Member) to an ordered value.
 template <typename Function>
@@ -22,7 +28,7 @@ auto get_quorum_value(const View& view, Function get_value) {
   auto tie_breaker = get_value(view.arbitrator);
   std::optional<decltype(tie_breaker)> coverage;
   for (const GroupView& group : view.groups) {
-    if (!group.has_ack_set()) {
+    if (!is_quorum_group(group)) {
       continue;
     }
     auto lowest = get_value(group.live.front());

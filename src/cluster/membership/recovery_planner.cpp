@@ -65,7 +65,7 @@ DiskSummaries collect_fenced_disks(const ClusterFacts& facts) {
 // One member that no longer acknowledges is enough to keep an ack set from confirming anything.
 bool is_generation_fenced(const ClusterFacts& facts, const DiskSummaries& summaries) {
   return std::ranges::all_of(facts.get_view().groups, [&](const GroupView& group) {
-    return !group.has_ack_set() || std::ranges::any_of(group.get_ack_set(), [&](Member member) {
+    return !is_quorum_group(group) || std::ranges::any_of(group.get_ack_set(), [&](Member member) {
       const bool is_fenced =
           facts.find_report(member) != nullptr && summaries.contains(member.node);
       return is_fenced || facts.has_lost_memory(member);
@@ -198,6 +198,15 @@ std::variant<Epoch, Blocker> find_restart_epoch(const ClusterFacts& facts,
   return blocker;
 }
 
+// A group without partitions holds nothing, unless it is the only possible witness of another.
+bool is_memory_needed(const View& view, const GroupView& group) {
+  const auto is_witnessed = [&](const GroupView& other) {
+    return std::ranges::find_first_of(other.witnesses, group.live) != other.witnesses.end();
+  };
+  return is_quorum_group(group) || (std::ranges::count_if(view.groups, is_quorum_group) == 1 &&
+                                    std::ranges::any_of(view.groups, is_witnessed));
+}
+
 }  // namespace
 
 View make_first_view(ClusterId cluster_id, const Topology& topology,
@@ -212,7 +221,7 @@ View make_first_view(ClusterId cluster_id, const Topology& topology,
 
 std::optional<GroupId> find_lost_group(const ClusterFacts& facts) {
   for (GroupId group; group.value < facts.get_view().topology.group_count; ++group.value) {
-    if (facts.get_view().groups[group.value].has_ack_set() &&
+    if (is_memory_needed(facts.get_view(), facts.get_view().groups[group.value]) &&
         facts.list_possible_survivors(group).empty()) {
       return group;
     }
