@@ -65,6 +65,10 @@ class BackgroundLoad:
             self._is_stop_requested = True
             self._process.terminate()
 
+    def kill(self) -> None:
+        """End the generator without a report, so that it resends no request."""
+        kill_program(self._process)
+
     def stop(self) -> Json:
         """Return the report. Raise CommandError after a wrong answer or a failed ledger check."""
         self.request_stop()

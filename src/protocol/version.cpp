@@ -6,19 +6,21 @@
 
 namespace tessdb {
 
-Result<ProtocolVersion> negotiate_version(VersionRange own, VersionRange peer) {
+Result<ProtocolVersion> negotiate_version(VersionRange own, VersionRange peer,
+                                          std::string_view peer_name) {
   const ProtocolVersion version = std::min(own.max, peer.max);
   if (!own.contains(version) || !peer.contains(version)) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "the peer supports protocol versions {} to {}; expected one of {} to {}",
-                      peer.min, peer.max, own.min, own.max);
+                      "{} supports protocol versions {} to {}; expected one of {} to {}. These "
+                      "releases cannot work together; see docs/upgrades.md",
+                      peer_name, peer.min, peer.max, own.min, own.max);
   }
   return version;
 }
 
 Status check_active_version(ProtocolVersion active_version) {
   const VersionRange supported = get_supported_versions();
-  if (supported.contains(active_version)) {
+  if (supported.contains(std::max(active_version, kMinActiveVersion))) {
     return {};
   }
   return make_error(ErrorCode::kFailedPrecondition,

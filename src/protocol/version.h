@@ -11,7 +11,12 @@ namespace tessdb {
 using ProtocolVersion = StrongId<struct ProtocolVersionTag, std::uint16_t>;
 
 // The highest version that this source tree implements.
-inline constexpr ProtocolVersion kCurrentVersion{2};
+inline constexpr ProtocolVersion kCurrentVersion{3};
+// Servers also accept clients from this version on.
+inline constexpr ProtocolVersion kMinClientVersion{2};
+// A cluster with a lower active version is upgraded by a stop and start. The cluster recovery of
+// that start activates this version, so a process that never joins can return to its old release.
+inline constexpr ProtocolVersion kMinActiveVersion{3};
 
 // Both bounds are inclusive.
 struct VersionRange {
@@ -24,11 +29,13 @@ struct VersionRange {
   }
 };
 
-// Returns the versions that this build can speak and write.
+// Returns the versions that this build can write, and can speak to a server process.
 VersionRange get_supported_versions();
 
-// Returns the highest version of both ranges, or kFailedPrecondition if there is none.
-Result<ProtocolVersion> negotiate_version(VersionRange own, VersionRange peer);
+// Returns the highest version of both ranges, or kFailedPrecondition if there is none. Both ends
+// report the error, so it has `peer_name`.
+Result<ProtocolVersion> negotiate_version(VersionRange own, VersionRange peer,
+                                          std::string_view peer_name = "the server");
 
 // Returns kFailedPrecondition if this build cannot be part of a cluster at `active_version`.
 Status check_active_version(ProtocolVersion active_version);

@@ -26,6 +26,11 @@ std::string bind_identities(VersionRange offered_versions, ProtocolVersion versi
   return compute_sha256(encode_to_string(offered_versions, version, initiator, acceptor));
 }
 
+VersionRange get_accepted_versions(Endpoint initiator) {
+  const VersionRange supported = get_supported_versions();
+  return {initiator.is_client() ? kMinClientVersion : supported.min, supported.max};
+}
+
 template <typename M>
 Result<M> decode_expected(const Frame& frame) {
   if (frame.type == SessionRejection::kType) {
@@ -120,10 +125,15 @@ class AcceptorHandshake final : public Handshake {
     // The lowest version is the first field of the Hello of every release.
     const auto min_version = Decoder(frame.payload).read<ProtocolVersion>();
     if (frame.type == SessionHello::kType && min_version < kFirstNegotiatingVersion) {
-      return negotiate_version(get_supported_versions(), {min_version, min_version}).get_status();
+      return negotiate_version(get_supported_versions(), {min_version, min_version},
+                               "release 0.1.0")
+          .get_status();
     }
     TESSDB_ASSIGN_OR_RETURN(hello, decode_expected<SessionHello>(frame));
-    TESSDB_ASSIGN_OR_RETURN(version, negotiate_version(get_supported_versions(), hello.versions));
+    const Endpoint initiator = hello.identity.endpoint;
+    TESSDB_ASSIGN_OR_RETURN(version,
+                            negotiate_version(get_accepted_versions(initiator), hello.versions,
+                                              describe_process(initiator.node)));
     const SessionIdentity identity = authenticator_.get_identity(lane_);
     peer_ = {hello.identity, authenticator_.get_user(hello.identity), hello.sequence, version};
     exchange_.emplace(peer_.user.verifiers.front(),

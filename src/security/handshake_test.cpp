@@ -139,6 +139,14 @@ TEST_F(HandshakeTest, RejectsPeerWithoutACommonVersion) {
               HasSubstr("supports protocol versions 1 to 1; expected"));
 }
 
+TEST_F(HandshakeTest, RejectsAServerProcessOfVersion2) {
+  const auto offer_version_2 = [](SessionHello& hello) { hello.versions = {{2}, {2}}; };
+  EXPECT_THAT(run_handshake(*peer_, offer_version_2),
+              HasSubstr("node 2 supports protocol versions 2 to 2; expected"));
+  EXPECT_THAT(run_handshake(*create_authenticator(kArbitratorId), offer_version_2),
+              HasSubstr("the arbitrator supports protocol versions 2 to 2; expected"));
+}
+
 TEST_F(HandshakeTest, DetectsAChangedVersionRange) {
   EXPECT_THAT(run_handshake(admin_, [](SessionHello& hello) { ++hello.versions.max.value; }),
               HasSubstr("authentication failed"));

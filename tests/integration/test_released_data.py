@@ -7,20 +7,29 @@ import shutil
 import psycopg
 import pytest
 
+from fixtures.generate_fixture import read_rows
 from harness.bench import run_workload, verify_database
 from harness.programs import PROJECT_DIRECTORY
 from harness.sql_servers import open_gateway
 from harness.waiting import wait_until
 
 FIXTURES = PROJECT_DIRECTORY / "tests/fixtures"
+NODE_COUNT_BY_RELEASE = {"0.1.0": 2, "0.2.0": 4}
 
 
-def start_from_archive(start_cluster, name, **options):
-    cluster = start_cluster(initialize=False, node_count=2, **options)
+def unpack_cluster(start_cluster, name, node_count, **options):
+    cluster = start_cluster(initialize=False, node_count=node_count, **options)
     (cluster.directory / "gateway_password").unlink()  # Release 0.1.0 has no such user.
     shutil.unpack_archive(FIXTURES / f"{name}.tar.xz", cluster.directory)
+    return cluster
+
+
+def start_from_archive(start_cluster, name, node_count=2, **options):
+    cluster = unpack_cluster(start_cluster, name, node_count, **options)
     cluster.start_nodes(*cluster.process_ids)
     cluster.wait_until_healthy()
+    status = cluster.get_status()
+    assert status["active_version"] == status["arbitrator"]["max_version"] >= 3
     return cluster
 
 
@@ -32,8 +41,7 @@ def check_telco_tables(cluster):
 
 
 def check_rows(gateway, expected):
-    assert {table: sorted(gateway.run_psql(f"SELECT * FROM {table}").splitlines())
-            for table in expected["rows"]} == expected["rows"]
+    assert read_rows(gateway, expected["rows"]) == expected["rows"]
 
 
 def check_outcomes(cluster, expected):
@@ -43,7 +51,23 @@ def check_outcomes(cluster, expected):
         assert dict(zip(expected["outcomes"], outcomes)) == expected["outcomes"]
 
 
-def check_table_definitions(gateway):
+def check_indexes_and_sequences(gateway):
+    with psycopg.connect(gateway.get_connection_string(), autocommit=True) as connection:
+        [(new_id, amount)] = connection.execute(
+            "INSERT INTO invoice (amount, due) VALUES (6.005, '2026-06-01') RETURNING id, amount")
+        assert new_id > 3 and str(amount) == "6.01"
+        for index_name, condition, expected in [
+                ("invoice_due", "due > '2000-01-01' ORDER BY due", ["a", None, "c"]),
+                ("invoice_unsent", "sent_at IS NULL AND amount < 6 ORDER BY amount", ["b", "c"]),
+                ("invoice_reference", "reference = 'b'", ["b"])]:
+            query = f"SELECT reference FROM invoice WHERE {condition}"
+            assert index_name in gateway.run_psql(f"EXPLAIN {query}")
+            assert [reference for reference, in connection.execute(query)] == expected
+        with pytest.raises(psycopg.errors.UniqueViolation):
+            connection.execute("INSERT INTO invoice (reference) VALUES ('a')")
+
+
+def check_table_definitions(gateway, release):
     """Check that the keys, limits and defaults of the tables still apply."""
     with psycopg.connect(gateway.get_connection_string(), autocommit=True) as connection:
         for statement, sqlstate in {
@@ -64,15 +88,17 @@ def check_table_definitions(gateway):
         assert connection.execute("UPDATE all_types SET flag = true WHERE id = 2").rowcount == 1
         connection.execute("INSERT INTO event VALUES ('a', 1)")
         assert connection.execute("SELECT count(*) FROM event").fetchall() == [(4,)]
+    if release != "0.1.0":
+        check_indexes_and_sequences(gateway)
 
 
 def test_cluster_opens_a_log_with_two_generations(start_cluster):
     check_telco_tables(start_from_archive(start_cluster, "format_1"))
 
 
-@pytest.mark.parametrize("release", ["0.1.0"])
+@pytest.mark.parametrize("release", NODE_COUNT_BY_RELEASE)
 def test_cluster_opens_tables_outcomes_and_users(start_cluster, release):
-    cluster = start_from_archive(start_cluster, f"release_{release}")
+    cluster = start_from_archive(start_cluster, f"release_{release}", NODE_COUNT_BY_RELEASE[release])
     expected = json.loads((cluster.directory / "expected.json").read_text())
     check_outcomes(cluster, expected)
     check_telco_tables(cluster)
@@ -82,12 +108,12 @@ def test_cluster_opens_tables_outcomes_and_users(start_cluster, release):
                              password=expected["user"]["password"]) as connection:
             assert connection.execute("SELECT plan FROM account WHERE id = 3").fetchall() == [
                 ("gold",)]
-        check_table_definitions(gateway)
+        check_table_definitions(gateway, release)
 
 
-@pytest.mark.parametrize("release", ["0.1.0"])
+@pytest.mark.parametrize("release", NODE_COUNT_BY_RELEASE)
 def test_upgraded_cluster_survives_a_crash_a_replacement_and_checkpoints(start_cluster, release):
-    cluster = start_from_archive(start_cluster, f"release_{release}",
+    cluster = start_from_archive(start_cluster, f"release_{release}", NODE_COUNT_BY_RELEASE[release],
                                  settings={"durability.checkpoint_interval": "2s"})
     expected = json.loads((cluster.directory / "expected.json").read_text())
     released_checkpoints = list(cluster.get_data_directory(1).glob("checkpoint-*"))
@@ -114,7 +140,7 @@ def test_upgraded_cluster_survives_a_crash_a_replacement_and_checkpoints(start_c
         check_rows(gateway, expected)
 
 
-@pytest.mark.parametrize("release", ["0.1.0"])
+@pytest.mark.parametrize("release", NODE_COUNT_BY_RELEASE)
 def test_backup_restores(cluster, tmp_path, release):
     shutil.unpack_archive(FIXTURES / f"release_{release}.tar.xz", tmp_path / "release")
     expected = json.loads((tmp_path / "release/expected.json").read_text())
@@ -122,4 +148,22 @@ def test_backup_restores(cluster, tmp_path, release):
     check_telco_tables(cluster)
     with open_gateway(cluster) as gateway:
         check_rows(gateway, expected)
-        check_table_definitions(gateway)
+        check_table_definitions(gateway, release)
+
+
+@pytest.mark.parametrize("name", ["0.2.0_crash", "0.2.0_rack_loss", "0.2.0_offline_group"])
+def test_crashed_cluster_recovers_the_same_rows_as_with_its_own_release(start_cluster, name):
+    cluster = start_from_archive(start_cluster, f"release_{name}", node_count=6)
+    with open_gateway(cluster) as gateway:
+        check_rows(gateway, json.loads((cluster.directory / "expected.json").read_text()))
+    assert cluster.sum_metric("prepared_transactions") == cluster.sum_metric("locked_keys") == 0
+    assert run_workload(cluster, 200, 0.5, "--workload", "charging")["error_count"] == 0
+    assert set(verify_database(cluster)["charging"].values()) == {"passed"}
+
+
+def test_node_that_has_not_joined_keeps_the_active_version_of_its_old_release(start_cluster):
+    cluster = unpack_cluster(start_cluster, "release_0.2.0", node_count=4)
+    for _ in range(2):
+        cluster.start_nodes(1)
+        assert wait_until(lambda: cluster.get_status()["active_version"]) == 2
+        cluster.kill_nodes(1)

@@ -9,3 +9,7 @@ set_source_files_properties(${PROJECT_SOURCE_DIR}/src/protocol/supported_version
 add_executable(tessdb_next_version next_version.cpp $<TARGET_OBJECTS:tessdb>)
 get_target_property(server_libraries tessdb LINK_LIBRARIES)
 target_link_libraries(tessdb_next_version PRIVATE ${server_libraries})
+
+if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  include(released_library.cmake)
+endif()

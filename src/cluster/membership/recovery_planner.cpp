@@ -261,6 +261,7 @@ std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts, GroupId
   View next = view;
   next.number.value += 2;  // An absent node may use a provisional view with the next number.
   next.restart_epochs.push_back(restart_epoch);
+  next.active_version = std::max(view.active_version, kMinActiveVersion);
   next.arbitrator = facts.get_arbitrator();
   start_generation(next, replicas);
   update_descriptions(facts, next);
