@@ -204,6 +204,19 @@ ValueView convert_value(ValueView value, ValueType type, ScratchArena& arena, St
   return fail_conversion(value, type, error);
 }
 
+ValueView convert_for_type(ValueView value, const ColumnType& type, ScratchArena& arena,
+                           Status& error) {
+  if (type.modifier.variant == TypeVariant::kFloat32) [[unlikely]] {
+    if (value.get_type() == kInt64) {
+      return double{static_cast<float>(value.get_bits())};
+    }
+    if (value.get_type() == kDecimal) {
+      return parse_number<float>(value.get_string(), kDouble, error);
+    }
+  }
+  return convert_value(value, type.type, arena, error);
+}
+
 ValueView fit_value(ValueView value, const TypeModifier& modifier, ScratchArena& arena,
                     Status& error) {
   switch (value.get_type()) {
@@ -246,7 +259,7 @@ ValueView assign_value(ValueView value, const ColumnType& type, ScratchArena& ar
                        to_string(value.get_type()), to_string(type.type));
     return {};
   }
-  return fit_value(convert_value(value, type.type, arena, error), type.modifier, arena, error);
+  return fit_value(convert_for_type(value, type, arena, error), type.modifier, arena, error);
 }
 
 Result<Value> assign_value(ValueView value, const ColumnType& type) {
@@ -255,6 +268,13 @@ Result<Value> assign_value(ValueView value, const ColumnType& type) {
   const ValueView assigned = assign_value(value, type, arena, error);
   TESSDB_RETURN_IF_ERROR(error);
   return Value(assigned);
+}
+
+bool is_time_in_range(ValueType type, __int128 bits) {
+  constexpr std::int64_t kFirstDay = -2'440'588;
+  constexpr std::int64_t kLastDay = 2'145'042'905;
+  return type == kDate ? bits >= kFirstDay && bits <= kLastDay
+                       : bits >= __int128{kFirstDay} * kMicrosecondsPerDay && bits < INT64_MAX;
 }
 
 std::size_t count_characters(std::string_view text) {

@@ -16,6 +16,10 @@ bool is_assignable(ValueType source, ValueType target);
 // Converts as cast_to_type does, without a modifier. Null stays null.
 ValueView convert_value(ValueView value, ValueType type, ScratchArena& arena, Status& error);
 
+// Likewise, but rounds only once if `type` is real. fit_value applies the other modifiers.
+ValueView convert_for_type(ValueView value, const ColumnType& type, ScratchArena& arena,
+                           Status& error);
+
 // Returns what a column with `modifier` stores for `value`: it is checked, rounded or trimmed.
 ValueView fit_value(ValueView value, const TypeModifier& modifier, ScratchArena& arena,
                     Status& error);
@@ -37,5 +41,9 @@ ValueView fit_to_length(std::string_view text, std::int64_t max_length, Status& 
 constexpr bool is_infinite_time(std::int64_t bits) {
   return bits == INT64_MIN || bits == INT64_MAX;
 }
+
+// Returns true if a timestamp or date is in PostgreSQL's range, from 4714-11-24 BC to
+// 5874897-12-31, and does not reach the value that stands for infinity.
+bool is_time_in_range(ValueType type, __int128 bits);
 
 }  // namespace tessdb

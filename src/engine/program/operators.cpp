@@ -115,8 +115,9 @@ ValueView shift_time(Opcode opcode, ValueView time, std::int64_t offset, Status&
   }
   const ValueView result =
       compute_integers(opcode, time.get_bits(), offset, time.get_type(), error);
-  return is_infinite_time(result.get_bits()) ? fail_overflow(opcode, time.get_type(), error)
-                                             : result;
+  return is_time_in_range(time.get_type(), result.get_bits())
+             ? result
+             : fail_overflow(opcode, time.get_type(), error);
 }
 
 ValueView compute_times(Opcode opcode, ValueView left, ValueView right, Status& error) {
@@ -130,7 +131,7 @@ ValueView compute_times(Opcode opcode, ValueView left, ValueView right, Status& 
     return fail_operand_types(opcode, left, right, error);
   }
   return is_infinite_time(left.get_bits()) || is_infinite_time(right.get_bits())
-             ? fail_overflow(opcode, kInt64, error)
+             ? fail_overflow(opcode, left.get_type(), error)
              : compute_integers(opcode, left.get_bits(), right.get_bits(), kInt64, error);
 }
 
@@ -196,7 +197,9 @@ ValueView choose_extremum(Opcode opcode, ValueView left, ValueView right, Scratc
   if (!order) {
     return fail_operand_types(opcode, left, right, error);
   }
-  const ValueView extremum = (*order < 0) == (opcode == Opcode::kMinimum) ? left : right;
+  // Of equal values, such as 1.00 and 1, the first is the result.
+  const ValueView extremum =
+      (opcode == Opcode::kMinimum ? *order <= 0 : *order >= 0) ? left : right;
   return left.get_type() == right.get_type()
              ? extremum
              : convert_value(extremum, get_common_type(left, right), arena, error);
@@ -234,7 +237,7 @@ ValueView cast_value(Opcode opcode, ValueView value, std::int64_t packed_type, S
     return {};
   }
   if (opcode == Opcode::kCast) {
-    value = convert_value(value, type->type, arena, error);
+    value = convert_for_type(value, *type, arena, error);
   }
   return assign_value(value, *type, arena, error);
 }

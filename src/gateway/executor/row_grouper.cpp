@@ -77,9 +77,10 @@ void RowGrouper::accumulate_value(const Aggregate& aggregate, ValueView value,
       return;
     case AggregateKind::kMin:
     case AggregateKind::kMax:
+      // As in PostgreSQL, the last of equal values, such as 1.0 and 1.00, is the result.
       total = compute_operator(
-          aggregate.kind == AggregateKind::kMin ? Opcode::kMinimum : Opcode::kMaximum, total,
-          value);
+          aggregate.kind == AggregateKind::kMin ? Opcode::kMinimum : Opcode::kMaximum, value,
+          total);
       return;
     case AggregateKind::kSum:
       break;

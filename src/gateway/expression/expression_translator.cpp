@@ -120,8 +120,8 @@ ExpressionPointer ExpressionTranslator::translate_column(const ParseNode& node) 
 
 ExpressionPointer ExpressionTranslator::translate_cast(const ParseNode& node) {
   const SqlType type = resolve_type(node["typeName"]);
-  if (type.precision && (type.get_category() == TypeCategory::kString || type.is_array)) {
-    throw_unsupported("a cast to a type with a length", "Cast to text or varchar.");
+  if (type.precision && type.is_array) {
+    throw_unsupported("a cast to an array of a type with a length or precision");
   }
   if (type.is_array && node["arg"].get_type() == "A_ArrayExpr") {
     return make_array(translate_list(node["arg"].get_list("elements")), type.id);
@@ -188,18 +188,23 @@ ExpressionPointer ExpressionTranslator::translate_list_operator(const ParseNode&
   const std::string name = node.get_builtin_name("name");
   const ExpressionPointer left = translate_node(node["lexpr"]);
   ExpressionList items = translate_list(node["rexpr"].get_list("items"));
+  // As in PostgreSQL, several constant items get a common type, and the others are compared singly.
   std::optional<SqlType> type = left->type;
+  std::size_t constant_count = 0;
   for (const ExpressionPointer& item : items) {
-    type = type && item->is_constant() ? find_common_type(*type, item->type) : std::nullopt;
+    if (type && item->is_constant()) {
+      type = find_list_type(*type, item->type);
+      ++constant_count;
+    }
   }
-  if (type && items.size() > kMaxComparedListSize) {
+  if (type && constant_count == items.size() && items.size() > kMaxComparedListSize) {
     ExpressionPointer array =
         make_array(std::move(items), *type == kUnknown ? kText : type->strip_modifier());
     return negate_if(name != "=", test_membership(left, std::move(array)));
   }
   for (ExpressionPointer& item : items) {
     const std::string_view bound = &item == items.data() ? ">=" : "<=";
-    if (type && *type != kUnknown && kind == "IN" && items.size() > 1) {
+    if (type && *type != kUnknown && kind == "IN" && constant_count > 1 && item->is_constant()) {
       item = convert_type(std::move(item), type->strip_modifier(), CastContext::kImplicit, "IN");
     }
     item = apply_binary_operator(

@@ -26,6 +26,12 @@ Value format_text(SqlType type, ValueView value, const FormatContext& context) {
   return text.get_view();
 }
 
+std::string_view truncate_text(std::string_view text, std::int64_t max_length) {
+  const auto* end = std::ranges::find_if(
+      text, [&](char byte) { return (byte & 0xC0) != 0x80 && max_length-- == 0; });
+  return {text.begin(), end};
+}
+
 Value convert_to_exact_integer(std::string_view decimal) {
   std::int64_t number = 0;
   const auto [end, error] = std::from_chars(decimal.begin(), decimal.end(), number);
@@ -133,6 +139,8 @@ Value call_function(const SqlExpression& node, std::span<const ValueView> argume
     case SqlFunction::kFormatText:
     case SqlFunction::kPadSpaces:
       return format_text(node.operands[0]->type, first, time);
+    case SqlFunction::kTruncateText:
+      return truncate_text(first.get_string(), last.get_int64());
     case SqlFunction::kParseText:
       return parse_text_value(node.type, first.get_string(), time);
     case SqlFunction::kToLowerCase:

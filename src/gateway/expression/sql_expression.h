@@ -36,6 +36,7 @@ enum class SqlFunction : std::uint8_t {
   kFormatText,
   kParseText,
   kPadSpaces,
+  kTruncateText,  // To the number of characters in the second argument.
   kToLowerCase,
   kToUpperCase,
   kRealToNumeric,

@@ -49,6 +49,14 @@ std::optional<SqlType> TypeRules::find_common_type(SqlType left, SqlType right) 
   return left == right ? left : SqlType(std::max(left.id, right.id), left.is_array);
 }
 
+std::optional<SqlType> TypeRules::find_list_type(SqlType earlier, SqlType next) {
+  const std::optional<SqlType> type = find_common_type(earlier, next);
+  // The string types convert implicitly to each other, so the first one stays.
+  return type && earlier.get_category() == TypeCategory::kString && type->id != earlier.id
+             ? SqlType(earlier.id)
+             : type;
+}
+
 ExpressionPointer TypeRules::convert_type(ExpressionPointer value, SqlType target,
                                           CastContext context, std::string_view subject) {
   if (value->type == kUnknown) {
@@ -69,6 +77,10 @@ ExpressionPointer TypeRules::convert_type(ExpressionPointer value, SqlType targe
                    to_string(target), to_string(source));
   }
   if (target.precision) {
+    if (context == CastContext::kExplicit && target.get_category() == TypeCategory::kString) {
+      value = make_function(SqlFunction::kTruncateText, kText,
+                            {std::move(value), make_literal(*target.precision, kInt4)});
+    }
     return make_cast(std::move(value), target);
   }
   // The node preserves the length for restore_padding.
@@ -164,15 +176,12 @@ ExpressionPointer TypeRules::resolve_unknown(const ExpressionPointer& value) {
 SqlType TypeRules::unify_types(std::span<ExpressionPointer> values, std::string_view construct) {
   SqlType type = values.front()->type;
   for (const ExpressionPointer& value : values) {
-    const std::optional<SqlType> common_type = find_common_type(type, value->type);
+    const std::optional<SqlType> common_type = find_list_type(type, value->type);
     if (!common_type) {
       throw SqlError(sqlstate::kDatatypeMismatch, "{} types {} and {} cannot be matched", construct,
                      to_string(type), to_string(value->type));
     }
-    // The string types convert implicitly to each other, so the first one stays.
-    const bool keeps_type =
-        type.get_category() == TypeCategory::kString && common_type->id != type.id;
-    type = keeps_type ? type.id : *common_type;
+    type = *common_type;
   }
   type = type == kUnknown ? kText : type;
   for (ExpressionPointer& value : values) {

@@ -41,6 +41,9 @@ class TypeRules {
  protected:
   // Returns std::nullopt if the categories differ.
   static std::optional<SqlType> find_common_type(SqlType left, SqlType right);
+  // Likewise for a list, such as that of IN or COALESCE, whose earlier items have the type
+  // `earlier`.
+  static std::optional<SqlType> find_list_type(SqlType earlier, SqlType next);
   ExpressionPointer reference_parameter(std::uint32_t index) const;
   ExpressionPointer convert_time_zone(ExpressionPointer value, SqlType target) const;
 

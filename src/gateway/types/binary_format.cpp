@@ -3,6 +3,7 @@
 #include <charconv>
 #include <vector>
 
+#include "engine/program/conversion.h"
 #include "gateway/protocol/wire.h"
 #include "gateway/types/array_value.h"
 #include "gateway/types/datetime.h"
@@ -41,7 +42,13 @@ Value read_timestamp(WireReader& reader) {
 
 Value read_date(WireReader& reader) {
   const auto value = reader.read_integer<std::int32_t>();
-  return Date{value == INT32_MAX ? INT64_MAX : value == INT32_MIN ? INT64_MIN : value + kEpochDays};
+  if (value == INT32_MAX || value == INT32_MIN) {
+    return Date{value > 0 ? INT64_MAX : INT64_MIN};
+  }
+  if (!is_time_in_range(ValueType::kDate, value + kEpochDays)) {
+    throw SqlError(sqlstate::kDatetimeFieldOverflow, "date out of range");
+  }
+  return Date{value + kEpochDays};
 }
 
 Value read_numeric(WireReader& reader) {

@@ -1,13 +1,11 @@
 #include "gateway/types/datetime.h"
 
 #include "common/buffer.h"
+#include "engine/program/conversion.h"
 #include "gateway/sql_error.h"
 
 namespace tessdb::gateway {
 namespace {
-
-// The first day of the Julian date, 4714-11-24 BC.
-constexpr std::int64_t kMinMicroseconds = -2'440'588 * kMicrosecondsPerDay;
 
 absl::Time convert_to_absl(Timestamp time) {
   return absl::FromUnixMicros(time.time_since_epoch().count());
@@ -51,7 +49,7 @@ Value Interval::encode_value() const {
 }
 
 Timestamp make_timestamp(__int128 microseconds_since_1970) {
-  if (microseconds_since_1970 < kMinMicroseconds || microseconds_since_1970 >= INT64_MAX) {
+  if (!is_time_in_range(ValueType::kTimestamp, microseconds_since_1970)) {
     throw SqlError(sqlstate::kDatetimeFieldOverflow, "timestamp out of range");
   }
   return Timestamp(std::chrono::microseconds(static_cast<std::int64_t>(microseconds_since_1970)));

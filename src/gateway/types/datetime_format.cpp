@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "engine/program/conversion.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/datetime.h"
 
@@ -105,8 +106,7 @@ Value parse_datetime(SqlType type, std::string_view text, const FormatContext& c
   }
   DatetimeFields fields =
       scanner.is_at_digit() ? read_datetime(scanner) : read_special_time(scanner, context);
-  scanner.check_range(fields.day >= absl::CivilDay(-4713, 11, 24) &&
-                      fields.day.year() <= 5'874'897);
+  scanner.check_range(is_time_in_range(ValueType::kDate, fields.day - kEpochDay));
   throw_if_failed(scanner, type, text);
   if (!fields.zone_name.empty()) {
     fields.zone = parse_zone_name(fields.zone_name);
