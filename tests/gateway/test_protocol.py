@@ -11,6 +11,7 @@ import psycopg
 import pytest
 from psycopg import errors
 
+from gateway.wire_messages import SYNC, exchange_messages
 from harness.programs import run_program
 from harness.sql_servers import POSTGRES_PROGRAMS, open_gateway
 from harness.waiting import wait_until
@@ -200,24 +201,11 @@ def test_malformed_startup_is_rejected(gateway, packet, sqlstate):
         assert sqlstate in client.makefile("rb").read()
 
 
-def exchange_messages(connection, messages):
-    """Send `messages` and Sync on the connection's socket, and return the replies."""
-    with socket.fromfd(connection.fileno(), socket.AF_INET, socket.SOCK_STREAM) as client:
-        client.settimeout(30)
-        client.sendall(b"".join(kind + struct.pack("!I", 4 + len(payload)) + payload
-                                for kind, payload in [*messages, (b"S", b"")]))
-        stream, replies = client.makefile("rb"), []
-        while not replies or replies[-1][0] != b"Z":
-            kind, length = struct.unpack("!cI", stream.read(5))
-            replies.append((kind, stream.read(length - 4)))
-        return replies
-
-
 def test_execute_with_a_row_limit_suspends_the_portal(connection):
     execute_one_row = (b"E", b"\0" + struct.pack("!I", 1))
     messages = [(b"P", b"\0SELECT id FROM account WHERE id IN (1, 2)\0\0\0"), (b"B", bytes(8)),
-                execute_one_row, execute_one_row]
-    assert b"".join(kind for kind, _ in exchange_messages(connection, messages)) == b"12DsDCZ"
+                execute_one_row, execute_one_row, execute_one_row, SYNC]
+    assert b"".join(kind for kind, _ in exchange_messages(connection, messages)) == b"12DsDsCZ"
 
 
 def test_mutated_messages_never_break_the_session(connection):
@@ -232,7 +220,7 @@ def test_mutated_messages_never_break_the_session(connection):
         _, payload = generator.choice(messages)
         index = generator.randrange(len(payload))
         payload[index:index + 1] = generator.choices(b"\0\1\2S\xff", k=generator.randrange(3))
-        for kind, reply in exchange_messages(connection, messages):
+        for kind, reply in exchange_messages(connection, [*messages, SYNC]):
             assert b"XX000" not in reply
             reply_kinds.add(kind)
     assert {b"D", b"E"} <= reply_kinds

@@ -16,6 +16,73 @@ def test_read_only_transaction_stays_read_only(compare, statement):
                 "SELECT * FROM t")
 
 
+def test_savepoint_cannot_change_the_access_mode_of_its_transaction(compare):
+    compare("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1), (2), (3)")
+    for statement in ("SET TRANSACTION READ WRITE", "SET LOCAL transaction_read_only = off",
+                      "BEGIN READ WRITE", "SELECT * FROM t FOR UPDATE"):
+        for prefix in ("SAVEPOINT a", "SAVEPOINT a; ROLLBACK TO a"):
+            compare("BEGIN READ ONLY", prefix, statement, "DELETE FROM t", "COMMIT")
+    for key, ending in enumerate(["RELEASE a", "ROLLBACK TO a"], 1):
+        compare("BEGIN", "SAVEPOINT a", "SET TRANSACTION READ ONLY", ending,
+                f"DELETE FROM t WHERE id = {key}", "COMMIT")
+    compare("BEGIN READ ONLY; SAVEPOINT a; RELEASE a; SET TRANSACTION READ WRITE", "DELETE FROM t")
+
+
+def test_copy_header_is_not_padded(compare):
+    compare("CREATE TABLE t (name char(15), n real)", "INSERT INTO t VALUES ('a', 1)")
+    for options in ("CSV HEADER", "(HEADER)"):
+        outputs = []
+        for connection in compare.connections:
+            with connection.cursor().copy(f"COPY t TO STDOUT {options}") as copy:
+                outputs.append(b"".join(copy))
+        assert outputs[1] == outputs[0]
+
+
+def test_date_arithmetic_at_the_ends_of_the_range(compare):
+    compare("CREATE TABLE t (id int PRIMARY KEY, day date, at timestamp)")
+    days = ["2024-01-31", "4714-11-24 BC", "4714-11-25 BC", "5874897-12-31", "infinity"]
+    operations = ["+ 2147483647", "- 2147483647", "+ 1", "- 1", "- '2000-01-01'::date",
+                  "- interval '1 day'", "- interval '1 us'", "- interval '1 month'",
+                  "- interval '3000000 days'", "+ interval '2000000000 months'"]
+    for key, day in enumerate(days):
+        compare(f"INSERT INTO t VALUES ({key}, '{day}')", f"UPDATE t SET at = day WHERE id = {key}")
+        for operation in operations:
+            compare(f"SELECT '{day}'::date {operation}",
+                    f"SELECT day {operation} FROM t WHERE id = {key}",
+                    f"SELECT at {operation} IS NULL FROM t WHERE id = {key}")
+    for connection in compare.connections:
+        result = connection.pgconn.exec_params(b"SELECT $1::date", [b"\x7f\xff\xff\xfe"], None, [1])
+        assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"22008"
+
+
+def test_lists_of_different_string_types(compare):
+    compare("CREATE TABLE t (c char(3) PRIMARY KEY, v varchar(3), s text)",
+            "INSERT INTO t VALUES ('a', 'a ', 'a ')", "BEGIN")
+    items = ["'a '::text", "'a'::text", "'a '::varchar", "'a '::bpchar", "'a '"]
+    for left in ("c", "v", "s", "'a'::char(3)", "'a '"):
+        for others in ("", ", 'b'", ", 'b', s || 'x'", ", 'b'" * 20):
+            compare(*(f"SELECT {left} IN ({item}{others}) FROM t" for item in items),
+                    *(f"SELECT c FROM t WHERE {left} IN ({item}{others})" for item in items))
+    compare("SELECT 'äbcd'::char(3), 'a'::char(3), 'äb  '::varchar(3), 1234::varchar(2), s::char, "
+            "c::varchar(2), c::char(2), 'a b'::char(2) || '.' FROM t")
+
+
+def test_extremum_of_equal_numbers_is_the_first(compare):
+    compare("CREATE TABLE t (a numeric, b numeric)", "INSERT INTO t VALUES (1.00, 1)")
+    compare(*(f"SELECT {name}(1.00, 1), {name}(1, 1.00), {name}(a, b), {name}(b, 1.0, a), "
+              f"{name}(0::float8, '-0'), {name}('-0', 0::float8) FROM t"
+              for name in ("least", "greatest")))
+
+
+def test_conversion_to_real_rounds_once(compare):
+    compare("CREATE TABLE t (id bigint PRIMARY KEY, n numeric, r real)")
+    for number in (9007199791611905, -9007199791611905, 2**62 + 2**38 + 1):
+        compare(f"SELECT ({number})::bigint::real, ({number}.0)::real",
+                f"INSERT INTO t VALUES ({number}, 1.00000005960464477539062501, {number})",
+                "SELECT id::real, n::real, r FROM t", "UPDATE t SET r = n RETURNING r")
+    compare("SELECT 1e39::real", "SELECT 1e-46::real", "SELECT 1e-45::real, 0.0::real")
+
+
 def test_durations_are_rounded_to_milliseconds(compare):
     for value in ("600.6", "'1.5s'", "'2 min'", "'900500us'", "'1d'", "0.4", "-1", "'1 week'"):
         compare(f"SET statement_timeout = {value}", "SHOW statement_timeout")

@@ -13,6 +13,11 @@ SqlTable::SqlTable(const TableSchema& schema) : definition(get_or_throw(build_ta
     if (column.name != kRowIdColumn) {
       visible_columns.push_back(columns.size());
     }
+    if (std::ranges::any_of(definition->unique_keys, [&](const UniqueKey& key) {
+          return std::ranges::count(key.columns, columns.size()) > 0;
+        })) {
+      unique_columns.push_back(columns.size());
+    }
     columns.push_back({column.name, SqlType(column.get_type())});
   }
 }

@@ -43,6 +43,7 @@ struct SqlTable {
   std::size_t name_hash = std::hash<std::string>()(get_name());
   std::vector<SqlColumn> columns;
   std::vector<std::uint16_t> visible_columns;
+  std::vector<std::uint16_t> unique_columns;  // Those of all unique keys, in ascending order.
 };
 
 using SqlTablePointer = std::shared_ptr<const SqlTable>;

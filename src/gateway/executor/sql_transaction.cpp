@@ -18,6 +18,20 @@ constexpr std::uint64_t kWideRequestQueueCount = 4;
   throw_unsupported("access to rows that a WITH query of the same statement may have written");
 }
 
+// Returns true if a new step has failed in a way that can depend on stored rows.
+bool is_revealing_error(const Selection& selection, const TransactionResult& result) {
+  const std::uint32_t index = result.get_failed_operation().value_or(selection.size());
+  if (index >= selection.size() || !selection[index].is_new()) {
+    return false;
+  }
+  using enum ErrorCode;
+  constexpr std::array kValueErrors = {kNullViolation, kCheckViolation, kOverflow, kDivisionByZero,
+                                       kTypeMismatch};
+  return result.get_code() == kDuplicateKey ||
+         (selection[index].step->is_observation &&
+          std::ranges::count(kValueErrors, result.get_code()) > 0);
+}
+
 }  // namespace
 
 SqlTransaction::SqlTransaction(ClusterContext& cluster, SessionTask& task)
@@ -33,24 +47,30 @@ bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
   if (is_empty()) {
     steps_.reserve_steps(steps.size());
   }
-  bool has_observation = false;
-  const bool reads_range = steps.front().is_range();
+  const std::size_t first_index = steps_.size();
   for (Step& step : steps) {
     if (steps_.has_dependency(step, statement_begin_, query_begin_)) {
       throw_repeated_access();
     }
-    has_observation |= step.is_observation;
     steps_.add_step(std::move(step));
   }
   check_transaction_size(steps_.size(), steps_.get_byte_count());
   const Evaluation evaluation = mode == Mode::kCommit
                                     ? submit_steps(steps_.select_all_steps(), mode)
-                                    : evaluate_new_steps(has_observation, reads_range);
+                                    : evaluate_new_steps(first_index);
+  if (can_outlive_error_ && is_revealing_error(evaluation.selection, evaluation.result)) {
+    throw_validated_error(evaluation, first_index);
+  }
   check_result(evaluation);
-  const auto& [selection, result] = evaluation;
-  if (!result.has_results()) {
+  if (!evaluation.result.has_results()) {
     return false;
   }
+  record_results(evaluation, mode, visit);
+  return true;
+}
+
+void SqlTransaction::record_results(const Evaluation& evaluation, Mode mode, ResultVisitor visit) {
+  const auto& [selection, result] = evaluation;
   for (std::size_t index = 0; index < selection.size(); ++index) {
     if (selection[index].is_new()) {
       if (mode == Mode::kDryRun) {
@@ -59,7 +79,6 @@ bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
       visit(result[index]);
     }
   }
-  return true;
 }
 
 TransactionResult SqlTransaction::execute_request(Request request) {
@@ -112,43 +131,6 @@ void SqlTransaction::discard_unexecuted_steps() {
   }
 }
 
-// A result that depends on an undone write cannot be computed again. So the rows from which it was
-// computed are read instead, atomically with a last check of that result.
-void SqlTransaction::roll_back_steps(std::size_t step_count) {
-  std::vector<Step> undone = steps_.remove_steps(step_count);
-  std::set<std::string_view> written_tables;
-  std::vector<Step> dependent_steps;
-  for (Step& step : undone) {
-    if (step.is_write()) {
-      written_tables.insert(step.table->get_name());
-    }
-    if (step.precedes_writes || !written_tables.contains(step.table->get_name())) {
-      steps_.add_step(std::move(step));
-      continue;
-    }
-    if (step.is_observation) {
-      steps_.add_step(step.make_covering_read());
-    }
-    dependent_steps.push_back(std::move(step));
-  }
-  if (std::ranges::none_of(dependent_steps, &Step::is_observation)) {
-    return;
-  }
-  const std::size_t kept_count = steps_.size();
-  for (Step& step : dependent_steps) {
-    steps_.add_step(std::move(step));
-  }
-  begin_statement();
-  const Evaluation evaluation = submit_steps(steps_.select_all_steps(), Mode::kDryRun);
-  check_result(evaluation);
-  for (std::size_t index = 0; index < evaluation.selection.size(); ++index) {
-    if (evaluation.selection[index].is_new()) {
-      steps_.record_result(*evaluation.selection[index].step, evaluation.result[index]);
-    }
-  }
-  steps_.remove_steps(kept_count);
-}
-
 TransactionId SqlTransaction::get_or_create_id() {
   if (!id_) {
     id_ = cluster_.call_client<TransactionId>(task_, &AsyncClient::create_transaction_id_async,
@@ -157,8 +139,10 @@ TransactionId SqlTransaction::get_or_create_id() {
   return *id_;
 }
 
-SqlTransaction::Evaluation SqlTransaction::evaluate_new_steps(bool has_observation,
-                                                              bool reads_range) {
+SqlTransaction::Evaluation SqlTransaction::evaluate_new_steps(std::size_t first_index) {
+  const std::span<const Step> new_steps = steps_.get_steps_from(first_index);
+  const bool has_observation = std::ranges::any_of(new_steps, &Step::is_observation);
+  const bool reads_range = std::ranges::any_of(new_steps, &Step::is_range);
   // A range has no version to compare with the snapshot.
   if (reads_range ||
       (has_observation && steps_.get_observation_count() <= kMaxRepeatedObservationCount)) {
@@ -167,7 +151,11 @@ SqlTransaction::Evaluation SqlTransaction::evaluate_new_steps(bool has_observati
   Evaluation partial =
       submit_steps(steps_.select_new_steps(), Mode::kDryRun, {.returns_read_set = has_observation});
   const TransactionResult& result = partial.result;
-  // A successful INSERT reveals nothing, so it need not be consistent with earlier results.
+  if (can_outlive_error_ && is_revealing_error(partial.selection, result)) {
+    return partial;  // The reads that replace the failed step are checked instead.
+  }
+  // A successful INSERT need not be consistent with earlier results before it is committed or
+  // rolled back.
   if (result.is_ok() ? !has_observation || snapshot_.contains(result)
                      : !result.get_failed_operation()) {
     return partial;

@@ -47,8 +47,11 @@ class SqlTransaction {
   // Takes the gateway's locks until the transaction ends. Returns true if one of them is new.
   bool lock_rows(std::vector<Footprint> keys) { return row_locks_.acquire_locks(std::move(keys)); }
 
-  void begin_statement() {
+  // `can_outlive_error` says that the transaction may continue after an error of the statement,
+  // which is then a result like any other.
+  void begin_statement(bool can_outlive_error) {
     statement_begin_ = query_begin_ = steps_.size();
+    can_outlive_error_ = can_outlive_error;
     has_sequence_values_ = false;
   }
   // A schema change then restarts the statement, because it may have restarted the sequence.
@@ -77,12 +80,27 @@ class SqlTransaction {
     TransactionResult result;
   };
 
-  Evaluation evaluate_new_steps(bool has_observation, bool reads_range);
+  // sql_transaction.cpp
+  // Makes a dry run of the steps from `first_index` on, which are new.
+  Evaluation evaluate_new_steps(std::size_t first_index);
+  void record_results(const Evaluation& evaluation, Mode mode, ResultVisitor visit);
   std::uint32_t choose_home(const Selection& selection, Mode mode);
   PreparedTransaction prepare_program(const Selection& selection, std::uint32_t home);
   Evaluation submit_steps(Selection selection, Mode mode, TransactionOptions options = {});
   TransactionResult submit_request(Request request, Mode mode, TransactionOptions options);
   void check_result(const Evaluation& evaluation) const;
+
+  // step_rollback.cpp
+  // Replaces the steps from `first_index` on by the reads that explain `failure`, and throws it.
+  [[noreturn]] void throw_validated_error(const Evaluation& failure, std::size_t first_index);
+  // Executes reads of everything on which the outcomes of `removed_steps` depend. Returns true if
+  // one of them has found a row.
+  bool add_covering_reads(const std::vector<Step>& removed_steps);
+  // Returns the rows of each read.
+  std::vector<ValueRows> execute_reads(std::vector<Step> reads);
+  // Repeats `removed_steps` atomically with the steps from `first_read_index` on, and throws if one
+  // of them fails or has another result.
+  void repeat_removed_steps(std::vector<Step> removed_steps, std::size_t first_read_index);
 
   ClusterContext& cluster_;
   SessionTask& task_;
@@ -95,6 +113,7 @@ class SqlTransaction {
   std::optional<TransactionId> id_;
   std::optional<Epoch> commit_epoch_;
   bool has_sequence_values_ = false;  // In the current statement.
+  bool can_outlive_error_ = false;
   bool waits_for_durability_ = false;
 };
 

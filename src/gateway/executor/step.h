@@ -11,6 +11,7 @@ using Footprint = std::uint64_t;
 using Footprints = boost::container::small_vector<Footprint, 4>;
 
 using PrimaryKey = std::vector<Value>;
+using ValueRows = std::vector<std::vector<Value>>;
 
 // One operation of a SQL transaction, with its parameter values.
 struct Step {
@@ -18,9 +19,12 @@ struct Step {
   // has no footprints, so its transaction can have no write.
   Step(const TableOperation& plan, TemplatePointer source, ExpressionEvaluator& evaluator,
        RowView row, bool is_tracked = true);
+  // A read without footprints.
+  Step(SqlTablePointer table, TemplatePointer source, std::vector<Value> values)
+      : table(std::move(table)), operation(std::move(source)), values(std::move(values)) {}
 
-  // Returns a new step that reads everything on which the result of this one depends.
-  [[nodiscard]] Step make_covering_read() const;
+  // `result` is a row that the step has returned. Precondition: `adds_unique_entries`.
+  void record_written_row(RowView result);
   [[nodiscard]] bool is_write() const { return !provided.empty(); }
   [[nodiscard]] bool is_range() const { return operation->operation.key.kind == KeyKind::kRange; }
   [[nodiscard]] std::size_t get_byte_count() const;
@@ -30,8 +34,9 @@ struct Step {
   std::vector<Value> values;
   TemplatePointer probe;  // Null, or TableOperation::row_count_probe. It takes the first values.
   bool adds_unique_entries = false;
+  bool updates_unique_columns = false;
   bool precedes_writes = false;  // It runs before all other steps.
-  // False if the result is the same whenever the step succeeds, so that it reveals no data.
+  // False for a plain INSERT, whose result is the same whenever it succeeds.
   bool is_observation = true;
 
   // A step depends on an earlier one if it needs a footprint that the earlier one provides.
@@ -45,6 +50,7 @@ struct Step {
   // These are set when the step has been executed.
   std::string fingerprint;
   std::vector<PrimaryKey> written_keys;  // If `adds_unique_entries`.
+  ValueRows updated_rows;  // If `updates_unique_columns`. Columns outside unique keys are null.
 };
 
 // Returns the encoded values of `columns`, or std::nullopt if one is null.
@@ -53,6 +59,8 @@ std::optional<std::string> encode_key(RowView row, std::size_t offset,
 
 // Returns the footprint of the row whose primary key is in the target's columns.
 Footprint get_row_footprint(const TableOperation& plan, RowView row);
+// Returns the footprints of the steps that may write the row with `key`.
+Footprints list_row_dependencies(const SqlTable& table, const PrimaryKey& key);
 // Returns the footprints of the steps that may give a row the unique key value of the variables.
 Footprints get_unique_value_footprints(const TableOperation& plan, std::size_t unique_key_index,
                                        RowView row);

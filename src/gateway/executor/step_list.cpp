@@ -57,8 +57,7 @@ void StepList::record_result(Step& step, const OperationResult& result) {
   byte_count_ += step.fingerprint.size();
   if (step.adds_unique_entries) {
     for (const ResultRow& row : result.get_rows()) {
-      step.written_keys.emplace_back(row.end() - std::ssize(step.table->get_schema().primary_key),
-                                     row.end());
+      step.record_written_row(row);
     }
   }
 }
@@ -79,6 +78,14 @@ Selection StepList::select_observations() {
     if (steps_[index].is_observation) {
       candidates.emplace_hint(candidates.begin(), index, false);
     }
+  }
+  return select_with_dependencies(std::move(candidates));
+}
+
+Selection StepList::select_steps_from(std::size_t index) {
+  Candidates candidates;
+  for (; index < steps_.size(); ++index) {
+    candidates.emplace_hint(candidates.begin(), index, true);
   }
   return select_with_dependencies(std::move(candidates));
 }

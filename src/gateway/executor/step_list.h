@@ -31,6 +31,9 @@ class StepList {
   std::vector<Step> remove_steps(std::size_t index);
 
   [[nodiscard]] std::size_t size() const { return steps_.size(); }
+  [[nodiscard]] std::span<const Step> get_steps_from(std::size_t index) const {
+    return std::span(steps_).subspan(index);
+  }
   [[nodiscard]] std::size_t get_observation_count() const { return observation_count_; }
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
   // Returns true if `step` depends on one of the steps from `begin` to before `end`.
@@ -49,6 +52,8 @@ class StepList {
   Selection select_new_steps() { return select_with_dependencies({}); }
   // Also selects every observation.
   Selection select_observations();
+  // Also selects the steps from `index` on.
+  Selection select_steps_from(std::size_t index);
   Selection select_all_steps();
 
  private:

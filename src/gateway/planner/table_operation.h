@@ -44,7 +44,7 @@ struct TableOperation {
   std::vector<UniqueKeyFinder> finders;
   // If a write can add an entry to a unique key, its returned values end with the primary key.
   bool adds_unique_entries = false;
-  bool updates_unique_columns = false;
+  bool updates_unique_columns = false;  // SqlTable::unique_columns then precede that key.
   std::optional<ConflictHandling> conflict;
 };
 

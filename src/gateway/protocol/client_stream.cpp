@@ -43,6 +43,13 @@ ByteView ClientStream::read_startup_packet() {
   return payload;
 }
 
+void ClientStream::wait_while_idle() {
+  if (input_offset_ == input_.size()) {
+    peek_bytes(1);
+    task_.discard_cancel_request();
+  }
+}
+
 FrontendMessage ClientStream::peek_message() {
   const char type = peek_bytes(1)[0];
   return {type, peek_payload(1)};

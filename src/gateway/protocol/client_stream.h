@@ -41,6 +41,9 @@ class ClientStream {
 
   // Reads a message without a type byte, such as the startup message.
   ByteView read_startup_packet();
+  // Call it when the client has all answers. Unless the next message has begun to arrive, waits for
+  // that and discards cancel requests, because they found no statement to cancel.
+  void wait_while_idle();
   FrontendMessage peek_message();
   FrontendMessage read_message();
 

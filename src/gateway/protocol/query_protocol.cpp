@@ -10,6 +10,22 @@ constexpr std::size_t kMaxMessageSize = 40 * kMiB;
 // The assumed memory of a statement or portal, beyond its text or values.
 constexpr std::size_t kObjectOverhead = 4 * kKiB;
 
+// Returns true if `message` describes, executes or closes the portal `name`.
+bool is_for_portal(const FrontendMessage& message, std::string_view name) {
+  WireReader reader(message.payload);
+  if (message.type == frontend::kDescribe || message.type == frontend::kClose) {
+    const auto [is_statement, target] = read_target(reader);
+    return !is_statement && target == name;
+  }
+  return message.type == frontend::kExecute && reader.read_string() == name;
+}
+
+// The tag of a statement that returns rows counts those of the last Execute, if it has a count.
+std::string replace_row_count(const std::string& tag, std::uint64_t row_count) {
+  const std::size_t space = tag.rfind(' ');
+  return space == std::string::npos ? tag : tag.substr(0, space + 1) + std::to_string(row_count);
+}
+
 }  // namespace
 
 void QueryProtocol::serve_messages() {
@@ -24,11 +40,15 @@ void QueryProtocol::serve_messages() {
       continue;
     }
     try {
+      // The payload stays valid, because a query reads nothing from the stream.
+      if (unstarted_query_ && !is_for_portal(message, *unstarted_query_)) {
+        prefetch_unstarted_query(message.type);
+      }
       handle_message(message);
     } catch (const SqlError& error) {
       append_report(output_, "ERROR", error);
       session_.fail_transaction();
-      portals_.clear();
+      unstarted_query_.reset();
       skips_until_sync = true;
     }
     if (message.type == frontend::kSync || message.type == frontend::kQuery ||
@@ -59,7 +79,8 @@ void QueryProtocol::handle_message(const FrontendMessage& message) {
     case frontend::kSync:
       return session_.finish_batch();
     case frontend::kFlush:
-      return stream_.flush_output();
+      stream_.flush_output();
+      return stream_.wait_while_idle();
     case frontend::kFunctionCall:
       throw_unsupported("the fast-path function call protocol");
     case frontend::kCopyData:
@@ -74,6 +95,7 @@ void QueryProtocol::handle_message(const FrontendMessage& message) {
 
 void QueryProtocol::handle_query(WireReader reader) {
   statements_.erase("");
+  portals_.erase("");
   const auto tree = session_.parse_sql(reader.read_string());
   reader.expect_end();
   if (tree->get_statements().empty()) {
@@ -130,6 +152,8 @@ void QueryProtocol::handle_bind(ByteView payload) {
   WireReader reader(payload);
   const std::string name(reader.read_string());
   Portal portal{get_statement(reader.read_string())};
+  session_.check_not_failed(*portal.statement);
+  portal.savepoint_number = session_.get_last_savepoint_number();
   portal.parameters =
       read_parameters(reader, portal.statement->parameter_types, session_.get_format_context());
   portal.result_formats = read_formats(reader);
@@ -144,7 +168,11 @@ void QueryProtocol::handle_bind(ByteView payload) {
     }
     check_session_size(portal.byte_count);
   }
-  portals_.insert_or_assign(name, std::move(portal));
+  if (const auto& plan = portal.statement->plan;
+      plan && is_plannable(portal.statement->node) && !plan->has_write()) {
+    unstarted_query_ = name;
+  }
+  portals_.insert_or_assign(name, std::make_shared<Portal>(std::move(portal)));
   append_empty_message(output_, backend::kBindComplete);
 }
 
@@ -152,6 +180,7 @@ void QueryProtocol::handle_describe(WireReader reader) {
   const auto [is_statement, name] = read_target(reader);
   if (is_statement) {
     Portal portal{get_statement(name)};
+    check_describable(*portal.statement);
     {
       WireMessage message(output_, backend::kParameterDescription);
       message.add_integer<std::uint16_t>(portal.statement->parameter_types.size());
@@ -161,37 +190,56 @@ void QueryProtocol::handle_describe(WireReader reader) {
     }
     return send_description(portal);
   }
-  Portal& portal = get_portal(name);
+  Portal& portal = *get_portal(name);
+  check_describable(*portal.statement);
   const FrontendMessage next = stream_.peek_message();
   portal.owes_description = next.type == frontend::kExecute &&
                             WireReader(next.payload).read_string() == name &&
-                            portal.statement->columns && !portal.command_tag;
+                            portal.statement->columns && !portal.has_started;
   if (!portal.owes_description) {
     send_description(portal);
   }
 }
 
 void QueryProtocol::handle_execute(WireReader reader) {
-  Portal& portal = get_portal(reader.read_string());
+  const std::string_view name = reader.read_string();
+  const std::shared_ptr<Portal> portal = get_portal(name);  // Its statement may close it.
   const auto row_limit = reader.read_integer<std::int32_t>();
-  if (!portal.statement->node) {
+  if (!portal->statement->node) {
     return append_empty_message(output_, backend::kEmptyQueryResponse);
   }
-  portal.row_quota = row_limit > 0 ? row_limit : UINT64_MAX;
-  if (!portal.command_tag) {
-    // A client must send Sync or Flush before it can expect an answer, so this wait ends.
-    run_portal(portal, stream_.peek_message().type == frontend::kSync);
+  session_.check_not_failed(*portal->statement);
+  if (!std::exchange(portal->is_executable, false)) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState, "portal \"{}\" cannot be run", name);
+  }
+  if (portal->prefetch_error) {
+    throw SqlError(*portal->prefetch_error);
+  }
+  fetch_rows(*portal, row_limit > 0 ? row_limit : UINT64_MAX);
+  portal->is_executable = portal->statement->columns.has_value();
+}
+
+void QueryProtocol::fetch_rows(Portal& portal, std::uint64_t row_limit) {
+  portal.row_quota = row_limit;
+  if (!portal.has_started) {
+    // A client must send Sync or Flush before it can expect an answer, so this wait ends. But COPY
+    // FROM answers at once, and ignores a Sync before the end of its data.
+    const ParseNode& node = portal.statement->node;
+    const bool receives_data = node.get_type() == "CopyStmt" && node["is_from"];
+    run_portal(portal, !receives_data && stream_.peek_message().type == frontend::kSync);
   }
   for (; portal.row_quota > 0 && !portal.waiting_rows.empty(); --portal.row_quota) {
     output_.append(portal.waiting_rows.front());
     portal.waiting_rows.pop_front();
     stream_.flush_if_full();
   }
-  if (portal.waiting_rows.empty()) {
-    WireMessage(output_, backend::kCommandComplete).add_string(*portal.command_tag);
-  } else {
-    append_empty_message(output_, backend::kPortalSuspended);
+  if (portal.row_quota == 0) {
+    return append_empty_message(output_, backend::kPortalSuspended);
   }
+  WireMessage(output_, backend::kCommandComplete)
+      .add_string(portal.statement->columns
+                      ? replace_row_count(*portal.command_tag, row_limit - portal.row_quota)
+                      : *portal.command_tag);
 }
 
 void QueryProtocol::handle_close(WireReader reader) {
@@ -202,12 +250,13 @@ void QueryProtocol::handle_close(WireReader reader) {
 
 void QueryProtocol::send_ready() {
   if (session_.get_state() == SqlSession::State::kIdle) {
-    portals_.clear();
+    close_portals(0);
   }
   session_.get_settings().append_changes(output_);
   WireMessage(output_, backend::kReadyForQuery)
       .add_integer<char>(static_cast<char>(session_.get_state()));
   stream_.flush_output();
+  stream_.wait_while_idle();
 }
 
 std::shared_ptr<SqlStatement> QueryProtocol::get_statement(std::string_view name) const {
@@ -219,7 +268,7 @@ std::shared_ptr<SqlStatement> QueryProtocol::get_statement(std::string_view name
   return entry->second;
 }
 
-QueryProtocol::Portal& QueryProtocol::get_portal(std::string_view name) {
+std::shared_ptr<QueryProtocol::Portal> QueryProtocol::get_portal(std::string_view name) const {
   const auto entry = portals_.find(name);
   if (entry == portals_.end()) {
     throw SqlError(sqlstate::kInvalidCursorName, "portal \"{}\" does not exist", name);
@@ -236,7 +285,7 @@ void QueryProtocol::check_session_size(std::size_t added_bytes) const {
   }
   for (const auto& [name, portal] : portals_) {
     byte_count +=
-        kObjectOverhead + portal.byte_count + 16 * portal.statement->tree->get_sql().size();
+        kObjectOverhead + portal->byte_count + 16 * portal->statement->tree->get_sql().size();
   }
   if (byte_count > kMaxBufferedRowBytes) {
     throw SqlError(sqlstate::kProgramLimitExceeded,
@@ -245,7 +294,37 @@ void QueryProtocol::check_session_size(std::size_t added_bytes) const {
   }
 }
 
+void QueryProtocol::check_describable(const SqlStatement& statement) const {
+  if (statement.columns) {
+    session_.check_not_failed(statement);
+  }
+}
+
+// A query returns the rows as of its Bind. It runs at the last moment at which neither this session
+// nor, as far as the client can know, another one has written since.
+void QueryProtocol::prefetch_unstarted_query(char next_message_type) {
+  const auto entry = portals_.find(*std::exchange(unstarted_query_, std::nullopt));
+  const bool ends_transaction =
+      next_message_type == frontend::kSync && session_.get_state() == SqlSession::State::kIdle;
+  if (entry == portals_.end() || entry->second->has_started || ends_transaction) {
+    return;
+  }
+  Portal& portal = *entry->second;
+  portal.row_quota = 0;
+  portal.has_started = true;
+  running_portal_ = &portal;
+  try {
+    portal.command_tag = session_.prefetch_query(*portal.statement, portal.parameters, *this);
+  } catch (const SqlError& error) {
+    portal.prefetch_error = error;
+    portal.waiting_rows.clear();
+    portal.parameters.clear();
+    portal.byte_count = 0;
+  }
+}
+
 void QueryProtocol::run_portal(Portal& portal, bool ends_batch) {
+  portal.has_started = true;
   running_portal_ = &portal;
   portal.command_tag =
       session_.execute_statement(*portal.statement, portal.parameters, ends_batch, *this);
@@ -331,8 +410,10 @@ void QueryProtocol::send_copy_data(ByteView record) {
 
 void QueryProtocol::finish_copy_out() { append_empty_message(output_, backend::kCopyDone); }
 
-void QueryProtocol::close_portals() {
-  std::erase_if(portals_, [&](const auto& entry) { return &entry.second != running_portal_; });
+void QueryProtocol::close_portals(std::uint64_t savepoint_number) {
+  std::erase_if(portals_, [&](const auto& entry) {
+    return entry.second->savepoint_number >= savepoint_number;
+  });
 }
 
 void QueryProtocol::close_statements(std::string_view name) {

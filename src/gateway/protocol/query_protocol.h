@@ -28,6 +28,10 @@ class QueryProtocol final : private StatementChannel {
     std::uint64_t row_quota = UINT64_MAX;      // Of the current Execute.
     std::list<std::string> waiting_rows{};     // DataRow messages beyond the quota.
     std::optional<std::string> command_tag{};  // Set once the statement has run.
+    std::optional<SqlError> prefetch_error{};  // The first Execute reports it.
+    bool has_started = false;
+    bool is_executable = true;           // False after an error, or after a statement without rows.
+    std::uint64_t savepoint_number = 0;  // Of the last savepoint that was created before the Bind.
     std::size_t byte_count = 0;
   };
 
@@ -41,8 +45,11 @@ class QueryProtocol final : private StatementChannel {
   void send_ready();
 
   std::shared_ptr<SqlStatement> get_statement(std::string_view name) const;
-  Portal& get_portal(std::string_view name);
+  std::shared_ptr<Portal> get_portal(std::string_view name) const;
   void check_session_size(std::size_t added_bytes) const;
+  void check_describable(const SqlStatement& statement) const;
+  void prefetch_unstarted_query(char next_message_type);
+  void fetch_rows(Portal& portal, std::uint64_t row_limit);
   void run_portal(Portal& portal, bool ends_batch);
   void send_description(Portal& portal);
   void send_copy_response(char type, std::size_t column_count);
@@ -55,13 +62,14 @@ class QueryProtocol final : private StatementChannel {
   void send_copy_data(ByteView record) override;
   void finish_copy_out() override;
   void close_statements(std::string_view name) override;
-  void close_portals() override;
+  void close_portals(std::uint64_t savepoint_number) override;
 
   ClientStream& stream_;
   Buffer& output_;
   SqlSession& session_;
   std::map<std::string, std::shared_ptr<SqlStatement>, std::less<>> statements_;
-  std::map<std::string, Portal, std::less<>> portals_;
+  std::map<std::string, std::shared_ptr<Portal>, std::less<>> portals_;
+  std::optional<std::string> unstarted_query_;  // The portal of the last Bind, if it only reads.
   Portal* running_portal_ = nullptr;
 };
 

@@ -35,7 +35,6 @@ void SessionTask::wait_for_wake(TimePoint wake_time) {
 }
 
 void SessionTask::begin_statement(Duration timeout) {
-  is_cancel_requested_ = false;
   statement_deadline_ = timeout == Duration::zero() ? kNever : read_clock() + timeout;
 }
 

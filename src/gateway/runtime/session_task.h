@@ -36,7 +36,9 @@ class SessionTask {
   void wait_interruptibly(TimePoint wake_time) {
     wait_for_wake(std::min(wake_time, statement_deadline_));
   }
-  // Discards earlier cancel requests. A `timeout` of zero is none.
+  // A cancel request stays pending until it fails a statement or is discarded here.
+  void discard_cancel_request() { is_cancel_requested_ = false; }
+  // A `timeout` of zero is none.
   void begin_statement(Duration timeout);
   // Returns zero if the statement has no timeout.
   [[nodiscard]] Duration get_remaining_time() const;

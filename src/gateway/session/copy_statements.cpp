@@ -64,7 +64,10 @@ std::uint64_t SqlSession::copy_from_client(const Invocation& invocation) {
   require_write_access(Role::kWrite);
   const std::vector<SqlType> types = invocation.statement.plan->parameter_types;
   invocation.channel.begin_copy_in(types.size());
-  CopyReader reader(std::move(format), [&] { return invocation.channel.receive_copy_data(); });
+  CopyReader reader(std::move(format), [&] {
+    task_.check_interrupts();
+    return invocation.channel.receive_copy_data();
+  });
   if (reader.can_rewind()) {
     try {
       return run_with_retries(
@@ -112,10 +115,9 @@ std::uint64_t SqlSession::copy_to_client(const Invocation& invocation) {
     throw_unsupported("COPY of a statement without RETURNING");
   }
   Buffer record;
-  const auto send_record = [&](std::span<const ValueView> row) {
+  const auto send_record = [&](const std::vector<OutputColumn>& types, RowView row) {
     record.clear();
-    format.append_record(record, invocation.statement.plan->get_main_query().output.columns, row,
-                         get_format_context());
+    format.append_record(record, types, row, get_format_context());
     invocation.channel.send_copy_data(record.get_view());
   };
   const std::vector<OutputColumn> columns =
@@ -124,10 +126,10 @@ std::uint64_t SqlSession::copy_to_client(const Invocation& invocation) {
   if (format.has_header()) {
     std::vector<ValueView> names(columns.size());
     std::transform(columns.begin(), columns.end(), names.begin(), std::mem_fn(&OutputColumn::name));
-    send_record(names);
+    send_record(std::vector<OutputColumn>(columns.size(), {"", SqlTypeId::kText}), names);
   }
   const std::uint64_t row_count = run_with_retries(
-      invocation, send_record,
+      invocation, [&](RowView row) { send_record(columns, row); },
       [&](const Plan& plan, const ExecutionContext& context, RowSink sink) {
         if (plan.get_main_query().output.columns != columns) {
           throw_unsupported("a change of the table's columns during COPY");

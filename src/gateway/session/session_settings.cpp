@@ -153,10 +153,10 @@ void SessionSettings::set_value(Setting setting, const std::string& value, Scope
   const auto index = static_cast<std::size_t>(setting);
   SettingValues& values = values_[index];
   std::string normalized = normalize_value(kSettings[index], value);
-  if (setting == Setting::kReadOnly && has_run_query_ && is_enabled(setting) &&
+  if (setting == Setting::kReadOnly && (has_run_query_ || has_savepoint_) && is_enabled(setting) &&
       normalized != values.current) {
     throw SqlError(sqlstate::kActiveTransaction,
-                   "transaction read-write mode must be set before any query");
+                   "transaction read-write mode must be set before any query or savepoint");
   }
   values.current = std::move(normalized);
   if (scope >= Scope::kSession) {
@@ -186,6 +186,11 @@ void SessionSettings::restore_values(const SessionSettings& earlier) {
     values_[index].after_commit = earlier.values_[index].after_commit;
   }
   has_unreported_changes_ = true;
+}
+
+void SessionSettings::restore_access_mode(const SessionSettings& earlier) {
+  values_[static_cast<std::size_t>(Setting::kReadOnly)].current =
+      earlier.get_value(Setting::kReadOnly);
 }
 
 void SessionSettings::end_transaction(bool is_committed) {

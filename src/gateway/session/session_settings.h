@@ -54,8 +54,11 @@ class SessionSettings {
   void reset_all();
   // From now on, a read-only transaction stays read-only.
   void begin_query() { has_run_query_ = true; }
-  // `earlier` is a copy from the current transaction.
+  // It also stays read-only while a savepoint is open.
+  void set_has_savepoint(bool has_savepoint) { has_savepoint_ = has_savepoint; }
+  // For both, `earlier` is a copy from the current transaction.
   void restore_values(const SessionSettings& earlier);
+  void restore_access_mode(const SessionSettings& earlier);
   void end_transaction(bool is_committed);
 
   // Appends a ParameterStatus message for each reported setting that changed since the last call.
@@ -73,6 +76,7 @@ class SessionSettings {
   std::array<SettingValues, static_cast<std::size_t>(Setting::kWaitForDurability) + 1> values_;
   NamedTimeZone time_zone_;  // Caches the result of get_time_zone.
   bool has_run_query_ = false;
+  bool has_savepoint_ = false;
   bool is_changed_in_transaction_ = false;
   bool has_unreported_changes_ = true;
 };

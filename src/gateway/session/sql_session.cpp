@@ -62,15 +62,31 @@ std::string SqlSession::execute_statement(SqlStatement& statement,
                                           StatementChannel& channel) {
   cluster_.statement_count.add();
   begin_statement(statement);
-  get_transaction().begin_statement();
+  get_transaction().begin_statement(!savepoints_.empty());
   const Invocation invocation{statement, parameters,
                               ends_batch && state_ == State::kIdle && !staged_tables_, channel};
   return statement.plan && is_plannable(statement.node) ? execute_query(invocation)
                                                         : execute_utility(invocation);
 }
 
+std::string SqlSession::prefetch_query(SqlStatement& statement,
+                                       const std::vector<Value>& parameters,
+                                       StatementChannel& channel) {
+  cluster_.statement_count.add();
+  begin_statement(statement);
+  get_transaction().begin_statement(true);
+  try {
+    return execute_query({statement, parameters, false, channel});
+  } catch (const SqlError&) {
+    transaction_->discard_unexecuted_steps();
+    throw;
+  }
+}
+
 void SqlSession::finish_batch() {
   if (state_ == State::kIdle) {
+    // The time for which the client has delayed its Sync does not count.
+    task_.begin_statement(settings_.get_duration(Setting::kStatementTimeout));
     end_transaction(true);
   }
 }
@@ -86,15 +102,24 @@ void SqlSession::fail_transaction() {
   state_ = is_in_block ? State::kFailed : State::kIdle;
 }
 
-void SqlSession::begin_statement(const SqlStatement& statement) {
+void SqlSession::check_not_failed(const SqlStatement& statement) const {
   if (state_ == State::kFailed && statement.node && !ends_failed_block(statement.node)) {
     throw SqlError(
         sqlstate::kInFailedTransaction,
         "current transaction is aborted, commands ignored until end of transaction block");
   }
+}
+
+void SqlSession::begin_statement(const SqlStatement& statement) {
+  check_not_failed(statement);
   task_.begin_statement(settings_.get_duration(Setting::kStatementTimeout));
   task_.yield_periodically();
-  if (is_plannable(statement.node) || statement.node.get_type() == "CopyStmt") {
+  if (!ends_failed_block(statement.node)) {
+    task_.check_interrupts();
+  }
+  settings_.set_has_savepoint(!savepoints_.empty());
+  if (const std::string_view type = statement.node.get_type();
+      is_plannable(statement.node) || type == "CopyStmt" || type == "ExplainStmt") {
     settings_.begin_query();
   }
 }
@@ -182,7 +207,7 @@ void SqlSession::end_transaction(bool commits) {
     last_commit_epoch_ =
         staged_tables_->publish_tables(settings_.is_enabled(Setting::kWaitForDurability));
   } else if (transaction_ && commits) {
-    transaction_->begin_statement();
+    transaction_->begin_statement(false);
     get_transaction().commit();
   }
   if (transaction_ && transaction_->get_commit_epoch()) {
@@ -216,6 +241,9 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
   const bool is_first = transaction.is_empty();
   bool has_sent_row = false;
   const auto send_row = [&](RowView row) {
+    if (!transaction.get_commit_epoch()) {
+      task_.yield_periodically();
+    }
     has_sent_row = true;
     sink(row);
   };
@@ -228,6 +256,8 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
                                                  : build_plan(invocation.statement, policy);
     if (plan->has_write()) {
       require_write_access(Role::kWrite);
+    } else if (plan->locks_rows() && !plan->tables.empty()) {
+      require_write_access(Role::kRead);
     }
     ExpressionEvaluator evaluator(*this, invocation.parameters);
     const ExecutionContext context{cluster_,

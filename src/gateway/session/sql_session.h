@@ -34,8 +34,8 @@ class StatementChannel {
   virtual void finish_copy_out() = 0;
   // An empty `name` closes all named statements.
   virtual void close_statements(std::string_view name) = 0;
-  // Closes all portals other than the running one.
-  virtual void close_portals() = 0;
+  // Closes the portals that were bound after the creation of a savepoint, or with 0 all of them.
+  virtual void close_portals(std::uint64_t savepoint_number) = 0;
 };
 
 struct SessionIdentity {
@@ -63,10 +63,18 @@ class SqlSession final : public SessionContext {
   // an autocommit statement commit in its only round trip.
   std::string execute_statement(SqlStatement& statement, const std::vector<Value>& parameters,
                                 bool ends_batch, StatementChannel& channel);
+  // Executes a statement that only reads. An error does not fail the transaction, so the caller can
+  // report it later.
+  std::string prefetch_query(SqlStatement& statement, const std::vector<Value>& parameters,
+                             StatementChannel& channel);
   void finish_batch();
   void fail_transaction();
+  // Throws 25P02 if the transaction has failed, unless `statement` ends that state.
+  void check_not_failed(const SqlStatement& statement) const;
 
   [[nodiscard]] State get_state() const { return state_; }
+  // The savepoints of a session are numbered from 1.
+  [[nodiscard]] std::uint64_t get_last_savepoint_number() const { return last_savepoint_number_; }
   [[nodiscard]] SessionSettings& get_settings() { return settings_; }
   FormatContext get_format_context() override;
 
@@ -80,6 +88,7 @@ class SqlSession final : public SessionContext {
 
   struct Savepoint {
     std::string name;
+    std::uint64_t number = 0;
     std::size_t step_count = 0;
     SessionSettings settings;
   };
@@ -105,7 +114,8 @@ class SqlSession final : public SessionContext {
 
   // transaction_statements.cpp
   std::string execute_transaction_control(const Invocation& invocation);
-  std::string execute_savepoint_command(std::string_view kind, const std::string& name);
+  std::string execute_savepoint_command(std::string_view kind, const std::string& name,
+                                        StatementChannel& channel);
   void set_transaction_modes(const std::vector<ParseNode>& modes, bool sets_defaults);
 
   // definition_statements.cpp
@@ -141,6 +151,7 @@ class SqlSession final : public SessionContext {
   std::optional<SqlTransaction> transaction_;
   std::optional<StagedTables> staged_tables_;
   std::vector<Savepoint> savepoints_;
+  std::uint64_t last_savepoint_number_ = 0;
   std::optional<Epoch> last_commit_epoch_;
 };
 

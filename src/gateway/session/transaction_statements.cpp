@@ -18,7 +18,8 @@ std::string SqlSession::execute_transaction_control(const Invocation& invocation
     throw_unsupported("PREPARE TRANSACTION");
   }
   if (node["savepoint_name"]) {
-    return execute_savepoint_command(kind, std::string(node.get_text("savepoint_name")));
+    return execute_savepoint_command(kind, std::string(node.get_text("savepoint_name")),
+                                     invocation.channel);
   }
   node.allow_fields({"kind", "options"});
   if (kind == "BEGIN" || kind == "START") {
@@ -35,11 +36,13 @@ std::string SqlSession::execute_transaction_control(const Invocation& invocation
                 SqlError(sqlstate::kNoActiveTransaction, "there is no transaction in progress"));
   }
   const bool commits = kind == "COMMIT" && state_ != State::kFailed;
+  invocation.channel.close_portals(0);
   end_transaction(commits);
   return commits ? "COMMIT" : "ROLLBACK";
 }
 
-std::string SqlSession::execute_savepoint_command(std::string_view kind, const std::string& name) {
+std::string SqlSession::execute_savepoint_command(std::string_view kind, const std::string& name,
+                                                  StatementChannel& channel) {
   if (state_ == State::kIdle) {
     throw SqlError(sqlstate::kNoActiveTransaction,
                    "savepoints can only be used in transaction blocks");
@@ -49,7 +52,8 @@ std::string SqlSession::execute_savepoint_command(std::string_view kind, const s
       throw SqlError(sqlstate::kProgramLimitExceeded, "the transaction has {} savepoints",
                      kMaxSavepointCount);
     }
-    savepoints_.push_back({name, get_transaction().get_steps().size(), settings_});
+    savepoints_.push_back(
+        {name, ++last_savepoint_number_, get_transaction().get_steps().size(), settings_});
     return "SAVEPOINT";
   }
   const auto savepoint =
@@ -58,12 +62,14 @@ std::string SqlSession::execute_savepoint_command(std::string_view kind, const s
     throw SqlError(sqlstate::kInvalidSavepoint, "savepoint \"{}\" does not exist", name);
   }
   if (kind == "RELEASE") {
+    settings_.restore_access_mode(savepoint->settings);
     savepoints_.erase(savepoint.base() - 1, savepoints_.end());
     return "RELEASE";
   }
   // After an error in between, only ROLLBACK is possible.
   std::vector<Savepoint> remaining = std::exchange(savepoints_, {});
   remaining.erase(savepoint.base(), remaining.end());
+  channel.close_portals(remaining.back().number);
   get_transaction().roll_back_steps(remaining.back().step_count);
   settings_.restore_values(remaining.back().settings);
   savepoints_ = std::move(remaining);

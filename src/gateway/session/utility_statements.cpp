@@ -108,6 +108,7 @@ std::string SqlSession::execute_discard(const Invocation& invocation) {
     throw SqlError(sqlstate::kActiveTransaction,
                    "DISCARD ALL cannot run inside a transaction block");
   }
+  invocation.channel.close_portals(0);
   invocation.channel.close_statements("");
   settings_.reset_all();
   return "DISCARD ALL";
@@ -117,7 +118,7 @@ std::string SqlSession::execute_close(const Invocation& invocation) {
   if (invocation.statement.node["portalname"]) {
     throw_unsupported("CLOSE other than CLOSE ALL");
   }
-  invocation.channel.close_portals();
+  invocation.channel.close_portals(0);
   return "CLOSE CURSOR ALL";
 }
 

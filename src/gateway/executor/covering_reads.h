@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+
+#include "gateway/executor/step.h"
+
+namespace tessdb::gateway {
+
+// Builds the reads that determine the outcome of a step. Reads of one shape share their template,
+// so the arguments of all calls must outlive the factory.
+class CoveringReadFactory {
+ public:
+  // Reads all rows that the key of `step` covers. For a plain INSERT, only their existence counts.
+  Step make_row_read(const Step& step);
+  Step make_existence_read(const SqlTablePointer& table, PrimaryKey key);
+  // Appends a lookup for each unique key value that `step` has written or, if it has failed, may
+  // have tried to write. `rows` are those of its make_row_read. A lookup returns a primary key.
+  void add_unique_lookups(const Step& step, const ValueRows& rows, std::vector<Step>& lookups);
+
+ private:
+  void add_row_lookups(const SqlTablePointer& table, const std::vector<Value>& row,
+                       std::vector<Step>& lookups);
+
+  std::map<const OperationTemplate*, TemplatePointer> row_reads_;
+  std::map<const SqlTable*, TemplatePointer> existence_reads_;
+  std::map<const UniqueKey*, TemplatePointer> lookups_;
+};
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,109 @@
+"""Compares the replies to sequences of protocol messages with those of PostgreSQL 15."""
+
+import random
+
+import pytest
+
+from gateway.wire_messages import (FLUSH, SYNC, exchange_messages, make_bind, make_execute,
+                                   make_parse, make_query, summarize_replies)
+
+pytestmark = pytest.mark.sanitizer
+
+READ_ROWS = "SELECT id FROM t ORDER BY id"
+
+
+def open_portal(sql=READ_ROWS, portal="p"):
+    return [make_parse(sql), make_bind(portal), SYNC]
+
+
+def fetch_rows(row_limit=0, portal="p"):
+    return [make_execute(portal, row_limit), SYNC]
+
+
+def run_statement(sql):
+    return [make_parse(sql), make_bind(), make_execute()]
+
+
+@pytest.fixture
+def compare_replies(compare):
+    """Return a function that sends batches, each a simple query or a list of messages."""
+    compare.create_tables("CREATE TABLE t (id int PRIMARY KEY)",
+                          "INSERT INTO t VALUES (1), (2), (3), (4)")
+
+    def send_batches(*batches):
+        for index, batch in enumerate(batches):
+            messages = [make_query(batch)] if isinstance(batch, str) else batch
+            expected, actual = (summarize_replies(exchange_messages(connection, messages))
+                                for connection in compare.connections)
+            assert actual == expected, batches[:index + 1]
+
+    return send_batches
+
+
+SCENARIOS = {
+    "rollback_to_closes_later_portals": [
+        "SAVEPOINT a", "INSERT INTO t VALUES (5)", open_portal(), fetch_rows(1), "ROLLBACK TO a",
+        fetch_rows()],
+    "released_portal_belongs_to_the_outer_savepoint": [
+        "SAVEPOINT a; SAVEPOINT b", open_portal(), "RELEASE b; SAVEPOINT c; ROLLBACK TO c",
+        fetch_rows(1), "ROLLBACK TO a", fetch_rows()],
+    "rows_are_those_at_the_bind": [open_portal(), "DELETE FROM t", fetch_rows()],
+    "rows_are_those_at_the_bind_within_a_batch": [
+        [*open_portal()[:2], *run_statement("DELETE FROM t"), *fetch_rows()]],
+    "portal_outlives_an_error_in_a_later_savepoint": [
+        open_portal(), fetch_rows(1), "SAVEPOINT a", "INSERT INTO t VALUES (1)", fetch_rows(1),
+        "ROLLBACK TO a", fetch_rows(1)],
+    "error_of_a_query_is_reported_by_its_execute": [
+        open_portal("SELECT 1 / (id - 1) FROM t WHERE id = 1"), "DELETE FROM t", "SAVEPOINT a",
+        fetch_rows(), "ROLLBACK TO a", fetch_rows()],
+    "commit_closes_portals": [open_portal(), "COMMIT; BEGIN", fetch_rows()],
+    "simple_query_closes_the_unnamed_portal": [
+        open_portal(portal=""), "SELECT 1", fetch_rows(portal="")],
+    "failed_transaction_refuses_bind_and_describe": [
+        [make_parse(READ_ROWS, "s"), make_bind("p", "s"), SYNC], "SELECT 1 / 0",
+        [make_bind("q", "s"), SYNC], [(b"D", b"Ss\0"), SYNC], [(b"D", b"Pp\0"), SYNC],
+        fetch_rows()],
+    "finished_write_cannot_run_again": [
+        open_portal("INSERT INTO t VALUES (5)"), fetch_rows(), fetch_rows()],
+    "finished_utility_cannot_run_again": [open_portal("SAVEPOINT a"), fetch_rows(), fetch_rows()],
+    "tag_counts_the_rows_of_one_execute": [
+        open_portal(), fetch_rows(3), fetch_rows(3), fetch_rows(),
+        open_portal("INSERT INTO t VALUES (5), (6) RETURNING id", "q"),
+        *[fetch_rows(1, "q")] * 4, open_portal("SHOW TimeZone", "r"), *[fetch_rows(0, "r")] * 2],
+}
+
+
+@pytest.mark.parametrize("name", SCENARIOS)
+def test_portal_in_a_transaction_block(compare_replies, name):
+    compare_replies("BEGIN", *SCENARIOS[name], "COMMIT", READ_ROWS)
+
+
+def test_random_portals_and_savepoints(compare_replies):
+    generator = random.Random(1)
+    for _ in range(100):
+        batches = ["BEGIN; SAVEPOINT a", READ_ROWS]
+        for _ in range(20):
+            portal, savepoint = generator.choice(["", "p", "q"]), generator.choice("aab")
+            key = generator.randrange(8)
+            sql = generator.choice([
+                READ_ROWS, READ_ROWS, f"INSERT INTO t VALUES ({key})", "CLOSE ALL",
+                f"DELETE FROM t WHERE id = {key}", f"SAVEPOINT {savepoint}", "RELEASE b",
+                f"ROLLBACK TO {savepoint}", f"ROLLBACK TO {savepoint}"])
+            batches.append(generator.choice([
+                sql, [*run_statement(sql), (b"C", b"P\0"), SYNC], open_portal(portal=portal),
+                fetch_rows(generator.randrange(3), generator.choice("pq"))]))
+        compare_replies(*batches, "COMMIT")
+
+
+def test_portal_ignores_a_later_commit_of_another_session(connection, connect):
+    exchange_messages(connection, [make_query("BEGIN")])
+    exchange_messages(connection, open_portal("SELECT id FROM account"))
+    connect().execute("DELETE FROM account")
+    assert (b"C", b"SELECT 2\0") in exchange_messages(connection, fetch_rows())
+
+
+@pytest.mark.parametrize("separator", [[SYNC], [FLUSH], []])
+@pytest.mark.parametrize("last_key", [1, 6])
+def test_copy_belongs_to_the_transaction_of_its_batch(compare_replies, separator, last_key):
+    compare_replies([*run_statement("COPY t FROM STDIN"), *separator, (b"d", b"5\n"), (b"c", b""),
+                     *run_statement(f"INSERT INTO t VALUES ({last_key})"), SYNC], READ_ROWS)

@@ -1,0 +1,118 @@
+"""What a failed or rolled-back statement has revealed is validated like any other result."""
+
+import contextlib
+import random
+
+import psycopg
+import pytest
+from psycopg import errors
+
+pytestmark = pytest.mark.sanitizer
+
+TABLE = "CREATE TABLE t (id int PRIMARY KEY, u int UNIQUE, n int NOT NULL DEFAULT 1 CHECK (n > 0))"
+DELETE_ROW = "DELETE FROM t WHERE id = {a}"
+CHANGE_VALUE = "UPDATE t SET n = 5 WHERE id = {a}"
+TAKE_UNIQUE_VALUE = "UPDATE t SET u = {new} WHERE id = {a}"
+
+
+def run_and_roll_back(connection, sql, error):
+    with pytest.raises(error) if error else contextlib.nullcontext():
+        with connection.transaction(force_rollback=True):
+            connection.execute(sql)
+
+
+def create_key_sets(connection):
+    """Return, for several transactions, the keys of two rows and two keys without a row."""
+    connection.execute(TABLE)
+    connection.execute("CREATE TABLE log (id int PRIMARY KEY)")
+    key_sets = [{"a": key, "b": key + 1, "new": key + 2, "other": key + 3}
+                for key in range(0, 80, 4)]
+    connection.execute("INSERT INTO t VALUES " + ", ".join(
+        "({a}, {a}), ({b}, {b})".format(**keys) for keys in key_sets))
+    return key_sets
+
+
+@pytest.mark.parametrize("sql, error, concurrent_write", [
+    ("INSERT INTO t VALUES ({a})", errors.UniqueViolation, DELETE_ROW),
+    ("INSERT INTO t VALUES ({other}, NULL), ({new}, {a})", errors.UniqueViolation, DELETE_ROW),
+    ("UPDATE t SET u = u - 1 WHERE id = {b}", errors.UniqueViolation, DELETE_ROW),
+    ("UPDATE t SET u = {a} WHERE u = {b}", errors.UniqueViolation, TAKE_UNIQUE_VALUE),
+    ("INSERT INTO t VALUES ({b}) ON CONFLICT (id) DO UPDATE SET u = t.u - 1",
+     errors.UniqueViolation, DELETE_ROW),
+    ("UPDATE t SET n = n - 1 WHERE id = {a}", errors.CheckViolation, CHANGE_VALUE),
+    ("UPDATE t SET n = NULL WHERE u = {a}", errors.NotNullViolation, DELETE_ROW),
+    ("SELECT 1 / (n - 1) FROM t WHERE id = {a}", errors.DivisionByZero, CHANGE_VALUE),
+    ("SELECT 1 FROM t WHERE 1 / (id - {a}) = 7", errors.DivisionByZero, DELETE_ROW),
+    ("INSERT INTO t VALUES ({new})", None, "INSERT INTO t VALUES ({new})"),
+    ("INSERT INTO t VALUES ({new}, {new})", None, TAKE_UNIQUE_VALUE),
+    ("UPDATE t SET u = u + 1 WHERE id = {b}", None, TAKE_UNIQUE_VALUE),
+    ("UPDATE t SET u = u + 2 WHERE id = {b}; UPDATE t SET u = u - 1 WHERE id = {b}", None,
+     TAKE_UNIQUE_VALUE),
+])
+def test_commit_aborts_if_the_outcome_would_differ(connect, sql, error, concurrent_write):
+    connection, other = connect(), connect()
+    for keys in create_key_sets(connection):
+        connection.execute("BEGIN; INSERT INTO log VALUES ({a})".format(**keys))
+        run_and_roll_back(connection, sql.format(**keys), error)
+        other.execute(concurrent_write.format(**keys))
+        with pytest.raises(errors.SerializationFailure):
+            connection.execute("COMMIT")
+
+
+def test_two_sessions_cannot_delete_the_row_that_the_other_has_confirmed(connect):
+    sessions = connect(), connect()
+    for keys in create_key_sets(sessions[0]):
+        for session, (confirmed, deleted) in zip(sessions, ["ab", "ba"]):
+            session.execute("BEGIN")
+            run_and_roll_back(session, f"INSERT INTO t VALUES ({keys[confirmed]})",
+                              errors.UniqueViolation)
+            session.execute(f"DELETE FROM t WHERE id = {keys[deleted]}")
+        sessions[0].execute("COMMIT")
+        with pytest.raises(errors.SerializationFailure):
+            sessions[1].execute("COMMIT")
+
+
+@pytest.mark.parametrize("row", ["({a})", "({new}, {a})"])
+def test_duplicate_key_depends_on_no_other_column(connect, row):
+    connection, other = connect(), connect()
+    for keys in create_key_sets(connection):
+        with connection.transaction():
+            run_and_roll_back(connection, f"INSERT INTO t VALUES {row}".format(**keys),
+                              errors.UniqueViolation)
+            connection.execute("UPDATE t SET n = n + 1 WHERE id = %(a)s", keys)
+            other.execute(CHANGE_VALUE.format(**keys))
+        assert other.execute("SELECT n FROM t WHERE id = %(a)s", keys).fetchone() == (6,)
+
+
+def test_large_insertion_is_rolled_back(connect):
+    connection = connect()
+    connection.execute(TABLE)
+    with connection.transaction():
+        for last_record in ("0\t0\n", ""):
+            with (contextlib.suppress(psycopg.IntegrityError),
+                  connection.transaction(force_rollback=True),
+                  connection.cursor().copy("COPY t (id, u) FROM STDIN") as copy):
+                copy.write("".join(f"{key}\t{key}\n" for key in range(15_000)) + last_record)
+        connection.execute("INSERT INTO t VALUES (1, 1)")
+    assert connection.execute("SELECT count(*) FROM t").fetchone() == (1,)
+
+
+@pytest.mark.parametrize("options", ["", "| WITH (partition_key = 'p')"])
+def test_random_errors_in_savepoints_equal_those_of_postgres(compare, options):
+    compare.create_tables("CREATE TABLE t (p int, id char(2), u int UNIQUE, v numeric(3,1), "
+                          f"n int CHECK (n < 3), PRIMARY KEY (p, id), UNIQUE (v, p)) {options}")
+    generator = random.Random(1)
+    templates = [
+        "INSERT INTO t VALUES ({}, {}, {}, {}, 0)", "INSERT INTO t VALUES (1, {}, {}), (2, 1, {})",
+        "INSERT INTO t VALUES ({}, {}, {}) ON CONFLICT (p, id) DO UPDATE SET u = t.u + 1",
+        "INSERT INTO t VALUES ({}, {}, {}) ON CONFLICT (u) DO UPDATE SET n = t.n + 2",
+        "UPDATE t SET u = 4 / {} WHERE p = {} AND id = '1'", "UPDATE t SET v = {} WHERE p = {}",
+        "UPDATE t SET n = n + 1 WHERE u = {}", "UPDATE t SET v = 6 / n WHERE u = {}",
+        "DELETE FROM t WHERE p = {} AND u > {}", "SELECT 1 / (u - {}) FROM t"]
+    for _ in range(40):
+        compare("BEGIN")
+        for _ in range(12):
+            sql = generator.choice(templates).format(*generator.choices([1, 2, 3, 4], k=4))
+            compare("SAVEPOINT a", sql.replace("(4,", "(NULL,"),
+                    generator.choice(["SAVEPOINT a", "SAVEPOINT a", "SELECT 1"]), "ROLLBACK TO a")
+        compare("COMMIT", "SELECT * FROM t")
