@@ -20,6 +20,7 @@ struct CsvOptions {
   std::optional<char> delimiter;
   std::string time_zone;
   std::uint64_t row_limit = UINT64_MAX;
+  bool omits_formula_guard = false;
   bool counts_rows = false;
   std::vector<std::string> summed_columns;
   bool prints_json = false;
@@ -79,7 +80,8 @@ Status print_summary(const Result<transfer::ScanSummary>& summary, const CsvOpti
 
 Status run_export(Client& client, const CsvOptions& options) {
   const Result<transfer::ScanSummary> summary = transfer::export_csv(
-      client, options.selection, options.path, options.delimiter.value_or(','), options.row_limit);
+      client, options.selection, options.path,
+      {options.delimiter.value_or(','), !options.omits_formula_guard}, options.row_limit);
   return options.path == transfer::kStandardStreamPath ? summary.get_status()
                                                        : print_summary(summary, options);
 }
@@ -128,6 +130,8 @@ void add_import_options(CLI::App& command, CsvOptions& options) {
                        options.import_options.conventions.decimal_separator, {".", ","},
                        "Decimal separator of numbers");
   command.add_option("--time-zone", options.time_zone, "Time zone of timestamps without an offset");
+  command.add_flag("--apostrophe-guard", options.import_options.conventions.has_apostrophe_guards,
+                   "Remove an apostrophe before a formula, as the export of 0.2.0 wrote it");
   options.import_options.thread_count =
       std::clamp(static_cast<unsigned>(read_resource_limits().cpu_count), 1U, 8U);
   command.add_option("--threads", options.import_options.thread_count, "Parser threads")
@@ -170,6 +174,8 @@ void add_csv_commands(CLI::App& app) {
         ->add_option("--where", options->selection.filters,
                      "COLUMN OPERATOR VALUE, or COLUMN is [not] null; a row must pass every filter")
         ->allow_extra_args(false);
+    command->add_flag("--no-formula-guard", options->omits_formula_guard,
+                      "Write text unchanged even if a spreadsheet would evaluate it");
   }
   add_import_options(importer, *options);
   add_scan_options(scan, *options);

@@ -50,7 +50,8 @@ Result<CsvConverter> CsvConverter::create(const TableSchema& table,
     converter.is_ignored_.push_back(
         std::ranges::count(ignored_names, normalize_name(name), normalize_name) > 0);
     if (!name.empty() && !converter.is_ignored_.back()) {
-      TESSDB_ASSIGN_OR_RETURN(column, match_column(table, std::string(remove_formula_guard(name))));
+      TESSDB_ASSIGN_OR_RETURN(column,
+                              match_column(table, std::string(converter.remove_guard(name))));
       converter.columns_.back() = std::move(column);
     }
   }
@@ -90,6 +91,12 @@ ConvertedChunk CsvConverter::convert_chunk(const CsvChunk& chunk) const {
   converted.file_error = parse_csv_records(
       chunk.text.get_view(), chunk.first_line, dialect_,
       [&](std::uint64_t line, std::span<const CsvField> fields) {
+        if (is_blank_record(fields)) {
+          if (!accepts_null_row(fields.size())) {
+            return;
+          }
+          ++converted.null_row_count;
+        }
         row.clear();
         arena.clear();
         if (const Status status = convert_record(fields, row, scratch, arena); status.is_ok()) {
@@ -100,6 +107,18 @@ ConvertedChunk CsvConverter::convert_chunk(const CsvChunk& chunk) const {
       });
   find_max_sequence_values(converted);
   return converted;
+}
+
+std::string_view CsvConverter::remove_guard(std::string_view text) const {
+  return conventions_.has_apostrophe_guards ? remove_apostrophe_guard(text)
+                                            : remove_formula_guard(text);
+}
+
+// A record of empty fields is a row, as in COPY. If it cannot be one, it is a blank line.
+bool CsvConverter::accepts_null_row(std::size_t field_count) const {
+  return field_count == columns_.size() && std::ranges::all_of(columns_, [](const auto& column) {
+           return !column || column->is_nullable;
+         });
 }
 
 void CsvConverter::find_max_sequence_values(ConvertedChunk& chunk) const {
@@ -121,9 +140,9 @@ void CsvConverter::find_max_sequence_values(ConvertedChunk& chunk) const {
 Result<ValueView> CsvConverter::convert_field(const ColumnSchema& column, std::string_view text,
                                               Buffer& scratch, ScratchArena& arena) const {
   TESSDB_ASSIGN_OR_RETURN(
-      value, parse_value(column.get_type(),
-                         column.type == ValueType::kText ? remove_formula_guard(text) : text,
-                         conventions_, scratch));
+      value,
+      parse_value(column.get_type(), column.type == ValueType::kText ? remove_guard(text) : text,
+                  conventions_, scratch));
   Status error;
   const ValueView fitted = fit_value(value, column.modifier, arena, error);
   TESSDB_RETURN_IF_ERROR(error);

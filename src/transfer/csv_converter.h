@@ -15,6 +15,7 @@ struct ConvertedChunk {
   std::vector<std::string> row_errors;                      // Each starts with "line N".
   Status file_error;                                        // Ends the import after `rows`.
   std::map<std::string, std::int64_t> max_sequence_values;  // By column.
+  std::uint64_t null_row_count = 0;                         // Of `rows` whose fields are all empty.
 };
 
 // Converts CSV records to rows of a table. Immutable and thread-safe.
@@ -35,6 +36,8 @@ class CsvConverter {
   CsvConverter(CsvDialect dialect, const TextConventions& conventions)
       : dialect_(dialect), conventions_(conventions) {}
 
+  [[nodiscard]] std::string_view remove_guard(std::string_view text) const;
+  [[nodiscard]] bool accepts_null_row(std::size_t field_count) const;
   Status convert_record(std::span<const CsvField> fields, Buffer& row, Buffer& scratch,
                         ScratchArena& arena) const;
   Result<ValueView> convert_field(const ColumnSchema& column, std::string_view text,

@@ -3,26 +3,12 @@
 #include "common/errors.h"
 #include "engine/program/conversion.h"
 #include "engine/program/operators.h"
-#include "text/csv_field.h"
-#include "transfer/formula_guard.h"
 #include "transfer/progress.h"
 #include "transfer/schema_text.h"
 #include "transfer/snapshot_reader.h"
-#include "transfer/value_text.h"
 
 namespace tessdb::transfer {
 namespace {
-
-void append_text_field(Buffer& output, std::string_view text, char delimiter) {
-  std::string guarded;
-  if (needs_formula_guard(text)) {
-    text = guarded = kFormulaGuard + std::string(text);
-  }
-  // A spreadsheet may split the line at another delimiter, and find a formula after it.
-  const bool has_delimiter = std::ranges::any_of(
-      text, [](char byte) { return byte == ',' || byte == ';' || byte == '\t'; });
-  text::append_csv_field(output, text, {delimiter}, text.empty() || has_delimiter);
-}
 
 Result<ScanQuery> build_query(const TableSchema& table, const RowSelection& selection) {
   ScanQuery query;
@@ -51,19 +37,8 @@ Status add_to_sum(Value& sum, ValueView value, ScratchArena& arena) {
 
 }  // namespace
 
-void append_csv_record(Buffer& output, std::span<const ValueView> values, char delimiter) {
-  for (const ValueView& value : values) {
-    if (value.get_type() == ValueType::kText) {
-      append_text_field(output, value.get_string(), delimiter);
-    } else {
-      append_value_text(output, value);
-    }
-    *output.extend(1) = &value == &values.back() ? '\n' : delimiter;
-  }
-}
-
 Result<ScanSummary> export_csv(Client& client, RowSelection selection, const std::string& path,
-                               char delimiter, std::uint64_t row_limit) {
+                               CsvFormat format, std::uint64_t row_limit) {
   TESSDB_ASSIGN_OR_RETURN(table, client.describe_table(selection.table));
   if (selection.columns.empty()) {
     selection.columns = list_column_names(table);
@@ -72,23 +47,29 @@ Result<ScanSummary> export_csv(Client& client, RowSelection selection, const std
   TESSDB_ASSIGN_OR_RETURN(query, build_query(table, selection));
   ScanSummary summary;
   const auto write_snapshot = [&](OutputFile& file) -> Status {
+    TESSDB_ASSIGN_OR_RETURN(writer, CsvWriter::create(table, selection.columns, format));
     TESSDB_ASSIGN_OR_RETURN(cursor, client.open_scan({query}));
     summary = {.epoch = cursor.get_epoch()};
     ProgressPrinter progress("exporting");
     Buffer text;
-    append_csv_record(text, ResultRow(selection.columns.begin(), selection.columns.end()),
-                      delimiter);
+    writer.append_header(text);
     for (bool is_finished = false; !is_finished; text.clear()) {
       TESSDB_ASSIGN_OR_RETURN(page, client.read_scan_page(cursor));
       visit_rows(page, [&](std::span<const ValueView> row) {
         if (summary.row_count < row_limit) {
-          append_csv_record(text, row, delimiter);
+          writer.append_row(text, row);
           ++summary.row_count;
         }
       });
       TESSDB_RETURN_IF_ERROR(file.write(text.get_view()));
       progress.add_rows(page.rows.get_row_count());
       is_finished = page.is_last || summary.row_count == row_limit;
+    }
+    if (const std::uint64_t count = writer.get_guarded_field_count(); count > 0) {
+      fmt::print(stderr,
+                 "{} fields that a spreadsheet would evaluate got a leading apostrophe and tab, "
+                 "which import removes; pass --no-formula-guard for any other program\n",
+                 count);
     }
     return {};
   };

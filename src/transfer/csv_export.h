@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tessdb/client.h"
+#include "transfer/csv_writer.h"
 #include "transfer/stream_file.h"
 
 namespace tessdb::transfer {
@@ -17,14 +18,10 @@ struct ScanSummary {
   std::vector<Value> sums;  // Of the type of their columns, or decimal beyond the range of int64.
 };
 
-// Appends one line. Null is an empty field, and empty text is a pair of quotes. Text that
-// looks like a formula gets kFormulaGuard.
-void append_csv_record(Buffer& output, std::span<const ValueView> values, char delimiter);
-
 // Writes a header and the selected rows of one snapshot. Without columns, it writes all
 // but kRowIdColumn.
 Result<ScanSummary> export_csv(Client& client, RowSelection selection, const std::string& path,
-                               char delimiter, std::uint64_t row_limit = UINT64_MAX);
+                               CsvFormat format, std::uint64_t row_limit = UINT64_MAX);
 
 // Counts the selected rows of one snapshot and sums the selected columns, ignoring nulls.
 Result<ScanSummary> summarize_rows(Client& client, const RowSelection& selection);

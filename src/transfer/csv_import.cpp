@@ -34,6 +34,10 @@ class CsvImport {
     const Status input_status = load_chunks(client, converter, loader);
     const Status load_status = loader.finish();
     report_.counts = loader.get_counts();
+    if (null_row_count_ > 0) {
+      fmt::print(stderr, "{}: read {} lines that have only empty fields as rows of nulls\n", path_,
+                 null_row_count_);
+    }
     TESSDB_RETURN_IF_ERROR(input_status);
     TESSDB_RETURN_IF_ERROR(load_status);
     return report_.rejected_count == 0
@@ -116,6 +120,7 @@ class CsvImport {
           loader.add_row(chunk.rows.get_row(index), chunk.rows.get_number(index)));
     }
     progress_.add_rows(chunk.rows.size());
+    null_row_count_ += chunk.null_row_count;
     return chunk.file_error;
   }
 
@@ -133,6 +138,7 @@ class CsvImport {
   ImportReport& report_;
   CsvReader reader_;
   std::future<void> last_read_end_;
+  std::uint64_t null_row_count_ = 0;
   ProgressPrinter progress_{"importing"};
 };
 

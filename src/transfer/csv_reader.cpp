@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t kMaxHeaderSize = 128 * kKiB;
 constexpr std::size_t kMaxTitleLineCount = 20;
+constexpr std::size_t kMaxLineEndSize = 3;  // CRLF that was written in text mode is CR CR LF.
 // Far above the text of any valid row. It bounds the memory that an unclosed quote can take.
 constexpr std::size_t kMaxRecordSize = 8 * kMiB;
 constexpr std::string_view kUtf8ByteOrderMark = "\xEF\xBB\xBF";
@@ -24,10 +25,26 @@ ByteView consume_through(ByteView& text, char terminator) {
   return prefix;
 }
 
+// Removes and returns the character after a field. Carriage returns belong to a following LF.
+char consume_terminator(ByteView& text, CsvDialect dialect) {
+  if (text.empty()) {
+    return dialect.line_end;
+  }
+  const std::size_t end = text.substr(0, kMaxLineEndSize).find_first_not_of('\r');
+  const bool is_crlf = end != ByteView::npos && end > 0 && text[end] == '\n';
+  const char terminator = is_crlf ? dialect.line_end : text.front();
+  text.remove_prefix(is_crlf ? end + 1 : 1);
+  return terminator;
+}
+
 Result<char> detect_delimiter(ByteView header, std::uint64_t line) {
+  std::string unquoted;
+  for (; !header.empty(); consume_through(header, '"')) {
+    unquoted += consume_through(header, '"');
+  }
   std::string found;
   std::ranges::copy_if(kCommonDelimiters, std::back_inserter(found),
-                       [&](char candidate) { return header.find(candidate) != ByteView::npos; });
+                       [&](char candidate) { return unquoted.find(candidate) != ByteView::npos; });
   if (found.size() > 1) {
     return make_error(ErrorCode::kInvalidArgument,
                       "line {}: the header has both '{}' and '{}'; pass --delimiter", line,
@@ -74,14 +91,11 @@ Status parse_csv_records(ByteView text, std::uint64_t first_line, CsvDialect dia
     }
     fields.push_back(field->has_quotes || !field->text.empty() ? field->text : CsvField());
     line += field->has_quotes ? std::ranges::count(field->text, dialect.line_end) : 0;
-    const char terminator = text.empty() ? dialect.line_end : text.front();
-    text.remove_prefix(text.empty() ? 0 : 1);
+    const char terminator = consume_terminator(text, dialect);
     if (terminator == dialect.delimiter) {
       continue;
     }
-    if (std::ranges::any_of(fields, &CsvField::has_value)) {
-      visit_record(record_line, fields);
-    }
+    visit_record(record_line, fields);
     fields.clear();
     line += terminator == dialect.line_end ? 1 : 0;
     record_line = line;

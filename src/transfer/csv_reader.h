@@ -2,6 +2,7 @@
 
 // CSV syntax: splitting a file into chunks of whole records, and parsing one chunk.
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 #include <span>
@@ -25,7 +26,11 @@ struct CsvChunk {
 using CsvField = std::optional<std::string_view>;
 using CsvRecordVisitor = std::function<void(std::uint64_t line, std::span<const CsvField>)>;
 
-// Visits each record that has a field other than std::nullopt, with the line on which it starts.
+inline bool is_blank_record(std::span<const CsvField> fields) {
+  return std::ranges::none_of(fields, &CsvField::has_value);
+}
+
+// Visits each record with the line on which it starts. A blank line has the one field std::nullopt.
 // Text after a closing quote ends the parsing, because it makes all later record boundaries
 // uncertain.
 Status parse_csv_records(ByteView text, std::uint64_t first_line, CsvDialect dialect,

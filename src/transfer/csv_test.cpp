@@ -1,3 +1,4 @@
+#include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
 #include "transfer/test_tables.h"
@@ -62,24 +63,43 @@ TEST(CsvTest, QuoteWithinAnUnquotedFieldIsText) {
   }
 }
 
+std::string format_text_row(std::string_view text) {
+  Buffer record;
+  CsvWriter::create(make_test_table(), {"id", "full_name"}, {})
+      ->append_row(record, std::vector<ValueView>{1, text});
+  return std::string(record.get_view());
+}
+
 TEST(CsvTest, ExportGuardsFormulasAndImportRemovesTheGuard) {
-  for (const auto& [text, field] :
-       std::vector<std::pair<std::string, std::string>>{{"=1+1", "'=1+1"},
-                                                        {"@SUM(A1)", "'@SUM(A1)"},
-                                                        {"-2+3", "'-2+3"},
-                                                        {"+A1", "'+A1"},
-                                                        {"\t=1", "\"'\t=1\""},
-                                                        {"'=1", "''=1"},
-                                                        {"a;=1", "\"a;=1\""},
-                                                        {"+4917012345", "+4917012345"},
-                                                        {"-1.5", "-1.5"},
-                                                        {"'+49", "'+49"},
-                                                        {"'tis", "'tis"}}) {
-    Buffer record;
-    append_csv_record(record, ResultRow{1, text}, ',');
-    const std::string file = "id,full_name\n1," + field + "\n";
-    EXPECT_EQ("id,full_name\n" + std::string(record.get_view()), file);
-    EXPECT_EQ(convert_csv_text(file)->csv, file);
+  for (const std::string text :
+       {"=1+1", "@SUM(A1)", "-2+3", "+A1", "\t=1", " =1", "'\t=1", "+49-151", "-1 + 1", "+1e3+1",
+        "+1:1", "-(1)", "+1@SUM(A1)", "+1 cmd|' /C calc'!A0", "-1,5+1"}) {
+    const std::string record = "1,\"'\t" + text + "\"\n";
+    EXPECT_EQ(format_text_row(text), record);
+    EXPECT_EQ(convert_csv_text("id,full_name\n" + record)->csv, "id,full_name\n" + record);
+  }
+  EXPECT_EQ(format_text_row("a;=1"), "1,\"a;=1\"\n");
+}
+
+TEST(CsvTest, TextThatIsNoFormulaIsWrittenAndReadUnchanged) {
+  for (const std::string text :
+       {"+4917012345", "-1.5", "-", "+49 151 12345678", "+1 (555) 123-4567",
+        "+4915112345678@ims.my-carrier.net:5060", "-5 dBm", "'+49", "'tis", "'=1", "''=1"}) {
+    const std::string record = "1," + text + "\n";
+    EXPECT_EQ(format_text_row(text), record);
+    EXPECT_EQ(convert_csv_text("id,full_name\n" + record)->csv, "id,full_name\n" + record);
+  }
+}
+
+TEST(CsvTest, RecordOfEmptyFieldsIsARowIfItsColumnsAreNullable) {
+  const TableSchema table{.name = "t", .columns = {{"a"}, {"b;c"}}};
+  for (const std::string line_end : {"\n", "\r\n", "\r", "\r\r\n"}) {
+    const auto convert = [&](const char* text) {
+      return *convert_csv_text(absl::StrReplaceAll(text, {{"\n", line_end}}), 1, table);
+    };
+    EXPECT_EQ(convert("a,\"b;c\"\n,\n\n1,2\n,").csv, "a,\"b;c\"\n,\n1,2\n,\n");
+    EXPECT_EQ(convert("a\n\n1\n\n").csv, "a\n\n1\n\n");
+    EXPECT_THAT(convert("a\n\n1\n\n").lines, ElementsAre(2, 3, 4));
   }
 }
 

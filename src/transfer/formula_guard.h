@@ -1,25 +1,21 @@
 #pragma once
 
-// A spreadsheet evaluates a field that looks like a formula, even in quotes. An apostrophe in front
-// keeps it text.
+// A spreadsheet evaluates a field that is a formula, even in quotes. A guard in front keeps it
+// text. See journal/csv_values.md.
 
 #include <string_view>
 
 namespace tessdb::transfer {
 
-inline constexpr char kFormulaGuard = '\'';
+// The tab distinguishes the guard from an apostrophe that is part of another program's value.
+inline constexpr std::string_view kFormulaGuard = "'\t";
 
-// Returns true for a formula, also after apostrophes, so that guarding is reversible. A signed
-// number, such as a phone number, is not a formula.
-inline bool needs_formula_guard(std::string_view text) {
-  text.remove_prefix(std::min(text.find_first_not_of("' \t\r\n"), text.size()));
-  const bool has_sign = text.starts_with('+') || text.starts_with('-');
-  return text.starts_with('=') || text.starts_with('@') ||
-         (has_sign && text.find_first_not_of("0123456789.", 1) != std::string_view::npos);
-}
+// Returns true if a spreadsheet may evaluate `text`. Leading guards are ignored, so that
+// remove_formula_guard reverses the guarding of any text.
+bool needs_formula_guard(std::string_view text);
+std::string_view remove_formula_guard(std::string_view text);
 
-inline std::string_view remove_formula_guard(std::string_view text) {
-  return text.substr(text.starts_with(kFormulaGuard) && needs_formula_guard(text) ? 1 : 0);
-}
+// Reverses the guarding of release 0.2.0, which wrote an apostrophe without a tab.
+std::string_view remove_apostrophe_guard(std::string_view text);
 
 }  // namespace tessdb::transfer

@@ -117,7 +117,7 @@ std::optional<std::string> format_default(const ColumnSchema& column) {
     return std::string(computed != std::end(kComputedDefaults) ? computed->text : "(computed)");
   }
   Buffer text;
-  append_value_text(text, column.default_value);
+  append_value_text(text, column.default_value, column.modifier.variant);
   return column.default_value.is_null() ? std::nullopt
                                         : std::optional(std::string(text.get_view()));
 }

@@ -3,9 +3,10 @@
 // Shared by the unit tests and the fuzz targets.
 
 #include "common/errors.h"
+#include "tessdb/result_set.h"
 #include "transfer/backup_file.h"
 #include "transfer/csv_converter.h"
-#include "transfer/csv_export.h"
+#include "transfer/csv_writer.h"
 
 namespace tessdb::transfer {
 
@@ -26,21 +27,21 @@ struct ConvertedFile {
   std::vector<std::string> row_errors;
 };
 
-inline Result<ConvertedFile> convert_csv_text(ByteView text, std::size_t chunk_size = kKiB) {
+inline Result<ConvertedFile> convert_csv_text(ByteView text, std::size_t chunk_size = kKiB,
+                                              const TableSchema& table = make_test_table()) {
   InputFile file = InputFile::open_memory(text);
   CsvReader reader(file, chunk_size);
   std::optional<CsvConverter> created;
   TESSDB_RETURN_IF_ERROR(reader.read_header({}, [&](const auto& header, CsvDialect dialect) {
-    TESSDB_ASSIGN_OR_RETURN(converter,
-                            CsvConverter::create(make_test_table(), header, dialect, {}));
+    TESSDB_ASSIGN_OR_RETURN(converter, CsvConverter::create(table, header, dialect, {}));
     created = converter;
     return Status();
   }));
   const CsvConverter& converter = *created;
-  const std::vector<std::string> names = converter.list_column_names();
-  ResultRow values(names.begin(), names.end());
+  CsvWriter writer = *CsvWriter::create(table, converter.list_column_names(), {});
+  std::vector<ValueView> values;
   Buffer csv;
-  append_csv_record(csv, values, ',');
+  writer.append_header(csv);
   ConvertedFile result;
   while (true) {
     TESSDB_ASSIGN_OR_RETURN(chunk, reader.read_chunk());
@@ -53,7 +54,7 @@ inline Result<ConvertedFile> convert_csv_text(ByteView text, std::size_t chunk_s
     std::ranges::copy(converted.row_errors, std::back_inserter(result.row_errors));
     for (std::size_t index = 0; index < converted.rows.size(); ++index) {
       decode_values(converted.rows.get_row(index), values);
-      append_csv_record(csv, values, ',');
+      writer.append_row(csv, values);
       result.lines.push_back(converted.rows.get_number(index));
     }
   }

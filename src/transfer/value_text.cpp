@@ -3,6 +3,7 @@
 #include <absl/time/civil_time.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "common/errors.h"
 #include "engine/program/conversion.h"
@@ -45,8 +46,8 @@ Result<ValueView> store_value(const Result<Value>& value, Buffer& scratch) {
   return ValueView(value->get_type(), scratch.get_view());
 }
 
-// `type` is double or decimal.
-Result<ValueView> parse_fraction(ValueType type, std::string_view text,
+// `type` is real, double or decimal.
+Result<ValueView> parse_fraction(const ColumnType& type, std::string_view text,
                                  std::optional<char> decimal_separator, Buffer& scratch) {
   std::string normalized(text);
   if (decimal_separator == ',') {
@@ -54,7 +55,11 @@ Result<ValueView> parse_fraction(ValueType type, std::string_view text,
     std::ranges::replace(normalized, ',', '.');
   }
   std::optional<ValueView> number;
-  if (type == ValueType::kDouble) {
+  // A real that is parsed as a double would be rounded twice.
+  if (float real = 0; type.modifier.variant == TypeVariant::kFloat32 &&
+                      text::parse_number(normalized, real) == std::errc()) {
+    number = static_cast<double>(real);
+  } else if (type.type == ValueType::kDouble) {
     if (double parsed = 0; text::parse_number(normalized, parsed) == std::errc()) {
       number = parsed;
     }
@@ -63,9 +68,10 @@ Result<ValueView> parse_fraction(ValueType type, std::string_view text,
     number = *decimal;
   }
   if (!number) {
-    return make_parse_error(text, fmt::format("a {} without digit grouping, with '{}' as its "
-                                              "--decimal-separator",
-                                              to_string(type), decimal_separator.value_or('.')));
+    return make_parse_error(text,
+                            fmt::format("a {} without digit grouping, with '{}' as its "
+                                        "--decimal-separator",
+                                        to_string(type.type), decimal_separator.value_or('.')));
   }
   if (!decimal_separator && is_period_ambiguous(text)) {
     return make_parse_error(text, "--decimal-separator, because the period may group digits");
@@ -133,7 +139,7 @@ Result<ValueView> parse_value(const ColumnType& type, std::string_view text,
       return parse_integer(text);
     case ValueType::kDouble:
     case ValueType::kDecimal:
-      return parse_fraction(type.type, text, conventions.decimal_separator, scratch);
+      return parse_fraction(type, text, conventions.decimal_separator, scratch);
     case ValueType::kTimestamp:
     case ValueType::kDate:
       return parse_datetime(type, text, conventions);
@@ -157,7 +163,7 @@ Result<ValueView> parse_value(const ColumnType& type, std::string_view text,
   return make_parse_error(text, "UTF-8 without a zero byte; convert other encodings with iconv");
 }
 
-void append_value_text(Buffer& output, ValueView value) {
+void append_value_text(Buffer& output, ValueView value, TypeVariant variant) {
   switch (value.get_type()) {
     case ValueType::kNull:
       return;
@@ -169,11 +175,17 @@ void append_value_text(Buffer& output, ValueView value) {
       return text::append_bytes_text(output, value.get_string());
     case ValueType::kTimestamp:
     case ValueType::kDate:
-      return output.append(
-          text::format_datetime(value, text::TimeStyle::kUniversal, absl::UTCTimeZone()));
+      return output.append(text::format_datetime(value,
+                                                 variant == TypeVariant::kLocalTimestamp
+                                                     ? text::TimeStyle::kLocal
+                                                     : text::TimeStyle::kUniversal,
+                                                 absl::UTCTimeZone()));
+    case ValueType::kDouble:
+      return output.append(variant == TypeVariant::kFloat32 && std::isfinite(value.get_double())
+                               ? fmt::to_string(static_cast<float>(value.get_double()))
+                               : to_string(value));
     case ValueType::kBool:
     case ValueType::kInt64:
-    case ValueType::kDouble:
       return output.append(to_string(value));
   }
 }

@@ -17,6 +17,8 @@ struct TextConventions {
   std::optional<char> decimal_separator = '.';
   // For timestamps without an offset, which are rejected if it is unknown.
   std::optional<absl::TimeZone> time_zone{};
+  // Whether the formulas of a CSV file are guarded by an apostrophe alone.
+  bool has_apostrophe_guards = false;
 };
 
 // The result refers to `text` or to `scratch`. An error names the value and the expected form.
@@ -24,6 +26,7 @@ Result<ValueView> parse_value(const ColumnType& type, std::string_view text,
                               const TextConventions& conventions, Buffer& scratch);
 
 // Appends a form that parse_value reads back exactly; nothing for null.
-void append_value_text(Buffer& output, ValueView value);
+void append_value_text(Buffer& output, ValueView value,
+                       TypeVariant variant = TypeVariant::kDefault);
 
 }  // namespace tessdb::transfer

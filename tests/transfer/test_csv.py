@@ -161,9 +161,9 @@ def test_import_obeys_the_definition_of_a_sql_table(cluster):
                                 "WHERE code = 'ab'").strip() == "ab  |2024-01-31 12:30:00|t"
 
         gateway.run_psql("CREATE TABLE log (line text)")
-        assert import_rows("log", "line\n'=1+1\n'=1+1\n").returncode == 0
+        assert import_rows("log", "line\n=1+1\n=1+1\n").returncode == 0
         assert gateway.run_psql("SELECT * FROM log").split() == ["=1+1", "=1+1"]
-        assert cluster.run_command("export", "log", "-").stdout == "line\n'=1+1\n'=1+1\n"
+        assert cluster.run_command("export", "log", "-").stdout == "line\n" + 2 * "\"'\t=1+1\"\n"
 
 
 def test_import_advances_a_sequence_and_sums_decimals_exactly(shared_cluster):
