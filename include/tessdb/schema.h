@@ -35,7 +35,8 @@ struct UniqueKeySchema {
   // Forbids nulls in `columns`. At most one key of a table whose primary key is kRowIdColumn has
   // it.
   bool is_primary = false;
-  bool is_ready = true;  // False while the key is being built. It is ignored in an argument.
+  bool is_ready = true;      // False while the key is being built. It is ignored in an argument.
+  std::string annotation{};  // Stored, but not interpreted.
 };
 
 // Orders the rows of a table by `columns`, with nulls last, and then by primary key.

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "client/client_components.h"
+#include "common/errors.h"
 
 namespace tessdb {
 namespace {
@@ -17,6 +18,15 @@ bool is_interruption(ErrorCode code) {
   constexpr std::array kCodes{kOverloaded,     kUnavailable, kDeadlineExceeded,
                               kOutcomeUnknown, kAborted,     kSchemaChanged};
   return std::ranges::count(kCodes, code) > 0;
+}
+
+// Returns std::nullopt if `built` was dropped, even if another definition has taken its name.
+template <typename Element>
+std::optional<TableId> find_built_id(const Element& built, const std::vector<Element>& elements,
+                                     const std::vector<TableId>& ids) {
+  const auto match = std::ranges::find_if(
+      elements, [&](const Element& element) { return has_same_definition(element, built); });
+  return match == elements.end() ? std::nullopt : std::optional(ids[match - elements.begin()]);
 }
 
 class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
@@ -57,18 +67,16 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
       const TableSchema& schema = (*table)->schema;
       const TableIds ids = (*table)->list_ids();
       primary_key_ = schema.primary_key;
-      if (const auto key = std::ranges::find(schema.unique_keys, name_, &UniqueKeySchema::name);
-          key != schema.unique_keys.end()) {
-        id_ = ids.unique_keys[key - schema.unique_keys.begin()];
-        return open_scan();
-      }
-      if (const auto index = std::ranges::find(schema.indexes, name_, &IndexSchema::name);
-          index != schema.indexes.end()) {
-        id_ = ids.indexes[index - schema.indexes.begin()];
-        return probe_index();
+      const auto* addition = std::get_if<AddUniqueKey>(&start_);
+      id_ = addition != nullptr
+                ? find_built_id(addition->key, schema.unique_keys, ids.unique_keys)
+                : find_built_id(std::get<CreateIndex>(start_).index, schema.indexes, ids.indexes);
+      if (id_) {
+        return addition != nullptr ? open_scan() : probe_index();
       }
     }
-    finish_build();  // It reports what was dropped.
+    callback_(TransactionResult(
+        make_error(ErrorCode::kNotFound, "index '{}' was dropped while it was built", name_)));
   }
 
   // Each replica builds an index in the background. A read fails until all primaries have.
@@ -165,7 +173,7 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
   }
 
   void finish_build() {
-    change_schema(FinishIndex{table_, name_, id_},
+    change_schema(FinishIndex{table_, name_, *id_},
                   [self = shared_from_this()](const TransactionResult& result) {
                     is_interruption(result.get_code())
                         ? self->continue_build(result.get_status(), &IndexBuilder::finish_build,
@@ -174,8 +182,12 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
                   });
   }
 
+  // Another client may have finished the same build, or have given the name to another index.
   void abandon_build(const Status& cause) {
-    change_schema(DropIndex{table_, name_},
+    if (!id_) {
+      return callback_(TransactionResult(cause));
+    }
+    change_schema(DropIndex{table_, name_, id_},
                   [callback = callback_, cause](const TransactionResult&) {
                     callback(TransactionResult(cause));
                   });
@@ -187,7 +199,7 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
   const std::string table_;
   const std::string name_;
   const TransactionCallback callback_;
-  TableId id_;
+  std::optional<TableId> id_;
   std::uint32_t interruption_count_ = 0;
 
   // The backfill of a unique key.

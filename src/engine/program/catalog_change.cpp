@@ -53,6 +53,16 @@ struct ChangeDescriber {
 
 }  // namespace
 
+bool has_same_definition(const IndexSchema& left, const IndexSchema& right) {
+  return left.name == right.name && left.columns == right.columns &&
+         encode_to_string(left.predicate) == encode_to_string(right.predicate);
+}
+
+bool has_same_definition(const UniqueKeySchema& left, const UniqueKeySchema& right) {
+  return left.name == right.name && left.columns == right.columns &&
+         left.is_primary == right.is_primary;
+}
+
 std::string describe_change(const CatalogChange& change) {
   return std::visit(ChangeDescriber(), change);
 }

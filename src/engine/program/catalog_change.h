@@ -55,6 +55,8 @@ struct DropIndex {
   static constexpr bool kIsExtensible = true;
   std::string table;
   std::string name;
+  // Set by a failed build. Fails with kNotFound unless the index has this ID and is not ready.
+  std::optional<TableId> unfinished_id{};
 };
 
 // Replaces the table by an empty one with new IDs.
@@ -79,6 +81,10 @@ struct ReplaceTables {
 using CatalogChange =
     std::variant<CreateTable, DropTable, AddColumn, CreateIndex, AddUniqueKey, FinishIndex,
                  DropIndex, TruncateTable, FinishRestore, ReplaceTables>;
+
+// Both ignore is_ready and annotations.
+bool has_same_definition(const IndexSchema& left, const IndexSchema& right);
+bool has_same_definition(const UniqueKeySchema& left, const UniqueKeySchema& right);
 
 // Returns one line for the server's log, with names escaped and shortened.
 std::string describe_change(const CatalogChange& change);

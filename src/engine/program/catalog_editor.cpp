@@ -15,6 +15,14 @@ std::optional<std::size_t> find_name(const std::vector<Element>& elements, std::
                                  : std::optional<std::size_t>(match - elements.begin());
 }
 
+// Omits the annotations of keys, which a client of an earlier release drops from a copied schema.
+std::string encode_definition(TableSchema schema) {
+  for (UniqueKeySchema& key : schema.unique_keys) {
+    key.annotation.clear();
+  }
+  return encode_to_string(schema);
+}
+
 // Each handler edits a copy of one table's definition, and then builds the table from it.
 class CatalogEditor {
  public:
@@ -79,7 +87,12 @@ class CatalogEditor {
   }
 
   Status operator()(const DropIndex& change) {
-    return edit_index(change.table, change.name, [](auto& elements, auto& ids, std::size_t index) {
+    return edit_index(change.table, change.name, [&](auto& elements, auto& ids, std::size_t index) {
+      if (change.unfinished_id &&
+          (elements[index].is_ready || ids[index] != *change.unfinished_id)) {
+        return make_error(ErrorCode::kNotFound,
+                          "another client has finished or replaced index '{}'", change.name);
+      }
       elements.erase(elements.begin() + index);
       ids.erase(ids.begin() + index);
       return Status();
@@ -114,14 +127,15 @@ class CatalogEditor {
  private:
   Status replace_table(const TableReplacement& replacement) {
     TESSDB_RETURN_IF_ERROR(load_table(replacement.table));
-    const std::string definition = encode_to_string(schema_);
+    TableSchema replaced = schema_;
     const TableId sequences = ids_.sequences;
     TESSDB_RETURN_IF_ERROR(load_table(replacement.source));
     schema_.name = replacement.table;
-    if (encode_to_string(schema_) != definition) {
+    if (encode_definition(schema_) != encode_definition(replaced)) {
       return make_error(ErrorCode::kConflict, "tables '{}' and '{}' have different definitions",
                         replacement.table, replacement.source);
     }
+    schema_ = std::move(replaced);
     ids_.sequences = sequences;
     tables_.erase(replacement.source);
     return store_table();
@@ -170,7 +184,7 @@ class CatalogEditor {
     }
     added.is_ready = false;
     if (const auto index = find_name(elements, added.name);
-        index && encode_to_string(elements[*index]) == encode_to_string(added)) {
+        index && !elements[*index].is_ready && has_same_definition(elements[*index], added)) {
       return {};
     }
     elements.push_back(std::move(added));

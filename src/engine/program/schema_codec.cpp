@@ -25,6 +25,7 @@ struct StoredUniqueKey {
   std::vector<std::string> columns;
   bool is_primary = false;
   bool is_ready = true;
+  std::string annotation;
 };
 
 struct StoredIndex {
@@ -76,12 +77,13 @@ void Codec<ColumnSchema>::read(Decoder& input, ColumnSchema& value) {
 }
 
 void Codec<UniqueKeySchema>::write(Buffer& output, const UniqueKeySchema& value) {
-  encode(output, StoredUniqueKey{value.name, value.columns, value.is_primary, value.is_ready});
+  encode(output, StoredUniqueKey{value.name, value.columns, value.is_primary, value.is_ready,
+                                 value.annotation});
 }
 
 void Codec<UniqueKeySchema>::read(Decoder& input, UniqueKeySchema& value) {
   const auto stored = input.read<StoredUniqueKey>();
-  value = {stored.name, stored.columns, stored.is_primary, stored.is_ready};
+  value = {stored.name, stored.columns, stored.is_primary, stored.is_ready, stored.annotation};
 }
 
 void Codec<IndexSchema>::write(Buffer& output, const IndexSchema& value) {

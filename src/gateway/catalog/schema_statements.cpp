@@ -20,6 +20,36 @@ std::string choose_index_name(const SchemaCache& schema, const SqlTable& table,
   return name;
 }
 
+const UniqueKeySchema* find_key_schema(const SqlTable& table, std::string_view name) {
+  const std::vector<UniqueKeySchema>& keys = table.get_schema().unique_keys;
+  const auto key = std::ranges::find(keys, name, &UniqueKeySchema::name);
+  return key == keys.end() ? nullptr : &*key;
+}
+
+bool has_key_constraint(const SqlTable& table, std::string_view name) {
+  const UniqueKeySchema* key = find_key_schema(table, name);
+  if (key == nullptr) {
+    return !table.has_hidden_key() && name == table.get_primary_key_name() &&
+           std::ranges::count(table.get_schema().indexes, name, &IndexSchema::name) == 0;
+  }
+  // The library and earlier releases store no annotation, so a generated name is the only evidence.
+  const bool has_generated_name =
+      name.starts_with(table.get_name() + "_") && name.ends_with("_key");
+  return key->annotation.empty() ? key->is_primary || has_generated_name
+                                 : key->annotation == kConstraintAnnotation;
+}
+
+void reject_constraint_index(const SchemaCache& schema, std::string_view name) {
+  for (const auto& [table_name, table] : schema.get_tables()) {
+    if (has_key_constraint(*table, name)) {
+      throw SqlError(sqlstate::kDependentObjectsStillExist,
+                     "cannot drop index {0} because constraint {0} on table {1} requires it", name,
+                     table_name)
+          .with_hint("Use ALTER TABLE ... DROP CONSTRAINT instead.");
+    }
+  }
+}
+
 AddUniqueKey translate_added_key(const ParseNode& constraint, const SqlTable& table,
                                  const SchemaCache& schema) {
   const std::string_view kind = constraint.get_text("contype");
@@ -29,6 +59,7 @@ AddUniqueKey translate_added_key(const ParseNode& constraint, const SqlTable& ta
   constraint.allow_fields({"contype", "conname", "keys"});
   UniqueKeySchema key{std::string(constraint.get_text("conname")), constraint.get_names("keys"),
                       kind == "CONSTR_PRIMARY"};
+  key.annotation = kConstraintAnnotation;
   std::ignore = table.resolve_columns(key.columns);
   if (key.is_primary && (!table.has_hidden_key() ||
                          table.get_primary_key_columns() != table.definition->key_columns)) {
@@ -67,7 +98,14 @@ Definition translate_alteration(const ParseNode& statement, const SchemaCache& s
         (!table->has_hidden_key() && name == table->get_primary_key_name())) {
       throw_unsupported("DROP CONSTRAINT of a CHECK, or of the primary key of CREATE TABLE");
     }
-    definition.change = DropIndex{table->get_name(), name};
+    if (const UniqueKeySchema* key = find_key_schema(*table, name);
+        key != nullptr && key->annotation != kIndexAnnotation) {
+      definition.change = DropIndex{table->get_name(), name};
+    } else if (!definition.is_optional) {
+      throw SqlError(sqlstate::kUndefinedObject,
+                     "constraint \"{}\" of relation \"{}\" does not exist", name,
+                     table->get_name());
+    }
   }
   return definition;
 }
@@ -106,7 +144,9 @@ Definition translate_index(const ParseNode& statement, const SchemaCache& schema
       throw SqlError(sqlstate::kDuplicateTable, "relation \"{}\" already exists", index.name);
     }
   } else if (statement["unique"]) {
-    definition.change = AddUniqueKey{table->get_name(), {index.name, index.columns}};
+    definition.change = AddUniqueKey{
+        table->get_name(),
+        {.name = index.name, .columns = index.columns, .annotation = kIndexAnnotation}};
   } else {
     definition.change = CreateIndex{table->get_name(), std::move(index)};
   }
@@ -144,7 +184,10 @@ Definition translate_removal(const ParseNode& statement, const SchemaCache& sche
   const std::string name = get_dropped_name(objects[0]);
   if (kind == "TABLE") {
     definition.change = DropTable{name};
-  } else if (const SqlTablePointer owner = schema.find_index_owner(name)) {
+    return definition;
+  }
+  reject_constraint_index(schema, name);
+  if (const SqlTablePointer owner = schema.find_index_owner(name)) {
     definition.change = DropIndex{owner->get_name(), name};
   } else if (!definition.is_optional) {
     throw SqlError(sqlstate::kUndefinedObject, "index \"{}\" does not exist", name);

@@ -145,7 +145,9 @@ class TableBuilder {
       schema_.primary_key = constraint.columns;
       schema_.annotation = constraint.node.get_text("conname");
     } else if (kind == "UNIQUE") {
-      schema_.unique_keys.push_back({choose_name(constraint, "key"), constraint.columns});
+      schema_.unique_keys.push_back({.name = choose_name(constraint, "key"),
+                                     .columns = constraint.columns,
+                                     .annotation = kConstraintAnnotation});
     } else if (kind != "CHECK") {
       throw_unsupported(kind == "FOREIGN"
                             ? "FOREIGN KEY"

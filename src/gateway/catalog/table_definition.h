@@ -8,6 +8,10 @@
 
 namespace tessdb::gateway {
 
+// The annotation of a unique key tells whether a constraint or CREATE UNIQUE INDEX has defined it.
+inline constexpr const char* kConstraintAnnotation = "constraint";
+inline constexpr const char* kIndexAnnotation = "index";
+
 // `statement` is a CreateStmt.
 TableSchema translate_table(const ParseNode& statement, const FormatContext& time);
 AddColumn translate_added_column(const ParseNode& definition, std::string table,

@@ -1,0 +1,83 @@
+#include "client/test_fixture.h"
+
+namespace tessdb {
+namespace {
+
+// The client builds the unique key `key_`, and the test plays a second client.
+class IndexBuilderTest : public ClientCoreFixture {
+ protected:
+  void start_build() {
+    client->add_unique_key_async(
+        "account", key_, [this](const TransactionResult& result) { results_.push_back(result); });
+  }
+
+  // Applies the client's schema change, and then `later_changes`, before the client gets its reply.
+  void answer_schema_change(const std::vector<CatalogChange>& later_changes = {}) {
+    const auto request = take_send<SchemaChangeRequest>();
+    const Result<Catalog> changed =
+        catalog.apply_change(decode<CatalogChange>(request->change.bytes).value());
+    catalog = changed.is_ok() ? *changed : catalog;
+    for (const CatalogChange& change : later_changes) {
+      change_schema(change);
+    }
+    deliver(request.receiver, ExecuteReply{.request_id = request->header.request_id,
+                                           .epoch = epochs.announced,
+                                           .status = changed.get_status()});
+  }
+
+  void fail_build() {
+    run_for();
+    for (const auto& request : take_messages<OpenScanRequest>()) {
+      deliver(request.receiver, Refusal{request->header.request_id,
+                                        RefusalReason::kInvalid,
+                                        {ErrorCode::kOutOfMemory, "refused"},
+                                        {},
+                                        epochs.announced});
+    }
+    answer_schema_change();
+    EXPECT_THAT(get_codes(), testing::ElementsAre(ErrorCode::kOutOfMemory));
+  }
+
+  [[nodiscard]] std::vector<TableId> list_key_ids() const {
+    return (*catalog.find_table("account"))->list_ids().unique_keys;
+  }
+
+  const UniqueKeySchema key_{"key", {"balance"}};
+};
+
+TEST_F(IndexBuilderTest, FailedBuildDropsItsKey) {
+  start_build();
+  answer_schema_change();
+  fail_build();
+  EXPECT_EQ(list_key_ids().size(), 1);
+}
+
+TEST_F(IndexBuilderTest, FailedBuildKeepsAKeyThatAnotherClientHasFinished) {
+  start_build();
+  answer_schema_change();
+  change_schema(FinishIndex{"account", "key", list_key_ids().back()});
+  fail_build();
+  EXPECT_EQ(list_key_ids().size(), 2);
+}
+
+TEST_F(IndexBuilderTest, FailedBuildKeepsALaterBuildOfTheSameName) {
+  start_build();
+  answer_schema_change();
+  run_for();
+  change_schema(DropIndex{"account", "key"});
+  change_schema(AddUniqueKey{"account", key_});
+  fail_build();
+  EXPECT_EQ(list_key_ids().size(), 2);
+}
+
+TEST_F(IndexBuilderTest, BuildDoesNotAdoptAnotherDefinitionOfTheSameName) {
+  start_build();
+  answer_schema_change(
+      {DropIndex{"account", "key"}, AddUniqueKey{"account", {"key", {"id", "balance"}}}});
+  run_for();
+  EXPECT_THAT(get_codes(), testing::ElementsAre(ErrorCode::kNotFound));
+  EXPECT_EQ(list_key_ids().size(), 2);
+}
+
+}  // namespace
+}  // namespace tessdb
