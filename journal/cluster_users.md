@@ -41,4 +41,14 @@ forever, so it is recorded at the Challenge.
 
 The resolver returned its old address and refreshed it for the next call, so a client that had been idle dialed
 every node at an outdated address and took the mismatches for rejections. A dial now waits up to 20 ms for a lookup,
-and a wrong host is a transient failure. c-ares does not use NSS modules, so names must be in DNS or `/etc/hosts`.
+and a wrong host is a transient failure.
+
+The lookups first used c-ares, to avoid threads. That was wrong: it is a second interpretation of `resolv.conf`, and a
+node's listener used glibc's. c-ares 1.18.1 fails with the `search .` of systemd-resolved, waited 5 s for a first name
+server whose port is closed, and ignores NSS modules. Each lookup now calls `getaddrinfo` on its own thread.
+`getaddrinfo_a` or one resolver thread would queue all names behind a slow one.
+
+That alone failed with a first name server that drops packets, because glibc then takes 5 s for each lookup too:
+`status` reported all nodes as down after 1 s, and a node was excluded because its worker had to repeat a lookup that
+its control thread had finished. So the threads of a process share their last known addresses, and a client resolves
+its hosts in parallel before its timeouts start. It waits for only half of them, so that one slow name delays nothing.

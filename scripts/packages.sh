@@ -10,7 +10,6 @@ BUILD_PACKAGES=(
   libbenchmark-dev
   libboost-context1.81-dev
   libboost1.81-dev
-  libc-ares-dev
   libcli11-dev
   libfmt-dev
   libgmock-dev

@@ -6,6 +6,7 @@
 
 #include "client/hint_cache.h"
 #include "common/errors.h"
+#include "io/resolver.h"
 
 namespace tessdb {
 namespace {
@@ -62,9 +63,12 @@ ClientEnvironment make_environment(EventLoop& loop, MetricRegistry& metrics,
 Result<std::unique_ptr<EventLoop>> create_configured_event_loop(const ClusterConfig& config) {
   TESSDB_ASSIGN_OR_RETURN(credentials, load_client_credentials(config.security));
   TESSDB_ASSIGN_OR_RETURN(loop, create_client_event_loop(credentials, config.network));
+  std::set<std::string> hosts;
   for (const ProcessConfig& process : config.processes) {
     loop->set_address(process.id, process.host, process.port);
+    hosts.insert(process.host);
   }
+  prefetch_addresses(hosts);
   return std::move(loop);
 }
 

@@ -4,6 +4,7 @@
 #include "client/view_tracker.h"
 #include "common/errors.h"
 #include "config/config_file.h"
+#include "io/resolver.h"
 #include "tessdb/client.h"
 
 namespace tessdb {
@@ -25,8 +26,8 @@ Status validate_options(const ClientOptions& options) {
   return {};
 }
 
-// Accepts "HOST:PORT" and "[IPV6_ADDRESS]:PORT".
-Status set_seed_address(EventLoop& loop, NodeId seed, std::string_view address) {
+// Accepts "HOST:PORT" and "[IPV6_ADDRESS]:PORT", and returns the host.
+Result<std::string> set_seed_address(EventLoop& loop, NodeId seed, std::string_view address) {
   const std::size_t colon = address.rfind(':');
   std::string_view host = address.substr(0, colon);
   if (host.starts_with('[') && host.ends_with(']')) {
@@ -40,7 +41,7 @@ Status set_seed_address(EventLoop& loop, NodeId seed, std::string_view address) 
                       address);
   }
   loop.set_address(seed, std::string(host), port);
-  return {};
+  return std::string(host);
 }
 
 }  // namespace
@@ -65,11 +66,14 @@ Result<std::unique_ptr<Client>> Client::connect(const std::vector<std::string>& 
   TESSDB_ASSIGN_OR_RETURN(loop, create_client_event_loop({credentials.user, credentials.password,
                                                           credentials.ca_file, tls}));
   std::vector<NodeId> seed_nodes;
+  std::set<std::string> hosts;
   for (NodeId seed = kFirstSeedNodeId; const std::string& address : addresses) {
-    TESSDB_RETURN_IF_ERROR(set_seed_address(*loop, seed, address));
+    TESSDB_ASSIGN_OR_RETURN(host, set_seed_address(*loop, seed, address));
+    hosts.insert(host);
     seed_nodes.push_back({seed.value++});
   }
   TESSDB_RETURN_IF_ERROR(validate_options(options));
+  prefetch_addresses(hosts);
   return finish_connecting(create_driver(std::move(loop), seed_nodes, options));
 }
 

@@ -1,62 +1,96 @@
 #include "io/resolver.h"
 
-#include <ares.h>
+#include <pthread.h>
 
-#include <array>
+#include <mutex>
+#include <thread>
+#include <vector>
 
 namespace tessdb {
+namespace {
 
-// One query. It has its own channel, and so uses the current /etc/resolv.conf.
-class Resolver::Lookup {
+// The last known addresses of the process. Thread-safe.
+class AddressCache {
  public:
-  Lookup(const std::string& host, const std::string& name_servers) : host_(host) {
-    int status = ares_init(&channel_);
-    if (status == ARES_SUCCESS && !name_servers.empty()) {
-      status = ares_set_servers_ports_csv(channel_, name_servers.c_str());
-    }
-    if (status != ARES_SUCCESS) {
-      store_result(this, status, 0, nullptr);
-      return;
-    }
-    const ares_addrinfo_hints hints{.ai_flags = ARES_AI_NOSORT, .ai_socktype = SOCK_STREAM};
-    ares_getaddrinfo(channel_, host.c_str(), nullptr, &hints, store_result, this);
+  // The instance is never destroyed, because a lookup can outlast main.
+  static AddressCache& get_instance() {
+    static AddressCache* const kInstance = [] {
+      const auto unlock = [] { get_instance().mutex_.unlock(); };
+      pthread_atfork([] { get_instance().mutex_.lock(); }, unlock, unlock);
+      return new AddressCache();
+    }();
+    return *kInstance;
   }
-  Lookup(const Lookup&) = delete;
-  Lookup& operator=(const Lookup&) = delete;
-  ~Lookup() { ares_destroy(channel_); }
 
-  // Handles the answers that have arrived and the expired timeouts.
-  const std::optional<Result<SocketAddress>>& poll_result() {
-    std::array<ares_socket_t, ARES_GETSOCK_MAXNUM> sockets{};
-    const unsigned events = result_ ? 0 : ares_getsock(channel_, sockets.data(), sockets.size());
-    for (std::size_t index = 0; index < sockets.size(); ++index) {
-      if (ARES_GETSOCK_READABLE(events, index) != 0) {
-        ares_process_fd(channel_, sockets[index], sockets[index]);
-      }
-    }
-    return result_;
+  void store_address(const std::string& host, const SocketAddress& address) {
+    const std::lock_guard lock(mutex_);
+    addresses_[host] = address;
+  }
+
+  std::optional<SocketAddress> find_address(const std::string& host) {
+    const std::lock_guard lock(mutex_);
+    const auto entry = addresses_.find(host);
+    return entry == addresses_.end() ? std::nullopt : std::optional(entry->second);
   }
 
  private:
-  static void store_result(void* context, int status, int /*timeout_count*/, ares_addrinfo* info) {
-    Lookup& lookup = *static_cast<Lookup*>(context);
-    if (status == ARES_SUCCESS && info->nodes != nullptr) {
-      lookup.result_ = choose_address(info->nodes);
-    } else {
-      lookup.result_ = make_error(ErrorCode::kIoError, "cannot resolve host \"{}\": {}",
-                                  lookup.host_, ares_strerror(status ? status : ARES_ENODATA));
-    }
-    ares_freeaddrinfo(info);
-  }
-
-  std::string host_;
-  std::optional<Result<SocketAddress>> result_;
-  ares_channel channel_ = nullptr;
+  std::mutex mutex_;
+  std::map<std::string, SocketAddress> addresses_;
 };
 
-Resolver::Resolver(std::string name_servers) : name_servers_(std::move(name_servers)) {}
+bool has_result(const std::future<Result<SocketAddress>>& lookup) {
+  return lookup.valid() && lookup.wait_for(0s) == std::future_status::ready;
+}
 
-Resolver::~Resolver() = default;
+// The thread is detached because getaddrinfo cannot be cancelled.
+std::future<Result<SocketAddress>> start_lookup(const Resolver::LookupFunction& look_up,
+                                                const std::string& host) {
+  const auto promise = std::make_shared<std::promise<Result<SocketAddress>>>();
+  std::future<Result<SocketAddress>> result = promise->get_future();
+  try {
+    std::thread([promise, look_up, host] { promise->set_value(look_up(host)); }).detach();
+  } catch (const std::system_error& error) {
+    promise->set_value(make_error(ErrorCode::kIoError,
+                                  "cannot start a thread to resolve host \"{}\": {}", host,
+                                  error.what()));
+  }
+  return result;
+}
+
+}  // namespace
+
+Result<SocketAddress> look_up_host(const std::string& host) {
+  TESSDB_ASSIGN_OR_RETURN(address, resolve_address(host, 0));
+  AddressCache::get_instance().store_address(host, address);
+  return address;
+}
+
+void prefetch_addresses(const std::set<std::string>& hosts) {
+  std::vector<std::future<Result<SocketAddress>>> lookups;
+  for (const std::string& host : hosts) {
+    if (!parse_numeric_address(host) && !AddressCache::get_instance().find_address(host)) {
+      lookups.push_back(start_lookup(look_up_host, host));
+    }
+  }
+  std::size_t address_count = hosts.size() - lookups.size();
+  while (!lookups.empty() && 2 * address_count < hosts.size()) {
+    lookups.front().wait_for(1ms);
+    for (auto& lookup : lookups) {
+      address_count += has_result(lookup) && lookup.get().is_ok() ? 1 : 0;
+    }
+    std::erase_if(lookups, [](const auto& lookup) { return !lookup.valid(); });
+  }
+}
+
+bool Resolver::Entry::collect_result() {
+  if (!has_result(lookup)) {
+    return false;
+  }
+  if (Result<SocketAddress> found = lookup.get(); found.is_ok() || !result || !result->is_ok()) {
+    result = std::move(found);
+  }
+  return true;
+}
 
 std::optional<Result<SocketAddress>> Resolver::find_address(const std::string& host,
                                                             TimePoint now) {
@@ -67,22 +101,23 @@ std::optional<Result<SocketAddress>> Resolver::find_address(const std::string& h
   // The answer to a lookup that nobody has waited for may have been outdated since its arrival.
   constexpr Duration kAbandonmentTimeout = 1s;
   const bool is_abandoned = std::exchange(entry.request_time, now) < now - kAbandonmentTimeout;
-  if (is_abandoned || (!entry.lookup && entry.lookup_time < now - kMaxResultAge)) {
-    entry.lookup = std::make_unique<Lookup>(host, name_servers_);
+  if (entry.collect_result() && !is_abandoned) {
+    return entry.result;
+  }
+  if (!entry.lookup.valid()) {
+    if (entry.lookup_time >= now - kMaxResultAge) {
+      return entry.result;
+    }
+    entry.lookup = start_lookup(look_up_, host);
     entry.lookup_time = now;
   }
-  const bool has_address = entry.result && entry.result->is_ok();
-  if (!entry.lookup) {
-    return entry.result;
+  if (now < entry.lookup_time + kMaxRefreshWait) {
+    return std::nullopt;
   }
-  if (const std::optional<Result<SocketAddress>>& result = entry.lookup->poll_result()) {
-    if (result->is_ok() || !has_address) {
-      entry.result = result;
-    }
-    entry.lookup.reset();
-    return entry.result;
+  if (const std::optional<SocketAddress> known = AddressCache::get_instance().find_address(host)) {
+    entry.result = *known;
   }
-  return has_address && now >= entry.lookup_time + kMaxRefreshWait ? entry.result : std::nullopt;
+  return entry.result && entry.result->is_ok() ? entry.result : std::nullopt;
 }
 
 }  // namespace tessdb

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <functional>
+#include <future>
 #include <map>
-#include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "common/time.h"
@@ -10,7 +12,16 @@
 
 namespace tessdb {
 
-// Resolves host names with c-ares, from /etc/hosts and DNS. Not thread-safe.
+// Like resolve_address, but an address also becomes the last known one for all resolvers of the
+// process. Thread-safe.
+Result<SocketAddress> look_up_host(const std::string& host);
+
+// Looks up `hosts` in parallel, and blocks until half of them have an address or all lookups have
+// ended. A client calls it before its timeouts start, which are shorter than that of a name server.
+void prefetch_addresses(const std::set<std::string>& hosts);
+
+// Resolves host names without blocking. Each lookup has its own thread, so a slow one delays no
+// other, and each name has at most one lookup at a time. Not thread-safe.
 class Resolver {
  public:
   // A name can move to another machine, so an older result is looked up again before its use.
@@ -18,25 +29,27 @@ class Resolver {
   // After this wait for a slow name server, the last known address is used.
   static constexpr Duration kMaxRefreshWait = 20ms;
 
-  // `name_servers` is a list such as "192.0.2.1:53"; empty selects those of /etc/resolv.conf.
-  explicit Resolver(std::string name_servers = {});
-  ~Resolver();
+  // Blocks until it has a result. A call may outlast the resolver.
+  using LookupFunction = std::function<Result<SocketAddress>(const std::string& host)>;
+
+  explicit Resolver(LookupFunction look_up = look_up_host) : look_up_(std::move(look_up)) {}
 
   // Returns the address of `host`, or std::nullopt if the caller must ask again shortly. Never
   // waits for the network. A failed lookup keeps the last known address.
   std::optional<Result<SocketAddress>> find_address(const std::string& host, TimePoint now);
 
  private:
-  class Lookup;
-
   struct Entry {
+    // Returns true if `lookup` has ended.
+    bool collect_result();
+
     std::optional<Result<SocketAddress>> result;
-    std::unique_ptr<Lookup> lookup;
+    std::future<Result<SocketAddress>> lookup;
     TimePoint lookup_time = TimePoint::min();  // The start of the last lookup.
     TimePoint request_time = TimePoint::min();
   };
 
-  std::string name_servers_;
+  LookupFunction look_up_;
   std::map<std::string, Entry> entries_;
 };
 

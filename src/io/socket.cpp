@@ -36,6 +36,18 @@ Status make_socket_error(std::string_view action, const SocketAddress& address, 
                     std::generic_category().message(error));
 }
 
+// Precondition: `entries` is not null.
+SocketAddress choose_address(const addrinfo* entries) {
+  const addrinfo* entry = entries;
+  while (entry->ai_family != AF_INET && entry->ai_next != nullptr) {
+    entry = entry->ai_next;
+  }
+  entry = entry->ai_family == AF_INET ? entry : entries;
+  SocketAddress address;
+  std::memcpy(&address.ipv6, entry->ai_addr, entry->ai_addrlen);
+  return address;
+}
+
 }  // namespace
 
 bool SocketAddress::is_loopback() const {

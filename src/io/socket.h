@@ -29,21 +29,7 @@ std::string to_string(const SocketAddress& address);
 
 // Returns std::nullopt unless `host` is a numeric address. Never blocks.
 std::optional<SocketAddress> parse_numeric_address(const std::string& host);
-// Returns an address of the nonempty list `entries`, whose type is addrinfo or that of c-ares.
-// Prefers IPv4, so that a listener and its peers choose the same address.
-template <typename Entry>
-SocketAddress choose_address(const Entry* entries) {
-  const Entry* entry = entries;
-  while (entry != nullptr && entry->ai_family != AF_INET) {
-    entry = entry->ai_next;
-  }
-  entry = entry != nullptr ? entry : entries;
-  SocketAddress address;
-  std::memcpy(&address.ipv6, entry->ai_addr, entry->ai_addrlen);
-  return address;
-}
-
-// May block on DNS.
+// May block on DNS. Prefers IPv4, so that a listener and its peers choose the same address.
 Result<SocketAddress> resolve_address(const std::string& host, std::uint16_t port);
 
 Result<FileDescriptor> open_listener(const SocketAddress& address);

@@ -1,8 +1,11 @@
-"""Host names that move, and IPv6."""
+"""Host names that move, name servers, and IPv6."""
 
 import contextlib
+import random
 import signal
 import socket
+import socketserver
+import threading
 import urllib.request
 
 import psutil
@@ -29,6 +32,35 @@ class NamedNetwork(Network):
     def assign_addresses(self, process_ids):
         self._hosts_path.write_text("".join(f"127.0.1.{index + 1} {self.get_address(node_id)}\n"
                                             for index, node_id in enumerate(process_ids)))
+
+
+class DnsNetwork(Network):
+    """Gives each process a name, and all commands their own resolv.conf and nsswitch.conf."""
+
+    def __init__(self, directory, domain, resolver_config):
+        self._directory = directory
+        self._domain = domain
+        (directory / "resolv.conf").write_text(resolver_config)
+        (directory / "nsswitch.conf").write_text("hosts: dns\n")
+
+    def get_address(self, host):
+        return f"db{host}{self._domain}"
+
+    def get_command_prefix(self, host):
+        script = ('mount --bind "$0/resolv.conf" /etc/resolv.conf && '
+                  'mount --bind "$0/nsswitch.conf" /etc/nsswitch.conf && exec "$@"')
+        return ["unshare", "--mount", "sh", "-c", script, str(self._directory)]
+
+
+class LoopbackDnsHandler(socketserver.DatagramRequestHandler):
+    """Answers each A query with 127.0.0.1, and any other with no record (RFC 1035)."""
+
+    def handle(self):
+        question = self.packet[12:self.packet.index(0, 12) + 5]
+        record_count = int(question[-4:-2] == b"\0\1")
+        header = self.packet[:2] + bytes.fromhex(f"8180 0001 {record_count:04} 0000 0000")
+        record = bytes.fromhex("c00c 0001 0001 00000000 0004 7f000001")
+        self.wfile.write(header + question + record * record_count)
 
 
 class Ipv6Network(Network):
@@ -78,6 +110,33 @@ def test_client_follows_nodes_that_exchange_their_addresses(create_cluster, tmp_
         process.send_signal(signal.SIGCONT)
         for _ in range(20):
             assert gateway.run_psql("SELECT id FROM t WHERE id = 1") == "1"
+
+
+@pytest.fixture
+def name_servers():
+    """Return the loopback addresses of a working, a silent and a stopped name server."""
+    if not can_create_namespaces():
+        pytest.skip("mount namespaces require root")
+    subnet = f"127.{random.randrange(64, 256)}.{random.randrange(256)}"
+    addresses = {"working": f"{subnet}.1", "silent": f"{subnet}.2", "stopped": f"{subnet}.3"}
+    with (socketserver.UDPServer((addresses["working"], 53), LoopbackDnsHandler) as server,
+          socket.socket(type=socket.SOCK_DGRAM) as silent_socket):
+        silent_socket.bind((addresses["silent"], 53))
+        threading.Thread(target=server.serve_forever).start()
+        yield addresses
+        server.shutdown()
+
+
+@pytest.mark.parametrize("domain, first_lines", [
+    ("", "search ."), (".test", "nameserver {stopped}"),
+    (".test", "options timeout:2\nnameserver {silent}")])  # `status` waits 1 s for a node.
+def test_names_resolve_as_in_the_c_library(name_servers, create_cluster, tmp_path, domain,
+                                           first_lines):
+    resolver_config = (first_lines + "\nnameserver {working}\n").format(**name_servers)
+    cluster = create_cluster(DnsNetwork(tmp_path, domain, resolver_config), node_count=2)
+    initialize_cluster(cluster)
+    cluster.run_command("table", "create", "t", "--column", "id:int64")
+    assert cluster.run_json_command("scan", "t", "--count")["row_count"] == 0
 
 
 def test_cluster_and_metrics_on_ipv6(create_cluster):
