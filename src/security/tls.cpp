@@ -24,6 +24,12 @@ Result<TlsContext> TlsContext::create_server(const std::string& pem_file) {
     return make_error(ErrorCode::kInvalidArgument, "cannot load the TLS key and certificate {}: {}",
                       pem_file, take_openssl_error());
   }
+  // OpenSSL keeps one key and certificate for each algorithm, and loading compares only those.
+  if (SSL_CTX_check_private_key(context) != 1) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the TLS key in {} does not match its certificate: {}", pem_file,
+                      take_openssl_error());
+  }
   return result;
 }
 

@@ -83,6 +83,22 @@ def test_expired_certificate_is_reported_and_replaced_without_a_restart(start_cl
     cluster.wait_until_live()
 
 
+@pytest.mark.parametrize("algorithm", ["RSA", "ED25519", "EC -pkeyopt ec_paramgen_curve:P-256"])
+def test_key_that_does_not_match_its_certificate_is_refused(start_cluster, free_port, algorithm):
+    cluster = start_cluster(node_count=2, settings={"security.tls_on_loopback": True})
+    path = cluster.directory / "host-127.0.0.1.pem"
+    key = run_program(["openssl", "genpkey", "-algorithm", *algorithm.split()]).stdout
+    replacement = path.with_suffix(".new")
+    replacement.touch(0o600)
+    replacement.write_text(key + run_program(["openssl", "x509", "-in", path]).stdout)
+    replacement.replace(path)
+    for log_path in map(cluster.get_log_path, cluster.process_ids):
+        wait_until(lambda: re.search("(changed|previous) certificates", log_path.read_text()))
+        assert "keeping the previous certificates" in log_path.read_text()
+    assert cluster.get_status()["serving"]
+    assert_failure(cluster.run_command("gateway", "--port", free_port, check=False), str(path))
+
+
 def test_tls_is_required_on_other_addresses_than_loopback(start_cluster):
     cluster = start_cluster(node_count=2, partitionable=True)
     cluster.config_path.write_text("security.tls = false\n" + cluster.config_path.read_text())
