@@ -13,15 +13,17 @@ import re
 import socket
 from pathlib import Path
 
+import psycopg
 import pytest
 
-from harness.programs import run_program, start_program
+from harness.programs import PROJECT_DIRECTORY, run_program, start_program
 from harness.sql_servers import open_gateway, open_postgres
 from harness.waiting import wait_until
 
 APPLICATIONS = Path(__file__).parent / "applications"
 KAMAILIO_SCHEMAS = Path("/usr/share/kamailio/postgres")
 RADIUS_SCHEMAS = Path("/etc/freeradius/3.0/mods-config/sql")
+RADIUS_TABLES = (PROJECT_DIRECTORY / "examples/freeradius/expiring_tables.sql").read_text()
 USER_COUNT = 120
 SESSION_COUNT = 6
 
@@ -131,20 +133,46 @@ def test_kamailio(database, free_port, tmp_path):
     assert "ERROR" not in (tmp_path / "kamailio.log").read_text()
 
 
-def send_radius_request(port, kind, attributes):
-    """Send the request once, and return the type and the attributes of the reply."""
+def send_radius_request(port, kind, attributes, timeout=30):
+    """Send the request once, and return the type and the attributes of the reply, if any."""
     text = ", ".join(f"{name.replace('_', '-')} = {value}" for name, value in attributes.items())
-    output = run_program(["radclient", "-x", "-r", 1, "-t", 30, f"127.0.0.1:{port}", kind,
+    output = run_program(["radclient", "-x", "-r", 1, "-t", timeout, f"127.0.0.1:{port}", kind,
                           "secret"], False, input=f"NAS-IP-Address = 127.0.0.1, {text}").stdout
-    reply = output[output.index("Received"):]
-    return reply.split()[1], dict(re.findall(r"(\S+) = (.*)", reply))
+    reply = output.partition("Received")[2]
+    return reply.split()[0] if reply else None, dict(re.findall(r"(\S+) = (.*)", reply))
 
 
-@pytest.mark.skipif(not os.access(RADIUS_SCHEMAS, os.R_OK), reason="its files require root")
+def create_radius_tables(server, expiring_tables=RADIUS_TABLES):
+    if "tessdb" not in server.run_psql("SELECT version()"):
+        expiring_tables = re.sub(r"WITH \(expiry_column.*\)", "", expiring_tables)
+    server.run_psql(r"\i -", *(rf"\i {RADIUS_SCHEMAS}/{name}/postgresql/schema.sql"
+                               for name in ("main", "ippool")), input=expiring_tables)
+
+
+@contextlib.contextmanager
+def run_freeradius(server, port, log_path):
+    command = ["env", f"RUN_DIRECTORY={log_path.parent}", f"AUTHENTICATION_PORT={port}",
+               f"ACCOUNTING_PORT={port + 1}", f"CONNECTION_STRING={server.get_connection_string()}",
+               "/usr/sbin/freeradius", "-f", "-d", APPLICATIONS, "-l", "stdout"]
+    with run_server(command, log_path):
+        wait_until(lambda: "Ready to process" in log_path.read_text(), "FreeRADIUS")
+        yield
+
+
+def is_record_acknowledged(port, status, session_id, timeout=30, **attributes):
+    attributes |= {"Acct_Status_Type": status, "Acct_Session_Id": session_id, "User_Name": "user",
+                   "Framed_IP_Address": "10.0.0.1"}
+    return send_radius_request(port + 1, "acct", attributes, timeout)[0] == "Accounting-Response"
+
+
+requires_radius_files = pytest.mark.skipif(not os.access(RADIUS_SCHEMAS, os.R_OK),
+                                           reason="its files require root")
+
+
+@requires_radius_files
 def test_freeradius(database, free_port, tmp_path):
     server, kill_nodes = database
-    server.run_psql(*(rf"\i {RADIUS_SCHEMAS}/{name}/postgresql/schema.sql"
-                      for name in ("main", "ippool")))
+    create_radius_tables(server)
     users = range(USER_COUNT)
     server.run_psql(
         "INSERT INTO radcheck (username, attribute, op, value) VALUES " + ", ".join(
@@ -177,12 +205,7 @@ def test_freeradius(database, free_port, tmp_path):
         return reply["Framed-IP-Address"]
 
     log_path = tmp_path / "radiusd.log"
-    command = ["env", f"RUN_DIRECTORY={tmp_path}", f"AUTHENTICATION_PORT={free_port}",
-               f"ACCOUNTING_PORT={free_port + 1}",
-               f"CONNECTION_STRING={server.get_connection_string()}",
-               "/usr/sbin/freeradius", "-f", "-d", APPLICATIONS, "-l", "stdout"]
-    with run_server(command, log_path):
-        wait_until(lambda: "Ready to process" in log_path.read_text(), "FreeRADIUS")
+    with run_freeradius(server, free_port, log_path):
         assert len(set(serve_users(serve_user, kill_nodes))) == USER_COUNT
         send_accounting("Accounting-Off", Event_Timestamp=1_700_000_100)
     assert server.run_psql(
@@ -192,6 +215,63 @@ def test_freeradius(database, free_port, tmp_path):
             f"90|60|7|{USER_COUNT // 2}", f"100|60|{2**32 + 5}|{USER_COUNT // 2}",
             str(USER_COUNT), str(USER_COUNT)]
     assert "Error" not in log_path.read_text()
+
+
+def fill_memory(server):
+    with psycopg.connect(server.get_connection_string(), autocommit=True) as connection:
+        connection.execute("CREATE TABLE filler (data text)")
+        for row_bytes in (100_000, 3000, 1):
+            failure_count = 0
+            while failure_count < 100:
+                try:
+                    connection.execute("INSERT INTO filler VALUES (%s)", ["x" * row_bytes])
+                except psycopg.errors.OutOfMemory:
+                    failure_count += 1
+
+
+@requires_radius_files
+def test_freeradius_acknowledges_only_stored_records(start_cluster, free_port, tmp_path):
+    cluster = start_cluster(node_count=2, settings={"transaction.memory_limit_bytes": 16 << 20})
+    statuses = ["Start", "Interim-Update", "Stop"]
+    records = [(status, index) for index, status in enumerate(statuses * 6)]
+
+    def send_records(timeout):
+        # The added attributes make an update need memory too.
+        with concurrent.futures.ThreadPoolExecutor(len(records)) as pool:
+            return list(pool.map(lambda record: is_record_acknowledged(
+                free_port, *record, timeout, Acct_Input_Octets=7, Connect_Info="x" * 250,
+                Framed_IPv6_Address="2001:db8:1111:1111:1111:1111:1111:1111"), records))
+
+    with open_gateway(cluster) as server:
+        create_radius_tables(server)
+        count_records = "SELECT count(*), sum(acctinputoctets), count(acctstoptime) FROM radacct"
+        with run_freeradius(server, free_port, tmp_path / "radiusd.log"):
+            assert all(is_record_acknowledged(free_port, "Start", index) for index in (1, 2))
+            fill_memory(server)
+            assert not any(send_records(2))
+            assert server.run_psql(count_records) == "2|0|0"
+            server.run_psql("DELETE FROM filler")
+            assert all(send_records(30))
+            assert server.run_psql(count_records) == "18|84|6"
+            assert is_record_acknowledged(free_port, "Interim-Update", 2)  # After its Stop.
+            for _ in ("with open sessions", "without any"):
+                assert is_record_acknowledged(free_port, "Accounting-On", 0)
+            assert server.run_psql(count_records) == "18|84|18"
+            server.run_psql("DROP TABLE radacct")
+            assert not is_record_acknowledged(free_port, "Accounting-On", 0, timeout=1)
+
+
+@requires_radius_files
+def test_freeradius_session_expires_after_its_last_record(gateway, free_port, tmp_path):
+    create_radius_tables(gateway, RADIUS_TABLES.replace("30 days", "1 second"))
+    gateway.run_psql(
+        "INSERT INTO radacct (acctsessionid, acctuniqueid, nasipaddress, expires_at) VALUES "
+        + ", ".join(f"('{key}', '127.0.0.1=2C{key}', '127.0.0.1', NULL)" for key in (1, 2, 3)))
+    with run_freeradius(gateway, free_port, tmp_path / "radiusd.log"):
+        for session_id, status in enumerate(["Start", "Interim-Update", "Stop"]):
+            assert is_record_acknowledged(free_port, status, session_id)
+    wait_until(lambda: gateway.run_psql("SELECT acctsessionid FROM radacct") == "3",
+               "the expiry of the sessions that had a record", 30)
 
 
 @pytest.mark.parametrize("script", [
