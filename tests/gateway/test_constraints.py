@@ -1,4 +1,4 @@
-"""Which statement may drop an index or the key of a constraint."""
+"""Dropping and violating the keys of constraints."""
 
 
 def test_only_drop_constraint_removes_the_key_of_a_constraint(compare):
@@ -18,3 +18,12 @@ def test_only_drop_constraint_removes_the_key_of_a_constraint(compare):
     compare(*(f"ALTER TABLE t DROP CONSTRAINT {name}" for name in constraints),
             *(f"DROP INDEX {name}" for name in indexes),
             "INSERT INTO t VALUES (2, 1, 1, 1, 1)", "SELECT * FROM t")
+
+
+def test_upsert_of_a_unique_column_violates_a_key_other_than_its_target(compare):
+    compare.create_tables("CREATE TABLE t (id int PRIMARY KEY, u int UNIQUE, v int UNIQUE)")
+    compare("INSERT INTO t VALUES (1, 1, 1)", "BEGIN", "SAVEPOINT s")
+    for row in [(1, 2, 2), (2, 2, 1), (2, 2, 2)]:
+        compare(f"INSERT INTO t VALUES {row} ON CONFLICT (u) DO UPDATE SET u = t.u + 2",
+                "ROLLBACK TO s")
+    compare("COMMIT", "SELECT * FROM t")

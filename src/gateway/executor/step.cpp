@@ -104,7 +104,9 @@ Step::Step(const TableOperation& plan, TemplatePointer source, ExpressionEvaluat
     add_unique_footprints(plan, row, *this);
   }
   adds_unique_entries = plan.adds_unique_entries;
-  updates_unique_columns = plan.updates_unique_columns;
+  // ON CONFLICT DO UPDATE uses a plain insertion for a row that has no conflict on its target.
+  updates_unique_columns =
+      plan.updates_unique_columns && operation->operation.kind != OperationKind::kInsert;
   is_observation = plan.kind != StatementKind::kInsert || operation != plan.operation;
   if (plan.row_count_probe && operation == plan.operation) {
     probe = plan.row_count_probe;
