@@ -53,3 +53,19 @@ A sweep of a million seeds found the remaining case: a partitioned node never le
 had passed it. The watermark now passes a disk only if no peer counts for P2 yet, and only after the node
 has answered an announcement that lists it. The same sweep failed a healthy node that lagged one close
 record behind a dead peer's last report, so lag now counts only once a peer has closed a further epoch.
+
+## Which reports end a group's silence
+
+Writes stop when a group without witness logs has not reported for four epochs. In 0.2.0, any report under the ID of
+a live node ended that silence. If both nodes of a group died before witnesses had its log, and only the first
+restarted, the other groups resumed, and the later recovery discarded 5 s of their commits. In the simulator that
+was 30 of 30 writes, and is now none.
+
+Comparing the incarnation was not the whole fix:
+
+- A node that is being promoted is listed as live before it has shown that it can complete its log, so its reports
+  do not count either.
+- A new leader counted from zero, so each change of the leader allowed writes for another four epochs. It now
+  continues from the last announcement.
+- Those two rules would stop all writes during an ordinary promotion whenever the dead node was the leader, because
+  only it knew that the witnesses had the log. So announcements now carry that fact.

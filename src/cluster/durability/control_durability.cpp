@@ -172,6 +172,7 @@ void ControlDurability::handle_announcement(EpochAnnouncement announcement, Time
     known_.non_durable_replicas = std::move(announcement.non_durable_replicas);
     known_.unhealthy_disks = std::move(announcement.unhealthy_disks);
     known_.silent_group = announcement.silent_group;
+    known_.covered_groups = std::move(announcement.covered_groups);
     disk_unhealthy_.set(has_unhealthy_disk(context_.self.node) ? 1 : 0);
   }
   known_.announced = std::max(known_.announced, announcement.announced);
@@ -315,7 +316,9 @@ void ControlDurability::update_workers(TimePoint now) {
   }
   const bool is_refusal_changed =
       update.write_refusal.is_ok() != worker_update_.write_refusal.is_ok();
-  if (is_refusal_changed && !update.write_refusal.is_ok()) {
+  const bool is_live = contains_member(view_.get_group(context_.self.node).live,
+                                       {context_.self.node, context_.incarnation});
+  if (is_refusal_changed && !update.write_refusal.is_ok() && is_live) {
     spdlog::warn("refusing writes: {}", update.write_refusal.get_message());
     context_.metrics
         .get_counter("write_refusal_periods_total",

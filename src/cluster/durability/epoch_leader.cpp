@@ -5,12 +5,19 @@
 namespace tessdb {
 
 EpochLeader::EpochLeader(const View& view, Duration disk_timeout)
-    : view_(view), disk_timeout_(disk_timeout), nodes_(view.topology.get_node_count() + 1) {}
+    : view_(view),
+      disk_timeout_(disk_timeout),
+      nodes_(view.topology.get_node_count() + 1),
+      silent_epoch_counts_(view.groups.size()) {}
 
 void EpochLeader::record_report(Member sender, EpochReport report) {
-  nodes_[sender.node.value].unanswered_count = 0;
+  const GroupView& group = view_.get_group(sender.node);
+  // A process that has restarted, or is still being promoted, may be unable to avert a recovery.
+  if (contains_member(group.live, sender) && !group.is_promoting) {
+    silent_epoch_counts_[view_.topology.get_group(sender.node).value] = 0;
+  }
   // A later term may have live replicas that this leader does not know and would not wait for.
-  if (report.term <= view_.get_group(sender.node).term) {
+  if (report.term <= group.term) {
     NodeProgress& progress = nodes_[sender.node.value];
     progress.incarnation = sender.incarnation;
     progress.report = std::move(report);
@@ -22,8 +29,6 @@ EpochAnnouncement EpochLeader::make_announcement(const EpochAnnouncement& previo
   EpochAnnouncement next{view_.number, Epoch{generation, previous.announced.number + 1},
                          previous.watermark, previous.durable, previous.stop_phase};
   for (std::size_t node = 1; node < nodes_.size(); ++node) {
-    nodes_[node].unanswered_count =
-        std::min(nodes_[node].unanswered_count + 1, kMaxSilentEpochCount);
     update_disk_health({static_cast<std::uint16_t>(node)}, next.announced, now);
   }
   // Until a disk has synced an epoch of this generation, it reports epochs that may be lost.
@@ -35,7 +40,7 @@ EpochAnnouncement EpochLeader::make_announcement(const EpochAnnouncement& previo
     next.durable = std::max(next.durable, durable);
   }
   list_exceptional_nodes(next);
-  next.silent_group = find_silent_group();
+  update_silent_groups(previous, next);
   advance_stop_phase(next);
   return next;
 }
@@ -157,22 +162,31 @@ Epoch EpochLeader::find_durable_epoch(Epoch watermark) const {
 
 // A record that was committed in the witnesses' term shows that they hold the group's log, so the
 // group can go offline without a loss. If that takes as long as this silence, it may never succeed.
-std::optional<GroupId> EpochLeader::find_silent_group() const {
-  const auto is_silent = [&](Member member) {
-    return nodes_[member.node.value].unanswered_count == kMaxSilentEpochCount;
+bool EpochLeader::is_covered(GroupId group_id, const EpochAnnouncement& previous) const {
+  const GroupView& group = view_.groups[group_id.value];
+  const auto reports_coverage = [&](Member member) {
+    return get_report(member).disk.covered_term >= group.witness_term;
   };
+  return !group.seal && !group.witnesses.empty() &&
+         (std::ranges::any_of(group.live, reports_coverage) ||
+          std::ranges::count(previous.covered_groups, std::pair(group_id, group.witness_term)) > 0);
+}
+
+void EpochLeader::update_silent_groups(const EpochAnnouncement& previous, EpochAnnouncement& next) {
+  TESSDB_CHECK(silent_epoch_counts_.size() == view_.groups.size());
   for (GroupId group_id; group_id.value < view_.groups.size(); ++group_id.value) {
     const GroupView& group = view_.groups[group_id.value];
-    const bool is_covered = !group.seal && !group.witnesses.empty() &&
-                            std::ranges::any_of(group.live, [&](Member member) {
-                              return get_report(member).disk.covered_term >= group.witness_term;
-                            });
-    if (group.has_ack_set() && !group.primaries.empty() && !is_covered &&
-        std::ranges::all_of(group.live, is_silent)) {
-      return group_id;
+    std::optional<int>& count = silent_epoch_counts_[group_id.value];
+    const int initial_count = previous.silent_group == group_id ? kMaxSilentEpochCount : 0;
+    const bool can_lose_commits = group.has_ack_set() && !group.primaries.empty();
+    count =
+        can_lose_commits ? std::min(count.value_or(initial_count) + 1, kMaxSilentEpochCount) : 0;
+    if (is_covered(group_id, previous)) {
+      next.covered_groups.emplace_back(group_id, group.witness_term);
+    } else if (count == kMaxSilentEpochCount && !next.silent_group) {
+      next.silent_group = group_id;
     }
   }
-  return std::nullopt;
 }
 
 void EpochLeader::list_exceptional_nodes(EpochAnnouncement& announcement) const {

@@ -18,6 +18,7 @@ class EpochLeader {
   void handle_view_change() {
     stop_epoch_.reset();
     nodes_.resize(view_.topology.nodes.size());
+    silent_epoch_counts_.resize(view_.groups.size());
   }
   // Precondition: `sender` is a data node, and `report` belongs to the view's generation.
   void record_report(Member sender, EpochReport report);
@@ -31,7 +32,6 @@ class EpochLeader {
   struct NodeProgress {
     Incarnation incarnation;  // Of the report; 0 without one.
     EpochReport report;
-    int unanswered_count = 0;  // Announcements since the report.
     // A peer had synced `lag_target` at `lag_start_time`, and this node has not synced it yet.
     std::optional<Epoch> lag_target;
     TimePoint lag_start_time;
@@ -48,13 +48,17 @@ class EpochLeader {
   [[nodiscard]] bool can_skip_disk(Member member, Epoch watermark) const;
   [[nodiscard]] std::optional<Epoch> find_watermark(Epoch announced, Epoch watermark) const;
   [[nodiscard]] Epoch find_durable_epoch(Epoch watermark) const;
-  [[nodiscard]] std::optional<GroupId> find_silent_group() const;
+  [[nodiscard]] bool is_covered(GroupId group_id, const EpochAnnouncement& previous) const;
+  void update_silent_groups(const EpochAnnouncement& previous, EpochAnnouncement& next);
   void list_exceptional_nodes(EpochAnnouncement& announcement) const;
   void advance_stop_phase(EpochAnnouncement& announcement);
 
   const View& view_;
   Duration disk_timeout_;
   std::vector<NodeProgress> nodes_;  // Indexed by NodeId. Element 0 stays empty.
+  // Indexed by GroupId: the announcements since a replica with the group's whole log reported.
+  // Empty until this leader has received such a report or made an announcement.
+  std::vector<std::optional<int>> silent_epoch_counts_;
   Epoch arbitrator_watermark_;
   // The stop phase `stop_epoch_phase_` ends when `stop_epoch_` is durable.
   std::optional<Epoch> stop_epoch_;

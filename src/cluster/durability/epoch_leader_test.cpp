@@ -77,6 +77,38 @@ TEST_F(EpochLeaderTest, NamesASilentGroupUnlessWitnessesHoldItsLog) {
   EXPECT_EQ(announce_epoch().silent_group, std::nullopt);
 }
 
+TEST_F(EpochLeaderTest, GroupStaysSilentUntilAReplicaWithItsLogReports) {
+  const Member restarted{{1}, {99}};
+  const auto find_silent_group = [&] {
+    for (int count = 0; count < kMaxSilentEpochCount; ++count) {
+      leader_.record_report(restarted, make_report(7, 0));
+      send_reports({3}, make_report(7, 0));
+      announce_epoch();
+    }
+    return known_.silent_group;
+  };
+  EXPECT_EQ(find_silent_group(), GroupId{0});
+  view_.groups[0].live = {restarted};
+  view_.groups[0].is_promoting = true;
+  EXPECT_EQ(find_silent_group(), GroupId{0});
+  EXPECT_EQ(EpochLeader(view_, 1s).make_announcement(known_, now_).silent_group, GroupId{0});
+  view_.groups[0].is_promoting = false;
+  EXPECT_EQ(find_silent_group(), std::nullopt);
+}
+
+TEST_F(EpochLeaderTest, NextLeaderKnowsThatWitnessesHoldTheLogOfASilentGroup) {
+  view_.groups[0].witnesses = view_.groups[1].live;
+  view_.groups[0].witness_term = {1};
+  send_reports({1}, make_report(7, 0));
+  announce_epoch();
+  EpochLeader next_leader(view_, 1s);
+  for (int count = 0; count < 2 * kMaxSilentEpochCount; ++count) {
+    next_leader.record_report({{3}, {3}}, make_report(7, 0));
+    known_ = next_leader.make_announcement(known_, now_);
+    EXPECT_EQ(known_.silent_group, std::nullopt);
+  }
+}
+
 TEST_F(EpochLeaderTest, IgnoresReportsOfAnotherIncarnationOrALaterTerm) {
   EpochReport report = make_report(9, 0);
   send_reports({1, 2, 3}, report);

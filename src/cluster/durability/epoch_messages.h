@@ -38,6 +38,9 @@ struct EpochAnnouncement {
   std::vector<NodeId> unhealthy_disks;
   // A group whose loss would discard the other groups' commits, and that no longer reports.
   std::optional<GroupId> silent_group;
+  // The groups whose witnesses of the given term are known to hold their log. The next leader needs
+  // this if such a group can no longer report.
+  std::vector<std::pair<GroupId, Term>> covered_groups;
 };
 
 // Data node to leader.

@@ -14,7 +14,9 @@ inline View make_test_view(std::uint16_t group_count) {
   view.groups.resize(group_count, GroupView{.term = view.number});
   view.live_since.resize(view.topology.get_node_count() + 1);
   for (NodeId node{1}; node.value < view.live_since.size(); ++node.value) {
-    view.groups[view.topology.get_group(node).value].live.push_back({node, {node.value}});
+    GroupView& group = view.groups[view.topology.get_group(node).value];
+    group.live.push_back({node, {node.value}});
+    group.primaries.push_back(node);
   }
   return view;
 }
