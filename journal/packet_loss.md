@@ -28,3 +28,19 @@ ends of a lossy path see the same silence.
 
 A paused rack also delays the replies of many processes. So each reply says whether its thread has just resumed,
 and the control thread now wakes at least every 50 ms to know that.
+
+## Heavy loss
+
+With 30% loss, release 0.2.0 diagnosed nothing, or only after 7 s. Many replies were then later than
+`control_timeout`, each of which counted as a heal and discarded the evidence. The suspended node kept offering
+itself as a learner, and each attempt stalled its group until a view released it: six times in one run with 30%
+outbound loss. The opposite error appeared too: on a busy host, one split of 100 ms gave three late replies that did
+not overlap, and two healthy nodes were out for 10 s.
+
+| Option | Judgement |
+|---|---|
+| Count only delays below `control_timeout`, and retract those that overlap a longer one | Not built: at 30%, some path is always in a long delay |
+| Ignore heals while the node is not live | Not built: three splits in 10 s would keep the whole losing side out |
+| **A heal keeps the evidence of the last 2 s, and a path counts only if it was timely since the previous evidence** | Chosen. One split now counts once, whatever its length |
+
+In the simulator at 30%, the node sent 3,498 heartbeats without the diagnosis in 30 s, and now sends none.

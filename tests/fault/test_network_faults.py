@@ -56,9 +56,10 @@ def test_readmission_does_not_wait_for_tcp_retransmissions(start_cluster):
     assert load.stop()["longest_stall_ms"] < 2500
 
 
-def test_lossy_node_stays_out_until_its_link_is_good(start_cluster, under_load):
+@pytest.mark.parametrize("percent", [5, 30])
+def test_lossy_node_stays_out_until_its_link_is_good(start_cluster, under_load, percent):
     cluster = start_cluster(partitionable=True, node_count=6)
-    with under_load(cluster, node_id=3) as trial, trial.drop_packets(3, percent=5):
+    with under_load(cluster, node_id=3) as trial, trial.drop_packets(3, percent):
         wait_until(lambda: "loses packets" in cluster.get_log_path(3).read_text(), "the diagnosis")
         cluster.wait_for_status(
             lambda status: [node["id"] for node in status["nodes"] if not node["primary_count"]]

@@ -8,6 +8,8 @@ namespace tessdb {
 namespace {
 
 constexpr std::size_t kRequiredPeerCount = 3;
+// Under heavy loss, many delays look like the end of an outage. Evidence of this age outlasts that.
+constexpr Duration kMinEvidenceLifetime = 2s;
 
 }  // namespace
 
@@ -32,17 +34,18 @@ void LossDetector::record_reply(NodeId peer, TimePoint probe_time, TimePoint now
   if (delay >= settings_.control_timeout) {
     record_heal(now);
   }
-  // Probes that overlap count once, because one partition or pause delays all of them.
+  // One partition or pause delays the probes on many paths, which then leave TCP's backoff one by
+  // one. So a delay is new evidence only if its path has worked since the previous one.
+  const bool was_lossy = is_lossy(now);
   if (probe_time <= std::max(stall_end_time_, late_reply_time_) ||
-      path.timely_reply_time <= heal_time_) {
+      (!was_lossy && path.timely_reply_time <= late_reply_time_)) {
     return;
   }
-  const bool was_lossy = is_lossy(now);
   path.late_reply_time = late_reply_time_ = now;
-  const std::ptrdiff_t peer_count = std::ranges::count_if(paths_, [&](const auto& entry) {
-    return entry.second.late_reply_time >
-           std::max(heal_time_, now - settings_.max_readmission_delay);
-  });
+  const TimePoint evidence_start = std::max(std::min(heal_time_, now - kMinEvidenceLifetime),
+                                            now - settings_.max_readmission_delay);
+  const std::ptrdiff_t peer_count = std::ranges::count_if(
+      paths_, [&](const auto& entry) { return entry.second.late_reply_time > evidence_start; });
   is_lossy_ = was_lossy || peer_count >= required_peer_count_;
   if (is_lossy_ && !was_lossy) {
     spdlog::warn("this host's network loses packets: {} processes have replied late", peer_count);

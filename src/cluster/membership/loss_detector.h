@@ -21,9 +21,8 @@ class LossDetector {
   TimePoint record_run(TimePoint now);
   // Precondition: `peer` neither was stalled when it replied nor reports a lossy link itself.
   void record_reply(NodeId peer, TimePoint probe_time, TimePoint now);
-  // Records the first reply of a peer that was unreachable. The outage explains the late replies so
-  // far, and other connections may still be in TCP's retransmission backoff: each must deliver a
-  // timely reply before a late one counts.
+  // Records the first reply of a peer that was unreachable. Earlier late replies may
+  // be due to such outages too, so only the most recent ones remain evidence.
   void record_heal(TimePoint now) { heal_time_ = now; }
 
   // Returns true if the thread has just resumed after a delay that a peer could mistake for a loss.

@@ -44,6 +44,27 @@ TEST_P(PacketLossScenarioTest, NodeWithTenPercentLossStaysOut) {
   expect_exclusion(NodeId{5}, 0.1, 15s);
 }
 
+// Retransmissions are lost too, so many delays exceed control_timeout, as those of a split do.
+TEST_P(PacketLossScenarioTest, NodeWithThirtyPercentLossKeepsItsDiagnosis) {
+  constexpr NodeId kLossyNode{5};
+  start_cluster();
+  cluster_->set_load(50);
+  get_network().get_conditions().lossy_host = kLossyNode;
+  get_network().get_conditions().loss_probability = 0.3;
+  get_network().get_conditions().retransmission_delay = {200ms, 700ms};
+  run_for(8s);
+  const ViewNumber view = get_view().number;
+  const int& healthy_report_count =
+      count_deliveries<Heartbeat>([&](const FrameEvent& event, const Heartbeat& heartbeat) {
+        return event.sender.node == kLossyNode && !heartbeat.report.has_lossy_link;
+      });
+  run_for(30s);
+  EXPECT_EQ(healthy_report_count, 0);
+  EXPECT_EQ(get_view().number.value, view.value);
+  EXPECT_FALSE(is_live(kLossyNode));
+  get_network().get_conditions().loss_probability = 0;
+}
+
 TEST_P(PacketLossScenarioTest, PausesOfARackDoNotCountAsPacketLoss) {
   start_cluster();
   const int& report_count = count_deliveries<Heartbeat>(
