@@ -19,7 +19,11 @@ constexpr Duration kRejectionRetryDelay = 1s;
 
 ViewTracker::ViewTracker(ClientContext& context, const std::vector<NodeId>& seed_nodes)
     : context_(context) {
-  set_sources(seed_nodes);
+  std::vector<NodeId> data_nodes = seed_nodes;
+  if (std::erase(data_nodes, kArbitratorId) > 0) {
+    arbitrator_ = Source{kArbitratorId};
+  }
+  set_sources(data_nodes);
 }
 
 void ViewTracker::set_sources(const std::vector<NodeId>& nodes) {
@@ -35,9 +39,13 @@ void ViewTracker::set_sources(const std::vector<NodeId>& nodes) {
   }
   sources_ = std::move(sources);
   next_poll_time_ = TimePoint::min();
+  unavailable_time_ = kNever;
 }
 
 ViewTracker::Source* ViewTracker::find_source(NodeId node) {
+  if (node == kArbitratorId && arbitrator_) {
+    return &*arbitrator_;
+  }
   const auto source = std::ranges::find(sources_, node, &Source::node);
   return source == sources_.end() ? nullptr : &*source;
 }
@@ -51,6 +59,11 @@ bool ViewTracker::install_view(View view) {
   if (const std::vector<NodeId> nodes = view.topology.list_members();
       !view_ || nodes != view_->topology.list_members()) {
     set_sources(nodes);
+  }
+  if (!arbitrator_) {
+    const NodeDescription& description = view.topology.get_description(kArbitratorId);
+    context_.transport.set_address(kArbitratorId, description.host, description.port);
+    arbitrator_ = Source{kArbitratorId};
   }
   view_ = std::move(view);
   return true;
@@ -145,6 +158,7 @@ TimePoint ViewTracker::poll() {
     return next_poll_time_;
   }
   check_subscriptions();
+  update_arbitrator_subscription();
   const bool has_enough = std::ssize(list_serving_nodes()) >= kSubscriptionCount;
   if (has_enough) {
     remove_surplus_subscriptions();
@@ -200,13 +214,32 @@ void ViewTracker::remove_surplus_subscriptions() {
   }
 }
 
+bool ViewTracker::have_all_sources_failed() const {
+  return std::ranges::none_of(sources_, &Status::is_ok, &Source::failure);
+}
+
+void ViewTracker::update_arbitrator_subscription() {
+  if (!arbitrator_) {
+    return;
+  }
+  if (!have_all_sources_failed()) {
+    disconnect(*arbitrator_);
+  } else if (arbitrator_->state == State::kDisconnected &&
+             context_.now >= arbitrator_->retry_time) {
+    subscribe(*arbitrator_);
+  }
+}
+
 // Silence alone proves nothing: every process may be paused, and then resumes without loss.
 void ViewTracker::update_availability() {
   if (unavailable_time_ != kNever || !list_serving_nodes().empty()) {
     return;
   }
+  const bool awaits_first_view = !view_ && arbitrator_ && arbitrator_->awaits_reply &&
+                                 arbitrator_->failure.is_ok() &&
+                                 context_.now - arbitrator_->event_time < kReconnectTimeout;
   if (std::ranges::count(sources_, State::kNotServing, &Source::state) > 0 ||
-      std::ranges::none_of(sources_, &Status::is_ok, &Source::failure)) {
+      (have_all_sources_failed() && !awaits_first_view)) {
     unavailable_time_ = context_.now + context_.options.unavailable_timeout;
   }
 }

@@ -9,7 +9,8 @@
 namespace tessdb {
 
 // Keeps subscriptions to two serving nodes, so that the view that follows one node's death or pause
-// arrives without a timeout. Replaces a node that fails, is silent or stops serving.
+// arrives without a timeout. Replaces a node that fails, is silent or stops serving. If no
+// known node is reachable, all may have retired, so it also takes views from the arbitrator.
 class ViewTracker {
  public:
   ViewTracker(ClientContext& context, const std::vector<NodeId>& seed_nodes);
@@ -57,11 +58,14 @@ class ViewTracker {
   void check_subscriptions();
   void add_subscriptions();
   void remove_surplus_subscriptions();
+  [[nodiscard]] bool have_all_sources_failed() const;
+  void update_arbitrator_subscription();
   void update_availability();
 
   ClientContext& context_;
   std::optional<View> view_;
-  std::vector<Source> sources_;
+  std::vector<Source> sources_;       // The data nodes.
+  std::optional<Source> arbitrator_;  // Present once its address is known.
   std::size_t next_source_index_ = 0;
   bool includes_epochs_ = false;
   bool needs_verification_ = false;

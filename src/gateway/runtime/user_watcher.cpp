@@ -24,6 +24,7 @@ Result<std::unique_ptr<UserWatcher>> UserWatcher::start(GatewayState& gateway, D
         std::chrono::steady_clock::now() >= deadline) {
       return status;
     }
+    watcher->client_->get_statuses(kReplyTimeout);  // The file may name only retired nodes.
   }
   watcher->thread_ = std::jthread(std::bind_front(&UserWatcher::watch_users, watcher.get()));
   return watcher;
