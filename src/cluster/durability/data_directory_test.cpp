@@ -91,6 +91,18 @@ TEST_F(DataDirectoryTest, KeepsSyncedDataThroughAPowerLossAtAnyOperation) {
   EXPECT_GT(get_closed_number(), 100);
 }
 
+TEST_F(DataDirectoryTest, OldFilesOfAReturningPartitionDoNotCountAsItsCopyAfterARestart) {
+  constexpr PartitionId kReturning{1};
+  ASSERT_TRUE(complete_epochs(3).is_ok());
+  // The partition has moved away, and the watermark has advanced without it.
+  ASSERT_TRUE(directory_->write_watermark(kClusterId, {1, 9}, Term{1}).is_ok());
+  ASSERT_TRUE(open_directory().is_ok());
+  directory_->set_stored_partitions({}, {kReturning});
+  directory_->count_current_copies(/*durable_epoch=*/{}, /*reported_epoch=*/{});
+  EXPECT_THAT(directory_->get_counted_partitions(), IsEmpty());
+  EXPECT_TRUE(directory_->summarize().can_restore({1, 9}));
+}
+
 TEST_F(DataDirectoryTest, WritesEntriesAgainAfterAFailedSync) {
   ASSERT_TRUE(complete_epochs(1).is_ok());
   disk_.get_conditions().failing_sync_count = 1;
