@@ -54,19 +54,9 @@ def kill_peers_after_rack_pause(trial: Trial) -> None:
 def kill_peers_after_split(trial: Trial) -> None:
     rack = trial.list_rack()
     other_processes = [node_id for node_id in trial.cluster.process_ids if node_id not in rack]
-    # The target stays cut off from its peers until they die, so it cannot be readmitted first.
-    peer_links = [link for peer in trial.cluster.get_peers(trial.node_id)
-                  for link in ((trial.node_id, peer), (peer, trial.node_id))]
-    with trial.split_network(other_processes, rack, waits_for_rejoin=False,
-                             remaining_links=peer_links):
+    with trial.split_network(other_processes, rack, waits_for_rejoin=False):
         time.sleep(1)
-    if trial.waits_for_reconnection:
-        trial.cluster.wait_for_status(
-            lambda status: "does not list" in status["nodes"][trial.node_id - 1]["reason"]
-            and all(status["nodes"][node_id - 1]["serving"] for node_id in rack
-                    if node_id != trial.node_id), "the rack to reconnect")
-    peers = _kill_peers(trial)
-    trial.cluster.network.heal()
+        peers = _kill_peers(trial)
     _serve_without_peers(trial, peers)
 
 

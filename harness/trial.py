@@ -22,8 +22,6 @@ class Trial:
     pause_seconds: float = 0.3
     absence_seconds: float = 6  # How long the target is absent before its peers die.
     destroys_disks: bool = False  # Whether those peers return with empty disks.
-    # On a busy machine, reconnecting after a split can take longer than a group may stay silent.
-    waits_for_reconnection: bool = False
     loss_percent: float = 5  # Of the packets from and to a lossy node.
     excess_rate: int = 5_000_000  # The additional load of the overload scenario.
     events: list[Json] = dataclasses.field(default_factory=list)
@@ -124,22 +122,18 @@ class Trial:
     @contextlib.contextmanager
     def split_network(self, first_side: Sequence[int], second_side: Sequence[int],
                       isolated: Sequence[int] = (),
-                      waits_for_rejoin: bool = True,
-                      remaining_links: Sequence[tuple[Host, Host]] = ()) -> Iterator[None]:
-        """Split the processes, with CLIENT_HOSTS[0] on the first side and [1] on the second.
-
-        `remaining_links` stay blocked after the heal.
-        """
+                      waits_for_rejoin: bool = True) -> Iterator[None]:
+        """Split the processes, with CLIENT_HOSTS[0] on the first side and [1] on the second."""
         self.record_event("partition")
         self.cluster.network.split([*first_side, CLIENT_HOSTS[0]], [*second_side, CLIENT_HOSTS[1]],
                                    isolated)
         start_time = time.time_ns()
         yield
         self.splits.append(Split(start_time, time.time_ns()))
-        self._heal_network(remaining_links)
+        self._heal_network()
         if waits_for_rejoin:
             self.wait_for_rejoin()
 
-    def _heal_network(self, remaining_links: Sequence[tuple[Host, Host]] = ()) -> None:
+    def _heal_network(self) -> None:
         self.record_event("heal")
-        self.cluster.network.block_links(remaining_links)
+        self.cluster.network.heal()

@@ -11,7 +11,6 @@ def run_scenario(start_cluster, under_load, scenario, replica_count, allow_error
                             partitionable=scenario == scenarios.kill_peers_after_split)
     with under_load(cluster, allow_errors=allow_errors) as trial:
         trial.destroys_disks = replica_count == 2
-        trial.waits_for_reconnection = True
         scenario(trial)
 
 

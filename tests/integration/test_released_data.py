@@ -14,7 +14,7 @@ from harness.sql_servers import open_gateway
 from harness.waiting import wait_until
 
 FIXTURES = PROJECT_DIRECTORY / "tests/fixtures"
-NODE_COUNT_BY_RELEASE = {"0.1.0": 2, "0.2.0": 4}
+NODE_COUNTS = {"0.1.0": 2, "0.2.0": 4}  # By release.
 
 
 def unpack_cluster(start_cluster, name, node_count, **options):
@@ -96,9 +96,9 @@ def test_cluster_opens_a_log_with_two_generations(start_cluster):
     check_telco_tables(start_from_archive(start_cluster, "format_1"))
 
 
-@pytest.mark.parametrize("release", NODE_COUNT_BY_RELEASE)
+@pytest.mark.parametrize("release", NODE_COUNTS)
 def test_cluster_opens_tables_outcomes_and_users(start_cluster, release):
-    cluster = start_from_archive(start_cluster, f"release_{release}", NODE_COUNT_BY_RELEASE[release])
+    cluster = start_from_archive(start_cluster, f"release_{release}", NODE_COUNTS[release])
     expected = json.loads((cluster.directory / "expected.json").read_text())
     check_outcomes(cluster, expected)
     check_telco_tables(cluster)
@@ -111,9 +111,9 @@ def test_cluster_opens_tables_outcomes_and_users(start_cluster, release):
         check_table_definitions(gateway, release)
 
 
-@pytest.mark.parametrize("release", NODE_COUNT_BY_RELEASE)
+@pytest.mark.parametrize("release", NODE_COUNTS)
 def test_upgraded_cluster_survives_a_crash_a_replacement_and_checkpoints(start_cluster, release):
-    cluster = start_from_archive(start_cluster, f"release_{release}", NODE_COUNT_BY_RELEASE[release],
+    cluster = start_from_archive(start_cluster, f"release_{release}", NODE_COUNTS[release],
                                  settings={"durability.checkpoint_interval": "2s"})
     expected = json.loads((cluster.directory / "expected.json").read_text())
     released_checkpoints = list(cluster.get_data_directory(1).glob("checkpoint-*"))
@@ -140,7 +140,7 @@ def test_upgraded_cluster_survives_a_crash_a_replacement_and_checkpoints(start_c
         check_rows(gateway, expected)
 
 
-@pytest.mark.parametrize("release", NODE_COUNT_BY_RELEASE)
+@pytest.mark.parametrize("release", NODE_COUNTS)
 def test_backup_restores(cluster, tmp_path, release):
     shutil.unpack_archive(FIXTURES / f"release_{release}.tar.xz", tmp_path / "release")
     expected = json.loads((tmp_path / "release/expected.json").read_text())
