@@ -34,6 +34,7 @@ class ClusterOptions:
     partitionable: bool = False  # Gives each process a network namespace; requires root.
     spare_node_count: int = 0  # Node IDs for add_nodes.
     spare_worker_count: int = 0  # By how much worker_counts may exceed worker_count.
+    wait_timeout_seconds: float = 120  # Of each wait for a status or for durable epochs.
 
 
 class Cluster:
@@ -201,7 +202,8 @@ class Cluster:
 
     def wait_for_status(self, predicate: Callable[[Json], object], description: str) -> None:
         try:
-            wait_until(lambda: predicate(self.get_status()), description)
+            wait_until(lambda: predicate(self.get_status()), description,
+                       self.options.wait_timeout_seconds)
         except TimeoutError as error:
             error.add_note(self.run_command("status", check=False).stdout)
             raise
@@ -227,7 +229,7 @@ class Cluster:
         """Wait until `count` more epochs are durable, all of them in the current generation."""
         generation, number = max(self.get_durable_epoch(), (self.get_status()["generation"], 0))
         wait_until(lambda: self.get_durable_epoch() >= (generation, number + count),
-                   f"{count} more durable epochs")
+                   f"{count} more durable epochs", self.options.wait_timeout_seconds)
 
     def wait_until_healthy(self) -> None:
         """Wait until all nodes are live, have complete disks and have their primaries."""

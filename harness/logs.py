@@ -33,6 +33,12 @@ def read_view_changes(cluster: Cluster) -> list[LogEvent]:
     return list(first_events.values())
 
 
+def read_witnesses(cluster: Cluster, node_id: int) -> list[int]:
+    """Return the witnesses of the node's group in the last view that the node has logged."""
+    groups = re.findall(r"view \d+.* \[(.*)\]\n", cluster.get_log_path(node_id).read_text())[-1]
+    return list(map(int, re.findall(r"w(\d+)", groups.split("|")[cluster.get_group_id(node_id)])))
+
+
 def read_restart_epochs(cluster: Cluster) -> list[tuple[int, int]]:
     """Return the epoch from which each cluster recovery started."""
     return [parse_epoch(match[1]) for event in read_view_changes(cluster)
