@@ -34,7 +34,8 @@ void ClusterConfig::assign_groups() {
   topology.nodes.resize(processes.back().id.value + 1, {.stage = NodeStage::kRetired});
   for (const ProcessConfig& process : processes) {
     NodePlacement& node = topology.nodes[process.id.value];
-    node = {.description = {process.host, process.port, 1, process.failure_domain}};
+    node = {.description = {process.host, process.port, process.worker_count.value_or(1),
+                            process.failure_domain}};
     if (process.id != kArbitratorId) {
       node.group.value = process.group.value_or((process.id.value - 1) / defaults.replica_count);
       node.description.worker_count = process.worker_count.value_or(defaults.worker_count);

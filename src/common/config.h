@@ -22,7 +22,8 @@ struct ProcessConfig {
   std::uint16_t metrics_port = 0;  // 0 disables the HTTP endpoints.
   std::string data_directory;
   std::string failure_domain;
-  // Of a data node, if they differ from what the [cluster] table implies.
+  // If they differ from what the [cluster] table implies. The arbitrator has no group, and by
+  // default one worker.
   std::optional<std::uint16_t> group;
   std::optional<std::uint16_t> worker_count;
 };

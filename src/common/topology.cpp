@@ -86,6 +86,9 @@ std::vector<NodeId> Topology::list_processes() const {
 }
 
 std::vector<NodeId> Topology::list_peers(NodeId node) const {
+  if (node == kArbitratorId) {
+    return {};
+  }
   std::vector<NodeId> peers = list_members(get_group(node));
   std::erase(peers, node);
   return peers;

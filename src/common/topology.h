@@ -96,9 +96,11 @@ struct Topology {
   [[nodiscard]] std::uint32_t get_index_in_group(PartitionId partition) const {
     return partitions[partition.value].index_in_group;
   }
-  // Returns the worker that handles `partition` on the data node `node`, in any role.
+  // Returns the worker that handles `partition` on `node`, in any role.
   [[nodiscard]] std::uint32_t get_worker_index(PartitionId partition, NodeId node) const {
-    return partitions[partition.value].worker_key % get_worker_count(node);
+    const PartitionPlacement& placement = partitions[partition.value];
+    return (node == kArbitratorId ? placement.group.value : placement.worker_key) %
+           get_worker_count(node);
   }
   // Returns the primary of `partition` when its group is complete.
   [[nodiscard]] NodeId get_preferred_primary(PartitionId partition) const {

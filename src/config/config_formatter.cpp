@@ -23,7 +23,8 @@ worker_count = {}
 # factor. The default is 48 divided by the number of workers, but from 2 to 6.
 partitions_per_worker = {}
 
-# The arbitrator holds no rows. It decides which side of a network partition serves.
+# The arbitrator holds no rows. It decides which side of a network partition serves, and keeps the
+# log while no group is whole. It has one worker, unless it sets worker_count.
 # metrics_port (optional) is the HTTP port of the metrics and health endpoints.
 # failure_domain (for all processes or none) names a host, rack or zone. The replicas of a group
 # need distinct domains, and the arbitrator needs a domain without data nodes.
@@ -31,7 +32,7 @@ partitions_per_worker = {}
 {}
 # Data nodes. Nodes 1 to replica_count form group 0, and so on, unless a node sets `group`.
 # A node may also set its own worker_count. After a change, run `tessdb cluster reconfigure`.
-# Each node listens on port to port + worker_count.)";
+# Each process listens on port to port + worker_count.)";
 
 std::string quote_string(const std::string& value) {
   std::ostringstream text;

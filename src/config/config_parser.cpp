@@ -41,6 +41,9 @@ Status read_process(TableReader& reader, ProcessConfig& process) {
   reader.read_field("metrics_port", process.metrics_port);
   reader.read_field("data_directory", process.data_directory);
   reader.read_field("failure_domain", process.failure_domain);
+  if (reader.find_value("worker_count") != nullptr) {
+    reader.read_field("worker_count", process.worker_count.emplace());
+  }
   return reader.finish();
 }
 
@@ -56,9 +59,6 @@ Status read_nodes(const toml::node& tables, std::vector<ProcessConfig>& processe
     reader.read_field("id", process.id.value);
     if (reader.find_value("group") != nullptr) {
       reader.read_field("group", process.group.emplace(), ZeroAllowed::kYes);
-    }
-    if (reader.find_value("worker_count") != nullptr) {
-      reader.read_field("worker_count", process.worker_count.emplace());
     }
     if (const Status status = read_process(reader, process); !status.is_ok()) {
       return make_error(status.get_code(), "table at line {}: {}", table.source().begin.line,

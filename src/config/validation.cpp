@@ -58,6 +58,10 @@ Status validate_process(const ProcessConfig& process, std::uint32_t worker_count
   if (process.data_directory.empty()) {
     return make_error(kInvalid, "data_directory of {} is \"\"; expected a path", name);
   }
+  if (worker_count > kMaxWorkerCount) {
+    return make_error(kInvalid, "worker_count of {} is {}; expected at most {}", name, worker_count,
+                      kMaxWorkerCount);
+  }
   const std::uint32_t max_port = std::numeric_limits<std::uint16_t>::max() - worker_count;
   if (process.port == 0 || process.port > max_port) {
     return make_error(kInvalid, "port of {} is {}; expected 1 to {}", name, process.port, max_port);
@@ -82,15 +86,14 @@ std::vector<std::string> list_host_resources(const ProcessConfig& process,
 Status validate_processes(const ClusterConfig& config) {
   std::map<std::pair<std::string, std::string>, NodeId> owner_by_resource;
   for (const ProcessConfig& process : config.processes) {
-    const std::uint32_t worker_count =
-        process.id == kArbitratorId ? 0 : config.topology.get_worker_count(process.id);
+    const std::uint32_t worker_count = config.topology.get_worker_count(process.id);
     TESSDB_RETURN_IF_ERROR(validate_process(process, worker_count));
     for (const std::string& resource : list_host_resources(process, worker_count)) {
       const auto [owner, is_new] = owner_by_resource.insert({{process.host, resource}, process.id});
       if (!is_new) {
         return make_error(kInvalid,
-                          "{} on host {} is used by {} and by {}; expected distinct values (a data "
-                          "node listens on port to port + worker_count, and on metrics_port)",
+                          "{} on host {} is used by {} and by {}; expected distinct values (a "
+                          "process listens on port to port + worker_count, and on metrics_port)",
                           resource, process.host, get_process_name(owner->second),
                           get_process_name(process.id));
       }

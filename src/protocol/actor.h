@@ -40,7 +40,7 @@ constexpr Endpoint get_worker_endpoint(NodeId node, std::uint32_t worker_index) 
   return {node, kFirstWorkerLane + worker_index};
 }
 
-// Returns the worker that handles `partition` on the data node `node`.
+// Returns the worker that handles `partition` on `node`.
 inline Endpoint get_partition_endpoint(const Topology& topology, PartitionId partition,
                                        NodeId node) {
   return get_worker_endpoint(node, topology.get_worker_index(partition, node));

@@ -17,14 +17,11 @@ std::string_view to_string(NodeState state) {
 }
 
 NodeState get_node_state(const View& view, Member process) {
-  if (process.node == kArbitratorId) {
-    return process == view.arbitrator ? NodeState::kLive : NodeState::kJoining;
-  }
-  const GroupView& group = view.get_group(process.node);
-  if (contains_member(group.live, process)) {
+  if (is_live_process(view, process)) {
     return NodeState::kLive;
   }
-  return contains_member(group.suspended, process) ? NodeState::kSuspended : NodeState::kJoining;
+  return contains_member(view.get_group(process.node).suspended, process) ? NodeState::kSuspended
+                                                                          : NodeState::kJoining;
 }
 
 }  // namespace tessdb

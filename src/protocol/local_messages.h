@@ -76,6 +76,8 @@ struct WorkerReport {
   // Progress of the copies that this worker receives. The total is an estimate.
   std::uint64_t copied_bytes = 0;
   std::uint64_t copy_total_bytes = 0;
+  // The groups of whose logs this worker, as a witness, has dropped the oldest records.
+  std::vector<GroupId> overflowed_groups;
 
   friend bool operator==(const WorkerReport&, const WorkerReport&) = default;
 };

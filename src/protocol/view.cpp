@@ -24,7 +24,7 @@ bool is_well_formed(const GroupView& group, GroupId group_id, const Topology& to
     return is_data_node(topology, member.node) && topology.get_group(member.node) == group_id;
   };
   const auto is_foreign = [&](Member member) {
-    return is_data_node(topology, member.node) && !is_replica(member);
+    return member.node.value <= topology.get_node_count() && !is_replica(member);
   };
   const auto is_foreign_set = [&](const WitnessSet& set) {
     return std::ranges::all_of(set.members, is_foreign);
@@ -114,6 +114,22 @@ const Member* find_member(const View& view, NodeId node) {
   return live != nullptr ? live : find_member(group.suspended, node);
 }
 
+bool is_live_process(const View& view, Member process) {
+  return process == view.arbitrator || contains_member(view.get_group(process.node).live, process);
+}
+
+std::vector<Member> list_live_nodes(const View& view) {
+  std::vector<Member> nodes;
+  for (const GroupView& group : view.groups) {
+    nodes.insert(nodes.end(), group.live.begin(), group.live.end());
+  }
+  return nodes;
+}
+
+bool is_arbitrator_witness(const View& view) {
+  return std::ranges::any_of(view.groups, &GroupView::is_witnessed_by_arbitrator);
+}
+
 std::vector<GroupId> list_offline_groups(const View& view) {
   std::vector<GroupId> groups;
   for (GroupId group; group.value < view.groups.size(); ++group.value) {
@@ -188,7 +204,8 @@ bool is_well_formed(const View& view) {
       return false;
     }
   }
-  return true;
+  return std::ranges::all_of(view.absent_voters,
+                             [&](Member voter) { return is_data_node(topology, voter.node); });
 }
 
 Status check_compatibility(const View& view, NodeId self) {

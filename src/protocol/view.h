@@ -25,7 +25,7 @@ bool contains_members(const std::vector<Member>& members, const std::vector<Memb
 // Returns nullptr if `members` has no incarnation of `node`.
 const Member* find_member(const std::vector<Member>& members, NodeId node);
 
-// Nodes of one group that acknowledged the log of another group from the view `term` until the next
+// Processes that acknowledged the log of another group from the view `term` until the next
 // set replaced them. Members that lose their memory are removed, so a former set can be empty.
 struct WitnessSet {
   static constexpr bool kIsExtensible = true;
@@ -41,8 +41,8 @@ struct GroupView {
   std::vector<Member> live;
   // The processes that were live, and are not known to have lost their memory; oldest first.
   std::vector<Member> suspended;
-  // Live nodes of another group, chosen by the view `witness_term`. A group with an absent replica
-  // has witnesses as soon as another group can provide them.
+  // Live nodes of other groups or the arbitrator, in ascending order, chosen by the view
+  // `witness_term`. A group with an absent replica has witnesses as soon as a process can be one.
   std::vector<Member> witnesses;
   Term witness_term;
   // Replaced witnesses, oldest first. They acknowledge nothing, and keep their logs until the
@@ -75,6 +75,10 @@ struct GroupView {
   [[nodiscard]] bool is_vacant() const { return live.empty() && !seal; }
   // Returns false if the group is sealed or vacant. It is then no part of a quorum or an epoch.
   [[nodiscard]] bool has_ack_set() const { return !live.empty(); }
+
+  [[nodiscard]] bool is_witnessed_by_arbitrator() const {
+    return !witnesses.empty() && witnesses.front().node == kArbitratorId;
+  }
 
   // Returns the live replicas followed by the witnesses, or nothing if the group is sealed.
   [[nodiscard]] std::vector<Member> get_ack_set() const;
@@ -109,6 +113,9 @@ struct View {
   std::vector<Term> live_since;
   // Processes write only the messages, records and files of this version. It never decreases.
   ProtocolVersion active_version = get_supported_versions().max;
+  // While the arbitrator is a witness: the replicas that are not live, and that its log can make
+  // live. They vote, so the live nodes cannot commit without both them and the arbitrator.
+  std::vector<Member> absent_voters;
 
   friend bool operator==(const View&, const View&) = default;
 
@@ -133,9 +140,17 @@ struct View {
 // suspended or arbitrator, or nullptr.
 const Member* find_member(const View& view, NodeId node);
 
+// Returns true if `process` is a live data node or the arbitrator of `view`.
+bool is_live_process(const View& view, Member process);
+
+std::vector<Member> list_live_nodes(const View& view);
+
+// Returns true if the arbitrator is a witness of any group.
+bool is_arbitrator_witness(const View& view);
+
 std::vector<GroupId> list_offline_groups(const View& view);
 
-// Returns true if no group can have witnesses, as in a cluster of one group.
+// Returns true if only the arbitrator can be a witness, as in a cluster of one group.
 bool has_one_unsealed_group(const View& view);
 
 // Returns the error of a request that needs `partition`, whose group is offline.

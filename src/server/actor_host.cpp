@@ -69,7 +69,7 @@ Status ActorHost::listen(const std::vector<Lane>& lanes) {
   }
   NetworkSettings settings = fit_connection_limits(config_, get_descriptor_limit());
   if (const double cpu_count = apply_cgroup_limits({.cpu_count = HUGE_VAL}, "/").cpu_count;
-      node_ != kArbitratorId && cpu_count < config_.topology.get_worker_count(node_) + 1) {
+      cpu_count < config_.topology.get_worker_count(node_) + 1) {
     // Polling would use up the quota, and the kernel would then stop all threads until its next
     // period.
     spdlog::info("workers do not poll: the CPU quota is {} cores", cpu_count);

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "cluster/durability/epoch_messages.h"
-#include "protocol/admin_messages.h"
+#include "cluster/membership/quorum.h"
 
 namespace tessdb {
 namespace {
@@ -65,10 +65,9 @@ void Acceptor::record_chosen(Proposal chosen) {
 }
 
 bool Acceptor::is_voter() const {
-  return state_.chosen && std::ranges::any_of(state_.incarnations, [&](Incarnation incarnation) {
-           return get_node_state(state_.chosen->view, {context_.self.node, incarnation}) ==
-                  NodeState::kLive;
-         });
+  const Member* voter =
+      state_.chosen ? find_voter(state_.chosen->view, context_.self.node) : nullptr;
+  return voter != nullptr && std::ranges::count(state_.incarnations, voter->incarnation) > 0;
 }
 
 void Acceptor::handle_loaded(VoterStateLoaded& loaded, TimePoint now) {
@@ -120,7 +119,7 @@ void Acceptor::add_own_incarnation() {
   std::vector<Incarnation>& incarnations = state_.incarnations;
   if (incarnations.size() >= kMaxIncarnationCount) {
     const Member* listed =
-        state_.chosen ? find_member(state_.chosen->view, context_.self.node) : nullptr;
+        state_.chosen ? find_voter(state_.chosen->view, context_.self.node) : nullptr;
     const bool keeps_oldest = listed != nullptr && listed->incarnation == incarnations.front();
     incarnations.erase(incarnations.begin() + (keeps_oldest ? 1 : 0));
   }

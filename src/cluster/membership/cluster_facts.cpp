@@ -19,7 +19,8 @@ ClusterFacts::ClusterFacts(const View& view, NodeId proposer, std::vector<NodeFa
       continue;
     }
     processes_.push_back({NodeId{static_cast<std::uint16_t>(index)}, nodes_[index].incarnation});
-    if (!report->is_voter && nodes_[index].is_replaced) {
+    const Member* voter = find_voter(view, node);
+    if (!report->is_voter && voter != nullptr && *voter != processes_.back()) {
       evidence_.nodes_without_voter_state.push_back(processes_.back().node);
     }
     for (const Member declared : report->declared_stopped) {
@@ -86,7 +87,12 @@ std::optional<Member> ClusterFacts::find_promotion_candidate(GroupId group_id) c
 std::vector<NodeId> ClusterFacts::list_possible_survivors(GroupId group_id) const {
   const GroupView& group = view_.groups[group_id.value];
   const auto has_memory = [&](Member witness) { return !has_lost_memory(witness); };
-  const bool has_witness_log = std::ranges::any_of(group.witnesses, has_memory);
+  // The only data voter can drop the arbitrator alone, and its disk may be older than that view.
+  const bool may_lack_later_view = get_node(view_.leader).is_replaced &&
+                                   list_voters(view_).size() == 2 &&
+                                   !evidence_.declared_stopped[view_.leader.value];
+  const bool has_witness_log =
+      !may_lack_later_view && std::ranges::any_of(group.witnesses, has_memory);
   // A blocked node waits for a witness that never answers if all of them have restarted.
   const LogState min_unusable_state = std::ranges::any_of(group.list_log_holders(), has_memory)
                                           ? LogState::kUnusable
@@ -122,7 +128,7 @@ Responders ClusterFacts::get_responders() const {
   Responders responders(view_.topology);
   for (const Member process : processes_) {
     // The report of a listed incarnation may predate the view that admitted it.
-    const Member* listed = find_member(view_, process.node);
+    const Member* listed = find_voter(view_, process.node);
     if ((listed != nullptr && *listed == process) || find_report(process)->is_voter) {
       responders.add_process(view_, process);
     }

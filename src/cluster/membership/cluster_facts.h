@@ -34,9 +34,10 @@ class ClusterFacts {
 
   // Returns nullptr unless exactly this incarnation answered.
   [[nodiscard]] const NodeReport* find_report(Member member) const;
-  // Returns an empty report unless the data node `member` has reported on its group's current term.
+  // Returns an empty report unless `member` has reported on its group's current term. The
+  // arbitrator reports on the term of group 0.
   [[nodiscard]] const WorkerReport& get_replication_report(Member member) const;
-  // Returns true if the listed data node `member` is known to have lost its memory. Silence and
+  // Returns true if the listed process `member` is known to have lost its memory. Silence and
   // refused connections prove nothing.
   [[nodiscard]] bool has_lost_memory(Member member) const;
   // Returns std::nullopt unless `member` has reported on its group's current term.

@@ -23,11 +23,16 @@ class ConnectedSetSelector {
       initialize_health(group.live);
       initialize_health(group.suspended);
     }
-    for (const GroupView& group : view_.groups) {
-      for (const Member member : group.live) {
-        collect_suspicions(member);
-      }
+    const Member arbitrator = facts_.get_arbitrator();
+    if (arbitrator == view_.arbitrator) {
+      initialize_health({arbitrator});
+    } else {
+      health_[kArbitratorId.value].is_connected = true;
     }
+    for (const Member member : list_live_nodes(view_)) {
+      collect_suspicions(member);
+    }
+    collect_suspicions(arbitrator);
     while (const std::optional<NodeId> suspect = choose_suspect()) {
       disconnect_node(*suspect);
     }
@@ -63,10 +68,10 @@ class ConnectedSetSelector {
       }
       const NodeId node = suspicion.suspect.node;
       const Member* listed = find_member(view_, node);
-      if (node == kArbitratorId || listed == nullptr || *listed != suspicion.suspect) {
+      if (listed == nullptr || *listed != suspicion.suspect || !is_link_used(reporter, *listed)) {
         continue;
       }
-      if (!health_[node.value].is_connected) {
+      if (node == kArbitratorId || !health_[node.value].is_connected) {
         raise_fault(node, suspicion.fault);
       } else if (contains_member(view_.get_group(node).live, *listed)) {
         // The suspect answers, so it has not stopped.
@@ -75,6 +80,13 @@ class ConnectedSetSelector {
         conflicts_.push_back({reporter.node, node, fault});
       }
     }
+  }
+
+  // A data node needs its link to the arbitrator only while that is a witness of its group.
+  [[nodiscard]] bool is_link_used(Member first, Member second) const {
+    const auto [lower, higher] = std::minmax(first, second);
+    return lower.node != kArbitratorId ||
+           contains_member(view_.get_group(higher.node).witnesses, facts_.get_arbitrator());
   }
 
   void raise_fault(NodeId node, Fault fault) {

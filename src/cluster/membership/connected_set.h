@@ -13,7 +13,7 @@ struct NodeHealth {
 
 // Selects listed data nodes among which no suspicion remains, keeping a copy of every group that
 // has one. Of nodes that suspect each other, the one with the most suspicions against it is left
-// out. The result is indexed by NodeId.
+// out. The arbitrator is never left out. The result is indexed by NodeId.
 std::vector<NodeHealth> select_connected_set(const ClusterFacts& facts);
 
 }  // namespace tessdb

@@ -27,6 +27,22 @@ bool has_process_of_each_group(const ClusterFacts& facts) {
   });
 }
 
+Blocker describe_silent_witnesses(const ClusterFacts& facts) {
+  const View& view = facts.get_view();
+  for (const Member node : list_live_nodes(view)) {
+    const NodeReport* report = facts.find_report(node);
+    for (const Member witness : view.get_group(node.node).witnesses) {
+      if (report != nullptr && (has_suspicion(*report, witness.node, Fault::kUnreachable) ||
+                                has_suspicion(*report, witness.node, Fault::kStopped))) {
+        return {fmt::format("node {} cannot reach a witness of its group on all ports", node.node),
+                {witness.node},
+                /*allows_declaration=*/true};
+      }
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 std::string describe_processes(const std::vector<NodeId>& nodes) {
@@ -82,8 +98,9 @@ Blocker describe_unavailable_groups(const ClusterFacts& facts) {
   if (!groups.empty()) {
     blocker.reason = fmt::format("no replica of group {} is reachable", fmt::join(groups, ", "));
     blocker.allows_declaration = has_process_of_each_group(facts);
+    return blocker;
   }
-  return blocker;
+  return describe_silent_witnesses(facts);
 }
 
 std::string describe_return(const View& view, NodeId node, const NodeReport& report) {
@@ -151,7 +168,15 @@ std::string describe_declaration(const View& view, const std::vector<Member>& de
     const std::vector<Member> replicas = view.groups[index].get_replicas();
     const auto declared_count = std::ranges::count_if(
         replicas, [&](Member member) { return contains_member(declared, member); });
-    if (declared_count == std::ssize(replicas)) {
+    const GroupView& group = view.groups[index];
+    if (!group.live.empty() && contains_members(declared, group.live) &&
+        group.live.size() < view.topology.list_peers(group.live.front().node).size() + 1) {
+      text += fmt::format(
+          "\nGroup {} loses its live replicas. Another replica takes over if a witness still has "
+          "the log. Otherwise all groups recover the latest epoch that the remaining disks "
+          "restore, which loses every commit since that replica left, durable ones too.",
+          index);
+    } else if (declared_count > 0 && declared_count == std::ssize(replicas)) {
       text += fmt::format(
           "\nGroup {} loses every replica, so the cluster recovers from disk and loses the commits "
           "above the last durable epoch that a remaining disk knows. If no disk of the group "

@@ -79,7 +79,7 @@ void HeartbeatExchange::probe_all(TimePoint now) {
 bool HeartbeatExchange::is_supervising(TimePoint now) const {
   const std::optional<View>& view = peers_.get_view();
   if (!view || context_.self.node == kArbitratorId) {
-    return false;
+    return view && is_arbitrator_witness(*view);
   }
   const GroupView& group = view->get_group(view->leader);
   return find_member(group.live, context_.self.node) != nullptr ||
@@ -154,6 +154,9 @@ NodeSet HeartbeatExchange::list_report_receivers(TimePoint now) const {
   NodeSet receivers(peers_.get_peers().size(), is_supervising(now));
   if (const std::optional<View>& view = peers_.get_view()) {
     add_nodes(receivers, view->get_group(view->leader).get_ack_set());
+    if (is_arbitrator_witness(*view)) {
+      receivers[kArbitratorId.value] = true;
+    }
   }
   return receivers;
 }

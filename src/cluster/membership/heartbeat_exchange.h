@@ -8,8 +8,9 @@ namespace tessdb {
 // Sends and answers the heartbeats of a control thread, and keeps its evidence of a quorum.
 //
 // Every quorum contains a member of the leader's ack set, so only those nodes, the supervisors,
-// probe every process. Each other process probes the leader and one more peer in rotation, which
-// finds a broken link between any two nodes. The traffic is therefore linear in the node count.
+// probe every process, and so does the arbitrator while it is a witness. Each other process probes
+// the leader and one more peer in rotation, which finds a broken link between any two nodes. The
+// traffic is therefore linear in the node count.
 class HeartbeatExchange {
  public:
   // `peers` must outlive this object.

@@ -81,10 +81,7 @@ void LocalReplica::start_fence(const View& view) {
 
 TimePoint LocalReplica::update_report(const View& view, NodeReport& report, TimePoint now) {
   const GroupView& group = view.get_group(self_.node);
-  for (const Suspicion& suspicion : workers_.list_suspicions()) {
-    add_suspicion(report, suspicion);
-  }
-  report.replication = workers_.merge_reports(group.term);
+  workers_.fill_report(view, report);
   record_replication(group, report.replication, now);
   report.sealed_logs = workers_.collect_sealed_logs(view);
   report.is_return_durable = group.seal && !group.is_offline() &&

@@ -18,6 +18,8 @@ MembershipService::MembershipService(const ActorContext& context, ControlDurabil
           "arbitrator_reachable", "0 if the arbitrator does not answer this process")) {
   if (durability != nullptr) {
     replica_.emplace(context, *durability);
+  } else {
+    witness_workers_.emplace(context);
   }
 }
 
@@ -28,6 +30,8 @@ void MembershipService::handle_message(const Message& message, TimePoint now) {
   acceptor_.handle_message(message, now);
   if (replica_) {
     replica_->handle_message(message);
+  } else {
+    witness_workers_->handle_message(message);
   }
   dispatch_message<ViewVote>(message, [&](ViewVote& vote) {
     view_changer_.handle_vote({message.sender.node, message.incarnation}, std::move(vote));
@@ -192,6 +196,8 @@ void MembershipService::install_view(const View& view, TimePoint now) {
   }
   if (replica_ && acceptor_.has_saved_view()) {
     replica_->record_view(get_view(), view, now);
+  } else if (witness_workers_) {
+    witness_workers_->install_view(view);
   }
   view_changer_.start_instance();
   peers_.install_view(view, now);
@@ -273,7 +279,13 @@ void MembershipService::update_replica(TimePoint now) {
       std::ranges::any_of(view.get_group(context_.self.node).get_ack_set(), [&](Member member) {
         return peers_.get_peer(member.node).incarnation == member.incarnation;
       });
-  replica_->install_view(view, has_log_source && has_quorum(now) && !replica_->is_fencing(), now);
+  // If only the arbitrator's log is left, a quorum may need the operator. The node restores first.
+  const bool has_arbitrator_log =
+      view.get_group(context_.self.node).is_witnessed_by_arbitrator() &&
+      peers_.get_peer(kArbitratorId).incarnation == view.arbitrator.incarnation;
+  replica_->install_view(
+      view, has_log_source && (has_quorum(now) || has_arbitrator_log) && !replica_->is_fencing(),
+      now);
 }
 
 TimePoint MembershipService::update_report(TimePoint now) {
@@ -288,6 +300,8 @@ TimePoint MembershipService::update_report(TimePoint now) {
   TimePoint deadline = kNever;
   if (get_view()) {
     report.view = get_view()->number;
+    report.suspicions = peers_.list_suspicions();
+    view_changer_.fill_report(report);
     report.placement.desired_nodes = intent_.desired_nodes;
     if (intent_.placement_view == report.view) {
       report.placement.changes = intent_.placement_changes;
@@ -297,7 +311,6 @@ TimePoint MembershipService::update_report(TimePoint now) {
         std::ranges::count(get_topology().nodes, NodeStage::kRemoved, &NodePlacement::stage) > 0;
   }
   if (get_view() && replica_) {
-    report.suspicions = peers_.list_suspicions();
     report.yields_to_peer =
         report.has_lossy_link &&
         std::ranges::any_of(get_view()->get_group(context_.self.node).live, [&](Member member) {
@@ -305,9 +318,11 @@ TimePoint MembershipService::update_report(TimePoint now) {
                  !peers_.get_peer(member.node).report.has_lossy_link;
         });
     deadline = replica_->update_report(*get_view(), report, now);
-    view_changer_.fill_report(report);
-  } else if (get_view() && is_fence_requested()) {
-    report.fenced_disk = {.watermark = acceptor_.get_watermark()};
+  } else if (get_view()) {
+    witness_workers_->fill_report(*get_view(), report);
+    if (is_fence_requested()) {
+      report.fenced_disk = {.watermark = acceptor_.get_watermark()};
+    }
   }
   if (peers_.set_own_report(std::move(report), acceptor_.has_undecided_vote())) {
     heartbeats_.publish_report(now);
@@ -372,7 +387,7 @@ void MembershipService::update_ack_set_contact(TimePoint now) {
            contains_member(get_view()->get_group(context_.self.node).get_ack_set(),
                            suspicion.suspect);
   };
-  if (std::ranges::none_of(peers_.get_self().report.suspicions, is_silent_member)) {
+  if (!replica_ || std::ranges::none_of(peers_.get_self().report.suspicions, is_silent_member)) {
     ack_set_contact_time_ = now;
   }
 }

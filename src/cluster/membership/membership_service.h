@@ -78,7 +78,8 @@ class MembershipService final : public Actor {
   PeerTable peers_;
   HeartbeatExchange heartbeats_;
   ViewChanger view_changer_;
-  std::optional<LocalReplica> replica_;  // Absent on the arbitrator.
+  std::optional<LocalReplica> replica_;           // Absent on the arbitrator.
+  std::optional<WorkerChannel> witness_workers_;  // Present only on the arbitrator.
   std::optional<View> provisional_view_;
   OperatorIntent intent_;
   ServingUpdate serving_;

@@ -127,11 +127,13 @@ Fault PeerTable::get_fault(NodeId node) const {
 
 std::vector<Suspicion> PeerTable::list_suspicions() const {
   std::vector<Suspicion> suspicions;
-  for (NodeId node{1}; node.value < peers_.size(); ++node.value) {
+  for (NodeId node; node.value < peers_.size(); ++node.value) {
     if (const Fault fault = get_fault(node); fault != Fault::kNone) {
       const Incarnation listed = get_listed_incarnation(*view_, node);
-      // An unreachable node outside the view matters too: it must not be admitted.
-      if (listed != Incarnation{} || fault == Fault::kUnreachable) {
+      // An unreachable node outside the view matters too: it must not be admitted. One that has
+      // stopped must not be an absent voter.
+      if (listed != Incarnation{} || fault == Fault::kUnreachable ||
+          is_arbitrator_witness(*view_)) {
         suspicions.push_back({{node, listed}, fault});
       }
     }
@@ -140,11 +142,19 @@ std::vector<Suspicion> PeerTable::list_suspicions() const {
 }
 
 TimePoint PeerTable::get_quorum_time(TimePoint now) const {
-  return get_quorum_value(*view_, [&](Member voter) {
+  const auto get_answer_time = [&](Member voter) {
     const Peer& peer = get_peer(voter.node);
     return peer.incarnation == voter.incarnation ? std::min(peer.answered_at, now)
                                                  : TimePoint::min();
-  });
+  };
+  TimePoint time = get_quorum_value(*view_, get_answer_time);
+  // With the arbitrator, both sides of a split between groups can have a quorum and can commit.
+  for (const GroupView& group : view_->groups) {
+    if (group.is_witnessed_by_arbitrator() && is_quorum_group(group) && !group.is_offline()) {
+      time = std::min(time, get_answer_time(std::ranges::max(group.live, {}, get_answer_time)));
+    }
+  }
+  return time;
 }
 
 ClusterFacts PeerTable::collect_facts(TimePoint since) const {

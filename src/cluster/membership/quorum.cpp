@@ -21,17 +21,29 @@ bool tolerates_one_rollback(const View& view, const Responders& responders) {
 
 NodeSet make_node_set(const Topology& topology) { return NodeSet(topology.get_node_count() + 1); }
 
-std::vector<Member> list_voters(const View& view) {
-  std::vector<Member> voters{view.arbitrator};
-  for (const GroupView& group : view.groups) {
-    voters.insert(voters.end(), group.live.begin(), group.live.end());
-  }
+std::vector<Member> list_group_voters(const View& view, const GroupView& group) {
+  std::vector<Member> voters = group.live;
+  std::ranges::copy_if(view.absent_voters, std::back_inserter(voters),
+                       [&](Member voter) { return &view.get_group(voter.node) == &group; });
   return voters;
+}
+
+std::vector<Member> list_voters(const View& view) {
+  std::vector<Member> voters = list_live_nodes(view);
+  voters.insert(voters.begin(), view.arbitrator);
+  voters.insert(voters.end(), view.absent_voters.begin(), view.absent_voters.end());
+  return voters;
+}
+
+const Member* find_voter(const View& view, NodeId node) {
+  const Member* live =
+      node == kArbitratorId ? &view.arbitrator : find_member(view.get_group(node).live, node);
+  return live != nullptr ? live : find_member(view.absent_voters, node);
 }
 
 bool is_single_node_cluster(const View& view) {
   return std::ranges::count(view.groups, false, &GroupView::is_vacant) == 1 &&
-         list_voters(view).size() == 2;
+         list_live_nodes(view).size() == 1;
 }
 
 bool is_quorum(const View& view, const NodeSet& nodes) {
@@ -39,10 +51,7 @@ bool is_quorum(const View& view, const NodeSet& nodes) {
 }
 
 void Responders::add_process(const View& view, Member process) {
-  const Member* voter = process.node == kArbitratorId
-                            ? &view.arbitrator
-                            : find_member(view.get_group(process.node).live, process.node);
-  if (voter != nullptr) {
+  if (const Member* voter = find_voter(view, process.node)) {
     (*voter == process ? verified : unverified)[process.node.value] = true;
   }
 }
@@ -94,7 +103,7 @@ bool is_visible_to_every_recovery(const View& view, const NodeSet& accepted,
 
 bool is_provisional_quorum(const View& view, NodeSet nodes) {
   nodes[kArbitratorId.value] = false;
-  return is_quorum(view, nodes);
+  return !is_arbitrator_witness(view) && is_quorum(view, nodes);
 }
 
 bool may_miss_provisional_view(const View& view, const Responders& responders) {
@@ -120,8 +129,8 @@ bool can_be_provisional(const View& view, const View& next) {
                            return left.group == right.group &&
                                   (!right.move_target || left.move_target == right.move_target);
                          });
-  return has_same_owners && next.get_generation() == view.get_generation() &&
-         next.groups != view.groups &&
+  return has_same_owners && !is_arbitrator_witness(next) &&
+         next.get_generation() == view.get_generation() && next.groups != view.groups &&
          std::ranges::equal(view.groups, next.groups, is_fenced_with_view);
 }
 

@@ -1,9 +1,14 @@
 #pragma once
 
-// The quorum rules of a view change. A quorum has a member of every ack set, and either the
-// arbitrator or all members of one ack set. Only the ack sets of quorum groups count.
+// The quorum rules of a view change, in which only quorum groups count. A quorum has a member of
+// every ack set, and either the arbitrator or all members of one ack set.
+//
+// While the arbitrator is a witness, the voters of a group are its live nodes and its absent
+// voters. A quorum then has the arbitrator and a voter of at least half of the groups, or all
+// voters of more than half of the groups.
 
 #include <algorithm>
+#include <boost/container/vector.hpp>
 #include <vector>
 
 #include "protocol/view.h"
@@ -21,32 +26,42 @@ inline bool is_quorum_group(const GroupView& group) {
   return group.has_ack_set() && !group.primaries.empty();
 }
 
+// Returns the live nodes and the absent voters of `group`, which is an element of view.groups.
+std::vector<Member> list_group_voters(const View& view, const GroupView& group);
+
 // Returns the highest value that every member of some quorum reaches. `get_value` maps a voter
 // (Member) to an ordered value.
 template <typename Function>
 auto get_quorum_value(const View& view, Function get_value) {
-  auto tie_breaker = get_value(view.arbitrator);
-  std::optional<decltype(tie_breaker)> coverage;
+  const auto arbitrator_value = get_value(view.arbitrator);
+  const bool counts_groups = is_arbitrator_witness(view);
+  // For each group, the value that one voter reaches and the value that all voters reach.
+  boost::container::vector<std::decay_t<decltype(arbitrator_value)>> highest, lowest;
   for (const GroupView& group : view.groups) {
-    if (!is_quorum_group(group)) {
-      continue;
+    if (is_quorum_group(group)) {
+      const auto [min_voter, max_voter] = std::ranges::minmax(
+          counts_groups ? list_group_voters(view, group) : group.get_ack_set(), {}, get_value);
+      lowest.push_back(get_value(min_voter));
+      highest.push_back(get_value(max_voter));
     }
-    auto lowest = get_value(group.live.front());
-    auto highest = lowest;
-    for (const std::vector<Member>* members : {&group.live, &group.witnesses}) {
-      for (const Member member : *members) {
-        lowest = std::min(lowest, get_value(member));
-        highest = std::max(highest, get_value(member));
-      }
-    }
-    tie_breaker = std::max(tie_breaker, lowest);
-    coverage = std::min(coverage.value_or(highest), highest);
   }
-  return std::min(coverage.value_or(tie_breaker), tie_breaker);
+  const auto get_value_of_groups = [](auto& values, std::size_t group_count) {
+    std::nth_element(values.begin(), values.end() - group_count, values.end());
+    return *(values.end() - group_count);
+  };
+  const std::size_t count = highest.size();
+  return counts_groups
+             ? std::max(std::min(arbitrator_value, get_value_of_groups(highest, (count + 1) / 2)),
+                        get_value_of_groups(lowest, count / 2 + 1))
+             : std::min(get_value_of_groups(highest, count),
+                        std::max(arbitrator_value, get_value_of_groups(lowest, 1)));
 }
 
-// Returns the arbitrator and the live nodes. Every witness is live in its own group.
+// Returns the arbitrator, the live nodes and the absent voters. Every witness is one of them.
 std::vector<Member> list_voters(const View& view);
+
+// Returns nullptr if no incarnation of `node` votes in `view`.
+const Member* find_voter(const View& view, NodeId node);
 
 // Returns true if `view` has one group, with one live node.
 bool is_single_node_cluster(const View& view);

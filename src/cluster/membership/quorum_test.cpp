@@ -45,6 +45,40 @@ TEST(QuorumTest, AnyTwoQuorumsIntersect) {
   }
 }
 
+// The second node of each group is suspended.
+View make_rack_outage_view(std::uint16_t group_count) {
+  TestFacts facts(group_count, 2);
+  for (std::uint16_t node = 2; node <= 2 * group_count; node += 2) {
+    facts.silence_node(node, node - 1, Fault::kSilent);
+  }
+  facts.change_view();
+  return facts.get_view();
+}
+
+TEST(QuorumTest, AnyTwoFailureDomainsAreAQuorumWhileTheArbitratorWitnesses) {
+  constexpr unsigned kLiveRack = 0b01'01'01'01'01'0;
+  constexpr unsigned kAbsentRack = kLiveRack << 1;
+  for (std::uint16_t group_count = 1; group_count <= 5; ++group_count) {
+    const View view = make_rack_outage_view(group_count);
+    ASSERT_TRUE(is_arbitrator_witness(view));
+    for (const unsigned domain : {1U, kLiveRack, kAbsentRack}) {
+      EXPECT_TRUE(is_quorum(view, make_set(view, ~domain)));
+    }
+    for (unsigned mask = 0; mask < 2U << 2 * group_count; ++mask) {
+      EXPECT_FALSE(is_quorum(view, make_set(view, mask)) && is_quorum(view, make_set(view, ~mask)));
+      EXPECT_FALSE(is_provisional_quorum(view, make_set(view, mask)));
+    }
+  }
+}
+
+TEST(QuorumTest, GroupCanGoOfflineAndARackCanRestartWhileTheArbitratorWitnesses) {
+  const View view = make_rack_outage_view(3);
+  EXPECT_TRUE(is_quorum(view, make_set(view, 0b01'01'00'1)));
+  EXPECT_TRUE(can_recover(view, 0b00'00'00'1, 0b10'10'10'0));
+  // The absent rack may have chosen a view with the arbitrator.
+  EXPECT_FALSE(can_recover(view, 0b01'01'01'0, 0b00'00'00'1));
+}
+
 TEST(QuorumTest, RecoveryToleratesOneRolledBackVoter) {
   const View view = TestFacts(2, 2).get_view();
   EXPECT_TRUE(can_recover(view, 0, 0b11'11'1));
@@ -72,7 +106,7 @@ TEST(QuorumTest, OnlyASuspensionOntoAWholeAckSetCanBeProvisional) {
   ASSERT_EQ(facts.change_view(), "1 s2 w3 w4 | 3 4");
   const View suspension = facts.get_view();
   facts.silence_node(4, 3, Fault::kStopped);
-  ASSERT_EQ(facts.change_view(), "1 s2 w3 | 3 s4 w1");
+  ASSERT_EQ(facts.change_view(), "1 s2 w0 | 3 s4 w0");
   EXPECT_TRUE(can_be_provisional(complete, suspension));
   EXPECT_FALSE(can_be_provisional(complete, facts.get_view()));
   EXPECT_FALSE(can_be_provisional(suspension, facts.get_view()));
@@ -87,6 +121,7 @@ TEST(QuorumTest, DeclarationNeedsAllRemainingVoters) {
 
 TEST(QuorumTest, RestartedOnlyNodeNeedsEveryProcess) {
   TestFacts facts(1, 2);
+  facts.set_answering(0, false);
   facts.restart_node(2);
   ASSERT_EQ(facts.change_view(), "1");
   EXPECT_FALSE(can_recover(facts.get_view(), 0b00'1, 0b01'0));

@@ -93,8 +93,22 @@ std::vector<NodeId> list_missing_watermarks(const Topology& topology, DiskSummar
   return list_missing_disks(topology, summaries);
 }
 
-std::vector<GroupId> list_uncovered_groups(const View& view, Epoch restart_epoch,
-                                           const std::vector<Member>& replicas) {
+std::vector<Member> list_restoring_nodes(const ClusterFacts& facts, const DiskSummaries& summaries,
+                                         Epoch restart_epoch) {
+  std::vector<Member> replicas;
+  for (const auto& [node, summary] : summaries) {
+    if (summary.can_restore(restart_epoch) &&
+        !stays_offline(facts.get_view().get_group(node), restart_epoch)) {
+      replicas.push_back({node, facts.get_node(node).incarnation});
+    }
+  }
+  return replicas;
+}
+
+std::vector<GroupId> list_uncovered_groups(const ClusterFacts& facts,
+                                           const DiskSummaries& summaries, Epoch restart_epoch) {
+  const View& view = facts.get_view();
+  const std::vector<Member> replicas = list_restoring_nodes(facts, summaries, restart_epoch);
   const Topology& topology = view.topology;
   std::vector<GroupId> groups;
   for (GroupId group{0}; group.value < topology.group_count; ++group.value) {
@@ -108,11 +122,27 @@ std::vector<GroupId> list_uncovered_groups(const View& view, Epoch restart_epoch
   return groups;
 }
 
+// Returns the latest surviving epoch below `limit` that a disk of every group restores.
+std::optional<Epoch> find_restorable_epoch(const ClusterFacts& facts,
+                                           const DiskSummaries& summaries, Epoch limit) {
+  const View& view = facts.get_view();
+  std::optional<Epoch> latest;
+  for (const auto& [node, summary] : summaries) {
+    for (const EpochRange& range : summary.restorable) {
+      if (range.last > latest && range.last < limit && range.last >= get_last_restart_epoch(view) &&
+          !is_epoch_lost(view.restart_epochs, range.last) &&
+          list_uncovered_groups(facts, summaries, range.last).empty()) {
+        latest = range.last;
+      }
+    }
+  }
+  return latest;
+}
+
 // Returns true if every live node has reported its disk or is declared stopped.
 bool are_live_disks_accounted_for(const ClusterFacts& facts, const DiskSummaries& summaries) {
   const NodeSet& declared = facts.get_recovery_evidence().declared_stopped;
-  const std::vector<Member> voters = list_voters(facts.get_view());
-  return std::all_of(voters.begin() + 1, voters.end(), [&](Member voter) {
+  return std::ranges::all_of(list_live_nodes(facts.get_view()), [&](Member voter) {
     return summaries.contains(voter.node) || declared[voter.node.value];
   });
 }
@@ -132,8 +162,7 @@ bool depends_on_one_restarted_disk(const ClusterFacts& facts, const DiskSummarie
 
 // The operator then accepts the loss of epochs that only the declared node knew to be durable.
 bool is_live_node_declared(const ClusterFacts& facts) {
-  const std::vector<Member> voters = list_voters(facts.get_view());
-  return std::any_of(voters.begin() + 1, voters.end(), [&](Member voter) {
+  return std::ranges::any_of(list_live_nodes(facts.get_view()), [&](Member voter) {
     return facts.get_recovery_evidence().declared_stopped[voter.node.value];
   });
 }
@@ -141,11 +170,16 @@ bool is_live_node_declared(const ClusterFacts& facts) {
 bool is_durable_epoch_known(const ClusterFacts& facts, const DiskSummaries& summaries) {
   const View& view = facts.get_view();
   const std::vector<NodeId> missing = list_missing_watermarks(view.topology, summaries);
+  // Two processes have synced each durable epoch: two data nodes, or one and the arbitrator, whose
+  // watermark find_restart_epoch reads. So one lost watermark hides nothing.
+  const auto has_been_live = [&](NodeId node) { return view.live_since[node.value] != kNeverLive; };
+  if (are_all_disks_reported(facts) && facts.get_responders().contains(kArbitratorId) &&
+      std::ranges::count_if(missing, has_been_live) <= 1) {
+    return true;
+  }
   if (is_single_node_cluster(view) && !facts.get_responders().contains(view.leader) &&
       !is_live_node_declared(facts)) {
-    // That node has lost its disk. A second process has synced each durable epoch: another data
-    // node, or the arbitrator, whose watermark find_restart_epoch reads.
-    return missing.size() <= 1 && are_all_disks_reported(facts);
+    return false;  // That node has lost its disk.
   }
   const bool is_covered = covers_durable_epoch(view, summaries);
   if (is_covered && !depends_on_one_restarted_disk(facts, summaries)) {
@@ -173,7 +207,8 @@ std::variant<Epoch, Blocker> find_restart_epoch(const ClusterFacts& facts,
   }
   const Epoch restart_epoch = choose_restart_epoch(view, summaries);
   const NodeReport* report = facts.get_node(kArbitratorId).report;
-  if (!has_one_unsealed_group(view) || report == nullptr || is_live_node_declared(facts)) {
+  if (report == nullptr || is_live_node_declared(facts) ||
+      (!has_one_unsealed_group(view) && covers_durable_epoch(view, summaries))) {
     return restart_epoch;
   }
   if (report->view != view.number || !report->fenced_disk) {
@@ -244,20 +279,28 @@ std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts, GroupId
   if (const Blocker* blocker = std::get_if<Blocker>(&result)) {
     return *blocker;
   }
-  const Epoch restart_epoch = std::get<Epoch>(result);
-  std::vector<Member> replicas;
-  for (const auto& [node, summary] : summaries) {
-    if (summary.can_restore(restart_epoch) && !stays_offline(view.get_group(node), restart_epoch)) {
-      replicas.push_back({node, facts.get_node(node).incarnation});
+  Epoch restart_epoch = std::get<Epoch>(result);
+  if (const std::vector<GroupId> uncovered = list_uncovered_groups(facts, summaries, restart_epoch);
+      !uncovered.empty()) {
+    const std::vector<NodeId> absent = list_missing_disks(view.topology, summaries, uncovered);
+    const std::optional<Epoch> fallback =
+        absent.empty() ? std::nullopt : find_restorable_epoch(facts, summaries, restart_epoch);
+    const auto is_declared = [&](NodeId node) -> bool {
+      return facts.get_recovery_evidence().declared_stopped[node.value];
+    };
+    if (!fallback || !std::ranges::all_of(absent, is_declared)) {
+      const std::string advice =
+          fallback ? fmt::format("a declaration recovers epoch {} and loses all later commits",
+                                 *fallback)
+                   : "restore a backup";
+      return Blocker{fmt::format("cluster recovery waits for a disk that restores epoch {} in "
+                                 "group {}; if none is left, {}",
+                                 restart_epoch, fmt::join(uncovered, ", "), advice),
+                     absent, /*allows_declaration=*/fallback.has_value()};
     }
+    restart_epoch = *fallback;
   }
-  const std::vector<GroupId> uncovered = list_uncovered_groups(view, restart_epoch, replicas);
-  if (!uncovered.empty()) {
-    return Blocker{fmt::format("cluster recovery waits for a disk that restores epoch {} in group "
-                               "{}; if none is left, restore a backup",
-                               restart_epoch, fmt::join(uncovered, ", ")),
-                   list_missing_disks(view.topology, summaries, uncovered)};
-  }
+  const std::vector<Member> replicas = list_restoring_nodes(facts, summaries, restart_epoch);
   View next = view;
   next.number.value += 2;  // An absent node may use a provisional view with the next number.
   next.restart_epochs.push_back(restart_epoch);

@@ -110,7 +110,7 @@ TEST_F(RecoveryPlannerTest, DoesNotTrustTheWatermarkOfASingleRestartedNode) {
 TEST_F(RecoveryPlannerTest, ANewlyAdmittedNodeDoesNotVouchForTheLastReplicaOfAnotherGroup) {
   facts_.restart_node(2);
   facts_.restart_node(4);
-  ASSERT_EQ(facts_.change_view(), "1 w3 | 3 w1");
+  ASSERT_EQ(facts_.change_view(), "1 w0 | 3 w0");
   View view = facts_.get_view();
   view.live_since[1] = view.number;
   facts_.install_view(view);
@@ -120,15 +120,32 @@ TEST_F(RecoveryPlannerTest, ANewlyAdmittedNodeDoesNotVouchForTheLastReplicaOfAno
   EXPECT_THAT(get_plan<Blocker>().awaited_nodes, ElementsAre(NodeId{2}, NodeId{4}));
 }
 
-TEST_F(RecoveryPlannerTest, NamesTheNodeWhoseWatermarkIsDamaged) {
+TEST_F(RecoveryPlannerTest, FallsBackToAnEarlierEpochOnlyAfterADeclaration) {
+  facts_.set_answering(3, false);
+  facts_.restart_node(4);
+  fence_node(1, 11, 12);
+  fence_node(2, 11, 12);
+  fence_node(4, 4, 5);
+  EXPECT_THAT(get_plan<Blocker>().reason, testing::HasSubstr("a declaration recovers epoch 1.5"));
+  EXPECT_THAT(get_plan<Blocker>().awaited_nodes, ElementsAre(NodeId{3}));
+  facts_.get_report(1).declared_stopped = {facts_.get_member(3)};
+  EXPECT_THAT(get_plan<Proposal>().view.restart_epochs, ElementsAre(Epoch{1, 5}));
+}
+
+TEST_F(RecoveryPlannerTest, NeedsADamagedWatermarkOnlyWithoutTheArbitrator) {
   TestFacts facts(1, 2);
   View view = facts.get_view();
   view.live_since[1] = view.number;  // Node 1 has synced no watermark since its admission.
   facts.install_view(view);
   facts.restart_node(1);
   facts.restart_node(2);
-  facts.get_report(1).fenced_disk = DiskSummary{WatermarkState::kValid, {1, 4}};
+  facts.get_report(1).fenced_disk =
+      DiskSummary{WatermarkState::kValid, {1, 4}, {}, {{{1, 1}, {1, 7}}}};
   facts.get_report(2).fenced_disk = DiskSummary{WatermarkState::kDamaged};
+  facts.get_report(0).fenced_disk = DiskSummary{.watermark = {1, 6}};
+  const View next = std::get<Proposal>(plan_recovery(facts.collect_facts(), GroupId{0})).view;
+  EXPECT_THAT(next.restart_epochs, ElementsAre(Epoch{1, 6}));
+  facts.set_answering(0, false);
   EXPECT_THAT(std::get<Blocker>(plan_recovery(facts.collect_facts(), GroupId{0})).awaited_nodes,
               ElementsAre(NodeId{2}));
 }

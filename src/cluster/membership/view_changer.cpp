@@ -29,6 +29,15 @@ bool may_be_incomplete_side(const ClusterFacts& facts) {
   return std::ranges::any_of(groups, is_missing) && std::ranges::count_if(groups, is_affected) > 1;
 }
 
+// A link that has yet to return after an outage does not refuse connections.
+bool are_only_stopped_nodes_absent(const ClusterFacts& facts) {
+  const std::vector<NodeHealth> health = select_connected_set(facts);
+  return std::ranges::all_of(list_voters(facts.get_view()), [&](Member voter) {
+    const NodeHealth& node = health[voter.node.value];
+    return node.is_connected ? node.fault == Fault::kNone : facts.get_node(voter.node).is_refusing;
+  });
+}
+
 }  // namespace
 
 ViewChanger::ViewChanger(const ActorContext& context, const Acceptor& acceptor, PeerTable& peers,
@@ -152,7 +161,8 @@ TimePoint ViewChanger::get_start_time(const ClusterFacts& facts) const {
   const TimePoint turn = attempts_.needed_since + get_rank(facts) * kProposalTimeout;
   if (!needs_cluster_recovery_) {
     const Duration delay = may_be_incomplete_side(facts) ? kProposalTimeout : Duration{};
-    return std::max(turn + delay, settled_at_);
+    return are_only_stopped_nodes_absent(facts) ? turn + delay
+                                                : std::max(turn + delay, settled_at_);
   }
   const bool is_complete =
       facts.get_recovery_evidence().is_every_process_present && are_all_disks_reported(facts);
@@ -222,7 +232,13 @@ std::optional<Proposal> ViewChanger::plan_from_fresh_replies(const View& expecte
   // A node that refused the last probe may have started since, and can then avert an outage.
   const bool starts_outage =
       list_offline_groups(expected).size() > list_offline_groups(*peers_.get_view()).size();
-  if (plan && (plan->view != expected || starts_outage) && now < reply_deadline) {
+  const bool may_miss_suspicion =
+      is_arbitrator_witness(expected) &&
+      std::ranges::any_of(list_live_nodes(expected), [&](Member member) {
+        return peers_.get_peer(member.node).answered_at < since;
+      });
+  if (plan && (plan->view != expected || starts_outage || may_miss_suspicion) &&
+      now < reply_deadline) {
     deadline_ = reply_deadline;
     return std::nullopt;
   }

@@ -24,6 +24,7 @@ void check_group_change(const GroupView& previous, const GroupView& next, ViewNu
 ViewDraft::ViewDraft(const ClusterFacts& facts)
     : facts_(facts), health_(select_connected_set(facts)), next_(facts.get_view()) {
   ++next_.number.value;
+  next_.arbitrator = facts.get_arbitrator();
 }
 
 const NodeHealth& ViewDraft::get_health(Member member) const {
@@ -49,7 +50,7 @@ bool ViewDraft::is_admissible(Member process) const {
   if (report == nullptr || report->has_bad_disk || report->is_draining) {
     return false;
   }
-  return std::ranges::none_of(list_voters(facts_.get_view()), [&](Member voter) {
+  return std::ranges::none_of(list_live_nodes(facts_.get_view()), [&](Member voter) {
     return is_connected(voter) &&
            (has_suspicion(*report, voter.node, Fault::kUnreachable) ||
             has_suspicion(*facts_.find_report(voter), process.node, Fault::kUnreachable));

@@ -5,13 +5,14 @@
 #include <random>
 
 #include "cluster/membership/test_facts.h"
+#include "protocol/admin_messages.h"
 
 namespace tessdb {
 namespace {
 
 void apply_random_event(TestFacts& facts, std::mt19937& random) {
   const auto draw_node = [&] {
-    return static_cast<std::uint16_t>(1 + random() % facts.get_view().topology.get_node_count());
+    return static_cast<std::uint16_t>(random() % facts.get_view().topology.nodes.size());
   };
   const std::uint16_t node = draw_node();
   const auto fault = static_cast<Fault>(1 + random() % 4);
@@ -27,27 +28,37 @@ void apply_random_event(TestFacts& facts, std::mt19937& random) {
       [&] { facts.get_report(node).has_bad_disk = true; },
       [&] { facts.get_replication(node).needs_new_term = true; },
       [&] { facts.report_backfill(node); },
-      [&] { facts.get_replication(node).has_lost_data = true; }};
+      [&] { facts.get_replication(node).has_lost_data = node != kArbitratorId.value; }};
   events[std::discrete_distribution<>({6, 6, 8, 16, 8, 1, 8, 1, 1, 1, 8, 1})(random)]();
 }
 
 // Until a record of the current witnesses' term is committed, a promotion needs every earlier set.
-void check_witness_sets(const View& view, const GroupView& previous, const GroupView& group) {
+void check_witness_sets(const ClusterFacts& facts, const View& view, const GroupView& previous,
+                        const GroupView& group) {
   const std::vector<WitnessSet> sets = group.list_witness_sets();
   for (const WitnessSet& previous_set : previous.list_witness_sets()) {
     const auto set = std::ranges::find(sets, previous_set.term, &WitnessSet::term);
     ASSERT_NE(set, sets.end());
     for (const Member member : previous_set.members) {
       EXPECT_EQ(contains_member(set->members, member),
-                contains_member(view.get_group(member.node).get_replicas(), member));
+                get_node_state(view, member) != NodeState::kJoining &&
+                    (set->term == group.witness_term || !facts.get_node(member.node).is_replaced));
     }
   }
+}
+
+bool has_safe_witnesses(const View& view, const GroupView& group) {
+  return group.is_witnessed_by_arbitrator() ||
+         std::ranges::any_of(view.groups, [&](const GroupView& other) {
+           return other.live.size() == view.topology.list_members({0}).size() &&
+                  contains_members(group.witnesses, other.live);
+         });
 }
 
 void check_witness_rules(const ClusterFacts& facts, const View& view, const GroupView& previous,
                          const GroupView& group) {
   for (const Member witness : group.witnesses) {
-    EXPECT_TRUE(contains_member(view.get_group(witness.node).live, witness));
+    EXPECT_TRUE(is_live_process(view, witness));
   }
   EXPECT_TRUE(group.witnesses == previous.witnesses || group.witnesses.empty() ||
               group.witness_term == view.number);
@@ -55,11 +66,23 @@ void check_witness_rules(const ClusterFacts& facts, const View& view, const Grou
     EXPECT_TRUE(group.list_witness_sets().empty());
     return;
   }
-  EXPECT_TRUE(!group.witnesses.empty() || (previous.witnesses.empty() && !group.is_promoting));
+  const NodeReport* arbitrator = facts.find_report(view.arbitrator);
+  if (arbitrator != nullptr && !arbitrator->is_draining && !group.is_offline() &&
+      !group.suspended.empty()) {
+    EXPECT_TRUE(has_safe_witnesses(view, group) ||
+                std::ranges::none_of(group.suspended, [&](Member member) {
+                  return facts.find_report(member) != nullptr &&
+                         !has_suspicion(*arbitrator, member.node, Fault::kStopped);
+                }));
+  }
+  if (group.witnesses.empty()) {
+    EXPECT_TRUE((previous.witnesses.empty() || view.groups.size() == 1) && !group.is_promoting);
+    return;
+  }
   if (std::ranges::none_of(previous.live, [&](Member member) {
         return facts.get_replication_report(member).is_started;
       })) {
-    check_witness_sets(view, previous, group);
+    check_witness_sets(facts, view, previous, group);
   }
 }
 
@@ -113,6 +136,95 @@ TEST(ViewInvariantsTest, HoldForRandomFacts) {
     }
   }
   EXPECT_GT(promotion_count, 100);
+}
+
+// Reports what the workers of `group_id` achieve while every process runs and every link works.
+// Work that needs an answer from a restarted process never ends.
+void report_progress(TestFacts& facts, GroupId group_id) {
+  const View& view = facts.get_view();
+  const GroupView& group = view.groups[group_id.value];
+  const auto is_running = [&](Member member) {
+    return facts.get_member(member.node.value) == member;
+  };
+  const bool has_answer = std::ranges::any_of(group.witnesses, is_running);
+  const bool has_log = std::ranges::all_of(group.list_witness_sets(), [&](const WitnessSet& set) {
+    return std::ranges::any_of(set.members, is_running);
+  });
+  const bool has_all_answers = std::ranges::all_of(group.list_log_holders(), is_running);
+  const LogState failed_state = has_all_answers ? LogState::kUnusable : LogState::kBlocked;
+  const LogState fetched_state =
+      has_log ? LogState::kCurrent : (has_answer ? failed_state : LogState::kFarBehind);
+  const bool commits = !group.is_offline() &&
+                       std::ranges::all_of(group.get_ack_set(), is_running) &&
+                       (has_log || !group.is_promoting);
+  for (const NodeId node : view.topology.list_members(group_id)) {
+    const bool is_live = contains_member(group.live, facts.get_member(node.value));
+    WorkerReport& report = facts.get_replication(node.value);
+    report.is_started = is_live && commits;
+    report.is_at_seal = group.is_sealed();
+    report.log_state = commits || group.is_sealed() || (is_live && !group.is_promoting)
+                           ? LogState::kCurrent
+                           : fetched_state;
+    facts.get_report(node.value).is_return_durable = commits;
+    if (commits && !is_live) {
+      facts.report_ready(node.value);
+    }
+  }
+  if (group.is_offline() && has_log) {
+    for (PartitionSeal copy : group.seal.value().partitions) {
+      copy.epoch = {1, 1};
+      facts.get_report(view.get_primary(copy.holder).value).sealed_logs.push_back(copy);
+    }
+  }
+}
+
+bool is_healthy(const View& view) {
+  return std::ranges::all_of(view.topology.list_groups(),
+                             [&](GroupId group) { return is_group_complete(view, group); });
+}
+
+TEST(ViewInvariantsTest, RunningProcessesReachAHealthyViewOrAClusterRecovery) {
+  constexpr int kMaxViewCount = 30;
+  int recovery_count = 0;
+  int healthy_count = 0;
+  for (unsigned seed = 0; seed < 4000; ++seed) {
+    std::mt19937 random(seed);
+    TestFacts facts(1 + seed % 3, 2 + seed / 3 % 2);
+    for (unsigned step = random() % 40; step > 0 && !find_lost_group(facts.collect_facts());
+         --step) {
+      facts.change_view();
+      for (unsigned event_count = 1 + random() % 4; event_count > 0; --event_count) {
+        apply_random_event(facts, random);
+      }
+    }
+    for (const NodeId node : facts.get_view().topology.list_processes()) {
+      facts.set_answering(node.value, true);
+      if (random() % 6 == 0) {
+        facts.restart_node(node.value);
+      }
+    }
+    facts.install_view(facts.get_view());
+    for (int view_count = 0; !is_healthy(facts.get_view()); ++view_count) {
+      SCOPED_TRACE(fmt::format("seed {}: {}", seed, format_groups(facts.get_view())));
+      for (const GroupId group : facts.get_view().topology.list_groups()) {
+        report_progress(facts, group);
+      }
+      const ClusterFacts collected = facts.collect_facts();
+      const Responders responders = collected.get_responders();
+      ASSERT_TRUE(
+          is_recovery_quorum(facts.get_view(), responders, collected.get_recovery_evidence()));
+      if (find_lost_group(collected)) {
+        ++recovery_count;
+        break;
+      }
+      ASSERT_FALSE(may_miss_provisional_view(facts.get_view(), responders));
+      ASSERT_NE(facts.change_view(), "unchanged");
+      ASSERT_LT(view_count, kMaxViewCount);
+      healthy_count += is_healthy(facts.get_view());
+    }
+  }
+  EXPECT_GT(recovery_count, 50);
+  EXPECT_GT(healthy_count, 1000);
 }
 
 }  // namespace

@@ -31,14 +31,11 @@ class ViewPlanner {
     if (!draft_.has_cause() && !facts_.has_unfinished_round()) {
       plan_placement(draft_);
     }
+    admit_arbitrator();
     plan_witnesses(draft_);
     cancel_interrupted_moves(draft_);
     apply_to_groups(&ViewPlanner::finish_group);
     choose_leader();
-    next_.arbitrator = facts_.get_arbitrator();
-    if (next_.arbitrator != view_.arbitrator) {
-      draft_.add_cause("admitted a new arbitrator process");
-    }
     if (!draft_.has_cause() && facts_.has_unfinished_round()) {
       draft_.add_cause("completed an interrupted view change");
     }
@@ -65,7 +62,7 @@ class ViewPlanner {
   }
 
   // Without witnesses, only the last online group gives up a node that may have its memory.
-  [[nodiscard]] bool can_remove_node(GroupId group_id) const {
+  [[nodiscard]] bool can_remove_ended_node(GroupId group_id) const {
     return can_have_witnesses(draft_, group_id) || has_one_unsealed_group(view_);
   }
 
@@ -97,8 +94,7 @@ class ViewPlanner {
   void promote_absent_node(GroupId group_id, GroupView& group) {
     const std::optional<Member> candidate = facts_.find_promotion_candidate(group_id);
     const auto remains_in_ack_set = [&](Member witness) {
-      return get_health(witness).is_connected &&
-             contains_member(next_.get_group(witness.node).live, witness);
+      return get_health(witness).is_connected && is_live_process(next_, witness);
     };
     if (!candidate || std::ranges::none_of(group.witnesses, remains_in_ack_set)) {
       return;
@@ -128,17 +124,18 @@ class ViewPlanner {
     if (!draft_.has_connected(group.live)) {
       return;
     }
-    // A short silence justifies only a suspension, and only in a group that serves: the workers of
+    // A short silence justifies a suspension only in a group that serves: the workers of
     // a group that restores its partitions are late by design.
-    const bool can_suspend = can_have_witnesses(draft_, group_id);
+    const bool can_suspend = can_have_safe_witnesses(draft_, group_id);
     const bool is_serving = std::ranges::any_of(group.live, [&](Member member) {
       return get_health(member).is_connected && facts_.find_report(member)->has_complete_memory;
     });
-    const Fault min_fault = can_suspend && is_serving ? Fault::kSilent : Fault::kSlow;
+    const Fault min_fault = is_serving ? Fault::kSilent : Fault::kSlow;
     for (const Member member : std::vector(group.live)) {
       if (const NodeHealth& health = get_health(member);
           !health.is_connected && health.fault >= min_fault &&
-          (can_remove_node(group_id) || facts_.has_lost_memory(member))) {
+          (can_suspend || facts_.has_lost_memory(member) ||
+           (health.fault == Fault::kStopped && can_remove_ended_node(group_id)))) {
         remove_live_node(group_id, member, to_string(health.fault));
       }
     }
@@ -147,12 +144,14 @@ class ViewPlanner {
   // A node may leave by choice only if a peer counts for both P1 and P2. It waits for a view
   // without other changes, because a promotion may rely on it as a witness.
   void remove_leaving_nodes(GroupId group_id, GroupView& group) {
-    if (draft_.has_cause() || !can_remove_node(group_id)) {
+    if (draft_.has_cause() || !can_remove_ended_node(group_id)) {
       return;
     }
     for (const Member member : std::vector(group.live)) {
       const NodeReport* report = facts_.find_report(member);
-      if (report != nullptr && (report->is_draining || report->yields_to_peer) &&
+      if (report != nullptr &&
+          (report->is_draining ||
+           (report->yields_to_peer && can_have_safe_witnesses(draft_, group_id))) &&
           std::ranges::any_of(group.live, [&](Member peer) {
             return peer != member && can_take_over(draft_, peer);
           })) {
@@ -198,6 +197,15 @@ class ViewPlanner {
     }
   }
 
+  // Primaries address its workers from the view that makes it a witness.
+  void admit_arbitrator() {
+    if (next_.arbitrator != view_.arbitrator) {
+      next_.topology.nodes[kArbitratorId.value].description =
+          facts_.find_report(next_.arbitrator)->description;
+      draft_.add_cause("admitted a new arbitrator process");
+    }
+  }
+
   void finish_group(GroupId group_id, GroupView& group) {
     const GroupView& previous = view_.groups[group_id.value];
     if (group.is_sealed()) {
@@ -228,8 +236,13 @@ class ViewPlanner {
     if (leader != nullptr && get_health(*leader).fault < Fault::kUnreachable) {
       return;
     }
-    std::vector<Member> candidates = list_voters(next_);
-    std::erase(candidates, next_.arbitrator);
+    // The arbitrator may reach a leader that this side of a split does not.
+    const GroupView& leader_group = next_.get_group(view_.leader);
+    if (leader != nullptr && !draft_.is_connected(*leader) &&
+        leader_group.is_witnessed_by_arbitrator() && !leader_group.is_offline()) {
+      return;
+    }
+    const std::vector<Member> candidates = list_live_nodes(next_);
     const Member best = *std::ranges::max_element(candidates, {}, [&](Member member) {
       return std::tuple(draft_.is_healthy(member), get_health(member).is_connected,
                         member.node == facts_.get_proposer());

@@ -97,31 +97,60 @@ TEST(ViewPlannerTest, ListsEachFormerWitnessOnceWhileNoBackfillCompletes) {
   EXPECT_EQ(facts.get_view().groups[0].former_witnesses.size(), 2);
 }
 
-TEST(ViewPlannerTest, SurvivorsOfASplitWitnessEachOtherUntilAGroupIsWhole) {
+TEST(ViewPlannerTest, ArbitratorWitnessesUntilAGroupIsWhole) {
   TestFacts facts(3, 2);
   for (const std::uint16_t node : {2, 4, 6}) {
     facts.silence_node(node, node - 1, Fault::kSilent);
   }
-  ASSERT_EQ(facts.change_view(), "1 s2 w3 | 3 s4 w5 | 5 s6 w1");
+  ASSERT_EQ(facts.change_view(), "1 s2 w0 | 3 s4 w0 | 5 s6 w0");
   facts.get_replication(1).is_started = facts.get_replication(3).is_started = true;
   facts.report_ready(6);
   EXPECT_EQ(facts.change_view(), "1 s2 w5 w6 | 3 s4 w5 w6 | 5 6");
 }
 
-TEST(ViewPlannerTest, PrefersAWitnessInAnotherFailureDomain) {
+TEST(ViewPlannerTest, ReplacesADrainingArbitratorByWitnessesInAnotherFailureDomain) {
   TestFacts facts(3, 2);
-  facts.set_failure_domain(5, "other rack");
   for (const std::uint16_t node : {2, 4, 6}) {
     facts.silence_node(node, node - 1, Fault::kSilent);
   }
+  facts.change_view();
+  facts.set_failure_domain(5, "other rack");
+  facts.get_report(0).is_draining = true;
   EXPECT_EQ(facts.change_view(), "1 s2 w5 | 3 s4 w5 | 5 s6 w1");
+  EXPECT_THAT(facts.get_view().absent_voters, ElementsAre());
 }
 
-TEST(ViewPlannerTest, KeepsAnUnreachableNodeWhileNoOtherGroupCanWitness) {
+TEST(ViewPlannerTest, ReplacesAFailedArbitratorOnlyAfterTheAbsentReplicasHaveEnded) {
   TestFacts facts(2, 2);
+  facts.silence_node(2, 1, Fault::kStopped);
+  facts.silence_node(4, 1, Fault::kStopped);
+  ASSERT_EQ(facts.change_view(), "1 s2 w0 | 3 s4 w0");
+  EXPECT_THAT(facts.get_view().absent_voters,
+              ElementsAre(facts.get_member(2), facts.get_member(4)));
+  facts.silence_node(0, 1, Fault::kUnreachable);
+  facts.report_suspicion(1, 2, Fault::kStopped);
+  facts.report_suspicion(1, 4, Fault::kStopped);
+  EXPECT_EQ(facts.change_view(), "unchanged");
+
+  facts.install_view(facts.get_view());
+  facts.set_answering(0, true);
+  for (const std::uint16_t reporter : {0, 1}) {
+    facts.report_suspicion(reporter, 2, Fault::kStopped);
+    facts.report_suspicion(reporter, 4, Fault::kStopped);
+  }
+  EXPECT_EQ(facts.change_view(), "1 s2 w0 | 3 s4 w0");
+  EXPECT_THAT(facts.get_view().absent_voters, ElementsAre());
+  facts.silence_node(0, 1, Fault::kSilent);
+  EXPECT_EQ(facts.change_view(), "1 s2 w3 | 3 s4 w1");
+}
+
+TEST(ViewPlannerTest, KeepsAnUnreachableNodeWithoutAWholeGroupOrTheArbitrator) {
+  TestFacts facts(2, 2);
+  facts.set_answering(0, false);
   facts.silence_node(4, 3, Fault::kSilent);
   ASSERT_EQ(facts.change_view(), "1 2 | 3 s4 w1 w2");
   facts.silence_node(2, 1, Fault::kUnreachable);
+  EXPECT_EQ(facts.change_view(), "unchanged");
   facts.silence_node(3, 1, Fault::kUnreachable);
   EXPECT_EQ(facts.change_view(), "unchanged");
 }
@@ -139,7 +168,7 @@ TEST(ViewPlannerTest, RemovesTheNodeWithTheMostSuspicions) {
     facts.report_suspicion(1, node, Fault::kUnreachable);
     facts.report_suspicion(node, 1, Fault::kUnreachable);
   }
-  EXPECT_EQ(facts.change_view(), "2 3");
+  EXPECT_EQ(facts.change_view(), "2 3 s1 w0");
 }
 
 TEST(ViewPlannerTest, MovesTheLeaderIfNeitherEndOfABrokenLinkCanBeRemoved) {
@@ -160,7 +189,7 @@ TEST(ViewPlannerTest, DrainNeedsAPeerWithACompleteDisk) {
   EXPECT_EQ(facts.change_view(), "unchanged");
   facts.get_report(2).has_complete_disk = true;
   facts.get_report(2).is_draining = true;
-  EXPECT_EQ(facts.change_view(), "2");
+  EXPECT_EQ(facts.change_view(), "2 s1 w0");
 }
 
 TEST(ViewPlannerTest, ExcludesABadDiskOnlyWhileAGoodOneIsLive) {
@@ -171,7 +200,7 @@ TEST(ViewPlannerTest, ExcludesABadDiskOnlyWhileAGoodOneIsLive) {
   EXPECT_EQ(facts.change_view(), "b2 1");
   facts.get_report(2).has_bad_disk = true;
   facts.silence_node(1, 2, Fault::kStopped);
-  EXPECT_EQ(facts.change_view(), "2");
+  EXPECT_EQ(facts.change_view(), "2 s1 w0");
   EXPECT_EQ(facts.get_view().live_since[2], facts.get_view().number);
 }
 
@@ -182,7 +211,7 @@ TEST(ViewPlannerTest, BrokenLinkRemovesTheEndWithABadDisk) {
   facts.get_report(1).has_bad_disk = true;
   facts.report_suspicion(1, 2, Fault::kUnreachable);
   facts.report_suspicion(2, 1, Fault::kUnreachable);
-  EXPECT_EQ(facts.change_view(), "2");
+  EXPECT_EQ(facts.change_view(), "2 s1 w0");
 }
 
 TEST(ViewPlannerTest, AdmitsANewArbitratorWithoutChangingATerm) {
@@ -287,10 +316,19 @@ TEST_F(SuspensionTest, GroupIsLostIfItsPromotedNodeIsBlockedOnRestartedWitnesses
 
 TEST_F(SuspensionTest, WitnessIsSuspendedWithoutAThirdGroup) {
   facts_.silence_node(2, 1, Fault::kSilent);
-  EXPECT_EQ(facts_.change_view(), "1 s2 w3 | 3 s4 w1");
+  EXPECT_EQ(facts_.change_view(), "1 s2 w0 | 3 s4 w0");
   facts_.get_replication(3).is_started = true;
   facts_.report_ready(2);
   EXPECT_EQ(facts_.change_view(), "1 2 | 3 s4 w1 w2");
+}
+
+TEST_F(SuspensionTest, PromotionFromAnIncompleteGroupAddsTheArbitrator) {
+  facts_.silence_node(2, 1, Fault::kUnreachable);
+  facts_.silence_node(3, 1, Fault::kUnreachable);
+  facts_.report_log_state(4, LogState::kCurrent);
+  EXPECT_EQ(facts_.change_view(), "1 s2 w0 | 4 s3 w0 w1");
+  facts_.get_replication(4).is_started = true;
+  EXPECT_EQ(facts_.change_view(), "1 s2 w0 | 4 s3 w0");
 }
 
 TEST_F(SuspensionTest, PromotesARestartedNodeAfterItsRestore) {

@@ -2,14 +2,28 @@
 
 #include <fmt/format.h>
 
+#include "cluster/membership/absent_voters.h"
 #include "common/errors.h"
 
 namespace tessdb {
 namespace {
 
-// Bounds the additional load of a whole group. Further groups get incomplete ones, if there are
-// any.
-constexpr std::size_t kMaxWitnessedGroupCount = 3;
+// A node that has never been live has no rows.
+bool is_group_whole(const View& view, GroupId group) {
+  const std::vector<Member>& live = view.groups[group.value].live;
+  return !live.empty() && std::ranges::all_of(view.topology.list_members(group), [&](NodeId node) {
+    return find_member(live, node) != nullptr || view.live_since[node.value] == kNeverLive;
+  });
+}
+
+bool is_arbitrator_resigning(const ViewDraft& draft) {
+  const NodeReport* report = draft.get_facts().find_report(draft.get_next_view().arbitrator);
+  return report != nullptr && report->is_draining;
+}
+
+bool can_arbitrator_witness(const ViewDraft& draft) {
+  return draft.is_connected(draft.get_next_view().arbitrator) && !is_arbitrator_resigning(draft);
+}
 
 class WitnessPlanner {
  public:
@@ -22,12 +36,10 @@ class WitnessPlanner {
         group_(next_.groups[group_id.value]) {}
 
   void plan_witnesses() {
-    if ((group_.live.size() == count_members(group_id_) || group_.is_vacant()) &&
+    if ((group_.live.size() == next_.topology.list_members(group_id_).size() ||
+         group_.is_vacant()) &&
         !group_.is_promoting) {
-      group_.witnesses.clear();
-      group_.witness_term = {};
-      group_.former_witnesses.clear();
-      return;
+      return release_witnesses();
     }
     if (std::vector<Member> witnesses = choose_witnesses(); witnesses != group_.witnesses) {
       install_witnesses(std::move(witnesses));
@@ -35,20 +47,38 @@ class WitnessPlanner {
       group_.former_witnesses.clear();
       draft_.add_cause(fmt::format("released the former witnesses of group {}", group_id_));
     }
+    std::size_t lost_count = 0;
     for (WitnessSet& set : group_.former_witnesses) {
-      std::erase_if(set.members, [&](Member member) {
-        return !contains_member(next_.get_group(member.node).get_replicas(), member);
+      lost_count += std::erase_if(set.members, [&](Member member) {
+        const Member* listed = find_member(next_, member.node);
+        return listed == nullptr || *listed != member || has_lost_log(member);
       });
+    }
+    // A promotion would wait for their answers.
+    if (lost_count > 0 && !draft_.has_cause()) {
+      draft_.add_cause(fmt::format("a former witness of group {} has stopped", group_id_));
     }
   }
 
  private:
-  [[nodiscard]] std::size_t count_members(GroupId group) const {
-    return next_.topology.list_members(group).size();
+  using Members = std::vector<Member>;
+
+  [[nodiscard]] bool has_lost_log(Member holder) const {
+    const Member* listed = find_member(facts_.get_view(), holder.node);
+    return listed != nullptr && *listed == holder && facts_.find_report(holder) == nullptr &&
+           facts_.has_lost_memory(holder);
   }
 
-  [[nodiscard]] bool is_live(Member member) const {
-    return contains_member(next_.get_group(member.node).live, member);
+  [[nodiscard]] bool are_safe(const Members& witnesses) const {
+    return std::ranges::any_of(witnesses, [&](Member witness) {
+      return witness.node == kArbitratorId ||
+             (is_group_whole(next_, next_.topology.get_group(witness.node)) &&
+              contains_members(witnesses, next_.get_group(witness.node).live));
+    });
+  }
+
+  [[nodiscard]] bool has_absent_voter() const {
+    return list_group_voters(next_, group_).size() > group_.live.size();
   }
 
   // Returns true if a record of the current term is committed in every partition.
@@ -58,45 +88,99 @@ class WitnessPlanner {
     });
   }
 
-  [[nodiscard]] std::vector<Member> choose_witnesses() const {
+  [[nodiscard]] Members choose_witnesses() const {
     if (group_.is_sealed()) {
       return {};
     }
-    std::vector<Member> remaining = group_.witnesses;
-    std::erase_if(remaining, [&](Member witness) { return !is_live(witness); });
-    const bool has_fault = std::ranges::any_of(group_.witnesses, [&](Member witness) {
-      return !is_live(witness) || draft_.get_health(witness).fault != Fault::kNone ||
-             next_.topology.nodes[witness.node.value].stage != NodeStage::kActive;
+    Members remaining = group_.witnesses;
+    std::erase_if(remaining, [&](Member witness) {
+      return !is_live_process(next_, witness) || has_lost_log(witness);
     });
     // New witnesses get their log from a primary, and the ack set must keep one of its members.
     const bool has_primary = std::ranges::any_of(group_.live, [&](Member member) {
-      return contains_member(previous_.live, member) && draft_.get_health(member).is_connected;
+      return contains_member(previous_.live, member) && draft_.is_connected(member);
     });
     if (!remaining.empty() && !has_primary) {
+      return are_safe(remaining) || group_.is_offline() ? remaining : add_safe_witnesses(remaining);
+    }
+    const bool has_fault =
+        remaining != group_.witnesses || std::ranges::any_of(remaining, [&](Member witness) {
+          return draft_.get_health(witness).fault != Fault::kNone ||
+                 next_.topology.nodes[witness.node.value].stage != NodeStage::kActive;
+        });
+    const bool is_resigning =
+        group_.is_witnessed_by_arbitrator() && is_arbitrator_resigning(draft_);
+    if (Members safe = find_safe_witnesses(); !safe.empty()) {
+      return has_fault || is_resigning || !are_safe(remaining) || is_improvement(safe) ? safe
+                                                                                       : remaining;
+    }
+    if (Members connected = find_best_witnesses(&ViewDraft::is_connected);
+        are_safe(connected) && (is_resigning || !are_safe(remaining))) {
+      return connected;
+    }
+    // Commits wait for faulty witnesses as long as an absent replica may need their log.
+    if (!remaining.empty() && !is_resigning &&
+        (!has_fault || (are_safe(remaining) && has_absent_voter()))) {
       return remaining;
     }
-    std::vector<Member> best = find_best_witnesses(&ViewDraft::is_healthy);
-    if (remaining.empty()) {
-      return best.empty() ? find_best_witnesses(&ViewDraft::is_connected) : best;
+    return choose_unsafe_witnesses(std::move(remaining), has_primary);
+  }
+
+  [[nodiscard]] Members add_safe_witnesses(const Members& witnesses) const {
+    Members result;
+    std::ranges::set_union(witnesses, find_safe_witnesses(), std::back_inserter(result));
+    return result;
+  }
+
+  // Returns an empty set if there are none.
+  [[nodiscard]] Members find_safe_witnesses() const {
+    if (Members best = find_best_witnesses(&ViewDraft::is_healthy); are_safe(best)) {
+      return best;
     }
-    const bool is_improvement =
-        has_term_started() && is_whole_group(best) &&
-        remaining.size() < count_members(next_.topology.get_group(remaining.front().node));
-    return !best.empty() && (has_fault || is_improvement) ? best : remaining;
+    const auto lacks_link = [&](Member replica) {
+      return draft_.is_connected(replica) &&
+             has_suspicion(*facts_.find_report(replica), kArbitratorId, Fault::kUnreachable);
+    };
+    return can_arbitrator_witness(draft_) &&
+                   (has_absent_voter() || std::ranges::none_of(group_.live, lacks_link))
+               ? Members{next_.arbitrator}
+               : Members{};
   }
 
-  [[nodiscard]] std::size_t count_other_witnessed_groups(GroupId witness_group) const {
+  // A whole group replaces the arbitrator, whose failure then stops nothing. After a heal the other
+  // replicas are about to return too, so their logs are not copied.
+  [[nodiscard]] bool is_improvement(const Members& safe) const {
+    const auto is_returning = [&](Member voter) {
+      return !contains_member(group_.live, voter) && facts_.find_report(voter) != nullptr;
+    };
+    const auto is_settled = [&](Member witness) {
+      return facts_.find_report(witness)->has_complete_disk;
+    };
+    return has_term_started() &&
+           (contains_members(group_.witnesses, safe) ||
+            (group_.is_witnessed_by_arbitrator() && std::ranges::all_of(safe, is_settled) &&
+             std::ranges::none_of(list_group_voters(next_, group_), is_returning)));
+  }
+
+  [[nodiscard]] Members choose_unsafe_witnesses(Members remaining, bool has_primary) const {
+    Members best = find_best_witnesses(&ViewDraft::is_healthy);
+    if (best.empty() && remaining.empty()) {
+      best = find_best_witnesses(&ViewDraft::is_connected);
+    }
+    const bool needs_no_witness = (group_.witnesses.empty() && group_.suspended.empty()) ||
+                                  (has_one_unsealed_group(next_) && has_primary &&
+                                   !group_.is_promoting && !group_.is_offline());
+    if (!best.empty() || needs_no_witness) {
+      return best;
+    }
+    return remaining.empty() ? Members{next_.arbitrator} : std::move(remaining);
+  }
+
+  [[nodiscard]] std::size_t count_other_witnessed_groups(const Members& witnesses) const {
     return std::ranges::count_if(next_.groups, [&](const GroupView& group) {
-      return &group != &group_ && !group.witnesses.empty() &&
-             next_.topology.get_group(group.witnesses.front().node) == witness_group;
+      return &group != &group_ &&
+             std::ranges::find_first_of(group.witnesses, witnesses) != group.witnesses.end();
     });
-  }
-
-  [[nodiscard]] bool is_whole_group(const std::vector<Member>& witnesses) const {
-    return !witnesses.empty() &&
-           witnesses.size() == count_members(next_.topology.get_group(witnesses.front().node)) &&
-           count_other_witnessed_groups(next_.topology.get_group(witnesses.front().node)) <
-               kMaxWitnessedGroupCount;
   }
 
   [[nodiscard]] bool is_in_other_failure_domain(Member witness) const {
@@ -113,13 +197,12 @@ class WitnessPlanner {
     const std::vector<Member> holders =
         group_.witnesses.empty() ? group_.list_log_holders() : group_.witnesses;
     const auto get_rank = [&](const std::vector<Member>& members) {
-      const GroupId witness_group = next_.topology.get_group(members.front().node);
       return std::tuple(
-          is_whole_group(members),
+          are_safe(members),
           std::ranges::any_of(members,
                               [&](Member member) { return is_in_other_failure_domain(member); }),
           std::ranges::find_first_of(members, holders) != members.end(),
-          -static_cast<std::int64_t>(count_other_witnessed_groups(witness_group)), members.size());
+          -static_cast<std::int64_t>(count_other_witnessed_groups(members)), members.size());
     };
     std::vector<Member> best;
     for (std::size_t offset = 1; offset < next_.groups.size(); ++offset) {
@@ -133,8 +216,19 @@ class WitnessPlanner {
     return best;
   }
 
-  void install_witnesses(std::vector<Member> witnesses) {
-    TESSDB_CHECK(!witnesses.empty(), "group {} would lose its witnesses", group_id_);
+  void release_witnesses() {
+    group_.witnesses.clear();
+    group_.witness_term = {};
+    group_.former_witnesses.clear();
+  }
+
+  void install_witnesses(Members witnesses) {
+    if (witnesses.empty()) {
+      TESSDB_CHECK(!group_.is_promoting, "group {} would lose its witnesses", group_id_);
+      group_.suspended.clear();
+      draft_.add_cause(fmt::format("group {} has no witness", group_id_));
+      return release_witnesses();
+    }
     if (has_term_started()) {
       remove_redundant_former_witnesses();
     }
@@ -179,18 +273,35 @@ class WitnessPlanner {
 
 }  // namespace
 
+bool can_have_safe_witnesses(const ViewDraft& draft, GroupId group_id) {
+  const View& next = draft.get_next_view();
+  return can_arbitrator_witness(draft) ||
+         std::ranges::any_of(next.topology.list_groups(), [&](GroupId other) {
+           return other != group_id && is_group_whole(next, other) &&
+                  std::ranges::all_of(next.groups[other.value].live,
+                                      [&](Member member) { return draft.is_healthy(member); });
+         });
+}
+
 bool can_have_witnesses(const ViewDraft& draft, GroupId group_id) {
   const GroupView& group = draft.get_next_view().groups[group_id.value];
-  return !group.witnesses.empty() ||
+  return !group.witnesses.empty() || can_arbitrator_witness(draft) ||
          std::ranges::any_of(draft.get_next_view().groups, [&](const GroupView& other) {
            return &other != &group && draft.has_connected(other.live);
          });
 }
 
 void plan_witnesses(ViewDraft& draft) {
-  for (GroupId group; group.value < draft.get_facts().get_view().topology.group_count;
-       ++group.value) {
+  const View& view = draft.get_facts().get_view();
+  View& next = draft.get_next_view();
+  next.absent_voters = choose_absent_voters(draft);
+  for (GroupId group; group.value < view.topology.group_count; ++group.value) {
     WitnessPlanner(draft, group).plan_witnesses();
+  }
+  if (!is_arbitrator_witness(next)) {
+    next.absent_voters.clear();
+  } else if (next.absent_voters != view.absent_voters && !draft.has_cause()) {
+    draft.add_cause(fmt::format("{} absent nodes vote", next.absent_voters.size()));
   }
 }
 

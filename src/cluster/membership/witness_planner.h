@@ -6,14 +6,20 @@
 
 namespace tessdb {
 
-// Returns true if `group_id` has witnesses, or another group has a connected live node.
+// Returns true if all replicas of another group, or the arbitrator, can witness for `group_id`.
+// Such witnesses are safe: one of them survives the loss of all but one node in each group.
+bool can_have_safe_witnesses(const ViewDraft& draft, GroupId group_id);
+
+// Returns true if `group_id` has witnesses, or a connected process can become one.
 bool can_have_witnesses(const ViewDraft& draft, GroupId group_id);
 
 // Gives witnesses to each group with an absent replica, replaces those that are faulty or no longer
-// live, and releases those that are unnecessary. Call it after all changes of the live nodes.
+// live, releases those that are unnecessary, and sets the absent voters. Call it after all changes
+// of the live nodes.
 //
-// The witnesses are all replicas of one group if possible: the ack set then survives the loss of
-// all but one node in each group. Otherwise they are the healthy live nodes of one group.
+// The witnesses are a whole group if possible, and otherwise the arbitrator. The live nodes of an
+// incomplete group take its place only if it resigns, or if it fails after the absent replicas have
+// ended.
 void plan_witnesses(ViewDraft& draft);
 
 }  // namespace tessdb

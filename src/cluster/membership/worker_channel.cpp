@@ -51,6 +51,7 @@ WorkerReport WorkerChannel::merge_reports(Term term) const {
     std::erase_if(merged.backfilled_groups, [&](const auto& entry) {
       return std::ranges::count(report.backfilled_groups, entry) == 0;
     });
+    std::ranges::copy(report.overflowed_groups, std::back_inserter(merged.overflowed_groups));
     if (report.term != term) {
       continue;
     }
@@ -73,12 +74,13 @@ const std::vector<PartitionSeal>& WorkerChannel::collect_sealed_logs(const View&
   return sealed_logs_;
 }
 
-std::vector<Suspicion> WorkerChannel::list_suspicions() const {
-  std::vector<Suspicion> suspicions;
+void WorkerChannel::fill_report(const View& view, NodeReport& report) const {
   for (const WorkerState& worker : workers_) {
-    suspicions.insert(suspicions.end(), worker.suspicions.begin(), worker.suspicions.end());
+    for (const Suspicion& suspicion : worker.suspicions) {
+      add_suspicion(report, suspicion);
+    }
   }
-  return suspicions;
+  report.replication = merge_reports(view.get_group(context_.self.node).term);
 }
 
 }  // namespace tessdb

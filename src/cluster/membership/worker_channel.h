@@ -21,9 +21,8 @@ class WorkerChannel {
 
   // Returns true once every worker has stopped acknowledging in `view`.
   [[nodiscard]] bool is_fenced(ViewNumber view) const;
-  // Combines the reports for `term`. A worker that has not reported on it counts as restoring.
-  [[nodiscard]] WorkerReport merge_reports(Term term) const;
-  [[nodiscard]] std::vector<Suspicion> list_suspicions() const;
+  // Adds the workers' suspicions to `report`, and sets its replication state.
+  void fill_report(const View& view, NodeReport& report) const;
   // Returns the reported copies for the groups that `view` is sealing, and forgets the others.
   const std::vector<PartitionSeal>& collect_sealed_logs(const View& view);
 
@@ -33,6 +32,9 @@ class WorkerChannel {
     std::vector<Suspicion> suspicions;
     ViewNumber fenced_view;
   };
+
+  // Combines the reports for `term`. A worker that has not reported on it counts as restoring.
+  [[nodiscard]] WorkerReport merge_reports(Term term) const;
 
   template <typename M>
   void send_to_workers(const M& message) {

@@ -5,17 +5,18 @@
 #include "cluster/membership/voter_store.h"
 #include "cluster/migration/upgrade_format.h"
 #include "cluster/node/controller.h"
+#include "cluster/node/witness_worker.h"
 #include "cluster/node/worker.h"
 
 namespace tessdb {
 
 std::vector<Lane> list_lanes(const ClusterConfig& config, NodeId node) {
   std::vector<Lane> lanes = {kControlLane, kVoterStoreLane};
+  for (std::uint32_t index = 0; index < config.topology.get_worker_count(node); ++index) {
+    lanes.push_back(kFirstWorkerLane + index);
+  }
+  lanes.push_back(kWitnessStoreLane);
   if (node != kArbitratorId) {
-    for (std::uint32_t index = 0; index < config.topology.get_worker_count(node); ++index) {
-      lanes.push_back(kFirstWorkerLane + index);
-    }
-    lanes.push_back(kWitnessStoreLane);
     const std::vector<Lane> durability_lanes =
         list_durability_lanes(config.topology.get_worker_count(node));
     lanes.insert(lanes.end(), durability_lanes.begin(), durability_lanes.end());
@@ -26,6 +27,9 @@ std::vector<Lane> list_lanes(const ClusterConfig& config, NodeId node) {
 std::unique_ptr<Actor> create_actor(const ActorContext& context, FileSystem& file_system) {
   if (context.self.lane == kControlLane) {
     return std::make_unique<Controller>(context);
+  }
+  if (context.self.lane < kFirstDiskLane && context.self.node == kArbitratorId) {
+    return std::make_unique<WitnessWorker>(context);
   }
   if (context.self.lane < kFirstDiskLane) {
     return std::make_unique<Worker>(context);

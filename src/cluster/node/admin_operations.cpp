@@ -127,6 +127,10 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
   }
 
   Progress poll(TimePoint now) override {
+    if (durability_ == nullptr && is_needed_as_witness(now)) {
+      membership_.get_intent().is_draining = true;
+      return std::nullopt;
+    }
     if (durability_ == nullptr || membership_.get_state() != NodeState::kLive) {
       return fmt::format("{} holds no live replica and exits",
                          describe_processes({context_.self.node}));
@@ -151,6 +155,16 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
   }
 
  private:
+  // The arbitrator's vote may be needed to replace it, and its log for the new witnesses' backfill.
+  [[nodiscard]] bool is_needed_as_witness(TimePoint now) const {
+    const auto has_log_here = [](const GroupView& group) {
+      return !group.is_sealed() && find_member(group.list_log_holders(), kArbitratorId) != nullptr;
+    };
+    return membership_.is_serving() && now < start_time_ + settings_.command_timeout &&
+           (membership_.get_peers().get_self().has_undecided_vote ||
+            std::ranges::any_of(membership_.get_view()->groups, has_log_here));
+  }
+
   [[nodiscard]] Status check_can_leave(TimePoint now) const {
     const NodeId node = context_.self.node;
     if (membership_.get_view()->get_group(node).live.size() == 1) {
@@ -321,7 +335,11 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
     std::vector<Member>& published = membership_.get_intent().declared_stopped;
     std::erase_if(published, [&](Member member) { return contains_member(declared_, member); });
     if (has_taken_effect(now)) {
-      return consequences_;
+      const View& view = *membership_.get_view();
+      return view.get_generation() == generation_
+                 ? consequences_
+                 : fmt::format("{}\nThe cluster has recovered epoch {}.", consequences_,
+                               get_last_restart_epoch(view));
     }
     if (now >= start_time_ + settings_.command_timeout) {
       return make_timeout_error(now);
@@ -331,13 +349,14 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
   }
 
  private:
-  // Nodes that the view does not list hold no vote. They are skipped, unless a recovery waits for
-  // their disks; they are then declared with incarnation 0.
+  // Nodes that are neither live nor suspended are skipped, unless the cluster waits for their votes
+  // or disks; they are then declared with incarnation 0.
   Status resolve_incarnations(TimePoint now) {
     const std::optional<View>& view = membership_.get_view();
     if (!view) {
       return make_error(ErrorCode::kUnavailable, "node {} has no view", context_.self.node);
     }
+    first_view_ = view->number;
     generation_ = view->get_generation();
     const std::vector<NodeId> awaited_nodes = membership_.get_status(now).awaited_nodes;
     for (const NodeId node : command_.nodes) {
@@ -370,7 +389,7 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
   [[nodiscard]] bool has_taken_effect(TimePoint now) const {
     return std::ranges::all_of(declared_, [&](Member member) {
       if (member.incarnation == Incarnation{}) {
-        return membership_.get_view()->get_generation() > generation_;
+        return membership_.get_view()->number > first_view_ && membership_.has_quorum(now);
       }
       return get_node_state(*membership_.get_view(), member) == NodeState::kJoining ||
              (member.node == kArbitratorId && membership_.has_quorum(now));
@@ -388,7 +407,9 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
   }
 
   std::vector<Member> declared_;
-  std::uint32_t generation_ = 0;  // At the start of the command.
+  // At the start of the command.
+  ViewNumber first_view_;
+  std::uint32_t generation_ = 0;
   std::string consequences_;
 };
 

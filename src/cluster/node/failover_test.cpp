@@ -57,7 +57,7 @@ TEST_P(FailoverTest, AllButOneNodeOfEachGroupAreKilled) {
   cluster.form_cluster();
   cluster.crash_nodes({1, 2, 4, 6, 8, 9, 10, 11});
   EXPECT_TRUE(
-      cluster.wait_for_groups(12, "3 s1 s2 w5 | 5 s4 s6 w7 | 7 s8 s9 w12 | 12 s10 s11 w3", 50ms));
+      cluster.wait_for_groups(12, "3 s1 s2 w0 | 5 s4 s6 w0 | 7 s8 s9 w0 | 12 s10 s11 w0", 50ms));
 }
 
 TEST_P(FailoverTest, PausedLeaderIsSuspendedAndResumes) {
@@ -135,11 +135,12 @@ TEST_P(FailoverTest, RestartedLastReplicaIsPromotedFromItsDisk) {
   EXPECT_EQ(cluster.get_view(1).get_generation(), 1);
 }
 
-TEST_P(FailoverTest, SplitBetweenMutualWitnessesRefusesOnBothSides) {
+TEST_P(FailoverTest, SplitBetweenLastReplicasRefusesOnBothSides) {
   TestCluster cluster(2, 2, GetParam());
   cluster.form_cluster();
   cluster.crash_nodes({2, 4});
-  ASSERT_TRUE(cluster.wait_for_groups(1, "1 s2 w3 | 3 s4 w1", 50ms));
+  ASSERT_TRUE(cluster.wait_for_groups(1, "1 s2 w0 | 3 s4 w0", 50ms));
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_view(1).absent_voters.empty(); }, 300ms));
   const ViewNumber view = cluster.get_view(1).number;
   cluster.partition_nodes({1}, {3});
   EXPECT_TRUE(cluster.wait_until_refusing({1, 3}, 1200ms));
@@ -184,14 +185,13 @@ TEST_P(FailoverTest, SuspendedNodeServesLongAfterItsPeerDied) {
   EXPECT_EQ(cluster.get_view(2).get_generation(), 1);
 }
 
-TEST_P(FailoverTest, OneGroupWaitsOutAShortPauseAndFailsAfterALongOne) {
+TEST_P(FailoverTest, OneGroupSuspendsAPausedNodeOntoTheArbitrator) {
   TestCluster cluster(1, 2, GetParam());
   cluster.form_cluster();
   cluster.pause_node(1, 300ms);
-  cluster.run_for(1s);
-  EXPECT_EQ(cluster.get_counter("view_changes_total"), 0);
-  cluster.pause_node(1, 1s);
-  EXPECT_TRUE(cluster.wait_for_groups(2, "2", 450ms));
+  EXPECT_TRUE(cluster.wait_for_groups(2, "2 s1 w0", 60ms));
+  EXPECT_TRUE(cluster.wait_for_groups(2, "1 2", 400ms));
+  EXPECT_EQ(cluster.get_counter("view_changes_total"), 2);
 }
 
 TEST_P(FailoverTest, PauseOfEveryProcessChangesNoView) {
@@ -252,8 +252,8 @@ TEST_P(FailoverTest, ArbitratorDecidesAnEvenSplit) {
   cluster.partition_nodes(left, right);
   cluster.run_for(1s);
   const std::string groups = format_groups(cluster.get_view(0));
-  ASSERT_THAT(groups, testing::AnyOf("1 s2 w3 | 3 s4 w6 | 6 s5 w8 | 8 s7 w1",
-                                     "2 s1 w4 | 4 s3 w5 | 5 s6 w7 | 7 s8 w2"));
+  ASSERT_THAT(groups, testing::AnyOf("1 s2 w0 | 3 s4 w0 | 6 s5 w0 | 8 s7 w0",
+                                     "2 s1 w0 | 4 s3 w0 | 5 s6 w0 | 7 s8 w0"));
   EXPECT_EQ(cluster.list_serving({1, 2, 3, 4, 5, 6, 7, 8}), groups[0] == '1' ? left : right);
   cluster.run_for(1s);
   cluster.get_network().heal_partitions();
@@ -264,9 +264,11 @@ TEST_P(FailoverTest, SmallerSideWinsWithTheArbitrator) {
   TestCluster cluster(2, 3, GetParam());
   cluster.form_cluster();
   cluster.partition_nodes({0, 3, 5}, {1, 2, 4, 6});
-  EXPECT_TRUE(cluster.wait_for_groups(5, "3 s1 s2 w5 | 5 s4 s6 w3", 150ms));
+  const TimePoint refusal_deadline = cluster.get_simulation().get_time() + 1100ms;
+  EXPECT_TRUE(cluster.wait_for_groups(5, "3 s1 s2 w0 | 5 s4 s6 w0", 150ms));
   EXPECT_EQ(cluster.get_counter("view_changes_total"), 1);
-  EXPECT_TRUE(cluster.wait_until_refusing({1, 2, 4, 6}, 1100ms));
+  EXPECT_TRUE(cluster.wait_until_refusing({1, 2, 4, 6},
+                                          refusal_deadline - cluster.get_simulation().get_time()));
   EXPECT_EQ(cluster.get_counter("service_interruptions_total"), 4);
 }
 
@@ -334,7 +336,7 @@ TEST_P(FailoverTest, ArbitratorIsReplacedOnline) {
   cluster.start_nodes({0});
   EXPECT_TRUE(cluster.wait_until_serving({0, 1, 3, 4}, 500ms));
   cluster.crash_nodes({3});
-  EXPECT_TRUE(cluster.wait_for_groups(1, "1 s2 w4 | 4 s3 w1", 10ms));
+  EXPECT_TRUE(cluster.wait_for_groups(1, "1 s2 w0 | 4 s3 w0", 10ms));
   EXPECT_EQ(cluster.get_counter("service_interruptions_total"), 0);
 }
 

@@ -95,12 +95,12 @@ TEST_P(RestartTest, OutdatedReplicaWaitsForTheLastOne) {
 }
 
 TEST_P(RestartTest, RolledBackLastReplicaWaitsForItsCurrentDisk) {
-  for (const std::string groups : {"1", "1 s2 w3 w4 | 3 4", "1 s2 w3 | 3 s4 w1"}) {
-    TestCluster cluster(groups == "1" ? 1 : 2, 2, GetParam());
+  for (const std::string groups : {"1 s2 w0", "1 s2 w3 w4 | 3 4", "1 s2 w0 | 3 s4 w0"}) {
+    TestCluster cluster(groups == "1 s2 w0" ? 1 : 2, 2, GetParam());
     cluster.form_cluster();
     cluster.crash_nodes({2});
     cluster.run_for(300ms);
-    if (groups.ends_with("w1")) {
+    if (groups.ends_with("s4 w0")) {
       cluster.pause_node(4, 2s);
     }
     ASSERT_TRUE(cluster.wait_for_groups(1, groups, 100ms));
@@ -114,7 +114,7 @@ TEST_P(RestartTest, RolledBackLastReplicaWaitsForItsCurrentDisk) {
     cluster.run_for(5s);
     EXPECT_EQ(cluster.get_view(1).get_generation(), 1) << groups;
     EXPECT_THAT(cluster.get_status(1).reason,
-                HasSubstr(groups == "1" ? "is an old copy" : "a disk that restores epoch"));
+                HasSubstr(groups == "1 s2 w0" ? "is an old copy" : "a disk that restores epoch"));
 
     cluster.crash_nodes({1});
     cluster.get_disk(1).set_image(current_image);
@@ -220,13 +220,13 @@ TEST_P(RestartTest, LossOfTheOnlyLiveDiskNeedsAnOperatorOnlyIfADurableEpochIsLos
     TestCluster cluster(1, 2, GetParam());
     cluster.form_cluster();
     cluster.partition_nodes({2}, {0, 1});
-    ASSERT_TRUE(cluster.wait_for_groups(0, "1", 1s));
+    ASSERT_TRUE(cluster.wait_for_groups(0, "1 s2 w0", 1s));
     cluster.run_for(has_later_epochs ? 1s : 0s);
     const Epoch durable = cluster.get_status(1).durable_epoch;
-    cluster.crash_nodes({1});
+    cluster.crash_nodes({0, 1});  // The arbitrator loses the log.
     cluster.get_disk(1).set_image({});
     cluster.get_network().heal_partitions();
-    cluster.start_nodes({1});
+    cluster.start_nodes({0, 1});
     ASSERT_EQ(cluster.wait_until_serving({1, 2}, 5s), !has_later_epochs);
     if (has_later_epochs) {
       // Node 2 may have received a later watermark from a delayed announcement.
@@ -281,6 +281,24 @@ TEST_P(RestartTest, AdvisedDeclarationEndsEachWait) {
       EXPECT_TRUE(cluster.wait_until_serving({1, 3, 5}, 1s));
     }
   }
+}
+
+TEST_P(RestartTest, DeclarationRecoversTheLatestEpochOfTheRemainingRack) {
+  TestCluster cluster(2, 2, GetParam());
+  cluster.form_cluster();
+  const Epoch durable = cluster.get_status(2).durable_epoch;
+  cluster.cut_power({2, 4});
+  cluster.run_for(2s);
+  cluster.cut_power({0, 1, 3});
+  cluster.start_nodes({0, 2, 4});
+  cluster.run_for(5s);
+  ASSERT_THAT(cluster.get_status(2).awaited_nodes, ElementsAre(NodeId{1}, NodeId{3}));
+  EXPECT_TRUE(cluster.get_status(2).allows_declaration);
+  const AdminReply reply = cluster.run_command(2, DeclareStoppedCommand{{{1}, {3}}});
+  EXPECT_THAT(reply.text, HasSubstr("durable ones too"));
+  EXPECT_THAT(reply.text, HasSubstr("has recovered epoch"));
+  ASSERT_TRUE(cluster.wait_until_serving({2, 4}, 1s));
+  EXPECT_GE(cluster.get_view(2).restart_epochs.at(0), durable);
 }
 
 TEST_P(RestartTest, DrainHandsOverAndRefusesTheLastReplica) {

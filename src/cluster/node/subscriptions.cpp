@@ -35,6 +35,12 @@ void Subscriptions::encode_view(const View& view) {
       description.port = process.port;
     }
   }
+  // The client protocol lists only data nodes as witnesses.
+  const auto is_arbitrator = [](Member member) { return member.node == kArbitratorId; };
+  for (GroupView& group : notification.view.groups) {
+    std::erase_if(group.witnesses, is_arbitrator);
+    group.former_witnesses.clear();
+  }
   view_number_ = view.number;
   view_frame_.clear();
   append_frame(view_frame_, notification);

@@ -137,10 +137,8 @@ class TestCluster {
   [[nodiscard]] bool wait_for_live_nodes(const Nodes& nodes, Duration timeout) {
     return wait_until(
         [&] {
-          const std::vector<Member> voters = list_voters(get_view(nodes.front()));
-          return std::equal(
-              voters.begin() + 1, voters.end(), nodes.begin(), nodes.end(),
-              [](Member voter, std::uint16_t node) { return voter.node.value == node; });
+          return std::ranges::equal(list_live_nodes(get_view(nodes.front())), nodes, {},
+                                    [](Member member) { return member.node.value; });
         },
         timeout);
   }

@@ -103,10 +103,11 @@ void LogFetcher::record_progress(Lsn remaining_record_count, TimePoint now) {
   const Lsn lsn = log_.get_tail().lsn;
   first_progress_ = first_progress_.value_or(std::pair(now, lsn));
   const auto [start_time, start_lsn] = *first_progress_;
+  const Duration max_duration =
+      std::min(kMaxPromotionDuration, context_.actor.config.durability.max_durable_lag / 2);
   const bool is_too_slow =
-      now - start_time > kMaxPromotionDuration / 4 && lsn > start_lsn &&
-      (now - start_time) * (1.0 + 1.0 * remaining_record_count / (lsn - start_lsn)) >
-          kMaxPromotionDuration;
+      now - start_time > max_duration / 4 && lsn > start_lsn &&
+      (now - start_time) * (1.0 + 1.0 * remaining_record_count / (lsn - start_lsn)) > max_duration;
   state_ = is_too_slow || state_ == LogState::kFarBehind ? LogState::kFarBehind : LogState::kBehind;
 }
 

@@ -4,18 +4,23 @@
 
 namespace tessdb {
 
-ReplicationService::ReplicationService(const ActorContext& context, PrimaryObserver& observer,
-                                       AckDelayObserver record_ack_delay)
-    : context_{context, context.config.replication, std::move(record_ack_delay)},
-      observer_(observer) {
+ReplicationService::ReplicationService(const ActorContext& context)
+    : context_{context, context.config.replication} {
   // Frames for an earlier incarnation can reach this one, so they must not share stream IDs.
   context_.last_stream = context.incarnation.value >> 1;
+}
+
+ReplicationService::ReplicationService(const ActorContext& context, PrimaryObserver& observer,
+                                       AckDelayObserver record_ack_delay)
+    : ReplicationService(context) {
+  context_.record_ack_delay = std::move(record_ack_delay);
+  observer_ = &observer;
 }
 
 void ReplicationService::add_partition(PartitionId partition, ReplicatedState& state,
                                        ReplicaStore& store) {
   replicas_.push_back(
-      std::make_unique<PartitionReplica>(context_, partition, state, store, observer_));
+      std::make_unique<PartitionReplica>(context_, partition, state, store, *observer_));
   replica_by_partition_.resize(
       std::max<std::size_t>(replica_by_partition_.size(), partition.value + 1));
   replica_by_partition_[partition.value] = replicas_.back().get();
@@ -66,21 +71,30 @@ void ReplicationService::record_epochs(const EpochUpdate& update) {
 
 void ReplicationService::install_view(View view, TimePoint now) {
   context_.view = std::move(view);
-  context_.node_partition_count =
-      std::max<std::size_t>(context_.view.get_group(context_.actor.self.node).primaries.size(), 1);
+  const auto count_partitions = [](const GroupView& group) { return group.primaries.size(); };
+  const GroupView& own_group =
+      context_.actor.self.node == kArbitratorId
+          ? *std::ranges::max_element(context_.view.groups, {}, count_partitions)
+          : context_.view.get_group(context_.actor.self.node);
+  context_.node_partition_count = std::max<std::size_t>(count_partitions(own_group), 1);
   for (const auto& replica : replicas_) {
     replica->install_view(now);
   }
   for (auto witness = witnesses_.begin(); witness != witnesses_.end();) {
     witness = witness->second.install_view() ? std::next(witness) : witnesses_.erase(witness);
   }
+  backfilling_groups_.clear();
   for (GroupId group; group.value < context_.view.topology.group_count; ++group.value) {
     add_witnesses(group);
   }
 }
 
 void ReplicationService::add_witnesses(GroupId group) {
-  if (contains_member(context_.view.groups[group.value].list_log_holders(), context_.get_self())) {
+  const GroupView& group_view = context_.view.groups[group.value];
+  if (contains_member(group_view.list_log_holders(), context_.get_self())) {
+    if (!group_view.former_witnesses.empty()) {
+      backfilling_groups_.push_back(group);
+    }
     for (const PartitionId partition : context_.view.topology.list_partitions(group)) {
       if (context_.get_endpoint(context_.actor.self.node, partition) == context_.actor.self) {
         witnesses_.try_emplace(partition, context_, partition);
@@ -89,22 +103,21 @@ void ReplicationService::add_witnesses(GroupId group) {
   }
 }
 
-std::vector<std::pair<GroupId, Term>> ReplicationService::list_backfilled_groups() const {
+// A worker that witnesses no partition of a group has nothing to backfill.
+void ReplicationService::add_witnesses_to_report(WorkerReport& report) const {
   const View& view = context_.view;
-  std::map<GroupId, bool> is_backfilled_by_group;
+  for (const GroupId group : backfilling_groups_) {
+    report.backfilled_groups.emplace_back(group, view.groups[group.value].witness_term);
+  }
   for (const auto& [partition, witness] : witnesses_) {
-    if (!view.get_group(partition).former_witnesses.empty()) {
-      is_backfilled_by_group.try_emplace(view.topology.get_group(partition), true).first->second &=
-          witness.has_whole_log();
+    const GroupId group = view.topology.get_group(partition);
+    if (!witness.has_whole_log()) {
+      std::erase(report.backfilled_groups, std::pair(group, view.groups[group.value].witness_term));
+    }
+    if (witness.has_overflowed() && std::ranges::count(report.overflowed_groups, group) == 0) {
+      report.overflowed_groups.push_back(group);
     }
   }
-  std::vector<std::pair<GroupId, Term>> groups;
-  for (const auto& [group, is_backfilled] : is_backfilled_by_group) {
-    if (is_backfilled) {
-      groups.emplace_back(group, view.groups[group.value].witness_term);
-    }
-  }
-  return groups;
 }
 
 void ReplicationService::handle_link_failure(Endpoint peer, LinkFailure /*failure*/,
@@ -152,8 +165,8 @@ void ReplicationService::send_report(TimePoint now) {
   constexpr Duration kProgressInterval = 100ms;
   WorkerReport report{.term = context_.view.get_group(context_.actor.self.node).term,
                       .is_started = true,
-                      .is_at_seal = true,
-                      .backfilled_groups = list_backfilled_groups()};
+                      .is_at_seal = true};
+  add_witnesses_to_report(report);
   for (const auto& replica : replicas_) {
     if (!replica->is_incoming()) {
       replica->add_to_report(report);

@@ -15,6 +15,8 @@ namespace tessdb {
 // thread.
 class ReplicationService final : public Actor {
  public:
+  // For a worker without partitions.
+  explicit ReplicationService(const ActorContext& context);
   // `observer` must outlive the service.
   ReplicationService(const ActorContext& context, PrimaryObserver& observer,
                      AckDelayObserver record_ack_delay);
@@ -39,17 +41,19 @@ class ReplicationService final : public Actor {
   void install_view(View view, TimePoint now);
   void add_witnesses(GroupId group);
   void record_epochs(const EpochUpdate& update);
-  [[nodiscard]] std::vector<std::pair<GroupId, Term>> list_backfilled_groups() const;
+  void add_witnesses_to_report(WorkerReport& report) const;
   void route_message(const Message& message, TimePoint now);
   // Returns true if it has resumed one.
   bool resume_deferred_restore();
   void send_report(TimePoint now);
 
   ReplicationContext context_;
-  PrimaryObserver& observer_;
+  PrimaryObserver* observer_ = nullptr;
   std::vector<std::unique_ptr<PartitionReplica>> replicas_;
   std::vector<PartitionReplica*> replica_by_partition_;
   std::map<PartitionId, Witness> witnesses_;
+  std::vector<GroupId>
+      backfilling_groups_;  // They have former witnesses, and this node holds logs.
   WorkerReport sent_report_;
   TimePoint next_progress_time_;
 };

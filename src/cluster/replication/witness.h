@@ -24,6 +24,7 @@ class Witness {
 
   // Returns true if this log makes those of the former witnesses unnecessary.
   [[nodiscard]] bool has_whole_log() const;
+  [[nodiscard]] bool has_overflowed() const { return log_.get_archive().has_dropped_piece(); }
   WitnessLog& get_log() { return log_; }
 
  private:

@@ -15,7 +15,8 @@ std::size_t count_started_groups(const View& view) {
 
 ClusterMonitor::ClusterMonitor(Simulation& simulation) : simulation_(simulation) {
   simulation.add_observer([this](const FrameEvent& event) {
-    if (get_family(event.frame.type) == MessageFamily::kLocal &&
+    if ((get_family(event.frame.type) == MessageFamily::kLocal ||
+         event.frame.type == AdminRequest::kType) &&
         event.receiver.lane <= kFirstWorkerLane) {
       observe_frame(event);
     }
@@ -62,8 +63,19 @@ void ClusterMonitor::observe_frame(const FrameEvent& event) {
     record_view(install->view);
   } else if (const auto serving = event.decode_as<ServingUpdate>()) {
     service_states_[member].is_serving = serving->is_serving;
-  } else if (const auto report = event.decode_as<WorkerReport>(); report && report->has_lost_data) {
-    failed_restores_.insert(member);
+  } else if (const auto report = event.decode_as<WorkerReport>()) {
+    if (report->has_lost_data) {
+      failed_restores_.insert(member);
+    }
+    for (const GroupId group : report->overflowed_groups) {
+      if (!get_view().groups[group.value].list_witness_sets().empty() &&
+          overflowed_groups_.insert(group).second) {
+        overflow_history_.insert(group);
+      }
+    }
+  } else if (const auto request = event.decode_as<AdminRequest>();
+             request && std::holds_alternative<DrainCommand>(request->command)) {
+    drained_processes_.insert(member);
   } else if (const auto epochs = event.decode_as<EpochUpdate>()) {
     service_states_[member].accepts_writes = epochs->write_refusal.is_ok();
     Epoch& durable = durable_epoch_by_generation_[epochs->durable.generation];
@@ -99,27 +111,28 @@ void ClusterMonitor::record_view_change(const View& previous, const View& view) 
   if (view.number.value <= previous.number.value + (is_recovery ? 2 : 1)) {
     if (is_recovery) {
       check_recovery_cause(previous, view);
+    } else {
+      check_ack_sets(previous, view);
     }
     // A process that is admitted again has its rows again.
     std::erase_if(failed_restores_, [&](Member member) {
       return is_recovery || find_member(previous, member.node) == nullptr;
     });
   }
-  // Nothing holds the log for a node that is absent from the only group.
-  if (is_recovery || count_started_groups(previous) == 1) {
+  if (is_recovery) {
     replicas_.clear();
   }
-  if (has_one_unsealed_group(previous)) {
-    std::erase_if(replicas_,
-                  [&](Member member) { return find_member(view, member.node) == nullptr; });
-  }
+  std::erase_if(overflowed_groups_, [&](GroupId group) {
+    return get_view().groups[group.value].list_witness_sets().empty();
+  });
+  // check_ack_sets has shown that a group had to do without witnesses.
+  std::erase_if(replicas_, [&](Member member) {
+    const GroupView& group = get_view().get_group(member.node);
+    return group.list_witness_sets().empty() && !contains_member(group.live, member);
+  });
   std::erase_if(replicas_, [&](Member member) {
     return failed_restores_.contains(member) && !has_rows(member);
   });
-}
-
-bool ClusterMonitor::has_exceeded_witness_log() const {
-  return simulation_.sum_counters()["witness_log_overflows_total"] > 0;
 }
 
 bool ClusterMonitor::has_rows(Member member) const {
@@ -128,20 +141,19 @@ bool ClusterMonitor::has_rows(Member member) const {
 }
 
 // It does not matter whether `view` still lists the survivor, except where nothing can hold the log
-// that it lacks: in a cluster of one group, and beyond the size limit of that log.
+// that it lacks: after the loss of all its witnesses, and beyond the size limit of that log.
 bool ClusterMonitor::has_survivor(const View& view, const GroupView& group) const {
   const bool has_witness_log =
       std::ranges::all_of(group.list_witness_sets(), [&](const WitnessSet& set) {
         return std::ranges::any_of(set.members, [&](Member member) { return is_running(member); });
       });
-  const bool is_promotable =
-      count_started_groups(view) > 1 && has_witness_log && !has_exceeded_witness_log();
   return std::ranges::any_of(replicas_, [&](Member member) {
     if (!view.topology.is_member(member.node) || &view.get_group(member.node) != &group ||
         !has_rows(member)) {
       return false;
     }
-    return is_promotable || (contains_member(group.live, member) && !group.is_promoting);
+    return (has_witness_log && !has_exceeded_witness_log(view.topology.get_group(member.node))) ||
+           (contains_member(group.live, member) && !group.is_promoting);
   });
 }
 
@@ -157,15 +169,43 @@ void ClusterMonitor::check_recovery_cause(const View& previous, const View& view
 
 void ClusterMonitor::check_witness_rule(const View& view) {
   for (const GroupView& group : view.groups) {
-    const auto is_live = [&](Member member) {
-      return contains_member(view.get_group(member.node).live, member);
-    };
+    const auto is_live = [&](Member member) { return is_live_process(view, member); };
     if (!std::ranges::all_of(group.witnesses, is_live)) {
       report_violation(fmt::format("P5: view {} has a witness that is no voter", view.number));
     }
     if (group.witnesses.empty() && !group.is_sealed() &&
         (group.is_promoting || !group.suspended.empty())) {
       report_violation(fmt::format("P1: view {} suspends a node without witnesses", view.number));
+    }
+  }
+}
+
+// Returns true if the loss of the ack set is the loss of the arbitrator, or of every node of some
+// group that has its rows.
+bool ClusterMonitor::is_ack_set_safe(const View& view, const GroupView& group) const {
+  const std::vector<Member> ack_set = group.get_ack_set();
+  return std::ranges::any_of(ack_set, [&](Member member) {
+    return member.node == kArbitratorId || std::ranges::none_of(replicas_, [&](Member replica) {
+             return view.topology.is_member(replica.node) &&
+                    &view.get_group(replica.node) == &view.get_group(member.node) &&
+                    has_rows(replica) && !drained_processes_.contains(replica) &&
+                    !has_exceeded_witness_log(view.topology.get_group(replica.node)) &&
+                    !contains_member(ack_set, replica);
+           });
+  });
+}
+
+// Only the operator can give up P1, by draining the arbitrator.
+void ClusterMonitor::check_ack_sets(const View& previous, const View& view) {
+  for (std::size_t index = 0; index < previous.groups.size(); ++index) {
+    const GroupView& group = view.groups[index];
+    if (!group.primaries.empty() && !group.is_offline() && !is_ack_set_safe(view, group) &&
+        !drained_processes_.contains(view.arbitrator) &&
+        (is_ack_set_safe(previous, previous.groups[index]) ||
+         previous.groups[index].is_offline())) {
+      report_violation(
+          fmt::format("P1: view {} lets group {} commit without a whole group or the arbitrator",
+                      view.number, index));
     }
   }
 }

@@ -31,8 +31,14 @@ class ClusterMonitor {
   }
   [[nodiscard]] Epoch get_durable_epoch() const;
 
-  // Returns true if a replica was dropped because its witnesses' log reached its size limit.
-  [[nodiscard]] bool has_exceeded_witness_log() const;
+  // Returns true if a witness has dropped records of `group` since all its replicas were last live.
+  [[nodiscard]] bool has_exceeded_witness_log(GroupId group) const {
+    return overflowed_groups_.contains(group);
+  }
+  // Returns the number of times that this has become true.
+  [[nodiscard]] std::size_t count_witness_log_overflows(GroupId group) const {
+    return overflow_history_.count(group);
+  }
 
   // Only the first violation is kept.
   void report_violation(std::string description);
@@ -53,6 +59,8 @@ class ClusterMonitor {
   [[nodiscard]] bool has_survivor(const View& view, const GroupView& group) const;
   void check_recovery_cause(const View& previous, const View& view);
   void check_witness_rule(const View& view);
+  [[nodiscard]] bool is_ack_set_safe(const View& view, const GroupView& group) const;
+  void check_ack_sets(const View& previous, const View& view);
   void check_durable_epochs();
 
   Simulation& simulation_;
@@ -61,6 +69,9 @@ class ClusterMonitor {
   std::map<std::uint32_t, Epoch> durable_epoch_by_generation_;
   std::set<Member> replicas_;         // The processes that have been live in the latest generation.
   std::set<Member> failed_restores_;  // Listed processes that report the loss of their rows.
+  std::set<Member> drained_processes_;
+  std::set<GroupId> overflowed_groups_;
+  std::multiset<GroupId> overflow_history_;
   Status violation_;
 };
 

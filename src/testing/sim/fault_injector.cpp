@@ -25,6 +25,8 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::list_fault_types() {
       {"crash", "crash_peers_of_suspended_node", 4, &FaultInjector::crash_peers_of_suspended_node},
       {"crash", "crash_peers_after_transient_fault", 3,
        &FaultInjector::crash_peers_after_transient_fault},
+      {"crash", "crash_processes_during_rack_outage", 5,
+       &FaultInjector::crash_processes_during_rack_outage},
       {"offline", "take_group_offline", 8, &FaultInjector::take_group_offline},
       {"pause", "pause_processes", 8, &FaultInjector::pause_processes},
       {"pause", "pause_thread", 6, &FaultInjector::pause_thread},

@@ -66,6 +66,11 @@ class FaultInjector {
   std::array<std::vector<NodeId>, 2> draw_sides();
   void disable_node(NodeId node);
   void run_with_transient_fault(NodeId node);
+  // Pauses or isolates the rack of `node`, and returns it during that outage or soon after its end.
+  std::vector<NodeId> start_rack_outage(NodeId node);
+  std::vector<NodeId> crash_peers(NodeId node);  // Returns them.
+  void restart_peers(NodeId node);
+  Status check_service_without_peers(const std::vector<NodeId>& survivors);
   bool reserve_disk_damage(NodeId target);
   void replace_disk(NodeId target, const DiskImage& image);
   void set_disk_flag(NodeId target, bool DiskConditions::*flag);
@@ -100,6 +105,7 @@ class FaultInjector {
   bool crash_processes(NodeId target);
   bool crash_peers_of_suspended_node(NodeId target);
   bool crash_peers_after_transient_fault(NodeId target);
+  bool crash_processes_during_rack_outage(NodeId target);
   // Stops the peers of `target` and then `target`, and adds faults in random states of the seal.
   bool take_group_offline(NodeId target);
   void stop_nodes_for(const std::vector<NodeId>& nodes, Duration duration);
@@ -147,6 +153,7 @@ class FaultInjector {
       granted_node_;  // The last proposer that the arbitrator's acceptance reached.
   std::uint64_t partition_number_ = 0;
   TimePoint last_stall_end_time_;
+  TimePoint rack_return_time_;
   TimePoint duplication_end_time_;
   std::optional<RemovedDisk> removed_disk_;
   std::optional<NodeId> damaged_node_;  // Its disk lost data and is not complete again.

@@ -103,8 +103,7 @@ bool FaultInjector::cut_power(NodeId target) {
 }
 
 bool FaultInjector::crash_peers_of_suspended_node(NodeId target) {
-  if (target == kArbitratorId || count_started_groups(monitor_.get_view()) == 1 ||
-      !monitor_.is_live(target)) {
+  if (target == kArbitratorId || !monitor_.is_live(target)) {
     return false;
   }
   constexpr Duration kPause = 200ms;
@@ -118,11 +117,7 @@ bool FaultInjector::crash_peers_of_suspended_node(NodeId target) {
   if (!witnesses.empty() && random_.draw_bool(0.6)) {
     crash_peers_of_suspended_node(random_.draw_element(witnesses).node);
   }
-  for (const NodeId peer : cluster_.list_peers(target)) {
-    spdlog::info("crash node {}", peer);
-    simulation_.crash_process(peer);
-    schedule_restart(peer);
-  }
+  restart_peers(target);
   simulation_.pause_process(target, draw_fault_duration() / 4);
   return true;
 }

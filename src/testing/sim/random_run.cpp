@@ -187,9 +187,8 @@ RunResult run_seed(std::uint64_t seed, const RunOptions& options) {
   // A short retention can expire the ID of a write that waits for a failover.
   if (random.draw_bool(0.3) && options.fault_classes == list_fault_classes() &&
       !cluster.has_short_outcome_retention()) {
-    const bool checks_survival = random.draw_bool() && cluster.get_topology().group_count > 1;
     const Status status =
-        checks_survival ? injector.check_survival() : injector.check_availability();
+        random.draw_bool() ? injector.check_survival() : injector.check_availability();
     if (!status.is_ok()) {
       return {make_error(status.get_code(), "with a node of each group: {}", status.get_message()),
               {}};

@@ -11,35 +11,120 @@ void FaultInjector::run_with_transient_fault(NodeId node) {
   const std::vector<NodeId> nodes =
       random_.draw_bool() ? list_rack(cluster_, node) : std::vector{node};
   const int count = random_.draw_between(2, 4);
-  const std::vector<std::function<void()>> faults = {
+  std::vector<std::function<void()>> faults = {
       [&] { run_with_paused_nodes(cluster_, nodes, duration); },
       [&] { run_with_isolated_nodes(cluster_, nodes, duration); },
       [&] { run_with_stalled_disk(cluster_, node, duration); },
       [&] { run_with_throttled_node(cluster_, node, duration); },
       [&] { pause_repeatedly(cluster_, node, count, duration / 4, draw_fault_duration()); },
-      // The cluster must have reacted to the crash, or the group loses all replicas at one instant.
-      [&] { run_with_stopped_node(cluster_, node, 500ms + duration); },
   };
+  // The cluster must have reacted to the crash, or the group loses all replicas at one instant. If
+  // no other group runs, the operator must rule out a view that only the crashed peers know.
+  if (count_started_groups(monitor_.get_view()) > 1) {
+    faults.emplace_back([&] { run_with_stopped_node(cluster_, node, 500ms + duration); });
+  }
   random_.draw_element(faults)();
   cluster_.run_for(random_.draw_bool() ? Duration{} : draw_fault_duration() / 4);
 }
 
-Status FaultInjector::check_survival() {
-  const NodeId survivor = random_.draw_element(cluster_.get_topology().list_members());
-  run_with_transient_fault(survivor);
+Status FaultInjector::check_service_without_peers(const std::vector<NodeId>& survivors) {
+  const auto count_overflows = [&] {
+    std::size_t count = 0;
+    for (const NodeId node : survivors) {
+      count += monitor_.count_witness_log_overflows(cluster_.get_topology().get_group(node));
+    }
+    return count;
+  };
   start_burst(random_.draw_below(24));
   cluster_.run_for(random_.draw_duration({{}, 500us}));
-  if (monitor_.has_exceeded_witness_log()) {
+  if (count_overflows() > 0) {
     return {};
   }
-  for (const NodeId peer : cluster_.list_peers(survivor)) {
+  for (const NodeId survivor : survivors) {
+    crash_peers(survivor);
+  }
+  ++counters_["sim_survival_checks_total"];
+  // Requests fail while no node serves.
+  if (rack_return_time_ > TimePoint()) {
+    cluster_.run_for(std::max(rack_return_time_ - simulation_.get_time(), Duration{}));
+    std::ignore = cluster_.run_until(
+        [&] {
+          return std::ranges::equal(list_live_nodes(monitor_.get_view()), survivors, {},
+                                    &Member::node);
+        },
+        2s);
+  }
+  Status status = cluster_.write_all_keys();
+  cluster_.end_faults();
+  return count_overflows() > 0 ? Status() : status;
+}
+
+std::vector<NodeId> FaultInjector::crash_peers(NodeId node) {
+  std::vector<NodeId> peers = cluster_.list_peers(node);
+  for (const NodeId peer : peers) {
     spdlog::info("crash node {}", peer);
     simulation_.crash_process(peer);
   }
-  ++counters_["sim_survival_checks_total"];
-  Status status = cluster_.write_all_keys();
-  cluster_.end_faults();
-  return monitor_.has_exceeded_witness_log() ? Status() : status;
+  return peers;
+}
+
+void FaultInjector::restart_peers(NodeId node) {
+  for (const NodeId peer : crash_peers(node)) {
+    schedule_restart(peer);
+  }
+}
+
+std::vector<NodeId> FaultInjector::start_rack_outage(NodeId node) {
+  std::vector<NodeId> rack = list_rack(cluster_, node);
+  const Duration duration = 20ms + draw_fault_duration();
+  const bool is_paused = random_.draw_bool();
+  spdlog::info("{} {} for {} ms", is_paused ? "pause" : "isolate", fmt::join(rack, ","),
+               duration / 1ms);
+  if (is_paused) {
+    const Duration max_gap = random_.draw_element<Duration>({0ms, 0ms, 40ms});
+    for (const NodeId member : rack) {
+      simulation_.pause_process(member, duration);
+      cluster_.run_for(random_.draw_duration({{}, max_gap}));
+    }
+  } else {
+    isolate_nodes(cluster_, rack);
+    schedule_heal(duration);
+  }
+  rack_return_time_ = simulation_.get_time() + duration;
+  const Duration max_delay = random_.draw_element<Duration>({3ms, 20ms, 300ms});
+  cluster_.run_for(random_.draw_bool() ? random_.draw_duration({{}, duration})
+                                       : duration + random_.draw_duration({{}, max_delay}));
+  return rack;
+}
+
+Status FaultInjector::check_survival() {
+  const NodeId survivor = random_.draw_element(cluster_.get_topology().list_members());
+  if (random_.draw_bool()) {
+    return check_service_without_peers(start_rack_outage(survivor));
+  }
+  run_with_transient_fault(survivor);
+  return check_service_without_peers({survivor});
+}
+
+bool FaultInjector::crash_processes_during_rack_outage(NodeId target) {
+  if (!cluster_.get_topology().is_member(target)) {
+    return false;
+  }
+  const std::vector<NodeId> rack = start_rack_outage(target);
+  const double probability = random_.draw_element({0.0, 0.5, 1.0, 1.0});
+  for (const NodeId node : rack) {
+    if (random_.draw_bool(probability)) {
+      restart_peers(node);
+    }
+  }
+  if (random_.draw_bool()) {
+    const auto is_promoting = [&] {
+      return std::ranges::any_of(monitor_.get_view().groups, &GroupView::is_promoting);
+    };
+    std::ignore = cluster_.run_until(is_promoting, draw_fault_duration());
+    return random_.draw_bool() ? drain_node(kArbitratorId) : crash_processes(kArbitratorId);
+  }
+  return true;
 }
 
 bool FaultInjector::crash_peers_after_transient_fault(NodeId target) {
@@ -47,11 +132,7 @@ bool FaultInjector::crash_peers_after_transient_fault(NodeId target) {
     return false;
   }
   run_with_transient_fault(target);
-  for (const NodeId peer : cluster_.list_peers(target)) {
-    spdlog::info("crash node {}", peer);
-    simulation_.crash_process(peer);
-    schedule_restart(peer);
-  }
+  restart_peers(target);
   return true;
 }
 

@@ -30,16 +30,20 @@ void run_with_paused_nodes(Cluster& cluster, const std::vector<NodeId>& nodes, D
   cluster.run_for(duration);
 }
 
-void run_with_isolated_nodes(Cluster& cluster, const std::vector<NodeId>& nodes,
-                             Duration duration) {
-  spdlog::info("isolate {} for {} ms", fmt::join(nodes, ","), duration / 1ms);
+void isolate_nodes(Cluster& cluster, const std::vector<NodeId>& nodes) {
   std::vector<NodeId> other_processes = cluster.list_processes();
   std::erase_if(other_processes, [&](NodeId node) { return std::ranges::count(nodes, node) > 0; });
   Network& network = cluster.get_simulation().get_network();
   network.partition_hosts(nodes, other_processes);
   network.partition_hosts(nodes, cluster.get_client_hosts());
+}
+
+void run_with_isolated_nodes(Cluster& cluster, const std::vector<NodeId>& nodes,
+                             Duration duration) {
+  spdlog::info("isolate {} for {} ms", fmt::join(nodes, ","), duration / 1ms);
+  isolate_nodes(cluster, nodes);
   cluster.run_for(duration);
-  network.heal_partitions();
+  cluster.get_simulation().get_network().heal_partitions();
 }
 
 void run_with_stalled_disk(Cluster& cluster, NodeId node, Duration duration) {

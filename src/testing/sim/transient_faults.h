@@ -10,6 +10,9 @@ namespace tessdb::sim {
 // Returns `node` and the node with the same index in each other group.
 std::vector<NodeId> list_rack(const Cluster& cluster, NodeId node);
 
+// Cuts `nodes` off from the other processes and the clients.
+void isolate_nodes(Cluster& cluster, const std::vector<NodeId>& nodes);
+
 void run_with_paused_nodes(Cluster& cluster, const std::vector<NodeId>& nodes, Duration duration);
 // Cuts `nodes` off from the other processes and from the clients of the random load.
 void run_with_isolated_nodes(Cluster& cluster, const std::vector<NodeId>& nodes, Duration duration);

@@ -272,7 +272,7 @@ TEST_P(DiskScenarioTest, RecoveryWaitsForANodeThatStillReadsItsDisk) {
   EXPECT_TRUE(is_live(kB));
 }
 
-TEST_P(DiskScenarioTest, DeclarationEndsTheWaitForTheWatermarkOfAFailedNode) {
+TEST_P(DiskScenarioTest, ArbitratorHasTheWatermarkThatAFailedNodeHasLost) {
   options_.shape.group_count = 1;
   start_cluster();
   crash_nodes({kB});
@@ -289,8 +289,6 @@ TEST_P(DiskScenarioTest, DeclarationEndsTheWaitForTheWatermarkOfAFailedNode) {
   restart_with_empty_disk(kA);
   start_nodes(cluster_->list_processes());
   run_for(3s);
-  EXPECT_EQ(get_view().get_generation(), 1);
-  EXPECT_TRUE(cluster_->get_operator().run_command(kB, DeclareStoppedCommand{{kA}}, 5s).is_ok());
   EXPECT_EQ(get_view().get_generation(), 2);
 }
 

@@ -167,7 +167,20 @@ TEST_P(ScenarioTest, Case33WithTwoGroupsAndTheLossOfOneGroupsPeers) {
   EXPECT_EQ(get_view().get_generation(), 1);
 }
 
-// Every node that holds the last commits crashes, so only the durable ones remain.
+TEST_P(ScenarioTest, Case33WithTwoGroupsBeforeTheExclusionTimeout) {
+  start_cluster();
+  pause_nodes({kA});
+  Call write = commit_write();
+  pause_nodes({first_side_[1]});
+  run_for(300ms);
+  crash_nodes(second_side_);
+  run_for(3s);
+  resume_nodes(first_side_);
+  run_for(2s);
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+  EXPECT_EQ(get_view().get_generation(), 1);
+}
+
 TEST_P(ScenarioTest, Case33WithTwoGroupsAndTheLossOfAllPeers) {
   start_cluster();
   pause_nodes({kA});
@@ -177,13 +190,13 @@ TEST_P(ScenarioTest, Case33WithTwoGroupsAndTheLossOfAllPeers) {
   wait_until("both exclusions",
              [&] { return !is_live(first_side_[0]) && !is_live(first_side_[1]); });
   ASSERT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
-  commit_write({.is_durable = true});
+  Call write = commit_write();
   crash_nodes(second_side_);
   resume_nodes(first_side_);
   run_for(1s);
-  start_nodes(second_side_);
-  wait_until_healthy();
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
   expect_transfer_count(1);
+  EXPECT_EQ(get_view().get_generation(), 1);
 }
 
 TEST_P(ScenarioTest, Case34PrimaryDiesBeforeItUsesTheWitnesses) {

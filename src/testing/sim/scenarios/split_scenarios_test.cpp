@@ -44,7 +44,8 @@ TEST_P(ScenarioTest, Case03ArbitratorRestart) {
   wait_until("the grant", [&] { return grant_count > 0; });
   cut_power({kArbitratorId});
   wait_until_removed(second_side_);
-  commit_write();
+  // A commit would be on one side alone.
+  EXPECT_NE(wait_for_completion(start_write()), Completion::kSucceeded);
 
   // The arbitrator has only its vote: it never learned that the view was chosen.
   get_network().heal_partitions();
@@ -185,7 +186,14 @@ TEST_P(ScenarioTest, SplitWhileTheLeadersGroupCannotReachTheArbitrator) {
   run_for(200ms);
   get_network().partition_hosts(first_side_, second_side_);
   run_for(3s);
+  EXPECT_NE(is_live(kA), std::ranges::any_of(peers_, [&](NodeId peer) { return is_live(peer); }));
+  // The winner commits as soon as it reaches its witness, the arbitrator.
+  EXPECT_FALSE(get_monitor().is_serving(kA) || get_monitor().is_serving(kB));
+  get_network().heal_partitions();
+  get_network().partition_hosts(first_side_, second_side_);
+  run_for(1s);
   EXPECT_NE(get_monitor().is_serving(kA), get_monitor().is_serving(kB));
+  commit_write();
 }
 
 }  // namespace

@@ -153,8 +153,8 @@ TEST_P(WitnessLogScenarioTest, WitnessesThatReturnAfterAGapKeepTheOnlyCopyOfTheO
 TEST_P(WitnessLogScenarioTest, OtherGroupsKeepWritingWhileAPromotedNodeHasALongBacklog) {
   options_.config.replication.copy_piece_bytes = 64;
   options_.config.replication.learner_window_bytes = 64;
-  options_.config.durability.disk_timeout = 300ms;
-  options_.config.durability.max_durable_lag = 1s;
+  options_.config.durability.disk_timeout = 200ms;
+  options_.config.durability.max_durable_lag = 600ms;
   start_cluster();
   pause_nodes({kA});
   run_for(40s);

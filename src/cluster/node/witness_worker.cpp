@@ -1,0 +1,37 @@
+#include "cluster/node/witness_worker.h"
+
+namespace tessdb {
+
+WitnessWorker::WitnessWorker(const ActorContext& context)
+    : context_(context),
+      malformed_messages_(context.metrics),
+      monitor_(context),
+      replication_(context) {}
+
+void WitnessWorker::handle_message(const Message& message, TimePoint now) {
+  if (message.sender.is_client()) {
+    return;
+  }
+  if (get_family(message.type) == MessageFamily::kReplication) {
+    monitor_.record_contact(message.sender, now);
+  } else {
+    dispatch_message<InstallView>(message, [&](const InstallView& install) {
+      context_.learn_addresses(install.view.topology);
+    });
+    monitor_.handle_message(message, now);
+  }
+  replication_.handle_message(message, now);
+  malformed_messages_.record_if_malformed(message, now);
+}
+
+void WitnessWorker::handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
+                                        TimePoint now) {
+  monitor_.handle_link_failure(peer, failure, reason, now);
+}
+
+TimePoint WitnessWorker::poll(TimePoint now) {
+  const TimePoint deadline = replication_.poll(now);
+  return std::min(deadline, monitor_.poll(now));
+}
+
+}  // namespace tessdb

@@ -1,0 +1,141 @@
+// The rack of A has one node of each group. While it is absent, the arbitrator keeps the log.
+
+#include "testing/sim/scenarios/scenario_fixture.h"
+
+namespace tessdb::sim {
+namespace {
+
+class RackScenarioTest : public ScenarioTest {
+ protected:
+  // Returns a commit that only the other nodes and the arbitrator have.
+  Call commit_without_rack() {
+    wait_until_removed(first_side_);
+    EXPECT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
+    return commit_write();
+  }
+
+  void expect_service_without_loss(Call write) {
+    run_for(1500ms);
+    EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+    const Status status = cluster_->write_all_keys();
+    EXPECT_TRUE(status.is_ok()) << status.get_message();
+    EXPECT_EQ(get_view().get_generation(), 1);
+  }
+
+  void expect_rack_survival(std::uint16_t group_count) {
+    options_.shape.group_count = group_count;
+    start_cluster();
+    for (const bool is_paused : {true, false}) {
+      for (const Duration duration : {0ms, 2000ms}) {
+        SCOPED_TRACE(fmt::format("is_paused {}, {} ms", is_paused, duration / 1ms));
+        is_paused ? pause_nodes(first_side_) : isolate_nodes(first_side_);
+        run_for(duration);
+        Call write = commit_without_rack();
+        cut_power(second_side_);
+        run_for(duration);
+        resume_nodes(first_side_);
+        get_network().heal_partitions();
+        expect_service_without_loss(write);
+        start_nodes(second_side_);
+        wait_until_healthy();
+      }
+    }
+  }
+
+  void declare_stopped(NodeId receiver, const Nodes& nodes) {
+    run_for(3s);
+    const NodeStatus status = cluster_->get_operator().fetch_status(receiver).value();
+    EXPECT_FALSE(status.is_serving);
+    EXPECT_TRUE(status.allows_declaration);
+    EXPECT_EQ(status.awaited_nodes, nodes);
+    EXPECT_EQ(
+        to_string(cluster_->get_operator().run_command(receiver, DeclareStoppedCommand{nodes}, 5s)),
+        "ok");
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Replicas, RackScenarioTest, testing::Values(2, 3),
+                         testing::PrintToStringParamName());
+
+TEST_P(RackScenarioTest, RackOfOneGroupServesAfterTheOtherNodesDie) { expect_rack_survival(1); }
+TEST_P(RackScenarioTest, RackOfTwoGroupsServesAfterTheOtherNodesDie) { expect_rack_survival(2); }
+TEST_P(RackScenarioTest, RackOfThreeGroupsServesAfterTheOtherNodesDie) { expect_rack_survival(3); }
+
+TEST_P(RackScenarioTest, OneWholeGroupWitnessesForFiveGroups) {
+  options_.shape.group_count = 6;
+  options_.reserved_key_count = 200;
+  start_cluster();
+  const Nodes paused(first_side_.begin(), first_side_.end() - 1);
+  pause_nodes(paused);
+  wait_until_removed(paused);
+  Call write = commit_write();
+  EXPECT_FALSE(is_arbitrator_witness(get_view()));
+  crash_nodes(second_side_);
+  resume_nodes(paused);
+  expect_service_without_loss(write);
+}
+
+TEST_P(RackScenarioTest, CrashOfTheArbitratorStopsServiceUntilTheRackReturns) {
+  start_cluster();
+  pause_nodes(first_side_);
+  Call write = commit_without_rack();
+  crash_nodes({kArbitratorId});
+  run_for(2s);
+  EXPECT_FALSE(get_monitor().is_serving(kB));
+  resume_nodes(first_side_);
+  expect_service_without_loss(write);
+}
+
+TEST_P(RackScenarioTest, DeclarationOfTheRackAndTheArbitratorLosesNothing) {
+  start_cluster();
+  cut_power(first_side_);
+  Call write = commit_without_rack();
+  cut_power({kArbitratorId});
+  declare_stopped(kB, Nodes{kArbitratorId} + first_side_);
+  expect_service_without_loss(write);
+}
+
+TEST_P(RackScenarioTest, CrashOfTheArbitratorStopsNothingAfterTheRackHasEnded) {
+  start_cluster();
+  crash_nodes(first_side_);
+  run_for(500ms);
+  crash_nodes({kArbitratorId});
+  Call write = commit_write();
+  EXPECT_LT(Duration(write.end_time - write.start_time), 150ms);
+  expect_service_without_loss(write);
+}
+
+TEST_P(RackScenarioTest, RestartedRackTakesOverFromTheArbitratorAfterADeclaration) {
+  start_cluster();
+  crash_nodes(first_side_);
+  run_for(2s);
+  Call write = commit_without_rack();
+  cut_power(second_side_);
+  start_nodes(first_side_);
+  declare_stopped(kA, second_side_);
+  expect_service_without_loss(write);
+}
+
+TEST_P(RackScenarioTest, RackReturnsFromAPowerLossAfterTheOtherNodesHaveDied) {
+  start_cluster();
+  cut_power(first_side_);
+  run_for(2s);
+  Call write = commit_without_rack();
+  cut_power(second_side_);
+  start_nodes(first_side_);
+  expect_service_without_loss(write);
+}
+
+TEST_P(RackScenarioTest, ArbitratorHandsItsLogOverBeforeItExits) {
+  options_.shape.group_count = 3;
+  start_cluster();
+  cut_power(first_side_);
+  Call write = commit_without_rack();
+  cluster_->get_operator().send_command(kArbitratorId, DrainCommand{.is_forced = true});
+  wait_until(
+      "the exit", [&] { return !get_simulation().is_running(kArbitratorId); }, 1s);
+  expect_service_without_loss(write);
+  EXPECT_EQ(get_counter("service_interruptions_total"), 0);
+}
+
+}  // namespace
+}  // namespace tessdb::sim
