@@ -19,6 +19,26 @@ void cancel_move(ViewDraft& draft, PartitionId partition) {
   draft.add_cause(fmt::format("cancelled the move of partition {}", partition));
 }
 
+// Returns true if each member of the group is live or may resume. A move then waits for it.
+bool can_continue_move(const ViewDraft& draft, GroupId id) {
+  const View& next = draft.get_next_view();
+  const GroupView& group = next.groups[id.value];
+  const auto has_stopped = [&](Member member) {
+    return draft.get_facts().get_node(member.node).is_refusing;
+  };
+  return !group.live.empty() &&
+         group.get_replicas().size() == next.topology.list_members(id).size() &&
+         std::ranges::none_of(group.suspended, has_stopped) && group.bad_disks.empty() &&
+         !group.is_promoting;
+}
+
+// A node cannot be both a witness and a learner of one partition.
+bool holds_log_of(const GroupView& holder, const GroupView& group) {
+  return std::ranges::any_of(group.list_log_holders(), [&](Member member) {
+    return contains_member(holder.get_replicas(), member);
+  });
+}
+
 class PlacementPlanner {
  public:
   explicit PlacementPlanner(ViewDraft& draft)
@@ -274,9 +294,8 @@ void plan_placement(ViewDraft& draft) { PlacementPlanner(draft).plan_placement()
 void cancel_interrupted_moves(ViewDraft& draft) {
   const ClusterFacts& facts = draft.get_facts();
   const View& next = draft.get_next_view();
-  const auto has_stalled_learner = [&](Member member) {
-    return facts.get_replication_report(member).needs_new_term;
-  };
+  const bool has_seal = std::ranges::any_of(
+      next.groups, [](const GroupView& group) { return group.seal.has_value(); });
   const auto has_stalled_copy = [&](Member member) {
     const NodeReport* report = facts.find_report(member);
     return report != nullptr && report->view == facts.get_view().number &&
@@ -285,10 +304,10 @@ void cancel_interrupted_moves(ViewDraft& draft) {
   for (PartitionId partition; partition.value < next.topology.partitions.size();
        ++partition.value) {
     const std::optional<NodeId> target = next.topology.partitions[partition.value].move_target;
-    if (target && (next.topology.nodes[target->value].stage != NodeStage::kActive ||
-                   !is_group_complete(next, next.topology.get_group(partition)) ||
-                   !is_group_complete(next, next.topology.get_group(*target)) ||
-                   std::ranges::any_of(next.get_group(partition).live, has_stalled_learner) ||
+    if (target && (next.topology.nodes[target->value].stage != NodeStage::kActive || has_seal ||
+                   !can_continue_move(draft, next.topology.get_group(partition)) ||
+                   !can_continue_move(draft, next.topology.get_group(*target)) ||
+                   holds_log_of(next.get_group(*target), next.get_group(partition)) ||
                    std::ranges::any_of(next.get_group(*target).live, has_stalled_copy))) {
       cancel_move(draft, partition);
     }

@@ -10,7 +10,8 @@ namespace tessdb {
 // cause, so the reaction to a fault stays a view of its own.
 void plan_placement(ViewDraft& draft);
 
-// Cancels the moves from or to a group that the draft leaves incomplete, or that have stalled.
+// Cancels the moves from or to a group that loses more than a suspension does, and those
+// whose copy delays durable epochs.
 void cancel_interrupted_moves(ViewDraft& draft);
 
 // Takes the description of each process in `facts` unless an earlier one may still run.

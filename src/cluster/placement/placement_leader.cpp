@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/backoff.h"
+
 namespace tessdb {
 namespace {
 
@@ -52,11 +54,33 @@ void PlacementLeader::record_report(const View& view, NodeId sender, const LoadR
   }
 }
 
+void PlacementLeader::record_ended_moves(const Topology& topology, TimePoint now) {
+  constexpr int kMaxBackoffIntervalCount = 16;
+  for (PartitionId partition; partition.value < placements_.size(); ++partition.value) {
+    const PartitionPlacement& previous = placements_[partition.value];
+    if (!previous.move_target || topology.get_target_group(partition)) {
+      continue;
+    }
+    for (const GroupId group : {previous.group, topology.get_group(*previous.move_target)}) {
+      MoveBackoff& backoff = backoffs_[group];
+      if (topology.get_group(partition) != previous.group) {
+        backoff.cancellation_count = 0;
+      } else if (now >= backoff.retry_time) {
+        backoff.retry_time =
+            now + compute_backoff(backoff.cancellation_count++, settings_.load_interval,
+                                  kMaxBackoffIntervalCount * settings_.load_interval, 0);
+      }
+    }
+  }
+  placements_ = topology.partitions;
+}
+
 const std::vector<PlacementChange>& PlacementLeader::plan_changes(const View& view, TimePoint now) {
   if (view.number == planned_view_ && now < next_plan_time_) {
     return changes_;
   }
   planned_view_ = view.number;
+  record_ended_moves(view.topology, now);
   const bool is_new_interval = now >= next_plan_time_;
   if (is_new_interval) {
     next_plan_time_ = now + settings_.load_interval;
@@ -75,7 +99,9 @@ const std::vector<PlacementChange>& PlacementLeader::plan_changes(const View& vi
                                samples.back().bytes, samples.back().has_long_scan});
   }
   std::vector<GroupId> complete_groups = view.topology.list_groups();
-  std::erase_if(complete_groups, [&](GroupId group) { return !is_group_complete(view, group); });
+  std::erase_if(complete_groups, [&](GroupId group) {
+    return !is_group_complete(view, group) || now < backoffs_[group].retry_time;
+  });
   changes_ = plan_placement_changes(view.topology, load, complete_groups, settings_);
   PlacementSettings without_load = settings_;
   without_load.balances_load = false;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "cluster/placement/balancer.h"
 #include "common/time.h"
@@ -20,10 +21,20 @@ class PlacementLeader {
   const std::vector<PlacementChange>& plan_changes(const View& view, TimePoint now);
 
  private:
+  // After a cancelled move, neither of its groups starts another one before `retry_time`.
+  struct MoveBackoff {
+    std::uint32_t cancellation_count = 0;  // Since the group's last completed move.
+    TimePoint retry_time;
+  };
+
+  void record_ended_moves(const Topology& topology, TimePoint now);
+
   const PlacementSettings& settings_;
   std::size_t uneven_interval_count_ = 0;  // Consecutive intervals with a plan for the load.
   std::vector<std::deque<PartitionLoad>> samples_;  // Indexed by PartitionId; oldest first.
   std::vector<std::uint64_t> memory_limits_;        // Indexed by NodeId.
+  std::vector<PartitionPlacement> placements_;      // Of `planned_view_`.
+  std::map<GroupId, MoveBackoff> backoffs_;
   ViewNumber planned_view_;
   TimePoint next_plan_time_ = TimePoint::min();
   std::vector<PlacementChange> changes_;

@@ -1,46 +1,58 @@
 #pragma once
 
-#include <algorithm>
+#include <array>
+#include <optional>
 
-#include "common/time.h"
+#include "common/settings/replication.h"
 
 namespace tessdb {
 
-// Spaces the pieces of a copy so that the commit latency stays within a budget above its level
-// before the copy. The interval is bounded, so a copy always completes.
+enum class CopyKind : std::uint8_t { kRejoin, kMove };
+
+// The byte rate that all copies to and from one worker share. It falls while the commit latency of
+// any of the worker's partitions exceeds its level without copies by copy_latency_budget, and rises
+// otherwise. Not thread-safe.
 class CopyPacer {
  public:
-  static constexpr Duration kMaxInterval = 1ms;
+  // Counts one running copy for as long as it exists.
+  class Registration {
+   public:
+    Registration(CopyPacer& pacer, CopyKind kind);
+    Registration(const Registration&) = delete;
+    Registration& operator=(const Registration&) = delete;
+    ~Registration() { --pacer_.get_copy_count(kind_); }
 
-  explicit CopyPacer(Duration latency_budget) : latency_budget_(latency_budget) {}
+    // Returns this copy's share of the rate. That of a move is 0 during a rejoin.
+    std::uint64_t get_bytes_per_second(TimePoint now);
 
-  void record_commit_latency(Duration latency, bool is_copying) {
-    recent_latency_ += (latency - recent_latency_) / 8;
-    has_new_sample_ = true;
-    if (!is_copying) {
-      baseline_latency_ = recent_latency_;
-    }
-  }
+   private:
+    CopyPacer& pacer_;
+    CopyKind kind_;
+  };
 
-  void record_piece(TimePoint now) {
-    constexpr Duration kMinInterval = 20us;
-    const bool is_over_budget =
-        has_new_sample_ && recent_latency_ > baseline_latency_ + latency_budget_;
-    interval_ =
-        is_over_budget ? std::clamp(2 * interval_, kMinInterval, kMaxInterval) : interval_ * 3 / 4;
-    has_new_sample_ = false;
-    next_piece_time_ = now + interval_;
-  }
+  // The worker gets an equal share of the node's limits in `settings`.
+  CopyPacer(const ReplicationSettings& settings, std::uint32_t worker_count);
 
-  [[nodiscard]] TimePoint get_next_piece_time() const { return next_piece_time_; }
+  void record_commit_latency(Duration latency, TimePoint now);
 
  private:
+  std::uint32_t& get_copy_count(CopyKind kind) {
+    return copy_counts_[static_cast<std::size_t>(kind)];
+  }
+  // Uses the latency of the window that has ended before `now`, if one has.
+  void advance_window(TimePoint now);
+  void update_baseline(Duration latency);
+
   Duration latency_budget_;
-  Duration recent_latency_{};
-  Duration baseline_latency_{};
-  Duration interval_{};
-  bool has_new_sample_ = false;
-  TimePoint next_piece_time_;
+  double max_bytes_per_second_;
+  double min_bytes_per_second_;
+  double bytes_per_second_;
+  std::array<std::uint32_t, 2> copy_counts_{};  // Indexed by CopyKind.
+
+  TimePoint window_end_time_;
+  Duration window_latency_{};  // The highest in the current window.
+  // An estimate of the 90th percentile of `window_latency_` without copies.
+  std::optional<Duration> baseline_latency_;
 };
 
 }  // namespace tessdb

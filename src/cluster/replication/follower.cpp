@@ -23,6 +23,7 @@ void Follower::open_stream() {
   header_.stream = ++context_.last_stream;
   header_.sequence = 0;
   needs_ack_ = false;
+  copy_.reset();
   retransmit_time_ = TimePoint::min();
 }
 
@@ -94,6 +95,8 @@ void Follower::handle_start(const StreamStart& start) {
                          "Partition copies that this node started to receive");
     copied_bytes_ = 0;
     copy_total_bytes_ = *start.copy_bytes;
+    copy_.emplace(context_.copy_pacer,
+                  context_.get_copy_kind(header_.partition, context_.actor.self.node));
     log_.start_copy(context_.view, start.start);
   } else if (!log_.has_tail() && log_.can_follow_during_restore()) {
     context_.count_event("replication_deferred_restores_total",
@@ -150,9 +153,13 @@ TimePoint Follower::poll(TimePoint now) {
       (log_.is_ahead_of_restore() &&
        log_.get_buffer().count_bytes_after(log_.get_buffer().get_base().lsn) >
            context_.get_max_log_memory_bytes());
+  if (log_.is_complete()) {
+    copy_.reset();
+  }
   if (needs_ack_ && !is_backlogged) {
     needs_ack_ = false;
-    context_.send(primary_.node, StreamAck{header_, is_admissible});
+    context_.send(primary_.node,
+                  StreamAck{header_, is_admissible, copy_ ? copy_->get_bytes_per_second(now) : 0});
   }
   return retransmit_time_;
 }

@@ -48,6 +48,7 @@ class Follower {
   bool needs_ack_ = false;
   bool was_admissible_ = false;
   TimePoint retransmit_time_;
+  std::optional<CopyPacer::Registration> copy_;  // Set while the stream delivers a copy.
   std::uint64_t copied_bytes_ = 0;
   std::uint64_t copy_total_bytes_ = 0;
 };

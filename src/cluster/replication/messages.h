@@ -79,6 +79,7 @@ struct StreamAck {
   StreamHeader header;
   // No partition of the follower's worker is in a bulk transfer that would delay acknowledgements.
   bool is_admissible = false;
+  std::uint64_t copy_bytes_per_second = 0;  // At which the follower accepts pieces.
 };
 
 // Absent or promoted replica to witness. Only a witness that has installed `term` answers.

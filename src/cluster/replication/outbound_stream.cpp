@@ -1,6 +1,12 @@
 #include "cluster/replication/outbound_stream.h"
 
 namespace tessdb {
+namespace {
+
+// A slow copy sends smaller pieces instead of fewer, because each one delays requests.
+constexpr Duration kMaxPieceInterval = 2ms;
+
+}  // namespace
 
 OutboundStream::OutboundStream(ReplicationContext& context, const ReplicaLog& log, Member follower,
                                const StreamRequest& request, Lsn start_lsn, bool is_copy,
@@ -14,12 +20,13 @@ OutboundStream::OutboundStream(ReplicationContext& context, const ReplicaLog& lo
   StreamStart start{add_message(0, now), log.get_buffer().get_position(start_lsn)};
   if (is_copy) {
     cursor_ = log.get_state().start_snapshot();
+    copy_.emplace(context.copy_pacer, context.get_copy_kind(request.partition, follower.node));
     start.copy_bytes = log.get_state().estimate_snapshot_bytes();
   }
   context_.send(follower_.node, start);
   if (is_copy) {
-    send_piece(
-        now);  // The first piece shows the state at `start_lsn`, so it precedes every record.
+    // The first piece shows the state at `start_lsn`, so it precedes every record.
+    send_piece(context.settings.copy_piece_bytes, now);
   }
 }
 
@@ -95,12 +102,33 @@ TimePoint OutboundStream::send_probe(TimePoint now) {
   return probe_time_;
 }
 
-bool OutboundStream::can_send_piece() const {
+TimePoint OutboundStream::continue_copy(TimePoint now) {
+  const std::size_t max_piece_bytes = context_.settings.copy_piece_bytes;
+  const std::uint64_t bytes_per_second =
+      std::min(copy_.value().get_bytes_per_second(now), accepted_bytes_per_second_);
+  const TimePoint piece_time = bytes_per_second > 0 ? next_piece_time_ : kNever;
+  // No commit waits for these records, so they share a packet with the next piece.
+  if (now < piece_time && count_unsent_bytes() < max_piece_bytes) {
+    return std::min(piece_time, send_probe(now));
+  }
+  const TimePoint deadline = send_batches(sent_.barrier, /*is_required=*/false, now);
   // The log has priority, so a copy accumulates no backlog.
-  return is_copying() && sent_.lsn == log_.get_tail().lsn && can_send_batch(false);
+  if (sent_.lsn < log_.get_tail().lsn || !can_send_batch(/*is_required=*/false)) {
+    return deadline;
+  }
+  if (now < piece_time) {
+    return std::min(piece_time, deadline);
+  }
+  const std::size_t byte_count = send_piece(
+      std::clamp<std::size_t>(bytes_per_second / (1s / kMaxPieceInterval), 1, max_piece_bytes),
+      now);
+  // A late poll shortens the next delay, but no credit accumulates for a burst.
+  next_piece_time_ = std::max(next_piece_time_, now - kMaxPieceInterval) +
+                     Duration(std::nano::den * byte_count / bytes_per_second);
+  return now;
 }
 
-void OutboundStream::send_piece(TimePoint now) {
+std::size_t OutboundStream::send_piece(std::size_t target_bytes, TimePoint now) {
   // The cursor writes straight into the send buffer.
   Buffer& output = context_.actor.transport.get_send_buffer(
       context_.get_endpoint(follower_.node, header_.partition), Urgency::kImmediate);
@@ -110,16 +138,20 @@ void OutboundStream::send_piece(TimePoint now) {
          CopyPiece{{header_.partition, header_.stream, header_.sequence + 1}, sent_commit_lsn_});
   const std::size_t piece_offset = output.size();
   while (cursor_ && output.size() == piece_offset) {
-    if (!cursor_->read_piece(output, context_.settings.copy_piece_bytes)) {
+    if (!cursor_->read_piece(output, target_bytes)) {
       cursor_.reset();
+      copy_.reset();
     }
   }
   finish_frame(output, frame_offset);
-  add_message(output.size() - piece_offset, now);
+  const std::size_t byte_count = output.size() - piece_offset;
+  add_message(byte_count, now);
+  return byte_count;
 }
 
 std::optional<Duration> OutboundStream::handle_ack(const StreamAck& ack, TimePoint now) {
   is_admissible_ = ack.is_admissible;
+  accepted_bytes_per_second_ = ack.copy_bytes_per_second;
   const std::uint64_t remaining_count = header_.sequence - ack.header.sequence;
   if (remaining_count >= in_flight_.size()) {
     return std::nullopt;

@@ -20,8 +20,10 @@ class OutboundStream {
   // requests do not wait for a whole window. Returns the time of the next call.
   TimePoint send_batches(Barrier barrier, bool is_required, TimePoint now);
 
-  [[nodiscard]] bool can_send_piece() const;
-  void send_piece(TimePoint now);
+  // Replaces send_batches during a copy. Sends at most one piece, so that a request never waits for
+  // more, at the lower of the two workers' rates. Returns the time of the next call, which is `now`
+  // after a piece.
+  TimePoint continue_copy(TimePoint now);
 
   // Returns the delay of the newest message that `ack` newly acknowledges, if there is one.
   std::optional<Duration> handle_ack(const StreamAck& ack, TimePoint now);
@@ -62,6 +64,8 @@ class OutboundStream {
     return log_.get_buffer().count_bytes_after(sent_.lsn);
   }
   void send_batch(Barrier barrier, TimePoint now);
+  // Returns the size of the piece.
+  std::size_t send_piece(std::size_t target_bytes, TimePoint now);
   // Records a message of `byte_count` bytes as in flight and returns its header.
   StreamHeader add_message(std::size_t byte_count, TimePoint now);
   TimePoint send_probe(TimePoint now);
@@ -72,6 +76,9 @@ class OutboundStream {
   Buffer relayed_frames_;
   StreamHeader header_;  // Of the last message sent.
   std::unique_ptr<SnapshotCursor> cursor_;
+  std::optional<CopyPacer::Registration> copy_;  // Set together with `cursor_`.
+  std::uint64_t accepted_bytes_per_second_ = 0;  // Of the last StreamAck.
+  TimePoint next_piece_time_;
   Progress sent_;
   Progress acked_;
   std::deque<Progress> in_flight_;

@@ -5,15 +5,13 @@
 #include <algorithm>
 #include <limits>
 
+#include "common/backoff.h"
 #include "common/errors.h"
 
 namespace tessdb {
 
 Primary::Primary(ReplicationContext& context, PartitionId partition, ReplicaLog& log)
-    : context_(context),
-      partition_(partition),
-      log_(log),
-      copy_pacer_(context.settings.copy_latency_budget) {
+    : context_(context), partition_(partition), log_(log) {
   log_.apply_uncommitted_records();
   start_term();
 }
@@ -169,11 +167,20 @@ void Primary::handle_stream_ack(Member sender, const StreamAck& ack, TimePoint n
   advance_commit(now);
 }
 
+bool Primary::can_finish_move(TimePoint now) const {
+  const View& view = context_.view;
+  const std::optional<GroupId> target = view.topology.get_target_group(partition_);
+  return target && now >= move_retry_time_ && is_group_complete(view, *target) &&
+         is_group_complete(view, view.topology.get_group(partition_));
+}
+
 void Primary::require_if_current(const OutboundStream& stream, TimePoint now) {
   const Member learner = stream.get_follower();
   if (is_required(learner) || context_.is_held(learner.node) || group_.is_promoting ||
       std::min(log_.get_commit_lsn(), stream.get_acked_lsn()) < term_start_lsn_ ||
-      !stream.is_nearly_current(now)) {
+      !stream.is_nearly_current(now) ||
+      (context_.get_copy_kind(partition_, learner.node) == CopyKind::kMove &&
+       !can_finish_move(now))) {
     return;
   }
   // The timeout allows for a slow network. It is bounded, because the delay may include a pause.
@@ -198,6 +205,12 @@ TimePoint Primary::check_required_learners(TimePoint now) {
   if (now >= deadline && !std::exchange(needs_new_term_, true)) {
     context_.count_event("replication_learner_stalls_total",
                          "Required learners that stalled before admission");
+    if (context_.view.topology.get_target_group(partition_)) {
+      constexpr Duration kFirstRetryDelay = 200ms;
+      move_retry_time_ =
+          now + compute_backoff(move_stall_count_++, kFirstRetryDelay,
+                                context_.actor.config.membership.max_readmission_delay, 0);
+    }
   }
   return needs_new_term_ ? kNever : deadline;
 }
@@ -222,12 +235,18 @@ TimePoint Primary::poll(TimePoint now) {
   // Without followers the batch commits here, and its results are released by the next poll.
   TimePoint deadline = required_followers_.empty() && advance_commit(now) ? now : kNever;
   remove_stale_streams(now);
+  last_piece_time_.reset();
   for (const auto& stream : streams_) {
+    if (stream->is_copying()) [[unlikely]] {
+      const TimePoint copy_deadline = stream->continue_copy(now);
+      last_piece_time_ = copy_deadline == now ? now : last_piece_time_;
+      deadline = std::min(deadline, copy_deadline);
+      continue;
+    }
     require_if_current(*stream, now);
     deadline = std::min(
         deadline, stream->send_batches(issued_barrier_, is_required(stream->get_follower()), now));
   }
-  deadline = std::min(deadline, send_pieces(now));
   return std::min(deadline, check_required_learners(now));
 }
 
@@ -238,25 +257,6 @@ void Primary::remove_stale_streams(TimePoint now) {
            (stream->get_sent_lsn() < log_.get_buffer().get_base().lsn ||
             now >= stream->get_ack_deadline(timeout));
   });
-}
-
-// Sends at most one piece for each stream, so a request never waits for more than that.
-TimePoint Primary::send_pieces(TimePoint now) {
-  last_piece_time_.reset();
-  for (const auto& stream : streams_) {
-    if (stream->can_send_piece()) {
-      if (now < copy_pacer_.get_next_piece_time()) {
-        return copy_pacer_.get_next_piece_time();
-      }
-      stream->send_piece(now);
-      last_piece_time_ = now;
-    }
-  }
-  if (!last_piece_time_) {
-    return kNever;
-  }
-  copy_pacer_.record_piece(now);
-  return now;
 }
 
 bool Primary::advance_commit(TimePoint now) {
@@ -276,9 +276,7 @@ bool Primary::advance_commit(TimePoint now) {
   }
   confirmed_barrier_ = barrier;
   if (sampled_barrier_ != 0 && barrier >= sampled_barrier_) {
-    const bool is_copying = std::any_of(streams_.begin(), streams_.end(),
-                                        [](const auto& stream) { return stream->is_copying(); });
-    copy_pacer_.record_commit_latency(now - sample_start_time_, is_copying);
+    context_.copy_pacer.record_commit_latency(now - sample_start_time_, now);
     sampled_barrier_ = 0;
   }
   return true;

@@ -4,7 +4,6 @@
 #include <memory>
 #include <vector>
 
-#include "cluster/replication/copy_pacer.h"
 #include "cluster/replication/outbound_stream.h"
 #include "protocol/local_messages.h"
 
@@ -59,12 +58,13 @@ class Primary final : public PrimaryLog {
   [[nodiscard]] std::optional<Lsn> find_start_lsn(Member follower,
                                                   const StreamRequest& request) const;
   void reject_stream(Member follower, StreamId stream) const;
+  // Returns false while no view could end the move of this partition.
+  [[nodiscard]] bool can_finish_move(TimePoint now) const;
   void require_if_current(const OutboundStream& stream, TimePoint now);
   TimePoint check_required_learners(TimePoint now);
   // Call it before the required followers or their streams change.
   void end_relay();
   void remove_stale_streams(TimePoint now);
-  TimePoint send_pieces(TimePoint now);
   // Returns true if the confirmed barrier advanced.
   bool advance_commit(TimePoint now);
 
@@ -80,13 +80,15 @@ class Primary final : public PrimaryLog {
   std::vector<Member> required_followers_;  // The rest of the ack set, and the required learners.
   std::vector<RequiredLearner> required_learners_;
   bool needs_new_term_ = false;
+  // The learners of a move that have stalled commits are required again only after a backoff.
+  std::uint32_t move_stall_count_ = 0;
+  TimePoint move_retry_time_;
 
   Barrier issued_barrier_ = 0;
   Barrier confirmed_barrier_ = 0;
   bool is_barrier_requested_ = false;
   RelayId relay_ = kNoRelay + 1;
 
-  CopyPacer copy_pacer_;
   Barrier sampled_barrier_ = 0;  // The barrier whose latency is being measured; 0 if none.
   TimePoint sample_start_time_;
   std::optional<TimePoint> last_piece_time_;  // Set if the previous poll sent a piece.

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "cluster/replication/copy_pacer.h"
 #include "cluster/replication/messages.h"
 #include "protocol/actor.h"
 #include "protocol/local_messages.h"
@@ -23,6 +24,7 @@ struct ReplicationContext {
   std::uint64_t last_witness_piece = 0;
   std::uint64_t partition_bytes = 0;  // The size of the worker's largest partition.
   std::size_t node_partition_count = 1;
+  CopyPacer copy_pacer{settings, actor.get_worker_count()};
   Metric& witness_overflow_counter = actor.metrics.get_counter(
       "witness_log_overflows_total", "Times that a witness dropped the oldest records of a log");
 
@@ -32,6 +34,11 @@ struct ReplicationContext {
   }
   [[nodiscard]] bool is_incoming(PartitionId partition) const {
     return view.topology.get_target_group(partition) == view.topology.get_group(actor.self.node);
+  }
+  [[nodiscard]] CopyKind get_copy_kind(PartitionId partition, NodeId receiver) const {
+    return view.topology.get_group(receiver) == view.topology.get_group(partition)
+               ? CopyKind::kRejoin
+               : CopyKind::kMove;
   }
   [[nodiscard]] bool is_held(NodeId node) const {
     return std::ranges::count(learner_hold.nodes, node) > 0;

@@ -6,7 +6,7 @@
 namespace tessdb {
 
 // The [replication] table of the configuration file. Sizes apply to each partition, except
-// `retained_log_bytes`, `catch_up_log_bytes` and `min_witness_log_bytes`.
+// `retained_log_bytes`, `catch_up_log_bytes`, `min_witness_log_bytes` and the rates.
 struct ReplicationSettings {
   std::size_t retained_log_bytes = 8 * kMiB;
   std::size_t catch_up_log_bytes = 256 * kMiB;
@@ -17,7 +17,9 @@ struct ReplicationSettings {
   std::size_t max_batches_in_flight = 4;
   Duration retransmit_interval = 50ms;
   Duration learner_timeout = 30ms;
-  Duration copy_latency_budget = 1ms;
+  Duration copy_latency_budget = 250us;
+  std::size_t min_copy_bytes_per_second = 32 * kMiB;
+  std::size_t max_copy_bytes_per_second = 4 * kGiB;
 
   // Calls visit(key, field, description) for each setting.
   template <typename Visitor>
@@ -42,6 +44,10 @@ struct ReplicationSettings {
           "Time for which a replica that awaits admission may delay commits");
     visit("copy_latency_budget", copy_latency_budget,
           "Increase of the commit latency above which a copy slows down");
+    visit("min_copy_bytes_per_second", min_copy_bytes_per_second,
+          "Rate of all copies of a node below which they do not slow down");
+    visit("max_copy_bytes_per_second", max_copy_bytes_per_second,
+          "Highest rate of all copies of a node; it takes precedence over the minimum");
   }
 };
 

@@ -39,6 +39,12 @@ class PlacementScenarioTest : public ScenarioTest {
     return nodes;
   }
 
+  std::int64_t count_running_moves() {
+    return std::ranges::count_if(get_view().topology.partitions, [](const auto& partition) {
+      return partition.move_target.has_value();
+    });
+  }
+
   void expect_durable_commit() {
     Call write = commit_write({.is_durable = true});
     EXPECT_EQ(read_field(key_, history::kStamp), write.id);
@@ -94,6 +100,52 @@ TEST_P(PlacementScenarioTest, LeadersGroupDiesAfterItsLastMove) {
   wait_until("the retirement", [&] { return cluster_->is_retired(nodes.front()); });
   expect_durable_commit();
   EXPECT_EQ(get_counter("write_refusal_periods_total"), 0);
+}
+
+TEST_P(PlacementScenarioTest, CopySurvivesTheSuspensionOfItsReceiver) {
+  options_.config.replication.max_copy_bytes_per_second = 16 * kKiB;
+  start_cluster();
+  const NodeId receiver = add_group_and_wait_for_copy().front();
+  pause_nodes({receiver}, 300ms);
+  wait_until_removed({receiver});
+  wait_until_healthy();
+  EXPECT_EQ(get_counter("cancelled_partition_moves_total"), 0);
+  EXPECT_GT(get_counter("partition_moves_total"), 0);
+  EXPECT_EQ(get_counter("replication_copies_total"),
+            GetParam() * get_counter("partition_moves_total"));
+}
+
+TEST_P(PlacementScenarioTest, CancelledMovesBackOff) {
+  options_.config.replication.max_copy_bytes_per_second = 16 * kKiB;
+  start_cluster();
+  const NodeId receiver = add_group_and_wait_for_copy().front();
+  for (const Duration min_delay : {1s, 2s, 4s}) {
+    crash_nodes({receiver});
+    start_nodes({receiver});
+    const TimePoint crash_time = get_simulation().get_time();
+    wait_until("the cancellation", [&] { return count_running_moves() == 0; });
+    wait_until("the next move", [&] { return count_running_moves() > 0; });
+    EXPECT_GE(get_simulation().get_time() - crash_time, min_delay);
+  }
+}
+
+TEST_P(PlacementScenarioTest, CopiesOfOneNodeShareOneRate) {
+  constexpr std::size_t kBytesPerSecond = 16 * kKiB;
+  options_.config.replication.max_copy_bytes_per_second = kBytesPerSecond;
+  options_.shape.partitions_per_worker = 2;
+  options_.workload.key_count = 2048;
+  start_cluster();
+  std::size_t copied_bytes = 0;
+  const NodeId receiver = add_group_and_wait_for_copy().front();
+  run_for(200ms);
+  count_deliveries<CopyPiece>([&](const FrameEvent& event, const CopyPiece& piece) {
+    copied_bytes += event.receiver.node == receiver ? piece.piece.bytes.size() : 0;
+    return true;
+  });
+  run_for(1s);
+  EXPECT_EQ(count_running_moves(), 2);
+  // Each of the two senders divides its rate among the nodes of the new group.
+  EXPECT_NEAR(copied_bytes, 2.0 * kBytesPerSecond / GetParam(), 0.1 * kBytesPerSecond);
 }
 
 }  // namespace
