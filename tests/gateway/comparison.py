@@ -10,6 +10,10 @@ def execute_statement(connection, sql, parameters=(), is_binary=False):
             result_format=int(is_binary))
     else:
         result = connection.pgconn.exec_(sql.encode())
+    return describe_result(connection, sql, result)
+
+
+def describe_result(connection, sql, result):
     columns = range(result.nfields)
     rows = [[result.get_value(row, column) for column in columns] for row in range(result.ntuples)]
     return {"sqlstate": result.error_field(psycopg.pq.DiagnosticField.SQLSTATE),
