@@ -37,6 +37,7 @@ Sequences are rows of a hidden table, reserved in blocks. A fixed block of 1,000
 A cluster recovery can undo a reservation. Waiting for durability would add an epoch to every occasional insert.
 Instead the client drops its blocks in a new generation, and a call that gets a new ID also gets new values. The
 simulator's first run with sequences found another bug: a reservation that committed without results crashed the client.
+Both decisions let values repeat, and [were replaced](sequences_and_cluster_time.md).
 
 ## Restore
 

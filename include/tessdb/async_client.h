@@ -25,6 +25,8 @@ struct ReplicaComparison {
 struct SchemaSnapshot {
   SchemaVersion version;
   std::vector<TableSchema> tables;
+  // Parallel to `tables`. An ID changes when the table's sequences start again from 1.
+  std::vector<std::uint64_t> sequence_ids{};
 };
 
 struct ClientComponents;
@@ -91,6 +93,11 @@ class AsyncClient {
   // Makes all replacements in one transaction, which publishes a bulk load atomically.
   void replace_tables_async(std::vector<TableReplacement> replacements,
                             TransactionCallback callback);
+  // Also fails with kConflict if a replaced table has got a row, or a new value, under a schema
+  // version after `unchanged_since`.
+  void replace_tables_async(std::vector<TableReplacement> replacements,
+                            std::optional<SchemaVersion> unchanged_since,
+                            TransactionCallback callback);
   // Opens every table with this TableSchema::restore_id to programs.
   void finish_restore_async(std::uint64_t restore_id, TransactionCallback callback);
 
@@ -112,6 +119,10 @@ class AsyncClient {
 
   // Compares the replicas of each partition, while writes continue. Requires the admin role.
   void compare_replicas_async(ResultCallback<std::vector<ReplicaComparison>> callback);
+
+  // Returns the time by which rows expire, to within 250 ms and a round trip, even if this host's
+  // clock is wrong. It is thread-safe and does not block.
+  [[nodiscard]] virtual Timestamp get_cluster_time() const = 0;
 
   // The arguments of one execution.
   struct Submission {

@@ -16,6 +16,7 @@
 namespace tessdb {
 
 class ClientDriver;
+class ClusterTime;
 class DriverHandle;
 struct Topology;
 
@@ -87,6 +88,8 @@ class Client final : public AsyncClient {
   [[nodiscard]] KeyLocation locate_key(Parameters partition_key) const;
   [[nodiscard]] std::size_t get_partition_count() const;
 
+  [[nodiscard]] Timestamp get_cluster_time() const override;
+
   // The remaining methods require Threading::kCallerDriven, and must not be called from a callback.
 
   // Sends submitted calls, waits up to `max_wait` for input, and runs callbacks. The timeout of a
@@ -113,6 +116,7 @@ class Client final : public AsyncClient {
 
   std::unique_ptr<DriverHandle> driver_;
   std::unique_ptr<const Topology> topology_;
+  const ClusterTime* cluster_time_ = nullptr;  // The driver owns it.
 };
 
 }  // namespace tessdb

@@ -165,10 +165,9 @@ Expression check_range(Expression value, const Expression& lowest, const Express
 Expression cast_to_type(Expression operand, const ColumnType& type);
 
 // These are allowed only in ColumnSchema::computed_default.
-// The client's time when it starts the program, a timestamp.
+// The cluster's time when the client starts the program, a timestamp.
 Expression current_time();
-// The next int64 of the column's sequence, from 1. Values are unique, but have gaps, and they
-// increase only within one client.
+// The next int64 of the column's sequence, from 1. Values are unique and increase, but have gaps.
 Expression next_value();
 // 16 random bytes.
 Expression random_id();

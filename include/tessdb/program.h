@@ -38,7 +38,16 @@ enum class KeyKind : std::uint8_t {
   // An index or the primary key, in any number of partitions.
   kRange,
 };
-enum class ConditionAction : std::uint8_t { kAbort, kSkip, kConflict, kExceedLimit };
+enum class ConditionAction : std::uint8_t {
+  kAbort,
+  kSkip,
+  kConflict,
+  kExceedLimit,
+  // The predicate is ignored. The caller, such as the SQL gateway, evaluates the checks that
+  // convert between local and absolute times in its own time zone, so the cluster does not do it in
+  // UTC.
+  kSkipTimeZoneChecks,
+};
 
 // Selects the rows of an operation. A braced list is a whole primary key. Key values may use
 // literals, parameters and the results of earlier operations. A key with a null value selects no

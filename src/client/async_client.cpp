@@ -202,7 +202,9 @@ void AsyncClient::wait_until_durable_async(Epoch epoch, StatusCallback callback)
 }
 
 void AsyncClient::create_table_async(TableSchema schema, TransactionCallback callback) {
-  post(make_schema_change_task(CreateTable{std::move(schema)}, std::move(callback)));
+  const std::uint64_t sequence_hash_seed = hash_partition_key(schema.name);
+  post(make_schema_change_task(CreateTable{std::move(schema), sequence_hash_seed},
+                               std::move(callback)));
 }
 
 void AsyncClient::drop_table_async(std::string table, TransactionCallback callback) {
@@ -244,7 +246,14 @@ void AsyncClient::drop_index_async(std::string table, std::string name,
 
 void AsyncClient::replace_tables_async(std::vector<TableReplacement> replacements,
                                        TransactionCallback callback) {
-  post(make_schema_change_task(ReplaceTables{std::move(replacements)}, std::move(callback)));
+  replace_tables_async(std::move(replacements), std::nullopt, std::move(callback));
+}
+
+void AsyncClient::replace_tables_async(std::vector<TableReplacement> replacements,
+                                       std::optional<SchemaVersion> unchanged_since,
+                                       TransactionCallback callback) {
+  post(make_schema_change_task(ReplaceTables{std::move(replacements), unchanged_since},
+                               std::move(callback)));
 }
 
 void AsyncClient::finish_restore_async(std::uint64_t restore_id, TransactionCallback callback) {
@@ -257,8 +266,8 @@ void AsyncClient::allocate_sequence_values_async(std::string table, std::string 
   post([table = std::move(table), column = std::move(column), count,
         callback = std::move(callback)](ClientComponents& client) {
     const auto allocate_values = [=, &client](const Status& status) {
-      status.is_ok() ? client.value_generator.allocate_sequence_values(
-                           table, column, count, client.context.compute_deadline(), callback)
+      status.is_ok() ? client.sequences.allocate_values(
+                           table, column, {count, client.context.compute_deadline(), callback})
                      : callback(status);
     };
     find_sequence(client.catalog.get_catalog(), table, column).is_ok()
@@ -269,7 +278,11 @@ void AsyncClient::allocate_sequence_values_async(std::string table, std::string 
 
 void AsyncClient::get_schema_async(ResultCallback<SchemaSnapshot> callback) {
   post(make_catalog_task(std::move(callback), [](const Catalog& catalog) {
-    return SchemaSnapshot{catalog.get_version(), list_schemas(catalog)};
+    SchemaSnapshot snapshot{catalog.get_version(), list_schemas(catalog)};
+    for (const auto& [name, table] : catalog.get_tables()) {
+      snapshot.sequence_ids.push_back(table->list_ids().sequences.value);
+    }
+    return snapshot;
   }));
 }
 

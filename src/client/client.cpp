@@ -43,6 +43,7 @@ Result<std::unique_ptr<Client>> Client::finish_connecting(std::unique_ptr<Client
       components.catalog.fetch_catalog(kAnyPartition, [=, &components](const Status& status) {
         if (status.is_ok()) {
           self->topology_ = std::make_unique<Topology>(components.get_topology());
+          self->cluster_time_ = &components.cluster_time;
         }
         callback(status);
       });
@@ -226,6 +227,10 @@ KeyLocation Client::locate_key(Parameters partition_key) const {
 }
 
 std::size_t Client::get_partition_count() const { return topology_->get_partition_count(); }
+
+Timestamp Client::get_cluster_time() const {
+  return cluster_time_->get_time(std::chrono::steady_clock::now());
+}
 
 void Client::poll(std::chrono::nanoseconds max_wait) {
   TESSDB_CHECK(get_driver().get_options().threading == Threading::kCallerDriven);

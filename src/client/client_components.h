@@ -5,6 +5,7 @@
 
 #include "client/call_scheduler.h"
 #include "client/client_core.h"
+#include "client/cluster_time.h"
 #include "client/epoch_watcher.h"
 #include "client/home_selector.h"
 #include "client/read_confirmer.h"
@@ -28,6 +29,7 @@ struct ClientComponents {
   [[nodiscard]] const Topology& get_topology() const { return views.get_view()->topology; }
 
   ClientContext context;
+  ClusterTime cluster_time;
   ViewTracker views;
   EpochWatcher epochs{context, views};
   Router router{context, views};
@@ -46,6 +48,7 @@ struct ClientComponents {
   TransactionResult reply_result;
   HintResolverPool hint_resolvers{dispatcher, *hint_cache};
   CallScheduler scheduler{*this};
+  SequenceAllocator sequences{*this};
   ValueGenerator value_generator{*this};
   std::list<SchemaChangeCall> schema_changes;
   // They run in the first poll from their time on, or when the client is destroyed.

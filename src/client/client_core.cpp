@@ -28,6 +28,10 @@ void ClientCore::post(std::function<void(ClientComponents&)> task) {
   tasks_.push_back(std::move(task));
 }
 
+Timestamp ClientCore::get_cluster_time() const {
+  return components_->cluster_time.get_time(components_->context.now);
+}
+
 void ClientCore::run_tasks() {
   for (const auto& task : std::exchange(tasks_, {})) {
     task(*components_);
@@ -51,6 +55,7 @@ TimePoint ClientCore::get_next_poll_time() const {
       std::min({tasks_.empty() ? next_timer_time_ : client.context.now,
                 client.router.get_next_poll_time(), client.dispatcher.get_next_poll_time(),
                 client.scheduler.get_next_batch_time(), client.read_confirmer.get_next_poll_time(),
+                client.sequences.get_next_poll_time(),
                 client.delayed_tasks.empty() ? kNever : client.delayed_tasks.begin()->first}));
 }
 
@@ -89,6 +94,7 @@ void ClientCore::handle_admin_message(const Message& message) {
     client.read_confirmer.handle_view_change();
   });
   dispatch_message<EpochNotification>(message, [&](const EpochNotification& notification) {
+    client.cluster_time.handle_notification(notification, client.context.now);
     client.views.handle_notification(message.sender.node, notification);
     client.epochs.handle_notification(notification);
   });
@@ -116,6 +122,7 @@ TimePoint ClientCore::poll(TimePoint now) {
   client.read_confirmer.poll();
   client.dispatcher.poll();
   client.read_confirmer.free_released_replies();
+  client.sequences.poll();
   run_tasks();
   if (now >= client.scheduler.get_next_batch_time()) {
     client.scheduler.run_batch();
@@ -132,6 +139,7 @@ void ClientCore::cancel_calls() {
   run_tasks();
   client.scheduler.run_batch();
   client.dispatcher.cancel_requests();
+  client.sequences.poll();
   client.epochs.poll();
   client.scans.poll();
   client.sessions.poll();

@@ -44,6 +44,7 @@ class ClientCore final : public Actor, public AsyncClient {
   void submit_encoded(const Submission& submission, ByteView encoded_parameters,
                       TransactionCallback&& callback);
   void post(std::function<void(ClientComponents&)> task) override;
+  [[nodiscard]] Timestamp get_cluster_time() const override;
 
   // Starts the queued transactions without the batch delay. Unlike poll, it runs no timer, so input
   // may be unread.

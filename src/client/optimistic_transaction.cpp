@@ -94,7 +94,7 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
       value_counts.push_back(sources.size() - first_index);
     }
     components.value_generator.generate_values(
-        std::move(sources), components.context.compute_deadline(update_timeout().timeout),
+        std::move(sources), components.context.compute_deadline(update_timeout().timeout), false,
         [self = shared_from_this(), value_counts](const Result<std::vector<Value>>& values) {
           if (!values.is_ok()) {
             self->error = values.get_status();

@@ -135,11 +135,14 @@ void ProgramCall::prepare_and_submit() {
 }
 
 void ProgramCall::generate_defaults() {
-  original_ = std::make_unique<OriginalRequest>(OriginalRequest{
-      program_, arguments_.size(), catalog_revision_, client_.context.latest_epoch.generation});
+  original_ = std::make_unique<OriginalRequest>(
+      OriginalRequest{program_, arguments_.size(), catalog_revision_});
   program_ = client_.programs.find_or_add(*program_->completed_source);
   client_.value_generator.generate_values(original_->program->generated_values, target.deadline,
-                                          [this](const Result<std::vector<Value>>& values) {
+                                          true, [this](const Result<std::vector<Value>>& values) {
+                                            if (values.get_code() == ErrorCode::kSchemaChanged) {
+                                              return prepare_and_submit();
+                                            }
                                             if (!values.is_ok()) {
                                               return abandon(values.get_status());
                                             }
@@ -153,8 +156,7 @@ void ProgramCall::generate_defaults() {
 }
 
 void ProgramCall::discard_outdated_defaults() {
-  if (original_->catalog_revision != client_.catalog.get_revision() ||
-      original_->generation != client_.context.latest_epoch.generation) {
+  if (original_->catalog_revision != client_.catalog.get_revision()) {
     program_ = original_->program;
     target.size -= arguments_.size() - original_->arguments_size;
     arguments_ = arguments_.substr(0, original_->arguments_size);

@@ -39,8 +39,7 @@ class ProgramCall final : public TransactionCall,
   void prepare_and_submit();
   // Continues with a program that has parameters for the computed defaults.
   void generate_defaults();
-  // Returns to the caller's program if the catalog or the generation has changed since
-  // generate_defaults.
+  // Returns to the caller's program if the catalog has changed since generate_defaults.
   void discard_outdated_defaults();
   // Both return false if the call must wait for hints or computed defaults.
   Result<bool> bind_parameters();
@@ -54,7 +53,6 @@ class ProgramCall final : public TransactionCall,
     std::shared_ptr<CachedProgram> program;
     std::size_t arguments_size = 0;
     std::uint32_t catalog_revision = 0;
-    std::uint32_t generation = 0;  // A cluster recovery can undo the reservation of a value.
   };
 
   std::shared_ptr<CachedProgram> program_;

@@ -139,7 +139,8 @@ bool ViewTracker::is_serving(const Source& source) const {
 
 void ViewTracker::subscribe(Source& source) {
   context_.transport.send(get_control_endpoint(source.node),
-                          SubscribeRequest{view_ ? view_->number : ViewNumber{}, includes_epochs_});
+                          SubscribeRequest{view_ ? view_->number : ViewNumber{}, includes_epochs_,
+                                           context_.now.time_since_epoch()});
   source.state = std::max(source.state, State::kConnecting);
   if (!std::exchange(source.awaits_reply, true)) {
     source.event_time = context_.now;

@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "common/time.h"
 #include "protocol/frame.h"
 #include "protocol/placement_messages.h"
 
@@ -69,6 +70,7 @@ struct SubscribeRequest {
   ViewNumber known_view;
   // Requests an EpochNotification for each new epoch, not only when `is_serving` changes.
   bool includes_epochs = false;
+  Duration send_time{};  // On the client's monotonic clock.
 };
 
 // Always followed by an EpochNotification.
@@ -84,6 +86,10 @@ struct EpochNotification {
   bool is_serving = false;  // If false, the sender may be outdated: subscribe to another node.
   Epoch announced;
   Epoch durable;
+  // The cluster's time since 1970, if the sender knows it, and the `send_time` of an earlier
+  // request.
+  std::optional<std::int64_t> cluster_microseconds{};
+  Duration request_send_time{};
 };
 
 // To the arbitrator. Creates the cluster ID and the first view. Fails with kUnavailable, which is

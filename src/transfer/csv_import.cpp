@@ -81,10 +81,13 @@ class CsvImport {
       if (!chunk) {
         return {};
       }
-      // Later inserts must not generate the values that the file has.
+      // Later inserts must not generate the values that the file has. The rows may commit after a
+      // cluster recovery, so the advance must be durable first.
       for (const auto& [column, value] : chunk->max_sequence_values) {
-        TESSDB_RETURN_IF_ERROR(
-            client.execute(build_sequence_advance(options_.table, column), {value}).get_status());
+        TESSDB_RETURN_IF_ERROR(client
+                                   .execute(build_sequence_advance(options_.table, column), {value},
+                                            {.waits_for_durability = true})
+                                   .get_status());
       }
       TESSDB_RETURN_IF_ERROR(load_chunk(*chunk, loader));
     }

@@ -248,8 +248,12 @@ def test_freeradius_acknowledges_only_stored_records(start_cluster, free_port, t
         with run_freeradius(server, free_port, tmp_path / "radiusd.log"):
             assert all(is_record_acknowledged(free_port, "Start", index) for index in (1, 2))
             fill_memory(server)
-            assert not any(send_records(2))
-            assert server.run_psql(count_records) == "2|0|0"
+            acknowledged_ids = set(itertools.compress(itertools.count(), send_records(2)))
+            # No new row fits, but the update of one of the two sessions may.
+            updated_ids = server.run_psql(
+                "SELECT acctsessionid FROM radacct WHERE acctinputoctets = 7").split()
+            assert acknowledged_ids <= set(map(int, updated_ids))
+            assert server.run_psql("SELECT count(*) FROM radacct") == "2"
             server.run_psql("DELETE FROM filler")
             assert all(send_records(30))
             assert server.run_psql(count_records) == "18|84|6"

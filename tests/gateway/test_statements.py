@@ -1,5 +1,7 @@
 """Compares chosen statements with PostgreSQL 15."""
 
+import contextlib
+
 import psycopg
 import pytest
 
@@ -130,6 +132,47 @@ def test_time_zones(compare, zone):
             "SET TIME ZONE 'Mars/Olympus'", "SET TIME ZONE '../../../etc/localtime'",
             "BEGIN; SET LOCAL TIME ZONE 'Asia/Tokyo'; SELECT 'epoch'::timestamptz", "COMMIT",
             "SELECT 'epoch'::timestamptz")
+
+
+# At any time, the date in one of the last two differs from that in UTC.
+STORED_EXPRESSION_ZONES = ["UTC", "Europe/Berlin", "Pacific/Kiritimati", "Etc/GMT+12"]
+
+
+def test_defaults_use_the_time_zone_of_the_inserting_session(compare):
+    compare("SET TIME ZONE 'Europe/Berlin'",
+            "CREATE TABLE t (a timestamptz DEFAULT current_date, b date DEFAULT now(), "
+            "c timestamptz DEFAULT localtimestamp, d timestamptz DEFAULT '2024-07-01'::date, "
+            "e timestamptz DEFAULT now() + interval '120 days', "
+            "f timestamptz DEFAULT now() - interval '120 days 1 hour', "
+            "g timestamptz(0) DEFAULT current_date + interval '1 day 2 hours')")
+    for zone in STORED_EXPRESSION_ZONES:
+        compare(f"SET TIME ZONE '{zone}'",
+                "INSERT INTO t DEFAULT VALUES RETURNING a = current_date, b = current_date, "
+                "c = now(), d, extract(epoch FROM e - now()), extract(epoch FROM f - now()), "
+                "extract(epoch FROM g::timestamp - current_date)")
+    compare("ALTER TABLE t ADD h timestamptz DEFAULT '2024-07-01'::date", "SELECT h FROM t")
+
+
+@pytest.mark.parametrize("condition", [
+    "at::date = day", "at >= '2024-03-31'::date", "at + interval '1 day' >= day + 1"])
+def test_checks_use_the_time_zone_of_the_writing_session(compare, condition):
+    compare(f"CREATE TABLE t (id int PRIMARY KEY, at timestamptz, day date, CHECK ({condition}))")
+    times = [f"2024-03-{day}:30Z" for day in ("30 09", "30 22", "30 23", "31 00", "31 22")]
+    for zone in STORED_EXPRESSION_ZONES:
+        compare(f"SET TIME ZONE '{zone}'",
+                "INSERT INTO t VALUES (0, '2024-03-31 12:00', '2024-03-31')")
+        for key, time in enumerate(times, 1):
+            values = f"'{time}', '2024-03-31'"
+            compare(f"INSERT INTO t VALUES ({key}, {values})",
+                    f"UPDATE t SET at = '{time}' WHERE id = 0",
+                    f"INSERT INTO t VALUES (0, {values}) ON CONFLICT DO NOTHING",
+                    f"INSERT INTO t VALUES (0) ON CONFLICT (id) DO UPDATE SET at = '{time}'",
+                    f"INSERT INTO t SELECT -{key}, '{time}', day FROM t WHERE id = 0")
+            for connection in compare.connections:
+                with (contextlib.suppress(psycopg.errors.CheckViolation),
+                      connection.cursor().copy("COPY t FROM STDIN CSV") as copy):
+                    copy.write(f"{key + 10},{time},2024-03-31\n")
+        compare("DELETE FROM t RETURNING *")
 
 
 def test_time_zone_of_the_startup_message_applies_to_defaults_and_expiry(connect):

@@ -253,3 +253,30 @@ def test_restart_of_a_sequence_reaches_other_sessions(connect):
             connection.execute("INSERT INTO item DEFAULT VALUES")
         assert query_value(other, "SELECT count(*) FROM item") == row_count
         other.execute("TRUNCATE item RESTART IDENTITY")
+
+
+@pytest.mark.parametrize("concurrent_write", [
+    "INSERT INTO account VALUES ({}, NULL, 7)",
+    "UPDATE account SET balance = 7 WHERE id = {} - 100",
+    "TRUNCATE account; INSERT INTO account VALUES ({}, NULL, 7)"])
+def test_truncate_never_discards_a_later_write(connection, connect, concurrent_write):
+    other = connect()
+    for id in range(110, 118):
+        insert_accounts(connection, [id - 100])
+        with pytest.raises(errors.SerializationFailure), connection.transaction():
+            connection.execute("TRUNCATE account")
+            other.execute(concurrent_write.format(id))
+            if id % 2:
+                connection.execute("TRUNCATE account")
+        assert other.execute("DELETE FROM account WHERE balance = 7").rowcount == 1
+
+
+def test_truncate_never_discards_a_later_replacement(connection, connect):
+    other = connect()
+    other.execute("BEGIN; TRUNCATE account; INSERT INTO account VALUES (3)")
+    connection.execute("BEGIN; TRUNCATE account")
+    connect().execute("DELETE FROM account WHERE id = 1")  # It conflicts with neither.
+    other.execute("COMMIT")
+    with pytest.raises(errors.SerializationFailure):
+        connection.execute("COMMIT")
+    assert connection.execute("SELECT id FROM account").fetchall() == [(3,)]

@@ -30,7 +30,9 @@ void ClusterClock::record_contact(NodeId peer, TimePoint now) {
 
 void ClusterClock::handle_report(NodeId peer, const std::string& host, const ClockReport& report,
                                  TimePoint now) {
-  hosts_[peer] = host;
+  if (hosts_.insert_or_assign(peer, host).second) {
+    next_update_time_ = now;  // The median of the first few clocks may be a wrong one.
+  }
   monotonic_offsets_[peer] =
       std::clamp(report.unix_microseconds, -kMaxMicroseconds, kMaxMicroseconds) -
       now.time_since_epoch() / 1us;
@@ -44,13 +46,18 @@ void ClusterClock::poll(TimePoint now) {
   const NodeId self = context_.self.node;
   hosts_[self] = context_.config.topology.get_description(self).host;
   monotonic_offsets_[self] = (context_.process.get_unix_time(now) - now.time_since_epoch()) / 1us;
-  const std::int64_t median_offset = compute_median_offset();
+  const std::int64_t median_offset = median_offset_.emplace(compute_median_offset());
   clock_error_.set((monotonic_offsets_[self] - median_offset) / 1000);
   if (self != kArbitratorId) {
     for (std::uint32_t index = 0; index < context_.get_worker_count(); ++index) {
       context_.transport.send(get_worker_endpoint(self, index), ClusterTimeUpdate{median_offset});
     }
   }
+}
+
+std::optional<std::int64_t> ClusterClock::get_cluster_microseconds(TimePoint now) const {
+  return median_offset_ ? std::optional(now.time_since_epoch() / 1us + *median_offset_)
+                        : std::nullopt;
 }
 
 std::int64_t ClusterClock::compute_median_offset() const {

@@ -22,6 +22,8 @@ class ClusterClock {
                      TimePoint now);
   // Sends a ClusterTimeUpdate if one is due and another process has reported.
   void poll(TimePoint now);
+  // Returns the microseconds since 1970, or std::nullopt before the first ClusterTimeUpdate.
+  [[nodiscard]] std::optional<std::int64_t> get_cluster_microseconds(TimePoint now) const;
 
  private:
   [[nodiscard]] std::int64_t compute_median_offset() const;
@@ -30,6 +32,7 @@ class ClusterClock {
   std::map<NodeId, TimePoint> next_report_times_;
   std::map<NodeId, std::int64_t> monotonic_offsets_;  // Of each last reading, in microseconds.
   std::map<NodeId, std::string> hosts_;
+  std::optional<std::int64_t> median_offset_;
   TimePoint next_update_time_ = TimePoint::min();
   Metric& clock_error_;
 };

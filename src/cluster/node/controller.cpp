@@ -21,8 +21,7 @@ Controller::Controller(const ActorContext& context)
       durability_(context.self.node == kArbitratorId
                       ? nullptr
                       : std::make_unique<ControlDurability>(context)),
-      membership_(context, durability_.get()),
-      subscriptions_(context) {}
+      membership_(context, durability_.get()) {}
 
 void Controller::handle_message(const Message& message, TimePoint now) {
   const MessageFamily family = get_family(message.type);
@@ -92,7 +91,7 @@ TimePoint Controller::poll(TimePoint now) {
     epochs = {membership_.is_serving(), durability_->get_epochs().announced,
               durability_->get_epochs().durable};
   }
-  subscriptions_.publish_state(membership_.get_routing_view(), epochs);
+  subscriptions_.publish_state(membership_.get_routing_view(), epochs, now);
   return deadline;
 }
 
@@ -107,7 +106,7 @@ void Controller::handle_admin_message(const Message& message, TimePoint now) {
     context_.transport.send(message.sender, status);
   });
   is_known |= dispatch_message<SubscribeRequest>(message, [&](const SubscribeRequest& request) {
-    subscriptions_.add_subscriber(message.sender, request);
+    subscriptions_.add_subscriber(message.sender, request, now);
   });
   is_known |= dispatch_message<AdminRequest>(
       message, [&](const AdminRequest& request) { start_command(message, request, now); });

@@ -46,9 +46,9 @@ class Controller final : public Actor {
   MalformedMessageLog malformed_messages_;
   std::unique_ptr<ControlDurability> durability_;  // nullptr on the arbitrator.
   MembershipService membership_;
-  Subscriptions subscriptions_;
   LoadMonitor load_monitor_{context_};
   ClusterClock clock_{context_};
+  Subscriptions subscriptions_{context_, clock_};
   std::list<RunningCommand> commands_;
   TimePoint last_poll_time_;
   bool has_stopped_arbitrator_ = false;

@@ -2,13 +2,14 @@
 
 namespace tessdb {
 
-void Subscriptions::add_subscriber(Endpoint client, const SubscribeRequest& request) {
-  includes_epochs_by_client_[client] = request.includes_epochs;
-  notify_client(client, view_number_ > request.known_view);
+void Subscriptions::add_subscriber(Endpoint client, const SubscribeRequest& request,
+                                   TimePoint now) {
+  request_by_client_[client] = request;
+  notify_client(client, view_number_ > request.known_view, now);
 }
 
-void Subscriptions::publish_state(const std::optional<View>& view,
-                                  const EpochNotification& epochs) {
+void Subscriptions::publish_state(const std::optional<View>& view, const EpochNotification& epochs,
+                                  TimePoint now) {
   const bool has_new_view = view && view->number != view_number_;
   const bool concerns_all = has_new_view || epochs.is_serving != epochs_.is_serving;
   if (!concerns_all && epochs.announced == epochs_.announced && epochs.durable == epochs_.durable) {
@@ -18,9 +19,9 @@ void Subscriptions::publish_state(const std::optional<View>& view,
   if (has_new_view) {
     encode_view(*view);
   }
-  for (const auto& [client, includes_epochs] : includes_epochs_by_client_) {
-    if (concerns_all || includes_epochs) {
-      notify_client(client, has_new_view);
+  for (const auto& [client, request] : request_by_client_) {
+    if (concerns_all || request.includes_epochs) {
+      notify_client(client, has_new_view, now);
     }
   }
 }
@@ -46,12 +47,15 @@ void Subscriptions::encode_view(const View& view) {
   append_frame(view_frame_, notification);
 }
 
-void Subscriptions::notify_client(Endpoint client, bool includes_view) {
+void Subscriptions::notify_client(Endpoint client, bool includes_view, TimePoint now) {
   Buffer& output = context_.transport.get_send_buffer(client, Urgency::kImmediate);
   if (includes_view) {
     output.append(view_frame_.get_view());
   }
-  append_frame(output, epochs_);
+  EpochNotification notification = epochs_;
+  notification.cluster_microseconds = clock_.get_cluster_microseconds(now);
+  notification.request_send_time = request_by_client_.at(client).send_time;
+  append_frame(output, notification);
 }
 
 }  // namespace tessdb

@@ -101,7 +101,7 @@ Status BoundProgram::route_operation(std::size_t operation_index, const Topology
   key_.clear();
   route.key_hash = !route.is_known ? 0
                    : route.hint    ? operation.table->hash_key(*route.hint)
-                                   : hash_partition_key(encode_routing_key(operation));
+                                : operation.table->hash_routing_key(encode_routing_key(operation));
   route.partition = topology.get_partition(route.key_hash);
   if (evaluator_.has_failed()) [[unlikely]] {
     if (!program_->is_dependent) {

@@ -14,6 +14,7 @@ namespace tessdb {
 struct CreateTable {
   static constexpr bool kIsExtensible = true;
   TableSchema schema;
+  std::uint64_t sequence_hash_seed = 0;  // As in TableIds.
 };
 
 struct DropTable {
@@ -76,6 +77,7 @@ struct FinishRestore {
 struct ReplaceTables {
   static constexpr bool kIsExtensible = true;
   std::vector<TableReplacement> replacements;
+  std::optional<SchemaVersion> unchanged_since{};  // As in AsyncClient::replace_tables_async.
 };
 
 using CatalogChange =

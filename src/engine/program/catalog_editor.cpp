@@ -38,6 +38,7 @@ class CatalogEditor {
                         kMaxTableCount);
     }
     schema_ = change.schema;
+    ids_.sequence_hash_seed = change.sequence_hash_seed;
     return store_empty_table();
   }
 
@@ -101,7 +102,8 @@ class CatalogEditor {
 
   Status operator()(const TruncateTable& change) {
     TESSDB_RETURN_IF_ERROR(load_table(change.table));
-    ids_ = {.sequences = change.restarts_sequences ? TableId() : ids_.sequences};
+    ids_ = {.sequences = change.restarts_sequences ? TableId() : ids_.sequences,
+            .sequence_hash_seed = ids_.sequence_hash_seed};
     return store_empty_table();
   }
 
@@ -128,7 +130,7 @@ class CatalogEditor {
   Status replace_table(const TableReplacement& replacement) {
     TESSDB_RETURN_IF_ERROR(load_table(replacement.table));
     TableSchema replaced = schema_;
-    const TableId sequences = ids_.sequences;
+    const TableIds replaced_ids = ids_;
     TESSDB_RETURN_IF_ERROR(load_table(replacement.source));
     schema_.name = replacement.table;
     if (encode_definition(schema_) != encode_definition(replaced)) {
@@ -136,7 +138,8 @@ class CatalogEditor {
                         replacement.table, replacement.source);
     }
     schema_ = std::move(replaced);
-    ids_.sequences = sequences;
+    ids_.sequences = replaced_ids.sequences;
+    ids_.sequence_hash_seed = replaced_ids.sequence_hash_seed;
     tables_.erase(replacement.source);
     return store_table();
   }

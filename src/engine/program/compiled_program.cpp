@@ -390,6 +390,10 @@ class OperationCompiler {
   Status compile_conditions() {
     const auto scope = operation_.can_insert() ? ExpressionScope::kNewRow : ExpressionScope::kRow;
     for (const Condition& condition : source_.conditions) {
+      if (condition.action == ConditionAction::kSkipTimeZoneChecks) {
+        operation_.skips_time_zone_checks = true;
+        continue;
+      }
       if (condition.action > ConditionAction::kExceedLimit) {
         return make_invalid("a condition has an unknown action");
       }

@@ -40,6 +40,7 @@ struct CompiledOperation {
   bool returns_version = false;
   bool reads_version = false;
   bool conditions_read_new_row = false;
+  bool skips_time_zone_checks = false;
   bool is_result_used = false;       // By a later operation.
   bool are_later_rows_used = false;  // A later operation uses a row other than the first.
   bool has_derived_key = false;      // The partition key or unique key uses a result.

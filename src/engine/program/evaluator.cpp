@@ -71,6 +71,7 @@ bool Evaluator::check_conditions(const CompiledOperation& operation) {
       continue;
     }
     switch (condition.action) {
+      case ConditionAction::kSkipTimeZoneChecks:  // The compiler removes it.
       case ConditionAction::kSkip:
         break;
       case ConditionAction::kAbort:

@@ -7,13 +7,11 @@ namespace {
 
 Expression get_last_value() { return coalesce(column(kSequenceValueColumn), 0); }
 
-Program build_sequence_update(const std::string& table, const std::string& column,
-                              Expression last_value) {
-  Program program;
-  program.upsert(table + std::string(kSequencesSuffix), {column})
+OperationBuilder add_sequence_update(Program& program, const std::string& table,
+                                     const std::string& column, Expression last_value) {
+  return program.upsert(table + std::string(kSequencesSuffix), {column})
       .set(std::string(kSequenceValueColumn), std::move(last_value))
-      .returning({new_column(kSequenceValueColumn)});
-  return program;
+      .returning({new_column(kSequenceValueColumn), new_column(kSequenceDurableValueColumn)});
 }
 
 }  // namespace
@@ -35,12 +33,34 @@ Program build_sequence_read(const std::string& table, const std::string& column)
   return program;
 }
 
-Program build_sequence_reservation(const std::string& table, const std::string& column) {
-  return build_sequence_update(table, column, get_last_value() + parameter(0));
+std::int64_t get_sequence_margin(const Catalog& catalog, std::string_view table,
+                                 std::string_view column) {
+  const Table& definition = **catalog.find_table(table);
+  const ColumnSchema& schema = definition.schema.columns[definition.find_column(column).value()];
+  return schema.modifier.variant == TypeVariant::kInt16 ? 128 : 65'536;
+}
+
+Program build_sequence_reservation(const std::string& table, const std::string& column,
+                                   std::int64_t margin) {
+  const Expression count = parameter(0);
+  const Expression generation = parameter(1);
+  const Expression stored_generation = tessdb::column(kSequenceGenerationColumn);
+  // A row of a later generation may belong to another table of the same name.
+  const Expression durable_value =
+      if_else(stored_generation <= generation, parameter(2), std::nullopt);
+  Program program;
+  add_sequence_update(program, table, column,
+                      get_last_value() + if_else(stored_generation < generation, margin, 0) + count)
+      .set(std::string(kSequenceGenerationColumn), maximum(stored_generation, generation))
+      .set(std::string(kSequenceDurableValueColumn),
+           maximum(tessdb::column(kSequenceDurableValueColumn), durable_value));
+  return program;
 }
 
 Program build_sequence_advance(const std::string& table, const std::string& column) {
-  return build_sequence_update(table, column, maximum(get_last_value(), parameter(0)));
+  Program program;
+  add_sequence_update(program, table, column, maximum(get_last_value(), parameter(0)));
+  return program;
 }
 
 }  // namespace tessdb

@@ -1,6 +1,10 @@
 #pragma once
 
 // The programs that use the sequence of a column whose default uses next_value().
+//
+// A cluster recovery can undo reservations whose values are in use. So a value may be used only if
+// it is at most a margin above a value whose reservation is durable, and the first reservation of a
+// generation skips that margin.
 
 #include <string>
 
@@ -16,8 +20,15 @@ Result<TableId> find_sequence(const Catalog& catalog, std::string_view table,
 // Returns the last reserved value, or no row if there is none.
 Program build_sequence_read(const std::string& table, const std::string& column);
 
-// Reserves parameter(0) values, and returns the last of them.
-Program build_sequence_reservation(const std::string& table, const std::string& column);
+// Precondition: find_sequence succeeds.
+std::int64_t get_sequence_margin(const Catalog& catalog, std::string_view table,
+                                 std::string_view column);
+
+// The parameters are the number of values, the generation, and null or a value whose reservation is
+// durable. It returns the last reserved value, and the highest durable one that any client has
+// passed. Do not use the values if it has committed in another generation.
+Program build_sequence_reservation(const std::string& table, const std::string& column,
+                                   std::int64_t margin);
 
 // Makes later reservations start above parameter(0). It returns the last reserved value.
 Program build_sequence_advance(const std::string& table, const std::string& column);

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "common/errors.h"
-#include "common/topology.h"
 #include "engine/program/catalog.h"
 #include "engine/program/column_type.h"
 #include "engine/program/conversion.h"
@@ -201,15 +200,18 @@ Status build_indexes(Table& table, const TableIds& ids) {
   return {};
 }
 
-Status build_sequences(Table& table, TableId id) {
+Status build_sequences(Table& table, const TableIds& ids) {
   if (std::ranges::none_of(table.schema.columns, has_sequence)) {
     return {};
   }
   auto sequences = std::make_shared<Table>();
-  sequences->id = id;
+  sequences->id = ids.sequences;
+  sequences->hash_seed = ids.sequence_hash_seed;
   sequences->schema = {.name = table.schema.name + std::string(kSequencesSuffix),
                        .columns = {{std::string(kSequenceNameColumn), ValueType::kText},
-                                   {std::string(kSequenceValueColumn)}},
+                                   {std::string(kSequenceValueColumn)},
+                                   {std::string(kSequenceDurableValueColumn)},
+                                   {std::string(kSequenceGenerationColumn)}},
                        .primary_key = {std::string(kSequenceNameColumn)}};
   TESSDB_RETURN_IF_ERROR(build_layout(*sequences));
   TESSDB_RETURN_IF_ERROR(build_primary_key(*sequences));
@@ -259,7 +261,7 @@ Result<std::uint16_t> Table::resolve_column(std::string_view name) const {
 }
 
 std::uint64_t Table::hash_key(ByteView key) const {
-  return hash_partition_key(
+  return hash_routing_key(
       is_ordered() ? get_key_prefix(key, std::span(key_types).first(partition_key_length)) : key);
 }
 
@@ -269,7 +271,11 @@ const Index* Table::find_index(TableId index_id) const {
 }
 
 TableIds Table::list_ids() const {
-  TableIds ids{.table = id, .sequences = sequences != nullptr ? sequences->id : TableId()};
+  TableIds ids{.table = id};
+  if (sequences != nullptr) {
+    ids.sequences = sequences->id;
+    ids.sequence_hash_seed = sequences->hash_seed;
+  }
   for (const UniqueKey& key : unique_keys) {
     ids.unique_keys.push_back(key.index->id);
   }
@@ -308,7 +314,7 @@ Result<std::shared_ptr<const Table>> build_table(TableIds ids, TableSchema schem
   TESSDB_RETURN_IF_ERROR(build_unique_keys(*table, ids));
   TESSDB_RETURN_IF_ERROR(build_required_columns(*table));
   TESSDB_RETURN_IF_ERROR(build_indexes(*table, ids));
-  TESSDB_RETURN_IF_ERROR(build_sequences(*table, ids.sequences));
+  TESSDB_RETURN_IF_ERROR(build_sequences(*table, ids));
   TESSDB_RETURN_IF_ERROR(build_checks(*table));
   TESSDB_RETURN_IF_ERROR(build_expiry(*table));
   return std::shared_ptr<const Table>(std::move(table));

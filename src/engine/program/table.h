@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "common/topology.h"
 #include "engine/program/compiled_expression.h"
 #include "engine/program/row_format.h"
 #include "tessdb/limits.h"
@@ -39,21 +40,28 @@ struct Index {
 struct TableIds {
   static constexpr bool kIsExtensible = true;
   TableId table;
-  std::vector<TableId> unique_keys;  // Parallel to TableSchema::unique_keys.
-  std::vector<TableId> indexes;      // Parallel to TableSchema::indexes.
-  TableId sequences;                 // 0 if no column has a sequence.
+  std::vector<TableId> unique_keys;      // Parallel to TableSchema::unique_keys.
+  std::vector<TableId> indexes;          // Parallel to TableSchema::indexes.
+  TableId sequences;                     // 0 if no column has a sequence.
+  std::uint64_t sequence_hash_seed = 0;  // The Table::hash_seed of `sequences`.
 };
 
 // The hidden table of a table's sequences has a row for each one that was used.
 inline constexpr std::string_view kSequenceNameColumn = "column";
 inline constexpr std::string_view kSequenceValueColumn = "last_value";
+inline constexpr std::string_view kSequenceDurableValueColumn = "durable_value";
+inline constexpr std::string_view kSequenceGenerationColumn = "generation";
 
 // A validated TableSchema with its names resolved. Immutable. A ColumnId is the column's index.
 struct Table {
   [[nodiscard]] std::optional<std::uint16_t> find_column(std::string_view name) const;
   // Like find_column, with a kUnknownColumn error.
   [[nodiscard]] Result<std::uint16_t> resolve_column(std::string_view name) const;
-  // Returns hash_partition_key of the partition key with which the encoded `key` starts.
+  // Returns the hash that selects the partition of the encoded `partition_key`.
+  [[nodiscard]] std::uint64_t hash_routing_key(ByteView partition_key) const {
+    return hash_partition_key(partition_key) ^ hash_seed;
+  }
+  // Likewise for the partition key with which the encoded `key` starts.
   [[nodiscard]] std::uint64_t hash_key(ByteView key) const;
   // Returns true if several rows can have the same partition key.
   [[nodiscard]] bool is_ordered() const { return partition_key_length < key_types.size(); }
@@ -68,7 +76,8 @@ struct Table {
   std::vector<std::uint16_t> key_columns;  // Empty for the hidden table of a unique key.
   std::vector<ValueType> key_types;
   std::size_t partition_key_length = 0;  // 0 for a reference table.
-  std::vector<UniqueKey> unique_keys;    // Parallel to schema.unique_keys.
+  std::uint64_t hash_seed = 0;  // Spreads the sequences of equally named columns; otherwise 0.
+  std::vector<UniqueKey> unique_keys;  // Parallel to schema.unique_keys.
   ExpressionPool expressions;
   std::vector<ExpressionId> checks;             // Parallel to schema.checks.
   std::optional<std::uint16_t> expiry_column;   // Absent while the table is being restored.

@@ -3,6 +3,7 @@
 #include "engine/program/key_encoding.h"
 #include "engine/program/program_errors.h"
 #include "engine/program/result_codec.h"
+#include "engine/program/time_zone_marker.h"
 #include "engine/storage/range_bounds.h"
 #include "engine/storage/range_merger.h"
 #include "protocol/encoded_sequence.h"
@@ -259,7 +260,7 @@ class OperationRunner {
       state_.key.clear();
       evaluator_.evaluate_key(std::span(operation_.key).first(table_.partition_key_length),
                               table_.key_types, state_.key);
-      key_hash = hash_partition_key(state_.key.get_view());
+      key_hash = table_.hash_routing_key(state_.key.get_view());
     }
     std::int64_t missing_count = 0;
     const bool is_complete =
@@ -487,6 +488,10 @@ class OperationRunner {
     const EvaluationInputs operation_inputs = std::exchange(
         inputs_, {.expressions = &table_.expressions, .row = {.values = values.data()}});
     for (std::size_t index = 0; index < table_.checks.size(); ++index) {
+      if (operation_.skips_time_zone_checks &&
+          depends_on_time_zone(table_.schema.checks[index].condition)) [[unlikely]] {
+        continue;
+      }
       if (evaluator_.evaluate_as_type(table_.checks[index], ValueType::kBool, "check") ==
           ValueView(false)) {
         evaluator_.set_error(make_error(ErrorCode::kCheckViolation, "the row violates check '{}'",

@@ -55,6 +55,9 @@ void RowStore::set_catalog(Catalog catalog) {
 void RowStore::attach_table(const std::shared_ptr<const Table>& table) {
   const std::size_t index = find_table_index(table->id);
   if (index < tables_.size() && tables_[index]->get_id() == table->id) {
+    if (tables_[index]->get_table().schema.name != table->schema.name) {
+      tables_[index]->set_write_schema_version(catalog_.get_version());
+    }
     tables_[index]->set_table(table);
     logical_bytes_ += tables_[index]->get_logical_bytes();
     return;
@@ -81,6 +84,9 @@ bool RowStore::apply(ByteView write_set, RowVersion version, Buffer* undo) {
       logical_bytes_ -= table->get_logical_bytes();
       are_writes_valid &= table->apply_write(write, version, undo);
       logical_bytes_ += table->get_logical_bytes();
+      if (write.kind != WriteKind::kErase) {
+        table->set_write_schema_version(catalog_.get_version());
+      }
     }
   });
   memory_->record_growth(static_cast<std::int64_t>(logical_bytes_ - initial_bytes));
@@ -217,6 +223,7 @@ Status RowStore::install_piece(ByteView piece) {
     const std::uint64_t initial_bytes = logical_bytes_;
     logical_bytes_ -= table->get_logical_bytes();
     is_valid = install_piece_rows(header, decoder, *table);
+    table->set_write_schema_version(catalog_.get_version());
     logical_bytes_ += table->get_logical_bytes();
     compensate_growth(initial_bytes);
   }

@@ -57,6 +57,11 @@ class TableStore final : private BlockOwner {
     return std::max(last_write_version_, untracked_version_);
   }
 
+  // At least the schema version under which a row was last put or updated, or the table was
+  // renamed. It is not replicated: installing a snapshot counts as a write.
+  [[nodiscard]] SchemaVersion get_write_schema_version() const { return write_schema_version_; }
+  void set_write_schema_version(SchemaVersion version) { write_schema_version_ = version; }
+
   // Appends one undo entry to `undo` unless it is null. Returns false, without any effect, if
   // `write` is malformed.
   bool apply_write(const RowWrite& write, RowVersion version, Buffer* undo);
@@ -98,6 +103,7 @@ class TableStore final : private BlockOwner {
   TableIndexes indexes_;
   RowVersion last_write_version_ = 0;
   RowVersion untracked_version_ = 0;
+  SchemaVersion write_schema_version_;
   std::uint64_t row_count_ = 0;
   std::uint64_t logical_bytes_ = 0;
   std::vector<RowVersion> stripe_versions_;  // Empty while all are 0.

@@ -25,6 +25,7 @@ std::string format_node(const ExpressionNode& node, std::span<const std::string>
       {Opcode::kCurrentTime, "now()"},
       {Opcode::kNextValue, "nextval()"},
       {Opcode::kCast, "{}"},
+      {Opcode::kAssign, "{}"},
       {Opcode::kTrimSpaces, "{}"},
       {Opcode::kNot, "(NOT {})"},
       {Opcode::kIsNull, "({} IS NULL)"},

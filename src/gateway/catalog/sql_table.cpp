@@ -8,7 +8,8 @@
 
 namespace tessdb::gateway {
 
-SqlTable::SqlTable(const TableSchema& schema) : definition(get_or_throw(build_table({}, schema))) {
+SqlTable::SqlTable(const TableSchema& schema, std::uint64_t sequence_id)
+    : definition(get_or_throw(build_table({}, schema))), sequence_id(sequence_id) {
   for (const ColumnSchema& column : get_schema().columns) {
     if (column.name != kRowIdColumn) {
       visible_columns.push_back(columns.size());
@@ -50,17 +51,20 @@ std::vector<std::uint16_t> SqlTable::resolve_columns(const std::vector<std::stri
   return names.empty() ? visible_columns : indexes;
 }
 
-void SchemaCache::update_tables(SchemaVersion version, const std::vector<TableSchema>& schemas) {
+void SchemaCache::update_tables(const SchemaSnapshot& snapshot) {
   TableMap tables;
-  for (const TableSchema& schema : schemas) {
+  for (std::size_t index = 0; index < snapshot.tables.size(); ++index) {
+    const TableSchema& schema = snapshot.tables[index];
+    const std::uint64_t sequence_id = snapshot.sequence_ids.at(index);
     const auto known = tables_.find(schema.name);
     const bool is_unchanged =
-        known != tables_.end() &&
+        known != tables_.end() && known->second->sequence_id == sequence_id &&
         encode_to_string(known->second->get_schema()) == encode_to_string(schema);
-    tables[schema.name] = is_unchanged ? known->second : std::make_shared<const SqlTable>(schema);
+    tables[schema.name] =
+        is_unchanged ? known->second : std::make_shared<const SqlTable>(schema, sequence_id);
   }
   tables_ = std::move(tables);
-  version_ = version;
+  version_ = snapshot.version;
   is_outdated_ = false;
 }
 

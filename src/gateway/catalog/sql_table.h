@@ -6,6 +6,7 @@
 #include "engine/program/table.h"
 #include "gateway/parser/parse_tree.h"
 #include "gateway/types/sql_type.h"
+#include "tessdb/async_client.h"
 
 namespace tessdb::gateway {
 
@@ -19,7 +20,7 @@ struct SqlColumn {
 
 // A table as SQL sees it. Immutable.
 struct SqlTable {
-  explicit SqlTable(const TableSchema& schema);
+  explicit SqlTable(const TableSchema& schema, std::uint64_t sequence_id = 0);
 
   [[nodiscard]] const TableSchema& get_schema() const { return definition->schema; }
   [[nodiscard]] const std::string& get_name() const { return definition->schema.name; }
@@ -40,6 +41,7 @@ struct SqlTable {
       const std::vector<std::string>& names) const;
 
   std::shared_ptr<const Table> definition;
+  std::uint64_t sequence_id;  // As in SchemaSnapshot.
   std::size_t name_hash = std::hash<std::string>()(get_name());
   std::vector<SqlColumn> columns;
   std::vector<std::uint16_t> visible_columns;
@@ -54,8 +56,9 @@ class SchemaCache {
  public:
   using TableMap = std::map<std::string, SqlTablePointer, std::less<>>;
 
-  // Keeps the SqlTable objects of unchanged tables, so their plans stay current.
-  void update_tables(SchemaVersion version, const std::vector<TableSchema>& schemas);
+  // Keeps the SqlTable objects of unchanged tables, so their plans stay current. A restart of its
+  // sequences changes a table, so that no transaction commits a value from before it.
+  void update_tables(const SchemaSnapshot& snapshot);
   // Makes `name` denote the table `target`. Throws 40001 if that does not exist.
   void redirect_table(const std::string& name, const std::string& target);
   // After a change by this gateway, the cache is refreshed before a statement is described.

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "engine/program/time_zone_marker.h"
 #include "gateway/expression/expression_translator.h"
 #include "gateway/expression/stored_expression.h"
 #include "gateway/sql_error.h"
@@ -45,14 +46,19 @@ void set_default(const ParseNode& node, const FormatContext& time, ColumnSchema&
     throw SqlError(sqlstate::kSyntaxError, "multiple default values specified for column \"{}\"",
                    column.name);
   }
-  TranslationContext context{time};
+  TranslationContext context{time, false};
   NameScope scope;
   ExpressionTranslator translator(context, scope);
   const Expression value =
       export_expression(*translator.convert_for_column(translator.translate_node(node),
                                                        {column.name, SqlType(column.get_type())}),
-                        "DEFAULT");
-  if (is_computed(value)) {
+                        time, "DEFAULT");
+  const bool is_local_current_time = column.modifier.variant == TypeVariant::kLocalTimestamp &&
+                                     value.get_nodes().size() == 3 && is_computed(value) &&
+                                     depends_on_time_zone(value);
+  if (is_local_current_time) {
+    column.computed_default = current_time();  // The column's type implies the conversion.
+  } else if (is_computed(value) || depends_on_time_zone(value)) {
     column.computed_default = value;
   } else {
     column.default_value = value.get_nodes()[0].value;
@@ -213,11 +219,12 @@ Expression translate_condition(const ParseNode& node, const SqlTable& table,
     const auto& [name, type] = table.columns[index];
     columns.push_back({name, make_column(1, index, type, name)});
   }
-  TranslationContext context{time};
+  // The rows of an index must be the same for all sessions.
+  TranslationContext context{time, clause != "CHECK"};
   NameScope scope;
   scope.add_relation(table.get_name(), std::move(columns));
   Expression condition = export_expression(
-      *ExpressionTranslator(context, scope).translate_predicate(node, clause), clause);
+      *ExpressionTranslator(context, scope).translate_predicate(node, clause), time, clause);
   if (is_computed(condition)) {
     throw_unsupported(fmt::format("the current time in {}", clause));
   }
@@ -227,7 +234,17 @@ Expression translate_condition(const ParseNode& node, const SqlTable& table,
 AddColumn translate_added_column(const ParseNode& definition, std::string table,
                                  const FormatContext& time) {
   std::vector<PendingConstraint> constraints;
-  const ColumnSchema column = translate_column(definition, time, constraints);
+  ColumnSchema column = translate_column(definition, time, constraints);
+  // The existing rows need a constant, so this session's time zone applies.
+  if (depends_on_time_zone(column.computed_default) && !is_computed(column.computed_default)) {
+    const auto import_leaf = [](const ExpressionNode& node) {
+      return make_operator(node.opcode, {}, {});
+    };
+    column.default_value =
+        evaluate_literals(
+            *import_expression(std::exchange(column.computed_default, {}), import_leaf), time)
+            .value();
+  }
   if (!constraints.empty() || !column.computed_default.is_empty() ||
       (!column.is_nullable && column.default_value.is_null())) {
     throw_unsupported(

@@ -11,7 +11,7 @@ using Mode = SqlTransaction::Mode;
 void TableExecutor::add_conflict_handling_step(const PrimaryKey& proposed_key) {
   const ConflictHandling& conflict = *plan_.conflict;
   const std::optional<PrimaryKey> conflicting_key = find_unique_conflict();
-  if (conflicting_key) {
+  if (conflicting_key || !plan_.time_zone_checks.empty()) {
     check_proposed_row();
   }
   const std::string key = set_primary_key(conflicting_key.value_or(proposed_key));
@@ -62,14 +62,7 @@ void TableExecutor::check_proposed_row() {
                      schema.columns[index].name, schema.name);
     }
   }
-  for (std::size_t index = 0; index < schema.checks.size(); ++index) {
-    if (context_.evaluator.evaluate_expression(*plan_.conflict->checks[index], row_).get_view() ==
-        ValueView(false)) {
-      throw SqlError(sqlstate::kCheckViolation,
-                     R"(new row for relation "{}" violates check constraint "{}")", schema.name,
-                     schema.checks[index].name);
-    }
-  }
+  evaluate_checks(plan_.conflict->checks, row_);
 }
 
 // Returns false if no row has the primary key.

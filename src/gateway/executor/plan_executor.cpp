@@ -126,7 +126,8 @@ class PlanExecutor {
       return true;
     };
     TableExecutor executor(*query.write, context_, inputs, consume);
-    context_.evaluator.expect_rows(inputs.size() * query.inserted_rows.size());
+    context_.evaluator.expect_rows(inputs.size() *
+                                   std::max<std::size_t>(query.inserted_rows.size(), 1));
     for (std::size_t index = 0; index < inputs.size(); ++index) {
       if (query.kind != StatementKind::kInsert) {
         executor.add_keyed_steps(index);
@@ -140,6 +141,7 @@ class PlanExecutor {
     }
     // Computing a value can fail, which must not happen after the commit.
     const bool commits = context_.ends_transaction && &query == &plan_.get_main_query() &&
+                         query.write->time_zone_checks.empty() &&
                          std::ranges::all_of(query.output.values, [](const auto& value) {
                            return value->kind == SqlExpression::Kind::kColumn;
                          });
@@ -221,7 +223,11 @@ std::uint64_t execute_insertions(const Plan& plan, const ExecutionContext& conte
   for (; read_record(); ++row_count) {
     executor.add_insertion(0, query.inserted_rows[0]);
   }
-  executor.flush_steps(context.ends_transaction ? Mode::kCommit : Mode::kDryRun);
+  const bool commits = context.ends_transaction && query.write->time_zone_checks.empty();
+  executor.flush_steps(commits ? Mode::kCommit : Mode::kDryRun);
+  if (context.ends_transaction) {
+    context.transaction.commit();
+  }
   return row_count;
 }
 

@@ -25,7 +25,7 @@ struct ChangeSubmitter {
     client.truncate_table_async(change.table, change.restarts_sequences, callback);
   }
   void operator()(const ReplaceTables& change) {
-    client.replace_tables_async(change.replacements, callback);
+    client.replace_tables_async(change.replacements, change.unchanged_since, callback);
   }
   void operator()(const FinishIndex& /*change*/) {
     TESSDB_CHECK(false, "no statement finishes an index");

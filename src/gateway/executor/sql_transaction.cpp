@@ -37,7 +37,7 @@ bool is_revealing_error(const Selection& selection, const TransactionResult& res
 SqlTransaction::SqlTransaction(ClusterContext& cluster, SessionTask& task)
     : cluster_(cluster),
       task_(task),
-      start_time_(std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now())),
+      start_time_(cluster.client.get_cluster_time()),
       row_locks_(cluster.row_locks, RowLockTable::Mode::kExclusive, task) {}
 
 bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVisitor visit) {
@@ -282,9 +282,6 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
     cluster_.refresh_schema(task_);
     if (cluster_.schema.get_version() == options.schema_version) {
       return result;
-    }
-    if (has_sequence_values_) {
-      throw StatementConflict("the schema has changed");
     }
   }
 }

@@ -52,10 +52,7 @@ class SqlTransaction {
   void begin_statement(bool can_outlive_error) {
     statement_begin_ = query_begin_ = steps_.size();
     can_outlive_error_ = can_outlive_error;
-    has_sequence_values_ = false;
   }
-  // A schema change then restarts the statement, because it may have restarted the sequence.
-  void record_sequence_use() { has_sequence_values_ = true; }
   // Ends a WITH query. The statement's other queries must not depend on its writes.
   void finish_query() { query_begin_ = steps_.size(); }
   // Forgets the steps of the current statement, whose results the client must not have received.
@@ -112,7 +109,6 @@ class SqlTransaction {
   RowLockSet row_locks_;
   std::optional<TransactionId> id_;
   std::optional<Epoch> commit_epoch_;
-  bool has_sequence_values_ = false;  // In the current statement.
   bool can_outlive_error_ = false;
   bool waits_for_durability_ = false;
 };

@@ -76,8 +76,8 @@ Epoch StagedTables::publish_tables(bool waits_for_durability) {
       cluster_.client.wait_until_durable_async(*last_epoch_, std::move(callback));
     }));
   }
-  const Epoch epoch =
-      change_schema(ReplaceTables{replacements_}, cluster_, task_, waits_for_durability);
+  const Epoch epoch = change_schema(ReplaceTables{replacements_, unchanged_since_}, cluster_, task_,
+                                    waits_for_durability);
   replacements_.clear();
   return epoch;
 }

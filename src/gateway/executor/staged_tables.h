@@ -9,7 +9,13 @@ namespace tessdb::gateway {
 // schema change then replaces the real tables. Errors throw SqlError.
 class StagedTables {
  public:
-  StagedTables(ClusterContext& cluster, SessionTask& task) : cluster_(cluster), task_(task) {}
+  // With `preserves_writes`, the replacement fails if it would discard another session's later
+  // write. The schema of `cluster` must be fresh.
+  StagedTables(ClusterContext& cluster, SessionTask& task, bool preserves_writes)
+      : cluster_(cluster),
+        task_(task),
+        unchanged_since_(preserves_writes ? std::optional(cluster.schema.get_version())
+                                          : std::nullopt) {}
   StagedTables(const StagedTables&) = delete;
   // Drops the tables that were not published.
   ~StagedTables();
@@ -33,6 +39,7 @@ class StagedTables {
 
   ClusterContext& cluster_;
   SessionTask& task_;
+  std::optional<SchemaVersion> unchanged_since_;
   std::vector<TableReplacement> replacements_;
   std::optional<Epoch> last_epoch_;  // Of a batch.
 };

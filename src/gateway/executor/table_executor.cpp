@@ -134,6 +134,7 @@ bool TableExecutor::consume_result(std::size_t input_index, const OperationResul
       result_row_[plan_.result_indexes[index]] =
           result_values_[row_index * result.get_value_count() + index];
     }
+    evaluate_checks(plan_.time_zone_checks, result_row_);
     if (locks_rows_ && plan_.access.kind != KeyKind::kPrimary) {
       read_rows_.push_back(get_row_footprint(plan_, result_row_));
     }
@@ -142,6 +143,16 @@ bool TableExecutor::consume_result(std::size_t input_index, const OperationResul
     }
   }
   return true;
+}
+
+void TableExecutor::evaluate_checks(const std::vector<GatewayCheck>& checks, RowView row) {
+  for (const auto& [name, condition] : checks) {
+    if (context_.evaluator.evaluate_expression(*condition, row).get_view() == ValueView(false)) {
+      throw SqlError(sqlstate::kCheckViolation,
+                     R"(new row for relation "{}" violates check constraint "{}")",
+                     table_.schema.name, name);
+    }
+  }
 }
 
 // Returns the distinct values other than null, in the order of their first occurrence.

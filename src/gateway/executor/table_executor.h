@@ -52,6 +52,7 @@ class TableExecutor {
   void add_step(const TemplatePointer& operation);
   // Returns false if the consumer needs no more rows.
   bool consume_result(std::size_t input_index, const OperationResult& result);
+  void evaluate_checks(const std::vector<GatewayCheck>& checks, RowView row);
 
   std::vector<Value> list_key_values(const KeyColumn& column);
   void add_key_combinations(std::span<const std::vector<Value>> values);

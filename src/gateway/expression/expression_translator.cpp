@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "engine/program/time_zone_marker.h"
 #include "gateway/expression/stored_expression.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/value_format.h"
@@ -73,7 +74,9 @@ ExpressionPointer ExpressionTranslator::make_default(const SqlTable& table,
     if (node.opcode == Opcode::kRandomId) {
       return make_operator(node.opcode, kBytea, {});
     }
-    const bool is_local = type.id == kTimestamp || type.id == kDate;
+    // A default that was not defined with a conversion gets the one that its column needs.
+    const bool is_local = (type.id == kTimestamp || type.id == kDate) &&
+                          !depends_on_time_zone(column.computed_default);
     return convert_time_zone(make_operator(node.opcode, kTimestampTz, {}),
                              is_local ? kTimestamp : kTimestampTz);
   };

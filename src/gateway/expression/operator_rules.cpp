@@ -169,6 +169,16 @@ ExpressionPointer TypeRules::shift_time(Opcode opcode, ExpressionPointer time,
       return make_operator(opcode, type,
                            {std::move(time), make_literal(length.microseconds, kInt8)});
     }
+    if (months == 0) {
+      // Days are added to the local time. In this form, a default or a check can store that.
+      const auto make_interval = [](Interval part) {
+        return make_literal(part.encode_value(), kInterval);
+      };
+      time = shift_time(opcode, convert_time_zone(std::move(time), kTimestamp),
+                        make_interval({0, days}));
+      return shift_time(opcode, convert_time_zone(std::move(time), kTimestampTz),
+                        make_interval({microseconds}));
+    }
   }
   if (opcode == Opcode::kSubtract) {
     interval = apply_sign("-", std::move(interval));

@@ -58,6 +58,12 @@ struct Query {
   OutputPlan output;
 };
 
+// A serial column whose values COPY FROM supplies.
+struct CopiedSequence {
+  std::string column;
+  std::size_t parameter_index = 0;
+};
+
 // A translated statement. Immutable.
 struct Plan {
   [[nodiscard]] const Query& get_main_query() const { return queries.back(); }
@@ -67,6 +73,7 @@ struct Plan {
   std::vector<Query> queries;  // They run in this order.
   std::vector<SqlTablePointer> tables;
   std::vector<SqlType> parameter_types;
+  std::vector<CopiedSequence> copied_sequences;
   std::optional<SingleProgram> single_program;  // For a statement that is a whole transaction.
   std::optional<AccessPolicy> fallback;         // The first policy that yields another plan.
   bool assumes_utc = true;                      // As in TranslationContext.

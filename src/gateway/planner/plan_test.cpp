@@ -13,7 +13,7 @@ class PlanTest : public testing::Test {
     const ParseTree tree(
         "CREATE TABLE t (a int, b int, c int UNIQUE, d int, PRIMARY KEY (a, b)) WITH "
         "(partition_key = a)");
-    schema_.update_tables({1}, {translate_table(tree.get_statements()[0], {})});
+    schema_.update_tables({{1}, {translate_table(tree.get_statements()[0], {})}, {0}});
   }
 
   // Returns the statement's write, or else its first read.

@@ -18,10 +18,14 @@ bool has_single_row(const TableOperation& operation) {
           (operation.finders.empty() && !operation.conflict->existing_row_read));
 }
 
-// Returns std::nullopt if the query can have several rows, or needs the gateway to find them.
+// Returns std::nullopt if the query can have several rows, or needs the gateway to find or check
+// them.
 std::optional<std::size_t> count_operations(const Query& query) {
   if (query.output.is_grouped || query.output.limit || query.output.offset ||
       query.inserted_rows.size() > 1 || (query.write && !has_single_row(*query.write))) {
+    return std::nullopt;
+  }
+  if (query.write && !query.write->time_zone_checks.empty()) {
     return std::nullopt;
   }
   std::size_t count = query.write ? 1 : 0;

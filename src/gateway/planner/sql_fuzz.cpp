@@ -25,11 +25,13 @@ void translate_sql(std::string_view input) {
     sql += byte < 128 ? std::string(1, byte) : fmt::format(" {} ", kWords[byte % kWords.size()]);
   }
   SchemaCache schema;
-  schema.update_tables({1}, {{.name = "t",
-                              .columns = {{"a"}, {"b"}, {"c", ValueType::kText}},
-                              .primary_key = {"a", "b"},
-                              .partition_key = {"a"},
-                              .unique_keys = {{"c", {"c"}}}}});
+  schema.update_tables({{1},
+                        {{.name = "t",
+                          .columns = {{"a"}, {"b"}, {"c", ValueType::kText}},
+                          .primary_key = {"a", "b"},
+                          .partition_key = {"a"},
+                          .unique_keys = {{"c", {"c"}}}}},
+                        {0}});
   const ParseTree tree(sql);
   for (const ParseNode& statement : tree.get_statements()) {
     const std::string_view type = statement.get_type();

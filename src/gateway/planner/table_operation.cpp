@@ -108,6 +108,9 @@ class TemplateFactory {
     Operation& operation = builder.get_operation();
     operation.kind = get_operation_kind(plan_.kind);
     operation.assignments = lower_assignments(draft_.assignments, builder);
+    if (!plan_.time_zone_checks.empty()) {
+      operation.conditions.push_back({true, ConditionAction::kSkipTimeZoneChecks});
+    }
     const bool returns_new_row =
         plan_.kind == StatementKind::kInsert || plan_.kind == StatementKind::kUpdate;
     for (const ExpressionPointer& value : draft_.returned_values) {

@@ -15,13 +15,18 @@ struct UniqueKeyFinder {
   TemplatePointer verification;  // By primary key; skips a row that has other values.
 };
 
+struct GatewayCheck {
+  std::string name;
+  ExpressionPointer condition;
+};
+
 // ON CONFLICT.
 struct ConflictHandling {
   TemplatePointer operation;  // Replaces that of the insertion.
   bool handles_primary_key = false;
   // Reads the existing row, if the gateway must compute a value from it.
   TemplatePointer existing_row_read;
-  ExpressionList checks;  // Of the proposed row; parallel to those of the table.
+  std::vector<GatewayCheck> checks;  // All of the table's, for the proposed row.
 };
 
 // A read or write of one table. It runs `operation` once for each key or inserted row.
@@ -46,6 +51,9 @@ struct TableOperation {
   bool adds_unique_entries = false;
   bool updates_unique_columns = false;  // SqlTable::unique_columns then precede that key.
   std::optional<ConflictHandling> conflict;
+  // The checks that the cluster skips because the session's time zone is not UTC. The executor
+  // evaluates them for the returned rows, so the write needs a dry run.
+  std::vector<GatewayCheck> time_zone_checks;
 };
 
 struct ColumnAssignment {

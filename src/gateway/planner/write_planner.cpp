@@ -1,5 +1,6 @@
 // The members of QueryPlanner that plan INSERT, UPDATE and DELETE.
 
+#include "engine/program/time_zone_marker.h"
 #include "gateway/planner/query_planner.h"
 #include "gateway/sql_error.h"
 
@@ -78,6 +79,9 @@ void QueryPlanner::plan_copy_from(const ParseNode& statement) {
   for (const std::uint16_t column_index : columns) {
     const SqlType type = table.columns[column_index].type;
     types.push_back(type.get_category() == TypeCategory::kString ? SqlTypeId::kText : type.id);
+    if (type.is_integer() && has_sequence(table.get_schema().columns[column_index])) {
+      state_.plan.copied_sequences.push_back({table.columns[column_index].name, values.size()});
+    }
     values.push_back(make_parameter(values.size(), types.back()));
   }
   add_inserted_row(table, columns, values);
@@ -166,7 +170,7 @@ void QueryPlanner::translate_conflict_clause(const ParseNode& clause, OperationD
   ConflictHandling& conflict = draft.result.conflict.emplace();
   for (const CheckSchema& check : target.table->get_schema().checks) {
     conflict.checks.push_back(
-        target.import_condition(check.condition, draft.result.variable_offset));
+        {check.name, target.import_condition(check.condition, draft.result.variable_offset)});
   }
   if (clause.get_text("action") == "ONCONFLICT_UPDATE") {
     if (!clause["infer"]) {
@@ -280,6 +284,15 @@ void QueryPlanner::translate_returning(const ParseNode& statement) {
 void QueryPlanner::finish_write(OperationDraft draft) {
   push_down_output(draft);
   draft.fetch_columns(output_.values);
+  const TableReference& target = draft.result.target;
+  for (const CheckSchema& check : target.table->get_schema().checks) {
+    if (!state_.context.assumes_utc && query_.kind != StatementKind::kDelete &&
+        depends_on_time_zone(check.condition)) {
+      const ExpressionPointer condition = target.import_condition(check.condition, target.offset);
+      draft.fetch_columns({condition});
+      draft.result.time_zone_checks.push_back({check.name, condition});
+    }
+  }
   query_.write = std::move(draft).build_operation();
 }
 

@@ -316,6 +316,9 @@ void QueryProtocol::prefetch_unstarted_query(char next_message_type) {
   try {
     portal.command_tag = session_.prefetch_query(*portal.statement, portal.parameters, *this);
   } catch (const SqlError& error) {
+    if (error.code == sqlstate::kQueryCanceled) {
+      throw;  // It concerns the whole batch.
+    }
     portal.prefetch_error = error;
     portal.waiting_rows.clear();
     portal.parameters.clear();

@@ -3,8 +3,7 @@
 namespace tessdb::gateway {
 
 void ClusterContext::refresh_schema(SessionTask& task) {
-  const auto snapshot = call_client<SchemaSnapshot>(task, &AsyncClient::get_schema_async);
-  schema.update_tables(snapshot.version, snapshot.tables);
+  schema.update_tables(call_client<SchemaSnapshot>(task, &AsyncClient::get_schema_async));
 }
 
 }  // namespace tessdb::gateway

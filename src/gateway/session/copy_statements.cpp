@@ -1,36 +1,11 @@
 // The members of SqlSession that run COPY.
 
-#include "gateway/protocol/copy_reader.h"
+#include "gateway/session/copy_inserter.h"
 #include "gateway/session/sql_session.h"
 #include "tessdb/limits.h"
 
 namespace tessdb::gateway {
 namespace {
-
-// A batch is a transaction, and other requests wait for its locks and its execution.
-constexpr std::size_t kBatchRowCount = 512;
-constexpr std::size_t kBatchByteCount = kMiB;
-
-// Inserts records until one of the limits is reached.
-std::uint64_t insert_records(const Plan& plan, const ExecutionContext& context, CopyReader& reader,
-                             const FormatContext& format, std::size_t row_limit,
-                             std::size_t byte_limit) {
-  std::vector<Value> values;
-  std::size_t row_count = 0;
-  std::size_t byte_count = 0;
-  return execute_insertions(plan, context, [&] {
-    if (row_count == row_limit || byte_count >= byte_limit ||
-        !reader.read_record(plan.parameter_types, format, values)) {
-      return false;
-    }
-    ++row_count;
-    context.evaluator.set_parameters(values);
-    for (const Value& value : values) {
-      byte_count += value.get_view().get_string_size();
-    }
-    return true;
-  });
-}
 
 // The replacement checks it again; this saves a load that would fail.
 void check_table_is_empty(const SqlTable& table, ClusterContext& cluster, SessionTask& task) {
@@ -74,7 +49,8 @@ std::uint64_t SqlSession::copy_from_client(const Invocation& invocation) {
           invocation, [](RowView /*row*/) {},
           [&](const Plan& plan, const ExecutionContext& context, RowSink /*sink*/) {
             reader.rewind();
-            return insert_records(plan, context, reader, get_format_context(), SIZE_MAX, SIZE_MAX);
+            return CopyInserter(plan, reader, get_format_context())
+                .insert_records(context, SIZE_MAX);
           });
     } catch (const SqlError& error) {
       if (error.code != sqlstate::kProgramLimitExceeded) {
@@ -90,20 +66,20 @@ std::uint64_t SqlSession::copy_from_client(const Invocation& invocation) {
 std::uint64_t SqlSession::load_in_batches(const Invocation& invocation, CopyReader& reader) {
   const SqlTablePointer table = invocation.statement.plan->tables[0];
   const bool is_staged = staged_tables_.has_value();
-  StagedTables& staged_tables = begin_staging("a COPY beyond the limits of a transaction");
+  StagedTables& staged_tables =
+      begin_staging(invocation, "a COPY beyond the limits of a transaction");
   if (!is_staged) {
     check_table_is_empty(*table, cluster_, task_);
     staged_tables.stage_table(*table, true);
     update_plan(invocation.statement);
   }
-  const Plan& plan = *invocation.statement.plan;
+  CopyInserter inserter(*invocation.statement.plan, reader, get_format_context());
   ExpressionEvaluator evaluator(*this, {});
   SqlTransaction batch(cluster_, task_);
   std::uint64_t row_count = 0;
   for (std::uint64_t batch_size = 1; batch_size > 0; row_count += batch_size) {
     staged_tables.run_batch(batch, [&] {
-      batch_size = insert_records(plan, {cluster_, task_, batch, evaluator, true}, reader,
-                                  get_format_context(), kBatchRowCount, kBatchByteCount);
+      batch_size = inserter.insert_records({cluster_, task_, batch, evaluator, true}, 1);
     });
   }
   return row_count;

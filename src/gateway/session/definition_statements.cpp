@@ -52,14 +52,14 @@ std::string SqlSession::execute_truncate(const Invocation& invocation) {
     throw_unsupported(
         "RESTART IDENTITY for several tables or in a transaction of several statements");
   }
-  StagedTables& staged_tables = begin_staging("TRUNCATE");
+  StagedTables& staged_tables = begin_staging(invocation, "TRUNCATE");
   for (const SqlTablePointer& table : tables) {
     staged_tables.stage_table(*table, false);
   }
   return "TRUNCATE TABLE";
 }
 
-StagedTables& SqlSession::begin_staging(std::string_view subject) {
+StagedTables& SqlSession::begin_staging(const Invocation& invocation, std::string_view subject) {
   SqlTransaction& transaction = get_transaction();
   if (!savepoints_.empty() || transaction.has_id() ||
       (!staged_tables_ && !transaction.is_empty())) {
@@ -68,7 +68,8 @@ StagedTables& SqlSession::begin_staging(std::string_view subject) {
         "Make it the first statement of its transaction.");
   }
   if (!staged_tables_) {
-    staged_tables_.emplace(cluster_, task_);
+    // A statement that is a whole transaction takes effect before the client has any answer.
+    staged_tables_.emplace(cluster_, task_, !invocation.ends_transaction);
   }
   staged_tables_->commit_batch(transaction);
   return *staged_tables_;

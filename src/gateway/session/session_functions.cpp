@@ -53,7 +53,6 @@ Value SqlSession::call_session_function(SessionFunction function, ValueView argu
 std::int64_t SqlSession::allocate_sequence_values(const std::string& table,
                                                   const std::string& column, std::size_t count) {
   check_transaction_size(count, 0);
-  get_transaction().record_sequence_use();
   return cluster_.call_client<std::int64_t>(task_, &AsyncClient::allocate_sequence_values_async,
                                             table, column, static_cast<std::uint32_t>(count));
 }

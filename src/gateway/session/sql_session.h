@@ -122,7 +122,7 @@ class SqlSession final : public SessionContext {
   std::string execute_definition(const Invocation& invocation);
   std::string execute_truncate(const Invocation& invocation);
   // Commits the transaction's earlier writes to staged tables. `subject` names the statement.
-  StagedTables& begin_staging(std::string_view subject);
+  StagedTables& begin_staging(const Invocation& invocation, std::string_view subject);
 
   // copy_statements.cpp
   std::string execute_copy(const Invocation& invocation);

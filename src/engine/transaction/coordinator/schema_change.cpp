@@ -9,11 +9,20 @@ Status check_change_rows(ByteView encoded_change, const RowStore& store) {
   if (!change || !std::holds_alternative<ReplaceTables>(*change)) {
     return {};
   }
-  for (const TableReplacement& replacement : std::get<ReplaceTables>(*change).replacements) {
+  const auto& [replacements, unchanged_since] = std::get<ReplaceTables>(*change);
+  for (const TableReplacement& replacement : replacements) {
     const Result<const Table*> table = store.get_catalog().find_table(replacement.table);
-    if (replacement.requires_empty_table && table.is_ok() &&
-        store.find_table((*table)->id)->get_row_count() > 0) {
+    if (!table.is_ok()) {
+      continue;
+    }
+    const TableStore& rows = *store.find_table((*table)->id);
+    if (replacement.requires_empty_table && rows.get_row_count() > 0) {
       return make_error(ErrorCode::kConflict, "table '{}' is not empty", replacement.table);
+    }
+    if (unchanged_since && rows.get_write_schema_version() > *unchanged_since &&
+        rows.get_row_count() > 0) {
+      return make_error(ErrorCode::kConflict, "table '{}' was written concurrently",
+                        replacement.table);
     }
   }
   return {};

@@ -1,0 +1,75 @@
+#include "gateway/session/copy_inserter.h"
+
+#include "engine/program/sequences.h"
+
+namespace tessdb::gateway {
+namespace {
+
+// A batch may be a transaction, and other requests wait for its locks and its execution.
+constexpr std::size_t kBatchRowCount = 512;
+constexpr std::size_t kBatchByteCount = kMiB;
+
+}  // namespace
+
+std::uint64_t CopyInserter::insert_records(const ExecutionContext& context,
+                                           std::size_t batch_limit) {
+  std::size_t index = batch_.size();
+  return execute_insertions(plan_, context, [&] {
+    if (index == batch_.size()) {
+      if (batch_limit-- == 0) {
+        return false;
+      }
+      read_batch();
+      index = 0;
+      context.evaluator.expect_rows(batch_.size());
+    }
+    if (batch_.empty()) {
+      advance_sequences(context);
+      return false;
+    }
+    context.evaluator.set_parameters(batch_[index++]);
+    return true;
+  });
+}
+
+void CopyInserter::read_batch() {
+  batch_.clear();
+  std::size_t byte_count = 0;
+  while (!is_at_end_ && batch_.size() < kBatchRowCount && byte_count < kBatchByteCount) {
+    std::vector<Value> values;
+    is_at_end_ = !reader_.read_record(plan_.parameter_types, format_, values);
+    if (is_at_end_) {
+      return;
+    }
+    for (const Value& value : values) {
+      byte_count += value.get_view().get_string_size();
+    }
+    for (std::size_t index = 0; index < max_values_.size(); ++index) {
+      if (const Value& value = values[plan_.copied_sequences[index].parameter_index];
+          !value.is_null()) {
+        max_values_[index] = std::max(max_values_[index], value.get_int64());
+      }
+    }
+    batch_.push_back(std::move(values));
+  }
+}
+
+// The rows may commit after a cluster recovery, so the advance must be durable first.
+void CopyInserter::advance_sequences(const ExecutionContext& context) {
+  for (std::size_t index = 0; index < max_values_.size(); ++index) {
+    const Program advance = build_sequence_advance(plan_.tables[0]->get_real_name(),
+                                                   plan_.copied_sequences[index].column);
+    const auto result = context.task.wait_for_callback<TransactionResult>([&](auto callback) {
+      context.cluster.client.execute_async(advance, {max_values_[index]},
+                                           {.waits_for_durability = true}, std::move(callback));
+    });
+    if (result.get_code() == ErrorCode::kOutcomeUnknown) {
+      throw SqlError(sqlstate::kCannotConnectNow,
+                     "cannot advance the sequence of column \"{}\": {}",
+                     plan_.copied_sequences[index].column, result.get_status().get_message());
+    }
+    throw_if_error(result.get_status());
+  }
+}
+
+}  // namespace tessdb::gateway

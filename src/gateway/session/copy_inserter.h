@@ -1,0 +1,31 @@
+#pragma once
+
+#include "gateway/executor/plan_executor.h"
+#include "gateway/protocol/copy_reader.h"
+
+namespace tessdb::gateway {
+
+// Inserts the records of one COPY FROM. It reads them in batches, each of which needs one
+// reservation of sequence values. After the last, it advances the sequences past the values in the
+// data. Errors throw SqlError.
+class CopyInserter {
+ public:
+  CopyInserter(const Plan& plan, CopyReader& reader, const FormatContext& format)
+      : plan_(plan), reader_(reader), format_(format), max_values_(plan.copied_sequences.size()) {}
+
+  // Inserts up to `batch_limit` batches, and returns the number of rows.
+  std::uint64_t insert_records(const ExecutionContext& context, std::size_t batch_limit);
+
+ private:
+  void read_batch();
+  void advance_sequences(const ExecutionContext& context);
+
+  const Plan& plan_;
+  CopyReader& reader_;
+  FormatContext format_;
+  ValueRows batch_;
+  std::vector<std::int64_t> max_values_;  // Parallel to Plan::copied_sequences.
+  bool is_at_end_ = false;
+};
+
+}  // namespace tessdb::gateway
