@@ -1,5 +1,6 @@
 """Scenarios that kill, pause or overload processes. Each starts and ends with all of them live."""
 
+import itertools
 import signal
 import statistics
 import time
@@ -69,6 +70,18 @@ def _pause_nodes(trial: Trial, *node_ids: int) -> None:
 
 def pause_node(trial: Trial) -> None:
     _pause_nodes(trial, trial.node_id)
+
+
+def pause_nodes_in_turn(trial: Trial) -> None:
+    """For the hold time, pause one node of the first four groups every 500 ms."""
+    interval_seconds = 0.5
+    nodes_by_index = itertools.chain(*zip(*trial.cluster.groups[:4]))
+    pause_count = round(trial.hold_seconds / interval_seconds)
+    for node_id in itertools.islice(itertools.cycle(nodes_by_index), pause_count):
+        with trial.pause_nodes(node_id, waits_for_rejoin=False):
+            time.sleep(trial.pause_seconds)
+        time.sleep(max(interval_seconds - trial.pause_seconds, 0))
+    trial.wait_for_rejoin()
 
 
 def pause_group(trial: Trial) -> None:
@@ -152,5 +165,5 @@ PROCESS_SCENARIOS: list[Callable[[Trial], None]] = [
     inject_no_fault, kill_node, replace_node, kill_all_but_one_per_group,
     kill_arbitrator_then_node, restart_nodes_in_turn, pause_node, pause_group, pause_rack,
     pause_all_processes, pause_worker_thread, kill_peers_of_paused_node, throttle_node,
-    throttle_nodes_in_turn, overload_cluster,
+    throttle_nodes_in_turn, overload_cluster, pause_nodes_in_turn,
 ]

@@ -15,9 +15,10 @@ std::size_t choose_thread_count(const RunOptions& options) {
   // A local cluster leaves a quarter of the CPUs. Unless the clients need them all, a quarter of
   // those stays idle, so that other programs do not preempt a pinned thread.
   const std::size_t cpu_count = std::max<std::size_t>(list_allowed_cpus().size() / 4, 1);
-  const double needed_count = options.load.rate / kRatePerThread;
-  const std::size_t usable_count = std::clamp<std::size_t>(
-      std::ceil(options.load.rate / kMaxRatePerThread), cpu_count - cpu_count / 4, cpu_count);
+  const double needed_count = options.load.get_peak_rate() / kRatePerThread;
+  const std::size_t usable_count =
+      std::clamp<std::size_t>(std::ceil(options.load.get_peak_rate() / kMaxRatePerThread),
+                              cpu_count - cpu_count / 4, cpu_count);
   return has_many_clients(options) ? std::min<std::size_t>(std::ceil(8 * needed_count), cpu_count)
                                    : std::min<std::size_t>(std::ceil(needed_count), usable_count);
 }

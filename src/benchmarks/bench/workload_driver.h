@@ -124,11 +124,11 @@ class WorkloadDriver : public Driver {
       record_completions();
     }
     if (*verdict == Verdict::kWrongAnswer) {
-      context_.recorder.record_failure_example(
+      context_.recorder.record_failure(
           "wrong_answer", to_string(request) + " returned " + to_string(result.get_status()));
     } else if (*verdict != Verdict::kRightAnswer) {
-      context_.recorder.record_failure_example(to_string(result.get_code()),
-                                               result.get_status().get_message());
+      context_.recorder.record_failure(to_string(result.get_code()),
+                                       result.get_status().get_message());
     } else if (result.is_ok() && result.get_id()) {
       context_.recorder.record_commit_epoch(result.get_epoch());
       if (last_result_time_ >= next_sample_time_) {

@@ -4,9 +4,11 @@
 
 namespace tessdb::bench {
 
-ArrivalSchedule::ArrivalSchedule(TimePoint start_time, double rate, std::uint64_t seed)
+ArrivalSchedule::ArrivalSchedule(TimePoint start_time, double rate, std::uint64_t seed,
+                                 RateChanges changes)
     : start_time_(start_time),
-      mean_gap_nanoseconds_(1e9 / rate),
+      initial_rate_(rate),
+      changes_(std::move(changes)),
       seed_(seed),
       next_time_(draw_successor(start_time)) {}
 
@@ -26,8 +28,10 @@ void ArrivalSchedule::take_arrivals(TimePoint due_time, std::size_t max_count,
 // The gap is a function of the time, which makes that time the whole state of the process.
 TimePoint ArrivalSchedule::draw_successor(TimePoint time) const {
   Random random(seed_ + (time - start_time_).count());
-  return time +
-         std::max(1ns, Duration(std::llrint(random.generate_exponential(mean_gap_nanoseconds_))));
+  const auto next_change = changes_.upper_bound(time - start_time_);
+  const double rate =
+      next_change == changes_.begin() ? initial_rate_ : std::prev(next_change)->second;
+  return time + std::max(1ns, Duration(std::llrint(random.generate_exponential(1e9 / rate))));
 }
 
 }  // namespace tessdb::bench

@@ -1,19 +1,23 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <vector>
 
 #include "common/time.h"
 
 namespace tessdb::bench {
 
+// Arrivals per second, by the time from which each rate applies.
+using RateChanges = std::map<Duration, double>;
+
 // One Poisson process, whose arrivals go to whichever thread asks first. The arrival times depend
 // only on the constructor's arguments. Thread-safe and lock-free, so a stalled thread delays only
 // the arrivals that it has taken.
 class ArrivalSchedule {
  public:
-  // `rate` is in arrivals per second.
-  ArrivalSchedule(TimePoint start_time, double rate, std::uint64_t seed);
+  // `rate` is in arrivals per second. The times of `changes` count from `start_time`.
+  ArrivalSchedule(TimePoint start_time, double rate, std::uint64_t seed, RateChanges changes = {});
 
   // Returns the time of the first arrival that no thread has taken.
   [[nodiscard]] TimePoint get_next_time() const { return next_time_; }
@@ -25,7 +29,8 @@ class ArrivalSchedule {
   [[nodiscard]] TimePoint draw_successor(TimePoint time) const;
 
   const TimePoint start_time_;
-  const double mean_gap_nanoseconds_;
+  const double initial_rate_;
+  const RateChanges changes_;
   const std::uint64_t seed_;
   std::atomic<TimePoint> next_time_;
 };

@@ -23,6 +23,18 @@ void add_load_options(CLI::App& command, LoadOptions& options) {
       ->check(CLI::Range(1.0, 1e8).description(""))
       ->default_str("")
       ->required();
+  command
+      .add_option_function<std::vector<std::pair<double, double>>>(
+          "--rate-change",
+          [&options](const auto& changes) {
+            for (const auto& [seconds, rate] : changes) {
+              options.rate_changes[std::chrono::round<Duration>(seconds * 1s)] = rate;
+            }
+          },
+          "Seconds since the start of the warm-up, and the rate from then on; may be repeated")
+      ->check(CLI::Range(0.0, 4e9).description("").application_index(0))
+      ->check(CLI::Range(1.0, 1e8).description("").application_index(1))
+      ->default_str("");
   add_duration_option(command, "--duration", options.duration, 1s, 0.001, "Measured seconds");
   add_duration_option(command, "--warm-up", options.warm_up, 1s, 0,
                       "Seconds of load before the measurement");

@@ -7,7 +7,6 @@
 #include <ctime>
 #include <future>
 
-#include "benchmarks/load_generator/arrival_schedule.h"
 #include "benchmarks/load_generator/interval_reporter.h"
 #include "common/cpu_affinity.h"
 #include "common/errors.h"
@@ -155,11 +154,19 @@ std::span<const int> choose_cpus(const LoadOptions& options, std::size_t thread_
 
 }  // namespace
 
+double LoadOptions::get_peak_rate() const {
+  double peak_rate = rate;
+  for (const auto& [time, changed_rate] : rate_changes) {
+    peak_rate = std::max(peak_rate, changed_rate);
+  }
+  return peak_rate;
+}
+
 // A batch costs a packet for each worker, so a busy thread can afford fewer batches.
 Duration LoadOptions::get_batch_interval() const {
   constexpr Duration kShortestInterval = 300us;
   constexpr double kBusyThreadRate = 200'000;
-  const double factor = std::clamp(rate / thread_count / kBusyThreadRate, 1.0, 2.0);
+  const double factor = std::clamp(get_peak_rate() / thread_count / kBusyThreadRate, 1.0, 2.0);
   return batch_interval.value_or(std::chrono::round<Duration>(factor * kShortestInterval));
 }
 
@@ -179,7 +186,7 @@ Result<LoadResult> run_open_loop(const LoadOptions& options, std::size_t type_co
   TESSDB_RETURN_IF_ERROR(reporter.open_file(options.interval_path));
 
   Random seeds(options.seed);
-  ArrivalSchedule schedule(start_time, options.rate, seeds.generate_bits());
+  ArrivalSchedule schedule(start_time, options.rate, seeds.generate_bits(), options.rate_changes);
   const auto run_thread = [&](std::size_t thread_index, Random random) {
     set_allowed_cpus(choose_cpus(options, thread_index));
     prctl(PR_SET_TIMERSLACK, 1000UL);  // Nanoseconds. The default delays each batch by 50 us.

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "benchmarks/load_generator/arrival_schedule.h"
 #include "benchmarks/load_generator/random.h"
 #include "benchmarks/load_generator/recorder.h"
 #include "tessdb/status.h"
@@ -16,6 +17,7 @@ namespace tessdb::bench {
 
 struct LoadOptions {
   double rate = 0;                // Transactions per second, over all threads.
+  RateChanges rate_changes{};     // Their times count from the start of the warm-up.
   Duration start_unix_time = 0s;  // Of the warm-up. Zero starts at once.
   Duration duration = 10s;
   Duration warm_up = 1s;
@@ -30,6 +32,7 @@ struct LoadOptions {
   std::string interval_path;  // If not empty, receives one JSON line for each report interval.
   std::vector<int> cpus;      // Those that the database leaves free. Empty allows all.
 
+  [[nodiscard]] double get_peak_rate() const;
   // Returns batch_interval, or else one that suits the rate of a thread.
   [[nodiscard]] Duration get_batch_interval() const;
 };

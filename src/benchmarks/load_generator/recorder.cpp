@@ -57,7 +57,10 @@ void RunStatistics::merge_statistics(const RunStatistics& other) {
   durable_latency.merge_samples(other.durable_latency);
   send_delay.merge_samples(other.send_delay);
   last_completion_time = std::max(last_completion_time, other.last_completion_time);
-  failure_examples.insert(other.failure_examples.begin(), other.failure_examples.end());
+  for (const auto& [kind, summary] : other.failures) {
+    failures.try_emplace(kind, FailureSummary{0, summary.first_message}).first->second.count +=
+        summary.count;
+  }
 }
 
 void IntervalCollector::add_statistics(std::size_t thread_index, TimePoint end_time,
@@ -109,10 +112,12 @@ void Recorder::record_send_delay(TimePoint scheduled_time, TimePoint now) {
   }
 }
 
-void Recorder::record_failure_example(std::string_view kind, std::string_view message) {
-  if (!run_.failure_examples.contains(kind)) {
-    run_.failure_examples.emplace(kind, message);
+void Recorder::record_failure(std::string_view kind, std::string_view message) {
+  auto entry = run_.failures.find(kind);
+  if (entry == run_.failures.end()) {
+    entry = run_.failures.emplace(kind, FailureSummary{0, std::string(message)}).first;
   }
+  ++entry->second.count;
 }
 
 void Recorder::advance_time(TimePoint now) {

@@ -46,6 +46,12 @@ struct Statistics {
   void merge_statistics(const Statistics& other);
 };
 
+// The errors or wrong answers of one kind.
+struct FailureSummary {
+  std::uint64_t count = 0;
+  std::string first_message;
+};
+
 struct RunStatistics {
   std::vector<Statistics> by_type;  // Of the transactions that were scheduled after the warm-up.
   Statistics warm_up;
@@ -53,8 +59,7 @@ struct RunStatistics {
   LatencyHistogram durable_latency;  // From acknowledgement to durability, of sampled commits.
   LatencyHistogram send_delay;       // From the scheduled to the actual start, of sampled arrivals.
   TimePoint last_completion_time;
-  // The first message for each kind of error or wrong answer.
-  std::map<std::string, std::string, std::less<>> failure_examples;
+  std::map<std::string, FailureSummary, std::less<>> failures;  // By kind.
 
   void merge_statistics(const RunStatistics& other);
 };
@@ -100,7 +105,7 @@ class Recorder {
     interval_.commit_epoch = std::max(interval_.commit_epoch, epoch);
   }
   void record_send_delay(TimePoint scheduled_time, TimePoint now);
-  void record_failure_example(std::string_view kind, std::string_view message);
+  void record_failure(std::string_view kind, std::string_view message);
 
   // Passes the current interval to the collector if it has ended.
   void advance_time(TimePoint now);

@@ -75,7 +75,12 @@ Json make_report(const LoadOptions& options, const LoadResult& result,
   }
   report["send_delay_ms"] = describe_latency(run.send_delay);
   report["dropped_count"] = run.dropped.error_count;
-  report["failure_examples"] = run.failure_examples;
+  report["failure_counts"] = Json::object();
+  report["failure_examples"] = Json::object();
+  for (const auto& [kind, summary] : run.failures) {
+    report["failure_counts"][kind] = summary.count;
+    report["failure_examples"][kind] = summary.first_message;
+  }
   report["transactions"] = transactions;
   report["seed"] = options.seed;
   report["thread_count"] = options.thread_count;

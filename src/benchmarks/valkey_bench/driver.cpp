@@ -94,7 +94,7 @@ void ValkeyDriver::receive_replies(Pipeline& pipeline) {
   while (const std::optional<Reply> reply = pipeline.connection.take_next_reply()) {
     const bool is_wait_reply = pipeline.answered_count == pipeline.steps.size();
     if (reply->is_error) {
-      recorder_.record_failure_example("valkey_error", reply->values[0]);
+      recorder_.record_failure("valkey_error", reply->values[0]);
     } else if (!is_wait_reply) {
       SentStep& sent = pipeline.steps[pipeline.answered_count];
       sent.verdict =

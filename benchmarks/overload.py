@@ -1,0 +1,116 @@
+"""Measure what a cluster completes while it is offered several times its capacity.
+
+The capacity is the highest completed rate while the offered rate rises in steps. For each factor,
+one generator then offers half of the capacity, the multiple, and half of the capacity again.
+Prints each trial and then, as one JSON line, the worst value of each figure for each factor.
+"""
+
+import argparse
+import json
+import statistics
+
+import psutil
+
+from benchmarks import common, fault_figures
+from harness.bench import read_intervals, run_workload
+from harness.cluster import Cluster
+from harness.logs import read_view_changes
+from harness.programs import Json
+
+INTERVAL_SECONDS = 0.1
+STEP_SECONDS = 2
+STEP_COUNT = 8
+STEP_FACTOR = 1.12
+NORMAL_SECONDS = 3  # Before and after an overload.
+NORMAL_LATENCY_FACTOR = 2  # A median up to this multiple of the one before the overload is normal.
+
+
+def run_phases(cluster: Cluster, options: argparse.Namespace,
+               phases: list[tuple[float, float]]) -> tuple[Json, list[list[Json]]]:
+    """Offer each (rate, seconds) in turn. Return the report, and the intervals of each phase."""
+    path = cluster.directory / "intervals.jsonl"
+    arguments: list[object] = ["--workload", options.workload, "--warm-up", 0,
+                               "--interval-ms", INTERVAL_SECONDS * 1000, "--interval-file", path]
+    bounds = [0.0]
+    for rate, seconds in phases:
+        arguments += ["--rate-change", bounds[-1], round(rate)]
+        bounds.append(bounds[-1] + seconds)
+    report = run_workload(cluster, phases[0][0], bounds[-1], *arguments, *options.bench_arguments)
+    intervals = read_intervals(path)
+    return report, [[interval for interval in intervals if start < interval["time"] <= end]
+                    for start, end in zip(bounds, bounds[1:])]
+
+
+def compute_rate(intervals: list[Json]) -> int:
+    return round(statistics.fmean(interval["count"] for interval in intervals) / INTERVAL_SECONDS)
+
+
+def compute_median_latency(intervals: list[Json]) -> float:
+    return round(float(statistics.median(each["latency_ms"]["p50"] for each in intervals)), 2)
+
+
+def measure_capacity(cluster: Cluster, options: argparse.Namespace) -> int:
+    rates = [options.rate * STEP_FACTOR ** index for index in range(STEP_COUNT)]
+    _, steps = run_phases(cluster, options, [(rate, STEP_SECONDS) for rate in rates])
+    for rate, intervals in zip(rates, steps):
+        print(f"offered {rate:.0f} tx/s: completed {compute_rate(intervals)}, "
+              f"p50 {compute_median_latency(intervals)} ms")
+    return max(map(compute_rate, steps))
+
+
+def run_trial(cluster: Cluster, options: argparse.Namespace, capacity: int, factor: float) -> Json:
+    cluster.wait_until_healthy()
+    view_count = len(read_view_changes(cluster))
+    psutil.cpu_times_percent()
+    normal_phase = (capacity / 2, NORMAL_SECONDS)
+    report, (before, during, after) = run_phases(
+        cluster, options, [normal_phase, (capacity * factor, options.duration), normal_phase])
+    views = [event.text for event in read_view_changes(cluster)[view_count:]]
+    normal_latency = NORMAL_LATENCY_FACTOR * compute_median_latency(before)
+    slow_indexes = [index for index, interval in enumerate(after, start=1)
+                    if interval["error_count"] or interval["latency_ms"]["p50"] > normal_latency]
+    overloaded_count = report["failure_counts"].get("overloaded", 0)
+    figures = {
+        "completed_rate": compute_rate(during),
+        "overloaded_count": overloaded_count,
+        "unknown_count": report["unknown_count"],
+        "unsent_count": report["dropped_count"],
+        "other_error_count": (report["error_count"] - overloaded_count - report["unknown_count"]
+                              - report["dropped_count"]),
+        "durable_lag_ms": report.get("durable_latency_ms", {}).get("max", 0),
+        "suspension_count": sum("suspended node" in text for text in views),
+        "time_to_normal_ms": round(max(slow_indexes, default=0) * INTERVAL_SECONDS * 1000),
+        "cpu_steal_percent": psutil.cpu_times_percent().steal}
+    print(f"{factor} x {capacity} tx/s: {figures['completed_rate'] / capacity:.0%} completed;",
+          ", ".join(f"{key} {value}" for key, value in figures.items()))
+    return {"figures": figures, "views": views, "intervals": before + during + after,
+            "report": report}
+
+
+def parse_options() -> argparse.Namespace:
+    parser = common.create_parser("benchmark_overload.sh", __doc__)
+    common.add_cluster_options(parser)
+    parser.set_defaults(workload="charging")
+    parser.add_argument("--rate", type=int, default=400_000 * min(common.CORE_COUNT, 32) // 32,
+                        help="first rate of the search for the capacity, which may be twice that")
+    parser.add_argument("--capacity", type=int, help="transactions per second; skips the search")
+    parser.add_argument("--factor", type=float, nargs="+", default=[2, 4],
+                        help="offered multiples of the capacity")
+    parser.add_argument("--duration", type=int, default=10, help="seconds of each overload")
+    parser.add_argument("--trials", type=int, default=3, help="trials of each factor")
+    return parser.parse_args()
+
+
+def main() -> None:
+    options = parse_options()
+    with common.open_loaded_cluster(options) as cluster:
+        capacity = options.capacity or measure_capacity(cluster, options)
+        trials = {factor: [run_trial(cluster, options, capacity, factor)
+                           for _ in range(options.trials)] for factor in options.factor}
+        worst = {factor: fault_figures.find_worst_figures(each) for factor, each in trials.items()}
+        common.write_results(options, {"capacity": capacity, "worst": worst, "trials": trials})
+    print(json.dumps(worst))
+
+
+if __name__ == "__main__":
+    common.run_main(main)
