@@ -159,6 +159,9 @@ Verdict ChargingDriver::check_error(const Request& request, const TransactionRes
     return Verdict::kError;
   } else if (verdict == Verdict::kError && request.has_session()) {
     generator_.add_idle_session(request.session);
+    if (request.type == kEndSession) {
+      generator_.record_retained_session();
+    }
   }
   return verdict;
 }

@@ -32,6 +32,8 @@ Request RequestGenerator::draw_request(TimePoint scheduled_time, Random& random)
     missing_session_count_ -= 2;
     request.type = kStartSession;
   } else if (request.has_session() && idle_sessions_.empty()) {
+    missing_session_count_ -=
+        (request.type != kStartSession ? 1 : 0) + (request.type == kEndSession ? 1 : 0);
     request.type = kStartSession;
   }
   request.requested_units = static_cast<std::int32_t>(random.generate_between(1, kMaxUnitCount));

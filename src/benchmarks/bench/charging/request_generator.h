@@ -20,6 +20,8 @@ class RequestGenerator {
   void add_idle_session(const Session& session) { idle_sessions_.push_back(session); }
   // Replaces one later end_session with start_session, so that the number of sessions is steady.
   void record_lost_session() { ++missing_session_count_; }
+  // An end_session that failed makes up for a lost session.
+  void record_retained_session() { --missing_session_count_; }
 
  private:
   Session take_idle_session(Random& random);
@@ -29,7 +31,7 @@ class RequestGenerator {
   ZipfDistribution ranks_;
   std::vector<Session> idle_sessions_;
   std::size_t next_session_index_ = 0;
-  std::uint64_t missing_session_count_ = 0;
+  std::int64_t missing_session_count_ = 0;
   // Does not depend on the seed, so that equally seeded runs insert distinct rows.
   Random key_random_{static_cast<std::uint64_t>(generate_unique_number())};
 };

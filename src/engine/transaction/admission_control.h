@@ -1,0 +1,110 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "common/overload_detector.h"
+#include "protocol/actor.h"
+#include "protocol/view.h"
+
+namespace tessdb {
+
+// A transaction that holds no lock and waits to send a step or a handoff to `target`. Its
+// destruction removes it from the queue.
+struct AdmissionWaiter
+    : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  PartitionId home;
+  PartitionId target;
+  std::uint64_t transaction_number = 0;
+  TimePoint start_time;
+};
+
+// Bounds the steps and handoffs that one worker has outstanding at each other worker. The excess
+// waits here, where it holds no lock and no epoch, and delays nothing that other workers run.
+//
+// A window is a constant plus the number of answers in the last target delay. By Little's law it
+// is never full while answers take less than that delay, and otherwise keeps the other worker busy
+// with a backlog of that length. The constant makes the senders converge on equal shares.
+class AdmissionControl {
+  struct Window;
+
+ public:
+  // Counts toward a window until it is answered or destroyed. The default value counts nowhere.
+  class Permit {
+   public:
+    Permit() = default;
+
+   private:
+    friend class AdmissionControl;
+
+    struct Release {
+      void operator()(Window* window) const { --window->outstanding_count; }
+    };
+
+    explicit Permit(Window& window) : window_(&window) { ++window.outstanding_count; }
+
+    std::unique_ptr<Window, Release> window_;
+  };
+
+  // `context` must outlive this object, and this object its permits.
+  explicit AdmissionControl(const ActorContext& context) : context_(context) {}
+
+  // Precedes all other calls. Waiters follow their target to its new primary.
+  void install_view(const View& view);
+
+  // Returns true if a new transaction may send to `partition` without waiting.
+  [[nodiscard]] bool is_open(PartitionId partition) const {
+    const Window& window = *window_by_partition_[partition.value];
+    return window.waiters.empty() && has_capacity(window);
+  }
+  // Succeeds even if the window is full.
+  Permit acquire_permit(PartitionId partition) {
+    return Permit(*window_by_partition_[partition.value]);
+  }
+  void record_answer(Permit permit, TimePoint send_time, TimePoint now);
+
+  void add_waiter(AdmissionWaiter& waiter);
+  // Removes each waiter whose window has capacity, and calls resume(waiter, is_admitted). That
+  // either acquires a permit for the waiter's target or refuses the transaction.
+  template <typename Resume>
+  void resume_waiters(TimePoint now, Resume&& resume) {
+    if (!std::exchange(may_have_waiters_, false)) [[likely]] {
+      return;
+    }
+    for (auto& [endpoint, window] : windows_) {
+      while (!window.waiters.empty() && has_capacity(window)) {
+        const AdmissionWaiter& waiter = window.waiters.front();
+        window.waiters.pop_front();
+        resume(waiter, !window.overload.should_refuse(now - waiter.start_time, now));
+      }
+      may_have_waiters_ |= !window.waiters.empty();
+    }
+  }
+
+ private:
+  using WaiterList =
+      boost::intrusive::list<AdmissionWaiter, boost::intrusive::constant_time_size<false>>;
+
+  struct Window {
+    std::uint32_t outstanding_count = 0;
+    double recent_answer_count = 0;  // As of `last_answer_time`, so a pause does not lower it.
+    TimePoint last_answer_time;
+    Duration shortest_round_trip = Duration::max();
+    WaiterList waiters;
+    OverloadDetector overload;
+  };
+
+  [[nodiscard]] bool has_capacity(const Window& window) const {
+    return window.outstanding_count < min_window_size_ + window.recent_answer_count;
+  }
+
+  const ActorContext& context_;
+  std::map<Endpoint, Window> windows_;  // Never erased, because permits point into it.
+  std::vector<Window*> window_by_partition_;
+  std::uint32_t min_window_size_ = 1;
+  bool may_have_waiters_ = false;
+};
+
+}  // namespace tessdb
