@@ -97,6 +97,10 @@ class Transport {
   // Returns the longest delay of paced frames that applies to a recently used link.
   [[nodiscard]] virtual Duration get_pacing_delay() const { return 0ns; }
 
+  // While it is paused, the frames of clients stay in their connections. They cost nothing there,
+  // and the clients' send windows see them.
+  virtual void set_client_input_paused(bool /*is_paused*/) {}
+
   // Closes the connections to `peer` and discards queued frames, without a link failure report. The
   // next frame reconnects, which avoids TCP's retransmission backoff after a network partition.
   virtual void close_link(Endpoint peer) = 0;

@@ -62,6 +62,11 @@ class Simulation {
   // Sets the time between a thread's becoming runnable and its running, which determines batching.
   void set_wake_latency(DurationRange latency) { environment_.wake_latency = latency; }
 
+  // Applies to the workers of the host's current and later processes.
+  void set_service_time(NodeId host, const ServiceTime& service_time) {
+    environment_.service_times[host] = service_time;
+  }
+
   [[nodiscard]] bool is_running(NodeId host) const { return running_processes_.contains(host); }
   // The next three functions require a running host.
   [[nodiscard]] Incarnation get_incarnation(NodeId host) const;

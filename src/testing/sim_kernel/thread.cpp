@@ -8,6 +8,7 @@ namespace tessdb::sim {
 namespace {
 
 constexpr Duration kDeferredFlushDelay = 10ms;
+constexpr std::size_t kClientReadBytes = 32 * kKiB;  // As in a server's ReadScheduler.
 constexpr std::size_t kFiberStackBytes = 512 * kKiB;
 
 }  // namespace
@@ -51,7 +52,7 @@ void Thread::destroy_actor() {
   inbox_.clear();
 }
 
-// Iterations take no simulated time, so only a pause can use CPU time.
+// Service times are not reported, so only a pause can use CPU time.
 std::optional<ThreadProgress> Thread::get_progress() const {
   const TimePoint now = environment_.scheduler.get_time();
   if (now < paused_until_ && pause_kind_ == PauseKind::kStopped) {
@@ -139,8 +140,47 @@ void Thread::run_if_due() {
   environment_.running_thread = nullptr;
 }
 
+Duration Thread::select_events() {
+  const auto entry = environment_.service_times.find(endpoint_.node);
+  const bool is_worker = endpoint_.lane >= kFirstWorkerLane && endpoint_.lane < kFirstDiskLane;
+  const ServiceTime service_time =
+      is_worker && entry != environment_.service_times.end() ? entry->second : ServiceTime();
+  std::size_t client_bytes = 0;
+  const auto can_read_client = [&] {
+    return !is_client_input_paused_ && (service_time.is_zero() || client_bytes < kClientReadBytes);
+  };
+  Duration duration{};
+  const auto select_event = [&](SocketEvent& event) {
+    client_bytes += event.peer.is_client() ? event.frames.size() : 0;
+    duration += service_time.per_packet + service_time.per_byte * std::ssize(event.frames);
+    for (ByteView remainder = event.frames; consume_frame(remainder);) {
+      duration += service_time.per_frame;
+    }
+    current_events_.push_back(std::move(event));
+  };
+
+  for (; !postponed_client_events_.empty() && can_read_client();
+       postponed_client_events_.pop_front()) {
+    select_event(postponed_client_events_.front());
+  }
+  for (SocketEvent& event : inbox_) {
+    if (event.peer.is_client() && !can_read_client()) {
+      postponed_client_events_.push_back(std::move(event));
+    } else {
+      select_event(event);
+    }
+  }
+  inbox_.clear();
+  return duration;
+}
+
 void Thread::run_iteration() {
-  current_events_.swap(inbox_);
+  if (const Duration duration = current_events_.empty() ? select_events() : Duration();
+      duration > Duration()) {
+    blocked_until_ = environment_.scheduler.get_time() + duration;
+    schedule_run(blocked_until_);
+    return;
+  }
   for (const SocketEvent& event : current_events_) {
     handle_event(event);
   }
@@ -151,7 +191,9 @@ void Thread::run_iteration() {
   current_events_.clear();
   const TimePoint now = environment_.scheduler.get_time();
   const TimePoint flush_time = flush_queues(now);
-  const TimePoint next_time = inbox_.empty() ? std::min(poll_time, flush_time) : now;
+  const bool has_input =
+      !inbox_.empty() || (!postponed_client_events_.empty() && !is_client_input_paused_);
+  const TimePoint next_time = has_input ? now : std::min(poll_time, flush_time);
   if (next_time != kNever) {
     schedule_run(std::max(next_time, now) +
                  environment_.random.draw_duration(environment_.wake_latency));

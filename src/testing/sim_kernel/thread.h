@@ -23,12 +23,22 @@ enum class PauseKind : std::uint8_t {
   kComputing,    // It uses CPU time in one long iteration.
 };
 
+// The CPU time of one iteration of a worker, by its input.
+struct ServiceTime {
+  [[nodiscard]] bool is_zero() const { return per_packet + per_frame + per_byte == Duration(); }
+
+  Duration per_packet{};
+  Duration per_frame{};
+  Duration per_byte{};
+};
+
 // What all threads of a simulation share.
 struct ThreadEnvironment {
   Scheduler& scheduler;
   Network& network;
   Random& random;
   DurationRange wake_latency = kDefaultWakeLatency;
+  std::map<NodeId, ServiceTime> service_times;  // The other hosts are infinitely fast.
   std::list<FrameObserver> observers;
   Thread* running_thread = nullptr;
 };
@@ -70,6 +80,7 @@ class Thread final : public Transport, public SocketOwner {
   Buffer& get_send_buffer(Endpoint receiver, Urgency urgency) override;
   [[nodiscard]] std::size_t get_queued_bytes(Endpoint receiver) const override;
   void close_link(Endpoint peer) override;
+  void set_client_input_paused(bool is_paused) override { is_client_input_paused_ = is_paused; }
 
   [[nodiscard]] Endpoint get_endpoint() const override { return endpoint_; }
   [[nodiscard]] Incarnation get_incarnation() const override { return process_.incarnation; }
@@ -85,6 +96,8 @@ class Thread final : public Transport, public SocketOwner {
   void schedule_run(TimePoint time);
   void run_if_due();
   void run_iteration();
+  // Moves the input of one iteration to `current_events_`, and returns its service time.
+  Duration select_events();
   void handle_event(const SocketEvent& event);
   // Sends the queues that are due at `time`. Returns the earliest flush time of the others.
   TimePoint flush_queues(TimePoint time);
@@ -108,7 +121,9 @@ class Thread final : public Transport, public SocketOwner {
   boost::context::fiber scheduler_fiber_;
 
   std::vector<SocketEvent> inbox_;
-  std::vector<SocketEvent> current_events_;
+  std::deque<SocketEvent> postponed_client_events_;
+  bool is_client_input_paused_ = false;
+  std::vector<SocketEvent> current_events_;  // They are handled at the end of their service time.
   boost::unordered_flat_map<Endpoint, SendQueue> send_queues_;
   std::vector<Endpoint> pending_receivers_;
 };
