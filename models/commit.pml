@@ -7,6 +7,9 @@
  * network is a set that only grows, so messages are delayed, reordered and duplicated without
  * limit. Every step changes the state, so each run ends, and must end without a lock.
  *
+ * The items of a status request are separate messages: ASK for a prepare, and OVERDUE_DECISION. An
+ * unknown step only abandons an attempt, which may happen at any time.
+ *
  * variant WITHOUT_REPLY_RULE_FOR_VOTES: a participant votes before its prepare is replicated.
  * variant WITHOUT_REPLY_RULE_FOR_DECISIONS: the home announces a commit before it is replicated.
  * variant WITHOUT_REPLY_RULE_FOR_ACKNOWLEDGEMENTS: the home forgets a decision too early.
@@ -16,7 +19,8 @@
  * variant WITHOUT_POSITIONS_IN_DECISIONS: a decision also commits a duplicate prepare.
  * variant WITHOUT_SPARING_RUNNING_ATTEMPTS: the home answers "abort" for any undecided attempt.
  * variant WITHOUT_WAITING_FOR_THE_HOME: a participant aborts after a timeout.
- * variant WITHOUT_RESOLUTION_REQUESTS: a participant never asks, so a lock outlives a takeover.
+ * variant WITHOUT_PREPARE_CHECK_FOR_STATUS: a prepared participant acknowledges an overdue decision.
+ * variant WITHOUT_STATUS_REQUESTS: a participant never asks, so a lock outlives a takeover.
  */
 
 #define OLD 0
@@ -34,6 +38,8 @@
 #define ACKNOWLEDGE(attempt) (1 << (15 + (attempt)))
 #define REPLY_COMMITTED (1 << 18)
 #define REPLY_ABORTED (1 << 19)
+/* It follows the reply rule, so it can arrive whenever the commit can. */
+#define OVERDUE_DECISION(position) COMMIT(position)
 
 mtype = { undecided, committed, aborted };
 
@@ -100,6 +106,12 @@ int network;
 #define is_named(position) true
 #else
 #define is_named(position) (prepared_position[self] == position)
+#endif
+
+#ifdef WITHOUT_PREPARE_CHECK_FOR_STATUS
+#define is_resolved(attempt) true
+#else
+#define is_resolved(attempt) (prepared_attempt != attempt)
 #endif
 
 #define decided_attempt (decided_position[self] == NONE -> NONE : attempt_of[decided_position[self]])
@@ -212,6 +224,14 @@ inline receive_commit(position) {
   }
 }
 
+inline repeat_acknowledgement(position) {
+  d_step {
+    is_sent(OVERDUE_DECISION(position)) && is_resolved(attempt_of[position]) &&
+        is_new(participant_queue[self], ACKNOWLEDGE(attempt_of[position])) ->
+    ACKNOWLEDGEMENT_QUEUE = ACKNOWLEDGEMENT_QUEUE | ACKNOWLEDGE(attempt_of[position])
+  }
+}
+
 proctype ParticipantReplica(byte self) {
 end_backup:
   self <= participant_primary;
@@ -223,10 +243,13 @@ end_primary:
   :: receive_commit(0)
   :: receive_commit(1)
   :: receive_commit(2)
+  :: repeat_acknowledgement(0)
+  :: repeat_acknowledgement(1)
+  :: repeat_acknowledgement(2)
   :: d_step {
        prepared_position[self] != NONE && may_abort -> prepared_position[self] = NONE
      }
-#ifndef WITHOUT_RESOLUTION_REQUESTS
+#ifndef WITHOUT_STATUS_REQUESTS
   :: d_step {
        prepared_position[self] != NONE && !is_sent(ASK(prepared_attempt)) ->
        network = network | ASK(prepared_attempt)

@@ -13,6 +13,7 @@
  * variant WITHOUT_CLOSING_AT_THE_ABORT: a late handoff runs after the home was told "abort".
  * variant WITHOUT_TERMS_IN_HANDOFFS: a new primary runs what its predecessor has closed.
  * variant WITHOUT_EFFECTS_IN_THE_LOG: only the decider's memory holds the home's write.
+ * variant WITHOUT_PREPARE_CHECK_FOR_STATUS: a status request makes a prepared home acknowledge.
  * variant WITHOUT_OUTCOME_IN_THE_RESOLUTION: the home answers but logs no outcome.
  */
 
@@ -30,6 +31,7 @@
 #define ACKNOWLEDGE(attempt) (1 << (10 + (attempt)))
 #define REPLY_COMMITTED (1 << 12)
 #define REPLY_ABORTED (1 << 13)
+#define OVERDUE_DECISION(attempt) (COMMIT(attempt) | EMPTY_COMMIT(attempt)) /* As in commit.pml. */
 
 mtype = { undecided, committed, aborted };
 
@@ -106,6 +108,20 @@ inline receive_commit(attempt) {
   }
 }
 
+#ifdef WITHOUT_PREPARE_CHECK_FOR_STATUS
+#define is_resolved(attempt) true
+#else
+#define is_resolved(attempt) (prepared_attempt[self] != attempt)
+#endif
+
+inline repeat_acknowledgement(attempt) {
+  d_step {
+    is_sent(OVERDUE_DECISION(attempt)) && is_resolved(attempt) &&
+        is_new(home_queue[self], ACKNOWLEDGE(attempt)) ->
+    home_queue[self] = home_queue[self] | ACKNOWLEDGE(attempt)
+  }
+}
+
 proctype HomeReplica(byte self) {
 end_backup:
   self <= home_primary;
@@ -115,6 +131,8 @@ end_primary:
   :: self != home_primary -> break /* A deposed primary may crash. */
   :: receive_commit(0)
   :: receive_commit(1)
+  :: repeat_acknowledgement(0)
+  :: repeat_acknowledgement(1)
   :: d_step {
        prepared_attempt[self] != NONE && is_sent(ABORT(prepared_attempt[self])) ->
        prepared_attempt[self] = NONE

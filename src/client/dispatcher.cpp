@@ -149,7 +149,7 @@ Request& Dispatcher::release_slot(Slot& slot) {
 
 Request& Dispatcher::release_answered_slot(Slot& slot) {
   if (slot.last_refusal) [[unlikely]] {
-    retries_.release_partition(slot.partition);
+    retries_.release_after_answer(slot.partition);
   }
   return release_slot(slot);
 }
@@ -205,8 +205,7 @@ void Dispatcher::send_request(Slot& slot) {
     return;
   }
   if (!link->window.is_open()) [[unlikely]] {
-    blocked_sends_[link].push_back(
-        {get_request_id(slot), context_.now + (slot.deadline - context_.now) / 2});
+    blocked_sends_[link].push_back({get_request_id(slot), context_.now});
     return;
   }
   slot.state = State::kSent;
@@ -396,12 +395,17 @@ void Dispatcher::resume_blocked_sends() {
       if (slot == nullptr || slot->route.link != link) {
         continue;
       }
-      if (context_.now < queue.front().shed_time || may_have_executed(*slot)) {
+      // Sending it in the second half of its timeout would probably be wasted work.
+      const Duration delay = context_.now - queue.front().start_time;
+      const bool is_refused = (slot->route.link->overload.should_refuse(delay, context_.now) &&
+                               slot->request->target.admission < Admission::kUnlimited) ||
+                              delay >= slot->deadline - context_.now;
+      if (!is_refused || may_have_executed(*slot)) {
         send_request(*slot);
       } else {
         fail_request(*slot, make_error(ErrorCode::kOverloaded,
-                                       "the request waited for node {} for half of its timeout",
-                                       link->endpoint.node));
+                                       "node {} has a backlog; the request waited for {} ms",
+                                       link->endpoint.node, delay / 1ms));
       }
     }
   }

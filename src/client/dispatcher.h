@@ -65,7 +65,7 @@ class Dispatcher {
   // A request that waits for the send window of its link.
   struct BlockedSend {
     RequestId id = 0;
-    TimePoint shed_time;  // Sending it later would probably be wasted work.
+    TimePoint start_time;
   };
 
   template <typename Reply, typename Query>

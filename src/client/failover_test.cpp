@@ -323,6 +323,20 @@ TEST_F(FailoverTest, CancellationDistinguishesSentWrites) {
   EXPECT_EQ(epoch_wait.value().get_code(), kCancelled);
 }
 
+TEST_F(FailoverTest, OneAcceptedRetryDoesNotReleaseTheWholeQueue) {
+  for (int index = 0; index < 1000; ++index) {
+    start(debit_);
+  }
+  run_for(1ms);
+  for (const Send& send : take_messages<ExecuteRequest>()) {
+    refuse(send, RefusalReason::kNotServing);
+  }
+  run_for(2ms);
+  commit(take_messages<ExecuteRequest>().at(0));
+  run_for(2ms);
+  EXPECT_NEAR(take_messages<ExecuteRequest>().size(), 18, 2);
+}
+
 TEST_F(FailoverTest, ProbesARefusingPartitionInsteadOfResendingEveryWrite) {
   constexpr std::size_t kWriteCount = 1000;
   for (std::size_t index = 0; index < kWriteCount; ++index) {

@@ -2,11 +2,15 @@
 
 namespace tessdb {
 
-void RetryQueue::release_partition(PartitionId partition) {
-  if (const auto entry = suspended_.extract(partition)) {
-    for (const Retry& retry : entry.mapped()) {
-      retries_.push(retry);
-    }
+void RetryQueue::release_after_answer(PartitionId partition) {
+  const auto entry = suspended_.find(partition);
+  if (entry == suspended_.end()) {
+    return;
+  }
+  std::deque<Retry>& queue = entry->second;
+  for (std::size_t count = 0; count < kReleasesPerAnswer && !queue.empty(); ++count) {
+    retries_.emplace(TimePoint::min(), queue.front().second);
+    queue.pop_front();
   }
 }
 

@@ -93,7 +93,7 @@ void Router::send_ping(WorkerLink& link) {
 
 void Router::handle_pong(Endpoint sender) {
   if (WorkerLink* link = find_link(sender)) {
-    link->window.record_pong(context_.now);
+    link->window.record_pong(context_.now, context_.transport.get_pacing_delay());
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "client/send_window.h"
 #include "client/view_tracker.h"
+#include "common/overload_detector.h"
 
 namespace tessdb {
 
@@ -22,6 +23,7 @@ struct WorkerLink {
   std::uint32_t connection_number = 0;
   std::uint32_t unanswered_count = 0;
   SendWindow window{};
+  OverloadDetector overload{};  // Of the requests that wait for `window`.
   TimePoint silence_start{};
   TimePoint probe_time = kNever;  // Of the Ping that tests a silent link.
   std::size_t queued_bytes = 0;   // At the last check.

@@ -9,7 +9,7 @@ void SendWindow::record_ping(TimePoint now) {
   pinged_count_ = sent_count_;
 }
 
-void SendWindow::record_pong(TimePoint now) {
+void SendWindow::record_pong(TimePoint now, Duration pacing_delay) {
   if (pings_.empty()) {
     return;
   }
@@ -18,8 +18,9 @@ void SendWindow::record_pong(TimePoint now) {
   const Duration round_trip = now - ping.time;
   // The bound keeps a connection that opens during an overload from taking the backlog for
   // distance.
-  shortest_round_trip_ = std::min({shortest_round_trip_, round_trip, kTargetDelay});
-  const Duration target = shortest_round_trip_ + kTargetDelay;
+  constexpr Duration kMaxShortestRoundTrip = 200ms;
+  shortest_round_trip_ = std::min({shortest_round_trip_, round_trip, kMaxShortestRoundTrip});
+  const Duration target = shortest_round_trip_ + 2 * pacing_delay + kTargetDelay;
   const std::int64_t size =
       round_trip > target
           ? std::min<std::int64_t>(size_, (sent_count_ - read_count_) * target / round_trip)

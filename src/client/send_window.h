@@ -18,7 +18,7 @@ class SendWindow {
   static constexpr std::uint32_t kPingsPerWindow = 8;
   static constexpr std::uint32_t kMinSize = 32;
   static constexpr std::uint32_t kMaxSize = 2048;
-  static constexpr Duration kTargetDelay = 200ms;  // Exceeds the pacing of a Ping and its Pong.
+  static constexpr Duration kTargetDelay = 50ms;
 
   [[nodiscard]] bool is_open() const { return sent_count_ - read_count_ < size_ || pings_.empty(); }
   [[nodiscard]] bool has_unanswered_ping() const { return !pings_.empty(); }
@@ -28,8 +28,8 @@ class SendWindow {
     return ++sent_count_ - pinged_count_ >= size_ / kPingsPerWindow;
   }
   void record_ping(TimePoint now);
-  // Ignores a Pong without a Ping.
-  void record_pong(TimePoint now);
+  // Ignores a Pong without a Ping. Each of the two may have waited for `pacing_delay`.
+  void record_pong(TimePoint now, Duration pacing_delay = {});
 
  private:
   struct SentPing {

@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kDelayPeriod = 500ms;
 constexpr int kMinGrowingPeriodCount = 4;
 constexpr Duration kMinOverloadDelay = 500ms;
-constexpr Duration kMaxServiceGap = 100ms;  // A longer one is a pause, which does not count.
+constexpr Duration kMaxServiceGap = 100ms;   // A longer one is a pause, which does not count.
 constexpr Duration kOverloadLinger = 500ms;  // From the last refusal to the end of an overload.
 
 }  // namespace

@@ -1,10 +1,15 @@
 #include "io/epoll_event_loop.h"
 
+#include <thread>
+
 namespace tessdb {
 namespace {
 
 // Bounds the duration of an iteration, and so the delay of heartbeats and acknowledgements.
 constexpr Duration kHandshakeBudget = 250us;
+// Paused clients stay ready, so a thread without other input sleeps for this long instead of
+// waiting.
+constexpr Duration kPausedInputSleep = 100us;
 
 }  // namespace
 
@@ -69,9 +74,9 @@ void EpollEventLoop::run_once(Actor& actor, Duration max_wait) {
   iteration_count_.add();
   const TimePoint end_time = read_clock();
   busy_nanoseconds_.add((end_time - start_time).count());
+  pacer_.record_iteration(is_worker_ ? start_time : end_time, end_time);
   if (is_worker_) {
     polling_nanoseconds_.set(idle_strategy_.get_polling_time().count());
-    pacer_.record_iteration(start_time, end_time);
     flush_interval_.set(pacer_.get_interval() / 1us);
   }
 }
@@ -88,6 +93,9 @@ void EpollEventLoop::send_remaining_frames(Duration timeout) {
 }
 
 std::span<const epoll_event> EpollEventLoop::wait_for_events(Duration max_wait) {
+  if (std::exchange(had_only_paused_input_, false)) {
+    std::this_thread::sleep_for(kPausedInputSleep);
+  }
   if (max_wait <= 0ns) {
     return context_.poller.wait_for_events(0ns);
   }
@@ -110,7 +118,9 @@ void EpollEventLoop::read_ready_links(std::span<const epoll_event> events) {
                                            connection->get_link()->endpoint.is_client());
     }
   }
-  postponed_read_count_.add(read_scheduler_.start_reads(context_.batch, context_.arena));
+  const std::size_t postponed_count = read_scheduler_.start_reads(context_.batch, context_.arena);
+  postponed_read_count_.add(postponed_count);
+  had_only_paused_input_ = postponed_count == events.size();
   context_.batch.submit();
 }
 

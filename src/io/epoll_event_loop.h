@@ -40,6 +40,9 @@ class EpollEventLoop final : public EventLoop {
     return links_.get_queued_bytes(receiver);
   }
   [[nodiscard]] Duration get_pacing_delay() const override { return pacer_.get_longest_interval(); }
+  void set_client_input_paused(bool is_paused) override {
+    read_scheduler_.set_clients_paused(is_paused);
+  }
   void close_link(Endpoint peer) override { links_.close_link(peer); }
 
   void set_address(NodeId node, const std::string& host, std::uint16_t port) override {
@@ -70,6 +73,7 @@ class EpollEventLoop final : public EventLoop {
   ReadScheduler read_scheduler_;
   IdleStrategy idle_strategy_;
   bool is_worker_;
+  bool had_only_paused_input_ = false;  // In the last iteration.
   std::vector<Mailbox::Batch> local_batches_;
   TimePoint actor_deadline_;
   Metric& iteration_count_;

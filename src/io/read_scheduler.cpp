@@ -47,6 +47,9 @@ std::size_t ReadScheduler::start_reads(SocketBatch& batch, InputArena& arena) {
 // Reading a little from every client instead would shrink each batch of replies as clients are
 // added.
 std::span<Connection*> ReadScheduler::select_clients() {
+  if (are_clients_paused_) {
+    return {};
+  }
   if (count_within_target(clients_) == clients_.size()) {
     return clients_;
   }

@@ -22,6 +22,8 @@ class ReadScheduler {
     (is_client ? clients_ : nodes_).push_back(&connection);
   }
 
+  void set_clients_paused(bool are_paused) { are_clients_paused_ = are_paused; }
+
   // Starts the reads and forgets the added connections. Returns the number of clients that must
   // wait for a later iteration; the one that has waited longest is read first.
   std::size_t start_reads(SocketBatch& batch, InputArena& arena);
@@ -32,6 +34,7 @@ class ReadScheduler {
   std::vector<Connection*> nodes_;
   std::vector<Connection*> clients_;
   std::uint64_t client_read_count_ = 0;
+  bool are_clients_paused_ = false;
 };
 
 }  // namespace tessdb

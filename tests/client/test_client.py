@@ -10,7 +10,7 @@ from harness.programs import BUILD_DIRECTORY, run_program
 # executes the largest transactions for longer than the default timeouts.
 LONG_TIMEOUTS = {f"membership.{name}_timeout": "60s"
                  for name in ("min_suspicion", "exclusion", "slow_node")}
-LONG_TIMEOUTS |= {"transaction.attempt_timeout": "10s", "durability.max_durable_lag": "60s"}
+LONG_TIMEOUTS |= {"durability.max_durable_lag": "60s"}
 
 
 def run_cluster_tests(cluster, test_filter):

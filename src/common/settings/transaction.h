@@ -1,6 +1,9 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <string_view>
+#include <utility>
 
 #include "common/buffer.h"
 #include "common/time.h"
@@ -24,9 +27,9 @@ struct TransactionSettings {
 
   std::uint32_t deferred_commit_threshold = 8;
   Duration retry_backoff = 200us;
-  Duration resolve_interval = 5ms;
   Duration stall_timeout = 10ms;
-  Duration attempt_timeout = 250ms;
+  Duration target_queue_delay = 40ms;
+  std::uint32_t min_admitted_steps = 256;
 
   std::uint32_t max_scan_count = 16;
   std::size_t scan_page_bytes = 128 * kKiB;
@@ -35,6 +38,12 @@ struct TransactionSettings {
   Duration scan_idle_timeout = 60s;
 
   Duration row_expiry_interval = 1s;
+
+  // Keys that release 0.2.0 accepted, each with what replaces it.
+  static constexpr std::array<std::pair<std::string_view, std::string_view>, 2> kRemovedKeys = {{
+      {"attempt_timeout", "a slow attempt is not restarted"},
+      {"resolve_interval", "it is half of stall_timeout"},
+  }};
 
   // Calls visit(key, field, description) for each setting.
   template <typename Visitor>
@@ -64,13 +73,13 @@ struct TransactionSettings {
           "Unacknowledged decisions of a home from which a commit waits to share a packet");
     visit("retry_backoff", retry_backoff,
           "First delay before a transaction that lost a lock conflict runs again");
-    visit("resolve_interval", resolve_interval,
-          "Interval at which a participant asks the home about an overdue or blocking prepare");
     visit("stall_timeout", stall_timeout,
           "Wait for a vote after which an attempt that blocks others releases its locks");
+    visit("target_queue_delay", target_queue_delay,
+          "Backlog of a worker above which new transactions that need it wait at their homes");
     visit(
-        "attempt_timeout", attempt_timeout,
-        "Wait for a vote after which any attempt restarts; both timeouts double when they expire");
+        "min_admitted_steps", min_admitted_steps,
+        "Steps and handoffs that all workers together may send to one worker beyond that backlog");
     visit("max_scan_count", max_scan_count, "Open snapshot scans of a partition");
     visit("scan_page_bytes", scan_page_bytes, "Rows examined for one page of a scan or digest");
     visit("scan_bytes_per_second", scan_bytes_per_second, "Rate limit of all scans of a partition");

@@ -7,6 +7,9 @@ namespace {
 
 // In a larger cluster, the windows would be too small for random bursts.
 constexpr std::uint32_t kMaxWindowDivisor = 64;
+// The total may have this share of the backlog that the windows allow. It is limited first, because
+// a transaction that waits for a window executes twice.
+constexpr double kTotalWindowShare = 0.5;
 // A vote under the reply rule takes two round trips, and may wait for one more to be replicated.
 constexpr int kRoundTripsPerAnswer = 3;
 // Keeps a first answer during an overload from being taken for distance.
@@ -32,6 +35,7 @@ void AdmissionControl::install_view(const View& view) {
             ? Endpoint()
             : get_partition_endpoint(topology, partition, view.get_primary(partition));
     window_by_partition_.push_back(&windows_[primary]);
+    window_by_partition_.back()->total_outstanding_count = &total_outstanding_count_;
   }
 
   WaiterList waiters;
@@ -47,6 +51,22 @@ void AdmissionControl::install_view(const View& view) {
   }
 }
 
+bool AdmissionControl::accepts_requests(TimePoint now) const {
+  const TransactionSettings& settings = context_.config.transaction;
+  double free_count = kTotalWindowShare * settings.min_admitted_steps;
+  if (total_outstanding_count_ < free_count) [[likely]] {
+    return true;
+  }
+  for (const auto& [endpoint, window] : windows_) {
+    if (now - window.last_answer_time < window.target_delay) {
+      const double queue_share = 1.0 * settings.target_queue_delay / window.target_delay;
+      free_count += window.recent_answer_count * (1 - (1 - kTotalWindowShare) * queue_share) -
+                    window.outstanding_count;
+    }
+  }
+  return free_count > 0;
+}
+
 void AdmissionControl::record_answer(Permit permit, TimePoint send_time, TimePoint now) {
   if (!permit.window_) {
     return;
@@ -55,11 +75,11 @@ void AdmissionControl::record_answer(Permit permit, TimePoint send_time, TimePoi
   window.shortest_round_trip =
       std::min({window.shortest_round_trip, now - send_time, kMaxShortestRoundTrip});
   if (now != window.last_answer_time) {
-    const Duration target_delay = context_.config.transaction.target_queue_delay +
-                                  kRoundTripsPerAnswer * window.shortest_round_trip +
-                                  context_.transport.get_pacing_delay();
+    window.target_delay = context_.config.transaction.target_queue_delay +
+                          kRoundTripsPerAnswer * window.shortest_round_trip +
+                          context_.transport.get_pacing_delay();
     const Duration elapsed = now - std::exchange(window.last_answer_time, now);
-    window.recent_answer_count *= std::max(1 - 1.0 * elapsed / target_delay, 0.0);
+    window.recent_answer_count *= std::max(1 - 1.0 * elapsed / window.target_delay, 0.0);
   }
   ++window.recent_answer_count;
 }

@@ -21,11 +21,12 @@ struct AdmissionWaiter
   TimePoint start_time;
 };
 
-// Bounds the steps and handoffs that one worker has outstanding at each other worker. The excess
-// waits here, where it holds no lock and no epoch, and delays nothing that other workers run.
+// Bounds the steps and handoffs that one worker has outstanding, in all and at each other worker.
+// While the total is at its limit, new requests stay in their connections. While only one worker is
+// slow, the transactions that need it wait here. Neither holds a lock or an epoch.
 //
 // A window is a constant plus the number of answers in the last target delay. By Little's law it
-// is never full while answers take less than that delay, and otherwise keeps the other worker busy
+// is never full while answers take less than that delay, and otherwise keeps the other workers busy
 // with a backlog of that length. The constant makes the senders converge on equal shares.
 class AdmissionControl {
   struct Window;
@@ -40,10 +41,16 @@ class AdmissionControl {
     friend class AdmissionControl;
 
     struct Release {
-      void operator()(Window* window) const { --window->outstanding_count; }
+      void operator()(Window* window) const {
+        --window->outstanding_count;
+        --*window->total_outstanding_count;
+      }
     };
 
-    explicit Permit(Window& window) : window_(&window) { ++window.outstanding_count; }
+    explicit Permit(Window& window) : window_(&window) {
+      ++window.outstanding_count;
+      ++*window.total_outstanding_count;
+    }
 
     std::unique_ptr<Window, Release> window_;
   };
@@ -54,6 +61,9 @@ class AdmissionControl {
   // Precedes all other calls. Waiters follow their target to its new primary.
   void install_view(const View& view);
 
+  // Returns false while the worker should read no further request. A stalled worker does not count,
+  // so it never stops the transactions that do not need it.
+  [[nodiscard]] bool accepts_requests(TimePoint now) const;
   // Returns true if a new transaction may send to `partition` without waiting.
   [[nodiscard]] bool is_open(PartitionId partition) const {
     const Window& window = *window_by_partition_[partition.value];
@@ -88,10 +98,12 @@ class AdmissionControl {
       boost::intrusive::list<AdmissionWaiter, boost::intrusive::constant_time_size<false>>;
 
   struct Window {
+    std::uint32_t* total_outstanding_count = nullptr;
     std::uint32_t outstanding_count = 0;
     double recent_answer_count = 0;  // As of `last_answer_time`, so a pause does not lower it.
     TimePoint last_answer_time;
     Duration shortest_round_trip = Duration::max();
+    Duration target_delay{};
     WaiterList waiters;
     OverloadDetector overload;
   };
@@ -104,6 +116,7 @@ class AdmissionControl {
   std::map<Endpoint, Window> windows_;  // Never erased, because permits point into it.
   std::vector<Window*> window_by_partition_;
   std::uint32_t min_window_size_ = 1;
+  std::uint32_t total_outstanding_count_ = 0;
   bool may_have_waiters_ = false;
 };
 

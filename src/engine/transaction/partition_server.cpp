@@ -7,6 +7,22 @@
 
 namespace tessdb {
 
+void decline_message(WorkerEnvironment& environment, const Message& message) {
+  Transport& transport = environment.context.transport;
+  dispatch_message<StepRequest>(message,
+                                [&](const StepRequest& step) { decline_step(environment, step); });
+  dispatch_message<Handoff>(message, [&](const Handoff& handoff) {
+    if (!handoff.steps.empty()) {
+      const SentStep& initiator = handoff.steps.front();
+      transport.send(initiator.receiver,
+                     DiscardNotice{initiator.partition, handoff.vote.id.attempt.home});
+    }
+  });
+  dispatch_message<CommitStatusRequest>(message, [&](const CommitStatusRequest& request) {
+    transport.send(request.sender_endpoint, DiscardNotice{request.sender, request.partition});
+  });
+}
+
 PartitionServer::PartitionServer(WorkerEnvironment& environment, PartitionId partition,
                                  PartitionState& state, PrimaryLog& log)
     : primary_(environment, partition, state, log) {
@@ -58,23 +74,29 @@ bool PartitionServer::handle_request(const Requester& requester, const Message& 
 }
 
 void PartitionServer::handle_notification(const Message& message) {
-  // Senders repeat steps and resolution requests, which must not fill a stalled primary's queue.
+  // Requests must not fill the queue of a stalled primary.
   const bool is_backlogged =
       primary_.replies.get_queued_bytes() >= 2 * primary_.environment.settings.pending_reply_bytes;
-  dispatch_message<StepRequest>(message, [&](const auto& step) {
-    is_backlogged ? decline_step(primary_.environment, step) : participant_.handle_step(step);
-  });
-  dispatch_message<ResolutionRequest>(message, [&](const auto& request) {
-    if (!is_backlogged) {
-      coordinator_.handle_resolution_request(request);
-    }
-  });
+  if (is_backlogged) [[unlikely]] {
+    decline_message(primary_.environment, message);
+  } else {
+    dispatch_message<StepRequest>(message,
+                                  [&](const auto& step) { participant_.handle_step(step); });
+    dispatch_message<Handoff>(message, [&](const Handoff& handoff) {
+      handoff.vote.id.attempt.term > primary_.log.get_term()
+          ? decline_message(primary_.environment, message)
+          : coordinator_.handle_handoff(handoff);
+    });
+    dispatch_message<ResolutionRequest>(
+        message, [&](const auto& request) { coordinator_.handle_resolution_request(request); });
+    dispatch_message<CommitStatusRequest>(
+        message, [&](const auto& request) { answer_status_request(request); });
+  }
   dispatch_message<Vote>(message, [&](const auto& vote) { coordinator_.handle_vote(vote); });
-  dispatch_message<Handoff>(message, [&](const auto& handoff) {
-    if (!is_backlogged) {
-      coordinator_.handle_handoff(handoff);
-    }
-  });
+  dispatch_message<CommitStatusReply>(
+      message, [&](const auto& reply) { status_poller_.handle_reply(reply); });
+  dispatch_message<DiscardNotice>(
+      message, [&](const auto& notice) { status_poller_.handle_message_loss(notice.sender); });
   dispatch_message<Resolution>(message,
                                [&](const auto& resolution) { handle_resolution(resolution); });
   dispatch_message<CommitAcknowledgement>(message, [&](const auto& acknowledgement) {
@@ -89,10 +111,37 @@ void PartitionServer::handle_notification(const Message& message) {
   resume_woken_waiters();
 }
 
+void PartitionServer::answer_status_request(const CommitStatusRequest& request) {
+  if (request.sender.value >= primary_.environment.topology.get_partition_count()) {
+    return;
+  }
+  CommitStatusReply reply{request.sender, primary_.id, request.send_time};
+  std::ranges::copy_if(
+      request.steps, std::back_inserter(reply.unknown_steps),
+      [&](const PendingStep& step) { return !primary_.waiters.is_waiting(step.id.attempt); });
+  for (const OverduePrepare& prepare : request.prepares) {
+    coordinator_.handle_overdue_prepare(prepare, request.sender);
+  }
+  for (const AttemptId& attempt : request.decisions) {
+    if (primary_.state.get_prepare_table().get_prepares(attempt).empty()) {
+      participant_.acknowledge_decision(attempt);
+    }
+  }
+  if (request.count_items() == 0) {
+    primary_.replies.queue_direct_message(request.sender_endpoint, reply);
+  } else {
+    primary_.replies.queue_message(request.sender_endpoint, reply);
+  }
+}
+
+void PartitionServer::handle_link_failure(Endpoint peer) {
+  coordinator_.handle_route_change(peer);
+  status_poller_.handle_link_failure(peer.node);
+}
+
 void PartitionServer::handle_view_change() {
   coordinator_.handle_route_change(std::nullopt);
-  decisions_.handle_view_change();
-  prepare_monitor_.handle_view_change();
+  status_poller_.handle_view_change();
   resolve_from_seals();
   seal_holder_.handle_view_change();
   seal_extender_.handle_view_change();
@@ -111,8 +160,8 @@ void PartitionServer::refuse_all(RefusalReason reason, const Status& status) {
 TimePoint PartitionServer::poll() {
   primary_.replies.release_confirmed_messages();
   answer_hint_requests();
-  const TimePoint wake_time = std::min(
-      {row_expirer_.poll(), poll_coordinator(), prepare_monitor_.poll(), decisions_.poll()});
+  const TimePoint wake_time =
+      std::min({row_expirer_.poll(), poll_coordinator(), status_poller_.poll(), decisions_.poll()});
   epoch_logger_.close_epochs(decisions_);
   answer_catalog_requests();
   return std::min(

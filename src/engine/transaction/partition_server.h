@@ -7,10 +7,14 @@
 #include "engine/transaction/maintenance/seal_extender.h"
 #include "engine/transaction/maintenance/seal_holder.h"
 #include "engine/transaction/participant/participant.h"
-#include "engine/transaction/participant/prepare_monitor.h"
 #include "engine/transaction/request_batch.h"
+#include "engine/transaction/status_poller.h"
 
 namespace tessdb {
+
+// Tells the sender of a StepRequest, Handoff or CommitStatusRequest that this worker does not
+// handle it.
+void decline_message(WorkerEnvironment& environment, const Message& message);
 
 // Everything that a worker does as the primary of one partition. None of it outlives the role: a
 // successor rebuilds what it needs from the partition's state.
@@ -29,7 +33,11 @@ class PartitionServer {
 
   void handle_view_change();
   void handle_epoch_update() { epoch_logger_.advance_to_announced_epoch(); }
-  void handle_link_failure(Endpoint peer) { coordinator_.handle_route_change(peer); }
+  void handle_link_failure(Endpoint peer);
+  // See AdmissionControl::resume_waiters.
+  void handle_admission(std::uint64_t transaction_number, bool is_admitted) {
+    coordinator_.handle_admission(transaction_number, is_admitted);
+  }
   // Refuses every waiting request: with `reason` if it has not executed, else with kInterrupted.
   void refuse_all(RefusalReason reason, const Status& status);
 
@@ -37,7 +45,7 @@ class PartitionServer {
   TimePoint poll();
 
   [[nodiscard]] Duration get_oldest_prepare_age() const {
-    return prepare_monitor_.get_oldest_prepare_age();
+    return status_poller_.get_oldest_prepare_age();
   }
   [[nodiscard]] const ScanService& get_scans() const { return scans_; }
   [[nodiscard]] std::size_t get_running_transaction_count() const {
@@ -46,6 +54,7 @@ class PartitionServer {
 
  private:
   void handle_resolution(const Resolution& resolution);
+  void answer_status_request(const CommitStatusRequest& request);
   void resolve_from_seals();
   void answer_hint_requests();
   void start_schema_change(const Requester& requester, const SchemaChangeRequest& request,
@@ -61,7 +70,7 @@ class PartitionServer {
   HandoffRegistry handoffs_{primary_};
   Coordinator coordinator_{{primary_, outcomes_, decisions_, handoffs_}};
   Participant participant_{primary_};
-  PrepareMonitor prepare_monitor_{primary_};
+  StatusPoller status_poller_{primary_, coordinator_, decisions_};
   RequestBatch batch_{primary_, outcomes_, coordinator_};
   ScanService scans_{primary_, outcomes_};
   DigestService digests_{primary_};

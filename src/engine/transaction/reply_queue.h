@@ -47,6 +47,12 @@ class ReplyQueue {
     }
   }
 
+  // Like queue_message, but the primary sends it itself, behind its earlier frames to `receiver`.
+  template <typename M>
+  void queue_direct_message(Endpoint receiver, const M& message) {
+    add_entry({log_.request_barrier(), receiver, environment_.now}, message);
+  }
+
   void release_confirmed_messages();
   // Refuses each request whose reply is queued, with kInterrupted. Other messages stay.
   void interrupt_requests(const Status& status);

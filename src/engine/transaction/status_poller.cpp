@@ -24,7 +24,7 @@ StatusPoller::StatusPoller(PrimaryPartition& primary, Coordinator& coordinator,
   handle_view_change();  // Whatever was sent to the previous primary is lost.
 }
 
-void StatusPoller::handle_reply(const StatusReply& reply) {
+void StatusPoller::handle_reply(const CommitStatusReply& reply) {
   for (const PendingStep& step : reply.unknown_steps) {
     coordinator_.handle_unknown_step(step);
   }
@@ -111,17 +111,17 @@ void StatusPoller::check_items() {
   coordinator_.visit_pending_steps(
       environment_.now - min_age,
       [&](PartitionId partition, const PendingStep& step, TimePoint send_time) {
-        if (StatusRequest* request = find_request(partition, send_time, min_age, false)) {
+        if (CommitStatusRequest* request = find_request(partition, send_time, min_age, false)) {
           request->steps.push_back(step);
         }
       });
   // Only memory depends on an acknowledgement: a participant that holds locks asks by itself.
-  decisions_.visit_deliveries(
-      [&](PartitionId partition, const AttemptId& attempt, TimePoint send_time) {
-        if (StatusRequest* request = find_request(partition, send_time, kMaxStatusDelay, false)) {
-          request->decisions.push_back(attempt);
-        }
-      });
+  decisions_.visit_deliveries([&](PartitionId partition, const AttemptId& attempt,
+                                  TimePoint send_time) {
+    if (CommitStatusRequest* request = find_request(partition, send_time, kMaxStatusDelay, false)) {
+      request->decisions.push_back(attempt);
+    }
+  });
   for (auto& [partition, draft] : drafts_) {
     send_request(partition, draft);
   }
@@ -143,7 +143,7 @@ void StatusPoller::check_prepares(Duration min_age) {
         environment_.now - mark.time >= min_age / 2 && primary_.waiters.is_blocking(attempt);
     // The request of another participant does not stay behind the handoff.
     const bool may_overtake = find_initiator(attempt).value_or(primary_.id) != primary_.id;
-    if (StatusRequest* request =
+    if (CommitStatusRequest* request =
             find_request(attempt.home, mark.time, may_overtake ? kMaxStatusDelay : min_age,
                          is_blocking || mark.time <= peers_[attempt.home.value].loss_time)) {
       request->prepares.push_back({attempt, is_blocking});
@@ -153,8 +153,8 @@ void StatusPoller::check_prepares(Duration min_age) {
   std::erase_if(marks_, [](const LogMark& mark) { return !mark.has_prepares; });
 }
 
-StatusRequest* StatusPoller::find_request(PartitionId partition, TimePoint start_time,
-                                          Duration min_age, bool is_urgent) {
+CommitStatusRequest* StatusPoller::find_request(PartitionId partition, TimePoint start_time,
+                                                Duration min_age, bool is_urgent) {
   const Duration age = environment_.now - start_time;
   if (!is_urgent && age < min_age) [[likely]] {
     return nullptr;
@@ -181,7 +181,7 @@ bool StatusPoller::can_send_request(PartitionId partition) const {
 
 void StatusPoller::send_request(PartitionId partition, Draft& draft) {
   Peer& peer = peers_[partition.value];
-  StatusRequest& request = draft.request;
+  CommitStatusRequest& request = draft.request;
   // The reply may be lost or only late, so a repetition has no list. Otherwise the two kinds of
   // request take turns.
   if (peer.first_unanswered_time != kNever || (draft.needs_flush && !peer.was_request_empty)) {
@@ -212,10 +212,9 @@ void StatusPoller::schedule_early_check() {
 
 // A failover leaves prepares that block the resent requests, so checks are frequent after a view.
 Duration StatusPoller::get_check_interval() const {
-  return std::max(
-      std::min(environment_.now - environment_.view_time,
-               environment_.add_pacing_delay(environment_.settings.stall_timeout) / 2),
-      kMinCheckInterval);
+  return std::max(std::min(environment_.now - environment_.view_time,
+                           environment_.add_pacing_delay(environment_.settings.stall_timeout) / 2),
+                  kMinCheckInterval);
 }
 
 }  // namespace tessdb

@@ -8,8 +8,8 @@
 namespace tessdb {
 
 // Recovers from the lost messages of one primary. It asks each other partition about the steps,
-// prepares and decisions that are overdue, with at most one StatusRequest outstanding, so a slow
-// partition gets fewer requests and not more.
+// prepares and decisions that are overdue, with at most one CommitStatusRequest outstanding, so a
+// slow partition gets fewer requests and not more.
 //
 // Age alone makes nothing overdue. An old item causes a request with empty lists, and is overdue if
 // it outlasts the reply, which has waited in the same queues.
@@ -18,7 +18,7 @@ class StatusPoller {
   StatusPoller(PrimaryPartition& primary, Coordinator& coordinator,
                const DecisionService& decisions);
 
-  void handle_reply(const StatusReply& reply);
+  void handle_reply(const CommitStatusReply& reply);
   // Makes the prepares and decisions that concern `partition` overdue.
   void handle_message_loss(PartitionId partition);
   // These report a loss for each partition whose term has changed, or that `node` replicates.
@@ -56,7 +56,7 @@ class StatusPoller {
 
   // What one check has found for one partition.
   struct Draft {
-    StatusRequest request;
+    CommitStatusRequest request;
     bool needs_flush = false;
   };
 
@@ -65,8 +65,8 @@ class StatusPoller {
   void check_prepares(Duration min_age);
   // Returns the request that must list an item which has waited for `partition` since `start_time`,
   // or nullptr unless it is overdue. Unless it is urgent, that takes at least `min_age`.
-  StatusRequest* find_request(PartitionId partition, TimePoint start_time, Duration min_age,
-                              bool is_urgent);
+  CommitStatusRequest* find_request(PartitionId partition, TimePoint start_time, Duration min_age,
+                                    bool is_urgent);
   [[nodiscard]] bool can_send_request(PartitionId partition) const;
   void send_request(PartitionId partition, Draft& draft);
   void schedule_early_check();
@@ -76,7 +76,7 @@ class StatusPoller {
   WorkerEnvironment& environment_;
   Coordinator& coordinator_;
   const DecisionService& decisions_;
-  std::vector<Peer> peers_;  // Indexed by PartitionId.
+  std::vector<Peer> peers_;    // Indexed by PartitionId.
   bool has_new_loss_ = false;  // Of any peer, since the last check.
   std::vector<LogMark> marks_;
   std::map<PartitionId, Draft> drafts_;  // Empty between checks.

@@ -132,18 +132,59 @@ struct CommitAcknowledgement {
   PartitionId participant;
 };
 
-enum class LockContention : std::uint8_t {
-  kNone,
-  kNew,  // Another transaction has begun to need a lock. The vote may not have been sent yet.
-  kPersistent,  // It needs a lock that was taken at least resolve_interval ago.
-};
-
-// Participant to home. The answer is a Resolution, unless the attempt is still running.
+// Participant to home, once: another transaction has begun to need a lock of `attempt`. The answer
+// is a Resolution, unless the attempt is running or may still start.
 struct ResolutionRequest {
   static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 4);
   AttemptId attempt;
   PartitionId participant;
-  LockContention contention = LockContention::kNone;
+};
+
+struct PendingStep {
+  PrepareId id;
+  StepKind kind{};
+};
+
+struct OverduePrepare {
+  AttemptId attempt;
+  bool is_blocking = false;  // Another transaction needs one of its locks.
+};
+
+// From the primary of `sender`: what it has long expected from `partition`. The receiver repeats
+// its resolutions and acknowledgements, and then answers under the reply rule.
+//
+// A request with empty lists and its reply take the direct links, behind the steps and the votes of
+// reads. Any other one and its reply are relayed like handoffs, votes and decisions.
+struct CommitStatusRequest {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 8);
+
+  [[nodiscard]] std::size_t count_items() const {
+    return steps.size() + prepares.size() + decisions.size();
+  }
+
+  PartitionId partition;
+  PartitionId sender;
+  Endpoint sender_endpoint;
+  Duration send_time{};  // On the sender's clock.
+  std::vector<PendingStep> steps;
+  std::vector<OverduePrepare> prepares;
+  std::vector<AttemptId> decisions;
+};
+
+struct CommitStatusReply {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 9);
+  PartitionId partition;
+  PartitionId sender;
+  Duration request_time{};                 // CommitStatusRequest::send_time.
+  std::vector<PendingStep> unknown_steps;  // No further vote follows for these.
+};
+
+// A worker has discarded a Handoff or CommitStatusRequest for `sender`, because it is not that
+// partition's primary in the expected term, or is backlogged.
+struct DiscardNotice {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 10);
+  PartitionId partition;
+  PartitionId sender;
 };
 
 // Primary to another replica, which answers once the digest of the record at `lsn` is complete.

@@ -33,6 +33,12 @@ TransactionMetrics::TransactionMetrics(MetricRegistry& registry)
       resent_writes(registry.get_counter("resent_writes_total",
                                          "Writes that were answered from the outcome table")),
       lock_waits(registry.get_counter("lock_waits_total", "Waits for a prepared transaction")),
+      admission_waits(registry.get_counter(
+          "admission_waits_total",
+          "Attempts that waited at their home because another worker had a backlog")),
+      status_requests(registry.get_counter(
+          "status_requests_total",
+          "Requests to other partitions about overdue steps, prepares and decisions")),
       retries(registry.get_counter("attempt_retries_total",
                                    "Multi-partition attempts that were abandoned and run again")),
       forwarded_requests(registry.get_counter("forwarded_requests_total",

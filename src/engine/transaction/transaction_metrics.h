@@ -32,6 +32,8 @@ class TransactionMetrics {
   Metric& handoffs;
   Metric& resent_writes;
   Metric& lock_waits;
+  Metric& admission_waits;
+  Metric& status_requests;
   Metric& retries;
   Metric& forwarded_requests;
 

@@ -119,9 +119,14 @@ TimePoint TransactionService::poll(TimePoint now) {
   environment_->now = now;
   TimePoint wake_time = manage_memory() ? now : kNever;
   wake_time = std::min(wake_time, forwarder_->poll());
+  environment_->admission.resume_waiters(now, [&](const AdmissionWaiter& waiter, bool is_admitted) {
+    find_replica(waiter.home)->server->handle_admission(waiter.transaction_number, is_admitted);
+  });
   window_->execute_batches(batches_);
   visit_servers([&](PartitionServer& server) { wake_time = std::min(wake_time, server.poll()); });
   environment_->programs.release_programs();
+  environment_->context.transport.set_client_input_paused(
+      !environment_->admission.accepts_requests(now));
   wake_time = std::min(wake_time, update_indexes());
   if (now >= next_gauge_time_) {
     next_gauge_time_ = now + kGaugeInterval;
@@ -330,8 +335,7 @@ void TransactionService::refuse_malformed_request(const Message& message,
 void TransactionService::handle_notification(const Message& message) {
   Replica* replica = find_replica(Decoder(message.payload).read<PartitionId>());
   if (replica == nullptr) {
-    dispatch_message<StepRequest>(
-        message, [&](const StepRequest& step) { decline_step(*environment_, step); });
+    decline_message(*environment_, message);
     return;
   }
   dispatch_message<ReplicaDigestRequest>(message, [&](const ReplicaDigestRequest& request) {
@@ -350,8 +354,7 @@ void TransactionService::handle_notification(const Message& message) {
         message.type == StepRequest::kType || message.type == Handoff::kType ? 1 : 0;
     replica->server->handle_notification(message);
   } else {
-    dispatch_message<StepRequest>(
-        message, [&](const StepRequest& step) { decline_step(*environment_, step); });
+    decline_message(*environment_, message);
   }
 }
 
@@ -393,6 +396,7 @@ void TransactionService::install_view(const View& view) {
   environment_->stored_partition_count = std::max<std::uint32_t>(own_count, 1);
   environment_->memory_limit_bytes = (node_bytes != 0 ? node_bytes : INT64_MAX / 2) /
                                      std::max<std::size_t>(partitions.size(), 1) * own_count;
+  environment_->admission.install_view(view);
   forwarder_->handle_view_change();
   visit_servers(std::mem_fn(&PartitionServer::handle_view_change));
 }

@@ -242,6 +242,45 @@ TEST_F(TwoPhaseCommitTest, RetriesAfterAParticipantFailsOverOrAVoteIsLost) {
   EXPECT_THAT(read_balances(), ElementsAre(40, 100, 160, 100));
 }
 
+TEST_F(TwoPhaseCommitTest, SlowParticipantRestartsNoAttempt) {
+  should_hold = [&](const SentFrame& frame) { return frame.receiver == get_primary({2}).endpoint; };
+  const RequestId transfer = send_program(make_transfer(ids[0], ids[2], 30));
+  run_for(3s);
+  release_held_frames();
+  EXPECT_EQ(find_code(transfer), ErrorCode::kOk);
+  EXPECT_EQ(sum_counter("attempt_retries_total"), 0);
+}
+
+TEST_F(TwoPhaseCommitTest, StepThatWaitsForALockIsNotTakenForLost) {
+  hold_messages<Resolution>();
+  send_program(make_transfer(ids[1], ids[2], 10));
+  const RequestId waiting = send_program(make_transfer(ids[0], ids[2], 30));
+  run_for(1s);
+  release_held_frames();
+  EXPECT_EQ(find_code(waiting), ErrorCode::kOk);
+  EXPECT_EQ(sum_counter("attempt_retries_total"), 0);
+}
+
+TEST_F(TwoPhaseCommitTest, RecoversFromTheSilentLossOfAnyMessageAndOfItsStatus) {
+  std::int64_t commit_count = 0;
+  for (const MessageType type :
+       {StepRequest::kType, Vote::kType, Resolution::kType, CommitAcknowledgement::kType}) {
+    for (const MessageType status_type : {CommitStatusRequest::kType, CommitStatusReply::kType}) {
+      should_hold = [&](const SentFrame& frame) {
+        return frame.type == type || frame.type == status_type;
+      };
+      const RequestId transfer = send_program(make_transfer(ids[0], ids[2], 1));
+      run_for(300ms);
+      drop_held_frames();
+      run_for(600ms);
+      EXPECT_THAT(get_values(transfer), ElementsAre(100 - ++commit_count));
+      EXPECT_EQ(count_prepares(), 0);
+      EXPECT_TRUE(get_state({0}).get_decisions().empty());
+    }
+  }
+  EXPECT_EQ(read_balances()[2], 100 + commit_count);
+}
+
 TEST_F(TwoPhaseCommitTest, DuplicatePrepareAfterCommitAborts) {
   hold_messages<StepRequest>();
   send_program(make_transfer(ids[0], ids[2], 30));

@@ -4,6 +4,7 @@
 #include <random>
 #include <span>
 
+#include "engine/transaction/admission_control.h"
 #include "engine/transaction/coordinator/access_batch.h"
 #include "engine/transaction/coordinator/committed_versions.h"
 #include "engine/transaction/maintenance/key_sampler.h"
@@ -82,6 +83,7 @@ struct WorkerEnvironment {
   TimePoint now;        // Of the current call into the service.
   View view;            // Its number is 0 before the first InstallView.
   TimePoint view_time;  // At which `view` was installed.
+  AdmissionControl admission{context};
   CommittedVersions committed_versions;
   EpochUpdate epochs;
   std::uint64_t memory_limit_bytes = 0;      // This worker's share of the node's limit.

@@ -73,7 +73,7 @@ void trace_frame(const FrameEvent& event) {
       StreamProbe, StreamAck, FetchRequest, FetchResponse, Heartbeat, ChosenView, ProvisionalView,
       WatermarkConfirmation, VoteRequest, ViewVote, WorkerHeartbeat, WorkerSuspicions, WorkerFence,
       EpochAnnouncement, EpochReport, StepRequest, Vote, Resolution, CommitAcknowledgement,
-      ResolutionRequest>(event);
+      ResolutionRequest, Handoff, CommitStatusRequest, CommitStatusReply, DiscardNotice>(event);
   spdlog::trace("<- {} {}", format_endpoint(event.sender), text);
 }
 

@@ -7,12 +7,18 @@
 
 namespace tessdb {
 
+void Attempt::add_pending_vote() {
+  ++pending_vote_count_;
+  send_time_ = primary_.environment.now;
+}
+
 void Attempt::send_step(StepRequest request) {
-  const WorkerEnvironment& environment = primary_.environment;
+  WorkerEnvironment& environment = primary_.environment;
   request.id = {id_, static_cast<std::uint32_t>(steps_.size())};
   request.coordinator = environment.context.self;
   Step step{request.partition, request.kind, environment.get_primary_endpoint(request.partition),
-            environment.get_term(request.partition)};
+            environment.get_term(request.partition),
+            environment.admission.acquire_permit(request.partition)};
   if (!environment.is_offline(step.partition)) [[likely]] {
     environment.context.transport.send(step.receiver, request);
   }
@@ -21,7 +27,7 @@ void Attempt::send_step(StepRequest request) {
     append_frame(step.validation_frame, request);
   }
   has_locking_steps_ |= takes_locks(step.kind);
-  ++pending_vote_count_;
+  add_pending_vote();
   steps_.push_back(std::move(step));
 }
 
@@ -29,7 +35,7 @@ void Attempt::expect_vote(const SentStep& step) {
   steps_.push_back({step.partition, StepKind::kPrepare, step.receiver,
                     primary_.environment.get_term(step.partition)});
   has_locking_steps_ = true;
-  ++pending_vote_count_;
+  add_pending_vote();
 }
 
 void Attempt::require_read_confirmations(std::size_t step_count) {
@@ -37,7 +43,7 @@ void Attempt::require_read_confirmations(std::size_t step_count) {
     if (step.kind == StepKind::kRead && step.confirmed_fingerprint != step.fingerprint) {
       step.kind = StepKind::kProbe;
       step.is_pending = true;
-      ++pending_vote_count_;
+      add_pending_vote();
     }
   }
 }
@@ -49,7 +55,7 @@ void Attempt::send_validations() {
       step.receiver = primary_.environment.get_primary_endpoint(step.partition);
       step.term = primary_.environment.get_term(step.partition);
       step.is_pending = true;
-      ++pending_vote_count_;
+      add_pending_vote();
       primary_.environment.context.transport.get_send_buffer(step.receiver, Urgency::kPaced)
           .append(step.validation_frame.get_view());
     }
@@ -86,6 +92,10 @@ bool Attempt::record_vote(const Vote& vote) {
   }
   step->is_pending = false;
   --pending_vote_count_;
+  if (vote.kind != VoteKind::kRetry) {
+    primary_.environment.admission.record_answer(std::move(step->permit), send_time_,
+                                                 primary_.environment.now);
+  }
   has_changed_reads_ |= step->kind == StepKind::kValidate && step->fingerprint != vote.fingerprint;
   step->fingerprint = vote.fingerprint;
   if (vote.kind == VoteKind::kUnchanged) {
@@ -110,6 +120,19 @@ bool Attempt::record_vote(const Vote& vote) {
                                   kMaxResultsSize)};
   }
   return true;
+}
+
+bool Attempt::is_pending(const PendingStep& step) const {
+  const std::size_t index = step.id.step_index;
+  return index < steps_.size() && steps_[index].is_pending && steps_[index].kind == step.kind;
+}
+
+void Attempt::visit_pending_steps(PendingStepVisitor visit) const {
+  for (std::uint32_t index = 0; index < steps_.size(); ++index) {
+    if (steps_[index].is_pending) {
+      visit(steps_[index].partition, {{id_, index}, steps_[index].kind}, send_time_);
+    }
+  }
 }
 
 std::size_t Attempt::count_steps(PartitionId partition) const {

@@ -1,10 +1,14 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include "engine/transaction/outcome_service.h"
 
 namespace tessdb {
+
+// Receives a step's partition, the step and the time at which it was sent.
+using PendingStepVisitor = absl::FunctionRef<void(PartitionId, const PendingStep&, TimePoint)>;
 
 // The remote side of one run of a transaction: the steps that its coordinator has sent, and what
 // their votes add up to.
@@ -51,6 +55,12 @@ class Attempt {
   [[nodiscard]] bool are_all_reads_unchanged() const {
     return unchanged_vote_count_ == steps_.size();
   }
+  // Returns the time of the last round of steps, or kNever if no vote is pending.
+  [[nodiscard]] TimePoint get_send_time() const {
+    return has_pending_votes() ? send_time_ : kNever;
+  }
+  [[nodiscard]] bool is_pending(const PendingStep& step) const;
+  void visit_pending_steps(PendingStepVisitor visit) const;
   [[nodiscard]] std::size_t count_steps(PartitionId partition) const;
   [[nodiscard]] std::vector<PartitionId> list_pending_partitions() const;
   // Returns a partition of an offline group whose vote is pending.
@@ -64,16 +74,20 @@ class Attempt {
     PartitionId partition;
     StepKind kind{};
     Endpoint receiver;
-    Term term;  // Of the partition's group when the step was sent.
+    Term term;                          // Of the partition's group when the step was sent.
+    AdmissionControl::Permit permit{};  // Until the first vote.
     bool is_pending = true;
     std::uint64_t fingerprint = 0;
     std::optional<std::uint64_t> confirmed_fingerprint;  // Of a kRead.
     Buffer validation_frame;                             // For a kRead without accesses.
   };
 
+  void add_pending_vote();
+
   PrimaryPartition& primary_;
   AttemptId id_;
   absl::InlinedVector<Step, 2> steps_;
+  TimePoint send_time_;
   std::uint32_t pending_vote_count_ = 0;
   std::uint32_t unchanged_vote_count_ = 0;
   bool has_locking_steps_ = false;

@@ -16,6 +16,7 @@ namespace {
 
 // Most transactions finish long before their wake time, so they get a timer only when it is near.
 constexpr Duration kSweepInterval = 20ms;
+constexpr std::uint64_t kMaxEntryCount = 1 << 22;
 
 // A request that cannot be bound yet is dependent, because that protocol runs every program.
 TransactionKind classify_request(PrimaryPartition& primary, const TransactionRequest& request) {
@@ -57,19 +58,27 @@ std::unique_ptr<RunningTransaction> create_transaction(const HomeServices& home,
 }  // namespace
 
 Coordinator::Coordinator(const HomeServices& home)
-    : home_(home), next_number_(home.primary.environment.random() / 2) {}
+    : home_(home), next_serial_number_(home.primary.environment.random()) {}
+
+std::uint64_t Coordinator::create_number() {
+  if (free_indexes_.empty()) {
+    free_indexes_.push_back(entries_.size());
+    entries_.emplace_back();
+  }
+  return next_serial_number_++ * kMaxEntryCount + free_indexes_.back();
+}
 
 template <typename Update>
 void Coordinator::update_transaction(std::uint64_t number, Update&& update) {
-  const auto entry = entries_.find(number);
-  TESSDB_CHECK(entry != entries_.end());
-  RunningTransaction& transaction = *entry->second.transaction;
+  Entry& entry = entries_[number % kMaxEntryCount];
+  TESSDB_CHECK(entry.transaction && entry.transaction->get_number() == number);
+  RunningTransaction& transaction = *entry.transaction;
   update(transaction);
   if (!transaction.is_finished()) {
-    return schedule_timer(number, entry->second);
+    return record_times(entry);
   }
-  if (entry->second.timer_time != kNever) {
-    timers_.erase({entry->second.timer_time, number});
+  if (entry.timer_time != kNever) {
+    timers_.erase({entry.timer_time, number});
   }
   if (const auto& identity = transaction.get_request().get_fields().identity) {
     numbers_by_id_.erase(get_id(*identity));
@@ -77,28 +86,55 @@ void Coordinator::update_transaction(std::uint64_t number, Update&& update) {
   Load& load = get_load(transaction.get_request());
   --load.transaction_count;
   load.request_bytes -= transaction.get_request().get_payload().size();
-  entries_.erase(entry);
+  entry = {};
+  free_indexes_.push_back(number % kMaxEntryCount);
 }
 
-void Coordinator::schedule_timer(std::uint64_t number, Entry& entry) {
-  const TimePoint wake_time = entry.transaction->get_wake_time();
-  if (wake_time < std::min(entry.timer_time, home_.primary.environment.now + 2 * kSweepInterval)) {
+void Coordinator::record_times(Entry& entry) {
+  entry.wake_time = entry.transaction->get_wake_time();
+  entry.step_send_time = entry.transaction->get_step_send_time();
+  schedule_timer(entry);
+}
+
+void Coordinator::schedule_timer(Entry& entry) {
+  if (entry.wake_time <
+      std::min(entry.timer_time, home_.primary.environment.now + 2 * kSweepInterval)) {
+    const std::uint64_t number = entry.transaction->get_number();
     timers_.erase({entry.timer_time, number});
-    entry.timer_time = wake_time;
-    timers_.emplace(wake_time, number);
+    entry.timer_time = entry.wake_time;
+    timers_.emplace(entry.wake_time, number);
+  }
+}
+
+// Low indexes are used first, so that the array shrinks after a burst.
+void Coordinator::sweep_entries() {
+  while (!entries_.empty() && !entries_.back().transaction) {
+    entries_.pop_back();
+  }
+  free_indexes_.clear();
+  for (std::size_t index = entries_.size(); index-- > 0;) {
+    if (entries_[index].transaction) {
+      schedule_timer(entries_[index]);
+    } else {
+      free_indexes_.push_back(index);
+    }
   }
 }
 
 template <typename Update>
 void Coordinator::update_all_transactions(Update&& update) {
-  std::vector<std::uint64_t> numbers;
-  numbers.reserve(entries_.size());
-  for (const auto& entry : entries_) {
-    numbers.push_back(entry.first);
+  for (const Entry& entry : entries_) {
+    if (entry.transaction) {
+      update_transaction(entry.transaction->get_number(), update);
+    }
   }
-  std::sort(numbers.begin(), numbers.end());
-  for (const std::uint64_t number : numbers) {
-    update_transaction(number, update);
+}
+
+void Coordinator::visit_pending_steps(TimePoint send_time, PendingStepVisitor visit) const {
+  for (const Entry& entry : entries_) {
+    if (entry.step_send_time <= send_time) {
+      entry.transaction->visit_pending_steps(visit);
+    }
   }
 }
 
@@ -122,13 +158,19 @@ void Coordinator::start_transaction(const Requester* requester, TransactionReque
     refuse_as_overloaded(requester);
     return;
   }
-  const std::uint64_t number = next_number_++;
+  const std::uint64_t number = create_number();
   std::unique_ptr<RunningTransaction> transaction =
       create_transaction(home_, number, std::move(stored_request), kind);
   if (requester != nullptr) {
     transaction->add_requester(*requester);
   }
   transaction->handle_timer();
+  // The waiters for a stalled worker leave capacity for the transactions that do not need it.
+  const std::size_t max_count = home_.primary.environment.settings.max_running_transactions;
+  if (transaction->is_waiting_for_admission() &&
+      own_load_.transaction_count >= max_count - max_count / 4) {
+    transaction->handle_admission(false);
+  }
   add_transaction(number, std::move(transaction));
 }
 
@@ -144,7 +186,11 @@ void Coordinator::add_transaction(std::uint64_t number,
   Load& load = get_load(request);
   ++load.transaction_count;
   load.request_bytes += request.get_payload().size();
-  schedule_timer(number, entries_.emplace(number, Entry{std::move(transaction)}).first->second);
+  TESSDB_CHECK(free_indexes_.back() == number % kMaxEntryCount);
+  Entry& entry = entries_[free_indexes_.back()];
+  free_indexes_.pop_back();
+  entry.transaction = std::move(transaction);
+  record_times(entry);
 }
 
 void Coordinator::handle_handoff(const Handoff& handoff) {
@@ -162,8 +208,7 @@ void Coordinator::handle_handoff(const Handoff& handoff) {
   };
   if (!initiator || !request || !request->identity || handoff.steps.empty() ||
       handoff.steps.front().partition != initiator ||
-      !std::ranges::all_of(handoff.steps, is_valid_step) ||
-      attempt.term > home_.primary.log.get_term()) {
+      !std::ranges::all_of(handoff.steps, is_valid_step)) {
     return;  // The initiator will ask.
   }
   InternedProgram* program = home_.handoffs.find_program(handoff, *request);
@@ -173,13 +218,13 @@ void Coordinator::handle_handoff(const Handoff& handoff) {
   home_.handoffs.close_attempt(attempt);
   if (!is_admitted) {
     for (const SentStep& step : handoff.steps) {
-      handle_resolution_request({attempt, step.partition});
+      handle_overdue_prepare({attempt}, step.partition);
     }
     return;
   }
   TransactionRequest stored_request(handoff.request.bytes, *program);
   stored_request.delegate_identity();
-  const std::uint64_t number = next_number_++;
+  const std::uint64_t number = create_number();
   auto transaction =
       std::make_unique<DelegatedWrite>(home_, number, handoff, std::move(stored_request));
   prefetcher.prefetch_all();
@@ -221,25 +266,48 @@ void Coordinator::handle_vote(const Vote& vote) {
   }
 }
 
+void Coordinator::handle_unknown_step(const PendingStep& step) {
+  if (const std::optional<std::uint64_t> number = find_running(step.id.attempt)) {
+    update_transaction(
+        *number, [&](RunningTransaction& transaction) { transaction.handle_unknown_step(step); });
+  }
+}
+
 void Coordinator::handle_resolution_request(const ResolutionRequest& request) {
   const AttemptId& attempt = request.attempt;
-  if (request.contention != LockContention::kNone) {
-    home_.decisions.handle_contention();
+  home_.decisions.handle_contention();
+  // The request can overtake the Handoff.
+  if (!find_running(attempt) && !(find_initiator(attempt) && home_.handoffs.is_open(attempt))) {
+    home_.decisions.answer_participant(attempt, request.participant);
   }
+}
+
+void Coordinator::handle_overdue_prepare(const OverduePrepare& prepare, PartitionId participant) {
+  const AttemptId& attempt = prepare.attempt;
   if (const std::optional<std::uint64_t> number = find_running(attempt)) {
-    if (request.contention == LockContention::kPersistent) {
+    if (prepare.is_blocking) {
       update_transaction(*number, std::mem_fn(&RunningTransaction::handle_blocking_report));
     }
     return;
   }
-  if (find_initiator(attempt) && home_.handoffs.is_open(attempt)) {
-    // A request about a new lock overtakes the Handoff.
-    if (request.contention == LockContention::kNew || attempt.term > home_.primary.log.get_term()) {
+  if (const std::optional<PartitionId> initiator = find_initiator(attempt);
+      initiator && home_.handoffs.is_open(attempt)) {
+    // An initiator that still has its prepare asks by itself, behind its Handoff.
+    const WorkerEnvironment& environment = home_.primary.environment;
+    const bool may_arrive =
+        participant != *initiator && !environment.is_offline(*initiator) &&
+        attempt.transaction_number >= make_row_version({environment.get_term(*initiator), 0});
+    if ((may_arrive && !prepare.is_blocking) || attempt.term > home_.primary.log.get_term()) {
       return;
     }
     home_.handoffs.close_attempt(attempt);
   }
-  home_.decisions.answer_participant(request);
+  home_.decisions.answer_participant(attempt, participant);
+}
+
+void Coordinator::handle_admission(std::uint64_t number, bool is_admitted) {
+  update_transaction(
+      number, [&](RunningTransaction& transaction) { transaction.handle_admission(is_admitted); });
 }
 
 void Coordinator::handle_lock_release(const AttemptId& attempt) {
@@ -262,34 +330,35 @@ TimePoint Coordinator::poll() {
   const TimePoint now = home_.primary.environment.now;
   if (now >= next_sweep_time_) {
     next_sweep_time_ = now + kSweepInterval;
-    for (auto& [number, entry] : entries_) {
-      schedule_timer(number, entry);
-    }
+    sweep_entries();
   }
   while (!timers_.empty() && timers_.begin()->first <= now) {
     const std::uint64_t number = timers_.extract(timers_.begin()).value().second;
-    entries_.at(number).timer_time = kNever;
+    entries_[number % kMaxEntryCount].timer_time = kNever;
     update_transaction(number, [&](RunningTransaction& transaction) {
       if (transaction.get_wake_time() <= now) {
         transaction.handle_timer();
       }
     });
   }
-  return std::min(entries_.empty() ? kNever : next_sweep_time_,
+  return std::min(get_transaction_count() == 0 ? kNever : next_sweep_time_,
                   timers_.empty() ? kNever : timers_.begin()->first);
 }
 
 std::optional<std::uint64_t> Coordinator::find_running(const AttemptId& attempt) const {
   const std::optional<std::uint64_t> number =
       find_initiator(attempt) ? home_.handoffs.find_number(attempt) : attempt.transaction_number;
-  const auto entry = number ? entries_.find(*number) : entries_.end();
-  return entry != entries_.end() && entry->second.transaction->is_running(attempt) ? number
-                                                                                   : std::nullopt;
+  if (!number || *number % kMaxEntryCount >= entries_.size()) {
+    return std::nullopt;
+  }
+  const Entry& entry = entries_[*number % kMaxEntryCount];
+  return entry.transaction && entry.transaction->is_running(attempt) ? number : std::nullopt;
 }
 
 bool Coordinator::has_capacity(const ExecuteRequest& request, const Load& load) const {
   const TransactionSettings& settings = home_.primary.environment.settings;
-  return is_below_limit(load.transaction_count, settings.max_running_transactions, request) &&
+  return get_transaction_count() < kMaxEntryCount &&
+         is_below_limit(load.transaction_count, settings.max_running_transactions, request) &&
          is_below_limit(load.request_bytes, settings.running_transaction_bytes, request);
 }
 

@@ -20,13 +20,16 @@ class Coordinator {
   // `requester` is null for a transaction that the server starts.
   void start_transaction(const Requester* requester, TransactionRequest&& stored_request,
                          TransactionKind kind = TransactionKind::kUnknown);
-  // Runs the attempt unless it is closed.
+  // Runs the attempt unless it is closed. Precondition: its term is not above this primary's.
   void handle_handoff(const Handoff& handoff);
   // Tells the transaction that has handed off the attempt, if there is one.
   void handle_resolution(const Resolution& resolution);
 
   void handle_vote(const Vote& vote);
+  void handle_unknown_step(const PendingStep& step);
   void handle_resolution_request(const ResolutionRequest& request);
+  void handle_overdue_prepare(const OverduePrepare& prepare, PartitionId participant);
+  void handle_admission(std::uint64_t number, bool is_admitted);
   void handle_lock_release(const AttemptId& attempt);
   // Reports a link failure, or a new view if `failed_peer` is absent.
   void handle_route_change(std::optional<Endpoint> failed_peer);
@@ -38,11 +41,18 @@ class Coordinator {
   [[nodiscard]] bool is_running(const WriteIdentity& identity) const {
     return numbers_by_id_.contains(get_id(identity));
   }
-  [[nodiscard]] std::size_t get_transaction_count() const { return entries_.size(); }
+  [[nodiscard]] std::size_t get_transaction_count() const {
+    return own_load_.transaction_count + delegated_load_.transaction_count;
+  }
+  // Visits the steps without a vote that were sent at or before `send_time`.
+  void visit_pending_steps(TimePoint send_time, PendingStepVisitor visit) const;
 
  private:
+  // It repeats the times of its transaction, so that a sweep reads only this array.
   struct Entry {
-    std::unique_ptr<RunningTransaction> transaction;
+    std::unique_ptr<RunningTransaction> transaction;  // Null in a free entry.
+    TimePoint wake_time = kNever;
+    TimePoint step_send_time = kNever;
     TimePoint timer_time = kNever;  // Its key in `timers_`, if it has one.
   };
 
@@ -59,7 +69,11 @@ class Coordinator {
   }
   // Returns the number of the transaction that runs `attempt` here.
   [[nodiscard]] std::optional<std::uint64_t> find_running(const AttemptId& attempt) const;
-  void schedule_timer(std::uint64_t number, Entry& entry);
+  // Returns an unused transaction number, whose low bits are the index of a free entry.
+  std::uint64_t create_number();
+  void record_times(Entry& entry);
+  void schedule_timer(Entry& entry);
+  void sweep_entries();
   // Does nothing if `transaction` has finished.
   void add_transaction(std::uint64_t number, std::unique_ptr<RunningTransaction> transaction);
   [[nodiscard]] bool has_capacity(const ExecuteRequest& request, const Load& load) const;
@@ -71,8 +85,9 @@ class Coordinator {
   void update_all_transactions(Update&& update);
 
   HomeServices home_;
-  std::uint64_t next_number_;
-  boost::unordered_flat_map<std::uint64_t, Entry> entries_;
+  std::uint64_t next_serial_number_;
+  std::vector<Entry> entries_;
+  std::vector<std::uint32_t> free_indexes_;  // The last one is used next.
   boost::unordered_flat_map<TransactionId, std::uint64_t> numbers_by_id_;  // Of writes.
   absl::btree_set<std::pair<TimePoint, std::uint64_t>> timers_;
   TimePoint next_sweep_time_;

@@ -5,9 +5,7 @@
 namespace tessdb {
 namespace {
 
-// The number of checks in each attempt_timeout. Only memory depends on them: a participant that
-// still holds locks asks by itself.
-constexpr int kChecksPerTimeout = 8;
+constexpr Duration kForgetInterval = 30ms;
 constexpr std::size_t kForgetBatchSize = 16;
 constexpr std::uint32_t kImmediateCommitsAfterContention = 32;
 
@@ -67,26 +65,29 @@ void DecisionService::handle_acknowledgement(const CommitAcknowledgement& acknow
   }
 }
 
-void DecisionService::answer_participant(const ResolutionRequest& request) {
-  if (request.attempt.term > primary_.log.get_term()) {
+void DecisionService::answer_participant(const AttemptId& attempt, PartitionId participant) {
+  if (attempt.term > primary_.log.get_term()) {
     return;  // This primary is deposed.
   }
-  Resolution resolution{request.participant, request.attempt};
+  const auto delivery = deliveries_.find(attempt);
+  const bool is_confirmed = delivery != deliveries_.end() &&
+                            delivery->second.barrier <= primary_.log.get_confirmed_barrier();
+  if (delivery != deliveries_.end() && !is_confirmed && !delivery->second.is_deferred) {
+    return;  // The first send has not left yet.
+  }
+  Resolution resolution{participant, attempt};
   const DecisionTable& decisions = primary_.state.get_decisions();
-  if (const auto decision = decisions.find(request.attempt); decision != decisions.end()) {
-    resolution.decision =
-        select_effects(decision->second, request.attempt, request.participant, selected_effects_);
+  if (const auto decision = decisions.find(attempt); decision != decisions.end()) {
+    resolution.decision = select_effects(decision->second, attempt, participant, selected_effects_);
     primary_.environment.count_event("requested_commits_total",
                                      "Commits sent because a participant asked");
   } else {
     primary_.environment.count_event("requested_aborts_total",
                                      "Aborts sent because a participant asked");
   }
-  const Endpoint receiver = primary_.environment.get_primary_endpoint(request.participant);
-  const auto delivery = deliveries_.find(request.attempt);
-  if (delivery != deliveries_.end() &&
-      delivery->second.barrier <= primary_.log.get_confirmed_barrier()) {
-    primary_.environment.context.transport.send(receiver, resolution);  // It is committed.
+  const Endpoint receiver = primary_.environment.get_primary_endpoint(participant);
+  if (is_confirmed) {
+    primary_.environment.context.transport.send(receiver, resolution);
   } else {
     primary_.replies.queue_message(receiver, resolution);
   }
@@ -100,40 +101,22 @@ DecisionMap DecisionService::collect_undelivered_decisions() const {
   return decisions;
 }
 
-void DecisionService::handle_view_change() {
-  for (auto& [attempt, delivery] : deliveries_) {
-    send_decision(attempt, delivery);
-  }
-}
-
 TimePoint DecisionService::poll() {
-  if (deliveries_.empty() && acknowledged_.attempts.empty()) {
+  if (acknowledged_.attempts.empty()) {
     return kNever;
   }
   const TimePoint now = primary_.environment.now;
-  const bool is_check_due = now >= next_check_time_;
-  if (is_check_due) {
-    const Duration timeout =
-        primary_.environment.add_pacing_delay(primary_.environment.settings.attempt_timeout);
-    next_check_time_ = now + timeout / kChecksPerTimeout;
-    for (auto& [attempt, delivery] : deliveries_) {
-      if (now - delivery.send_time >= timeout) {
-        send_decision(attempt, delivery);
-      }
-    }
+  if (now < next_forget_time_ && acknowledged_.attempts.size() < kForgetBatchSize) {
+    return next_forget_time_;
   }
-  if (acknowledged_.attempts.size() >= (is_check_due ? 1 : kForgetBatchSize)) {
-    primary_.append_record(acknowledged_);
-    acknowledged_.attempts.clear();
-  }
-  return next_check_time_;
+  next_forget_time_ = now + kForgetInterval;
+  primary_.append_record(acknowledged_);
+  acknowledged_.attempts.clear();
+  return kNever;
 }
 
 void DecisionService::send_decision(const AttemptId& attempt, Delivery& delivery, Urgency urgency) {
-  // A stalled primary must not queue a further copy after each timeout.
-  if (delivery.barrier > primary_.log.get_confirmed_barrier()) {
-    return;
-  }
+  delivery.is_deferred = urgency == Urgency::kDeferred;
   delivery.send_time = primary_.environment.now;
   delivery.barrier = primary_.log.request_barrier();
   const Decision& decision = primary_.state.get_decisions().at(attempt);

@@ -26,15 +26,23 @@ class DecisionService {
     return remote_write_size == 0 || effect_bytes_ + remote_write_size <= kMaxNodePayloadSize / 2;
   }
   void handle_acknowledgement(const CommitAcknowledgement& acknowledgement);
-  // Precondition: this primary is not running request.attempt.
-  void answer_participant(const ResolutionRequest& request);
+  // Precondition: this primary is not running `attempt`.
+  void answer_participant(const AttemptId& attempt, PartitionId participant);
 
   // Returns the decisions that some participant has not acknowledged.
   [[nodiscard]] DecisionMap collect_undelivered_decisions() const;
 
-  // Resends all decisions, because a participant may have a new primary.
-  void handle_view_change();
-  // Resends overdue decisions and forgets acknowledged ones. Returns the time of the next call.
+  [[nodiscard]] bool has_deliveries() const { return !deliveries_.empty(); }
+  // Calls visit(participant, attempt, send_time) for each missing acknowledgement.
+  template <typename Visitor>
+  void visit_deliveries(Visitor&& visit) const {
+    for (const auto& [attempt, delivery] : deliveries_) {
+      for (const PartitionId participant : delivery.participants) {
+        visit(participant, attempt, delivery.send_time);
+      }
+    }
+  }
+  // Forgets acknowledged decisions. Returns the time of the next call.
   TimePoint poll();
 
  private:
@@ -42,7 +50,8 @@ class DecisionService {
     absl::InlinedVector<PartitionId, 4> participants;  // Those yet to acknowledge.
     std::size_t effect_size = 0;
     TimePoint send_time;
-    Barrier barrier = 0;  // Of the last send.
+    Barrier barrier = 0;  // Of the first send.
+    bool is_deferred = false;
   };
 
   Delivery& add_delivery(const AttemptId& attempt);
@@ -54,7 +63,7 @@ class DecisionService {
   ForgetDecisionsRecord acknowledged_;
   std::size_t effect_bytes_ = 0;  // The sum of Delivery::effect_size.
   Buffer selected_effects_;
-  TimePoint next_check_time_;
+  TimePoint next_forget_time_;
   std::uint32_t immediate_commit_count_ = 0;  // The next commits that must not be deferred.
 };
 

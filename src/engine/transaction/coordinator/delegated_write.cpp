@@ -8,10 +8,10 @@ DelegatedWrite::DelegatedWrite(const HomeServices& home, std::uint64_t number,
   adopt_attempt(handoff);
 }
 
-// The other reasons concern this node or this attempt's deadline, so the initiator retries.
+// The other reasons concern this primary or this attempt's deadline, so the initiator retries.
 void DelegatedWrite::refuse(RefusalReason reason, const Status& status) {
   if (reason == RefusalReason::kGroupOffline || reason == RefusalReason::kOverloaded ||
-      reason == RefusalReason::kInvalid) {
+      reason == RefusalReason::kInvalid || reason == RefusalReason::kNotServing) {
     abort_attempt(
         DeciderRefusal{reason, status.get_code(), status.get_message(), environment_.view.number});
   }
@@ -19,7 +19,11 @@ void DelegatedWrite::refuse(RefusalReason reason, const Status& status) {
 }
 
 bool DelegatedWrite::run_stage() {
-  if (!environment_.epochs.write_refusal.is_ok() || primary_.log.is_congested()) {
+  if (!environment_.epochs.write_refusal.is_ok()) {
+    refuse(RefusalReason::kNotServing, environment_.epochs.write_refusal);
+    return false;
+  }
+  if (primary_.log.is_congested()) {
     retry_attempt();
     return false;
   }
@@ -28,8 +32,7 @@ bool DelegatedWrite::run_stage() {
   }
   const ExecutionOutput& output = environment_.evaluator.get_output();
   if (lacks_rows()) {
-    fetch_rows(output.missing_accesses, StepKind::kPrepare);
-    return true;
+    return fetch_rows(output.missing_accesses, StepKind::kPrepare).has_value();
   }
   store_outcome();
   finish_delegated_write(output.write_set.get_view(), output.remote_writes.get_view());

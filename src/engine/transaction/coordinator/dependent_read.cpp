@@ -26,8 +26,7 @@ bool DependentRead::run_stage() {
     return false;
   }
   if (lacks_rows()) {
-    fetch_missing_rows();
-    return true;
+    return fetch_missing_rows();
   }
   Failure& failure = get_attempt().get_totals().failure;
   if (!failure.is_set() && are_all_rows_older_than_start()) {
@@ -55,7 +54,7 @@ void DependentRead::extend_step(StepRequest& step) const {
   }
 }
 
-void DependentRead::fetch_missing_rows() {
+bool DependentRead::fetch_missing_rows() {
   last_round_version_ = make_row_version(primary_.state.get_last_position());
   if (!start_versions_ && !takes_locks()) {
     start_versions_ = environment_.committed_versions.get_snapshot(environment_.now);
@@ -67,12 +66,13 @@ void DependentRead::fetch_missing_rows() {
       start_versions_ && std::ranges::any_of(missing, [&](const RowAccess& access) {
         return access.read.is_range && access.partition != missing.front().partition;
       });
-  const std::span<const AccessBatch::Part> parts =
+  const auto parts =
       fetch_rows(missing, takes_locks() ? StepKind::kLockForRead : StepKind::kRead, !takes_locks());
   last_partition_.reset();
-  if (parts.size() == 1 && get_attempt().count_steps(parts.front().partition) == 1) {
-    last_partition_ = parts.front().partition;
+  if (parts && parts->size() == 1 && get_attempt().count_steps(parts->front().partition) == 1) {
+    last_partition_ = parts->front().partition;
   }
+  return parts.has_value();
 }
 
 bool DependentRead::are_all_rows_older_than_start() const {

@@ -22,7 +22,8 @@ class DependentRead final : public DependentTransaction {
   [[nodiscard]] bool is_write() const override { return false; }
 
   [[nodiscard]] bool takes_locks() const;
-  void fetch_missing_rows();
+  // Returns false if the attempt has ended to wait for admission.
+  bool fetch_missing_rows();
   [[nodiscard]] bool are_all_rows_older_than_start() const;
   void send_validations();
   void finish_validation();

@@ -68,11 +68,14 @@ bool DependentTransaction::lacks_rows() const {
          !environment_.evaluator.get_output().missing_accesses.empty();
 }
 
-std::span<const AccessBatch::Part> DependentTransaction::fetch_rows(
+std::optional<std::span<const AccessBatch::Part>> DependentTransaction::fetch_rows(
     std::span<const RowAccess> accesses, StepKind kind, bool confirms_read) {
   ++round_count_;
   const std::span<const AccessBatch::Part> parts = environment_.access_batch.split_accesses(
       accesses, [&](const RowAccess& access) { return access.partition != primary_.id; });
+  if (!std::ranges::all_of(parts, [&](const auto& part) { return admit_step(part.partition); })) {
+    return std::nullopt;
+  }
   for (const AccessBatch::Part& part : parts) {
     StepRequest step = build_step(part.partition, kind, parts.size());
     step.returns_read_set = false;

@@ -22,8 +22,10 @@ class DependentTransaction : public RunningTransaction {
   // Returns true if the last execution must be repeated with more rows.
   [[nodiscard]] bool lacks_rows() const;
   // Sends one round of steps. Returns their partitions' parts, valid until the next execution.
-  std::span<const AccessBatch::Part> fetch_rows(std::span<const RowAccess> accesses, StepKind kind,
-                                                bool confirms_read = false);
+  // Returns std::nullopt if the attempt has ended to wait for admission.
+  std::optional<std::span<const AccessBatch::Part>> fetch_rows(std::span<const RowAccess> accesses,
+                                                               StepKind kind,
+                                                               bool confirms_read = false);
   // Replaces the fetched rows in the attempt's totals with the outcome of the last execution.
   void store_outcome();
 

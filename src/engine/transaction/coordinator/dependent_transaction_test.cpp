@@ -374,19 +374,79 @@ TEST_F(DependentOverloadTest, FullPartitionsStillDecideEachOthersHandoffs) {
   EXPECT_EQ(sum_counter("attempt_retries_total"), 0);
 }
 
-TEST_F(DependentTransactionTest, OnlyAFewOverduePreparesQueryASlowDecider) {
-  std::vector<std::int64_t> session_ids(300);
-  for (std::int64_t& id : session_ids) {
-    set_account(id = allocate_key({1}), ids[2]);
+// The window of each of the four workers has a quarter of min_admitted_steps.
+struct StalledDeciderTest : DependentTransactionTest {
+  static constexpr std::size_t kWindowSize = 8;
+
+  StalledDeciderTest() : DependentTransactionTest({.min_admitted_steps = 4 * kWindowSize}) {
+    for (std::int64_t& id : session_ids) {
+      set_account(id = allocate_key({1}), ids[2]);
+    }
+    run_for(300ms);
+    should_hold = [endpoint = get_primary({2}).endpoint](const SentFrame& frame) {
+      return frame.receiver == endpoint;
+    };
+    for (const std::int64_t id : session_ids) {
+      grants.push_back(send_program(make_grant(id, 0)));
+    }
   }
-  run_for(300ms);
-  should_hold = [&](const SentFrame& frame) { return frame.receiver == get_primary({2}).endpoint; };
-  for (const std::int64_t id : session_ids) {
-    send_program(make_grant(id, 0));
+
+  template <typename M>
+  std::size_t count_held_messages() const {
+    return std::ranges::count(held_frames, M::kType, &SentFrame::type);
   }
-  run_for(300ms);
-  EXPECT_GT(held_frames.size(), session_ids.size());
-  EXPECT_LT(held_frames.size(), session_ids.size() + 100);
+
+  void expect_all_granted() {
+    for (const RequestId grant : grants) {
+      EXPECT_EQ(find_code(grant), ErrorCode::kOk);
+    }
+  }
+
+  std::array<std::int64_t, 300> session_ids{};
+  std::vector<RequestId> grants;
+};
+
+TEST_F(StalledDeciderTest, CausesNoWorkBeyondOneWindow) {
+  run_for(1s);
+  EXPECT_EQ(count_prepares(), kWindowSize);
+  EXPECT_EQ(count_held_messages<Handoff>(), kWindowSize);
+  EXPECT_EQ(count_held_messages<CommitStatusRequest>(), 4);
+  EXPECT_EQ(held_frames.size(), kWindowSize + 4);
+  release_held_frames();
+  expect_all_granted();
+  EXPECT_EQ(sum_counter("attempt_retries_total"), 0);
+}
+
+TEST_F(StalledDeciderTest, DelaysNoTransactionOfAnotherDecider) {
+  set_account(session_id, ids[3]);
+  EXPECT_EQ(find_code(send_program(make_grant(session_id, 1))), ErrorCode::kOk);
+  release_held_frames();
+}
+
+TEST_F(StalledDeciderTest, WaiterIsRefusedAtHalfOfItsTimeout) {
+  TestRequest request = build_request(make_grant(session_id, 30));
+  request.fields.header.timeout_milliseconds = 100;
+  const RequestId send = send_request(request);
+  run_for(49ms);
+  EXPECT_EQ(find_refusal(send), std::nullopt);
+  run_for(1ms);
+  EXPECT_EQ(find_refusal(send), RefusalReason::kOverloaded);
+  release_held_frames();
+  EXPECT_EQ(read_balances()[2], 100);
+}
+
+TEST_F(StalledDeciderTest, WaitersFollowAFailover) {
+  fail_over({2});
+  run_for(5ms);
+  expect_all_granted();
+}
+
+TEST_F(StalledDeciderTest, ViewOfAnotherGroupCausesNoRequest) {
+  run_for(20ms);
+  const std::size_t held_count = held_frames.size();
+  install_outage(GroupId{0}, {});
+  run_for(20ms);
+  EXPECT_EQ(held_frames.size(), held_count);
   release_held_frames();
 }
 

@@ -9,8 +9,8 @@ namespace {
 
 // A handoff copies the request and the home's rows into one message.
 constexpr std::size_t kMaxHandoffSize = 4 * kMiB;
-// After a view change, the decider's new primary may not have started yet.
-constexpr Duration kQueryIntervalAfterRouteChange = 1ms;
+// Nodes resume writes at slightly different times. After this many retries, the client probes.
+constexpr std::uint32_t kMaxNotServingRetryCount = 8;
 
 PredictedRow predict_row(std::span<const RowAccess> accesses, PartitionId partition) {
   const auto access = std::ranges::find_if(accesses, [&](const RowAccess& each) {
@@ -24,41 +24,22 @@ PredictedRow predict_row(std::span<const RowAccess> accesses, PartitionId partit
 
 DependentWrite::~DependentWrite() { end_delegation(); }
 
-void DependentWrite::handle_timer() {
-  if (!delegation_ || is_past_deadline()) {
-    return RunningTransaction::handle_timer();
-  }
-  const AttemptId attempt = delegation_->attempt;
-  // The reply rule keeps the request behind the Handoff, which it would otherwise abort.
-  if (!environment_.is_offline(attempt.home)) {
-    primary_.replies.queue_message(
-        environment_.get_primary_endpoint(attempt.home),
-        ResolutionRequest{
-            attempt, primary_.id,
-            delegation_->may_lack_step ? LockContention::kPersistent : LockContention::kNone});
-  }
-  delegation_->query_interval =
-      std::min(2 * delegation_->query_interval, environment_.settings.attempt_timeout);
-  set_wake_time(environment_.now + delegation_->query_interval);
-}
-
-void DependentWrite::handle_route_change(std::optional<Endpoint> failed_peer) {
-  if (!delegation_) {
-    return RunningTransaction::handle_route_change(failed_peer);
-  }
-  delegation_->may_lack_step |= failed_peer.has_value();
-  delegation_->query_interval = kQueryIntervalAfterRouteChange;
-  set_wake_time(std::min(get_wake_time(), environment_.now + kQueryIntervalAfterRouteChange));
-}
-
 void DependentWrite::handle_resolution(const Resolution& resolution) {
+  if (resolution.decision && delegation_) {
+    for (AdmissionControl::Permit& permit : delegation_->permits) {
+      environment_.admission.record_answer(std::move(permit), delegation_->start_time,
+                                           environment_.now);
+    }
+  }
   end_delegation();
   const std::optional<OutcomeRecord> outcome =
       resolution.decision ? find_initiator_outcome(*resolution.decision) : std::nullopt;
   if (outcome) {
     finish_with_decided_reply(resolution.decision->commit_epoch, outcome->reply.bytes);
   } else if (const std::optional<DeciderRefusal>& refusal = resolution.refusal;
-             refusal && refusal->view >= environment_.view.number) {
+             refusal && refusal->view >= environment_.view.number &&
+             (refusal->reason != RefusalReason::kNotServing ||
+              get_retry_count() >= kMaxNotServingRetryCount)) {
     refuse(refusal->reason, {refusal->code, std::string(refusal->message)});
   } else {
     retry_attempt();
@@ -85,8 +66,7 @@ bool DependentWrite::run_stage() {
     return choose_decider();
   }
   if (lacks_rows()) {
-    fetch_rows(output.missing_accesses, StepKind::kPrepare);
-    return true;
+    return fetch_rows(output.missing_accesses, StepKind::kPrepare).has_value();
   }
   store_outcome();
   finish_write({output.write_set.get_view()}, output.remote_writes.get_view());
@@ -103,13 +83,11 @@ bool DependentWrite::choose_decider() {
     return false;
   }
   if (!named_decider && !output.home_partition && lacks_rows()) {
-    fetch_rows(output.missing_accesses, StepKind::kRead);
-    return true;
+    return fetch_rows(output.missing_accesses, StepKind::kRead).has_value();
   }
   const PartitionId decider = named_decider.value_or(output.home_partition.value_or(primary_.id));
-  if (decider == primary_.id) {
-    fetch_rows(output.accesses, StepKind::kPrepare);
-  } else if (hand_off(decider)) {
+  if (decider == primary_.id ? !fetch_rows(output.accesses, StepKind::kPrepare)
+                             : hand_off(decider)) {
     return false;
   }
   is_decider_ = true;
@@ -118,14 +96,6 @@ bool DependentWrite::choose_decider() {
 }
 
 bool DependentWrite::hand_off(PartitionId decider) {
-  if (handoffs_.is_overloaded(decider)) [[unlikely]] {
-    refuse(RefusalReason::kOverloaded,
-           make_error(ErrorCode::kOverloaded,
-                      "partition {} is slow, and has its share of max_running_transactions ({}) "
-                      "from partition {}",
-                      decider, environment_.settings.max_running_transactions, primary_.id));
-    return true;
-  }
   WorkEvaluator& evaluator = environment_.evaluator;
   const std::span<const AccessBatch::Part> parts = environment_.access_batch.split_accesses(
       evaluator.get_output().accesses, [&](const RowAccess& access) {
@@ -137,6 +107,11 @@ bool DependentWrite::hand_off(PartitionId decider) {
   if (const PartitionId partition = offline_part == parts.end() ? decider : offline_part->partition;
       environment_.is_offline(partition)) [[unlikely]] {
     refuse(RefusalReason::kGroupOffline, make_offline_error(environment_.view, partition));
+    return true;
+  }
+  if (!admit_step(decider) || !std::ranges::all_of(parts, [&](const AccessBatch::Part& part) {
+        return part.partition == primary_.id || admit_step(part.partition);
+      })) [[unlikely]] {
     return true;
   }
   const auto own_part = std::ranges::find(parts, primary_.id, &AccessBatch::Part::partition);
@@ -173,15 +148,14 @@ bool DependentWrite::hand_off(PartitionId decider) {
 
   environment_.metrics.handoffs.add();
   abort_attempt();
-  delegation_ = {attempt, environment_.now,
-                 environment_.add_pacing_delay(environment_.settings.stall_timeout)};
-  handoffs_.add_attempt(attempt, get_number());
-  handoffs_.record_handoff(decider);
-  // A decider ignores a handoff while its view is older than the initiator's. At other times a
-  // query would only add to the load that has delayed the decision.
-  if (environment_.now < environment_.view_time + environment_.settings.attempt_timeout) {
-    set_wake_time(environment_.now + delegation_->query_interval);
+  Delegation& delegation = delegation_.emplace(Delegation{attempt, environment_.now});
+  delegation.permits.push_back(environment_.admission.acquire_permit(decider));
+  for (const AccessBatch::Part& part : parts) {
+    if (part.partition != primary_.id) {
+      delegation.permits.push_back(environment_.admission.acquire_permit(part.partition));
+    }
   }
+  handoffs_.add_attempt(attempt, get_number());
   return true;
 }
 
@@ -195,7 +169,7 @@ void DependentWrite::send_handoff(const AttemptId& attempt,
                            .position = prepare_position,
                            .results = environment_.evaluator.get_output().results.get_view()},
                   .age = get_age(),
-                  .earlier_attempt_count = get_attempt().get_id().attempt_index,
+                  .earlier_attempt_count = get_retry_count(),
                   .steps = {{primary_.id, environment_.context.self}},
                   .predicted_row = predicted_row,
                   .request = {get_request().get_payload()}};
@@ -225,7 +199,6 @@ void DependentWrite::send_handoff(const AttemptId& attempt,
 void DependentWrite::end_delegation() {
   if (delegation_) {
     handoffs_.remove_attempt(delegation_->attempt);
-    handoffs_.record_end(delegation_->attempt.home, environment_.now - delegation_->start_time);
     delegation_.reset();
   }
 }

@@ -13,8 +13,6 @@ class DependentWrite final : public DependentTransaction {
   using DependentTransaction::DependentTransaction;
   ~DependentWrite() override;
 
-  void handle_timer() override;
-  void handle_route_change(std::optional<Endpoint> failed_peer) override;
   void handle_resolution(const Resolution& resolution) override;
   void refuse(RefusalReason reason, const Status& status) override;
 
@@ -23,8 +21,7 @@ class DependentWrite final : public DependentTransaction {
   struct Delegation {
     AttemptId attempt;
     TimePoint start_time;
-    Duration query_interval;
-    bool may_lack_step = false;  // A link has failed, which the decider cannot know.
+    absl::InlinedVector<AdmissionControl::Permit, 2> permits{};
   };
 
   bool begin_attempt() override;
@@ -34,7 +31,7 @@ class DependentWrite final : public DependentTransaction {
   // Continues after an execution on unlocked rows. Returns true if votes are pending.
   bool choose_decider();
   // Returns false, without a change, if the transaction is too large to be handed off.
-  // Otherwise the attempt is handed off, refused or waits for a lock.
+  // Otherwise the attempt is handed off, refused, or waits for a lock or admission.
   bool hand_off(PartitionId decider);
   void send_handoff(const AttemptId& attempt, std::span<const AccessBatch::Part> parts,
                     const PredictedRow& predicted_row, LogPosition prepare_position);

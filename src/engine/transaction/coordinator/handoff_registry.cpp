@@ -4,6 +4,7 @@ namespace tessdb {
 namespace {
 
 constexpr std::size_t kMaxSentProgramCount = 32;
+constexpr Duration kEarlyVoteRetention = 1s;
 
 }  // namespace
 
@@ -21,18 +22,6 @@ bool HandoffRegistry::is_open(const AttemptId& attempt) const {
 void HandoffRegistry::close_attempt(const AttemptId& attempt) {
   std::uint64_t& closed_number = peers_.at(find_initiator(attempt).value().value).closed_number;
   closed_number = std::max(closed_number, attempt.transaction_number);
-}
-
-bool HandoffRegistry::is_overloaded(PartitionId decider) const {
-  const TransactionSettings& settings = primary_.environment.settings;
-  const Peer& peer = peers_[decider.value];
-  return peer.last_duration > settings.attempt_timeout / 4 &&
-         peer.handoff_count > settings.max_running_transactions / peers_.size();
-}
-
-void HandoffRegistry::record_end(PartitionId decider, Duration duration) {
-  --peers_[decider.value].handoff_count;
-  peers_[decider.value].last_duration = duration;
 }
 
 bool HandoffRegistry::record_program(const AttemptId& attempt, std::uint64_t program_key) {
@@ -70,7 +59,7 @@ InternedProgram* HandoffRegistry::find_program(const Handoff& handoff,
 void HandoffRegistry::add_early_vote(const Vote& vote) {
   const WorkerEnvironment& environment = primary_.environment;
   if (environment.now >= next_rotation_time_) {
-    next_rotation_time_ = environment.now + environment.settings.attempt_timeout;
+    next_rotation_time_ = environment.now + kEarlyVoteRetention;
     std::swap(early_votes_, older_early_votes_);
     early_votes_.clear();
   }

@@ -33,12 +33,7 @@ class HandoffRegistry {
   // Ends is_open for `attempt` and all earlier ones of its initiator.
   void close_attempt(const AttemptId& attempt);
 
-  // For an initiator. Returns true if `decider` has its share of the running transactions and is so
-  // slow that attempts would soon time out.
-  [[nodiscard]] bool is_overloaded(PartitionId decider) const;
-  void record_handoff(PartitionId decider) { ++peers_[decider.value].handoff_count; }
-  void record_end(PartitionId decider, Duration duration);
-  // Returns true unless the decider of `attempt` has been sent this program in its term.
+  // For an initiator. Returns true unless the decider has been sent this program in its term.
   bool record_program(const AttemptId& attempt, std::uint64_t program_key);
 
   // For a decider. Returns the program of `handoff`, or nullptr if it is unknown.
@@ -53,8 +48,6 @@ class HandoffRegistry {
   struct Peer {
     std::uint64_t closed_number = 0;  // As an initiator.
     // As a decider.
-    std::size_t handoff_count = 0;
-    Duration last_duration{};
     Term program_term;
     absl::InlinedVector<std::uint64_t, 8> program_keys;
   };
@@ -66,7 +59,7 @@ class HandoffRegistry {
   boost::unordered_flat_map<AttemptId, std::uint64_t> numbers_;
   std::vector<Peer> peers_;  // Indexed by PartitionId.
   boost::unordered_flat_map<std::uint64_t, std::shared_ptr<InternedProgram>> programs_by_key_;
-  // Losing a vote only delays its attempt, so the older map is discarded at each rotation.
+  // Losing a vote only restarts its attempt, so the older map is discarded at each rotation.
   VoteMap early_votes_;
   VoteMap older_early_votes_;
   TimePoint next_rotation_time_;

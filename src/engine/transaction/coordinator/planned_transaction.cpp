@@ -23,7 +23,8 @@ bool PlannedTransaction::begin_attempt() {
   }
   sent_participant_count_ = 0;
   index_prediction_ = {};
-  return true;
+  return std::ranges::all_of(plan_.get_participants(),
+                             [&](PartitionId partition) { return admit_step(partition); });
 }
 
 bool PlannedTransaction::run_stage() {
@@ -107,6 +108,10 @@ bool PlannedTransaction::maintain_indexes() {
     environment_.count_event("mispredicted_index_changes_total",
                              "Attempts whose indexed columns changed after their pre-read");
     retry_attempt();
+    return false;
+  }
+  if (!std::ranges::all_of(routes->remote_changes,
+                           [&](const auto& entry) { return admit_step(entry.first); })) {
     return false;
   }
   for (const auto& [partition, changes] : routes->remote_changes) {

@@ -43,20 +43,57 @@ void RunningTransaction::extend_deadline(std::uint32_t timeout_milliseconds) {
 }
 
 void RunningTransaction::handle_timer() {
-  if (is_past_deadline()) {
+  if (is_waiting_for_admission()) {
+    handle_admission(false);
+  } else if (environment_.now >= deadline_) {
     refuse(RefusalReason::kDeadlineExceeded,
            make_error(ErrorCode::kDeadlineExceeded,
                       "the deadline passed at partition {} after {} attempts", primary_.id,
                       attempt_count_));
-  } else if (attempt_) {
-    environment_.count_event("attempt_timeouts_total", "Attempts that lacked a vote for too long");
-    abandon_stalled_attempt();
   } else {
-    attempt_.emplace(primary_,
-                     AttemptId{primary_.id, primary_.log.get_term(), number_, attempt_count_++});
-    phase_ = Phase::kCreated;
-    advance_attempt();
+    start_attempt();
   }
+}
+
+void RunningTransaction::start_attempt() {
+  TESSDB_CHECK(!attempt_);
+  attempt_.emplace(primary_,
+                   AttemptId{primary_.id, primary_.log.get_term(), number_, attempt_count_++});
+  phase_ = Phase::kCreated;
+  advance_attempt();
+}
+
+bool RunningTransaction::wait_unless_admitted(PartitionId partition) {
+  if (has_waited_ || get_attempt().has_locking_steps()) {
+    if (partition == admission_waiter_.target) {
+      reservation_ = {};
+    }
+    return true;
+  }
+  abort_attempt();
+  admission_waiter_.home = primary_.id;
+  admission_waiter_.target = partition;
+  admission_waiter_.transaction_number = number_;
+  admission_waiter_.start_time = environment_.now;
+  environment_.admission.add_waiter(admission_waiter_);
+  environment_.metrics.admission_waits.add();
+  ++admission_wait_count_;
+  // A handoff that its deadline interrupts has an unknown outcome.
+  wake_time_ = environment_.now + (deadline_ - environment_.now) / 2;
+  return false;
+}
+
+void RunningTransaction::handle_admission(bool is_admitted) {
+  const PartitionId target = admission_waiter_.target;
+  if (!is_admitted || environment_.now >= wake_time_) {
+    return refuse(
+        RefusalReason::kOverloaded,
+        make_error(ErrorCode::kOverloaded,
+                   "the transaction needs partition {}, whose worker has a backlog", target));
+  }
+  has_waited_ = true;
+  reservation_ = environment_.admission.acquire_permit(target);
+  start_attempt();
 }
 
 void RunningTransaction::handle_vote(const Vote& vote) {
@@ -77,13 +114,21 @@ void RunningTransaction::handle_vote(const Vote& vote) {
   }
 }
 
+void RunningTransaction::handle_unknown_step(const PendingStep& step) {
+  if (get_attempt().is_pending(step)) {
+    environment_.count_event("lost_steps_total",
+                             "Attempts that restarted because a participant did not know a step");
+    retry_attempt();
+  }
+}
+
 void RunningTransaction::handle_lock_release() { advance_attempt(); }
 
 void RunningTransaction::handle_blocking_report() {
   if (get_attempt().has_pending_votes() &&
-      environment_.now - step_send_time_ >=
+      environment_.now - get_attempt().get_send_time() >=
           double_timeout(environment_.add_pacing_delay(environment_.settings.stall_timeout),
-                         timeout_count_)) {
+                         stall_count_)) {
     environment_.count_event("stalled_attempts_total",
                              "Attempts that released their locks because a participant stalled");
     abandon_stalled_attempt();
@@ -98,7 +143,7 @@ void RunningTransaction::handle_route_change(std::optional<Endpoint> failed_peer
     stalled_partitions_ = get_attempt().list_pending_partitions();
     retry_attempt();
   }
-  if (!attempt_ && !failed_peer) {
+  if (!failed_peer && wake_time_ != kNever && !is_waiting_for_admission()) {
     wake_time_ = environment_.now;  // The new view is likely what the backoff was waiting for.
   }
 }
@@ -116,31 +161,19 @@ void RunningTransaction::refuse_stale_hint(const Failure& failure) {
 
 void RunningTransaction::adopt_attempt(const Handoff& handoff) {
   age_ = handoff.age;
-  timeout_count_ = handoff.earlier_attempt_count;
+  stall_count_ = handoff.earlier_attempt_count;
   attempt_.emplace(primary_, handoff.vote.id.attempt);
   for (const SentStep& step : handoff.steps) {
     get_attempt().expect_vote(step);
   }
   phase_ = Phase::kRunning;
-  start_vote_timer();
 }
 
 void RunningTransaction::advance_attempt() {
   wake_time_ = kNever;
   while (run_phase() && !get_attempt().has_pending_votes()) {
   }
-  if (attempt_ && get_attempt().has_pending_votes() && !refuse_if_offline()) {
-    start_vote_timer();
-  }
-}
-
-void RunningTransaction::start_vote_timer() {
-  step_send_time_ = environment_.now;
-  // A probe is small, so it is repeated at the base timeout however often it is lost.
-  const std::uint32_t doublings = phase_ == Phase::kProbesSent ? 0 : timeout_count_;
-  wake_time_ = environment_.now +
-               double_timeout(environment_.add_pacing_delay(environment_.settings.attempt_timeout),
-                              doublings);
+  refuse_if_offline();
 }
 
 bool RunningTransaction::run_phase() {
@@ -300,12 +333,12 @@ void RunningTransaction::retry_attempt() {
   environment_.metrics.retries.add();
   const Duration first_delay = environment_.settings.retry_backoff;
   wake_time_ =
-      environment_.now + compute_backoff(attempt_count_ - 1, first_delay,
+      environment_.now + compute_backoff(get_retry_count(), first_delay,
                                          kMaxBackoffFactor * first_delay, environment_.random());
 }
 
 void RunningTransaction::abandon_stalled_attempt() {
-  timeout_count_ += phase_ == Phase::kProbesSent ? 0 : 1;
+  stall_count_ += phase_ == Phase::kProbesSent ? 0 : 1;
   stalled_partitions_ = get_attempt().list_pending_partitions();
   retry_attempt();
 }
@@ -315,6 +348,8 @@ void RunningTransaction::abort_attempt(const std::optional<DeciderRefusal>& refu
     primary_.waiters.remove_waiter(get_attempt().get_id());
     get_attempt().send_aborts(refusal);
     attempt_.reset();
+    has_waited_ = false;
+    reservation_ = {};
   }
 }
 

@@ -18,7 +18,7 @@ struct HomeServices {
 };
 
 // A transaction that cannot finish at once, because it has other participants or waits for a lock.
-// This class starts, times out and retries attempts until the requesters are answered. A subclass
+// This class starts and retries attempts until the requesters are answered. A subclass
 // defines what an attempt does.
 class RunningTransaction {
  public:
@@ -32,23 +32,36 @@ class RunningTransaction {
   void extend_deadline(std::uint32_t timeout_milliseconds);
 
   // Starts the first attempt, and handles the expiry of get_wake_time.
-  virtual void handle_timer();
-  // The next three functions require is_running for the attempt concerned.
+  void handle_timer();
+  // Ends the wait for admission, by starting an attempt or by a refusal.
+  void handle_admission(bool is_admitted);
+  // The next four functions require is_running for the attempt concerned.
   void handle_vote(const Vote& vote);
+  void handle_unknown_step(const PendingStep& step);
   void handle_lock_release();
   // Releases the attempt's locks if it has waited too long for another vote.
   void handle_blocking_report();
   // Retries if a step may be lost; see Attempt::has_lost_step.
-  virtual void handle_route_change(std::optional<Endpoint> failed_peer);
+  void handle_route_change(std::optional<Endpoint> failed_peer);
   // Receives the end of an attempt that this transaction has handed off.
   virtual void handle_resolution(const Resolution& /*resolution*/) {}
   // Finishes the transaction without an outcome.
   virtual void refuse(RefusalReason reason, const Status& status);
 
   [[nodiscard]] const TransactionRequest& get_request() const { return request_; }
+  [[nodiscard]] std::uint64_t get_number() const { return number_; }
   [[nodiscard]] bool is_finished() const { return is_finished_; }
   [[nodiscard]] bool is_running(const AttemptId& attempt) const {
     return attempt_ && attempt_->get_id() == attempt;
+  }
+  [[nodiscard]] bool is_waiting_for_admission() const { return admission_waiter_.is_linked(); }
+  // Returns kNever unless a vote is pending.
+  [[nodiscard]] TimePoint get_step_send_time() const {
+    return attempt_ ? attempt_->get_send_time() : kNever;
+  }
+  // Precondition: a vote is pending.
+  void visit_pending_steps(PendingStepVisitor visit) const {
+    get_attempt().visit_pending_steps(visit);
   }
   [[nodiscard]] TimePoint get_wake_time() const { return std::min(wake_time_, deadline_); }
 
@@ -66,6 +79,12 @@ class RunningTransaction {
   bool admit_schema_version();
   // Returns false if the home's catalog differs from `schema_version`, or is about to.
   [[nodiscard]] bool has_schema_version(SchemaVersion schema_version) const;
+  // Returns true if the attempt may send a step or a handoff to `partition`. Otherwise ends the
+  // attempt, and the next one starts when AdmissionControl allows it.
+  bool admit_step(PartitionId partition) {
+    return (!has_waited_ && environment_.admission.is_open(partition)) ||
+           wait_unless_admitted(partition);
+  }
   // `parallel_step_count` is the number of steps that are sent together with this one.
   [[nodiscard]] StepRequest build_step(PartitionId partition, StepKind kind,
                                        std::size_t parallel_step_count) const;
@@ -89,10 +108,11 @@ class RunningTransaction {
   // Ends the attempt without starting another.
   void abort_attempt(const std::optional<DeciderRefusal>& refusal = std::nullopt);
   void count_failed_validation() const;
-  void set_wake_time(TimePoint time) { wake_time_ = time; }
 
-  [[nodiscard]] bool is_past_deadline() const { return environment_.now >= deadline_; }
-  [[nodiscard]] std::uint64_t get_number() const { return number_; }
+  // Returns the number of earlier attempts, without those that only waited for admission.
+  [[nodiscard]] std::uint32_t get_retry_count() const {
+    return attempt_count_ - admission_wait_count_ - 1;
+  }
   [[nodiscard]] const TransactionAge& get_age() const { return age_; }
   [[nodiscard]] const ExecuteRequest& get_fields() const { return request_.get_fields(); }
   [[nodiscard]] Attempt& get_attempt() const {
@@ -107,6 +127,8 @@ class RunningTransaction {
  private:
   enum class Phase : std::uint8_t { kCreated, kProbesSent, kRunning };
 
+  void start_attempt();
+  bool wait_unless_admitted(PartitionId partition);
   // Runs stages until the attempt waits or ends.
   void advance_attempt();
   bool run_phase();
@@ -114,7 +136,6 @@ class RunningTransaction {
   bool refuse_if_offline();
   void refuse_for_full_queue();
   void abandon_stalled_attempt();
-  void start_vote_timer();
   // Hands the attempt, whose decision is logged, to DecisionService.
   void deliver_decision();
   // Finishes the transaction if OutcomeService has answered it. Returns `is_admitted`.
@@ -131,16 +152,20 @@ class RunningTransaction {
   const TransactionRequest request_;
   absl::InlinedVector<Requester, 1> requesters_;
   TimePoint deadline_ = TimePoint::min();
-  TimePoint wake_time_;  // The next attempt's start, or the timeout of the pending votes.
+  TimePoint wake_time_ = kNever;  // The end of a backoff, or of the wait for admission.
   bool is_finished_ = false;
 
   std::uint32_t attempt_count_ = 0;
-  std::uint32_t timeout_count_ = 0;
+  std::uint32_t admission_wait_count_ = 0;
+  std::uint32_t stall_count_ = 0;
   std::vector<PartitionId> stalled_partitions_;  // The next attempt probes them before it locks.
 
   mutable std::optional<Attempt> attempt_;  // Empty between attempts.
   Phase phase_ = Phase::kCreated;
-  TimePoint step_send_time_;
+
+  AdmissionWaiter admission_waiter_;
+  bool has_waited_ = false;               // Before this attempt, which therefore waits no more.
+  AdmissionControl::Permit reservation_;  // Until that attempt reaches the waiter's target.
 };
 
 }  // namespace tessdb

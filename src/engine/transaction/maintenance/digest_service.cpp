@@ -3,6 +3,11 @@
 #include "common/errors.h"
 
 namespace tessdb {
+namespace {
+
+constexpr Duration kDigestRequestInterval = 5ms;
+
+}  // namespace
 
 void DigestService::add_request(const Requester& requester) {
   if (requesters_.size() >= primary_.environment.settings.max_running_transactions) {
@@ -63,7 +68,7 @@ TimePoint DigestService::poll() {
       primary_.replies.queue_reply(requester, reply);
     }
   }
-  next_query_time_ = environment.now + environment.settings.resolve_interval;
+  next_query_time_ = environment.now + kDigestRequestInterval;
   return next_query_time_;
 }
 

@@ -50,6 +50,9 @@ class LockWaiters {
   std::vector<const LockWaiter*> list_range_waiters();
   [[nodiscard]] bool may_have_range_waiters() const { return !range_attempts_.empty(); }
 
+  [[nodiscard]] bool is_waiting(const AttemptId& attempt) const {
+    return waiters_.contains(attempt);
+  }
   [[nodiscard]] bool has_woken_waiters() const { return !woken_attempts_.empty(); }
   [[nodiscard]] bool has_waiters(std::uint64_t key_hash) const {
     return queues_.contains(key_hash);

@@ -76,13 +76,18 @@ void Participant::handle_resolution(const Resolution& resolution) {
     const std::shared_ptr<const Prepare> prepare = table.get_prepares(resolution.attempt).front();
     resolve_prepare(*prepare, resolution.decision);
   }
-  // Until its return is durable, a recovery can take this group back to its seal, where the prepare
-  // needs the decision again. The home keeps resending it.
-  if (resolution.decision && !primary_.environment.is_offline(resolution.attempt.home) &&
+  if (resolution.decision) {
+    acknowledge_decision(resolution.attempt);
+  }
+}
+
+// Until its return is durable, a recovery can take this group back to its seal, where the prepare
+// needs the decision again. The home keeps asking.
+void Participant::acknowledge_decision(const AttemptId& attempt) {
+  if (!primary_.environment.is_offline(attempt.home) &&
       !primary_.environment.view.get_group(primary_.id).seal) {
-    primary_.replies.queue_message(
-        primary_.environment.get_primary_endpoint(resolution.attempt.home),
-        CommitAcknowledgement{resolution.attempt, primary_.id}, Urgency::kDeferred);
+    primary_.replies.queue_message(primary_.environment.get_primary_endpoint(attempt.home),
+                                   CommitAcknowledgement{attempt, primary_.id}, Urgency::kDeferred);
   }
 }
 

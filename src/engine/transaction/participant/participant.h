@@ -9,7 +9,7 @@
 namespace tessdb {
 
 // The participant of two-phase commit at one primary. It never decides a prepare by itself: it
-// waits for a Resolution, which PrepareMonitor asks for, or reads the seal of an offline home.
+// waits for a Resolution, which StatusPoller asks for, or reads the seal of an offline home.
 class Participant {
  public:
   explicit Participant(PrimaryPartition& primary) : primary_(primary) {}
@@ -17,6 +17,8 @@ class Participant {
   // Votes, or queues the step as a lock waiter.
   void handle_step(const StepRequest& step);
   void handle_resolution(const Resolution& resolution);
+  // Precondition: `attempt` has committed, and has no prepare here.
+  void acknowledge_decision(const AttemptId& attempt);
 
   // Resolves the prepares whose home is sealed: with its decision, or else by an abort.
   // `resolve` must pass each resolution on to handle_resolution.

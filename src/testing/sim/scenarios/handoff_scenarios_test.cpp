@@ -39,16 +39,16 @@ TEST_P(ScenarioTest, HandoffsStallBrieflyWhenAnyOfTheirNodesFails) {
 
 // Backups relay messages, so those of one sender can arrive in any order. A retry would hide a
 // message that was dropped for that reason.
-TEST_P(ScenarioTest, NoAttemptTimesOutWhenLinksOvertakeEachOther) {
+TEST_P(ScenarioTest, NoStepIsLostWhenLinksOvertakeEachOther) {
   start_cluster();
-  const std::int64_t timeout_count = get_counter("attempt_timeouts_total");
+  const std::int64_t lost_count = get_counter("lost_steps_total");
   get_network().get_conditions().delay_probability = 0.2;
   get_network().get_conditions().delay = {100us, 1ms};
   for (int index = 0; index < 100; ++index) {
     const StepKind kind = index % 2 == 0 ? StepKind::kReadRow : StepKind::kSetStamp;
     commit_steps({{kind, key_}, {.kind = kind, .key = remote_key_, .has_derived_key = true}});
   }
-  EXPECT_EQ(get_counter("attempt_timeouts_total"), timeout_count);
+  EXPECT_EQ(get_counter("lost_steps_total"), lost_count);
 }
 
 }  // namespace

@@ -1,0 +1,48 @@
+#include "common/overload_detector.h"
+
+#include <gtest/gtest.h>
+
+namespace tessdb {
+namespace {
+
+class OverloadDetectorTest : public testing::Test {
+ protected:
+  // Serves one entry each millisecond, whose delay changes linearly. Returns the refusals.
+  int serve_queue(Duration duration, Duration first_delay, Duration last_delay) {
+    int refusal_count = 0;
+    for (int index = 0; index < duration / 1ms; ++index) {
+      const Duration delay = first_delay + (last_delay - first_delay) * index / (duration / 1ms);
+      refusal_count += detector_.should_refuse(delay, now_ += 1ms) ? 1 : 0;
+    }
+    return refusal_count;
+  }
+
+  OverloadDetector detector_;
+  TimePoint now_{1h};
+};
+
+TEST_F(OverloadDetectorTest, BacklogsOfPausesAreServed) {
+  for (const Duration pause : {300ms, 1000ms, 3000ms, 4000ms, 5000ms}) {
+    now_ += pause;
+    EXPECT_EQ(serve_queue(5 * pause, pause, 100ms), 0);
+  }
+}
+
+TEST_F(OverloadDetectorTest, ConstantBacklogIsServed) {
+  EXPECT_EQ(serve_queue(1500ms, 0ms, 1500ms), 0);
+  EXPECT_EQ(serve_queue(60s, 1500ms, 1500ms), 0);
+}
+
+TEST_F(OverloadDetectorTest, GrowingDelayIsCutToTheTargetUntilTheOverloadEnds) {
+  EXPECT_EQ(serve_queue(2s, 0s, 1s), 0);
+  EXPECT_GT(serve_queue(200ms, 1s, 1100ms), 0);
+  for (int count = 0; count < 100; ++count) {
+    EXPECT_EQ(serve_queue(100ms, 0ms, OverloadDetector::kTargetDelay), 0);
+    EXPECT_EQ(serve_queue(1ms, 2 * OverloadDetector::kTargetDelay, {}), 1);
+  }
+  EXPECT_EQ(serve_queue(1s, 0ms, 0ms), 0);
+  EXPECT_EQ(serve_queue(1s, 1s, 0ms), 0);
+}
+
+}  // namespace
+}  // namespace tessdb
