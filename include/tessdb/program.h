@@ -70,8 +70,7 @@ KeySelector by_index(std::string name, std::vector<Expression> prefix = {});
 // The rows of all partitions in primary key order. Without an index on exactly the primary key, it
 // may examine every row, and conflicts with every write to the table.
 KeySelector by_key_range(std::vector<Expression> prefix = {});
-// The row with these values in the unique key `name`. The operation must precede every operation of
-// its program that inserts into the table or sets a column of that key.
+// The row with these values in the unique key `name`.
 KeySelector by_unique_key(std::string name, std::vector<Expression> values);
 
 struct Condition {

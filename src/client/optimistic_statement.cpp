@@ -161,17 +161,6 @@ void OptimisticStatement::append(const OptimisticStatement& other) {
   parameters_.insert(parameters_.end(), other.parameters_.begin(), other.parameters_.end());
 }
 
-void OptimisticStatement::replace_parameters_with_literals() {
-  for (Operation& operation : edit_program().operations) {
-    rewrite_nodes(operation, [this](ExpressionNode& node) {
-      if (node.opcode == Opcode::kParameter) {
-        node = {Opcode::kLiteral, 0, parameters_[node.index]};
-      }
-    });
-  }
-  parameters_.clear();
-}
-
 OptimisticStatement combine_dependencies(std::span<const OptimisticStatement> buffered,
                                          const OptimisticStatement& next, const Catalog& catalog) {
   if (buffered.empty()) {

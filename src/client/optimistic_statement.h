@@ -40,7 +40,6 @@ class OptimisticStatement {
   }
   // Appends the operations and parameters of `other`, and renumbers its references to them.
   void append(const OptimisticStatement& other);
-  void replace_parameters_with_literals();
 
  private:
   std::optional<PreparedTransaction> source_;  // If set, `program_` is unused.

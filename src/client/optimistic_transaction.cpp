@@ -1,7 +1,7 @@
 #include "tessdb/optimistic_transaction.h"
 
 #include "client/client_components.h"
-#include "client/unique_key_probe.h"
+#include "client/optimistic_statement.h"
 
 namespace tessdb {
 
@@ -18,10 +18,7 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
     deadline_ = transaction.deadline_;
     final_step_ = final_step;
     callback_ = std::move(callback);
-    client_->post([self = shared_from_this()](ClientComponents& components) {
-      self->context_ = &components.context;
-      self->load_catalog(components);
-    });
+    post_first_step();
   }
 
   void evaluate_last_statement(const Status& status) {
@@ -32,9 +29,11 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
         std::span(statements).first(statements.size() - 1), statements.back(), catalog_);
     const std::uint32_t first_operation = combined.get_program().operations.size();
     combined.append(statements.back());
-    evaluate(combined, [this, first_operation](const TransactionResult& result) {
-      finish_evaluation(result.copy_from_operation(first_operation));
-    });
+    client_->submit({combined.prepare_transaction(), combined.get_parameters(), update_timeout(),
+                     read_set_, true},
+                    [self = shared_from_this(), first_operation](const TransactionResult& result) {
+                      self->handle_evaluation(result, first_operation);
+                    });
   }
 
   void commit(const Status& status) {
@@ -65,6 +64,13 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
     return options_;
   }
 
+  void post_first_step() {
+    client_->post([self = shared_from_this()](ClientComponents& components) {
+      self->context_ = &components.context;
+      self->load_catalog(components);
+    });
+  }
+
   // A computed default needs a current catalog, because a sequence may have been replaced.
   void load_catalog(ClientComponents& components) {
     catalog_ = components.catalog.get_catalog();
@@ -72,12 +78,12 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
           return statement.has_only_known_tables(catalog_) &&
                  !statement.omits_computed_defaults(catalog_);
         })) {
-      return resolve_unique_keys(error);
+      return run_final_step(error);
     }
     components.catalog.fetch_catalog(
         kAnyPartition, [self = shared_from_this(), &components](const Status& status) {
           self->catalog_ = components.catalog.get_catalog();
-          status.is_ok() ? self->generate_defaults(components) : self->resolve_unique_keys(status);
+          status.is_ok() ? self->generate_defaults(components) : self->run_final_step(status);
         });
   }
 
@@ -104,33 +110,25 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
             self->statements[index].add_parameters(
                 std::span(*values).subspan(offset, value_counts[index]));
           }
-          self->resolve_unique_keys(self->error);
+          self->run_final_step(self->error);
         });
   }
 
-  void resolve_unique_keys(const Status& status) {
-    std::optional<UniqueKeyProbe> probe = UniqueKeyProbe::find_next(statements, catalog_);
-    if (!status.is_ok() || !probe) {
-      return (this->*final_step_)(status);
-    }
-    evaluate(probe->build_statement(), [this, probe](const TransactionResult& result) {
-      resolve_unique_keys(result.is_ok() ? probe->apply_result(result) : result.get_status());
-    });
-  }
+  void run_final_step(const Status& status) { (this->*final_step_)(status); }
 
-  // Runs `statement` without writing, and adds its reads to the transaction.
-  void evaluate(const OptimisticStatement& statement, TransactionCallback handle_result) {
-    client_->submit({statement.prepare_transaction(), statement.get_parameters(), update_timeout(),
-                     read_set_, true},
-                    [self = shared_from_this(),
-                     handle_result = std::move(handle_result)](const TransactionResult& result) {
-                      self->read_set_ += result.read_set_;
-                      self->read_epoch_ = std::max(self->read_epoch_, result.get_epoch());
-                      if (result.get_code() == ErrorCode::kConflict) {
-                        self->error = result.get_status();
-                      }
-                      handle_result(result);
-                    });
+  void handle_evaluation(const TransactionResult& result, std::uint32_t first_operation) {
+    // The statement's dependencies were selected with `catalog_`, which may lack a unique key.
+    const bool was_evaluated = result.is_ok() || result.get_failed_operation();
+    if (was_evaluated && statements.size() > 1 &&
+        result.summary_.schema_version != catalog_.get_version()) {
+      return post_first_step();
+    }
+    read_set_ += result.read_set_;
+    read_epoch_ = std::max(read_epoch_, result.get_epoch());
+    if (result.get_code() == ErrorCode::kConflict) {
+      error = result.get_status();
+    }
+    finish_evaluation(result.copy_from_operation(first_operation));
   }
 
   void finish_evaluation(const TransactionResult& result) {

@@ -91,6 +91,28 @@ TEST_F(OptimisticTest, SeesItsOwnWritesThroughUniqueKeys) {
   EXPECT_EQ(read_value({0}), 101);
 }
 
+TEST_F(OptimisticTest, FindsItsOwnWriteByAUniqueKeyFromAnEarlierResult) {
+  OptimisticTransaction transaction(*client_);
+  transaction.write(make_insert(7, "phone", "+1"));
+  Program program;
+  const Expression phone = program.read("account", {7}).get_column("phone");
+  program.read("account", by_unique_key("phone", {phone})).returning_columns({"id"});
+  const TransactionResult result = transaction.execute(program);
+  ASSERT_THAT(result, IsOk());
+  EXPECT_EQ(result[1].get_value(0), 7);
+}
+
+TEST_F(OptimisticTest, SeesItsOwnWritesInAUniqueKeyThatAnotherClientHasAdded) {
+  Program upsert;
+  upsert.upsert("call", {1, parameter(0)}).set("seconds", parameter(1));
+  ASSERT_THAT(client_->execute(upsert, {1, 60}), IsOk());
+  ASSERT_THAT(connect()->add_unique_key("call", {"seconds", {"seconds"}}), IsOk());
+  OptimisticTransaction transaction(*client_);
+  transaction.write(upsert, {1, 5});
+  EXPECT_THAT(transaction.execute(upsert, {2, 60}), IsOk());
+  EXPECT_THAT(transaction.commit(), IsOk());
+}
+
 TEST_F(OptimisticTest, UnreadUpdateDoesNotConflict) {
   insert_accounts(2);
   OptimisticTransaction transaction(*client_);

@@ -478,11 +478,10 @@ Status add_operation(const Operation& source, CompiledProgram& program,
                           OperationCompiler(source, *table, program).compile_operation());
   if (operation.unique_key != nullptr) {
     // A hint describes the index before the transaction, so it would miss the new entry.
-    if (extended_indexes.contains(operation.unique_key->index->id)) {
-      return make_invalid(
-          "by_unique_key cannot follow an insert into its table or an assignment to its columns");
-    }
-    operation.has_hint = !operation.has_derived_key && operation.guard == kNoExpression;
+    operation.follows_key_change = extended_indexes.contains(operation.unique_key->index->id);
+    operation.has_hint = !operation.follows_key_change && !operation.has_derived_key &&
+                         operation.guard == kNoExpression;
+    program.is_dependent |= operation.follows_key_change;
   }
   if (operation.has_hint) {
     program.unique_key_operations.push_back(program.operations.size());

@@ -69,6 +69,7 @@ void Executor::reset() {
   workspace_->writes.clear();
   workspace_->evaluator.reset(nullptr, {});
   workspace_->overlay.clear();
+  workspace_->written_keys.clear();
   workspace_->examined_row_count = 0;
 }
 

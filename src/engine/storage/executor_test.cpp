@@ -108,7 +108,9 @@ TEST_P(ExecutorTest, MaintainsUniqueKeys) {
   EXPECT_EQ(read_account(by_unique_key("phone", {"+1"})), "");
   EXPECT_EQ(read_account(by_unique_key("phone", {std::nullopt})), "");
   program_.insert("account", {3}).set("phone", "+1");
-  EXPECT_EQ(read_account(by_unique_key("phone", {"+1"})), "invalid_argument");
+  EXPECT_EQ(read_account(by_unique_key("phone", {"+1"})), "3,+1,0,null;");
+  program_.update("account", {3}).set("phone", "+3");
+  EXPECT_EQ(read_account(by_unique_key("phone", {"+1"})), "");
 }
 
 TEST_P(ExecutorTest, RejectsStaleHints) {

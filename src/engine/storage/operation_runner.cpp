@@ -170,18 +170,33 @@ class OperationRunner {
     std::optional<RowState> row;
     if (route_.hint) {
       row = open_row(evaluator_.get_arena().copy_bytes(*route_.hint), route_.key_hash);
-      if (row && (!encode_index_key(unique_key, row->get_stored_image(), state_.key) ||
-                  state_.key.get_view() != index_key)) {
+      if (row && !has_index_key(row->get_stored_image(), index_key)) {
         row.reset();
         report_stale_hint();
       }
     }
     if (!row && !evaluator_.has_failed()) {
-      row = find_row_in_index(index_key);
+      row = operation_.follows_key_change ? find_row_after_key_change(index_key)
+                                          : find_row_in_index(index_key);
     }
     if (row) {
       process_single_row(*row);
     }
+  }
+
+  bool has_index_key(const RowImage& row, ByteView index_key) {
+    return encode_index_key(*operation_.unique_key, row, state_.key) &&
+           state_.key.get_view() == index_key;
+  }
+
+  // The stored index describes the rows before the transaction.
+  std::optional<RowState> find_row_after_key_change(ByteView index_key) {
+    if (const std::optional<ByteView> key = state_.written_keys.find_primary_key(
+            state_.overlay, table_.id, *operation_.unique_key, index_key, evaluator_)) {
+      return open_row(*key, table_.hash_key(*key));
+    }
+    const std::optional<RowState> row = find_row_in_index(index_key);
+    return row && !has_index_key(row->get_image(), index_key) ? RowState{&table_} : row;
   }
 
   // A dependent execution can go on through the index; any other cannot reach the row's partition.
@@ -570,18 +585,6 @@ void skip_operation(const CompiledOperation& operation, std::uint32_t operation_
                     ExecutionState& state, ExecutionOutput& output) {
   state.payload.clear();
   add_result(operation, {operation_index, operation.value_count, 0, true}, state, output);
-}
-
-bool encode_index_key(const UniqueKey& unique_key, const RowImage& row, Buffer& key) {
-  key.clear();
-  for (const std::uint16_t column_index : unique_key.columns) {
-    const ValueView value = row.get_column(column_index);
-    if (value.is_null()) {
-      return false;
-    }
-    append_key_value(key, value);
-  }
-  return true;
 }
 
 }  // namespace tessdb

@@ -2,6 +2,7 @@
 
 #include "engine/storage/executor.h"
 #include "engine/storage/overlay.h"
+#include "engine/storage/written_key_index.h"
 
 namespace tessdb {
 
@@ -9,6 +10,7 @@ namespace tessdb {
 struct ExecutionState {
   Evaluator evaluator;  // Holds the error and the arena.
   Overlay overlay;
+  WrittenKeyIndex written_keys;
   std::vector<OperationResult> results;  // Of the operations whose results are used.
   std::vector<std::span<const ValueView>> result_values;
   bool is_dependent = false;  // Rows are opened through `locator`.
@@ -36,9 +38,6 @@ bool count_examined_row(ExecutionState& state);
 // Adds the result of an operation that a return has skipped.
 void skip_operation(const CompiledOperation& operation, std::uint32_t operation_index,
                     ExecutionState& state, ExecutionOutput& output);
-
-// Replaces `key` with the entry of `row` in `unique_key`. Returns false if the row has none.
-bool encode_index_key(const UniqueKey& unique_key, const RowImage& row, Buffer& key);
 
 inline void add_read(ExecutionOutput& output, const RowRead& read) {
   output.reads.push_back(read);

@@ -9,6 +9,7 @@ constexpr std::size_t kLinearSearchLimit = 16;
 
 void Overlay::clear() {
   rows_.clear();
+  write_log_.clear();
   if (!sorted_index_.empty()) {
     sorted_index_.clear();
   }
@@ -76,6 +77,7 @@ void Overlay::write_row(const RowState& row, const ValueView* values, ColumnMask
   written.overlay_index = index;
   written.operation_index = operation_index;
   written.assigned_columns |= assigned_columns;
+  write_log_.push_back(index);
 }
 
 void Overlay::update_sorted_index() {

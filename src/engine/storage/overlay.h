@@ -46,11 +46,14 @@ class Overlay {
 
   // In the order of their first writes.
   [[nodiscard]] const std::vector<RowState>& get_written_rows() const { return rows_; }
+  // Returns the overlay_index of each write, in order.
+  [[nodiscard]] const std::vector<std::uint32_t>& get_write_log() const { return write_log_; }
 
  private:
   void update_sorted_index();
 
   std::vector<RowState> rows_;
+  std::vector<std::uint32_t> write_log_;
   // Covers a prefix of `rows_`. Small transactions never build it.
   absl::btree_map<std::pair<TableId, ByteView>, std::uint32_t> sorted_index_;
 };
