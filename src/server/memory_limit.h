@@ -4,12 +4,22 @@
 
 namespace tessdb {
 
-// Returns the default of transaction.memory_limit_bytes for `node`, if its host and its control
-// groups allow `available_bytes`. The data nodes of one host get equal shares.
-std::size_t compute_default_memory_limit(const ClusterConfig& config, NodeId node,
-                                         std::uint64_t available_bytes);
+// The division of one process's share of its host. The rest of the share is for code, stacks, fixed
+// buffers and the free space between rows.
+struct MemoryBudget {
+  std::uint64_t data_bytes = 0;    // The default of transaction.memory_limit_bytes.
+  std::uint64_t buffer_bytes = 0;  // For logs, disk backlogs, requests, scans and connections.
+};
 
-// Replaces a transaction.memory_limit_bytes of 0 with the default, and logs the limit.
+// Returns the budget of `node`, if its host and its control groups allow `available_bytes`. The
+// data nodes of one host get equal shares.
+MemoryBudget compute_memory_budget(const ClusterConfig& config, NodeId node,
+                                   std::uint64_t available_bytes);
+
+// Lowers the buffer sizes that have their default values, so that they fit `buffer_bytes` together.
+void fit_buffer_limits(ClusterConfig& config, NodeId node, std::uint64_t buffer_bytes);
+
+// Applies the budget of this host to the settings that have their default values, and logs it.
 void resolve_memory_limit(ClusterConfig& config, NodeId node);
 
 }  // namespace tessdb

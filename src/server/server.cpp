@@ -122,8 +122,8 @@ Status run_server(ClusterConfig config, NodeId node) {
   TESSDB_ASSIGN_OR_RETURN(file_system,
                           open_posix_file_system(config.get_process(node).data_directory));
   start_logging(describe_process(node));
+  resolve_memory_limit(config, node);
   if (node != kArbitratorId) {
-    resolve_memory_limit(config, node);
     start_prefault_threads();
   }
 

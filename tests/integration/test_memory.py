@@ -1,11 +1,17 @@
 """A node's resident memory follows its limit."""
 
+import os
+import re
+from pathlib import Path
+
 import psutil
 import psycopg
 import pytest
 
+from harness.network import Network, can_create_namespaces
 from harness.programs import IS_SANITIZED, sum_resident_bytes
 from harness.sql_servers import open_gateway
+from harness.threads import pause_threads
 from harness.waiting import wait_until
 
 MEBIBYTE = 2**20
@@ -40,3 +46,50 @@ def test_refills_with_larger_rows_do_not_accumulate_memory(start_cluster):
                 keys = ", ".join(str(key) for key in batch if key % 10)
                 connection.execute(f"DELETE FROM item WHERE id IN ({keys})")
     assert resident_sizes[-1] < resident_sizes[0] + limit_bytes * 3 // 4
+
+
+class SmallHost(Network):
+    """Shows each command a control group with a memory limit, which the kernel does not enforce."""
+
+    def __init__(self, memory_bytes):
+        self._memory_bytes = memory_bytes
+
+    def get_command_prefix(self, host):
+        return ["unshare", "--mount", "sh", "-c", "mount -t tmpfs tmpfs /sys/fs/cgroup && "
+                'echo "$0" > /sys/fs/cgroup/memory.max && exec "$@"', str(self._memory_bytes)]
+
+
+def read_peak_resident_bytes(pid):
+    return 1024 * int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="sanitizers need memory of their own")
+def test_full_nodes_stay_within_their_share_with_an_absent_peer_or_a_stalled_disk(start_cluster):
+    if not can_create_namespaces():
+        pytest.skip("mount namespaces require root")
+    share_bytes, row_bytes, batch_size = 512 * MEBIBYTE, 50_000, 20
+    cluster = start_cluster(initialize=False, worker_count=2)
+    cluster.network = SmallHost(len(cluster.node_ids) * share_bytes)
+    cluster.initialize()
+    with (open_gateway(cluster) as gateway,
+          psycopg.connect(gateway.get_connection_string(), autocommit=True) as connection):
+        def write_batch(index):
+            values = ", ".join(f"(%(first)s + {offset}, %(data)b)" for offset in range(batch_size))
+            connection.execute(
+                f"INSERT INTO item VALUES {values} ON CONFLICT (id) DO UPDATE SET data = %(data)b",
+                {"first": index * batch_size, "data": os.urandom(row_bytes)})
+
+        connection.execute("CREATE TABLE item (id int PRIMARY KEY, data bytea)")
+        batch_count = 0
+        with pytest.raises(psycopg.errors.OutOfMemory):
+            while True:
+                write_batch(batch_count)
+                batch_count += 1
+        assert batch_count * batch_size * row_bytes > share_bytes // 4
+        cluster.kill_nodes(2)
+        cluster.wait_for_durable_epochs()
+        with pause_threads(cluster.get_pid(3), "disk-.*"):  # Node 3 is also a witness.
+            for index in range(share_bytes // row_bytes // batch_size):
+                write_batch(index % batch_count)
+    peaks = {node_id: read_peak_resident_bytes(cluster.get_pid(node_id)) for node_id in (1, 3, 4)}
+    assert max(peaks.values()) < share_bytes, peaks

@@ -37,6 +37,10 @@ void Worker::handle_message(const Message& message, TimePoint now) {
       durability_.handle_message(message, now);
       break;
     case MessageFamily::kLocal:
+      if (dispatch_message<EpochUpdate>(
+              message, [&](EpochUpdate& update) { handle_epoch_update(message, update, now); })) {
+        break;
+      }
       visit_components([&](auto& component) {
         component.handle_message(message, now);
         if constexpr (std::is_same_v<decltype(component), TransactionService&>) {
@@ -51,6 +55,16 @@ void Worker::handle_message(const Message& message, TimePoint now) {
       break;
   }
   malformed_messages_.record_if_malformed(message, now);
+}
+
+void Worker::handle_epoch_update(Message message, EpochUpdate& update, TimePoint now) {
+  replication_.handle_message(message, now);
+  if (update.write_refusal.is_ok()) {
+    update.write_refusal = replication_.check_log_memory();
+  }
+  const std::string payload = encode_to_string(update);
+  message.payload = payload;
+  transactions_.handle_message(message, now);
 }
 
 void Worker::install_topology(const Topology& topology, TimePoint now) {

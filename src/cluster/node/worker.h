@@ -29,6 +29,8 @@ class Worker final : public Actor {
     function(monitor_);
   }
 
+  // Adds this worker's own reason to refuse writes to those of the control thread.
+  void handle_epoch_update(Message message, EpochUpdate& update, TimePoint now);
   // Adds and removes replicas. The transaction service has the view, and replication gets it next.
   void install_topology(const Topology& topology, TimePoint now);
 

@@ -72,6 +72,9 @@ void LogArchive::handle_message(const Message& message, TimePoint now) {
 
 void LogArchive::handle_written(const WitnessPieceWritten& written, TimePoint now) {
   const auto entry = writing_lsns_.extract(written.id);
+  if (entry) {
+    stall_time_ = written.is_ok ? kNever : now;
+  }
   Piece* piece = entry ? find_piece(entry.mapped()) : nullptr;
   if (piece == nullptr || piece->id != written.id) {
     return;
@@ -112,13 +115,25 @@ void LogArchive::handle_read(const WitnessPieceRead& read) {
   }
 }
 
-TimePoint LogArchive::poll(TimePoint now) {
+TimePoint LogArchive::poll(bool is_memory_full, TimePoint now) {
   while (total_bytes_ > context_.get_witness_log_limit()) {
     drop_oldest_pieces(1, "it has reached its size limit");
   }
-  while (memory_bytes_ > context_.get_max_log_memory_bytes()) {
-    drop_oldest_pieces(1, "the disk does not keep up");
+  const TimePoint deadline = write_pieces(now);
+  if (!writing_lsns_.empty()) {
+    stall_time_ = std::min(stall_time_, now + context_.actor.config.durability.disk_timeout);
   }
+  if (!is_memory_full || memory_bytes_ == 0) {
+    return deadline;
+  }
+  for (const std::uint64_t kept_bytes = memory_bytes_ / 2;
+       now >= stall_time_ && memory_bytes_ > kept_bytes;) {
+    drop_oldest_pieces(1, "the disk is stalled");
+  }
+  return std::min(deadline, std::max(now, stall_time_));
+}
+
+TimePoint LogArchive::write_pieces(TimePoint now) {
   while (!unwritten_lsns_.empty() && writing_lsns_.size() < kMaxWritingPieceCount) {
     if (now < retry_time_) {
       return retry_time_;

@@ -13,8 +13,8 @@ namespace tessdb {
 using PieceCallback = std::function<void(const LogPiece&)>;
 
 // The older part of a witness log: consecutive pieces of committed records. A piece is in memory
-// until the witness lane has written it. The oldest pieces are dropped at the size limits, and
-// after a disk error.
+// until the witness lane has written it. The oldest pieces are dropped at the size limit, after
+// a disk error, and if the memory runs out while the disk is stalled.
 class LogArchive {
  public:
   LogArchive(ReplicationContext& context, PartitionId partition)
@@ -36,7 +36,8 @@ class LogArchive {
 
   // Handles the replies of the witness lane.
   void handle_message(const Message& message, TimePoint now);
-  TimePoint poll(TimePoint now);
+  // `is_memory_full` concerns all archives of the worker together.
+  TimePoint poll(bool is_memory_full, TimePoint now);
 
   [[nodiscard]] LogPosition get_base() const {
     return pieces_.empty() ? end_ : pieces_.front().contents.base;
@@ -65,6 +66,7 @@ class LogArchive {
   Piece* find_piece(Lsn lsn);
   void handle_written(const WitnessPieceWritten& written, TimePoint now);
   void handle_read(const WitnessPieceRead& read);
+  TimePoint write_pieces(TimePoint now);
   void remove_oldest_pieces(std::size_t count);
   void drop_oldest_pieces(std::size_t count, std::string_view reason);
   template <typename M>
@@ -84,6 +86,8 @@ class LogArchive {
   std::deque<Lsn> unwritten_lsns_;
   std::map<WitnessPieceId, Lsn> writing_lsns_;
   TimePoint retry_time_ = TimePoint::min();
+  // When the disk counts as stalled, unless a write succeeds first; kNever if it has no work.
+  TimePoint stall_time_ = kNever;
   std::map<NodeId, PendingRead> pending_reads_;
 };
 

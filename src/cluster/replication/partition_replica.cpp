@@ -246,13 +246,21 @@ TimePoint PartitionReplica::poll(TimePoint now) {
                    follower_ ? follower_->poll(now) : kNever});
 }
 
+// Witnesses start their log at the durable LSN, so that it extends the disk of a crashed replica.
+Lsn PartitionReplica::get_last_trimmable_lsn() const {
+  const Lsn tail_lsn = log_.get_buffer().get_tail().lsn;
+  return log_.is_complete() && is_live()
+             ? std::clamp(log_.get_durable_lsn(), log_.get_buffer().get_base().lsn, tail_lsn)
+             : tail_lsn;
+}
+
 void PartitionReplica::trim_log() {
   const auto get_limit = [this](bool is_required_only) {
     return primary_ ? primary_->get_trim_limit(is_required_only) : log_.get_commit_lsn();
   };
   // A primary without backups commits a whole burst at once. That alone must not end a stream.
-  log_.trim(context_.get_max_log_memory_bytes(), get_limit(/*is_required_only=*/true));
-  // Witnesses start their log at the durable LSN, so that it extends the disk of a crashed replica.
+  log_.trim(context_.get_max_log_memory_bytes(),
+            std::min(get_last_trimmable_lsn(), get_limit(/*is_required_only=*/true)));
   const bool awaits_catch_up = catch_up_lsn_ == log_.get_buffer().get_base().lsn;
   log_.trim(
       std::max(awaits_catch_up ? context_.get_catch_up_bytes() : 0, context_.get_retained_bytes()),

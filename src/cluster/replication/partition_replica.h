@@ -34,6 +34,10 @@ class PartitionReplica {
   [[nodiscard]] std::uint64_t estimate_data_bytes() const {
     return log_.get_state().estimate_snapshot_bytes();
   }
+  // Returns the size of the records that a live replica must keep until they are durable.
+  [[nodiscard]] std::uint64_t count_non_durable_bytes() const {
+    return log_.get_buffer().count_bytes_after(get_last_trimmable_lsn());
+  }
   void add_to_report(WorkerReport& report) const;
   [[nodiscard]] bool is_restoring() const {
     return log_.get_content() == ReplicaLog::Content::kRestoring;
@@ -55,6 +59,7 @@ class PartitionReplica {
   [[nodiscard]] bool is_at_seal() const;
   [[nodiscard]] LogState get_log_state() const;
   [[nodiscard]] bool is_backup() const;
+  [[nodiscard]] Lsn get_last_trimmable_lsn() const;
   void poll_restore(TimePoint now);
   void follow_during_restore();
   void assign_role(TimePoint now);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/errors.h"
+
 namespace tessdb {
 
 ReplicationService::ReplicationService(const ActorContext& context)
@@ -67,6 +69,23 @@ void ReplicationService::record_epochs(const EpochUpdate& update) {
     replica->record_durable_epoch(update.durable);
     context_.partition_bytes = std::max(context_.partition_bytes, replica->estimate_data_bytes());
   }
+}
+
+Status ReplicationService::check_log_memory() const {
+  std::uint64_t byte_count = 0;
+  for (const auto& replica : replicas_) {
+    byte_count += replica->count_non_durable_bytes();
+  }
+  if (byte_count <= get_log_memory_limit()) {
+    return {};
+  }
+  context_.count_event("log_memory_refusals_total",
+                       "Epochs in which a worker refused writes until more of its log was durable");
+  return make_error(
+      ErrorCode::kUnavailable,
+      "a worker of node {} has {} bytes of log that are not durable; expected at most "
+      "{} (replication.catch_up_log_bytes)",
+      context_.actor.self.node, byte_count, get_log_memory_limit());
 }
 
 void ReplicationService::install_view(View view, TimePoint now) {
@@ -142,10 +161,21 @@ TimePoint ReplicationService::poll(TimePoint now) {
   if (resume_deferred_restore()) {
     deadline = now;
   }
-  for (auto& [partition, witness] : witnesses_) {
-    deadline = std::min(deadline, witness.poll(now));
-  }
+  deadline = std::min(deadline, poll_witnesses(now));
   send_report(now);
+  return deadline;
+}
+
+TimePoint ReplicationService::poll_witnesses(TimePoint now) {
+  std::uint64_t unwritten_bytes = 0;
+  for (auto& [partition, witness] : witnesses_) {
+    unwritten_bytes += witness.get_log().count_unwritten_bytes();
+  }
+  const bool is_memory_full = unwritten_bytes > get_log_memory_limit();
+  TimePoint deadline = kNever;
+  for (auto& [partition, witness] : witnesses_) {
+    deadline = std::min(deadline, witness.poll(is_memory_full, now));
+  }
   return deadline;
 }
 

@@ -36,6 +36,10 @@ class ReplicationService final : public Actor {
                            TimePoint now) override;
   TimePoint poll(TimePoint now) override;
 
+  // Returns the reason to refuse new writes, if too much of the worker's log is not durable. That
+  // also bounds the backlog of each disk that counts.
+  Status check_log_memory() const;
+
  private:
   [[nodiscard]] bool has_view() const { return !context_.view.groups.empty(); }
   void install_view(View view, TimePoint now);
@@ -45,6 +49,12 @@ class ReplicationService final : public Actor {
   void route_message(const Message& message, TimePoint now);
   // Returns true if it has resumed one.
   bool resume_deferred_restore();
+  TimePoint poll_witnesses(TimePoint now);
+  // Returns the limit of the worker's own records that are not durable, and of the witness records
+  // that are not written.
+  [[nodiscard]] std::uint64_t get_log_memory_limit() const {
+    return std::max(context_.settings.catch_up_log_bytes, context_.settings.uncommitted_log_bytes);
+  }
   void send_report(TimePoint now);
 
   ReplicationContext context_;

@@ -92,13 +92,13 @@ void Witness::handle_message(Member sender, const Message& message, TimePoint no
       message, [&](BackfillResponse& response) { handle_backfill_response(sender, response); });
 }
 
-TimePoint Witness::poll(TimePoint now) {
+TimePoint Witness::poll(bool is_memory_full, TimePoint now) {
   const TimePoint deadline =
-      follower_ ? std::min(follower_->poll(now), poll_backfill(now)) : kNever;
+      follower_ && !is_memory_full ? std::min(follower_->poll(now), poll_backfill(now)) : kNever;
   if (!backfill_) {
     log_.discard_earlier_archives();
   }
-  return std::min(deadline, log_.poll(now));
+  return std::min(deadline, log_.poll(is_memory_full, now));
 }
 
 void Witness::send_fetched_pieces(Member requester, FetchRequest request, Lsn after_lsn) {

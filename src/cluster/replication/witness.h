@@ -20,7 +20,8 @@ class Witness {
   [[nodiscard]] bool install_view();
   // Handles replication messages and the replies of the witness lane.
   void handle_message(Member sender, const Message& message, TimePoint now);
-  TimePoint poll(TimePoint now);
+  // While `is_memory_full`, it acknowledges nothing, so the group's commits wait for this disk.
+  TimePoint poll(bool is_memory_full, TimePoint now);
 
   // Returns true if this log makes those of the former witnesses unnecessary.
   [[nodiscard]] bool has_whole_log() const;

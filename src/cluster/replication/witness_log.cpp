@@ -98,11 +98,19 @@ void WitnessLog::archive_records(std::size_t retained_bytes) {
   recent_log_.trim(0, archive.get_end().lsn);
 }
 
-TimePoint WitnessLog::poll(TimePoint now) {
+std::uint64_t WitnessLog::count_unwritten_bytes() const {
+  std::uint64_t byte_count = 0;
+  for (const LogArchive& archive : archives_) {
+    byte_count += archive.get_memory_bytes();
+  }
+  return byte_count;
+}
+
+TimePoint WitnessLog::poll(bool is_memory_full, TimePoint now) {
   archive_records(context_.get_retained_bytes() + context_.settings.copy_piece_bytes);
   TimePoint deadline = kNever;
   for (LogArchive& archive : archives_) {
-    deadline = std::min(deadline, archive.poll(now));
+    deadline = std::min(deadline, archive.poll(is_memory_full, now));
   }
   return deadline;
 }

@@ -34,7 +34,9 @@ class WitnessLog {
   void read_piece(Lsn lsn, ReadDirection direction, NodeId reader, PieceCallback callback);
 
   void handle_disk_message(const Message& message, TimePoint now);
-  TimePoint poll(TimePoint now);
+  TimePoint poll(bool is_memory_full, TimePoint now);
+  // Returns the size of the archived records that wait for the disk.
+  [[nodiscard]] std::uint64_t count_unwritten_bytes() const;
 
   // Returns false until a primary has named the base.
   [[nodiscard]] bool is_started() const { return recent_log_.is_complete(); }
