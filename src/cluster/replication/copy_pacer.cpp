@@ -3,14 +3,16 @@
 #include <algorithm>
 #include <cmath>
 #include <utility>
+#include <vector>
 
 namespace tessdb {
 namespace {
 
 constexpr Duration kLatencyWindow = 10ms;
-// The rate settles where one window in nine exceeds the budget.
-constexpr double kRateIncreaseFactor = 1.05;
-constexpr double kRateDecreaseFactor = 0.67;
+constexpr std::size_t kBaselineWindowCount = 64;
+// The rate settles where at most one window in 36 exceeds the budget.
+constexpr double kRateIncreaseFactor = 1.02;
+constexpr double kMaxRateDecreaseFactor = 0.5;
 
 }  // namespace
 
@@ -49,24 +51,26 @@ void CopyPacer::advance_window(TimePoint now) {
   const Duration latency = std::exchange(window_latency_, {});
   if (get_copy_count(CopyKind::kRejoin) + get_copy_count(CopyKind::kMove) == 0) {
     bytes_per_second_ = min_bytes_per_second_;
-    update_baseline(latency);
+    if (latency > 0ns) {
+      baseline_latencies_.push_back(latency);
+    }
+    if (baseline_latencies_.size() > kBaselineWindowCount) {
+      baseline_latencies_.pop_front();
+    }
     return;
   }
-  const bool is_over_budget = latency > baseline_latency_.value_or(0ns) + latency_budget_;
+  const Duration limit = find_baseline_latency() + latency_budget_;
+  const double factor = latency > limit ? std::min(1.0 * limit / latency, kMaxRateDecreaseFactor)
+                                        : kRateIncreaseFactor;
   bytes_per_second_ =
-      std::clamp(bytes_per_second_ * (is_over_budget ? kRateDecreaseFactor : kRateIncreaseFactor),
-                 min_bytes_per_second_, max_bytes_per_second_);
+      std::clamp(bytes_per_second_ * factor, min_bytes_per_second_, max_bytes_per_second_);
 }
 
-// Steps in the ratio 9 to 1 converge on the 90th percentile, and a long stall is only one step.
-void CopyPacer::update_baseline(Duration latency) {
-  constexpr int kStepDivisor = 100;
-  constexpr int kUpwardStepCount = 9;
-  if (latency > 0ns) {
-    const Duration baseline = baseline_latency_.value_or(latency);
-    const Duration step = baseline / kStepDivisor + 1ns;
-    baseline_latency_ = latency > baseline ? baseline + kUpwardStepCount * step : baseline - step;
-  }
+Duration CopyPacer::find_baseline_latency() const {
+  std::vector<Duration> latencies(baseline_latencies_.begin(), baseline_latencies_.end());
+  const auto quartile = latencies.begin() + std::ssize(latencies) * 3 / 4;
+  std::ranges::nth_element(latencies, quartile);
+  return latencies.empty() ? 0ns : *quartile;
 }
 
 }  // namespace tessdb

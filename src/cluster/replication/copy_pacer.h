@@ -1,7 +1,7 @@
 #pragma once
 
 #include <array>
-#include <optional>
+#include <deque>
 
 #include "common/settings/replication.h"
 
@@ -41,7 +41,8 @@ class CopyPacer {
   }
   // Uses the latency of the window that has ended before `now`, if one has.
   void advance_window(TimePoint now);
-  void update_baseline(Duration latency);
+  // Returns the upper quartile of `baseline_latencies_`, which ignores a failover before the copy.
+  [[nodiscard]] Duration find_baseline_latency() const;
 
   Duration latency_budget_;
   double max_bytes_per_second_;
@@ -50,9 +51,8 @@ class CopyPacer {
   std::array<std::uint32_t, 2> copy_counts_{};  // Indexed by CopyKind.
 
   TimePoint window_end_time_;
-  Duration window_latency_{};  // The highest in the current window.
-  // An estimate of the 90th percentile of `window_latency_` without copies.
-  std::optional<Duration> baseline_latency_;
+  Duration window_latency_{};                // The highest in the current window.
+  std::deque<Duration> baseline_latencies_;  // Of the last windows with a commit and no copy.
 };
 
 }  // namespace tessdb

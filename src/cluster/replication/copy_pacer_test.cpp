@@ -26,7 +26,7 @@ TEST_F(CopyPacerTest, RateYieldsOnlyToLatencyAboveTheBaseline) {
   record_commits(5ms, 1s);
   CopyPacer::Registration copy(pacer_, CopyKind::kRejoin);
   EXPECT_LT(copy.get_bytes_per_second(now_), 2 * min_rate_);
-  record_commits(5ms, 2s);
+  record_commits(5ms, 3s);
   EXPECT_EQ(copy.get_bytes_per_second(now_), max_rate_);
   record_commits(7ms, 200ms);
   EXPECT_EQ(copy.get_bytes_per_second(now_), min_rate_);
