@@ -61,6 +61,8 @@ struct WorkerReport {
   // The primary requires the acknowledgements of these learners until the term changes. The view
   // that ends `term` may admit a learner that is ready in every partition of the group.
   std::vector<ReadyLearner> ready_learners;
+  // Their primaries are ready for a planned change, because they have no scan and open none.
+  std::vector<PartitionId> switchable_partitions;
   // Every partition of this worker is live and has committed its term-start record.
   bool is_started = false;
   Epoch start_epoch;  // The highest epoch of these partitions when `is_started` became true.
@@ -89,6 +91,7 @@ struct LearnerHold {
   std::vector<NodeId> nodes;
   // This node loses packets, so it is itself the likely cause of a learner's stall.
   bool has_lossy_link = false;
+  bool is_draining = false;  // This node's primaries prepare to be replaced.
 
   friend bool operator==(const LearnerHold&, const LearnerHold&) = default;
 };

@@ -1,5 +1,9 @@
 """Changes of the set of nodes under load. The load's clients keep their first configuration."""
 
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from harness.bench import load_workload, verify_database
@@ -7,6 +11,7 @@ from harness.cluster import ARBITRATOR
 from harness.logs import read_view_changes
 from harness.placement_scenarios import (prepare_resize, reconfigure_cluster, replace_node,
                                          resize_cluster)
+from harness.programs import TESSDB, run_program
 from harness.sql_servers import open_gateway
 from harness.trial import Trial
 from harness.waiting import wait_until
@@ -49,6 +54,51 @@ def test_clients_follow_until_none_of_their_nodes_remains(start_cluster, under_l
         assert list_node_ids(cluster) == [5, 6]
         assert count_primaries(cluster) == [12, 12]
         trial.hold_fault()
+
+
+def test_planned_changes_fail_no_backup_scan_transaction_or_schema_change(start_cluster,
+                                                                          under_load):
+    cluster = start_cluster(spare_node_count=3)
+    stop_event = threading.Event()
+
+    def write_backup():
+        path = cluster.directory / "full.backup"
+        run_program([TESSDB, "backup", "--config", config_path, path])
+        path.unlink()
+
+    def repeat_call(function, *arguments):
+        call_count = 0
+        while not stop_event.is_set():
+            function(*arguments)
+            call_count += 1
+        return call_count
+
+    with (under_load(cluster, 3) as trial, open_gateway(cluster) as gateway,
+          ThreadPoolExecutor(4) as executor):
+        config_path = shutil.copy(cluster.config_path, cluster.directory / "first.toml")
+        rows = ",".join(f"({key},0)" for key in range(5000))
+        for table in ("item", "indexed"):
+            gateway.run_psql(f"CREATE TABLE {table} (id bigint PRIMARY KEY, amount bigint)",
+                             f"INSERT INTO {table} VALUES {rows}")
+        futures = [executor.submit(repeat_call, *call) for call in (
+            (gateway.run_psql, "BEGIN", "UPDATE item SET amount = amount + 1 WHERE id = 1",
+             "UPDATE item SET amount = amount + 1 WHERE id = 2", "COMMIT"),
+            (gateway.run_psql, "SELECT * FROM item"),
+            (gateway.run_psql, "CREATE INDEX by_amount ON indexed (amount)",
+             "DROP INDEX by_amount"),
+            (write_backup,))]
+        try:
+            resize_cluster(trial, 6)
+            cluster.run_command("drain", "--node", 4)
+            assert cluster.wait_for_exit(4) == 0
+            trial.restart_nodes(4)
+            cluster.wait_until_healthy()
+            resize_cluster(trial, 4)
+            replace_node(trial)
+        finally:
+            stop_event.set()
+        call_counts = [future.result() for future in futures]
+        assert int(gateway.run_psql("SELECT sum(amount) FROM item")) == 2 * call_counts[0]
 
 
 @pytest.mark.parametrize("is_dead", [False, True], ids=["running", "dead"])

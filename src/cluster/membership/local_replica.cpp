@@ -164,7 +164,7 @@ TimePoint LocalReplica::hold_learners(const View& view, NodeReport& report, Time
   std::erase_if(report.replication.ready_learners, [&](const WorkerReport::ReadyLearner& ready) {
     return std::ranges::count(held_nodes, ready.learner.node) > 0;
   });
-  workers_.hold_learners({std::move(held_nodes), report.has_lossy_link});
+  workers_.hold_learners({std::move(held_nodes), report.has_lossy_link, report.is_draining});
   return deadline;
 }
 

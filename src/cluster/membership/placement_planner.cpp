@@ -19,6 +19,14 @@ void cancel_move(ViewDraft& draft, PartitionId partition) {
   draft.add_cause(fmt::format("cancelled the move of partition {}", partition));
 }
 
+bool is_switchable(const ClusterFacts& facts, PartitionId partition) {
+  const View& view = facts.get_view();
+  const Member* primary = find_member(view.get_group(partition).live, view.get_primary(partition));
+  return primary != nullptr &&
+         std::ranges::count(facts.get_replication_report(*primary).switchable_partitions,
+                            partition) > 0;
+}
+
 // Returns true if each member of the group is live or may resume. A move then waits for it.
 bool can_continue_move(const ViewDraft& draft, GroupId id) {
   const View& next = draft.get_next_view();
@@ -119,7 +127,7 @@ class PlacementPlanner {
       const GroupId source = topology_.get_group(partition);
       const std::optional<GroupId> target = topology_.get_target_group(partition);
       if (target && is_healthy(source) && is_healthy(*target) &&
-          is_move_ready(partition, *target)) {
+          is_move_ready(partition, *target) && is_switchable(facts_, partition)) {
         topology_.assign_partition(partition, *topology_.partitions[partition.value].move_target);
         start_term(next_, source);
         start_term(next_, *target);
@@ -196,7 +204,9 @@ class PlacementPlanner {
         return topology_.nodes[node.value].stage != NodeStage::kRetiring;
       });
       if (nodes.empty() || !can_spare_retiring_nodes(id) ||
-          std::ranges::any_of(nodes, [&](NodeId node) { return holds_witness_log(node); })) {
+          std::ranges::any_of(nodes, [&](NodeId node) {
+            return holds_witness_log(node) || !are_primaries_switchable(facts_, node);
+          })) {
         continue;
       }
       for (const NodeId node : nodes) {
@@ -275,7 +285,7 @@ class PlacementPlanner {
       }
     }
     if (!balanced_partitions.empty()) {
-      draft_.add_cause(fmt::format("changed the primaries of partitions {} for load",
+      draft_.add_cause(fmt::format("chose other preferred primaries for partitions {}",
                                    fmt::join(balanced_partitions, ", ")));
     }
   }
@@ -290,6 +300,36 @@ class PlacementPlanner {
 }  // namespace
 
 void plan_placement(ViewDraft& draft) { PlacementPlanner(draft).plan_placement(); }
+
+bool are_primaries_switchable(const ClusterFacts& facts, NodeId node) {
+  const View& view = facts.get_view();
+  return std::ranges::all_of(
+      view.topology.list_partitions(view.topology.get_group(node)), [&](PartitionId partition) {
+        return view.get_primary(partition) != node || is_switchable(facts, partition);
+      });
+}
+
+void plan_primary_switches(ViewDraft& draft, GroupId group_id) {
+  const Topology& topology = draft.get_next_view().topology;
+  GroupView& group = draft.get_next_view().groups[group_id.value];
+  const View& view = draft.get_facts().get_view();
+  std::vector<PartitionId> switched_partitions;
+  group.primaries.clear();
+  for (const PartitionId partition : topology.list_partitions(group_id)) {
+    NodeId& primary = group.primaries.emplace_back(view.get_primary(partition));
+    const Member* preferred = find_member(group.live, topology.get_preferred_primary(partition));
+    if (preferred != nullptr && preferred->node != primary && draft.is_connected(*preferred) &&
+        find_member(group.live, primary) != nullptr &&
+        is_switchable(draft.get_facts(), partition)) {
+      primary = preferred->node;
+      switched_partitions.push_back(partition);
+    }
+  }
+  if (!switched_partitions.empty() && group.live == view.groups[group_id.value].live) {
+    draft.add_cause(fmt::format("changed the primaries of partitions {}",
+                                fmt::join(switched_partitions, ", ")));
+  }
+}
 
 void cancel_interrupted_moves(ViewDraft& draft) {
   const ClusterFacts& facts = draft.get_facts();

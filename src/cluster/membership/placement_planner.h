@@ -10,6 +10,13 @@ namespace tessdb {
 // cause, so the reaction to a fault stays a view of its own.
 void plan_placement(ViewDraft& draft);
 
+// Returns true if `node` is ready for a planned change of each partition whose primary it is.
+bool are_primaries_switchable(const ClusterFacts& facts, NodeId node);
+
+// Gives each partition that the group has in the draft its current primary, or its preferred one if
+// that is live and the current one is ready. The result may name nodes that are not live.
+void plan_primary_switches(ViewDraft& draft, GroupId group_id);
+
 // Cancels the moves from or to a group that loses more than a suspension does, and those
 // whose copy delays durable epochs.
 void cancel_interrupted_moves(ViewDraft& draft);

@@ -233,15 +233,6 @@ std::variant<Epoch, Blocker> find_restart_epoch(const ClusterFacts& facts,
   return blocker;
 }
 
-// A group without partitions holds nothing, unless it is the only possible witness of another.
-bool is_memory_needed(const View& view, const GroupView& group) {
-  const auto is_witnessed = [&](const GroupView& other) {
-    return std::ranges::find_first_of(other.witnesses, group.live) != other.witnesses.end();
-  };
-  return is_quorum_group(group) || (std::ranges::count_if(view.groups, is_quorum_group) == 1 &&
-                                    std::ranges::any_of(view.groups, is_witnessed));
-}
-
 }  // namespace
 
 View make_first_view(ClusterId cluster_id, const Topology& topology,
@@ -256,7 +247,7 @@ View make_first_view(ClusterId cluster_id, const Topology& topology,
 
 std::optional<GroupId> find_lost_group(const ClusterFacts& facts) {
   for (GroupId group; group.value < facts.get_view().topology.group_count; ++group.value) {
-    if (is_memory_needed(facts.get_view(), facts.get_view().groups[group.value]) &&
+    if (is_quorum_group(facts.get_view().groups[group.value]) &&
         facts.list_possible_survivors(group).empty()) {
       return group;
     }

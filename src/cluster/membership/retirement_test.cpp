@@ -41,6 +41,8 @@ TEST_F(RetirementTest, GroupWithPartitionsKeepsItsLastGoodDisk) {
   EXPECT_EQ(change_view(), "unchanged");
   get_report(4).has_bad_disk = false;
   EXPECT_EQ(change_view(), "1 2 | 3 4");
+  EXPECT_EQ(change_view(), "unchanged");
+  report_switchable(3);
   change_view();
   EXPECT_TRUE(is_removed());
 }

@@ -56,6 +56,12 @@ class TestFacts {
     return get_report(node).replication;
   }
 
+  // `node` has no open scan in the partitions of its group.
+  void report_switchable(std::uint16_t node) {
+    get_replication(node).switchable_partitions =
+        view_.topology.list_partitions(view_.topology.get_group(NodeId{node}));
+  }
+
   // Every primary of the group of `learner` reports it ready.
   void report_ready(std::uint16_t learner) {
     set_answering(learner, true);
@@ -63,6 +69,7 @@ class TestFacts {
          view_.topology.list_partitions(view_.topology.get_group(NodeId{learner}))) {
       get_replication(view_.get_primary(partition).value)
           .ready_learners.push_back({partition, get_member(learner)});
+      report_switchable(view_.get_primary(partition).value);
     }
   }
 

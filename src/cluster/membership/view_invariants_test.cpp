@@ -24,7 +24,10 @@ void apply_random_event(TestFacts& facts, std::mt19937& random) {
       [&] { facts.get_replication(node).is_started = true; },
       [&] { facts.restart_node(node); },
       [&] { facts.get_replication(node).log_state = static_cast<LogState>(random() % 6); },
-      [&] { facts.get_report(node).is_draining = true; },
+      [&] {
+        facts.get_report(node).is_draining = true;
+        facts.report_switchable(node);
+      },
       [&] { facts.get_report(node).has_bad_disk = true; },
       [&] { facts.get_replication(node).needs_new_term = true; },
       [&] { facts.report_backfill(node); },

@@ -150,7 +150,7 @@ class ViewPlanner {
     for (const Member member : std::vector(group.live)) {
       const NodeReport* report = facts_.find_report(member);
       if (report != nullptr &&
-          (report->is_draining ||
+          ((report->is_draining && are_primaries_switchable(facts_, member.node)) ||
            (report->yields_to_peer && can_have_safe_witnesses(draft_, group_id))) &&
           std::ranges::any_of(group.live, [&](Member peer) {
             return peer != member && can_take_over(draft_, peer);
@@ -217,9 +217,7 @@ class ViewPlanner {
       return !contains_member(group.suspended, entry.first) &&
              !(group.is_promoting && contains_member(group.live, entry.first));
     });
-    if (next_.topology.list_partitions(group_id) != view_.topology.list_partitions(group_id)) {
-      group.primaries.clear();
-    }
+    plan_primary_switches(draft_, group_id);
     assign_primaries(next_.topology, group_id, group);
     TESSDB_CHECK(group.suspended.empty() || !group.witnesses.empty(),
                  "group {} has a suspended node and no witness", group_id);
@@ -275,7 +273,8 @@ void assign_primaries(const Topology& topology, GroupId group_id, GroupView& gro
   primaries.resize(partitions.size(), kArbitratorId);
   for (std::size_t index = 0; index < primaries.size(); ++index) {
     const NodeId preferred = topology.get_preferred_primary(partitions[index]);
-    if (find_member(group.live, preferred) != nullptr) {
+    if (find_member(group.live, primaries[index]) == nullptr &&
+        find_member(group.live, preferred) != nullptr) {
       primaries[index] = preferred;
     }
   }

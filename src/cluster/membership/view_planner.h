@@ -12,8 +12,8 @@ namespace tessdb {
 // replica has witnesses, unless it never had any and no other group has a reachable live node.
 std::optional<Proposal> plan_view(const ClusterFacts& facts);
 
-// Gives each partition its preferred primary if that node is live. Any other partition keeps a live
-// primary, or gets the live node with the fewest partitions. Precondition: `group` has a live node.
+// Each partition keeps a live primary. Any other gets its preferred primary if that node is live,
+// or else the live node with the fewest partitions. Precondition: `group` has a live node.
 void assign_primaries(const Topology& topology, GroupId group_id, GroupView& group);
 
 }  // namespace tessdb

@@ -185,10 +185,12 @@ TEST(ViewPlannerTest, MovesTheLeaderIfNeitherEndOfABrokenLinkCanBeRemoved) {
 TEST(ViewPlannerTest, DrainNeedsAPeerWithACompleteDisk) {
   TestFacts facts(1, 2);
   facts.get_report(1).is_draining = true;
+  facts.report_switchable(1);
   facts.get_report(2).has_complete_disk = false;
   EXPECT_EQ(facts.change_view(), "unchanged");
   facts.get_report(2).has_complete_disk = true;
   facts.get_report(2).is_draining = true;
+  facts.report_switchable(2);
   EXPECT_EQ(facts.change_view(), "2 s1 w0");
 }
 

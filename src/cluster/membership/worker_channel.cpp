@@ -57,6 +57,8 @@ WorkerReport WorkerChannel::merge_reports(Term term) const {
     }
     merged.ready_learners.insert(merged.ready_learners.end(), report.ready_learners.begin(),
                                  report.ready_learners.end());
+    std::ranges::copy(report.switchable_partitions,
+                      std::back_inserter(merged.switchable_partitions));
     merged.start_epoch = std::max(merged.start_epoch, report.start_epoch);
     merged.needs_new_term |= report.needs_new_term;
     merged.has_lost_data |= report.has_lost_data;

@@ -178,7 +178,7 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
     if (now >= start_time_ + settings_.command_timeout) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "no peer of node {} had complete memory and a complete disk within "
-                        "command_timeout ({} ms)",
+                        "command_timeout ({} ms), or a scan such as a backup is still open",
                         node, settings_.command_timeout / 1ms);
     }
     return {};

@@ -35,6 +35,7 @@ void Primary::start_term() {
   required_learners_.clear();
   last_started_streams_.clear();
   needs_new_term_ = false;
+  get_switch_gate().start_term();
   term_start_lsn_ = append_record(RecordType::kTermStart, {}).lsn;
   for (const Member follower : required_followers_) {
     if (find_stream(follower) == nullptr) {
@@ -174,6 +175,24 @@ bool Primary::can_finish_move(TimePoint now) const {
          is_group_complete(view, view.topology.get_group(partition_));
 }
 
+bool Primary::is_switch_planned() const {
+  const Topology& topology = context_.view.topology;
+  const NodeId self = context_.actor.self.node;
+  const auto is_live = [&](NodeId node) { return find_member(group_.live, node) != nullptr; };
+  if (context_.learner_hold.is_draining ||
+      find_member(required_followers_, topology.get_preferred_primary(partition_)) != nullptr) {
+    return true;
+  }
+  if (const std::optional<GroupId> target = topology.get_target_group(partition_)) [[unlikely]] {
+    return contains_members(required_followers_, context_.view.groups[target->value].live);
+  }
+  if (topology.nodes[self.value].stage == NodeStage::kActive) [[likely]] {
+    return false;
+  }
+  const std::vector<NodeId> successors = topology.list_active_members(topology.get_group(self));
+  return !successors.empty() && std::ranges::all_of(successors, is_live);
+}
+
 void Primary::require_if_current(const OutboundStream& stream, TimePoint now) {
   const Member learner = stream.get_follower();
   if (is_required(learner) || context_.is_held(learner.node) || group_.is_promoting ||
@@ -228,26 +247,25 @@ TimePoint Primary::poll(TimePoint now) {
     ++issued_barrier_;
     if (sampled_barrier_ == 0) {
       sampled_barrier_ = issued_barrier_;
-      // The requests of this batch may have waited for the previous piece.
-      sample_start_time_ = last_piece_time_.value_or(now);
+      // The requests of this batch may have waited as long as a copy has, as for its last piece.
+      sample_start_time_ = std::min(copy_deadline_, now);
     }
   }
   // Without followers the batch commits here, and its results are released by the next poll.
   TimePoint deadline = required_followers_.empty() && advance_commit(now) ? now : kNever;
   remove_stale_streams(now);
-  last_piece_time_.reset();
+  copy_deadline_ = kNever;
   for (const auto& stream : streams_) {
     if (stream->is_copying()) [[unlikely]] {
-      const TimePoint copy_deadline = stream->continue_copy(now);
-      last_piece_time_ = copy_deadline == now ? now : last_piece_time_;
-      deadline = std::min(deadline, copy_deadline);
+      copy_deadline_ = std::min(copy_deadline_, stream->continue_copy(now));
       continue;
     }
     require_if_current(*stream, now);
     deadline = std::min(
         deadline, stream->send_batches(issued_barrier_, is_required(stream->get_follower()), now));
   }
-  return std::min(deadline, check_required_learners(now));
+  is_switch_ready_ = get_switch_gate().update_readiness(is_switch_planned(), now);
+  return std::min({deadline, copy_deadline_, check_required_learners(now)});
 }
 
 void Primary::remove_stale_streams(TimePoint now) {
@@ -297,6 +315,9 @@ void Primary::add_to_report(WorkerReport& report) const {
     if (learner.is_ready && !needs_new_term_) {
       report.ready_learners.push_back({partition_, learner.member});
     }
+  }
+  if (is_switch_ready_) {
+    report.switchable_partitions.push_back(partition_);
   }
   report.needs_new_term |= needs_new_term_;
 }

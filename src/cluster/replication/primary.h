@@ -60,6 +60,9 @@ class Primary final : public PrimaryLog {
   void reject_stream(Member follower, StreamId stream) const;
   // Returns false while no view could end the move of this partition.
   [[nodiscard]] bool can_finish_move(TimePoint now) const;
+  // Returns true if the next view may give the partition another primary without a fault: for a
+  // move, the preferred primary's return, a drain or a retirement.
+  [[nodiscard]] bool is_switch_planned() const;
   void require_if_current(const OutboundStream& stream, TimePoint now);
   TimePoint check_required_learners(TimePoint now);
   // Call it before the required followers or their streams change.
@@ -80,6 +83,7 @@ class Primary final : public PrimaryLog {
   std::vector<Member> required_followers_;  // The rest of the ack set, and the required learners.
   std::vector<RequiredLearner> required_learners_;
   bool needs_new_term_ = false;
+  bool is_switch_ready_ = false;
   // The learners of a move that have stalled commits are required again only after a backoff.
   std::uint32_t move_stall_count_ = 0;
   TimePoint move_retry_time_;
@@ -91,7 +95,7 @@ class Primary final : public PrimaryLog {
 
   Barrier sampled_barrier_ = 0;  // The barrier whose latency is being measured; 0 if none.
   TimePoint sample_start_time_;
-  std::optional<TimePoint> last_piece_time_;  // Set if the previous poll sent a piece.
+  TimePoint copy_deadline_ = kNever;  // At which the copies asked for the current poll.
 };
 
 }  // namespace tessdb

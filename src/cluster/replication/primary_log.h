@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "cluster/replication/switch_gate.h"
 #include "common/time.h"
 #include "protocol/actor.h"
 #include "protocol/log_record.h"
@@ -47,6 +48,11 @@ class PrimaryLog {
   // The term increases, without a PrimaryObserver call, if a view changes the group but not the
   // primary. Pending barriers and records then stay valid, and the new ack set confirms them.
   [[nodiscard]] virtual Term get_term() const = 0;
+
+  SwitchGate& get_switch_gate() { return switch_gate_; }
+
+ private:
+  SwitchGate switch_gate_;
 };
 
 // Learns when this worker starts and stops being the primary of a partition.

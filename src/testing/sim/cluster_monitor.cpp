@@ -159,7 +159,7 @@ bool ClusterMonitor::has_survivor(const View& view, const GroupView& group) cons
 
 void ClusterMonitor::check_recovery_cause(const View& previous, const View& view) {
   if (std::ranges::all_of(previous.groups, [&](const GroupView& group) {
-        return !group.has_ack_set() || has_survivor(previous, group);
+        return !group.has_ack_set() || group.primaries.empty() || has_survivor(previous, group);
       })) {
     report_violation(fmt::format(
         "P1: view {} starts a cluster recovery although a node of each group has survived",

@@ -11,6 +11,14 @@ void ScanService::open_scan(const Requester& requester, const OpenScanRequest& r
   if (!outcomes_.admit_schema_version({&requester, 1}, request.schema_version)) {
     return;
   }
+  if (!primary_.log.get_switch_gate().admit_scan(request.header.timeout_milliseconds * 1ms,
+                                                 environment.now)) {
+    environment.refuse_request(
+        requester, RefusalReason::kNotPrimary,
+        make_error(ErrorCode::kUnavailable, "the primary of partition {} is about to change",
+                   primary_.id));
+    return;
+  }
   Scan scan{.epoch = request.epoch,
             .open_time = environment.now,
             .last_request_time = environment.now,
@@ -36,10 +44,14 @@ void ScanService::open_scan(const Requester& requester, const OpenScanRequest& r
   primary_.replies.queue_reply(requester, OpenScanReply{requester.request_id, is_open, epoch});
 }
 
-bool ScanService::has_open_scan(TimePoint opened_before) const {
-  return std::ranges::any_of(scans_, [&](const auto& entry) {
-    return !entry.second.is_finished() && entry.second.open_time < opened_before;
-  });
+TimePoint ScanService::find_oldest_open_time() const {
+  TimePoint oldest_time = kNever;
+  for (const auto& [scan_id, scan] : scans_) {
+    if (!scan.is_finished() || scan.last_page_barrier > primary_.log.get_confirmed_barrier()) {
+      oldest_time = std::min(oldest_time, scan.open_time);
+    }
+  }
+  return oldest_time;
 }
 
 void ScanService::request_page(const Requester& requester, const ScanPageRequest& request) {
@@ -50,8 +62,8 @@ void ScanService::request_page(const Requester& requester, const ScanPageRequest
         requester,
         ScanPageReply{requester.request_id,
                       make_error(ErrorCode::kAborted,
-                                 "partition {} has no scan {:x}: the primary changed in a failover "
-                                 "or a resize, or the scan was idle "
+                                 "partition {} has no scan {:x}: the primary changed in a failover, "
+                                 "or the scan was idle "
                                  "for scan_idle_timeout or while max_scan_count was reached",
                                  primary_.id, request.scan_id)});
     return;
@@ -89,6 +101,7 @@ void ScanService::refuse_all(RefusalReason reason, const Status& status) {
 }
 
 TimePoint ScanService::poll() {
+  primary_.log.get_switch_gate().set_oldest_scan_time(find_oldest_open_time());
   if (scans_.empty()) {
     primary_.state.set_write_observer(nullptr);
     return kNever;
@@ -193,6 +206,7 @@ void ScanService::read_page(Scan& scan) {
 void ScanService::send_last_page(const Requester& requester, Scan& scan) {
   scan.idle_start_time = primary_.environment.now;
   scan.last_page.request_id = requester.request_id;
+  scan.last_page_barrier = primary_.log.request_barrier();
   primary_.replies.queue_reply(requester, scan.last_page);
 }
 

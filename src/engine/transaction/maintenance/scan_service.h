@@ -9,7 +9,8 @@
 
 namespace tessdb {
 
-// The snapshot scans of one primary. They are not replicated: a failover ends them.
+// The snapshot scans of one primary. They are not replicated: a failover ends them, and a planned
+// change of the primary waits for them.
 class ScanService final : public WriteObserver {
  public:
   ScanService(PrimaryPartition& primary, OutcomeService& outcomes)
@@ -24,7 +25,9 @@ class ScanService final : public WriteObserver {
   // Refuses the page requests that wait. The scans stay open.
   void refuse_all(RefusalReason reason, const Status& status);
 
-  [[nodiscard]] bool has_open_scan(TimePoint opened_before) const;
+  [[nodiscard]] bool has_open_scan(TimePoint opened_before) const {
+    return find_oldest_open_time() < opened_before;
+  }
 
   // Reads at most one page, and ends idle scans. Returns the time of the next call.
   TimePoint poll();
@@ -42,11 +45,14 @@ class ScanService final : public WriteObserver {
     std::uint32_t page_count = 0;
     ScanPageReply last_page;  // Points into `last_rows`.
     Buffer last_rows;
+    Barrier last_page_barrier = 0;
     std::optional<Requester> requester;  // Waits for the page at index `page_count`.
     TimePoint last_request_time;
     TimePoint idle_start_time;  // While a request waits, its deadline.
   };
 
+  // A scan is open until its last page has left. Returns kNever if none is.
+  [[nodiscard]] TimePoint find_oldest_open_time() const;
   Status create_table_scans(const OpenScanRequest& request, Scan& scan);
   // At `max_scan_count`, ends the scan that has been idle longest. Returns false if all are in use.
   bool reserve_scan_slot();

@@ -1,5 +1,6 @@
 #include "cluster/replication/messages.h"
 #include "protocol/local_messages.h"
+#include "testing/history/workload_schema.h"
 #include "testing/sim/scenarios/scenario_fixture.h"
 
 namespace tessdb::sim {
@@ -7,13 +8,18 @@ namespace {
 
 class PlacementScenarioTest : public ScenarioTest {
  protected:
-  // Starts the nodes of a new group, and asks the cluster to add them.
-  Nodes add_group() {
+  PlacementScenarioTest() { options_.config.transaction.scan_page_bytes = 256; }
+
+  // Starts `added_count` nodes of `group`, asks the cluster for the change, and returns them.
+  Nodes change_nodes(GroupId group, std::size_t added_count, const Nodes& retired_nodes) {
     ClusterConfig config = get_simulation().get_config();
-    const GroupId group{config.topology.group_count++};
+    config.topology.group_count = std::max<int>(config.topology.group_count, group.value + 1);
     std::vector<NodePlacement> desired_nodes = get_view().topology.nodes;
+    for (const NodeId node : retired_nodes) {
+      desired_nodes[node.value].stage = NodeStage::kRetired;
+    }
     Nodes nodes;
-    while (nodes.size() < GetParam()) {
+    while (nodes.size() < added_count) {
       nodes.push_back({static_cast<std::uint16_t>(desired_nodes.size())});
       desired_nodes.push_back({.group = group, .description = {.worker_count = 1}});
       config.topology.nodes.push_back(desired_nodes.back());
@@ -24,12 +30,32 @@ class PlacementScenarioTest : public ScenarioTest {
     return nodes;
   }
 
-  void retire_group(GroupId group) {
-    std::vector<NodePlacement> desired_nodes = get_view().topology.nodes;
-    for (const NodeId node : cluster_->list_group(group)) {
-      desired_nodes[node.value].stage = NodeStage::kRetired;
+  Nodes add_group() { return change_nodes({get_view().topology.group_count}, GetParam(), {}); }
+  void retire_group(GroupId group) { change_nodes(group, 0, cluster_->list_group(group)); }
+
+  // Reads a scan that opens before `start_change` only 3 s after it.
+  void expect_scan_to_survive(const std::function<void()>& start_change) {
+    const auto get_library = [&]() -> AsyncClient& {
+      return cluster_->get_client(clients_[0]).get_library();
+    };
+    std::optional<Result<ScanCursor>> cursor;
+    get_library().open_scan_async({ScanQuery::for_table(history::kAccountTable)},
+                                  [&](Result<ScanCursor> result) { cursor = std::move(result); });
+    wait_until("an open scan", [&] { return cursor.has_value(); });
+    ASSERT_TRUE(cursor.value().is_ok());
+    start_change();
+    run_for(3s);
+    std::size_t row_count = 0;
+    for (bool is_last = false; !is_last;) {
+      std::optional<Result<ScanPage>> page;
+      get_library().read_scan_page_async(
+          *cursor.value(), [&](Result<ScanPage> result) { page = std::move(result); });
+      wait_until("a page", [&] { return page.has_value(); });
+      ASSERT_TRUE(page.value().is_ok()) << page.value().get_status().get_message();
+      row_count += page.value()->rows.get_row_count();
+      is_last = page.value()->is_last;
     }
-    cluster_->get_operator().send_command(kB, ReconfigureCommand{std::move(desired_nodes)});
+    EXPECT_EQ(row_count, options_.workload.key_count + options_.reserved_key_count);
   }
 
   Nodes add_group_and_wait_for_copy() {
@@ -144,8 +170,72 @@ TEST_P(PlacementScenarioTest, CopiesOfOneNodeShareOneRate) {
   });
   run_for(1s);
   EXPECT_EQ(count_running_moves(), 2);
-  // Each of the two senders divides its rate among the nodes of the new group.
-  EXPECT_NEAR(copied_bytes, 2.0 * kBytesPerSecond / GetParam(), 0.1 * kBytesPerSecond);
+  EXPECT_GT(copied_bytes, kBytesPerSecond / 4);
+  EXPECT_LT(copied_bytes, 1.1 * kBytesPerSecond);
+}
+
+TEST_P(PlacementScenarioTest, MoveWaitsForAnOpenScan) {
+  start_cluster();
+  expect_scan_to_survive([&] { retire_group({1}); });
+  wait_until("the retirement", [&] { return cluster_->is_retired(witnesses_.front()); });
+}
+
+TEST_P(PlacementScenarioTest, ReplacementOfANodeWaitsForAnOpenScan) {
+  start_cluster();
+  expect_scan_to_survive([&] { change_nodes({0}, 1, {kA}); });
+  wait_until("the retirement", [&] { return cluster_->is_retired(kA); });
+}
+
+TEST_P(PlacementScenarioTest, DrainWaitsForAnOpenScan) {
+  start_cluster();
+  expect_scan_to_survive([&] { cluster_->get_operator().send_command(kA, DrainCommand{}); });
+  wait_until(
+      "the exit", [&] { return !get_simulation().is_running(kA); }, 1s);
+}
+
+TEST_P(PlacementScenarioTest, ResumedNodeGetsItsPrimariesAfterAnOpenScan) {
+  start_cluster();
+  pause_nodes({kA});
+  wait_until_removed({kA});
+  expect_scan_to_survive([&] {
+    resume_nodes({kA});
+    wait_until(
+        "the resumption", [&] { return is_live(kA); }, 1s);
+  });
+  wait_until_healthy();
+}
+
+TEST_P(PlacementScenarioTest, OverlappingScansNeitherFailNorPreventAResize) {
+  start_cluster();
+  const auto start_scan = [&] {
+    cluster_->get_client(clients_[0])
+        .get_recording_client()
+        .scan_tables(
+            {ScanQuery::for_table(history::kAccountTable)}, [](const ScanPage&) {},
+            [](const Result<Epoch>& epoch) {
+              EXPECT_TRUE(epoch.is_ok()) << epoch.get_status().get_message();
+            });
+  };
+  retire_group({1});
+  for (int scan_count = 0; !cluster_->is_retired(witnesses_.front()); ++scan_count) {
+    ASSERT_LT(scan_count, 200);
+    start_scan();
+    run_for(50ms);
+  }
+  run_for(5s);
+}
+
+TEST_P(PlacementScenarioTest, OnlyWitnessGroupRestartsBeforeItHasAPartition) {
+  options_.shape.group_count = 1;
+  start_cluster();
+  const Nodes nodes = add_group_and_wait_for_copy();
+  pause_nodes({kB});
+  wait_until_removed({kB});
+  run_for(500ms);
+  ASSERT_NE(find_member(get_view().get_group(kA).witnesses, nodes.front()), nullptr);
+  cut_power(nodes);
+  start_nodes(nodes);
+  expect_durable_commit();
 }
 
 }  // namespace

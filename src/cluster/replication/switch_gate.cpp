@@ -1,0 +1,33 @@
+#include "cluster/replication/switch_gate.h"
+
+#include <algorithm>
+
+namespace tessdb {
+
+bool SwitchGate::update_readiness(bool is_switch_planned, TimePoint now) {
+  is_switch_planned_ = is_switch_planned;
+  if (first_refusal_time_ <= now - kSwitchTimeout - kRetryDelay) {
+    first_refusal_time_ = kNever;
+  }
+  const bool is_ready = is_switch_planned && oldest_scan_time_ == kNever && !has_timed_out(now);
+  if (is_ready) {
+    report_end_time_ = now + kReportLifetime;
+  }
+  return is_ready;
+}
+
+bool SwitchGate::admit_scan(Duration timeout, TimePoint now) {
+  // Leaves time for the client's longest backoff and for opening the scan again.
+  constexpr Duration kMinRefusedTimeout = 400ms;
+  // A long scan, such as a backup, postpones the switch anyway.
+  const bool may_switch_soon =
+      is_switch_planned_ && !has_timed_out(now) && oldest_scan_time_ > now - kSwitchTimeout;
+  if (timeout >= kMinRefusedTimeout && (may_switch_soon || now < report_end_time_)) {
+    first_refusal_time_ = std::min(first_refusal_time_, now);
+    return false;
+  }
+  oldest_scan_time_ = std::min(oldest_scan_time_, now);
+  return true;
+}
+
+}  // namespace tessdb

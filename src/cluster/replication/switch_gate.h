@@ -1,0 +1,41 @@
+#pragma once
+
+#include "common/time.h"
+
+namespace tessdb {
+
+// Keeps a planned change of a partition's primary, a *switch*, from ending a scan. A view makes
+// the switch only while the primary reports that it is ready, and a ready primary opens no scan.
+// Not thread-safe.
+class SwitchGate {
+ public:
+  // The longest time for which new scans are refused so that the open ones end, or the view comes.
+  static constexpr Duration kSwitchTimeout = 1s;
+  // A view may still use a report of readiness for this long after its end.
+  static constexpr Duration kReportLifetime = 500ms;
+  // After a timeout, scans open freely for this long. It exceeds the refusals of other partitions,
+  // because a scan must open in all partitions at once.
+  static constexpr Duration kRetryDelay = 3s;
+
+  // Returns true if the primary is ready. Call it in each poll.
+  bool update_readiness(bool is_switch_planned, TimePoint now);
+  // A report holds only in its term.
+  void start_term() { report_end_time_ = TimePoint::min(); }
+
+  // Returns false if a request to open a scan, whose timeout is `timeout`, must be sent again.
+  bool admit_scan(Duration timeout, TimePoint now);
+  // Takes kNever if no scan is open.
+  void set_oldest_scan_time(TimePoint open_time) { oldest_scan_time_ = open_time; }
+
+ private:
+  [[nodiscard]] bool has_timed_out(TimePoint now) const {
+    return first_refusal_time_ <= now - kSwitchTimeout;
+  }
+
+  bool is_switch_planned_ = false;
+  TimePoint oldest_scan_time_ = kNever;
+  TimePoint first_refusal_time_ = kNever;
+  TimePoint report_end_time_ = TimePoint::min();
+};
+
+}  // namespace tessdb

@@ -1,0 +1,48 @@
+#include "cluster/replication/switch_gate.h"
+
+#include <gtest/gtest.h>
+
+namespace tessdb {
+namespace {
+
+constexpr Duration kTimeout = 10s;
+constexpr TimePoint kStart(1h);
+
+TEST(SwitchGateTest, RefusesNewScansUntilTheOpenOneEnds) {
+  SwitchGate gate;
+  ASSERT_TRUE(gate.admit_scan(kTimeout, kStart));
+  EXPECT_FALSE(gate.update_readiness(true, kStart));
+  EXPECT_FALSE(gate.admit_scan(kTimeout, kStart + 10ms));
+  gate.set_oldest_scan_time(kNever);
+  EXPECT_TRUE(gate.update_readiness(true, kStart + 20ms));
+}
+
+TEST(SwitchGateTest, AdmitsScansBesideALongOne) {
+  SwitchGate gate;
+  ASSERT_TRUE(gate.admit_scan(kTimeout, kStart));
+  EXPECT_FALSE(gate.update_readiness(true, kStart + 1min));
+  EXPECT_TRUE(gate.admit_scan(kTimeout, kStart + 1min));
+}
+
+TEST(SwitchGateTest, WithoutAViewAdmitsAScanOnlyAfterItsReportHasExpired) {
+  SwitchGate gate;
+  TimePoint now = kStart;
+  for (; gate.update_readiness(true, now); now += 10ms) {
+    ASSERT_FALSE(gate.admit_scan(kTimeout, now));
+    ASSERT_LT(now, kStart + SwitchGate::kSwitchTimeout);
+  }
+  EXPECT_FALSE(gate.admit_scan(kTimeout, now));
+  EXPECT_TRUE(gate.admit_scan(kTimeout, now + SwitchGate::kReportLifetime));
+  gate.set_oldest_scan_time(kNever);
+  EXPECT_TRUE(gate.update_readiness(true, now + SwitchGate::kRetryDelay));
+}
+
+TEST(SwitchGateTest, AdmitsAScanThatCannotWait) {
+  SwitchGate gate;
+  ASSERT_TRUE(gate.update_readiness(true, kStart));
+  EXPECT_TRUE(gate.admit_scan(100ms, kStart));
+  EXPECT_FALSE(gate.update_readiness(true, kStart));
+}
+
+}  // namespace
+}  // namespace tessdb
