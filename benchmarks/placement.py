@@ -1,13 +1,12 @@
-"""Measure resizing and load balancing under continuous load.
+"""Measure a steady load and resizing under continuous load.
 
 Prints each step and then all figures as one JSON line. data_ratio is the number of moved partitions
-over the minimum for the two node counts. load_ratio is the busiest worker's request rate over the
-mean, or over the busiest key's if that is higher.
+over the minimum for the two node counts. The p99 of a step is at most 5 ms if its late_percent is
+at most 1.
 """
 
 import argparse
 import json
-import statistics
 import time
 
 import psutil
@@ -19,8 +18,6 @@ from harness.logs import read_view_changes
 from harness.placement_scenarios import resize_cluster
 from harness.programs import Json
 from harness.trial import Trial
-
-SAMPLE_COUNT = 5  # Of the load, one second apart.
 
 
 def get_change_counts(cluster: Cluster) -> dict[str, int]:
@@ -71,31 +68,6 @@ def measure_resize(cluster: Cluster, load: BackgroundLoad, node_count: int) -> J
             | {"data_ratio": round(changes["partition_move_count"] / min_move_count, 2)})
 
 
-def measure_load_ratio(cluster: Cluster) -> float:
-    ratios = []
-    for _ in range(SAMPLE_COUNT):
-        placement = cluster.get_status()["placement"]
-        worker_rate, key_rate = (
-            max((entry["request_rate"] for entry in placement["busiest"][kind]), default=0)
-            for kind in ("workers", "keys"))
-        ratios.append(worker_rate / max(placement["mean_worker_rate"], key_rate, 1))
-        time.sleep(1)
-    return round(float(statistics.median(ratios)), 3)
-
-
-def measure_balancing(cluster: Cluster, options: argparse.Namespace, rank_offset: int) -> Json:
-    counts = get_change_counts(cluster)
-    load = start_load(cluster, options, "--zipf", 0.99, "--rank-offset", rank_offset, "--no-ledger")
-    time.sleep(options.settle_seconds)
-    figures = count_changes_since(cluster, counts) | summarize_load(load)
-    counts = get_change_counts(cluster)
-    figures["load_ratio"] = measure_load_ratio(cluster)
-    time.sleep(options.settle_seconds / 2)
-    figures["later_change_count"] = sum(count_changes_since(cluster, counts).values())
-    load.stop()
-    return figures
-
-
 def parse_options() -> argparse.Namespace:
     parser = common.create_parser("benchmark_placement.sh", __doc__)
     common.add_cluster_options(parser)
@@ -105,10 +77,8 @@ def parse_options() -> argparse.Namespace:
                         help="duration of a load without a fault or a change")
     parser.add_argument("--resize", type=int, nargs="+", default=[], metavar="NODES",
                         help="node counts that follow --nodes")
-    parser.add_argument("--rank-offsets", type=int, nargs="+", default=[], metavar="RANK",
-                        help="ranks of the busiest subscriber, each for one run with Zipf 0.99")
-    parser.add_argument("--settle-seconds", type=float, default=30,
-                        help="time that the balancer gets after the busiest keys change")
+    parser.add_argument("--settle-seconds", type=float, default=10,
+                        help="duration of the load before the first resize and after each")
     return parser.parse_args()
 
 
@@ -125,18 +95,17 @@ def main() -> None:
             record_result("steady", measure_steady_load(cluster, options))
         if options.resize:
             load = start_load(cluster, options)
-            time.sleep(options.settle_seconds / 3)
+            time.sleep(options.settle_seconds)
             record_result("before", summarize_load(load))
             for node_count in options.resize:
                 record_result(f"{len(cluster.node_ids)} to {node_count} nodes",
                               measure_resize(cluster, load, node_count))
+                time.sleep(options.settle_seconds)
+                record_result(f"on {node_count} nodes", summarize_load(load))
             report = load.stop()
             record_result("run", {"p99_ms": report["latency_ms"]["p99"],
                                   "error_count": report["error_count"],
                                   "ledger_check": report["ledger_check"]})
-        for rank_offset in options.rank_offsets:
-            record_result(f"rank offset {rank_offset}",
-                          measure_balancing(cluster, options, rank_offset))
     common.write_results(options, results)
     print(json.dumps(results))
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds, and measures resizing and load balancing under load.
+# Builds, and measures a steady load and resizing.
 # --help lists the options.
 source "$(dirname "$0")/common.sh"
 

@@ -130,9 +130,11 @@ class ProgressMeter {
     std::vector<std::string> tasks;
     if (const PendingMoves moves = count_pending_moves(topology, *load);
         moves.partition_count > 0) {
-      tasks.push_back(fmt::format(
-          "{} partitions ({} MiB) to move{}", moves.partition_count, moves.bytes / kMiB,
-          has_long_scan(*load) ? ", after the open scans" : estimate_remaining_time(moves.bytes)));
+      tasks.push_back(
+          fmt::format("{} partitions ({} MiB) to move{}", moves.partition_count, moves.bytes / kMiB,
+                      std::ranges::any_of(load->partitions, &PartitionLoad::has_long_scan)
+                          ? ", after the open scans"
+                          : estimate_remaining_time(moves.bytes)));
     }
     const std::vector<NodeId> leaving_nodes = list_leaving_nodes(topology);
     const std::vector<NodeId> absent_nodes = select_processes(topology, [&](NodeId node) {

@@ -50,11 +50,11 @@ def test_fault_benchmark_sees_the_stall_of_a_paused_group(tmp_path):
 
 
 def test_placement_benchmark_moves_the_minimum(tmp_path):
-    _, results = run_benchmark("placement", tmp_path, "--resize", 6, "--rank-offsets", 7,
+    _, results = run_benchmark("placement", tmp_path, "--resize", 6, "--steady-seconds", 1,
                                "--settle-seconds", 1)
     assert results["4 to 6 nodes"]["data_ratio"] == 1
     assert results["run"]["ledger_check"] == "passed"
-    assert results["rank offset 7"]["load_ratio"] >= 1
+    assert results["steady"]["partition_move_count"] == 0
 
 
 @pytest.mark.parametrize("capacity", [0, 30_000, 2_000_000])

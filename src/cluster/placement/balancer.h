@@ -15,23 +15,20 @@ struct ClusterLoad {
   std::vector<std::uint64_t> memory_limits;  // Indexed by NodeId; 0 if unknown.
 };
 
-// Returns true if a scan postpones all changes.
-bool has_long_scan(const ClusterLoad& load);
-
 // Counts for each partition, so that small databases are spread by partition count.
 inline constexpr double kBasePartitionBytes = 16 * kMiB;
 // A group takes a partition only while its rows stay below this share of its memory limit.
 inline constexpr double kMaxMemoryShare = 0.85;
 
 // Returns the next changes toward a placement in which retiring groups have nothing, and memory and
-// load are even. Only `complete_groups` are changed. Applying the results repeatedly to the same
-// load ends with an empty one.
+// primaries are even. Only `complete_groups` are changed. Applying the results repeatedly to the
+// same load ends with an empty one.
 std::vector<PlacementChange> plan_placement_changes(const Topology& topology,
                                                     const ClusterLoad& load,
                                                     const std::vector<GroupId>& complete_groups,
                                                     const PlacementSettings& settings);
 
 // Returns `topology` after all moves that a change of its nodes causes, and those that are running.
-Topology predict_final_topology(Topology topology, ClusterLoad load);
+Topology predict_final_topology(Topology topology, const ClusterLoad& load);
 
 }  // namespace tessdb

@@ -8,12 +8,8 @@
 namespace tessdb {
 namespace {
 
-// The median of this many samples ignores the stall of a failover and the burst after it.
+// Sizes must be steady over this many reports.
 constexpr std::size_t kSampleCount = 5;
-// Changes for load need this many uneven intervals, so that short phases of a workload cause none.
-constexpr std::size_t kMinUnevenIntervalCount = 8;
-// The intervals between two rounds of such changes. A scan that is repeated becomes long meanwhile.
-constexpr std::size_t kPauseIntervalCount = 2;
 
 // Nodes report at different times, so their sizes cannot be compared during a bulk load.
 bool are_sizes_steady(const std::vector<std::deque<PartitionLoad>>& partitions) {
@@ -27,12 +23,6 @@ bool are_sizes_steady(const std::vector<std::deque<PartitionLoad>>& partitions) 
   return std::abs(last_bytes - first_bytes) <= kMaxChange * last_bytes;
 }
 
-double find_median_rate(const std::deque<PartitionLoad>& samples) {
-  std::vector<PartitionLoad> sorted(samples.begin(), samples.end());
-  std::ranges::sort(sorted, {}, &PartitionLoad::request_rate);
-  return sorted[sorted.size() / 2].request_rate;
-}
-
 }  // namespace
 
 void PlacementLeader::record_report(const View& view, NodeId sender, const LoadReport& report) {
@@ -44,7 +34,7 @@ void PlacementLeader::record_report(const View& view, NodeId sender, const LoadR
   memory_limits_[sender.value] = report.memory_limit_bytes;
   for (const auto& [partition, load] : report.partitions) {
     if (partition.value < samples_.size() && view.get_group(partition).has_ack_set() &&
-        view.get_primary(partition) == sender && load.request_rate >= 0) {
+        view.get_primary(partition) == sender) {
       std::deque<PartitionLoad>& samples = samples_[partition.value];
       samples.push_back(load);
       if (samples.size() > kSampleCount) {
@@ -86,37 +76,20 @@ const std::vector<PlacementChange>& PlacementLeader::plan_changes(const View& vi
     next_plan_time_ = now + settings_.load_interval;
   }
   changes_.clear();
-  const std::size_t sample_count =
-      samples_.empty() ? 0
-                       : std::ranges::min(samples_, {}, &std::deque<PartitionLoad>::size).size();
-  if (sample_count == 0 || !are_sizes_steady(samples_)) {
+  if (samples_.empty() || std::ranges::any_of(samples_, &std::deque<PartitionLoad>::empty) ||
+      !are_sizes_steady(samples_)) {
     return changes_;
   }
   ClusterLoad load{.memory_limits = memory_limits_};
   load.memory_limits.resize(view.topology.nodes.size());
   for (const std::deque<PartitionLoad>& samples : samples_) {
-    load.partitions.push_back({sample_count == kSampleCount ? find_median_rate(samples) : 0,
-                               samples.back().bytes, samples.back().has_long_scan});
+    load.partitions.push_back(samples.back());
   }
   std::vector<GroupId> complete_groups = view.topology.list_groups();
   std::erase_if(complete_groups, [&](GroupId group) {
     return !is_group_complete(view, group) || now < backoffs_[group].retry_time;
   });
   changes_ = plan_placement_changes(view.topology, load, complete_groups, settings_);
-  PlacementSettings without_load = settings_;
-  without_load.balances_load = false;
-  std::vector<PlacementChange> required_changes =
-      plan_placement_changes(view.topology, load, complete_groups, without_load);
-  if (is_new_interval) {
-    if (changes_ == required_changes) {
-      uneven_interval_count_ = 0;
-    } else if (++uneven_interval_count_ > kMinUnevenIntervalCount) {
-      uneven_interval_count_ = kMinUnevenIntervalCount - kPauseIntervalCount;
-    }
-  }
-  if (uneven_interval_count_ < kMinUnevenIntervalCount) {
-    changes_ = std::move(required_changes);
-  }
   return changes_;
 }
 

@@ -30,7 +30,6 @@ class PlacementLeader {
   void record_ended_moves(const Topology& topology, TimePoint now);
 
   const PlacementSettings& settings_;
-  std::size_t uneven_interval_count_ = 0;  // Consecutive intervals with a plan for the load.
   std::vector<std::deque<PartitionLoad>> samples_;  // Indexed by PartitionId; oldest first.
   std::vector<std::uint64_t> memory_limits_;        // Indexed by NodeId.
   std::vector<PartitionPlacement> placements_;      // Of `planned_view_`.

@@ -1,8 +1,5 @@
 #include <gmock/gmock.h>
 
-#include <cmath>
-#include <random>
-
 #include "cluster/placement/reconfiguration.h"
 
 namespace tessdb {
@@ -25,23 +22,6 @@ ClusterLoad make_load(const Topology& topology) {
           std::vector<std::uint64_t>(topology.nodes.size())};
 }
 
-// Spreads 250,000 requests/s over 2 million keys with Zipf(0.99). Returns the hottest key's rate.
-double add_skewed_rates(ClusterLoad& load, std::uint64_t seed) {
-  constexpr double kHottestRate = 250'000 / 16.2;
-  constexpr int kHotKeyCount = 2000;
-  std::mt19937_64 random(seed);
-  double remaining_rate = 250'000;
-  for (int rank = 1; rank <= kHotKeyCount; ++rank) {
-    const double rate = kHottestRate / std::pow(rank, 0.99);
-    load.partitions[random() % load.partitions.size()].request_rate += rate;
-    remaining_rate -= rate;
-  }
-  for (PartitionLoad& partition : load.partitions) {
-    partition.request_rate += remaining_rate / static_cast<double>(load.partitions.size());
-  }
-  return kHottestRate;
-}
-
 // Applies changes until there are none. Returns the number of moves between groups.
 int balance_cluster(Topology& topology, const ClusterLoad& load) {
   int move_count = 0;
@@ -59,17 +39,6 @@ int balance_cluster(Topology& topology, const ClusterLoad& load) {
   return move_count;
 }
 
-double find_highest_worker_load(const Topology& topology, const ClusterLoad& load) {
-  std::map<std::pair<NodeId, std::uint32_t>, double> loads;
-  double highest = 0;
-  for (PartitionId id; id.value < topology.partitions.size(); ++id.value) {
-    const NodeId node = topology.get_preferred_primary(id);
-    highest = std::max(highest, loads[{node, topology.get_worker_index(id, node)}] +=
-                                load.partitions[id.value].request_rate);
-  }
-  return highest;
-}
-
 TEST(BalancerTest, ResizingMovesTheMinimumAndSpreadsPrimaries) {
   for (const auto& [from, to, minimum] : {std::tuple(6, 12, 36), {12, 4, 96}, {2, 12, 20}}) {
     Topology topology = resize_cluster(make_cluster(from), to);
@@ -82,29 +51,17 @@ TEST(BalancerTest, ResizingMovesTheMinimumAndSpreadsPrimaries) {
   }
 }
 
-TEST(BalancerTest, SkewedLoadEndsNearTheMeanOrTheHottestKey) {
-  for (const auto& [group_count, worker_count] : {std::pair(12, 1), {4, 1}, {2, 6}}) {
-    for (std::uint64_t seed = 0; seed < 20; ++seed) {
-      Topology topology = make_cluster(group_count, worker_count);
-      ClusterLoad load = make_load(topology);
-      const double hottest_rate = add_skewed_rates(load, seed);
-      balance_cluster(topology, load);
-      const double hottest_partition_rate =
-          std::ranges::max(load.partitions, {}, &PartitionLoad::request_rate).request_rate;
-      const double mean_rate = 250'000.0 / (2 * group_count * worker_count);
-      EXPECT_LE(find_highest_worker_load(topology, load),
-                std::max(1.15 * std::max(mean_rate, hottest_rate), 1.02 * hottest_partition_rate))
-          << group_count << " groups, seed " << seed;
-    }
-  }
+TEST(BalancerTest, UnevenRequestRatesChangeNothing) {
+  const Topology topology = make_cluster(3);
+  ClusterLoad load = make_load(topology);
+  load.partitions[0].request_rate = load.partitions[2].request_rate = 100'000;
+  EXPECT_TRUE(plan_placement_changes(topology, load, topology.list_groups(), {}).empty());
 }
 
-TEST(BalancerTest, ChangesNothingInIncompleteGroupsOrAtLowRates) {
-  Topology topology = make_cluster(3);
+TEST(BalancerTest, ChangesNothingInIncompleteGroups) {
+  const Topology topology = make_cluster(3);
   ClusterLoad load = make_load(topology);
-  load.partitions[0].request_rate = load.partitions[2].request_rate = 1000;
-  EXPECT_TRUE(plan_placement_changes(topology, load, topology.list_groups(), {}).empty());
-  load.partitions[0].request_rate = load.partitions[2].request_rate = 100'000;
+  load.partitions[0].bytes = 9 * kPartitionBytes;
   EXPECT_TRUE(plan_placement_changes(topology, load, {{1}, {2}}, {}).empty());
   EXPECT_FALSE(plan_placement_changes(topology, load, topology.list_groups(), {}).empty());
 }
@@ -119,15 +76,6 @@ TEST(BalancerTest, ANewGroupGetsAPartitionOfAGroupWithMoreWorkers) {
   for (const GroupId group : topology.list_groups()) {
     EXPECT_EQ(topology.list_partitions(group).size(), 1U);
   }
-}
-
-TEST(BalancerTest, ALongScanPostponesChanges) {
-  const Topology topology = make_cluster(12);
-  ClusterLoad load = make_load(topology);
-  add_skewed_rates(load, 1);
-  EXPECT_FALSE(plan_placement_changes(topology, load, topology.list_groups(), {}).empty());
-  load.partitions.back().has_long_scan = true;
-  EXPECT_TRUE(plan_placement_changes(topology, load, topology.list_groups(), {}).empty());
 }
 
 TEST(BalancerTest, MovesPartitionsAwayFromALargeOne) {

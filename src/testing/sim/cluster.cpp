@@ -189,10 +189,9 @@ Status Cluster::finish() {
   for (const NodeId host : client_hosts_) {
     wait_for_client([&client = get_client(host)] { return client.is_idle(); });
   }
-  // A view that was proposed during the faults or by the balancer interrupts a scan. A wrong answer
+  // A view that was proposed during the faults interrupts a scan. A wrong answer
   // stays in the history, so a later attempt cannot hide it.
   constexpr int kMaxAttemptCount = 4;
-  simulation_.stop_load_balancing();
   for (int attempt = 1;; ++attempt) {
     TESSDB_RETURN_IF_ERROR(wait_until_healthy());
     const ViewNumber view = monitor_.get_view().number;

@@ -104,8 +104,9 @@ ClusterOptions draw_cluster_options(Random& random, const RunOptions& run_option
   shrinker.shrink_settings(options.config.durability);
   shrinker.shrink_settings(options.config.transaction);
   if (run_options.fault_classes.contains("placement")) {
+    options.config.replication.min_copy_bytes_per_second =
+        random.draw_element<std::size_t>({256 * kKiB, 32 * kMiB, 32 * kMiB});
     options.config.placement = {
-        .min_worker_rate = random.draw_element<std::uint32_t>({10, 2000, 2000}),
         .load_interval = random.draw_element<Duration>({20ms, 50ms, 200ms}),
         .max_moves_per_group = random.draw_element<std::uint32_t>({1, 2, 4})};
   }
