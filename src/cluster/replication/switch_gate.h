@@ -13,9 +13,9 @@ class SwitchGate {
   static constexpr Duration kSwitchTimeout = 1s;
   // A view may still use a report of readiness for this long after its end.
   static constexpr Duration kReportLifetime = 500ms;
-  // After a timeout, scans open freely for this long. It exceeds the refusals of other partitions,
-  // because a scan must open in all partitions at once.
-  static constexpr Duration kRetryDelay = 3s;
+  // After a timeout, scans open freely until the clock reaches a multiple of this interval. So all
+  // partitions of a node retry together, as its drain requires.
+  static constexpr Duration kRetryInterval = 4s;
 
   // Returns true if the primary is ready. Call it in each poll.
   bool update_readiness(bool is_switch_planned, TimePoint now);

@@ -34,7 +34,17 @@ TEST(SwitchGateTest, WithoutAViewAdmitsAScanOnlyAfterItsReportHasExpired) {
   EXPECT_FALSE(gate.admit_scan(kTimeout, now));
   EXPECT_TRUE(gate.admit_scan(kTimeout, now + SwitchGate::kReportLifetime));
   gate.set_oldest_scan_time(kNever);
-  EXPECT_TRUE(gate.update_readiness(true, now + SwitchGate::kRetryDelay));
+  EXPECT_TRUE(gate.update_readiness(true, now + SwitchGate::kRetryInterval));
+}
+
+TEST(SwitchGateTest, GatesRetryTogetherAfterTimeoutsAtDifferentTimes) {
+  for (const TimePoint refusal_time : {kStart - 1s, kStart + 1500ms}) {
+    SwitchGate gate;
+    ASSERT_TRUE(gate.update_readiness(true, refusal_time));
+    ASSERT_FALSE(gate.admit_scan(kTimeout, refusal_time));
+    EXPECT_FALSE(gate.update_readiness(true, kStart + SwitchGate::kRetryInterval - 1ms));
+    EXPECT_TRUE(gate.update_readiness(true, kStart + SwitchGate::kRetryInterval));
+  }
 }
 
 TEST(SwitchGateTest, AdmitsAScanThatCannotWait) {

@@ -190,7 +190,7 @@ TEST_P(PlacementScenarioTest, DrainWaitsForAnOpenScan) {
   start_cluster();
   expect_scan_to_survive([&] { cluster_->get_operator().send_command(kA, DrainCommand{}); });
   wait_until(
-      "the exit", [&] { return !get_simulation().is_running(kA); }, 1s);
+      "the exit", [&] { return !get_simulation().is_running(kA); });
 }
 
 TEST_P(PlacementScenarioTest, ResumedNodeGetsItsPrimariesAfterAnOpenScan) {
