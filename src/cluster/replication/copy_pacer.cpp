@@ -13,6 +13,7 @@ constexpr std::size_t kBaselineWindowCount = 64;
 // The rate settles where at most one window in 36 exceeds the budget.
 constexpr double kRateIncreaseFactor = 1.02;
 constexpr double kMaxRateDecreaseFactor = 0.5;
+constexpr double kMinMoveRateShare = 0.25;
 
 }  // namespace
 
@@ -26,17 +27,22 @@ std::uint64_t CopyPacer::Registration::get_bytes_per_second(TimePoint now) {
   if (kind_ == CopyKind::kMove && pacer_.get_copy_count(CopyKind::kRejoin) > 0) {
     return 0;
   }
-  return static_cast<std::uint64_t>(
-      std::ceil(pacer_.bytes_per_second_ / pacer_.get_copy_count(kind_)));
+  const double bytes_per_second =
+      std::max(pacer_.bytes_per_second_, pacer_.get_min_bytes_per_second());
+  return static_cast<std::uint64_t>(std::ceil(bytes_per_second / pacer_.get_copy_count(kind_)));
 }
 
 CopyPacer::CopyPacer(const ReplicationSettings& settings, std::uint32_t worker_count)
     : latency_budget_(settings.copy_latency_budget),
       max_bytes_per_second_(static_cast<double>(settings.max_copy_bytes_per_second) / worker_count),
-      min_bytes_per_second_(
-          std::min(static_cast<double>(settings.min_copy_bytes_per_second) / worker_count,
-                   max_bytes_per_second_)),
-      bytes_per_second_(min_bytes_per_second_) {}
+      min_rejoin_bytes_per_second_(static_cast<double>(settings.min_copy_bytes_per_second) /
+                                   worker_count) {}
+
+// A group lacks a replica until its rejoin ends, whereas a move can wait.
+double CopyPacer::get_min_bytes_per_second() {
+  const double share = get_copy_count(CopyKind::kRejoin) > 0 ? 1 : kMinMoveRateShare;
+  return std::min(share * min_rejoin_bytes_per_second_, max_bytes_per_second_);
+}
 
 void CopyPacer::record_commit_latency(Duration latency, TimePoint now) {
   advance_window(now);
@@ -50,7 +56,7 @@ void CopyPacer::advance_window(TimePoint now) {
   window_end_time_ = now + kLatencyWindow;
   const Duration latency = std::exchange(window_latency_, {});
   if (get_copy_count(CopyKind::kRejoin) + get_copy_count(CopyKind::kMove) == 0) {
-    bytes_per_second_ = min_bytes_per_second_;
+    bytes_per_second_ = get_min_bytes_per_second();
     if (latency > 0ns) {
       baseline_latencies_.push_back(latency);
     }
@@ -63,7 +69,7 @@ void CopyPacer::advance_window(TimePoint now) {
   const double factor = latency > limit ? std::min(1.0 * limit / latency, kMaxRateDecreaseFactor)
                                         : kRateIncreaseFactor;
   bytes_per_second_ =
-      std::clamp(bytes_per_second_ * factor, min_bytes_per_second_, max_bytes_per_second_);
+      std::clamp(bytes_per_second_ * factor, get_min_bytes_per_second(), max_bytes_per_second_);
 }
 
 Duration CopyPacer::find_baseline_latency() const {

@@ -39,6 +39,7 @@ class CopyPacer {
   std::uint32_t& get_copy_count(CopyKind kind) {
     return copy_counts_[static_cast<std::size_t>(kind)];
   }
+  double get_min_bytes_per_second();
   // Uses the latency of the window that has ended before `now`, if one has.
   void advance_window(TimePoint now);
   // Returns the upper quartile of `baseline_latencies_`, which ignores a failover before the copy.
@@ -46,8 +47,8 @@ class CopyPacer {
 
   Duration latency_budget_;
   double max_bytes_per_second_;
-  double min_bytes_per_second_;
-  double bytes_per_second_;
+  double min_rejoin_bytes_per_second_;
+  double bytes_per_second_ = 0;
   std::array<std::uint32_t, 2> copy_counts_{};  // Indexed by CopyKind.
 
   TimePoint window_end_time_;

@@ -49,7 +49,8 @@ TEST_F(CopyPacerTest, MovesShareTheRateAndWaitForARejoin) {
     EXPECT_EQ(move.get_bytes_per_second(now_), 0);
     EXPECT_EQ(rejoin.get_bytes_per_second(now_), min_rate_);
   }
-  EXPECT_EQ(move.get_bytes_per_second(now_), min_rate_ / 2);
+  record_commits(5ms, 1s);
+  EXPECT_EQ(move.get_bytes_per_second(now_), min_rate_ / 4 / 2);
 }
 
 }  // namespace

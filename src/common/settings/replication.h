@@ -17,8 +17,8 @@ struct ReplicationSettings {
   std::size_t max_batches_in_flight = 4;
   Duration retransmit_interval = 50ms;
   Duration learner_timeout = 30ms;
-  Duration copy_latency_budget = 250us;
-  std::size_t min_copy_bytes_per_second = 32 * kMiB;
+  Duration copy_latency_budget = 1ms;
+  std::size_t min_copy_bytes_per_second = 128 * kMiB;
   std::size_t max_copy_bytes_per_second = 4 * kGiB;
 
   // Calls visit(key, field, description) for each setting.
@@ -45,7 +45,7 @@ struct ReplicationSettings {
     visit("copy_latency_budget", copy_latency_budget,
           "Increase of the commit latency above which a copy slows down");
     visit("min_copy_bytes_per_second", min_copy_bytes_per_second,
-          "Rate of all copies of a node below which they do not slow down");
+          "Lowest rate of all copies of a node in a rejoin; moves may fall to a quarter of it");
     visit("max_copy_bytes_per_second", max_copy_bytes_per_second,
           "Highest rate of all copies of a node; it takes precedence over the minimum");
   }
