@@ -1,6 +1,7 @@
 #include "transfer/value_text.h"
 
 #include <absl/time/civil_time.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <cmath>
