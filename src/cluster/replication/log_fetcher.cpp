@@ -103,11 +103,13 @@ void LogFetcher::record_progress(Lsn remaining_record_count, TimePoint now) {
   const Lsn lsn = log_.get_tail().lsn;
   first_progress_ = first_progress_.value_or(std::pair(now, lsn));
   const auto [start_time, start_lsn] = *first_progress_;
-  const Duration max_duration =
-      std::min(kMaxPromotionDuration, context_.actor.config.durability.max_durable_lag / 2);
+  // The group must be offline before the other groups refuse writes.
+  const Duration min_observation =
+      std::min(kMaxPromotionDuration, context_.actor.config.durability.max_durable_lag) / 4;
   const bool is_too_slow =
-      now - start_time > max_duration / 4 && lsn > start_lsn &&
-      (now - start_time) * (1.0 + 1.0 * remaining_record_count / (lsn - start_lsn)) > max_duration;
+      now - start_time > min_observation && lsn > start_lsn &&
+      (now - start_time) * (1.0 + 1.0 * remaining_record_count / (lsn - start_lsn)) >
+          kMaxPromotionDuration;
   state_ = is_too_slow || state_ == LogState::kFarBehind ? LogState::kFarBehind : LogState::kBehind;
 }
 
