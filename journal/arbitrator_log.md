@@ -70,3 +70,17 @@ witnesses' replies, and the arbitrator replies at once.
 ## Model
 
 `arbitrator_log.pml` has 5.0 million states and takes 11 s. All five variants violate a property.
+
+## Cost
+
+24 nodes at 250,000 `telco` tx/s, d84e650 and ad9f39f alternately, three runs each, steal time under 1%, without a profile-guided build:
+`benchmarks.faults --scenario pause_rack:1 kill_all_but_one_per_group:1 --hold 15`. One worker of the arbitrator receives all writes.
+
+| Milliseconds | d84e650 | ad9f39f |
+|---|---|---|
+| Stall when the rack pauses | 46, 46, 61 | 64, 73, 56 |
+| Stall when it is killed | 57, 46, 48 | 70, 64, 59 |
+| p99 while it is paused | 1.2, 1.3, 1.2 | 1.5, 1.4, 1.5 |
+| Stall when it resumes | 35, 26, 25 | 9, 19, 10 |
+
+The return is cheaper because the logs no longer move to the first whole group.
