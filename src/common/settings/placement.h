@@ -8,7 +8,6 @@ namespace tessdb {
 
 // The [placement] table of the configuration file.
 struct PlacementSettings {
-  bool balances_load = false;  // Only the simulator refers to it.
   Duration load_interval = 1s;
   std::uint32_t max_moves_per_group = 2;
 

@@ -32,12 +32,6 @@ class Simulation {
   [[nodiscard]] const ClusterConfig& get_config() const { return configs_.back(); }
   // Sets the configuration of the processes that start from now on.
   void set_config(ClusterConfig config);
-  // Clears `placement.balances_load`, also for the processes that run.
-  void stop_load_balancing() {
-    for (ClusterConfig& config : configs_) {
-      config.placement.balances_load = false;
-    }
-  }
   [[nodiscard]] TimePoint get_time() const { return scheduler_.get_time(); }
   Scheduler& get_scheduler() { return scheduler_; }
   Network& get_network() { return network_; }
