@@ -113,7 +113,7 @@ class AsyncClient {
 
   // Opens one snapshot for all `queries`. It includes every commit acknowledged before this call.
   void open_scan_async(std::vector<ScanQuery> queries, ResultCallback<ScanCursor> callback);
-  // Reads the next page; one call at a time for each scan. A change of primary, or a pause of
+  // Reads the next page; one call at a time for each scan. A failover, or a pause of
   // transaction.scan_idle_timeout between calls, fails the scan with kAborted.
   void read_scan_page_async(const ScanCursor& cursor, ResultCallback<ScanPage> callback);
 

@@ -190,8 +190,16 @@ class WitnessPlanner {
     });
   }
 
-  // Prefers a whole group, another failure domain, nodes that already hold the log, a low load,
-  // more nodes, and then the next group in order.
+  // As a witness it would have to cancel the move.
+  [[nodiscard]] bool receives_partition(Member member) const {
+    const Topology& topology = next_.topology;
+    return std::ranges::any_of(topology.list_partitions(group_id_), [&](PartitionId partition) {
+      return topology.get_target_group(partition) == topology.get_group(member.node);
+    });
+  }
+
+  // Prefers a whole group, another failure domain, nodes that already hold the log, no move, a low
+  // load, more nodes, and then the next group in order.
   [[nodiscard]] std::vector<Member> find_best_witnesses(bool (ViewDraft::*is_eligible)(Member)
                                                             const) const {
     const std::vector<Member> holders =
@@ -202,6 +210,7 @@ class WitnessPlanner {
           std::ranges::any_of(members,
                               [&](Member member) { return is_in_other_failure_domain(member); }),
           std::ranges::find_first_of(members, holders) != members.end(),
+          !receives_partition(members.front()),
           -static_cast<std::int64_t>(count_other_witnessed_groups(members)), members.size());
     };
     std::vector<Member> best;

@@ -141,6 +141,19 @@ TEST_P(PlacementScenarioTest, CopySurvivesTheSuspensionOfItsReceiver) {
             GetParam() * get_counter("partition_moves_total"));
 }
 
+TEST_P(PlacementScenarioTest, MoveSurvivesASuspensionInItsSource) {
+  options_.config.replication.max_copy_bytes_per_second = 16 * kKiB;
+  options_.shape.partitions_per_worker = 2;
+  start_cluster();
+  add_group_and_wait_for_copy();
+  ASSERT_EQ(count_running_moves(), 2);
+  pause_nodes({witnesses_.back()}, 300ms);
+  wait_until_removed({witnesses_.back()});
+  wait_until_healthy();
+  EXPECT_EQ(get_counter("cancelled_partition_moves_total"), 0);
+  EXPECT_GE(get_counter("partition_moves_total"), 2);
+}
+
 TEST_P(PlacementScenarioTest, CancelledMovesBackOff) {
   options_.config.replication.max_copy_bytes_per_second = 16 * kKiB;
   start_cluster();
@@ -189,8 +202,7 @@ TEST_P(PlacementScenarioTest, ReplacementOfANodeWaitsForAnOpenScan) {
 TEST_P(PlacementScenarioTest, DrainWaitsForAnOpenScan) {
   start_cluster();
   expect_scan_to_survive([&] { cluster_->get_operator().send_command(kA, DrainCommand{}); });
-  wait_until(
-      "the exit", [&] { return !get_simulation().is_running(kA); });
+  wait_until("the exit", [&] { return !get_simulation().is_running(kA); });
 }
 
 TEST_P(PlacementScenarioTest, ResumedNodeGetsItsPrimariesAfterAnOpenScan) {
