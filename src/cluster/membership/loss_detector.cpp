@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kRequiredPeerCount = 3;
 // Under heavy loss, many delays look like the end of an outage. Evidence of this age outlasts that.
 constexpr Duration kMinEvidenceLifetime = 2s;
+constexpr Duration kBusyHostDuration = 2s;
 
 }  // namespace
 
@@ -36,9 +37,12 @@ void LossDetector::record_reply(NodeId peer, TimePoint probe_time, TimePoint now
   }
   // One partition or pause delays the probes on many paths, which then leave TCP's backoff one by
   // one. So a delay is new evidence only if its path has worked since the previous one.
+  const bool is_new_delay = path.timely_reply_time > late_reply_time_;
+  // On a host that stalls this thread, shorter waits for a core add up to a late reply too.
+  const bool is_host_busy = stall_end_time_ > now - kBusyHostDuration;
   const bool was_lossy = is_lossy(now);
   if (probe_time <= std::max(stall_end_time_, late_reply_time_) ||
-      (!was_lossy && path.timely_reply_time <= late_reply_time_)) {
+      (!was_lossy && (!is_new_delay || is_host_busy))) {
     return;
   }
   path.late_reply_time = late_reply_time_ = now;

@@ -9,6 +9,8 @@ class LossDetectorTest : public testing::Test {
  protected:
   static constexpr std::array kPeers = {NodeId{1}, NodeId{2}, NodeId{3}};
 
+  LossDetectorTest() { run_for(3s); }
+
   void run_for(Duration duration) {
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
       detector_.record_run(now_);
@@ -32,6 +34,15 @@ TEST_F(LossDetectorTest, PathsThatLeaveTheBackoffOfOneSplitInTurnAreNotLossy) {
     for (const NodeId peer : kPeers) {
       probe_peer(peer, round_trip);
     }
+  }
+  EXPECT_FALSE(detector_.is_lossy(now_));
+}
+
+TEST_F(LossDetectorTest, DelaysSoonAfterAStallOfTheThreadAreNoEvidence) {
+  now_ += 100ms;
+  for (const NodeId peer : kPeers) {
+    probe_peer(peer);
+    probe_peer(peer, 100ms);
   }
   EXPECT_FALSE(detector_.is_lossy(now_));
 }
