@@ -69,3 +69,14 @@ Comparing the incarnation was not the whole fix:
   continues from the last announcement.
 - Those two rules would stop all writes during an ordinary promotion whenever the dead node was the leader, because
   only it knew that the witnesses had the log. So announcements now carry that fact.
+
+## Epochs that no survivor has heard of
+
+With the arbitrator's log, a rack that was absent for 60 s can take over from one that has died. Its leader then
+continued from the last announcement that it had received, 1,500 epochs below those in the promoted logs. Durable
+epochs advanced, but no new commit became durable, and `get_outcome` waited, for as long as the absence had lasted.
+The rack loss benchmark found it in 6 of its first 21 cases of 60 s.
+
+A node now raises its announced epoch to the one that its disk has closed, and to that of any seal. After a pause of
+12 s, the durable epoch was 28 without this and 308 with it. The first simulator scenario passed without the fix,
+because it cut off the leader's rack, whose leader kept counting.

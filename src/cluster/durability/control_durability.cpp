@@ -45,7 +45,10 @@ void ControlDurability::handle_message(const Message& message, TimePoint now) {
   const auto is_current = [&](Epoch announced) {
     return has_view() && announced.generation == view_.get_generation();
   };
-  dispatch_message<DiskReport>(message, [&](DiskReport& report) { disk_ = std::move(report); });
+  dispatch_message<DiskReport>(message, [&](DiskReport& report) {
+    disk_ = std::move(report);
+    advance_announced_epoch(disk_.closed_epoch);
+  });
   dispatch_message<StopFence>(message, [&](const StopFence& echo) { handle_fence_echo(echo); });
   dispatch_message<EpochAnnouncement>(message, [&](EpochAnnouncement& announcement) {
     if (is_current(announcement.announced)) {
@@ -88,6 +91,9 @@ void ControlDurability::install_view(const View& view, TimePoint now) {
   if (is_new_generation) {
     start_generation();
     extend_announcement_deadline(now);
+  }
+  for (const GroupView& group : view_.groups) {
+    advance_announced_epoch(group.seal ? group.seal->epoch : Epoch{});
   }
   if (view_.leader != context_.self.node) {
     leader_.reset();
@@ -183,6 +189,14 @@ void ControlDurability::handle_announcement(EpochAnnouncement announcement, Time
   needs_watermark_sync_ = true;
   closed_at_announcement_ = disk_.closed_epoch;
   ++unanswered_announcement_count_;
+}
+
+// After a promotion, the logs can have epochs whose announcements no running node has received.
+// Their commits would not become durable until the leader had counted up to them.
+void ControlDurability::advance_announced_epoch(Epoch logged_epoch) {
+  if (logged_epoch.generation == known_.announced.generation) {
+    known_.announced = std::max(known_.announced, logged_epoch);
+  }
 }
 
 void ControlDurability::extend_announcement_deadline(TimePoint now) {

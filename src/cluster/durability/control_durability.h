@@ -60,6 +60,7 @@ class ControlDurability final : public Actor {
   }
   void start_generation();
   void handle_announcement(EpochAnnouncement announcement, TimePoint now);
+  void advance_announced_epoch(Epoch logged_epoch);
   void extend_announcement_deadline(TimePoint now);
   void handle_report(Member sender, EpochReport report, TimePoint now);
   void handle_fence_echo(const StopFence& echo);
