@@ -191,7 +191,7 @@ Status Cluster::finish() {
   }
   // A view that was proposed during the faults interrupts a scan. A wrong answer
   // stays in the history, so a later attempt cannot hide it.
-  constexpr int kMaxAttemptCount = 4;
+  constexpr int kMaxAttemptCount = 2;
   for (int attempt = 1;; ++attempt) {
     TESSDB_RETURN_IF_ERROR(wait_until_healthy());
     const ViewNumber view = monitor_.get_view().number;
