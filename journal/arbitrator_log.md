@@ -59,10 +59,18 @@ it restarts with an old disk, nobody knows whether it had dropped the arbitrator
 
 ## Wrong guesses
 
-The simulator's new check of every ack set found two in 3,000 seeds.
+The simulator's new check of every ack set found four in 28,000 seeds.
 
 - A node that was added to a group made it count as incomplete, and its witnesses were replaced by fewer.
 - The replicas of a group that returned from being offline counted as ended, so the group gave up the arbitrator.
+- Twice, a process that had only missed the proposer's last probe was left out of the new witnesses.
+
+In one seed of 10,000 a split left live nodes of different groups on each side, and both sides reached the arbitrator. Each
+promoted its own replicas in turn, 17 views in 1.6 s, and both served. Suspicions between groups arise one at a time, so no
+proposer saw the whole split. A promotion now needs the suspicion of the arbitrator or of the leader.
+
+A rack that returned after a crash of the arbitrator could not be admitted, because a learner was required only after the
+term's first commit, which waited for the arbitrator. This was found by reading.
 
 A split took two views in one of five seeds. The wait for all suspicions had been a side effect of waiting for the
 witnesses' replies, and the arbitrator replies at once.

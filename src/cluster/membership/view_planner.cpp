@@ -90,6 +90,27 @@ class ViewPlanner {
     }
   }
 
+  // If the arbitrator witnesses and reaches both sides of a split, each side could replace the live
+  // nodes of the other forever. So the leader's side wins, unless it lacks a group.
+  [[nodiscard]] bool is_loss_confirmed(Member member) const {
+    const auto is_suspected_by = [&](NodeId reporter, NodeId node) {
+      const NodeReport* report = facts_.get_node(reporter).report;
+      return report != nullptr && (has_suspicion(*report, node, Fault::kUnreachable) ||
+                                   has_suspicion(*report, node, Fault::kStopped));
+    };
+    const auto is_lacking = [&](GroupId group) {
+      return is_quorum_group(view_.groups[group.value]) &&
+             std::ranges::all_of(view_.topology.list_members(group),
+                                 [&](NodeId node) { return is_suspected_by(view_.leader, node); });
+    };
+    return !view_.get_group(member.node).is_witnessed_by_arbitrator() ||
+           !draft_.is_connected(view_.arbitrator) || facts_.has_lost_memory(member) ||
+           facts_.is_promotion_stalled(member) || is_suspected_by(kArbitratorId, member.node) ||
+           (std::ranges::any_of(view_.topology.list_groups(), is_lacking)
+                ? member.node == view_.leader
+                : is_suspected_by(view_.leader, member.node));
+  }
+
   // The promoted node verifies that it can complete its log, so a wrong choice costs only time.
   void promote_absent_node(GroupId group_id, GroupView& group) {
     const std::optional<Member> candidate = facts_.find_promotion_candidate(group_id);
@@ -100,7 +121,8 @@ class ViewPlanner {
       return;
     }
     const auto is_lost = [&](Member member) {
-      return !get_health(member).is_connected && get_health(member).fault >= Fault::kUnreachable;
+      return !get_health(member).is_connected && get_health(member).fault >= Fault::kUnreachable &&
+             is_loss_confirmed(member);
     };
     const auto is_worse = [&](Member member) {
       const std::optional<LogState> state = facts_.find_log_state(member);

@@ -77,8 +77,12 @@ class WitnessPlanner {
     });
   }
 
-  [[nodiscard]] bool has_absent_voter() const {
-    return list_group_voters(next_, group_).size() > group_.live.size();
+  // Returns true if an absent replica may run, and may be able to take over from the witnesses.
+  [[nodiscard]] bool has_promotable_replica() const {
+    return std::ranges::any_of(list_group_voters(next_, group_), [&](Member voter) {
+      return !contains_member(group_.live, voter) &&
+             facts_.find_log_state(voter) != LogState::kUnusable;
+    });
   }
 
   // Returns true if a record of the current term is committed in every partition.
@@ -119,8 +123,12 @@ class WitnessPlanner {
       return connected;
     }
     // Commits wait for faulty witnesses as long as an absent replica may need their log.
+    const bool must_wait = !is_resigning && has_promotable_replica();
+    if (remaining.empty() && must_wait && group_.is_witnessed_by_arbitrator()) {
+      return {next_.arbitrator};
+    }
     if (!remaining.empty() && !is_resigning &&
-        (!has_fault || (are_safe(remaining) && has_absent_voter()))) {
+        (!has_fault || (must_wait && (are_safe(remaining) || draft_.has_connected(remaining))))) {
       return remaining;
     }
     return choose_unsafe_witnesses(std::move(remaining), has_primary);
@@ -142,7 +150,7 @@ class WitnessPlanner {
              has_suspicion(*facts_.find_report(replica), kArbitratorId, Fault::kUnreachable);
     };
     return can_arbitrator_witness(draft_) &&
-                   (has_absent_voter() || std::ranges::none_of(group_.live, lacks_link))
+                   (has_promotable_replica() || std::ranges::none_of(group_.live, lacks_link))
                ? Members{next_.arbitrator}
                : Members{};
   }

@@ -13,6 +13,7 @@ constexpr std::uint32_t kMaxStalledRoundCount = 20;
 // No epoch becomes durable during a promotion. Its requests wait, while those of an offline group
 // fail.
 constexpr Duration kMaxPromotionDuration = 1s;
+constexpr Duration kBacklogSampleInterval = 5s;
 
 // A witness sends the pieces of a window that it has in memory within one turn of its event loop.
 std::uint64_t get_window_bytes(const ReplicationSettings& settings) {
@@ -100,6 +101,13 @@ bool LogFetcher::is_exhausted(Member witness) const {
 }
 
 void LogFetcher::record_progress(Lsn remaining_record_count, TimePoint now) {
+  if (!backlog_sample_ || now >= backlog_sample_->first + kBacklogSampleInterval) {
+    is_falling_behind_ = backlog_sample_ && remaining_record_count > backlog_sample_->second;
+    backlog_sample_ = {now, remaining_record_count};
+  }
+  if (remaining_record_count == 0) {
+    backlog_sample_.reset();
+  }
   const Lsn lsn = log_.get_tail().lsn;
   first_progress_ = first_progress_.value_or(std::pair(now, lsn));
   const auto [start_time, start_lsn] = *first_progress_;
@@ -136,6 +144,9 @@ TimePoint LogFetcher::poll(TimePoint now) {
   if (!std::exchange(needs_next_piece_, false)) {
     source_.reset();
     ++stalled_round_count_;
+    if (stalled_round_count_ > kMaxStalledRoundCount) {
+      backlog_sample_.reset();
+    }
     update_state();
   }
   const FetchRequest request{partition_, get_group().term, log_.summarize(),

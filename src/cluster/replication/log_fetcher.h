@@ -26,6 +26,8 @@ class LogFetcher {
   // witnesses that prove this have installed that term, so they acknowledge no earlier primary.
   [[nodiscard]] bool has_all_commits() const;
   [[nodiscard]] LogState get_state() const { return state_; }
+  // Returns true if the log has grown faster than the witnesses have delivered it.
+  [[nodiscard]] bool is_falling_behind() const { return is_falling_behind_; }
 
  private:
   struct Answer {
@@ -47,6 +49,8 @@ class LogFetcher {
   LogState state_;
   TimePoint request_time_;
   std::optional<std::pair<TimePoint, Lsn>> first_progress_;  // With the LSN of the tail.
+  std::optional<std::pair<TimePoint, Lsn>> backlog_sample_;  // With the remaining record count.
+  bool is_falling_behind_ = false;
   std::uint32_t stalled_round_count_ = 0;
   // The witness that sent the last piece. It alone is asked for the next ones.
   std::optional<Member> source_;

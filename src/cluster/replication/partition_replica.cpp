@@ -186,7 +186,8 @@ void PartitionReplica::update_fetcher(TimePoint now) {
                      is_urgent ? now : now + context_.settings.retransmit_interval);
   }
   if (follower_) {
-    follower_->set_accepts_copy(!can_fetch || get_log_state() >= LogState::kBlocked);
+    follower_->set_accepts_copy(!can_fetch || get_log_state() >= LogState::kBlocked ||
+                                (fetcher_ && fetcher_->is_falling_behind()));
   }
 }
 

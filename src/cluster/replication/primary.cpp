@@ -195,8 +195,11 @@ bool Primary::is_switch_planned() const {
 
 void Primary::require_if_current(const OutboundStream& stream, TimePoint now) {
   const Member learner = stream.get_follower();
+  // If the arbitrator has failed, the term starts only after the admission has released it.
+  const bool has_term_started =
+      log_.get_commit_lsn() >= term_start_lsn_ || group_.is_witnessed_by_arbitrator();
   if (is_required(learner) || context_.is_held(learner.node) || group_.is_promoting ||
-      std::min(log_.get_commit_lsn(), stream.get_acked_lsn()) < term_start_lsn_ ||
+      !has_term_started || stream.get_acked_lsn() < term_start_lsn_ ||
       !stream.is_nearly_current(now) ||
       (context_.get_copy_kind(partition_, learner.node) == CopyKind::kMove &&
        !can_finish_move(now))) {

@@ -85,6 +85,43 @@ TEST_P(RackScenarioTest, CrashOfTheArbitratorStopsServiceUntilTheRackReturns) {
   expect_service_without_loss(write);
 }
 
+TEST_P(RackScenarioTest, RestartedRackEndsTheWaitForACrashedArbitrator) {
+  options_.shape.group_count = 3;
+  start_cluster();
+  for (const bool erases_disks : {false, true}) {
+    cut_power(first_side_);
+    Call write = commit_without_rack();
+    cut_power({kArbitratorId});
+    run_for(2s);
+    for (const NodeId node : erases_disks ? first_side_ : Nodes{}) {
+      DiskImage image = get_disk(node).get_image();
+      std::erase_if(image, [](const auto& file) { return !file.first.starts_with("voter."); });
+      get_disk(node).set_image(image);
+    }
+    start_nodes(first_side_);
+    run_for(2s);
+    expect_service_without_loss(write);
+    start_nodes({kArbitratorId});
+    wait_until_healthy();
+  }
+}
+
+TEST_P(RackScenarioTest, SplitWithLiveNodesOnBothSidesSettles) {
+  options_.shape.group_count = 3;
+  start_cluster();
+  const Nodes absent = Nodes{kA, first_side_[1]} + cluster_->list_peers(first_side_[2]);
+  pause_nodes(absent);
+  wait_until_removed(absent);
+  get_network().partition_hosts(first_side_, second_side_);
+  resume_nodes(absent);
+  run_for(2500ms);
+  const ViewNumber view = get_view().number;
+  run_for(3s);
+  EXPECT_EQ(get_view().number, view);
+  EXPECT_NE(get_monitor().is_serving(kA), get_monitor().is_serving(kB));
+  EXPECT_EQ(get_monitor().is_serving(kA), get_monitor().is_serving(first_side_[2]));
+}
+
 TEST_P(RackScenarioTest, DeclarationOfTheRackAndTheArbitratorLosesNothing) {
   start_cluster();
   cut_power(first_side_);
