@@ -41,7 +41,9 @@ class WitnessPlanner {
         !group_.is_promoting) {
       return release_witnesses();
     }
-    if (std::vector<Member> witnesses = choose_witnesses(); witnesses != group_.witnesses) {
+    if (std::vector<Member> witnesses = choose_witnesses();
+        witnesses != group_.witnesses ||
+        (witnesses.empty() && !group_.suspended.empty() && !group_.is_sealed())) {
       install_witnesses(std::move(witnesses));
     } else if (is_backfill_complete()) {
       group_.former_witnesses.clear();
