@@ -107,7 +107,7 @@ class Client final : public AsyncClient {
   friend class OptimisticTransaction;
 
   explicit Client(std::unique_ptr<ClientDriver> driver);
-  static Result<std::unique_ptr<Client>> finish_connecting(std::unique_ptr<ClientDriver> driver);
+  friend Result<std::unique_ptr<Client>> connect_driver(std::unique_ptr<ClientDriver> driver);
 
   void submit(const Submission& submission, TransactionCallback&& callback) override;
   void post(std::function<void(ClientComponents&)> task) override;

@@ -36,7 +36,7 @@ Client::~Client() { driver_->shut_down(); }
 
 ClientDriver& Client::get_driver() const { return driver_->get_driver(); }
 
-Result<std::unique_ptr<Client>> Client::finish_connecting(std::unique_ptr<ClientDriver> driver) {
+Result<std::unique_ptr<Client>> connect_driver(std::unique_ptr<ClientDriver> driver) {
   std::unique_ptr<Client> client(new Client(std::move(driver)));
   const auto fetch_topology = [](Client* self, const StatusCallback& callback) {
     self->post([self, callback](ClientComponents& components) {

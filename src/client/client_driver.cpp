@@ -107,7 +107,7 @@ void ClientDriver::poll(Duration max_wait) {
   // The loop does not know of the calls and flushes since its last iteration.
   if (const TimePoint poll_time = core_.get_next_poll_time();
       poll_time != kNever && max_wait > 0ns) {
-    max_wait = std::clamp(poll_time - std::chrono::steady_clock::now(), 0ns, max_wait);
+    max_wait = std::clamp(poll_time - loop_->get_time(), 0ns, max_wait);
   }
   const CallbackScope scope(*this);
   loop_->run_once(core_, std::max(max_wait, 0ns));
@@ -116,7 +116,7 @@ void ClientDriver::poll(Duration max_wait) {
 void ClientDriver::flush() {
   TESSDB_CHECK(!is_in_callback(), "Client::flush was called from a callback");
   const CallbackScope scope(*this);
-  core_.start_calls(std::chrono::steady_clock::now());
+  core_.start_calls(loop_->get_time());
   loop_->flush();
 }
 

@@ -51,8 +51,7 @@ Result<std::unique_ptr<Client>> Client::connect(const std::filesystem::path& con
   TESSDB_ASSIGN_OR_RETURN(config, load_config(config_file));
   TESSDB_ASSIGN_OR_RETURN(loop, create_configured_event_loop(config));
   TESSDB_RETURN_IF_ERROR(validate_options(options));
-  return finish_connecting(
-      create_driver(std::move(loop), config.topology.list_processes(), options));
+  return connect_driver(create_driver(std::move(loop), config.topology.list_processes(), options));
 }
 
 Result<std::unique_ptr<Client>> Client::connect(const std::vector<std::string>& addresses,
@@ -75,7 +74,7 @@ Result<std::unique_ptr<Client>> Client::connect(const std::vector<std::string>& 
   }
   TESSDB_RETURN_IF_ERROR(validate_options(options));
   prefetch_addresses(hosts);
-  return finish_connecting(create_driver(std::move(loop), seed_nodes, options));
+  return connect_driver(create_driver(std::move(loop), seed_nodes, options));
 }
 
 }  // namespace tessdb

@@ -12,6 +12,11 @@ std::unique_ptr<ClientDriver> create_driver(std::unique_ptr<EventLoop> loop,
                                             const ClientOptions& options,
                                             const Status& refusal = {});
 
+class Client;
+
+// Returns the client of `driver` once a node has answered.
+Result<std::unique_ptr<Client>> connect_driver(std::unique_ptr<ClientDriver> driver);
+
 // Owns a client's driver. The child of a fork shares that driver's sockets and sessions with its
 // parent and lacks its thread, so there it is neither used nor destroyed. Thread-safe.
 class DriverHandle {

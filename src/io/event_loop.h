@@ -33,6 +33,9 @@ class EventLoop : public Transport {
   // get_next_deadline, which includes the time that Actor::poll last returned.
   [[nodiscard]] virtual int get_descriptor() const = 0;
   [[nodiscard]] virtual TimePoint get_next_deadline() const = 0;
+
+  // Reads the clock whose times the actor receives.
+  [[nodiscard]] virtual TimePoint get_time() const { return std::chrono::steady_clock::now(); }
 };
 
 // Creates a loop without a listener, whose connections authenticate with `credentials`. The

@@ -14,6 +14,12 @@ namespace tessdb::bench {
 // The caller-driven clients of one thread.
 class ClientSet {
  public:
+  ClientSet() = default;
+  // A set of only `client`, which needs no descriptor.
+  explicit ClientSet(std::unique_ptr<Client> client) : poll_times_(1) {
+    clients_.push_back(std::move(client));
+  }
+
   Status add_client(const std::string& config_path, const ClientOptions& options);
 
   // The next poll sends the calls that are made on the returned client.

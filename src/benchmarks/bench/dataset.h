@@ -45,4 +45,8 @@ class Dataset {
   virtual Result<CheckResults> verify_tables(Client& client) const = 0;
 };
 
+// Creates and fills the tables of `dataset`. `client` is caller-driven.
+Status load_dataset(Client& client, const Dataset& dataset, std::uint32_t subscriber_count,
+                    std::uint64_t seed);
+
 }  // namespace tessdb::bench

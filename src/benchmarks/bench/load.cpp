@@ -6,7 +6,7 @@ namespace tessdb::bench {
 namespace {
 
 // Drops the tables of an earlier load. The row in bench_dataset shows that a load created them.
-Status create_tables(Client& client, const DatasetKind& kind, const Dataset& dataset) {
+Status begin_load(Client& client, const DatasetKind& kind, const Dataset& dataset) {
   const Result<std::uint32_t> earlier_load = read_subscriber_count(client, kind);
   if (!earlier_load.is_ok() && earlier_load.get_code() != ErrorCode::kNotFound) {
     return earlier_load.get_status();
@@ -28,18 +28,19 @@ Status create_tables(Client& client, const DatasetKind& kind, const Dataset& dat
   for (const std::string& table : existing_tables) {
     TESSDB_RETURN_IF_ERROR(client.drop_table(table));
   }
-  for (const TableSchema& schema : dataset.get_schemas()) {
-    TESSDB_RETURN_IF_ERROR(client.create_table(schema));
-  }
   return {};
 }
 
-Status insert_subscribers(Client& client, const Dataset& dataset, std::uint32_t subscriber_count) {
+}  // namespace
+
+Status load_dataset(Client& client, const Dataset& dataset, std::uint32_t subscriber_count,
+                    std::uint64_t seed) {
   TableLoaders loaders;
   for (const TableSchema& schema : dataset.get_schemas()) {
+    TESSDB_RETURN_IF_ERROR(client.create_table(schema));
     loaders.emplace_back(client, schema);
   }
-  Random random(generate_unique_number());
+  Random random(seed);
   transfer::ProgressPrinter progress("loading subscribers");
   for (std::uint32_t index = 0; index < subscriber_count; ++index) {
     dataset.insert_subscriber(index, random, loaders);
@@ -54,16 +55,15 @@ Status insert_subscribers(Client& client, const Dataset& dataset, std::uint32_t 
   return {};
 }
 
-}  // namespace
-
 Result<Report> load_workload(const std::string& config_path, const std::string& workload,
                              std::uint32_t subscriber_count) {
   const TimePoint start_time = std::chrono::steady_clock::now();
   TESSDB_ASSIGN_OR_RETURN(kind, find_dataset_kind(workload));
   TESSDB_ASSIGN_OR_RETURN(client, connect_bulk_client(config_path));
   const std::unique_ptr<Dataset> dataset = kind->create_dataset(subscriber_count);
-  TESSDB_RETURN_IF_ERROR(create_tables(*client, *kind, *dataset));
-  TESSDB_RETURN_IF_ERROR(insert_subscribers(*client, *dataset, subscriber_count));
+  TESSDB_RETURN_IF_ERROR(begin_load(*client, *kind, *dataset));
+  TESSDB_RETURN_IF_ERROR(
+      load_dataset(*client, *dataset, subscriber_count, generate_unique_number()));
   TESSDB_RETURN_IF_ERROR(write_subscriber_count(*client, *kind, subscriber_count));
   return Report{{{"workload", kind->name},
                  {"subscriber_count", subscriber_count},

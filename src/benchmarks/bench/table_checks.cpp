@@ -59,4 +59,14 @@ Status check_unique_index(Client& client, const std::string& table,
                          table, row_counts[0], unique_key, row_counts[1]);
 }
 
+Status check_replicas(Client& client) {
+  TESSDB_ASSIGN_OR_RETURN(comparisons, client.compare_replicas());
+  for (const ReplicaComparison& comparison : comparisons) {
+    TESSDB_RETURN_IF_ERROR(check_invariant(comparison.is_identical,
+                                           "the replicas of partition {} differ",
+                                           comparison.partition.value));
+  }
+  return {};
+}
+
 }  // namespace tessdb::bench

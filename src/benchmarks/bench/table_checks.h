@@ -33,4 +33,7 @@ Status scan_rows(Client& client, const std::vector<RowScan>& scans);
 Status check_unique_index(Client& client, const std::string& table,
                           const std::string& primary_key_column, const std::string& unique_key);
 
+// Checks that the replicas of each partition are identical.
+Status check_replicas(Client& client);
+
 }  // namespace tessdb::bench

@@ -4,16 +4,6 @@
 namespace tessdb::bench {
 namespace {
 
-Status check_replicas(Client& client) {
-  TESSDB_ASSIGN_OR_RETURN(comparisons, client.compare_replicas());
-  for (const ReplicaComparison& comparison : comparisons) {
-    TESSDB_RETURN_IF_ERROR(check_invariant(comparison.is_identical,
-                                           "the replicas of partition {} differ",
-                                           comparison.partition.value));
-  }
-  return {};
-}
-
 void add_check(const std::string& name, const Status& status, Json& fields, Report& report) {
   fields[name] = status.is_ok() ? "passed" : "failed: " + status.get_message();
   if (report.check_status.is_ok()) {

@@ -47,6 +47,11 @@ class WorkloadDriver : public Driver {
   virtual void record_unknown_outcome(const Request& /*request*/,
                                       const TransactionResult& /*result*/) {}
 
+  [[nodiscard]] auto get_only_type() const {
+    using Type = decltype(Request::type);
+    return only_type_index_ ? std::optional(static_cast<Type>(*only_type_index_)) : std::nullopt;
+  }
+
   void execute(const Request& request, const PreparedTransaction& transaction,
                Parameters parameters) {
     context_.clients.choose_client().execute_async(transaction, parameters, get_options(request),

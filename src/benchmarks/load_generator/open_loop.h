@@ -47,6 +47,12 @@ class Driver {
   // Sends the queued transactions and handles replies. Returns at `deadline` or earlier.
   virtual void poll(TimePoint deadline) = 0;
   [[nodiscard]] virtual std::size_t get_pending_count() const = 0;
+
+  // Replaces the mix of telco or charging with one of its types; std::nullopt restores the mix.
+  void set_only_type(std::optional<std::size_t> type_index) { only_type_index_ = type_index; }
+
+ protected:
+  std::optional<std::size_t> only_type_index_;
 };
 
 // Called on the thread that will use the driver. The referents outlive the driver.

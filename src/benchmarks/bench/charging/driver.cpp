@@ -45,7 +45,7 @@ ChargingDriver::ChargingDriver(const DriverContext& context, const RunOptions& o
 }
 
 void ChargingDriver::start_transaction(TimePoint scheduled_time) {
-  Request request = generator_.draw_request(scheduled_time, context_.random);
+  Request request = generator_.draw_request(scheduled_time, context_.random, get_only_type());
   if (counts_by_group_) {
     request.groups = find_touched_groups(request);
   }

@@ -25,9 +25,11 @@ RequestGenerator::RequestGenerator(Mix mix, Population population, double zipf_e
       ranks_(population.get_device_count(), zipf_exponent),
       idle_sessions_(std::move(sessions)) {}
 
-Request RequestGenerator::draw_request(TimePoint scheduled_time, Random& random) {
-  Request request{.scheduled_time = scheduled_time,
-                  .type = mix_ == Mix::kCharging ? kMix.draw_type(random) : kUpdateSession};
+Request RequestGenerator::draw_request(TimePoint scheduled_time, Random& random,
+                                       std::optional<TransactionType> type) {
+  Request request{
+      .scheduled_time = scheduled_time,
+      .type = type.value_or(mix_ == Mix::kCharging ? kMix.draw_type(random) : kUpdateSession)};
   if (request.type == kEndSession && missing_session_count_ >= 2) {
     missing_session_count_ -= 2;
     request.type = kStartSession;

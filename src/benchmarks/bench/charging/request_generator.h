@@ -15,7 +15,8 @@ class RequestGenerator {
                    std::vector<Session> sessions);
 
   // Draws start_session in place of a request that needs a session while none is idle.
-  Request draw_request(TimePoint scheduled_time, Random& random);
+  Request draw_request(TimePoint scheduled_time, Random& random,
+                       std::optional<TransactionType> type = {});
 
   void add_idle_session(const Session& session) { idle_sessions_.push_back(session); }
   // Replaces one later end_session with start_session, so that the number of sessions is steady.

@@ -50,8 +50,9 @@ TelcoDriver::TelcoDriver(const DriverContext& context, const RunOptions& options
 }
 
 void TelcoDriver::start_transaction(TimePoint scheduled_time) {
-  Request request = hot_row_type_ ? draw_hot_row_request(scheduled_time)
-                                  : generator_.draw_request(scheduled_time, context_.random);
+  Request request = hot_row_type_
+                        ? draw_hot_row_request(scheduled_time)
+                        : generator_.draw_request(scheduled_time, context_.random, get_only_type());
   if (counts_by_group_) {
     request.groups = find_touched_groups(request);
   }

@@ -31,8 +31,9 @@ RequestGenerator::RequestGenerator(Population population, double zipf_exponent,
       ranks_(population.get_subscriber_count(), zipf_exponent),
       second_ranks_(population.get_subscriber_count(), second_zipf_exponent) {}
 
-Request RequestGenerator::draw_request(TimePoint scheduled_time, Random& random) {
-  Request request{.scheduled_time = scheduled_time, .type = kMix.draw_type(random)};
+Request RequestGenerator::draw_request(TimePoint scheduled_time, Random& random,
+                                       std::optional<TransactionType> type) {
+  Request request{.scheduled_time = scheduled_time, .type = type.value_or(kMix.draw_type(random))};
   request.amount = random.generate_between(
       1, request.type == kTransferCredit ? kMaxTransferAmount : kMaxCallAmount);
   if (request.type == kSettleCall && !open_sessions_.empty()) {

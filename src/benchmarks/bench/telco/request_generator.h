@@ -56,7 +56,8 @@ class RequestGenerator {
                    std::uint32_t rank_offset = 0);
 
   // Draws reserve_credit in place of settle_call while no session is open.
-  Request draw_request(TimePoint scheduled_time, Random& random);
+  Request draw_request(TimePoint scheduled_time, Random& random,
+                       std::optional<TransactionType> type = {});
 
   // Makes the session of `request` available to settle_call.
   void open_session(const Request& request, std::int32_t granted, std::uint32_t generation) {
