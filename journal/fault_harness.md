@@ -24,3 +24,17 @@ neither behind.
 - A joining node aborted on a log record at the start of its copy.
 - At 1.2 million tx/s with a 500 ms timeout, four nodes on a busy machine completed no transaction at all.
 - The history checker reported false violations for duplicate unique keys.
+
+## The rack loss matrix
+
+Each case has its own cluster, because the lost nodes must stay lost while the history is checked. All runs shared a
+machine with two to four runnable threads for each core.
+
+| Build | Absences | Cases | Failed | Lost commits |
+|---|---|---|---|---|
+| 0.2.0 | Up to 2 s | 30 | 16, of which 11 had a cluster recovery | 149 |
+| With the arbitrator's log | Up to 2 s | 384 | 1, before its fault | 0 |
+| The same | 60 s | 21, then stopped | 6: [epochs continued too low](epoch_protocol.md#epochs-that-no-survivor-has-heard-of) | 0 in the others |
+| With that fixed | 60 s | 96 | 2, before their faults | 0 |
+
+The three failures before a fault were [false diagnoses of packet loss](packet_loss.md#heavy-loss) during the start.

@@ -44,3 +44,8 @@ not overlap, and two healthy nodes were out for 10 s.
 | **A heal keeps the evidence of the last 2 s, and a path counts only if it was timely since the previous evidence** | Chosen. One split now counts once, whatever its length |
 
 In the simulator at 30%, the node sent 3,498 heartbeats without the diagnosis in 30 s, and now sends none.
+
+With about four runnable threads for each core, a cluster of 18 or 36 nodes with TLS diagnosed loss on most nodes
+while it started; 0.2.0 did so on 27 of 37 processes in one of two starts. Delays within 2 s after a stall of the
+node's own thread are now no evidence. That did not end it: two of eight starts of 36 nodes were still affected, and
+the gain of the rule alone was not measured. Retransmission counts from `TCP_INFO`, as a second condition, were not tried.
