@@ -16,8 +16,9 @@ struct NodeFacts {
   bool has_undecided_vote = false;
   // Another process has answered at the address of the incarnation that the view lists.
   bool is_replaced = false;
-  bool is_refusing = false;  // Its port refuses connections.
-  bool is_overdue = false;   // The listed process has not answered for control_timeout.
+  bool is_refusing = false;         // Its port refuses connections.
+  bool is_overdue = false;          // The listed process has not answered for control_timeout.
+  bool has_just_connected = false;  // It was unreachable less than control_timeout ago.
 };
 
 // The input of the planners. It refers to the view and the reports, which must outlive it.

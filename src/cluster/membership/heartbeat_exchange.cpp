@@ -103,7 +103,7 @@ void HeartbeatExchange::handle_reply(Member sender, Heartbeat& reply, TimePoint 
     loss_detector_.record_reply(sender.node, probe_time, now);
   }
   links_[sender.node.value].may_reconnect = true;
-  peers_.record_reply(sender, probe_time);
+  peers_.record_reply(sender, probe_time, now);
   peers_.record_report(sender, reply, now);
 }
 

@@ -70,8 +70,16 @@ class OfflinePlanner {
       return facts_.get_node(member.node).is_overdue ||
              draft_.get_health(member).fault == Fault::kUnreachable;
     };
+    // It has its memory, so it counts as restoring only until its workers report on the term.
+    const auto has_just_returned = [&](Member suspended) {
+      return facts_.find_report(suspended) != nullptr &&
+             facts_.get_node(suspended.node).has_just_connected &&
+             facts_.find_log_state(suspended).value_or(LogState::kRestoring) ==
+                 LogState::kRestoring;
+    };
     return std::ranges::all_of(next_.topology.list_members(group_id_), cannot_serve_soon) ||
-           std::ranges::all_of(group_.live, is_overdue);
+           (std::ranges::all_of(group_.live, is_overdue) &&
+            std::ranges::none_of(group_.suspended, has_just_returned));
   }
 
   [[nodiscard]] bool is_witness_group() const {

@@ -61,7 +61,7 @@ bool PeerTable::set_own_report(NodeReport report, bool has_undecided_vote) {
   return true;
 }
 
-void PeerTable::record_reply(Member sender, TimePoint probe_time) {
+void PeerTable::record_reply(Member sender, TimePoint probe_time, TimePoint now) {
   Peer& peer = peers_[sender.node.value];
   if (probe_time < peer.answered_at) {
     return;
@@ -74,6 +74,9 @@ void PeerTable::record_reply(Member sender, TimePoint probe_time) {
   if (std::exchange(peer.incarnation, sender.incarnation) != sender.incarnation) {
     peer.report_sequence = 0;
     peer.report = {};
+  }
+  if (get_fault(sender.node) == Fault::kUnreachable) {
+    peer.reconnected_at = now;
   }
   peer.answered_at = probe_time;
   peer.unanswered_count = 0;
@@ -168,7 +171,8 @@ ClusterFacts PeerTable::collect_facts(TimePoint since) const {
          .has_undecided_vote = peer.has_undecided_vote,
          .is_replaced = peer.is_replaced,
          .is_refusing = peer.is_refusing,
-         .is_overdue = peer.absence_count * kControlHeartbeatInterval > settings_.control_timeout});
+         .is_overdue = peer.absence_count * kControlHeartbeatInterval > settings_.control_timeout,
+         .has_just_connected = peer.answered_at < peer.reconnected_at + settings_.control_timeout});
   }
   return {*view_, self_.node, std::move(nodes)};
 }

@@ -23,6 +23,7 @@ class PeerTable {
     // Periodic probes since the last reply. A count does not grow while this thread is paused.
     std::uint32_t unanswered_count = 0;
     std::uint32_t absence_count = 0;  // The same, but a later incarnation does not reset it.
+    TimePoint reconnected_at = TimePoint::min();  // The first reply after it was unreachable.
     bool is_refusing = false;
     std::string rejection;  // The reason of a failed handshake.
     bool is_replaced = false;
@@ -34,7 +35,7 @@ class PeerTable {
   void install_view(const View& view, TimePoint now);
   // Returns true if the report differs from the previous one.
   bool set_own_report(NodeReport report, bool has_undecided_vote);
-  void record_reply(Member sender, TimePoint probe_time);
+  void record_reply(Member sender, TimePoint probe_time, TimePoint now);
   // Ignores the heartbeat unless its sender is the process that answered the last probe.
   void record_report(Member sender, Heartbeat& heartbeat, TimePoint now);
   void record_link_failure(NodeId node, LinkFailure failure, std::string_view reason);

@@ -122,6 +122,21 @@ TEST_P(RackScenarioTest, SplitWithLiveNodesOnBothSidesSettles) {
   EXPECT_EQ(get_monitor().is_serving(kA), get_monitor().is_serving(first_side_[2]));
 }
 
+TEST_P(RackScenarioTest, GroupStaysOnlineForAReplicaWhoseControlThreadHasReturned) {
+  start_cluster();
+  pause_nodes(first_side_);
+  run_for(1s);
+  Call write = commit_without_rack();
+  crash_nodes(peers_);
+  run_for(300ms);
+  resume_nodes(first_side_);
+  get_simulation().pause_thread(get_worker_endpoint(kA, 0), 300ms);
+  expect_service_without_loss(write);
+  for (const auto& [number, view] : get_monitor().get_views()) {
+    EXPECT_FALSE(view.get_group(kA).is_offline()) << number.value;
+  }
+}
+
 TEST_P(RackScenarioTest, DeclarationOfTheRackAndTheArbitratorLosesNothing) {
   start_cluster();
   cut_power(first_side_);
