@@ -54,5 +54,9 @@ def sum_resident_bytes(pids: Iterable[int]) -> int:
     return sum(psutil.Process(pid).memory_info().rss for pid in pids)
 
 
+def read_peak_resident_bytes(pid: int) -> int:
+    return 1024 * int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0])
+
+
 def read_log_tail(path: Path, line_count: int = 30) -> str:
     return "\n".join(path.read_text(errors="replace").splitlines()[-line_count:])

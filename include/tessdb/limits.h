@@ -33,4 +33,10 @@ inline constexpr std::size_t kMaxExaminedRowCount = 131072;
 // An operator costs one step, plus one for each 16 bytes of its text and bytes operands.
 inline constexpr std::size_t kMaxEvaluationStepCount = 8 << 20;
 
+// For a program that reads ranges or follows references, in all partitions and executions.
+inline constexpr std::size_t kMaxTotalStepCount = 32 << 20;
+inline constexpr std::size_t kMaxTotalRowCount = 1 << 20;
+// A range takes at least one page from each partition that it involves.
+inline constexpr std::size_t kMaxRangePageCount = 100'000;
+
 }  // namespace tessdb

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from harness.programs import BUILD_DIRECTORY, run_program
+from harness.programs import BUILD_DIRECTORY, IS_SANITIZED, read_peak_resident_bytes, run_program
 
 # A change of primary aborts a scan, so a busy machine must not cause one. A sanitized worker also
 # executes the largest transactions for longer than the default timeouts.
@@ -26,7 +26,7 @@ def run_cluster_tests(cluster, test_filter):
 def test_library(start_cluster, node_count, replica_count, worker_count):
     cluster = start_cluster(node_count=node_count, replica_count=replica_count,
                             worker_count=worker_count, settings=LONG_TIMEOUTS)
-    run_cluster_tests(cluster, "-MemoryLimitTest.*:ServerLimitTest.*")
+    run_cluster_tests(cluster, "-MemoryLimitTest.*:ServerLimitTest.*:PipelinedRequestTest.*")
 
 
 def test_largest_transactions_with_default_timeouts(cluster):
@@ -49,6 +49,16 @@ def test_server_limits(start_cluster):
     cluster = start_cluster(node_count=2,
                             settings={**LONG_TIMEOUTS, "network.max_client_connections": 4})
     run_cluster_tests(cluster, "ServerLimitTest.*")
+
+
+@pytest.mark.parametrize("name", ["PrefixReads", "UnreadReplies", "RangeReads",
+                                  "LoopsOfIndexLookups", "PrefixUpdates"])
+def test_pipelined_large_requests(cluster, name):
+    run_cluster_tests(cluster, f"PipelinedRequestTest.{name}")
+    peak_bytes = max(read_peak_resident_bytes(cluster.get_pid(node_id))
+                     for node_id in cluster.node_ids)
+    # The log of the updates may use the node's whole buffer budget, which depends on the host.
+    assert IS_SANITIZED or name == "PrefixUpdates" or peak_bytes < 512 * 2**20
 
 
 def test_reserve_credit_example(cluster):

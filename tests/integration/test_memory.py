@@ -1,15 +1,13 @@
 """A node's resident memory follows its limit."""
 
 import os
-import re
-from pathlib import Path
 
 import psutil
 import psycopg
 import pytest
 
 from harness.network import Network, can_create_namespaces
-from harness.programs import IS_SANITIZED, sum_resident_bytes
+from harness.programs import IS_SANITIZED, read_peak_resident_bytes, sum_resident_bytes
 from harness.sql_servers import open_gateway
 from harness.threads import pause_threads
 from harness.waiting import wait_until
@@ -57,10 +55,6 @@ class SmallHost(Network):
     def get_command_prefix(self, host):
         return ["unshare", "--mount", "sh", "-c", "mount -t tmpfs tmpfs /sys/fs/cgroup && "
                 'echo "$0" > /sys/fs/cgroup/memory.max && exec "$@"', str(self._memory_bytes)]
-
-
-def read_peak_resident_bytes(pid):
-    return 1024 * int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
 
 
 @pytest.mark.skipif(IS_SANITIZED, reason="sanitizers need memory of their own")

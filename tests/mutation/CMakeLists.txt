@@ -98,8 +98,8 @@ tessdb_add_mutant(unlocked_id
 
 tessdb_add_mutant(unlocked_range
   SOURCE engine/transaction/participant/range_conflicts.cpp
-  ORIGINAL "blocked_key_ = read.key_hash"
-  REPLACEMENT "blocked_key_.reset()"
+  ORIGINAL "prepare->record.id.attempt != attempt_"
+  REPLACEMENT "false"
   FAULTS pause
   EXPECTED "ranges")
 

@@ -17,6 +17,9 @@ std::shared_ptr<const Prepare> Prepare::parse_record(ByteView payload, LogPositi
   prepare->vote_epoch = vote_epoch;
   Decoder decoder(prepare->get_payload());
   decoder.read_into(prepare->record);
+  if (!prepare->record.ranges.empty()) {
+    prepare->ranges = RangeSet(prepare->record.ranges);
+  }
   return decoder.is_complete() ? std::move(prepare) : nullptr;
 }
 

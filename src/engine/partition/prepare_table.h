@@ -7,6 +7,7 @@
 #include <span>
 
 #include "engine/partition/state_records.h"
+#include "engine/storage/range_set.h"
 
 namespace tessdb {
 
@@ -24,6 +25,7 @@ struct Prepare {
 
   absl::InlinedVector<char, 128> payload;
   PrepareRecord record;  // Points into `payload`.
+  RangeSet ranges;       // Of `record`.
   LogPosition position;
   Epoch vote_epoch;
 };

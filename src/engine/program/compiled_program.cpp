@@ -256,7 +256,19 @@ class OperationCompiler {
     return moved_indexes;
   }
 
+  Status compile_unordered_range() {
+    operation_.is_unordered = true;
+    operation_.spans_partitions = table_.partition_key_length > 0;
+    return operation_.is_write() || operation_.is_descending ||
+                   source_.key.values.size() + get_bound_length() > 0
+               ? make_invalid("an unordered range must be a read without a prefix, bounds or order")
+               : Status();
+  }
+
   Status compile_range() {
+    if (source_.key.unique_key == kUnorderedIndexName) {
+      return compile_unordered_range();
+    }
     TESSDB_ASSIGN_OR_RETURN(index, find_range_index(table_, source_.key.unique_key));
     operation_.index = index;
     const std::vector<std::uint16_t>& columns = get_key_columns();

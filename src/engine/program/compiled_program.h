@@ -51,6 +51,7 @@ struct CompiledOperation {
   bool is_end_exclusive = false;
   bool is_descending = false;
   bool spans_partitions = false;  // It is a range of several partition keys.
+  bool is_unordered = false;      // It is a range of kUnorderedIndexName.
   const Table* table = nullptr;
   const UniqueKey* unique_key = nullptr;  // For KeyKind::kUnique.
   const Index* index = nullptr;           // For KeyKind::kRange; null for key order without one.

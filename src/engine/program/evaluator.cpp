@@ -19,8 +19,10 @@ void Evaluator::reset(const ExpressionPool* expressions, std::span<const ValueVi
   inputs_ = {expressions, parameters};
   arena_.clear();
   step_count_ = 0;
+  step_limit_ = kMaxEvaluationStepCount;
   if (has_failed()) {
     error_ = {};
+    has_work_limit_error_ = false;
   }
 }
 
@@ -96,7 +98,7 @@ void Evaluator::append_returned_values(const CompiledOperation& operation, Buffe
   for (const ExpressionId root : operation.returned_values) {
     encode(output, evaluate_expression(root));
     if (output.size() > size_limit) {
-      set_error(
+      set_work_limit_error(
           make_error(ErrorCode::kLimitExceeded, "the results exceed {} bytes", kMaxResultsSize));
       return;
     }
@@ -105,8 +107,16 @@ void Evaluator::append_returned_values(const CompiledOperation& operation, Buffe
 
 void Evaluator::fail_step_limit() {
   if (!has_failed()) {
-    set_error(make_limit_error("evaluation step count", step_count_, kMaxEvaluationStepCount));
+    set_work_limit_error(
+        step_count_ > kMaxEvaluationStepCount
+            ? make_limit_error("evaluation step count", step_count_, kMaxEvaluationStepCount)
+            : make_total_step_error());
   }
+}
+
+void Evaluator::set_work_limit_error(Status error) {
+  has_work_limit_error_ |= !has_failed();
+  set_error(std::move(error));
 }
 
 void Evaluator::set_error(Status error) {

@@ -40,7 +40,7 @@ struct EvaluationInputs {
 // are meaningless but safe, so a caller checks has_failed once, before it acts on them.
 class Evaluator {
  public:
-  // Clears the error, the step count, the arena and the inputs.
+  // Clears the error, the step count and limit, the arena and the inputs.
   void reset(const ExpressionPool* expressions, std::span<const ValueView> parameters);
 
   [[nodiscard]] EvaluationInputs& get_inputs() { return inputs_; }
@@ -72,10 +72,11 @@ class Evaluator {
   void append_returned_values(const CompiledOperation& operation, Buffer& output,
                               std::size_t size_limit);
 
-  // Fails once the total exceeds kMaxEvaluationStepCount. Returns false after any error.
+  void lower_step_limit(std::size_t step_limit) { step_limit_ = std::min(step_limit_, step_limit); }
+  // Fails once the total exceeds the step limit. Returns false after any error.
   bool consume_steps(std::size_t step_count) {
     step_count_ += step_count;
-    if (step_count_ > kMaxEvaluationStepCount) [[unlikely]] {
+    if (step_count_ > step_limit_) [[unlikely]] {
       fail_step_limit();
     }
     return !has_failed();
@@ -83,7 +84,14 @@ class Evaluator {
   [[nodiscard]] std::size_t get_step_count() const { return step_count_; }
 
   [[gnu::cold]] void set_error(Status error);
-  void clear_error() { error_ = {}; }
+  // For a limit on the work of the whole execution. Only `reset` clears such an error.
+  [[gnu::cold]] void set_work_limit_error(Status error);
+  void clear_error() {
+    if (!has_work_limit_error_) {
+      error_ = {};
+    }
+  }
+  [[nodiscard]] bool has_work_limit_error() const { return has_work_limit_error_; }
   [[nodiscard]] bool has_failed() const { return !error_.is_ok(); }
   [[nodiscard]] const Status& get_error() const { return error_; }
 
@@ -100,7 +108,9 @@ class Evaluator {
   EvaluationInputs inputs_;
   ScratchArena arena_;
   std::size_t step_count_ = 0;
+  std::size_t step_limit_ = kMaxEvaluationStepCount;
   Status error_;
+  bool has_work_limit_error_ = false;
 };
 
 }  // namespace tessdb

@@ -21,6 +21,11 @@ bool encode_index_entry(const Table& table, const Index* index, const RowImage& 
 // Precondition: `entry` is from encode_index_entry.
 ByteView get_entry_primary_key(const Index* index, ByteView entry);
 
+// by_index with this name, which no index can have, reads a table in an unspecified order. The
+// order is repeatable while the rows and the primaries stay the same.
+inline constexpr std::string_view kUnorderedIndexName = "\tunordered";
+inline constexpr TableId kUnorderedIndexId{UINT32_MAX};
+
 // The encoding of this is the key of a RowRead that has is_range: the first `row_limit` rows of one
 // partition whose entries are from `lower` on and below `upper`. An empty `upper` is no bound.
 struct RangeRead {
@@ -30,5 +35,10 @@ struct RangeRead {
   bool is_descending = false;
   std::uint32_t row_limit = 0;
 };
+
+// Returns the part of an encoded RangeRead that precedes its row limit.
+inline ByteView remove_row_limit(ByteView encoded_range) {
+  return encoded_range.substr(0, encoded_range.size() - sizeof(RangeRead::row_limit));
+}
 
 }  // namespace tessdb

@@ -14,6 +14,23 @@ namespace tessdb {
                     limit);
 }
 
+[[gnu::cold]] inline Status make_total_step_error() {
+  return make_error(ErrorCode::kLimitExceeded,
+                    "the request takes more than {} evaluation steps in all partitions",
+                    kMaxTotalStepCount);
+}
+
+[[gnu::cold]] inline Status make_total_row_error() {
+  return make_error(ErrorCode::kLimitExceeded,
+                    "the request reads or validates more than {} rows in all partitions",
+                    kMaxTotalRowCount);
+}
+
+[[gnu::cold]] inline Status make_total_size_error() {
+  return make_error(ErrorCode::kLimitExceeded, "the results of the participants exceed {} bytes",
+                    kMaxResultsSize);
+}
+
 [[gnu::cold]] inline Status make_type_error(std::string_view subject, ValueView value,
                                             ValueType expected_type) {
   return make_error(ErrorCode::kTypeMismatch, "{} has type {}; expected {}", subject,

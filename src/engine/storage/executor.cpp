@@ -14,6 +14,11 @@ struct Executor::Workspace : ExecutionState {
 
 namespace {
 
+// The work of an execution that is not the evaluation of expressions.
+constexpr std::size_t kStepsPerAccess = 16;
+constexpr std::size_t kStepsPerExaminedRow = 8;
+constexpr std::size_t kFetchedBytesPerStep = 16;
+
 Status fail_operation(const CompiledProgram& program, std::uint32_t operation_index,
                       const ExecutionState& state, ExecutionOutput& output) {
   output.failed_operation = operation_index;
@@ -21,20 +26,39 @@ Status fail_operation(const CompiledProgram& program, std::uint32_t operation_in
                                program.operations[operation_index].table->schema.name);
 }
 
-Status validate_read_set(const RowStore& store, ByteView read_set, RowLocator& locator) {
+// Records `access`. Returns std::nullopt if its version must be fetched.
+std::optional<RowVersion> read_version(const TableStore& table, RowAccess access,
+                                       ExecutionState& state) {
+  const RowLocator::Inputs& inputs = state.locator.get_inputs();
+  if (access.read.is_range && access.partition == inputs.partition) {
+    access.partition_version = inputs.partition_version;
+    access.read.version = TableRange(table, access.read.key).compute_version(state.row_budget);
+    state.locator.add_access(access);
+    return access.read.version;
+  }
+  const std::optional<RowSource> source = state.locator.open_rows(table, access);
+  return source ? std::optional(source->get_version()) : std::nullopt;
+}
+
+Status validate_read_set(const RowStore& store, ByteView read_set, ExecutionState& state) {
   bool has_changed = false;
   visit_encoded<ReadSetEntry>(read_set, [&](const ReadSetEntry& entry) {
     const TableStore* table = store.find_table(entry.read.table);
-    if (table == nullptr) {
+    if (table == nullptr || !state.evaluator.consume_steps(kStepsPerAccess)) {
       has_changed = true;
       return;
     }
     RowAccess access{.partition = entry.partition, .read = entry.read};
     access.read.columns = 0;
-    const std::optional<RowSource> source = locator.open_rows(*table, access);
-    has_changed |= source && source->get_version() != entry.read.version;
+    has_changed |=
+        read_version(*table, access, state).value_or(entry.read.version) != entry.read.version;
+    if (state.row_budget < 0) {
+      state.evaluator.set_work_limit_error(make_total_row_error());
+    }
   });
-  return has_changed ? make_read_set_conflict() : Status();
+  return state.evaluator.has_failed() ? state.evaluator.get_error()
+         : has_changed                ? make_read_set_conflict()
+                                      : Status();
 }
 
 void lock_reference_tables(RowLocator& locator) {
@@ -53,7 +77,12 @@ Executor::Executor() : workspace_(std::make_unique<Workspace>()) {}
 
 Executor::~Executor() = default;
 
-void Executor::reset() {
+void Executor::release_memory() {
+  output_ = {};
+  workspace_ = std::make_unique<Workspace>();
+}
+
+void Executor::reset(const WorkAmount& budget) {
   output_.results.clear();
   output_.write_set.clear();
   output_.index_changes.clear();
@@ -61,7 +90,8 @@ void Executor::reset() {
   output_.reads.clear();
   output_.read_version = 0;
   output_.failed_operation.reset();
-  output_.has_stale_hint = false;
+  output_.has_stale_hint = output_.exceeds_budget = false;
+  output_.used_work = {};
   output_.remote_writes.clear();
   output_.accesses = output_.missing_accesses = {};
   output_.home_partition.reset();
@@ -70,7 +100,20 @@ void Executor::reset() {
   workspace_->evaluator.reset(nullptr, {});
   workspace_->overlay.clear();
   workspace_->written_keys.clear();
-  workspace_->examined_row_count = 0;
+  workspace_->examined_row_count = workspace_->range_page_count = 0;
+  workspace_->budget = budget;
+  workspace_->row_budget = budget.row_count;
+  workspace_->evaluator.lower_step_limit(budget.step_count);
+}
+
+void Executor::record_used_work() {
+  const ExecutionState& state = *workspace_;
+  output_.exceeds_budget = state.evaluator.has_work_limit_error();
+  WorkAmount& work = output_.used_work;
+  work.step_count =
+      state.evaluator.get_step_count() + kStepsPerExaminedRow * state.examined_row_count;
+  work.row_count = state.budget.row_count - state.row_budget;
+  work.byte_count = output_.results.size() + output_.write_set.size();
 }
 
 Status Executor::start_program(const RowStore& store, const BoundProgram& program) {
@@ -86,7 +129,14 @@ Status Executor::start_program(const RowStore& store, const BoundProgram& progra
 Status Executor::execute(const RowStore& store, const BoundProgram& program,
                          const ExecutionOptions& options) {
   TESSDB_CHECK(!program.is_dependent());
-  reset();
+  reset(options.budget);
+  Status status = run_planned_operations(store, program, options);
+  record_used_work();
+  return status;
+}
+
+inline Status Executor::run_planned_operations(const RowStore& store, const BoundProgram& program,
+                                               const ExecutionOptions& options) {
   TESSDB_RETURN_IF_ERROR(start_program(store, program));
   ExecutionState& state = *workspace_;
   if (!options.imported_results.empty() &&
@@ -115,7 +165,7 @@ Status Executor::execute(const RowStore& store, const BoundProgram& program,
 }
 
 Status Executor::execute_dependent(const BoundProgram* program, const DependentOptions& options) {
-  reset();
+  reset(options.budget);
   const RowStore& store = *options.rows.store;
   ExecutionState& state = *workspace_;
   RowLocator& locator = state.locator;
@@ -123,7 +173,7 @@ Status Executor::execute_dependent(const BoundProgram* program, const DependentO
   if (!locator.reset(options.rows, state.evaluator.get_arena())) {
     return {ErrorCode::kCorruption, "the rows of a participant are malformed"};
   }
-  Status status = validate_read_set(store, options.read_set, locator);
+  Status status = validate_read_set(store, options.read_set, state);
   output_.validated_access_count = locator.get_accesses().size();
   if (status.is_ok() && program != nullptr) {
     status = run_dependent_operations(store, *program);
@@ -135,7 +185,13 @@ Status Executor::execute_dependent(const BoundProgram* program, const DependentO
     status = workspace_->writes.reserve_remote_growth(locator);
   }
   output_.accesses = locator.get_accesses();
-  output_.missing_accesses = locator.get_missing_accesses();
+  record_used_work();
+  output_.used_work.step_count += kStepsPerAccess * output_.accesses.size() +
+                                  options.rows.fetched_rows.size() / kFetchedBytesPerStep;
+  output_.exceeds_budget &= !status.is_ok();
+  if (!output_.exceeds_budget) {
+    output_.missing_accesses = locator.get_missing_accesses();
+  }
   return status;
 }
 
@@ -145,15 +201,22 @@ Status Executor::run_dependent_operations(const RowStore& store, const BoundProg
   ExecutionState& state = *workspace_;
   const auto lacks_rows = [&] { return !state.locator.get_missing_accesses().empty(); };
   std::uint32_t skipped_count = 0;
+  bool is_speculative = false;  // The missing rows may show that some operations do not run.
   for (std::uint32_t index = 0; index < compiled.operations.size(); ++index) {
     if (skipped_count > 0) {
       --skipped_count;
       skip_operation(compiled.operations[index], index, state, output_);
       continue;
     }
+    const CompiledOperation& operation = compiled.operations[index];
+    is_speculative |=
+        lacks_rows() && (operation.guard != kNoExpression || operation.skipped_operation_count);
     skipped_count = run_operation(store, program, index, state, output_);
     if (state.evaluator.has_failed()) {
-      if (!lacks_rows()) {
+      if (state.evaluator.has_work_limit_error() && is_speculative) {
+        return {};  // The work still counts, so the next execution has a smaller budget.
+      }
+      if (state.evaluator.has_work_limit_error() || !lacks_rows()) {
         return fail_operation(compiled, index, state, output_);
       }
       state.evaluator.clear_error();  // The later operations may name further rows.
@@ -174,23 +237,28 @@ Status Executor::run_dependent_operations(const RowStore& store, const BoundProg
 }
 
 Status Executor::fetch_rows(const RowStore& store, ByteView accesses, RowVersion partition_version,
-                            std::uint64_t memory_limit) {
+                            std::uint64_t memory_limit, const WorkAmount& budget) {
   reset();
+  RowFetcher& fetcher = workspace_->fetcher;
+  fetcher.reset(budget, output_.results);
   std::uint64_t free_bytes = memory_limit - std::min(memory_limit, store.get_used_bytes());
   const bool is_well_formed = visit_encoded<RowAccess>(accesses, [&](RowAccess access) {
-    if (output_.results.size() > kMaxResultsSize) {
-      return;
-    }
     const bool is_memory_exhausted = access.reserved_bytes > free_bytes;
     access.reserved_bytes = std::min<std::uint64_t>(access.reserved_bytes, free_bytes);
-    free_bytes -= access.reserved_bytes;
-    output_.memory_growth += access.reserved_bytes;
     access.partition_version = partition_version;
-    access.read.version = workspace_->fetcher.fetch_rows(store, {access, is_memory_exhausted},
-                                                         kMaxResultsSize, output_.results);
-    add_read(output_, access.read);
+    FetchedRows fetched{access, is_memory_exhausted};
+    if (const std::optional<RowVersion> version = fetcher.fetch_rows(store, fetched)) {
+      free_bytes -= access.reserved_bytes;
+      output_.memory_growth += access.reserved_bytes;
+      access.read.version = *version;
+      add_read(output_, access.read);
+    }
   });
-  TESSDB_RETURN_IF_ERROR(workspace_->fetcher.take_error());
+  output_.exceeds_budget = fetcher.exceeds_budget();
+  output_.used_work = fetcher.get_used_work();
+  if (!fetcher.get_error().is_ok()) {
+    return fetcher.get_error();
+  }
   if (!is_well_formed) {
     return {ErrorCode::kCorruption, "the accesses of a step are malformed"};
   }
@@ -202,9 +270,9 @@ Status Executor::fetch_rows(const RowStore& store, ByteView accesses, RowVersion
 
 Status Executor::execute_index_changes(const RowStore& store, std::span<const IndexChange> changes,
                                        std::uint64_t memory_limit) {
-  TESSDB_RETURN_IF_ERROR(
-      workspace_->writes.add_index_entries(store, changes, *workspace_, output_));
-  return check_memory_limit(store, output_.memory_growth, memory_limit);
+  const Status status = workspace_->writes.add_index_entries(store, changes, *workspace_, output_);
+  record_used_work();
+  return status.is_ok() ? check_memory_limit(store, output_.memory_growth, memory_limit) : status;
 }
 
 }  // namespace tessdb

@@ -31,12 +31,14 @@ struct ExecutionOptions {
   ByteView imported_results;
   // A write set that grows RowStore::get_logical_bytes beyond this fails with kOutOfMemory.
   std::uint64_t memory_limit = kNoMemoryLimit;
+  WorkAmount budget = kMaxBudget;
 };
 
 struct DependentOptions {
   RowLocator::Inputs rows;
   ByteView read_set;  // Encoded ReadSetEntries of all partitions, to validate first.
   std::uint64_t memory_limit = kNoMemoryLimit;
+  WorkAmount budget = kMaxBudget;
 };
 
 // The views are valid until the next Executor::execute or reset, even if the store changes.
@@ -57,6 +59,9 @@ struct ExecutionOutput {
   std::optional<std::uint32_t> failed_operation;
   // After `execute`, the error is kConflict, because of failed_operation's hint.
   bool has_stale_hint = false;
+  // The error is a limit on the work, or fetch_rows has omitted rows. A larger budget may help.
+  bool exceeds_budget = false;
+  WorkAmount used_work;
 
   // The remaining fields belong to execute_dependent, which leaves `reads` empty.
   Buffer remote_writes;  // Encoded RemoteWrites.
@@ -85,13 +90,15 @@ class Executor {
   // Like `execute` for all operations and index changes, in whichever partition. `program` is null
   // if there is only a read set.
   Status execute_dependent(const BoundProgram* program, const DependentOptions& options);
-  // Replaces the output. Its results are FetchedRows for the encoded `accesses`, and its memory
-  // growth is what they reserve.
+  // Replaces the output. Its results are FetchedRows for as many of the encoded `accesses` as
+  // `budget` allows, and its memory growth is what they reserve.
   Status fetch_rows(const RowStore& store, ByteView accesses, RowVersion partition_version,
-                    std::uint64_t memory_limit);
+                    std::uint64_t memory_limit, const WorkAmount& budget);
 
   // Empties the output, for a participant that has only index changes.
-  void reset();
+  void reset(const WorkAmount& budget = kMaxBudget);
+  // Empties the output, and frees the buffers.
+  void release_memory();
   // Adds to the write set, the reads and the memory growth of the output. `changes` are all of the
   // transaction's changes for this partition, in any order, and may be the output's own. Fails
   // with kDuplicateKey or kOutOfMemory.
@@ -104,6 +111,9 @@ class Executor {
   struct Workspace;
 
   Status start_program(const RowStore& store, const BoundProgram& program);
+  Status run_planned_operations(const RowStore& store, const BoundProgram& program,
+                                const ExecutionOptions& options);
+  void record_used_work();
   Status run_dependent_operations(const RowStore& store, const BoundProgram& program);
 
   ExecutionOutput output_;

@@ -339,7 +339,8 @@ TEST(RowReadTest, DependsOnlyOnTheColumnsThatWereRead) {
   EXPECT_TRUE(is_read_changed(reads[1], note_update));
   EXPECT_FALSE(is_read_changed(reads[2], insertion));
   for (const RowRead& read : reads) {
-    EXPECT_EQ(database.stores[0].get_current_version(read), read.version);
+    std::int64_t row_budget = kMaxTotalRowCount;
+    EXPECT_EQ(database.stores[0].get_current_version(read, row_budget), read.version);
   }
 }
 

@@ -11,6 +11,9 @@
 namespace tessdb {
 namespace {
 
+// A later page of a prefix has this many more rows for each that was skipped.
+constexpr std::size_t kPrefixGrowthFactor = 8;
+
 // It never reaches a client, and is short enough not to allocate.
 Status make_missing_rows_error() { return {ErrorCode::kAborted, "missing rows"}; }
 
@@ -85,7 +88,7 @@ class OperationRunner {
       return false;
     }
     evaluator_.clear_error();
-    return true;
+    return !evaluator_.has_failed();
   }
 
   void select_rows() {
@@ -130,8 +133,9 @@ class OperationRunner {
     } else if (row_count > kMaxExaminedRowCount) {
       evaluator_.set_error(make_limit_error("list row count", row_count, kMaxExaminedRowCount));
     } else if (const std::size_t size = output_.results.size() + list.size();
-               size > kMaxResultsSize) {
-      evaluator_.set_error(make_limit_error("size of the results", size, kMaxResultsSize));
+               size > get_max_results_size()) {
+      evaluator_.set_work_limit_error(
+          make_limit_error("size of the results", size, kMaxResultsSize));
     } else if (evaluator_.consume_steps(value_count)) {
       result_.row_count = row_count;
       state_.payload.append(list);
@@ -237,31 +241,38 @@ class OperationRunner {
     const bool has_prefix = evaluator_.evaluate_key(operation_.key, table_.key_types, state_.key);
     const ByteView prefix = copy_key();
     const std::int64_t row_limit = evaluate_row_limit();
-    const std::optional<KeyRange> range = has_prefix && row_limit != 0
-                                              ? evaluate_bounds(operation_, evaluator_, state_.key)
-                                              : std::nullopt;
+    std::optional<KeyRange> range = has_prefix && row_limit != 0
+                                        ? evaluate_bounds(operation_, evaluator_, state_.key)
+                                        : std::nullopt;
     if (evaluator_.has_failed()) {
       return;
     }
-    const std::optional<RowSource> source =
-        has_prefix ? open_source(prefix, get_key_hash(prefix), describe_range(range, row_limit),
-                                 operation_.key.size() < table_.key_types.size())
-                   : std::nullopt;
+    const auto open_page = [&] {
+      return open_source(prefix, get_key_hash(prefix), describe_range(range, row_limit),
+                         operation_.key.size() < table_.key_types.size());
+    };
+    std::optional<RowSource> page = has_prefix ? open_page() : std::nullopt;
     check_version();
-    if (!source || !range || evaluator_.has_failed()) {
-      return;
+    while (page && range && !evaluator_.has_failed() &&
+           process_prefix_page(*page, *range, row_limit) && page->is_truncated()) {
+      range->advance_past(page->get_fetched_rows().back()->get_key());
+      page = open_page();
     }
+  }
+
+  // Returns true if the operation needs more rows.
+  bool process_prefix_page(const RowSource& page, const KeyRange& range, std::int64_t row_limit) {
+    const bool is_fetched = !page.get_fetched_rows().empty();
     bool needs_more_rows = true;
-    state_.overlay.visit_range(table_, *source, *range, [&](const RowState& row) {
-      if (count_examined_row(state_) && row.get_image().is_present()) {
+    state_.overlay.visit_range(table_, page, range, [&](const RowState& row) {
+      ++prefix_row_count_;
+      if (count_examined_row(state_) && (is_fetched || count_stored_row(state_)) &&
+          row.get_image().is_present()) {
         process_row(row);
       }
       return needs_more_rows = !evaluator_.has_failed() && result_.row_count < row_limit;
     });
-    if (needs_more_rows && source->is_truncated()) {
-      state_.locator.extend_last_range();
-      evaluator_.set_error(make_missing_rows_error());
-    }
+    return needs_more_rows;
   }
 
   void run_by_range() {
@@ -312,10 +323,12 @@ class OperationRunner {
     if (!range || !state_.is_dependent) {
       return std::nullopt;
     }
+    const std::size_t row_count = static_cast<std::size_t>(row_limit) - result_.row_count +
+                                  kPrefixGrowthFactor * (prefix_row_count_ - result_.row_count);
     ScratchArena& arena = evaluator_.get_arena();
-    return RangeAccess{
-        arena.copy_bytes(range->lower), arena.copy_bytes(range->upper), range->is_descending,
-        static_cast<std::uint32_t>(std::min<std::int64_t>(row_limit, kMaxExaminedRowCount + 1))};
+    return RangeAccess{arena.copy_bytes(range->lower), arena.copy_bytes(range->upper),
+                       range->is_descending,
+                       static_cast<std::uint32_t>(std::min(row_count, kMaxExaminedRowCount + 1))};
   }
 
   std::int64_t evaluate_row_limit() {
@@ -394,8 +407,13 @@ class OperationRunner {
 
   void add_result_row() {
     ++result_.row_count;
-    const std::size_t used_size = std::min(output_.results.size(), kMaxResultsSize);
-    evaluator_.append_returned_values(operation_, state_.payload, kMaxResultsSize - used_size);
+    const std::size_t max_size = get_max_results_size();
+    evaluator_.append_returned_values(operation_, state_.payload,
+                                      max_size - std::min(output_.results.size(), max_size));
+  }
+
+  [[nodiscard]] std::size_t get_max_results_size() const {
+    return std::min<std::size_t>(state_.budget.byte_count, kMaxResultsSize);
   }
 
   // Returns the row after the operation; empty if there is none.
@@ -538,6 +556,7 @@ class OperationRunner {
   EvaluationInputs& inputs_;
   ExecutionOutput& output_;
   ResultHeader result_;
+  std::uint32_t prefix_row_count_ = 0;  // Includes the skipped rows.
   ColumnMask assigned_columns_ = 0;
   ValueView* key_values_ = nullptr;  // Of an insert or upsert.
 };
@@ -575,8 +594,15 @@ std::optional<RowSource> open_rows(const TableStore& table, RowRead read, bool i
 
 bool count_examined_row(ExecutionState& state) {
   if (++state.examined_row_count > kMaxExaminedRowCount) {
-    state.evaluator.set_error(
+    state.evaluator.set_work_limit_error(
         make_limit_error("examined row count", state.examined_row_count, kMaxExaminedRowCount));
+  }
+  return !state.evaluator.has_failed();
+}
+
+bool count_stored_row(ExecutionState& state) {
+  if (--state.row_budget < 0) {
+    state.evaluator.set_work_limit_error(make_total_row_error());
   }
   return !state.evaluator.has_failed();
 }

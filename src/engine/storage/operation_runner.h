@@ -16,8 +16,11 @@ struct ExecutionState {
   bool is_dependent = false;  // Rows are opened through `locator`.
   RowLocator locator;
   std::size_t examined_row_count = 0;
-  Buffer key;      // Scratch space.
-  Buffer payload;  // Scratch space.
+  std::size_t range_page_count = 0;
+  WorkAmount budget = kMaxBudget;
+  std::int64_t row_budget = 0;  // What remains of budget.row_count.
+  Buffer key;                   // Scratch space.
+  Buffer payload;               // Scratch space.
 };
 
 // Runs one operation: adds its writes to the overlay, and its read and its result to `output`.
@@ -34,6 +37,8 @@ std::optional<RowSource> open_rows(const TableStore& table, RowRead read, bool i
 
 // Returns false, with an error in state.evaluator, beyond kMaxExaminedRowCount or after any error.
 bool count_examined_row(ExecutionState& state);
+// Likewise beyond the budget, for a row that a prefix or a range reads from the store.
+bool count_stored_row(ExecutionState& state);
 
 // Adds the result of an operation that a return has skipped.
 void skip_operation(const CompiledOperation& operation, std::uint32_t operation_index,

@@ -12,6 +12,8 @@ struct KeyRange {
   [[nodiscard]] bool contains(ByteView key) const {
     return key >= lower && (upper.empty() || key < upper);
   }
+  // Removes `key` and the keys that precede it in the order of the range.
+  void advance_past(ByteView key) { is_descending ? upper = key : lower = std::string(key) + '\0'; }
 
   std::string lower;
   std::string upper;

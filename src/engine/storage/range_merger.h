@@ -7,8 +7,8 @@
 namespace tessdb {
 
 // Merges the rows of a range from all of its partitions, and the transaction's own writes, into the
-// order of the range. It needs a dependent execution. It fetches a limited number of rows from each
-// partition, and more only if those do not suffice.
+// order of the range. It needs a dependent execution. It reads each partition in pages, whose size
+// is that partition's probable share of the rows that are still needed.
 class RangeMerger {
  public:
   // `key_hash` is that of the only partition key in the range, if there is one.
@@ -18,14 +18,18 @@ class RangeMerger {
   // Visits the existing rows until `visit` returns false. A stored row has at least the operation's
   // range_columns. `visit` may write its row. Returns false if rows must be fetched first, or after
   // an error in state.evaluator.
-  bool visit_rows(std::int64_t expected_row_count, absl::FunctionRef<bool(const RowState&)> visit);
+  bool visit_rows(std::int64_t row_limit, absl::FunctionRef<bool(const RowState&)> visit);
 
  private:
   struct Source {
     PartitionId partition;
-    std::span<const Row* const> rows;  // Those that are not visited yet.
+    RowVersion partition_version = 0;
+    std::span<const Row* const> rows;  // Those of the last page that are not visited yet.
+    const Row* last_row = nullptr;     // Of that page.
     bool is_truncated = true;
-    ByteView entry;  // Of the first row.
+    ByteView entry;  // Of the first of `rows`.
+    std::size_t opened_row_count = 0;
+    std::size_t visited_row_count = 0;
   };
   struct WrittenRow {
     ByteView entry;
@@ -35,23 +39,35 @@ class RangeMerger {
   [[nodiscard]] bool precedes(ByteView left, ByteView right) const {
     return bounds_.is_descending ? right < left : left < right;
   }
+  // The order of `heap_`. An unordered range takes one row from each source in turn.
+  [[nodiscard]] bool is_visited_later(const Source* left, const Source* right) const;
   ByteView compute_entry(const Row& row);
   std::vector<WrittenRow> list_written_rows();
-  // Replaces the rows of each truncated source with those of a longer read.
-  bool open_sources(std::size_t row_limit);
-  std::optional<std::span<const Row* const>> open_rows(PartitionId partition, const RowRead& read,
-                                                       std::uint32_t row_limit);
-  void remove_first_row(Source& source);
-  // Returns the source with the first entry, a truncated one without rows, or null at the end.
-  Source* find_next_source();
+  bool merge_rows(absl::FunctionRef<bool(const RowState&)> visit);
+  // Removes the source with the next row from `heap_`, and that row from the source.
+  std::pair<Source*, const Row*> pop_next_row();
+  // Adds `source` to `heap_` unless it is at its end. Returns false if its next page is missing.
+  bool push_source(Source& source);
+
+  // Returns how many more rows of `source` are enough with a high probability.
+  [[nodiscard]] std::size_t estimate_needed_rows(const Source& source) const;
+  // Names the other pages that would be missing soon, so that they are fetched in the same round.
+  void request_further_pages();
+  // Replaces the rows of `source`. A page that was fetched before may differ from `row_count`.
+  bool open_next_page(Source& source, std::size_t row_count);
+  RowAccess describe_next_page(const Source& source, std::size_t row_count);
+  std::optional<RowSource> read_local_page(RowAccess access);
 
   const TableStore& table_;
   const CompiledOperation& operation_;
   const KeyRange bounds_;
   ExecutionState& state_;
+  std::size_t row_limit_ = 0;
+  std::size_t visited_row_count_ = 0;  // Of all sources.
   std::vector<Source> sources_;
-  std::optional<ByteView> last_entry_;  // Of the last stored row that was passed.
-  Buffer entry_;
+  std::vector<Source*> heap_;
+  std::vector<RowAccess> row_accesses_;  // Of the first rows of an unordered range.
+  Buffer buffer_;
 };
 
 }  // namespace tessdb

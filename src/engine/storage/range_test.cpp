@@ -4,6 +4,7 @@
 #include <random>
 
 #include "engine/program/key_encoding.h"
+#include "engine/storage/range_set.h"
 #include "engine/storage/table_range.h"
 #include "engine/storage/test_database.h"
 
@@ -206,6 +207,12 @@ TEST_P(RangeTest, IndexesAgreeWithTheModel) {
   compare_with_model(database_, model_, {"by_group", "positive", "by_id", ""});
 }
 
+TEST_P(RangeTest, PagesThatTheBudgetTruncatesAgreeWithTheModel) {
+  ASSERT_TRUE(database_.change_catalog(CreateTable{make_item_schema(true)}).is_ok());
+  database_.fetch_budget.row_count = 3;
+  compare_with_model(database_, model_, {"by_group", "positive", "by_id"});
+}
+
 TEST_P(RangeTest, IndexesOfAReferenceTableAgreeWithTheModel) {
   ASSERT_TRUE(database_.change_catalog(CreateTable{make_item_schema(true, true)}).is_ok());
   compare_with_model(database_, model_, {"by_group", "positive", ""});
@@ -256,13 +263,16 @@ class RangeVersionTest : public testing::Test {
   static Observation observe_range(const RowStore& store, std::string encoded_range) {
     Observation observation{std::move(encoded_range)};
     const TableRange range(get_items(store), observation.encoded_range);
-    range.visit_rows(
-        [&](const Row& row) { observation.rows += encode_to_string(row.get_key(), row.version); });
-    observation.version = range.get_version();
+    range.visit_rows([&](const Row& row) {
+      observation.rows += encode_to_string(row.get_key(), row.version);
+      return true;
+    });
+    std::int64_t row_budget = kMaxTotalRowCount;
+    observation.version = range.compute_version(row_budget);
     return observation;
   }
 
-  Observation observe_random_range() {
+  Observation observe_random_range(std::int64_t width = 1) {
     const Index& index = get_items(database_.stores[0]).get_table().indexes[model_.draw(3)];
     const auto encode_bound = [&](std::int64_t value) {
       Buffer key;
@@ -273,9 +283,23 @@ class RangeVersionTest : public testing::Test {
     const std::int64_t lowest = model_.draw(7);
     return observe_range(
         database_.stores[0],
-        encode_to_string(RangeRead{index.id, encode_bound(lowest), encode_bound(lowest + 1),
+        encode_to_string(RangeRead{index.id, encode_bound(lowest), encode_bound(lowest + width),
                                    model_.draw(2) == 0,
                                    static_cast<std::uint32_t>(1 + model_.draw(12))}));
+  }
+
+  // Returns an index into `observations`.
+  std::optional<std::uint64_t> find_changed_range(std::span<const Observation> observations,
+                                                  ByteView write_set) {
+    const RowStore& store = database_.stores[0];
+    Buffer reads;
+    for (std::size_t index = 0; index < observations.size(); ++index) {
+      encode(reads, RowRead{.table = get_items(store).get_id(),
+                            .key_hash = index,
+                            .key = observations[index].encoded_range});
+    }
+    std::int64_t step_budget = INT64_MAX;
+    return RangeSet(reads.get_view()).find_changed_range(store, write_set, {}, step_budget);
   }
 
   TestDatabase database_;
@@ -288,9 +312,7 @@ TEST_F(RangeVersionTest, EveryChangeOfARangeIsPredictedAndRaisesItsVersion) {
     const Observation before = observe_random_range();
     bool is_predicted = false;
     database_.observe_write_set = [&](ByteView write_set) {
-      const TableRange range(get_items(database_.stores[0]), before.encoded_range);
-      visit_writes(write_set,
-                   [&](const RowWrite& write) { is_predicted = range.is_changed_by(write); });
+      is_predicted = find_changed_range({&before, 1}, write_set).has_value();
     };
     commit_point_write(database_, model_);
     const Observation after = observe_range(database_.stores[0], before.encoded_range);
@@ -299,6 +321,24 @@ TEST_F(RangeVersionTest, EveryChangeOfARangeIsPredictedAndRaisesItsVersion) {
     unaffected_count += after.version == before.version ? 1 : 0;
   }
   EXPECT_GT(unaffected_count, 4000);
+}
+
+TEST_F(RangeVersionTest, SetOfRangesFindsAChangedOne) {
+  for (int round = 0; round < 3000; ++round) {
+    std::vector<Observation> observations(1 + model_.draw(8));
+    std::ranges::generate(observations, [&] { return observe_random_range(1 + model_.draw(4)); });
+    std::optional<std::uint64_t> predicted_index;
+    database_.observe_write_set = [&](ByteView write_set) {
+      predicted_index = find_changed_range(observations, write_set);
+    };
+    commit_point_write(database_, model_);
+    const auto is_changed = [&](const Observation& before) {
+      return observe_range(database_.stores[0], before.encoded_range).rows != before.rows;
+    };
+    ASSERT_TRUE(predicted_index ? is_changed(observations[*predicted_index])
+                                : std::ranges::none_of(observations, is_changed))
+        << round;
+  }
 }
 
 TEST_F(RangeVersionTest, ReplicaFromAFuzzySnapshotHasTheEntriesAndHidesNoChange) {

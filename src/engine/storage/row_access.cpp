@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "engine/program/program_errors.h"
 #include "engine/storage/row_locator.h"
 
 namespace tessdb {
@@ -23,67 +22,106 @@ void merge_accesses(std::vector<RowAccess>& accesses) {
     merged.moved_indexes |= access.moved_indexes;
     merged.read.reads_version |= access.read.reads_version;
     merged.read.columns |= access.read.columns;
-    if (merged.range && access.range) {
-      merged.range->row_limit = std::max(merged.range->row_limit, access.range->row_limit);
+    if (merged.range && access.range && access.range->row_limit > merged.range->row_limit) {
+      merged.range = access.range;
+      merged.read.key = access.read.key;
     }
   }
   accesses.resize(count);
 }
 
-RowVersion RowFetcher::fetch_rows(const RowStore& store, FetchedRows fetched,
-                                  std::size_t size_limit, Buffer& output) {
+void RowFetcher::reset(const WorkAmount& budget, Buffer& output) {
+  budget_ = budget;
+  used_work_ = {};
+  exceeds_budget_ = false;
+  if (!error_.is_ok()) {
+    error_ = {};
+  }
+  output_ = &output;
+}
+
+std::optional<RowVersion> RowFetcher::fetch_rows(const RowStore& store, FetchedRows& fetched) {
   rows_.clear();
+  if (!error_.is_ok() || !check_budget()) [[unlikely]] {
+    return std::nullopt;
+  }
   RowRead& read = fetched.access.read;
-  const TableStore* table = store.find_table(read.table);
-  if (table != nullptr && read.is_range && fetched.access.range) {
-    read.version = append_range(*table, read, size_limit - std::min(size_limit, output.size()));
-  } else if (table != nullptr) {
-    const RowSource source(*table, read);
-    const Row* row = source.get_row();
-    read.version = source.get_version();
-    if (const std::optional<RangeAccess>& range = fetched.access.range) {
-      std::uint32_t row_count = 0;
-      fetched.is_truncated = !table->visit_range(
-          {std::string(range->lower), std::string(range->upper), range->is_descending},
-          [&](const Row& next_row) {
-            if (row_count++ == range->row_limit || output.size() + rows_.size() > size_limit) {
-              return false;
-            }
-            append_row(table->get_table(), next_row, read.columns);
-            return true;
-          });
-    } else if (row != nullptr) {
-      append_row(table->get_table(), *row, read.columns);
+  if (const TableStore* table = store.find_table(read.table)) {
+    if (!read.is_range) {
+      fetch_key(*table, fetched);
+    } else if (fetched.access.range ? !fetch_range(*table, fetched)
+                                    : !fetch_range_version(*table, read)) {
+      return std::nullopt;
     }
   }
   fetched.rows = rows_.get_view();
-  encode(output, fetched);
+  encode(*output_, fetched);
+  used_work_.byte_count = output_->size();
   return read.version;
 }
 
-RowVersion RowFetcher::append_range(const TableStore& table, const RowRead& read,
-                                    std::size_t size_limit) {
+bool RowFetcher::check_budget() {
+  exceeds_budget_ |= used_work_.step_count >= budget_.step_count ||
+                     used_work_.row_count >= budget_.row_count ||
+                     used_work_.byte_count + rows_.size() >= budget_.byte_count;
+  return !exceeds_budget_;
+}
+
+bool RowFetcher::fetch_range_version(const TableStore& table, RowRead& read) {
+  std::int64_t row_budget = budget_.row_count - used_work_.row_count;
+  read.version = TableRange(table, read.key).compute_version(row_budget);
+  used_work_.row_count = budget_.row_count - row_budget;
+  return row_budget >= 0 || check_budget();
+}
+
+bool RowFetcher::fetch_range(const TableStore& table, FetchedRows& fetched) {
+  RowRead& read = fetched.access.read;
   const TableRange range(table, read.key);
-  if (error_.is_ok()) {
-    error_ =
-        examined_row_count_ <= kMaxEvaluationStepCount
-            ? range.check_range()
-            : make_limit_error("examined row count", examined_row_count_, kMaxEvaluationStepCount);
+  error_ = range.check_range();
+  used_work_.step_count =
+      std::min<std::size_t>(used_work_.step_count + range.count_search_steps(), budget_.step_count);
+  if (!error_.is_ok() || !check_budget()) {
+    return false;
   }
-  if (!error_.is_ok()) {
-    return 0;
-  }
-  std::size_t row_count = 0;
-  const RowVersion version = range.visit_rows([&](const Row& row) {
-    if (++row_count; rows_.size() <= size_limit) {
-      append_row(table.get_table(), row, read.columns);
-    }
+  std::uint32_t row_count = 0;
+  read.version = range.visit_rows([&](const Row& row) {
+    append_row(table.get_table(), row, read.columns);
+    return ++row_count < range.get_row_limit() && check_budget();
   });
-  examined_row_count_ += range.count_examined_rows(row_count);
-  return version;
+  ++used_work_.row_count;
+  fetched.is_truncated = exceeds_budget_ || row_count == range.get_row_limit();
+  if (exceeds_budget_) {
+    // A validation must compute the version of the same rows.
+    truncated_range_.clear();
+    truncated_range_.append(remove_row_limit(read.key));
+    encode(truncated_range_, row_count);
+    read.key = truncated_range_.get_view();
+  }
+  return true;
+}
+
+void RowFetcher::fetch_key(const TableStore& table, FetchedRows& fetched) {
+  RowRead& read = fetched.access.read;
+  const RowSource source(table, read);
+  read.version = source.get_version();
+  if (const std::optional<RangeAccess>& range = fetched.access.range) {
+    std::uint32_t row_count = 0;
+    fetched.is_truncated = !table.visit_range(
+        {std::string(range->lower), std::string(range->upper), range->is_descending},
+        [&](const Row& row) {
+          if (row_count == range->row_limit || (row_count++ > 0 && !check_budget())) {
+            return false;
+          }
+          append_row(table.get_table(), row, read.columns);
+          return true;
+        });
+  } else if (const Row* row = source.get_row()) {
+    append_row(table.get_table(), *row, read.columns);
+  }
 }
 
 void RowFetcher::append_row(const Table& table, const Row& row, ColumnMask columns) {
+  ++used_work_.row_count;
   if (columns == ~ColumnMask{0}) {
     encode(rows_, FetchedRow{row.version, row.get_key(), row.get_body()});
     return;

@@ -5,7 +5,9 @@
 #include <optional>
 #include <vector>
 
+#include "engine/program/index_key.h"
 #include "engine/storage/row_store.h"
+#include "engine/storage/work_amount.h"
 
 namespace tessdb {
 
@@ -37,7 +39,7 @@ inline constexpr TableId kLockOnlyTableId{0};
 struct FetchedRows {
   RowAccess access;                  // reserved_bytes is the amount that was granted.
   bool is_memory_exhausted = false;  // Less was granted than requested.
-  bool is_truncated = false;         // The range has further rows.
+  bool is_truncated = false;         // The range may have further rows.
   ByteView rows;                     // Encoded FetchedRow elements, in the order of the range.
 };
 
@@ -48,10 +50,13 @@ struct FetchedRow {
   ByteView body;
 };
 
-// Returns what two accesses have in common if they concern the same rows.
+// Returns what two accesses have in common if they concern the same rows. A page of a range is
+// identified by its bounds, because its size depends on the budget and on the rows before it.
 inline auto get_access_key(const RowAccess& access) {
   const RangeAccess range = access.range.value_or(RangeAccess());
-  return std::tuple(access.partition, access.read.key_hash, access.read.table, access.read.key,
+  const ByteView key =
+      access.read.is_range && access.range ? remove_row_limit(access.read.key) : access.read.key;
+  return std::tuple(access.partition, access.read.key_hash, access.read.table, key,
                     access.read.is_prefix, access.range.has_value(), range.lower, range.upper,
                     range.is_descending);
 }
@@ -59,28 +64,38 @@ inline auto get_access_key(const RowAccess& access) {
 // Sorts `accesses` by partition, and replaces those of the same rows with one that covers them.
 void merge_accesses(std::vector<RowAccess>& accesses);
 
-// Copies rows out of a store. It reuses its buffers.
+// Copies rows out of a store, within a budget. It reuses its buffers.
 class RowFetcher {
  public:
-  // Completes the untrusted `fetched` and appends it to `output`. It stops early once `output`
-  // exceeds `size_limit`. Returns the version that the access has read.
-  RowVersion fetch_rows(const RowStore& store, FetchedRows fetched, std::size_t size_limit,
-                        Buffer& output);
+  // Starts a fetch that appends FetchedRows to the empty `output`.
+  void reset(const WorkAmount& budget, Buffer& output);
 
-  // Returns and clears the error of a range.
-  Status take_error() {
-    examined_row_count_ = 0;
-    return std::exchange(error_, {});
-  }
+  // Completes the untrusted `fetched` and appends it. Returns the version that it has read. At the
+  // end of the budget it truncates the rows, after at least one, or appends nothing and returns
+  // std::nullopt. It does the same after an error.
+  std::optional<RowVersion> fetch_rows(const RowStore& store, FetchedRows& fetched);
+
+  [[nodiscard]] const Status& get_error() const { return error_; }
+  [[nodiscard]] const WorkAmount& get_used_work() const { return used_work_; }
+  // Returns true if the budget has caused rows or accesses to be omitted.
+  [[nodiscard]] bool exceeds_budget() const { return exceeds_budget_; }
 
  private:
-  // Returns the version of the range.
-  RowVersion append_range(const TableStore& table, const RowRead& read, std::size_t size_limit);
+  // Returns false, and sets exceeds_budget, if nothing of the budget remains.
+  bool check_budget();
+  // Both return false if the access must be omitted.
+  bool fetch_range_version(const TableStore& table, RowRead& read);
+  bool fetch_range(const TableStore& table, FetchedRows& fetched);
+  void fetch_key(const TableStore& table, FetchedRows& fetched);
   void append_row(const Table& table, const Row& row, ColumnMask columns);
 
+  WorkAmount budget_;
+  WorkAmount used_work_;
+  bool exceeds_budget_ = false;
   Status error_;
-  std::size_t examined_row_count_ = 0;  // By ranges, since take_error.
+  Buffer* output_ = nullptr;
   Buffer rows_;
+  Buffer truncated_range_;
   std::vector<ValueView> values_;
 };
 

@@ -3,13 +3,9 @@
 #include <algorithm>
 
 #include "protocol/encoded_sequence.h"
-#include "tessdb/limits.h"
 
 namespace tessdb {
 namespace {
-
-// A truncated range is fetched again with this many times its rows.
-constexpr std::size_t kRangeGrowthFactor = 8;
 
 const Row* copy_row(const FetchedRow& source, ScratchArena& arena) {
   const std::span<char> memory =
@@ -66,6 +62,9 @@ bool RowLocator::add_entry(const FetchedRows& fetched, ScratchArena& arena) {
 const RowLocator::Entry* RowLocator::find_entry(const RowAccess& access) const {
   const auto key = get_access_key(access);
   const auto get_key = [](const Entry& entry) { return get_access_key(entry.fetched.access); };
+  const auto get_rank = [](const Entry& entry) {
+    return entry.fetched.is_truncated ? entry.rows.size() : SIZE_MAX;
+  };
   const Entry* best = nullptr;
   for (auto entry = std::ranges::lower_bound(entries_, key, {}, get_key);
        entry != entries_.end() && get_key(*entry) == key; ++entry) {
@@ -73,14 +72,15 @@ const RowLocator::Entry* RowLocator::find_entry(const RowAccess& access) const {
     if ((fetched.is_exclusive || !access.is_exclusive) &&
         (access.read.columns & ~fetched.read.columns) == 0 &&
         (access.moved_indexes & ~fetched.moved_indexes) == 0 &&
-        (best == nullptr || entry->rows.size() > best->rows.size())) {
+        (best == nullptr || get_rank(*entry) > get_rank(*best))) {
       best = &*entry;
     }
   }
   return best;
 }
 
-std::optional<RowSource> RowLocator::open_rows(const TableStore& table, const RowAccess& access) {
+std::optional<RowSource> RowLocator::open_rows(const TableStore& table, const RowAccess& access,
+                                               std::size_t min_row_count) {
   RowAccess& recorded = accesses_.emplace_back(access);
   if (access.partition == inputs_.partition) {
     const RowSource source(table, access.read);
@@ -89,13 +89,14 @@ std::optional<RowSource> RowLocator::open_rows(const TableStore& table, const Ro
     return source;
   }
   const Entry* entry = find_entry(access);
-  if (entry == nullptr) {
+  if (entry == nullptr || (entry->fetched.is_truncated && entry->rows.size() < min_row_count)) {
     missing_accesses_.push_back(access);
     return std::nullopt;
   }
   const RowAccess& fetched = entry->fetched.access;
   recorded.partition_version = fetched.partition_version;
   recorded.read.version = fetched.read.version;
+  recorded.read.key = fetched.read.key;  // That of a range includes its row limit.
   recorded.range = fetched.range;
   return RowSource(entry->fetched, entry->rows);
 }
@@ -105,13 +106,6 @@ void RowLocator::require_lock(const RowAccess& access) {
   if (access.partition != inputs_.partition && find_entry(access) == nullptr) {
     missing_accesses_.push_back(access);
   }
-}
-
-void RowLocator::extend_last_range() {
-  RowAccess& access = accesses_.back();
-  std::uint32_t& row_limit = access.range.value().row_limit;
-  row_limit = std::min(kRangeGrowthFactor * (row_limit + 1), kMaxExaminedRowCount + 1);
-  missing_accesses_.push_back(access);
 }
 
 RowLocator::Reservation RowLocator::get_reservation(PartitionId partition) const {

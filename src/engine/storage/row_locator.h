@@ -11,13 +11,11 @@ namespace tessdb {
 // The stored rows of one access: a table of this partition, or rows fetched from another.
 class RowSource {
  public:
-  // Looks up `read` in a table of this partition.
+  // Looks up `read`, which is not a range, in a table of this partition.
   RowSource(const TableStore& table, const RowRead& read)
       : table_(&table),
         row_(read.is_prefix ? nullptr : table.find_row(read.key)),
-        version_(row_ != nullptr ? row_->version
-                 : read.is_range ? TableRange(table, read.key).get_version()
-                                 : table.get_stripe_version(read.key_hash)) {}
+        version_(row_ != nullptr ? row_->version : table.get_stripe_version(read.key_hash)) {}
   RowSource(const FetchedRows& fetched, std::span<const Row* const> rows)
       : row_(rows.empty() || fetched.access.read.is_prefix ? nullptr : rows.front()),
         version_(fetched.access.read.version),
@@ -69,12 +67,17 @@ class RowLocator {
     return table.schema.is_reference ? inputs_.partition
                                      : inputs_.topology->get_partition(key_hash);
   }
-  // Records `access` with its versions. Returns std::nullopt if its rows must be fetched.
-  std::optional<RowSource> open_rows(const TableStore& table, const RowAccess& access);
+  // Records `access` with its versions. Returns std::nullopt if its rows must be fetched, which
+  // includes truncated rows that are fewer than `min_row_count`.
+  // Precondition: `access` is not a range of this partition.
+  std::optional<RowSource> open_rows(const TableStore& table, const RowAccess& access,
+                                     std::size_t min_row_count = 1);
   // Likewise for an access of kLockOnlyTableId.
   void require_lock(const RowAccess& access);
-  // Requests more of the range of the last open_rows, whose source was truncated.
-  void extend_last_range();
+  // Records an access that has its versions.
+  void add_access(const RowAccess& access) { accesses_.push_back(access); }
+  // Forgets all but the first `access_count` accesses.
+  void truncate_accesses(std::size_t access_count) { accesses_.resize(access_count); }
   void add_missing_access(const RowAccess& access) { missing_accesses_.push_back(access); }
 
   // Returns the memory that `partition` has granted for all fetched accesses.
@@ -91,7 +94,7 @@ class RowLocator {
   };
 
   bool add_entry(const FetchedRows& fetched, ScratchArena& arena);
-  // Returns the entry with the most rows that covers `access`, or nullptr.
+  // Returns the most complete entry that covers `access`, or nullptr.
   [[nodiscard]] const Entry* find_entry(const RowAccess& access) const;
 
   Inputs inputs_;

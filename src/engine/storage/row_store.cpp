@@ -162,13 +162,14 @@ UniqueKeyHint RowStore::find_hint(const IndexKey& index_key) const {
   return primary_key.is_null() ? ByteView() : primary_key.get_string();
 }
 
-std::optional<RowVersion> RowStore::get_current_version(const RowRead& read) const {
+std::optional<RowVersion> RowStore::get_current_version(const RowRead& read,
+                                                        std::int64_t& row_budget) const {
   const TableStore* table = find_table(read.table);
   if (table == nullptr) {
     return std::nullopt;
   }
   if (read.is_range) [[unlikely]] {
-    return TableRange(*table, read.key).get_version();
+    return TableRange(*table, read.key).compute_version(row_budget);
   }
   const Row* row = read.is_prefix ? nullptr : table->find_row(read.key);
   return row != nullptr ? row->version : table->get_stripe_version(read.key_hash);

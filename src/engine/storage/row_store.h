@@ -49,7 +49,9 @@ class RowStore {
   [[nodiscard]] UniqueKeyHint find_hint(const IndexKey& index_key) const;
   // Returns the version that `read` would have now. If it equals read.version, nothing that `read`
   // covers was written since. `read` is untrusted; std::nullopt means that its table is unknown.
-  [[nodiscard]] std::optional<RowVersion> get_current_version(const RowRead& read) const;
+  // `row_budget` is that of TableRange::compute_version.
+  [[nodiscard]] std::optional<RowVersion> get_current_version(const RowRead& read,
+                                                              std::int64_t& row_budget) const;
 
   // Returns the size of the catalog's rows with their index entries. Equal on all replicas.
   [[nodiscard]] std::uint64_t get_logical_bytes() const;

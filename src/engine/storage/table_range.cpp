@@ -11,7 +11,8 @@ TableRange::TableRange(const TableStore& table, ByteView encoded_range) : table_
   if (const std::optional<RangeRead> range = decode<RangeRead>(encoded_range)) {
     index_ = table.get_table().find_index(range->index);
     entries_ = table.get_indexes().find_complete_index(range->index);
-    is_valid_ = range->index == TableId() || entries_ != nullptr;
+    is_unordered_ = range->index == kUnorderedIndexId;
+    is_valid_ = range->index == TableId() || is_unordered_ || entries_ != nullptr;
     bounds_ = {std::string(range->lower), std::string(range->upper), range->is_descending};
     row_limit_ = std::min<std::size_t>(range->row_limit, kMaxExaminedRowCount + 1);
   }
@@ -29,7 +30,7 @@ Status TableRange::check_range() const {
                             "index '{}' does not fit within a node's memory limit", name)
                : make_error(ErrorCode::kFailedPrecondition, "index '{}' is being built", name);
   }
-  if (entries_ == nullptr && !table.is_ordered() && table_.get_row_count() > kMaxExaminedRowCount) {
+  if (needs_sorting() && table_.get_row_count() > kMaxExaminedRowCount) {
     return make_error(ErrorCode::kLimitExceeded,
                       "a partition has {} rows of table '{}'; a key range examines at most {} "
                       "unless the primary key has an index",
@@ -38,14 +39,14 @@ Status TableRange::check_range() const {
   return {};
 }
 
-RowVersion TableRange::visit_rows(absl::FunctionRef<void(const Row&)> visit) const {
+RowVersion TableRange::visit_rows(RowVisitor visit) const {
   if (row_limit_ == 0 || !check_range().is_ok()) {
     return get_table_version();
   }
   std::uint32_t row_count = 0;
+  bool needs_row = true;
   const auto visit_row = [&](const Row& row) {
-    visit(row);
-    return ++row_count < row_limit_;
+    return needs_row = needs_row && visit(row) && ++row_count < row_limit_;
   };
   if (entries_ != nullptr) {
     RowVersion version = table_.get_untracked_version();
@@ -57,15 +58,23 @@ RowVersion TableRange::visit_rows(absl::FunctionRef<void(const Row&)> visit) con
     });
     return std::max(version, removal_version);
   }
-  if (table_.get_table().is_ordered()) {
-    table_.visit_range(bounds_, visit_row);
+  if (is_unordered_) {
+    TableCursor cursor;
+    table_.get_index().visit_rows(cursor, visit_row);
+  } else if (needs_sorting()) {
+    visit_sorted_rows(visit_row);
   } else {
-    visit_unindexed_rows(visit);
+    table_.visit_range(bounds_, visit_row);
   }
   return get_table_version();
 }
 
-void TableRange::visit_unindexed_rows(absl::FunctionRef<void(const Row&)> visit) const {
+std::size_t TableRange::count_search_steps() const {
+  constexpr std::size_t kStepsPerSortedRow = 4;
+  return needs_sorting() && row_limit_ > 0 ? kStepsPerSortedRow * table_.get_row_count() : 0;
+}
+
+void TableRange::visit_sorted_rows(RowVisitor visit) const {
   std::vector<const Row*> rows;
   TableCursor cursor;
   table_.get_index().visit_rows(cursor, [&](const Row& row) {
@@ -82,87 +91,26 @@ void TableRange::visit_unindexed_rows(absl::FunctionRef<void(const Row&)> visit)
   std::for_each(rows.begin(), end, [&](const Row* row) { visit(*row); });
 }
 
-RowVersion TableRange::get_version() const {
-  return entries_ != nullptr ? visit_rows([](const Row& /*row*/) {}) : get_table_version();
+RowVersion TableRange::compute_version(std::int64_t& row_budget) const {
+  return --row_budget >= 0 && entries_ != nullptr
+             ? visit_rows([&](const Row& /*row*/) { return --row_budget >= 0; })
+             : get_table_version();
 }
 
 RowVersion TableRange::get_table_version() const {
   return !is_valid_ ? UINT64_MAX : row_limit_ == 0 ? 0 : table_.get_last_write_version();
 }
 
-bool TableRange::is_changed_by(const RowWrite& write) const {
-  if (!is_valid_ || is_key_order(index_)) {
-    return !is_valid_ || contains_entry(write.key);
+bool TableRange::ends_before(ByteView entry) const {
+  if (entries_ == nullptr) {
+    return false;
   }
-  const RowLayout& layout = table_.get_table().layout;
-  const RowImage old_row = find_stored_image(write.key);
-  if (contains_row(old_row, write.key)) {
-    return true;
-  }
-  switch (write.kind) {
-    case WriteKind::kPut:
-      return contains_row({&layout, write.payload.data()}, write.key);
-    case WriteKind::kUpdate: {
-      std::vector<ValueView> values(layout.get_column_count());
-      for (std::size_t index = 0; index < values.size(); ++index) {
-        values[index] = old_row.get_column(index);
-      }
-      for (Decoder decoder(write.payload); !decoder.get_remainder().empty();) {
-        const auto column = decoder.read<ColumnWrite>();
-        values.at(column.column_index) = column.value;
-      }
-      return contains_row({.values = values.data()}, write.key);
-    }
-    case WriteKind::kErase:
-      break;
-  }
-  return false;
-}
-
-bool TableRange::can_be_changed_by(const OpenWrite& write) const {
-  if (!is_valid_) {
-    return true;
-  }
-  if (is_key_order(index_)) {
-    return contains_entry(write.key) ||
-           (write.is_prefix && get_limited_bounds().lower.starts_with(write.key));
-  }
-  const std::size_t position = index_ - table_.get_table().indexes.data();
-  return write.is_prefix || (write.moved_indexes >> position & 1) != 0 ||
-         contains_row(find_stored_image(write.key), write.key);
-}
-
-const KeyRange& TableRange::get_limited_bounds() const {
-  if (limited_bounds_) {
-    return *limited_bounds_;
-  }
-  KeyRange& limited = limited_bounds_.emplace(bounds_);
-  if (entries_ != nullptr) {
-    std::uint32_t entry_count = 0;
-    entries_->visit_range(bounds_, [&](ByteView entry) {
-      if (++entry_count < row_limit_) {
-        return true;
-      }
-      bounds_.is_descending ? limited.lower = entry : limited.upper = std::string(entry) + '\0';
-      return false;
-    });
-  }
-  return limited;
-}
-
-bool TableRange::contains_entry(ByteView entry) const {
-  return bounds_.contains(entry) && get_limited_bounds().contains(entry);
-}
-
-bool TableRange::contains_row(const RowImage& row, ByteView key) const {
-  Buffer entry;
-  return encode_index_entry(table_.get_table(), index_, row, key, entry) &&
-         contains_entry(entry.get_view());
-}
-
-RowImage TableRange::find_stored_image(ByteView key) const {
-  const Row* row = table_.find_row(key);
-  return {&table_.get_table().layout, row != nullptr ? row->get_body().data() : nullptr};
+  std::uint32_t earlier_count = 0;
+  entries_->visit_range(bounds_, [&](ByteView stored) {
+    return (bounds_.is_descending ? entry < stored : stored < entry) &&
+           ++earlier_count < row_limit_;
+  });
+  return earlier_count >= row_limit_;
 }
 
 }  // namespace tessdb

@@ -91,7 +91,9 @@ class TestDatabase {
   std::uint64_t memory_limit = kNoMemoryLimit;
   std::optional<std::string> forced_hints;
   bool forces_dependent_execution = false;
+  WorkAmount fetch_budget = kMaxBudget;             // For each access.
   std::size_t fetch_round_count = 0;                // Of the last dependent transaction.
+  std::size_t fetched_byte_count = 0;               // Of the last one that has fetched rows.
   Buffer undo;                                      // Of all writes of partition 0.
   std::function<void(ByteView)> observe_write_set;  // Called before partition 0 applies it.
 
@@ -111,11 +113,13 @@ class TestDatabase {
       std::string new_rows;
       for (const RowAccess& access : output.missing_accesses) {
         Executor& executor = executors[access.partition.value];
-        TESSDB_RETURN_IF_ERROR(executor.fetch_rows(
-            stores[access.partition.value], encode_to_string(access), version, memory_limit));
+        TESSDB_RETURN_IF_ERROR(executor.fetch_rows(stores[access.partition.value],
+                                                   encode_to_string(access), version, memory_limit,
+                                                   fetch_budget));
         new_rows += executor.get_output().results.get_view();
       }
       fetched_rows += new_rows;
+      fetched_byte_count = fetched_rows.size();
     }
     ++version;
     for (PartitionId partition; partition.value < stores.size(); ++partition.value) {

@@ -139,8 +139,9 @@ void WriteSetBuilder::add_row(const RowState& row, ExecutionState& state, Execut
     }
   }
   if (const std::size_t size = output.write_set.size() + output.remote_writes.size();
-      size > kMaxWriteSetSize) {
-    state.evaluator.set_error(make_limit_error("size of the written data", size, kMaxWriteSetSize));
+      size > state.budget.byte_count) {
+    state.evaluator.set_work_limit_error(
+        make_limit_error("size of the written data", size, kMaxWriteSetSize));
   }
 }
 

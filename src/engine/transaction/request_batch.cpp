@@ -4,6 +4,18 @@
 #include "engine/transaction/coordinator/transaction_plan.h"
 
 namespace tessdb {
+namespace {
+
+// Many small requests must not add up to a long batch either. The threshold is about 20 ms.
+RequestClass choose_first_class(const WorkAmount& batch_work) {
+  constexpr std::uint32_t kMaxBatchStepCount = 4 << 20;
+  return batch_work.step_count + 32 * batch_work.row_count + batch_work.byte_count / 2 <
+                 kMaxBatchStepCount
+             ? RequestClass::kSmall
+             : RequestClass::kMinimal;
+}
+
+}  // namespace
 
 void RequestBatch::add_request(const QueuedRequest& queued) {
   const std::size_t queued_count = queues_[0].size() + queues_[1].size();
@@ -44,9 +56,11 @@ void RequestBatch::bind_request(BoundRequest& bound, RowPrefetcher& prefetcher) 
 
 void RequestBatch::execute_request(const BoundRequest& bound) {
   const QueuedRequest& queued = *bound.queued;
-  if (check_backlog(queued) && !(bound.is_local && execute_local_request(queued, bound.program))) {
-    coordinator_.start_transaction(&queued.requester, {queued.payload, *queued.program},
-                                   bound.kind);
+  RequestClass request_class = choose_first_class(primary_.environment.evaluator.get_total_work());
+  if (check_backlog(queued) &&
+      !(bound.is_local && execute_local_request(queued, bound.program, request_class))) {
+    coordinator_.start_transaction(&queued.requester, {queued.payload, *queued.program}, bound.kind,
+                                   request_class);
   }
 }
 
@@ -81,19 +95,26 @@ bool RequestBatch::check_backlog(const QueuedRequest& queued) {
   return is_admitted;
 }
 
-bool RequestBatch::execute_local_request(const QueuedRequest& queued, const BoundProgram& program) {
+bool RequestBatch::execute_local_request(const QueuedRequest& queued, const BoundProgram& program,
+                                         RequestClass& request_class) {
   const std::optional<WriteIdentity>& identity = queued.request.identity;
   const Requesters requesters(&queued.requester, 1);
   if (identity && !outcomes_.admit_write(requesters, *identity, queued.request.last_seen_epoch)) {
     return true;
   }
   WorkEvaluator& evaluator = primary_.environment.evaluator;
-  if (evaluator.evaluate_unless_blocked(primary_.state, {primary_.id, &program},
-                                        identity.has_value()) ||
+  const LocalWork work{.partition = primary_.id,
+                       .program = &program,
+                       .budget = compute_budget(request_class, queued.payload.size())};
+  if (evaluator.evaluate_unless_blocked(primary_.state, work, identity.has_value()) ||
       evaluator.has_stale_hint()) [[unlikely]] {
     return false;
   }
   const ExecutionOutput& output = evaluator.get_output();
+  if (output.exceeds_budget) [[unlikely]] {
+    request_class = RequestClass::kMedium;
+    return false;
+  }
   read_set_.clear();
   if ((queued.request.flags & kReturnReadSetFlag) != 0) {
     evaluator.write_read_set(primary_.id, read_set_);

@@ -4,6 +4,7 @@
 // partition whose primary handles it. docs/transactions.md describes the protocol.
 
 #include "engine/partition/partition_state.h"
+#include "engine/storage/work_amount.h"
 #include "protocol/actor.h"
 #include "protocol/client_messages.h"
 #include "protocol/encoded_sequence.h"
@@ -55,6 +56,7 @@ struct StepRequest {
   ByteView program;
   ByteView hints;
   ByteView parameters;
+  WorkAmount budget = kMaxBudget;  // This partition's share.
 };
 
 enum class VoteKind : std::uint8_t {
@@ -79,6 +81,8 @@ struct Vote {
   ByteView index_changes;
   ByteView read_set;
   ByteView results;
+  bool exceeds_budget = false;  // As in ExecutionOutput, like the next field.
+  WorkAmount used_work{};
 };
 
 struct SentStep {

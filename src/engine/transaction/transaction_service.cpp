@@ -77,9 +77,11 @@ void TransactionService::handle_message(const Message& message, TimePoint now) {
   environment_->now = now;
   const MessageType type = message.type;
   if (type == ExecuteRequest::kType) [[likely]] {
+    last_traffic_time_ = now;
     handle_execute_request(message);
   } else if (get_family(type) == MessageFamily::kTransaction || type == AcknowledgeResults::kType ||
              type == CloseScan::kType) {
+    last_traffic_time_ = now;
     handle_notification(message);
   } else if (const std::optional<Role> required_role = find_required_role(type)) {
     handle_other_request(message, *required_role);
@@ -122,8 +124,13 @@ TimePoint TransactionService::poll(TimePoint now) {
   environment_->admission.resume_waiters(now, [&](const AdmissionWaiter& waiter, bool is_admitted) {
     find_replica(waiter.home)->server->handle_admission(waiter.transaction_number, is_admitted);
   });
+  environment_->evaluator.reset_total_work();
   window_->execute_batches(batches_);
   visit_servers([&](PartitionServer& server) { wake_time = std::min(wake_time, server.poll()); });
+  if (!environment_->medium_requests.is_idle() || !environment_->large_requests.is_idle())
+      [[unlikely]] {
+    wake_time = std::min(wake_time, start_large_requests());
+  }
   environment_->programs.release_programs();
   environment_->context.transport.set_client_input_paused(
       !environment_->admission.accepts_requests(now));
@@ -134,6 +141,26 @@ TimePoint TransactionService::poll(TimePoint now) {
     report_load();
   }
   return std::min(wake_time, next_gauge_time_);
+}
+
+TimePoint TransactionService::start_large_requests() {
+  WorkerEnvironment& environment = *environment_;
+  const bool had_large_request = !environment.large_requests.is_idle();
+  bool has_started = false;
+  const auto start_request = [&](LargeRequestQueue::Request request) {
+    find_replica(request.home)->server->handle_admission(request.transaction_number, true);
+    has_started = true;
+  };
+  TimePoint wake_time = kNever;
+  for (LargeRequestQueue* queue : {&environment.medium_requests, &environment.large_requests}) {
+    wake_time =
+        std::min(wake_time, queue->poll(environment.now, last_traffic_time_, start_request));
+  }
+  if (had_large_request && environment.large_requests.is_idle()) {
+    environment.evaluator.release_memory();
+    environment.access_batch = {};
+  }
+  return has_started ? environment.now : wake_time;  // An attempt may have set a timer.
 }
 
 // The worker's partitions share its memory, so one may grow by what all of them leave.

@@ -70,6 +70,8 @@ class TransactionService final : public Actor, public PrimaryObserver {
   void report_load();
   // Takes one step in building or freeing indexes. Returns the time of the next one.
   TimePoint update_indexes();
+  // Polls each LargeRequestQueue. Returns the time of the next call.
+  TimePoint start_large_requests();
   void update_gauges();
 
   std::unique_ptr<WorkerEnvironment> environment_;
@@ -85,6 +87,7 @@ class TransactionService final : public Actor, public PrimaryObserver {
   TimePoint load_start_time_ = kNever;
   TimePoint next_index_time_ = TimePoint::min();
   std::size_t index_turn_ = 0;
+  TimePoint last_traffic_time_;
   TimePoint next_gauge_time_ = TimePoint::min();
 };
 

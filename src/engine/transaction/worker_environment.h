@@ -7,6 +7,7 @@
 #include "engine/transaction/admission_control.h"
 #include "engine/transaction/coordinator/access_batch.h"
 #include "engine/transaction/coordinator/committed_versions.h"
+#include "engine/transaction/large_request_queue.h"
 #include "engine/transaction/maintenance/key_sampler.h"
 #include "engine/transaction/participant/work_evaluator.h"
 #include "engine/transaction/program_registry.h"
@@ -84,6 +85,8 @@ struct WorkerEnvironment {
   View view;            // Its number is 0 before the first InstallView.
   TimePoint view_time;  // At which `view` was installed.
   AdmissionControl admission{context};
+  LargeRequestQueue medium_requests{context, 8};
+  LargeRequestQueue large_requests{context, 1};
   CommittedVersions committed_versions;
   EpochUpdate epochs;
   std::uint64_t memory_limit_bytes = 0;      // This worker's share of the node's limit.

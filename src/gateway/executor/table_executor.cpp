@@ -1,5 +1,6 @@
 #include "gateway/executor/table_executor.h"
 
+#include "engine/program/expression_rewriting.h"
 #include "gateway/types/array_value.h"
 #include "tessdb/limits.h"
 
@@ -86,8 +87,19 @@ void TableExecutor::scan_snapshot() {
   ClusterContext& cluster = context_.cluster;
   std::vector<ScanQuery> queries(1);
   plan_.operation->append_to_program(queries[0].program, 0);
-  queries[0].program.operations[0].key.kind = KeyKind::kScan;
+  Operation& scan = queries[0].program.operations[0];
+  scan.key.kind = KeyKind::kScan;
+  scan.row_limit = {};
+  scan.is_descending = false;
   queries[0].parameters = plan_.operation->compute_arguments(context_.evaluator, inputs_[0]);
+  // The row limit may have been the last parameter.
+  std::uint32_t parameter_count = 0;
+  rewrite_nodes(scan, [&](const ExpressionNode& node) {
+    if (node.opcode == Opcode::kParameter) {
+      parameter_count = std::max(parameter_count, node.index + 1);
+    }
+  });
+  queries[0].parameters.resize(parameter_count);
   cluster.refresh_schema(context_.task);
   cluster.schema.check_current(*plan_.target.table);
   const auto cursor =

@@ -32,8 +32,9 @@ struct KeyBound {
 // A statement that exceeds a limit of the cluster is planned again with the next policy.
 enum class AccessPolicy : std::uint8_t {
   kAny,
-  kNoEnumeration,  // A range of integers is not turned into a list of keys.
-  kNoIndex,        // An autocommit SELECT then scans a snapshot, which has no limit.
+  // A range of integers is not turned into a list of keys, and no table is read without an order.
+  kNoEnumeration,
+  kNoIndex,  // An autocommit SELECT then scans a snapshot, which has no limit.
 };
 
 // How an operation finds its rows. It runs once for each combination of the key columns' values.
@@ -58,6 +59,7 @@ struct AccessPath {
   KeyBound lower_bound;
   KeyBound upper_bound;
   bool is_descending = false;
+  bool is_unordered = false;         // For kScan: any rows satisfy the limit.
   ExpressionList implied_conjuncts;  // They are true for every row that it finds.
   int rank = 0;                      // Higher for a path that is expected to examine fewer rows.
 };

@@ -9,6 +9,33 @@ namespace {
 constexpr int kQueryResultRank = INT_MAX;
 // A larger condition is not repeated in the operation of each key.
 constexpr std::size_t kMaxRepeatedNodeCount = 128;
+// The cluster compares each row with each value of a list, and the gateway uses a hash table.
+constexpr std::size_t kMaxComparedValueCount = 512;
+
+// Returns `conjunct`, or its equivalent with ANY if it is a long list of constants.
+ExpressionPointer convert_long_list(const ExpressionPointer& conjunct) {
+  ExpressionList alternatives;
+  flatten_operator(Opcode::kOr, conjunct, alternatives);
+  if (alternatives.size() <= kMaxComparedValueCount) {
+    return conjunct;
+  }
+  ExpressionList values;
+  for (const ExpressionPointer& alternative : alternatives) {
+    const ExpressionList& operands = alternative->operands;
+    if (!alternative->is_operator(Opcode::kEqual) || !operands[1]->is_constant() ||
+        operands[0]->is_volatile ||
+        !is_same_expression(*operands[0], *alternatives[0]->operands[0]) ||
+        (operands[0]->type.id != operands[1]->type.id &&
+         !(operands[0]->type.is_integer() && operands[1]->type.is_integer()))) {
+      return conjunct;
+    }
+    values.push_back(operands[1]);
+  }
+  const ExpressionPointer& subject = alternatives[0]->operands[0];
+  return make_function(SqlFunction::kIsElement, SqlTypeId::kBool,
+                       {subject, make_function(SqlFunction::kMakeArray, {subject->type.id, true},
+                                               std::move(values))});
+}
 
 std::string get_alias(const ParseNode& relation) {
   return std::string(relation["alias"] ? relation["alias"].get_text("aliasname")
@@ -53,11 +80,11 @@ NamedValues FromClause::add_query_result(std::size_t query_index, const std::str
                    "WITH query \"{}\" does not have a RETURNING clause", query.name);
   }
   const std::size_t offset = scope_.allocate_entries(query.output.columns.size());
-  items_.push_back(
-      {{.alias = alias, .query_index = query_index, .offset = offset}, allocate_source()});
+  const SourceSet source = allocate_source();
+  items_.push_back({{.alias = alias, .query_index = query_index, .offset = offset}, source});
   NamedValues columns;
   for (const auto& [name, type] : query.output.columns) {
-    columns.push_back({name, make_column(items_.back().bit, offset + columns.size(), type, name)});
+    columns.push_back({name, make_column(source, offset + columns.size(), type, name)});
   }
   return columns;
 }
@@ -198,8 +225,8 @@ void FromClause::plan_joins() {
       }
       TableOperation& read = next->draft->result;
       read.access = std::move(best_path);
-      if (std::optional<AccessPolicy>& fallback = state_.plan.fallback; read.access.fallback) {
-        fallback = std::min(fallback.value_or(AccessPolicy::kNoIndex), *read.access.fallback);
+      if (read.access.fallback) {
+        state_.plan.add_fallback(*read.access.fallback);
       }
       if (read.access.kind != KeyKind::kPrimary) {
         read.variable_offset = scope_.allocate_entries(read.target.table->columns.size());
@@ -229,10 +256,14 @@ void FromClause::assign_conjuncts(Item& item, SourceSet known_sources, bool is_l
     if (access != nullptr && std::ranges::count(access->implied_conjuncts, conjunct) > 0) {
       continue;
     }
+    const bool has_one_row =
+        access != nullptr && !access->has_several_keys() &&
+        (access->kind == KeyKind::kPrimary || access->kind == KeyKind::kUnique);
+    const ExpressionPointer filter = has_one_row ? conjunct : convert_long_list(conjunct);
     const bool is_pushed =
-        access != nullptr && conjunct->is_pushable(item.bit) &&
-        (conjunct->node_count <= kMaxRepeatedNodeCount || !access->has_several_keys());
-    (is_pushed ? item.draft->filter : item.source.join_filter).push_back(conjunct);
+        access != nullptr && filter->is_pushable(item.bit) &&
+        (filter->node_count <= kMaxRepeatedNodeCount || !access->has_several_keys());
+    (is_pushed ? item.draft->filter : item.source.join_filter).push_back(filter);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "engine/program/codecs.h"
 #include "engine/program/expression_rewriting.h"
+#include "engine/program/index_key.h"
 #include "gateway/sql_error.h"
 #include "tessdb/limits.h"
 
@@ -79,6 +80,9 @@ TemplatePointer OperationTemplate::make_covering_read() const {
   result.assignments = result.conflict_assignments = {};
   result.returned_values = {};
   result.row_limit = {};
+  if (result.key.unique_key == kUnorderedIndexName) {
+    result.key = by_key_range();
+  }
   result.returns_all_columns = true;
   read->encoding = encode_to_string(Program{{result}});
   return read;

@@ -69,6 +69,7 @@ struct Plan {
   [[nodiscard]] const Query& get_main_query() const { return queries.back(); }
   [[nodiscard]] bool has_write() const;
   [[nodiscard]] bool locks_rows() const;
+  void add_fallback(AccessPolicy policy) { fallback = std::min(fallback.value_or(policy), policy); }
 
   std::vector<Query> queries;  // They run in this order.
   std::vector<SqlTablePointer> tables;

@@ -31,6 +31,10 @@ class QueryPlanner {
   [[nodiscard]] ExpressionPointer find_output_value(const ParseNode& node) const;
   void check_grouping(const ExpressionPointer& value) const;
   ExpressionPointer translate_row_count(const ParseNode& node, std::string_view clause);
+  // Returns true, and sets the direction of `access`, if it can yield the order of the output.
+  bool match_order(const TableReference& table, AccessPath& access) const;
+  // Replaces the read of a whole table by one of an index that has that order, if there is one.
+  void choose_ordering_index(TableOperation& read);
   void push_down_order(OperationDraft& draft);
   void finish_select();
 

@@ -195,14 +195,12 @@ ExpressionPointer QueryPlanner::translate_row_count(const ParseNode& node,
   return count;
 }
 
-// If the requested order is that of the access path, the cluster can stop at the limit.
-void QueryPlanner::push_down_order(OperationDraft& draft) {
-  AccessPath& access = draft.result.access;
-  if ((access.kind != KeyKind::kPrefix && access.kind != KeyKind::kRange) || output_.is_distinct) {
-    return;
+bool QueryPlanner::match_order(const TableReference& table, AccessPath& access) const {
+  std::vector<std::uint16_t> columns = access.ordered_columns;
+  if (access.kind != KeyKind::kPrefix) {
+    std::ranges::copy(table.get_definition().key_columns, std::back_inserter(columns));
   }
-  const TableReference& table = draft.result.target;
-  auto next_column = access.ordered_columns.begin();
+  auto next_column = columns.begin();
   bool is_descending = false;
   for (const SortKey& key : output_.sort_keys) {
     const SqlExpression& value = *output_.values[key.value_index];
@@ -212,22 +210,54 @@ void QueryPlanner::push_down_order(OperationDraft& draft) {
     if (std::ranges::any_of(access.key_columns, is_column, &KeyColumn::column_index)) {
       continue;
     }
-    if (next_column == access.ordered_columns.end()) {
-      if (access.kind == KeyKind::kPrefix) {
-        break;  // The order is total already.
-      }
-      return;
+    if (next_column == columns.end()) {
+      break;  // The order is total already.
     }
     const bool has_other_nulls = key.has_nulls_first != key.is_descending &&
                                  table.table->get_schema().columns[*next_column].is_nullable;
     if (!is_column(*next_column) || has_other_nulls ||
-        (next_column != access.ordered_columns.begin() && key.is_descending != is_descending)) {
-      return;
+        (next_column != columns.begin() && key.is_descending != is_descending)) {
+      return false;
     }
     is_descending = key.is_descending;
     ++next_column;
   }
   access.is_descending = is_descending;
+  return true;
+}
+
+void QueryPlanner::choose_ordering_index(TableOperation& read) {
+  const Table& table = read.target.get_definition();
+  for (std::size_t number = 0; number < table.indexes.size(); ++number) {
+    const IndexSchema& schema = table.schema.indexes[number];
+    AccessPath path{.kind = KeyKind::kRange,
+                    .index_number = number,
+                    .ordered_columns = table.indexes[number].columns};
+    if (schema.is_ready && schema.predicate.is_empty() && match_order(read.target, path)) {
+      read.access = std::move(path);
+      return state_.plan.add_fallback(AccessPolicy::kNoIndex);
+    }
+  }
+}
+
+// If the requested order is that of the access path, the cluster can stop at the limit.
+void QueryPlanner::push_down_order(OperationDraft& draft) {
+  AccessPath& access = draft.result.access;
+  if (access.kind == KeyKind::kPrimary || access.kind == KeyKind::kUnique || output_.is_distinct ||
+      (access.kind == KeyKind::kScan && !output_.limit)) {
+    return;
+  }
+  if (access.kind == KeyKind::kScan && state_.policy != AccessPolicy::kNoIndex) {
+    if (!output_.sort_keys.empty()) {
+      choose_ordering_index(draft.result);
+    } else if (state_.policy == AccessPolicy::kAny) {
+      access.is_unordered = true;
+      state_.plan.add_fallback(AccessPolicy::kNoEnumeration);
+    }
+  }
+  if (!match_order(draft.result.target, access)) {
+    return;
+  }
   if (output_.limit) {
     const auto clamp_count = [](const ExpressionPointer& count) {
       const SqlType type = SqlTypeId::kInt8;

@@ -1,5 +1,7 @@
 #include "gateway/planner/table_operation.h"
 
+#include "engine/program/index_key.h"
+
 namespace tessdb::gateway {
 namespace {
 
@@ -75,7 +77,8 @@ class TemplateFactory {
         access.kind == KeyKind::kPrefix ? by_prefix(std::move(prefix))
         : access.kind == KeyKind::kRange
             ? by_index(table_.schema.indexes[access.index_number].name, std::move(prefix))
-            : by_key_range();
+        : access.is_unordered ? by_index(std::string(kUnorderedIndexName))
+                              : by_key_range();
     operation.is_descending = access.is_descending;
     if (const KeyBound& start = access.is_descending ? access.upper_bound : access.lower_bound;
         start.value) {

@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "common/errors.h"
-#include "tessdb/limits.h"
+#include "engine/program/program_errors.h"
 
 namespace tessdb {
 
@@ -110,14 +109,13 @@ bool Attempt::record_vote(const Vote& vote) {
     totals_.failure = vote.failure;
   }
   totals_.epoch = std::max(totals_.epoch, vote.epoch);
+  totals_.used_work += vote.used_work;
   totals_.read_set.append(vote.read_set);
   totals_.index_changes.append(vote.index_changes);
   if (totals_.results.size() + vote.results.size() <= kMaxResultsSize) {
     totals_.results.append(vote.results);
   } else {
-    totals_.failure = {make_error(ErrorCode::kLimitExceeded,
-                                  "the results of the participants exceed {} bytes",
-                                  kMaxResultsSize)};
+    totals_.failure = {make_total_size_error()};
   }
   return true;
 }

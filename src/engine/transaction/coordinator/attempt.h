@@ -25,6 +25,7 @@ class Attempt {
     Buffer read_set;
     Buffer index_changes;
     PrepareLocations prepares;
+    WorkAmount used_work;
   };
 
   Attempt(PrimaryPartition& primary, const AttemptId& id) : primary_(primary), id_(id) {}

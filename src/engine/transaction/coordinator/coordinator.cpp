@@ -139,7 +139,7 @@ void Coordinator::visit_pending_steps(TimePoint send_time, PendingStepVisitor vi
 }
 
 void Coordinator::start_transaction(const Requester* requester, TransactionRequest&& stored_request,
-                                    TransactionKind kind) {
+                                    TransactionKind kind, RequestClass request_class) {
   const ExecuteRequest& request = stored_request.get_fields();
   if (requester != nullptr && request.identity && is_running(*request.identity)) {
     home_.primary.environment.count_event("joined_resends_total",
@@ -164,6 +164,7 @@ void Coordinator::start_transaction(const Requester* requester, TransactionReque
   if (requester != nullptr) {
     transaction->add_requester(*requester);
   }
+  transaction->set_request_class(request_class);
   transaction->handle_timer();
   // The waiters for a stalled worker leave capacity for the transactions that do not need it.
   const std::size_t max_count = home_.primary.environment.settings.max_running_transactions;

@@ -19,7 +19,8 @@ class Coordinator {
   // Runs the request, or joins `requester` to the running transaction that has the same ID.
   // `requester` is null for a transaction that the server starts.
   void start_transaction(const Requester* requester, TransactionRequest&& stored_request,
-                         TransactionKind kind = TransactionKind::kUnknown);
+                         TransactionKind kind = TransactionKind::kUnknown,
+                         RequestClass request_class = RequestClass::kSmall);
   // Runs the attempt unless it is closed. Precondition: its term is not above this primary's.
   void handle_handoff(const Handoff& handoff);
   // Tells the transaction that has handed off the attempt, if there is one.

@@ -18,6 +18,12 @@ void DelegatedWrite::refuse(RefusalReason reason, const Status& status) {
   RunningTransaction::refuse(reason, status);
 }
 
+bool DelegatedWrite::raise_budget() {
+  refuse(RefusalReason::kOverloaded,
+         {ErrorCode::kLimitExceeded, "the transaction exceeds the budget of a handoff"});
+  return true;
+}
+
 bool DelegatedWrite::run_stage() {
   if (!environment_.epochs.write_refusal.is_ok()) {
     refuse(RefusalReason::kNotServing, environment_.epochs.write_refusal);

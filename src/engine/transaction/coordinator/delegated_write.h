@@ -16,6 +16,8 @@ class DelegatedWrite final : public DependentTransaction {
 
  private:
   bool run_stage() override;
+  // The initiator does it, and then decides the transaction itself.
+  bool raise_budget() override;
   [[nodiscard]] bool is_write() const override { return true; }
   // The execution has read the index instead.
   bool handle_stale_hint() override { return false; }

@@ -5,7 +5,8 @@
 namespace tessdb {
 namespace {
 
-// Locks delay the writers of a hot row, so they are the last resort.
+// Locks delay the writers of a hot row, so they are the last resort of a small read. A larger one
+// would most probably fail again.
 constexpr std::uint32_t kMaxFailedValidationCount = 3;
 
 }  // namespace
@@ -45,7 +46,8 @@ bool DependentRead::run_stage() {
 }
 
 bool DependentRead::takes_locks() const {
-  return failed_validation_count_ >= kMaxFailedValidationCount;
+  return failed_validation_count_ >=
+         (get_request_class() <= RequestClass::kSmall ? kMaxFailedValidationCount : 1);
 }
 
 void DependentRead::extend_step(StepRequest& step) const {

@@ -23,6 +23,7 @@ bool DependentTransaction::execute_program() {
     return true;
   }
   LocalWork work{primary_.id, nullptr, get_fields().read_set, totals.results.get_view()};
+  work.budget = get_budget() - WorkAmount{totals.used_work.step_count, totals.used_work.row_count};
   if (const Status status = bind_program(work); !status.is_ok()) {
     refuse(RefusalReason::kInvalid, status);
     return false;
@@ -39,11 +40,62 @@ bool DependentTransaction::execute_program() {
   if (environment_.evaluator.get_output().has_stale_hint && handle_stale_hint()) {
     return false;
   }
-  if (lacks_rows() && round_count_ >= kMaxFetchRoundCount) {
+  // An execution that waits for a lock does not count, because contention must not exceed a limit.
+  totals.used_work += environment_.evaluator.get_output().used_work;
+  if (is_budget_exhausted()) [[unlikely]] {
+    if (raise_budget()) {
+      return false;
+    }
+    totals.failure = describe_exhausted_budget();
+  } else if (lacks_rows() && round_count_ >= kMaxFetchRoundCount) {
     totals.failure = {make_limit_error("number of rounds that fetch rows from other partitions",
                                        round_count_ + 1, kMaxFetchRoundCount)};
   }
   return true;
+}
+
+WorkAmount DependentTransaction::get_remaining_budget() const {
+  const Attempt::Totals& totals = get_attempt().get_totals();
+  WorkAmount budget = get_budget();
+  budget.byte_count = std::min<std::uint32_t>(budget.byte_count, kMaxResultsSize);
+  return budget - WorkAmount{totals.used_work.step_count, totals.used_work.row_count,
+                             static_cast<std::uint32_t>(totals.results.size())};
+}
+
+bool DependentTransaction::is_budget_exhausted() const {
+  if (!lacks_rows()) {
+    return environment_.evaluator.exceeds_budget();
+  }
+  const WorkAmount remaining = get_remaining_budget();
+  // The next execution repeats the steps of the last one, so a fetch would be wasted.
+  if (get_request_class() != RequestClass::kLarge &&
+      remaining.step_count < environment_.evaluator.get_output().used_work.step_count) {
+    return true;
+  }
+  return remaining.step_count == 0 || remaining.row_count == 0 || remaining.byte_count == 0;
+}
+
+Failure DependentTransaction::describe_exhausted_budget() const {
+  if (!lacks_rows()) {
+    return environment_.evaluator.get_failure();
+  }
+  const WorkAmount remaining = get_remaining_budget();
+  return {remaining.step_count == 0  ? make_total_step_error()
+          : remaining.row_count == 0 ? make_total_row_error()
+                                     : make_total_size_error()};
+}
+
+WorkAmount DependentTransaction::compute_fetch_budget(std::size_t partition_count) const {
+  WorkAmount budget = get_remaining_budget();
+  if (get_request_class() != RequestClass::kLarge) [[likely]] {
+    return compute_share(budget, partition_count);
+  }
+  // Some of the fetched rows will not be needed, so half of the bytes remain for later rounds.
+  constexpr std::uint32_t kMinRoundBytes = kMaxResultsSize / 8;
+  if (partition_count > 1 && budget.byte_count > kMinRoundBytes) {
+    budget.byte_count = std::max(budget.byte_count / 2, kMinRoundBytes);
+  }
+  return budget / partition_count;
 }
 
 Status DependentTransaction::bind_program(LocalWork& work) {
@@ -78,6 +130,7 @@ std::optional<std::span<const AccessBatch::Part>> DependentTransaction::fetch_ro
   }
   for (const AccessBatch::Part& part : parts) {
     StepRequest step = build_step(part.partition, kind, parts.size());
+    step.budget = compute_fetch_budget(parts.size());
     step.returns_read_set = false;
     step.confirms_read = confirms_read;
     extend_step(step);

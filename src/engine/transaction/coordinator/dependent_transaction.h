@@ -39,6 +39,12 @@ class DependentTransaction : public RunningTransaction {
  private:
   // Binds the environment's scratch program, unless the request has no program.
   Status bind_program(LocalWork& work);
+  // Returns what the attempt's executions and fetches have left. Its bytes are for fetched rows.
+  [[nodiscard]] WorkAmount get_remaining_budget() const;
+  // Returns true if the last execution has exceeded the budget, or left none for its missing rows.
+  [[nodiscard]] bool is_budget_exhausted() const;
+  [[nodiscard]] Failure describe_exhausted_budget() const;
+  [[nodiscard]] WorkAmount compute_fetch_budget(std::size_t partition_count) const;
 
   std::uint32_t round_count_ = 0;
 };

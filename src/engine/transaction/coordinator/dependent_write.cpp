@@ -36,6 +36,8 @@ void DependentWrite::handle_resolution(const Resolution& resolution) {
       resolution.decision ? find_initiator_outcome(*resolution.decision) : std::nullopt;
   if (outcome) {
     finish_with_decided_reply(resolution.decision->commit_epoch, outcome->reply.bytes);
+  } else if (resolution.refusal && resolution.refusal->code == ErrorCode::kLimitExceeded) {
+    raise_budget();
   } else if (const std::optional<DeciderRefusal>& refusal = resolution.refusal;
              refusal && refusal->view >= environment_.view.number &&
              (refusal->reason != RefusalReason::kNotServing ||
@@ -86,13 +88,14 @@ bool DependentWrite::choose_decider() {
     return fetch_rows(output.missing_accesses, StepKind::kRead).has_value();
   }
   const PartitionId decider = named_decider.value_or(output.home_partition.value_or(primary_.id));
-  if (decider == primary_.id ? !fetch_rows(output.accesses, StepKind::kPrepare)
-                             : hand_off(decider)) {
+  // Only the home has a slot for a request that is not small.
+  if (decider != primary_.id && get_request_class() <= RequestClass::kSmall && hand_off(decider)) {
     return false;
   }
   is_decider_ = true;
+  // The unlocked rows leave the budget. The accesses can point into them until the next vote.
   get_attempt().get_totals().results.clear();
-  return true;
+  return fetch_rows(output.accesses, StepKind::kPrepare).has_value();
 }
 
 bool DependentWrite::hand_off(PartitionId decider) {
@@ -116,7 +119,8 @@ bool DependentWrite::hand_off(PartitionId decider) {
   }
   const auto own_part = std::ranges::find(parts, primary_.id, &AccessBatch::Part::partition);
   const LocalWork work{.partition = primary_.id,
-                       .accesses = own_part == parts.end() ? ByteView() : own_part->accesses};
+                       .accesses = own_part == parts.end() ? ByteView() : own_part->accesses,
+                       .budget = get_budget()};
   const AttemptId attempt =
       make_handoff_attempt(decider, environment_.get_term(decider), primary_.id,
                            {primary_.log.get_term(), primary_.state.get_last_position().lsn});
@@ -137,7 +141,7 @@ bool DependentWrite::hand_off(PartitionId decider) {
   }
   const PredictedRow predicted_row = predict_row(evaluator.get_output().accesses, decider);
   evaluator.evaluate(primary_.state, work);
-  if (evaluator.get_failure().is_set() ||
+  if (evaluator.get_failure().is_set() || evaluator.exceeds_budget() ||
       evaluator.get_output().results.size() + get_request().get_payload().size() >
           kMaxHandoffSize) {
     return false;
@@ -187,6 +191,7 @@ void DependentWrite::send_handoff(const AttemptId& attempt,
     StepRequest step = build_step(part.partition, StepKind::kPrepare, parts.size() + 1);
     step.id = {attempt, static_cast<std::uint32_t>(handoff.steps.size())};
     step.coordinator = decider;
+    step.budget = compute_share(step.budget, parts.size());
     step.returns_read_set = false;
     step.accesses = part.accesses;
     const Endpoint receiver = environment_.get_primary_endpoint(part.partition);

@@ -30,7 +30,7 @@ class DependentWrite final : public DependentTransaction {
 
   // Continues after an execution on unlocked rows. Returns true if votes are pending.
   bool choose_decider();
-  // Returns false, without a change, if the transaction is too large to be handed off.
+  // Returns false, with no accesses in the evaluator, if the transaction is too large for that.
   // Otherwise the attempt is handed off, refused, or waits for a lock or admission.
   bool hand_off(PartitionId decider);
   void send_handoff(const AttemptId& attempt, std::span<const AccessBatch::Part> parts,

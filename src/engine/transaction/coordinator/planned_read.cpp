@@ -59,10 +59,10 @@ bool PlannedRead::read_home_first() {
   WorkEvaluator& evaluator = environment_.evaluator;
   const TransactionPlan& plan = get_plan();
   // A later round of steps would carry versions that were committed after this read.
-  const bool has_one_round = plan.get_participants().size() <= get_max_parallel_step_count();
+  const bool has_one_round = plan.get_participants().size() <= get_round_size();
   if (failed_validation_count_ > 0 || !has_one_round || !plan.can_read_home_first() ||
       !has_schema_version(get_fields().schema_version) ||
-      evaluator.evaluate_unless_blocked(primary_.state, plan.get_local_work(), false) ||
+      evaluator.evaluate_unless_blocked(primary_.state, get_home_work(), false) ||
       evaluator.get_failure().is_set()) {
     return false;
   }

@@ -3,6 +3,10 @@
 namespace tessdb {
 namespace {
 
+// The copies of the request for the participants may take this many times the budget's bytes.
+constexpr std::size_t kRequestCopyFactor = 4;
+constexpr std::size_t kUnevenParallelStepCount = 2;
+
 // Returns true if `failure` may only mean that a participant that failed returned no results.
 bool may_lack_imported_result(const LocalWork& work, const Failure& failure) {
   if (failure.operation_index == kNoOperationIndex) {
@@ -21,6 +25,11 @@ bool PlannedTransaction::begin_attempt() {
     refuse(RefusalReason::kInvalid, status);
     return false;
   }
+  if (get_request().get_payload().size() * plan_.get_participants().size() >
+          kRequestCopyFactor * compute_budget(get_request_class(), 0).byte_count &&
+      RunningTransaction::raise_budget()) [[unlikely]] {
+    return false;
+  }
   sent_participant_count_ = 0;
   index_prediction_ = {};
   return std::ranges::all_of(plan_.get_participants(),
@@ -35,6 +44,37 @@ bool PlannedTransaction::run_stage() {
   return false;
 }
 
+bool PlannedTransaction::raise_budget() {
+  if (RunningTransaction::raise_budget()) {
+    return true;
+  }
+  if (compute_participant_budget().byte_count == kMaxBudget.byte_count) {
+    return false;
+  }
+  has_uneven_work_ = true;
+  retry_attempt();
+  return true;
+}
+
+LocalWork PlannedTransaction::get_home_work() const {
+  LocalWork work = plan_.get_local_work();
+  work.budget = get_budget();
+  return work;
+}
+
+std::size_t PlannedTransaction::get_round_size() const {
+  return has_uneven_work_ ? kUnevenParallelStepCount : get_max_parallel_step_count();
+}
+
+WorkAmount PlannedTransaction::compute_participant_budget() const {
+  const WorkAmount share =
+      compute_share(get_budget(), has_uneven_work_ ? 1 : plan_.get_participants().size());
+  // The limits on steps and rows apply to each partition.
+  return get_request_class() == RequestClass::kLarge
+             ? WorkAmount{kMaxBudget.step_count, kMaxBudget.row_count, share.byte_count}
+             : share;
+}
+
 void PlannedTransaction::append_home_output(Buffer& results, Buffer& read_set) const {
   results.append(environment_.evaluator.get_output().results.get_view());
   if ((get_fields().flags & kReturnReadSetFlag) != 0) {
@@ -43,11 +83,15 @@ void PlannedTransaction::append_home_output(Buffer& results, Buffer& read_set) c
 }
 
 bool PlannedTransaction::send_next_operations() {
+  if (get_attempt().get_totals().failure.status.get_code() == ErrorCode::kLimitExceeded) {
+    return false;
+  }
   const std::span<const PartitionId> remaining =
       plan_.get_participants().subspan(sent_participant_count_);
-  const std::size_t count = std::min(remaining.size(), get_max_parallel_step_count());
+  const std::size_t count = std::min(remaining.size(), get_round_size());
   for (const PartitionId partition : remaining.first(count)) {
     StepRequest step = build_step(partition, get_step_kind(), count);
+    step.budget = compute_participant_budget();
     plan_.describe_step(step);
     extend_step(step);
     get_attempt().send_step(step);
@@ -65,7 +109,7 @@ void PlannedTransaction::run_home() {
     return;
   }
   Attempt::Totals& totals = get_attempt().get_totals();
-  LocalWork work = plan_.get_local_work();
+  LocalWork work = get_home_work();
   work.imported_results = totals.results.get_view();
   if (!evaluate_home(work)) {
     return;
@@ -95,8 +139,9 @@ bool PlannedTransaction::evaluate_home(const LocalWork& work) {
       primary_.state, work, get_fields().identity.has_value());
   if (blocked_key) {
     wait_for_key(*blocked_key, false, environment_.evaluator.list_ranges(work));
+    return false;
   }
-  return !blocked_key;
+  return !environment_.evaluator.exceeds_budget() || !RunningTransaction::raise_budget();
 }
 
 bool PlannedTransaction::maintain_indexes() {

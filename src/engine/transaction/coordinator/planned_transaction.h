@@ -15,6 +15,7 @@ class PlannedTransaction : public RunningTransaction {
  protected:
   bool begin_attempt() override;
   bool run_stage() override;
+  bool raise_budget() override;
 
   [[nodiscard]] virtual StepKind get_step_kind() const = 0;
   // Adds to a step with operations before it is sent.
@@ -25,10 +26,14 @@ class PlannedTransaction : public RunningTransaction {
   // Appends what the evaluator holds.
   void append_home_output(Buffer& results, Buffer& read_set) const;
   [[nodiscard]] const TransactionPlan& get_plan() const { return plan_; }
+  [[nodiscard]] LocalWork get_home_work() const;
+  // Returns how many participants get their operations at a time.
+  [[nodiscard]] std::size_t get_round_size() const;
 
  private:
   // Returns false if all operations were sent before.
   bool send_next_operations();
+  [[nodiscard]] WorkAmount compute_participant_budget() const;
   // Evaluates the home's operations and, unless it must wait again, decides.
   void run_home();
   // Both return false if the attempt has ended or must wait.
@@ -39,6 +44,9 @@ class PlannedTransaction : public RunningTransaction {
 
   TransactionPlan plan_{get_request()};
   std::size_t sent_participant_count_ = 0;
+  // A participant needs more than its share of the largest budget. So each gets all of it, and few
+  // run at a time.
+  bool has_uneven_work_ = false;
   IndexPrediction index_prediction_;
 };
 

@@ -8,10 +8,13 @@ namespace {
 
 constexpr std::size_t kMaxRequesterCount = 16;
 constexpr int kMaxBackoffFactor = 64;
-constexpr std::uint32_t kMaxTimeoutDoublings = 5;
 
-Duration double_timeout(Duration base, std::uint32_t count) {
-  return base * (1U << std::min(count, kMaxTimeoutDoublings));
+// The votes of a larger request take longer without any stall.
+Duration scale_stall_timeout(Duration base, std::uint32_t stall_count, RequestClass request_class) {
+  const bool is_large = request_class == RequestClass::kLarge;
+  const std::uint32_t min_exponent = is_large ? 5 : request_class == RequestClass::kMedium ? 2 : 0;
+  const std::uint32_t max_exponent = is_large ? 7 : 5;
+  return base * (1U << std::min(min_exponent + stall_count, max_exponent));
 }
 
 }  // namespace
@@ -43,13 +46,15 @@ void RunningTransaction::extend_deadline(std::uint32_t timeout_milliseconds) {
 }
 
 void RunningTransaction::handle_timer() {
-  if (is_waiting_for_admission()) {
+  if (is_waiting_for_admission() || (ticket_ && !attempt_)) {
     handle_admission(false);
   } else if (environment_.now >= deadline_) {
     refuse(RefusalReason::kDeadlineExceeded,
            make_error(ErrorCode::kDeadlineExceeded,
                       "the deadline passed at partition {} after {} attempts", primary_.id,
                       attempt_count_));
+  } else if (request_class_ >= RequestClass::kMedium) {
+    wait_in_large_request_queue(attempt_count_ > 0);
   } else {
     start_attempt();
   }
@@ -83,7 +88,44 @@ bool RunningTransaction::wait_unless_admitted(PartitionId partition) {
   return false;
 }
 
+bool RunningTransaction::raise_budget() {
+  if (request_class_ == RequestClass::kLarge) {
+    return false;
+  }
+  abort_attempt();
+  ++admission_wait_count_;
+  request_class_ =
+      request_class_ == RequestClass::kMedium ? RequestClass::kLarge : RequestClass::kMedium;
+  wait_in_large_request_queue(false);
+  return true;
+}
+
+void RunningTransaction::wait_in_large_request_queue(bool is_retry) {
+  const bool is_large = request_class_ == RequestClass::kLarge;
+  const Endpoint client =
+      requesters_.empty() ? environment_.context.self : requesters_.back().endpoint;
+  LargeRequestQueue& queue = is_large ? environment_.large_requests : environment_.medium_requests;
+  ticket_ =
+      queue.add_request({primary_.id, number_, client, request_.get_payload().size()}, is_retry);
+  if (!ticket_) {
+    return refuse_large_request();
+  }
+  environment_.count_event(is_large ? "large_attempts_total" : "medium_attempts_total",
+                           "Attempts that were queued because they need a budget of this class");
+  wake_time_ = environment_.now + (deadline_ - environment_.now) / 2;
+}
+
+void RunningTransaction::refuse_large_request() {
+  refuse(RefusalReason::kOverloaded,
+         make_error(ErrorCode::kOverloaded,
+                    "the worker of partition {} has a backlog of large requests", primary_.id));
+}
+
 void RunningTransaction::handle_admission(bool is_admitted) {
+  if (ticket_) {
+    has_waited_ = true;  // The slots of the queue bound its steps.
+    return is_admitted ? start_attempt() : refuse_large_request();
+  }
   const PartitionId target = admission_waiter_.target;
   if (!is_admitted || environment_.now >= wake_time_) {
     return refuse(
@@ -109,7 +151,7 @@ void RunningTransaction::handle_vote(const Vote& vote) {
     retry_attempt();
   } else if (vote.kind == VoteKind::kStaleHint) {
     refuse_stale_hint(vote.failure);
-  } else if (!get_attempt().has_pending_votes()) {
+  } else if (!(vote.exceeds_budget && raise_budget()) && !get_attempt().has_pending_votes()) {
     advance_attempt();
   }
 }
@@ -127,8 +169,8 @@ void RunningTransaction::handle_lock_release() { advance_attempt(); }
 void RunningTransaction::handle_blocking_report() {
   if (get_attempt().has_pending_votes() &&
       environment_.now - get_attempt().get_send_time() >=
-          double_timeout(environment_.add_pacing_delay(environment_.settings.stall_timeout),
-                         stall_count_)) {
+          scale_stall_timeout(environment_.add_pacing_delay(environment_.settings.stall_timeout),
+                              stall_count_, request_class_)) {
     environment_.count_event("stalled_attempts_total",
                              "Attempts that released their locks because a participant stalled");
     abandon_stalled_attempt();
@@ -143,7 +185,7 @@ void RunningTransaction::handle_route_change(std::optional<Endpoint> failed_peer
     stalled_partitions_ = get_attempt().list_pending_partitions();
     retry_attempt();
   }
-  if (!failed_peer && wake_time_ != kNever && !is_waiting_for_admission()) {
+  if (!failed_peer && wake_time_ != kNever && !is_waiting_for_admission() && !ticket_) {
     wake_time_ = environment_.now;  // The new view is likely what the backoff was waiting for.
   }
 }
@@ -230,7 +272,8 @@ StepRequest RunningTransaction::build_step(PartitionId partition, StepKind kind,
           .holds_locks =
               takes_locks(kind) && (get_attempt().has_locking_steps() || parallel_step_count > 1),
           .returns_read_set = (get_fields().flags & kReturnReadSetFlag) != 0,
-          .schema_version = get_fields().schema_version};
+          .schema_version = get_fields().schema_version,
+          .budget = get_budget()};
 }
 
 std::size_t RunningTransaction::get_max_parallel_step_count() const {
@@ -349,6 +392,7 @@ void RunningTransaction::abort_attempt(const std::optional<DeciderRefusal>& refu
     get_attempt().send_aborts(refusal);
     attempt_.reset();
     has_waited_ = false;
+    ticket_.reset();
     reservation_ = {};
   }
 }

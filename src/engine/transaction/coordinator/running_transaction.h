@@ -6,6 +6,7 @@
 #include "engine/transaction/coordinator/handoff_registry.h"
 #include "engine/transaction/coordinator/transaction_request.h"
 #include "engine/transaction/outcome_service.h"
+#include "engine/transaction/request_class.h"
 
 namespace tessdb {
 
@@ -30,10 +31,12 @@ class RunningTransaction {
   // Adds a send of this transaction. Returns false if there are too many.
   bool add_requester(const Requester& requester);
   void extend_deadline(std::uint32_t timeout_milliseconds);
+  // Precedes the first attempt.
+  void set_request_class(RequestClass request_class) { request_class_ = request_class; }
 
   // Starts the first attempt, and handles the expiry of get_wake_time.
   void handle_timer();
-  // Ends the wait for admission, by starting an attempt or by a refusal.
+  // Ends the wait for admission or in a LargeRequestQueue, by starting an attempt or by a refusal.
   void handle_admission(bool is_admitted);
   // The next four functions require is_running for the attempt concerned.
   void handle_vote(const Vote& vote);
@@ -72,6 +75,14 @@ class RunningTransaction {
   // Called whenever no vote is pending, and after a lock release. Returns false if the attempt has
   // ended or waits for a lock.
   virtual bool run_stage() = 0;
+
+  // Ends the attempt, which has exceeded its budget, so that the next one has a larger one. Returns
+  // false, without a change, if there is none.
+  virtual bool raise_budget();
+  [[nodiscard]] RequestClass get_request_class() const { return request_class_; }
+  [[nodiscard]] WorkAmount get_budget() const {
+    return compute_budget(request_class_, request_.get_payload().size());
+  }
 
   // Returns false if the ID may not execute, or if the attempt must wait for a catalog change.
   bool admit_at_home();
@@ -129,6 +140,8 @@ class RunningTransaction {
 
   void start_attempt();
   bool wait_unless_admitted(PartitionId partition);
+  void wait_in_large_request_queue(bool is_retry);
+  void refuse_large_request();
   // Runs stages until the attempt waits or ends.
   void advance_attempt();
   bool run_phase();
@@ -166,6 +179,9 @@ class RunningTransaction {
   AdmissionWaiter admission_waiter_;
   bool has_waited_ = false;               // Before this attempt, which therefore waits no more.
   AdmissionControl::Permit reservation_;  // Until that attempt reaches the waiter's target.
+
+  RequestClass request_class_ = RequestClass::kSmall;
+  std::unique_ptr<LargeRequestQueue::Ticket> ticket_;  // From kMedium on, for each attempt.
 };
 
 }  // namespace tessdb

@@ -22,20 +22,23 @@ WaitResult LockWaiters::add_waiter(std::uint64_t key_hash, LockWaiter waiter) {
     return WaitResult::kQueueFull;
   }
   queue.push_back(attempt);
-  if (!waiter.ranges.empty()) {
+  QueuedWaiter& queued =
+      waiters_.emplace(attempt, QueuedWaiter{key_hash, std::move(waiter)}).first->second;
+  if (!queued.waiter.ranges.empty()) {
+    queued.ranges = RangeSet(queued.waiter.ranges);
     range_attempts_.insert(attempt);
   }
-  waiters_.emplace(attempt, QueuedWaiter{key_hash, std::move(waiter)});
   return WaitResult::kWaiting;
 }
 
-std::vector<const LockWaiter*> LockWaiters::list_range_waiters() {
+std::vector<RangeWaiter> LockWaiters::list_range_waiters() {
   std::erase_if(range_attempts_,
                 [&](const AttemptId& attempt) { return !waiters_.contains(attempt); });
-  std::vector<const LockWaiter*> range_waiters;
+  std::vector<RangeWaiter> range_waiters;
   range_waiters.reserve(range_attempts_.size());
   for (const AttemptId& attempt : range_attempts_) {
-    range_waiters.push_back(&waiters_.at(attempt).waiter);
+    const QueuedWaiter& queued = waiters_.at(attempt);
+    range_waiters.push_back({queued.waiter.age, &queued.ranges});
   }
   return range_waiters;
 }

@@ -23,6 +23,11 @@ struct LockWaiter {
   std::string ranges{};  // Encoded RowReads of the ranges that it reads in this partition.
 };
 
+struct RangeWaiter {
+  TransactionAge age;
+  const RangeSet* ranges = nullptr;
+};
+
 enum class WaitResult : std::uint8_t { kWaiting, kMustDie, kQueueFull };
 
 // The attempts that wait for locks at one primary. Each key has two bounded FIFO queues. When the
@@ -47,7 +52,7 @@ class LockWaiters {
   }
 
   // Returns the waiters that have ranges, valid until the next change.
-  std::vector<const LockWaiter*> list_range_waiters();
+  std::vector<RangeWaiter> list_range_waiters();
   [[nodiscard]] bool may_have_range_waiters() const { return !range_attempts_.empty(); }
 
   [[nodiscard]] bool is_waiting(const AttemptId& attempt) const {
@@ -66,6 +71,7 @@ class LockWaiters {
   struct QueuedWaiter {
     std::uint64_t key_hash = 0;
     LockWaiter waiter;
+    RangeSet ranges{};  // Of `waiter`.
   };
 
   struct KeyQueues {

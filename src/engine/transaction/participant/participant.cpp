@@ -37,7 +37,7 @@ std::optional<Lock> find_blocked_lock(const PrimaryPartition& primary,
   RangeConflictFinder finder(primary.state, record.id.attempt);
   visit_encoded<RowRead>(record.ranges, [&](const RowRead& read) { finder.check_read(read); });
   finder.check_writes({}, record.open_writes);
-  const std::optional<std::uint64_t> blocked_key = finder.get_blocked_key();
+  const std::optional<std::uint64_t> blocked_key = finder.find_blocked_key();
   return blocked_key ? std::optional(Lock{*blocked_key}) : std::nullopt;
 }
 
@@ -46,7 +46,7 @@ void decline_step(WorkerEnvironment& environment, const StepRequest& step, VoteK
 }
 
 void Participant::handle_step(const StepRequest& step) {
-  LocalWork work{primary_.id, nullptr, step.read_set, {}, {}, step.accesses};
+  LocalWork work{primary_.id, nullptr, step.read_set, {}, {}, step.accesses, step.budget};
   primary_.environment.evaluator.clear_output();
   if (primary_.state.get_prepare_table().find_prepare(step.id) != nullptr) {
     primary_.environment.count_event("duplicate_prepares_total",
@@ -60,7 +60,7 @@ void Participant::handle_step(const StepRequest& step) {
     primary_.replies.queue_message(step.coordinator, Vote{step.id, step.kind});
   } else if (must_wait_for_catalog(step)) {
     wait_for_key(step, kCatalogKey, takes_locks(step.kind));
-  } else if (!bind_step(step, work)) {
+  } else if (could_fill_reply_queue(step) || !bind_step(step, work)) {
     decline_step(primary_.environment, step);
   } else if (takes_locks(step.kind)) {
     run_prepare(step, work);
@@ -142,6 +142,14 @@ bool Participant::bind_step(const StepRequest& step, LocalWork& work) {
   return is_well_formed;
 }
 
+// The large requests of several workers can all have their rows in this partition.
+bool Participant::could_fill_reply_queue(const StepRequest& step) const {
+  constexpr std::size_t kMaxSmallVoteSize = kMiB;
+  return step.budget.byte_count > kMaxSmallVoteSize && step.kind != StepKind::kValidate &&
+         primary_.replies.get_queued_bytes() >
+             primary_.environment.settings.pending_reply_bytes / 4;
+}
+
 bool Participant::must_wait_for_catalog(const StepRequest& step) const {
   const PrepareTable& prepares = primary_.state.get_prepare_table();
   // New prepares queue behind a waiting catalog change, which would otherwise starve.
@@ -198,7 +206,7 @@ void Participant::run_prepare(const StepRequest& step, const LocalWork& work) {
     }
     RangeConflictFinder finder(primary_.state, step.id.attempt);
     finder.check_writes(record.effects.write_set);
-    if (const std::optional<std::uint64_t> blocked_key = finder.get_blocked_key()) {
+    if (const std::optional<std::uint64_t> blocked_key = finder.find_blocked_key()) {
       return wait_for_key(step, *blocked_key, false);
     }
     if (finder.overtakes_waiter(record, primary_.waiters)) {
@@ -215,6 +223,8 @@ Vote Participant::build_vote(const StepRequest& step) {
             evaluator.has_stale_hint() ? VoteKind::kStaleHint : VoteKind::kEvaluated,
             primary_.state.get_epoch()};
   vote.failure = evaluator.get_failure();
+  vote.exceeds_budget = evaluator.exceeds_budget();
+  vote.used_work = evaluator.get_output().used_work;
   if (step.kind == StepKind::kValidate) {
     return vote;
   }

@@ -27,6 +27,7 @@ class Participant {
  private:
   // Returns false if this partition cannot run `step` now, or cannot decode it.
   bool bind_step(const StepRequest& step, LocalWork& work);
+  [[nodiscard]] bool could_fill_reply_queue(const StepRequest& step) const;
   [[nodiscard]] bool must_wait_for_catalog(const StepRequest& step) const;
   void run_read(const StepRequest& step, const LocalWork& work);
   void run_prepare(const StepRequest& step, const LocalWork& work);

@@ -20,8 +20,8 @@ class RangeConflictFinder {
 
   // Compares `read`, if it is a range, with the prepared writes.
   void check_read(const RowRead& read) {
-    if (read.is_range) [[unlikely]] {
-      check_range(read);
+    if (read.is_range && !prepares_.empty()) [[unlikely]] {
+      add_range(read);
     }
   }
   // Compares writes with the prepared ranges. `open_writes` are encoded OpenWrites.
@@ -38,19 +38,27 @@ class RangeConflictFinder {
   }
 
   // Returns the key to wait for.
-  [[nodiscard]] std::optional<std::uint64_t> get_blocked_key() const { return blocked_key_; }
+  [[nodiscard]] std::optional<std::uint64_t> find_blocked_key() {
+    if (!ranges_.empty()) [[unlikely]] {
+      check_prepared_writes();
+    }
+    return blocked_key_;
+  }
 
  private:
+  // Beyond this much work, a transaction waits regardless.
+  static constexpr std::int64_t kMaxStepCount = 1 << 18;
+
   bool overtakes_range_waiter(const PrepareRecord& record, LockWaiters& waiters);
-  void check_range(const RowRead& read);
+  void add_range(const RowRead& read);
+  void check_prepared_writes();
   void check_prepared_ranges(ByteView write_set, ByteView open_writes);
-  [[nodiscard]] bool is_range_changed(const RowRead& read, ByteView write_set,
-                                      ByteView open_writes);
 
   const RowStore& store_;
   const PrepareTable& prepares_;
   AttemptId attempt_;
-  std::size_t compared_bytes_ = 0;
+  Buffer ranges_;  // Encoded RowReads.
+  std::int64_t step_budget_ = kMaxStepCount;
   std::optional<std::uint64_t> blocked_key_;
 };
 

@@ -66,25 +66,35 @@ void WorkEvaluator::evaluate(const PartitionState& state, const LocalWork& work)
     return;
   }
   if (failure_.is_set()) {
-    failure_ = Failure();
+    clear_output();
   }
   if (!work.accesses.empty()) {
     record_status(executor_.fetch_rows(state.get_store(), work.accesses, partition_version_,
-                                       get_memory_limit(state)));
+                                       get_memory_limit(state), work.budget));
     return;
   }
-  work.visit_validated_reads([&](const RowRead& read) {
-    if (!failure_.is_set() && state.get_store().get_current_version(read) != read.version) {
-      failure_.status = make_read_set_conflict();
-    }
-  });
+  if (!work.read_set.empty()) {
+    validate_read_set(state.get_store(), work);
+  }
   if (work.program == nullptr || failure_.is_set()) {
     executor_.reset();
     return;
   }
-  record_status(
-      executor_.execute(state.get_store(), *work.program,
-                        {work.partition, work.imported_results, get_memory_limit(state)}));
+  record_status(executor_.execute(
+      state.get_store(), *work.program,
+      {work.partition, work.imported_results, get_memory_limit(state), work.budget}));
+}
+
+void WorkEvaluator::validate_read_set(const RowStore& store, const LocalWork& work) {
+  std::int64_t row_budget = work.budget.row_count;
+  work.visit_validated_reads([&](const RowRead& read) {
+    if (!failure_.is_set() &&
+        (store.get_current_version(read, row_budget) != read.version || row_budget < 0)) {
+      failure_.status = row_budget < 0 ? make_total_row_error() : make_read_set_conflict();
+    }
+  });
+  read_set_exceeds_budget_ = row_budget < 0;
+  total_work_.row_count += work.budget.row_count - row_budget;
 }
 
 std::optional<std::uint64_t> WorkEvaluator::evaluate_unless_blocked(const PartitionState& state,
@@ -103,14 +113,14 @@ std::optional<std::uint64_t> WorkEvaluator::evaluate_unless_blocked(const Partit
     }
   }
   evaluate(state, work);
-  if (prepares.empty()) {
+  if (prepares.empty() || (failure_.is_set() && exceeds_budget())) {
     return std::nullopt;
   }
   RangeConflictFinder range_finder(state);
   if (is_write) {
     work.visit_validated_reads([&](const RowRead& read) { range_finder.check_read(read); });
     range_finder.check_writes(get_output().write_set.get_view());
-    return range_finder.get_blocked_key();
+    return range_finder.find_blocked_key();
   }
   PendingWriteFinder finder(prepares);
   const auto check_read = [&](const RowRead& read) {
@@ -119,17 +129,22 @@ std::optional<std::uint64_t> WorkEvaluator::evaluate_unless_blocked(const Partit
   };
   work.visit_validated_reads(check_read);
   std::ranges::for_each(get_output().reads, check_read);
-  return finder.get_changed_key() ? finder.get_changed_key() : range_finder.get_blocked_key();
+  return finder.get_changed_key() ? finder.get_changed_key() : range_finder.find_blocked_key();
 }
 
 std::optional<Lock> WorkEvaluator::evaluate_dependent(const PartitionState& state,
                                                       const Topology& topology,
                                                       const LocalWork& work, bool is_write) {
-  failure_ = Failure();
+  if (failure_.is_set()) {
+    clear_output();
+  }
   const RowLocator::Inputs rows{&state.get_store(), &topology, work.partition,
                                 make_row_version(state.get_last_position()), work.imported_results};
-  record_status(
-      executor_.execute_dependent(work.program, {rows, work.read_set, get_memory_limit(state)}));
+  record_status(executor_.execute_dependent(
+      work.program, {rows, work.read_set, get_memory_limit(state), work.budget}));
+  if (exceeds_budget()) [[unlikely]] {
+    return std::nullopt;
+  }
   const PrepareTable& prepares = state.get_prepare_table();
   PendingWriteFinder finder(prepares);
   RangeConflictFinder range_finder(state);
@@ -147,7 +162,7 @@ std::optional<Lock> WorkEvaluator::evaluate_dependent(const PartitionState& stat
     range_finder.check_read(access.read);
   }
   range_finder.check_writes(is_write ? get_output().write_set.get_view() : ByteView());
-  const std::optional<std::uint64_t> blocked_key = range_finder.get_blocked_key();
+  const std::optional<std::uint64_t> blocked_key = range_finder.find_blocked_key();
   return blocked_key ? std::optional(Lock{*blocked_key}) : std::nullopt;
 }
 
@@ -191,7 +206,15 @@ void WorkEvaluator::describe_footprint(const LocalWork& work, bool allows_exclus
 
 void WorkEvaluator::clear_output() {
   failure_ = Failure();
+  read_set_exceeds_budget_ = false;
   executor_.reset();
+}
+
+void WorkEvaluator::release_memory() {
+  executor_.release_memory();
+  ranges_ = {};
+  open_writes_ = {};
+  clear_output();
 }
 
 std::uint64_t WorkEvaluator::compute_fingerprint(Term term) const {
@@ -222,6 +245,7 @@ std::uint64_t WorkEvaluator::get_memory_limit(const PartitionState& state) {
 }
 
 void WorkEvaluator::record_status(Status status) {
+  total_work_ += get_output().used_work;
   if (!status.is_ok()) [[unlikely]] {
     failure_ = {std::move(status), get_output().failed_operation.value_or(kNoOperationIndex)};
   }

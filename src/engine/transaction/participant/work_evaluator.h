@@ -45,6 +45,7 @@ struct LocalWork {
   ByteView imported_results;                   // For a dependent transaction: encoded FetchedRows.
   std::span<const IndexChange> index_changes;  // Of this partition; excludes the other work.
   ByteView accesses;                           // Likewise: encoded RowAccesses to fetch.
+  WorkAmount budget = kMaxBudget;
 };
 
 // Returns true if a prepare of an attempt other than `attempt` holds a lock that excludes `lock`.
@@ -69,6 +70,8 @@ class WorkEvaluator {
   std::optional<Lock> evaluate_dependent(const PartitionState& state, const Topology& topology,
                                          const LocalWork& work, bool is_write);
   void clear_output();
+  // Also frees the buffers, which a large request has grown.
+  void release_memory();
   // Both return encoded RowReads, valid until the next call of either or of describe_footprint: the
   // ranges of `work`, and those that the last evaluate_dependent has read in `partition`.
   ByteView list_ranges(const LocalWork& work);
@@ -80,6 +83,13 @@ class WorkEvaluator {
   [[nodiscard]] bool has_stale_hint() const {
     return failure_.is_set() && get_output().has_stale_hint;
   }
+  // As in ExecutionOutput, but including the validation of the read set.
+  [[nodiscard]] bool exceeds_budget() const {
+    return read_set_exceeds_budget_ || get_output().exceeds_budget;
+  }
+  // Returns the sum of the evaluations since reset_total_work.
+  [[nodiscard]] const WorkAmount& get_total_work() const { return total_work_; }
+  void reset_total_work() { total_work_ = {}; }
   [[nodiscard]] const ExecutionOutput& get_output() const { return executor_.get_output(); }
 
   // Returns a value that differs between two evaluations in `term` if a row that they read was
@@ -93,10 +103,13 @@ class WorkEvaluator {
  private:
   static std::uint64_t get_memory_limit(const PartitionState& state);
   void add_range(const RowRead& read);
+  void validate_read_set(const RowStore& store, const LocalWork& work);
   void record_status(Status status);
 
   Executor executor_;
   Failure failure_;
+  bool read_set_exceeds_budget_ = false;
+  WorkAmount total_work_;
   Buffer ranges_;
   Buffer open_writes_;
   RowVersion partition_version_ = 0;  // At the last evaluation.

@@ -1,0 +1,184 @@
+#include <gmock/gmock.h>
+
+#include "engine/transaction/large_request_queue.h"
+#include "engine/transaction/test_client.h"
+
+namespace tessdb::transaction_testing {
+namespace {
+
+struct LargeRequestTest : ::testing::Test, AccountCluster {
+  static constexpr std::size_t kDataSize = 200 * kKiB;
+
+  LargeRequestTest() {
+    const TableSchema schema{.name = "file",
+                             .columns = {{"owner"}, {"number"}, {"data", ValueType::kText}},
+                             .primary_key = {"owner", "number"},
+                             .partition_key = {"owner"},
+                             .indexes = {{"by_number", {"number"}}}};
+    EXPECT_EQ(find_code(send_schema_change(CreateTable{schema})), ErrorCode::kOk);
+  }
+
+  void TearDown() override {
+    run_for(600ms);
+    EXPECT_EQ(count_prepares(), 0);
+  }
+
+  void insert_files(std::int64_t owner, int file_count) {
+    Program program;
+    for (int number = 0; number < file_count; ++number) {
+      program.insert("file", {owner, number}).set("data", parameter(0));
+    }
+    ASSERT_EQ(find_code(send_request(build_request(program, {std::string(kDataSize, 'd')}))),
+              ErrorCode::kOk);
+  }
+  static Program add_file_read(Program program, KeySelector key) {
+    program.read("file", std::move(key)).returning_columns({"data"});
+    return program;
+  }
+  std::size_t count_returned_files(RequestId request) {
+    run_for(100ms);
+    EXPECT_EQ(to_string(get_answer(request).status), "ok");
+    return get_answer(request).results.bytes.size() / kDataSize;
+  }
+};
+
+TEST_F(LargeRequestTest, OneRunsAtATimeAndSmallRequestsOvertakeTheOthers) {
+  insert_files(ids[1], 20);
+  should_hold = [](const SentFrame& frame) {
+    return frame.type == Vote::kType && frame.payload.size() > 19 * kDataSize;
+  };
+  std::array<RequestId, 3> requests{};
+  for (RequestId& request : requests) {
+    Program program;
+    program.read("account", {ids[0]}).set_as_home();
+    request = send_program(add_file_read(program, by_prefix({ids[1]})));
+  }
+  EXPECT_EQ(held_frames.size(), 1);
+  EXPECT_EQ(find_code(send_program(make_transfer(ids[0], ids[1], 1))), ErrorCode::kOk);
+  release_held_frames();
+  for (const RequestId request : requests) {
+    EXPECT_EQ(count_returned_files(request), 20);
+  }
+}
+
+TEST_F(LargeRequestTest, WriteCommitsOnceAfterItsDeciderExceededTheBudget) {
+  insert_files(ids[2], 20);
+  Program program;
+  const auto debit = program.update("account", {ids[0]}).set("balance", column("balance") - 1);
+  const Expression owner = debit.get_column("balance") - 99 + ids[2];
+  program.update("account", {owner}).set("balance", column("balance") + 1);
+  EXPECT_EQ(count_returned_files(send_program(add_file_read(program, by_prefix({owner})))), 20);
+  EXPECT_EQ(sum_counter("handoffs_total"), 1);
+  EXPECT_THAT(read_balances(), ::testing::ElementsAre(99, 100, 101, 100));
+}
+
+TEST_F(LargeRequestTest, ReadTakesLocksAfterOneFailedValidation) {
+  insert_files(ids[1], 20);
+  hold_messages<StepRequest>();
+  Program program;
+  program.read("account", {ids[0]}).set_as_home();
+  const RequestId request = send_program(add_file_read(program, by_index("by_number")));
+  Program update;
+  update.update("file", {ids[1], 0}).set("data", column("data"));
+  for (int round = 0; round < 100 && !find_code(request); ++round, run_for(1ms)) {
+    send_program(update);
+    for (SentFrame& frame : std::exchange(held_frames, {})) {
+      deliver_frame(std::move(frame));
+    }
+  }
+  EXPECT_EQ(count_returned_files(request), 20);
+  EXPECT_EQ(sum_counter("failed_read_validations_total"), 1);
+}
+
+TEST_F(LargeRequestTest, PartitionMayReturnMoreThanItsShare) {
+  insert_files(ids[1], 60);
+  insert_files(ids[2], 25);
+  Program program;
+  const Expression offset = program.read("account", {ids[0]}).set_as_home().get_column("balance");
+  EXPECT_EQ(count_returned_files(send_program(add_file_read(program, by_index("by_number")))), 85);
+  for (const std::int64_t owner : {ids[1], ids[2]}) {
+    program = add_file_read(program, by_prefix({offset - 100 + owner}));
+  }
+  EXPECT_EQ(count_returned_files(send_program(program)), 85);
+}
+
+TEST_F(LargeRequestTest, AllPartitionsTogetherSendAtMostTheBudget) {
+  for (const std::int64_t owner : ids) {
+    insert_files(owner, 80);
+  }
+  std::size_t vote_bytes = 0;
+  should_hold = [&](const SentFrame& frame) {
+    vote_bytes += frame.type == Vote::kType ? frame.payload.size() : 0;
+    return false;
+  };
+  EXPECT_EQ(find_code(send_program(add_file_read({}, by_index("by_number")))),
+            ErrorCode::kLimitExceeded);
+  EXPECT_LT(vote_bytes, 2 * kMaxResultsSize);
+  should_hold = nullptr;
+}
+
+TEST_F(LargeRequestTest, VotesLeaveCapacityForSmallReplies) {
+  insert_files(ids[1], 80);
+  stalled_partitions.insert({1});
+  std::vector<RequestId> requests;
+  for (const int home : {0, 2, 3}) {
+    requests.push_back(send_program(add_file_read(make_debit(ids[home], 1), by_prefix({ids[1]}))));
+  }
+  run_for(20ms);
+  const RequestId insertion = send_program(make_insert(allocate_key({1}), 1));
+  stalled_partitions.clear();
+  for (const RequestId request : requests) {
+    EXPECT_EQ(count_returned_files(request), 80);
+  }
+  EXPECT_EQ(find_code(insertion), ErrorCode::kOk);
+}
+
+TEST_F(LargeRequestTest, RangesOfAReadSetCountTowardTheBudget) {
+  constexpr std::size_t kFileCount = 2000;
+  Program insertion, read;
+  for (std::size_t number = 0; number < kFileCount; ++number) {
+    insertion.insert("file", {ids[1], number});
+  }
+  send_program(insertion);
+  read.read("file", by_index("by_number"));
+  TestRequest first_read = build_request(read);
+  first_read.fields.flags = kReturnReadSetFlag;
+  const std::string read_set(get_answer(send_request(first_read)).read_set);
+  for (const Program& program : {read, make_debit(ids[0], 1)}) {
+    for (const std::size_t row_count : {kMaxTotalRowCount / 4, 2 * kMaxTotalRowCount}) {
+      TestRequest request = build_request(program);
+      for (std::size_t count = 0; count < row_count / kFileCount; ++count) {
+        request.read_set += read_set;
+      }
+      EXPECT_EQ(find_code(send_request(request)),
+                row_count < kMaxTotalRowCount ? ErrorCode::kOk : ErrorCode::kLimitExceeded);
+    }
+  }
+}
+
+TEST_F(LargeRequestTest, ClientsTakeTurnsAndAttemptsPauseForOtherTraffic) {
+  TestNode& node = get_primary({0});
+  const ClusterConfig config;
+  const ActorContext context{config, node.endpoint, {}, 0, node, node.metrics, node};
+  LargeRequestQueue queue(context, 1);
+  std::vector<std::unique_ptr<LargeRequestQueue::Ticket>> tickets;
+  for (const Lane connection : {1, 1, 1, 2}) {
+    tickets.push_back(queue.add_request({{0}, tickets.size(), {kClientNodeId, connection}}, false));
+  }
+  std::vector<std::uint64_t> numbers;
+  const auto poll_queue = [&](Duration time, Duration traffic_time) {
+    queue.poll(TimePoint(time), TimePoint(traffic_time), [&](LargeRequestQueue::Request request) {
+      tickets[numbers.emplace_back(request.transaction_number)].reset();
+    });
+    return numbers.size();
+  };
+  EXPECT_EQ(poll_queue(0ms, 0ms), 1);
+  EXPECT_EQ(poll_queue(100ms, 100ms), 1);
+  EXPECT_EQ(poll_queue(199ms, 199ms), 1);
+  EXPECT_EQ(poll_queue(200ms, 200ms), 2);
+  EXPECT_EQ(poll_queue(300ms, 200ms), 3);
+  EXPECT_THAT(numbers, ::testing::ElementsAre(0, 3, 1));
+}
+
+}  // namespace
+}  // namespace tessdb::transaction_testing

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <array>
+
+#include "common/buffer.h"
+#include "engine/storage/work_amount.h"
+
+namespace tessdb {
+
+// The cost of a request is unknown until it runs. So it starts with a small budget, and if it
+// exceeds that, it starts again in a higher class. The last two wait in a LargeRequestQueue.
+enum class RequestClass : std::uint8_t {
+  kMinimal,  // Replaces kSmall for the rest of a batch that has taken long.
+  kSmall,
+  kMedium,
+  kLarge,  // Only the limits of tessdb/limits.h apply.
+};
+
+// A worker reads only so much input at a time, so work in proportion to `request_size` is free.
+inline WorkAmount compute_budget(RequestClass request_class, std::uint32_t request_size) {
+  static constexpr std::array<WorkAmount, 4> kBudgets = {{{4 << 10, 64, 8 * kKiB},
+                                                          {128 << 10, 4 << 10, 512 * kKiB},
+                                                          {2 << 20, 32 << 10, 3 * kMiB},
+                                                          kMaxBudget}};
+  const WorkAmount& budget = kBudgets[static_cast<std::size_t>(request_class)];
+  return {std::min(budget.step_count + 4 * request_size, kMaxBudget.step_count),
+          std::min(budget.row_count + request_size / 32, kMaxBudget.row_count),
+          std::min(budget.byte_count + 4 * request_size, kMaxBudget.byte_count)};
+}
+
+// Returns twice an equal share, because the partitions of a request rarely have equal work.
+inline WorkAmount compute_share(const WorkAmount& budget, std::size_t partition_count) {
+  return partition_count < 4 ? budget : budget / (partition_count / 2);
+}
+
+}  // namespace tessdb
