@@ -8,13 +8,19 @@ namespace {
 
 constexpr std::size_t kMaxRequesterCount = 16;
 constexpr int kMaxBackoffFactor = 64;
+constexpr std::uint32_t kMaxTimeoutDoublings = 5;
+
+Duration double_timeout(Duration base, std::uint32_t count) {
+  return base * (1U << std::min(count, kMaxTimeoutDoublings));
+}
 
 // The votes of a larger request take longer without any stall.
 Duration scale_stall_timeout(Duration base, std::uint32_t stall_count, RequestClass request_class) {
-  const bool is_large = request_class == RequestClass::kLarge;
-  const std::uint32_t min_exponent = is_large ? 5 : request_class == RequestClass::kMedium ? 2 : 0;
-  const std::uint32_t max_exponent = is_large ? 7 : 5;
-  return base * (1U << std::min(min_exponent + stall_count, max_exponent));
+  constexpr int kMediumFactor = 4;
+  constexpr std::uint32_t kLargeDoublings = 3;
+  return double_timeout(
+      request_class >= RequestClass::kMedium ? kMediumFactor * base : base,
+      stall_count + (request_class == RequestClass::kLarge ? kLargeDoublings : 0));
 }
 
 }  // namespace
