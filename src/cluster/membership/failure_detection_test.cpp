@@ -112,14 +112,14 @@ class PeerTableTest : public testing::Test {
 };
 
 TEST_F(PeerTableTest, OnlyAReplyAfterTheViewProvesARestart) {
-  peers_.record_reply(other_process_, kStart - 1ms);
+  peers_.record_reply(other_process_, kStart - 1ms, kStart - 1ms);
   EXPECT_FALSE(peers_.collect_facts(kStart).has_lost_memory(peer_));
-  peers_.record_reply(other_process_, kStart + 1ms);
+  peers_.record_reply(other_process_, kStart + 1ms, kStart + 1ms);
   EXPECT_TRUE(peers_.collect_facts(kStart).has_lost_memory(peer_));
 }
 
 TEST_F(PeerTableTest, SecondProcessCannotDisplaceALiveNode) {
-  peers_.record_reply(peer_, kStart);
+  peers_.record_reply(peer_, kStart, kStart);
   Heartbeat heartbeat{.sequence = 1, .report = {.is_draining = true}};
   peers_.record_report(other_process_, heartbeat, kStart);
   EXPECT_EQ(peers_.get_peer(peer_.node).incarnation, peer_.incarnation);
@@ -129,8 +129,8 @@ TEST_F(PeerTableTest, SecondProcessCannotDisplaceALiveNode) {
 
 TEST_F(PeerTableTest, QuorumEvidenceDatesFromTheProbe) {
   EXPECT_EQ(peers_.get_quorum_time(kStart), TimePoint::min());
-  peers_.record_reply(facts_.get_member(0), kStart + 1s);
-  peers_.record_reply(other_process_, kStart + 2s);
+  peers_.record_reply(facts_.get_member(0), kStart + 1s, kStart + 1s);
+  peers_.record_reply(other_process_, kStart + 2s, kStart + 2s);
   EXPECT_EQ(peers_.get_quorum_time(kStart + 9s), kStart + 1s);
 }
 

@@ -151,10 +151,12 @@ TimePoint PeerTable::get_quorum_time(TimePoint now) const {
                                                  : TimePoint::min();
   };
   TimePoint time = get_quorum_value(*view_, get_answer_time);
-  // With the arbitrator, both sides of a split between groups can have a quorum and can commit.
+  // While the arbitrator witnesses, both sides of a split between groups can have a quorum.
   for (const GroupView& group : view_->groups) {
-    if (group.is_witnessed_by_arbitrator() && is_quorum_group(group) && !group.is_offline()) {
-      time = std::min(time, get_answer_time(std::ranges::max(group.live, {}, get_answer_time)));
+    if (is_quorum_group(group) && !group.is_offline()) {
+      std::vector<Member> data_nodes = group.get_ack_set();
+      std::erase(data_nodes, view_->arbitrator);
+      time = std::min(time, get_answer_time(std::ranges::max(data_nodes, {}, get_answer_time)));
     }
   }
   return time;

@@ -57,7 +57,7 @@ class PeerTable {
   // The remaining functions require a view.
   [[nodiscard]] std::vector<Suspicion> list_suspicions() const;
   // Returns the latest time after which a quorum of verified voters has answered probes, and so
-  // has a live node of each online group for which the arbitrator witnesses.
+  // has a data node of the ack set of each online group.
   [[nodiscard]] TimePoint get_quorum_time(TimePoint now) const;
   // Includes the processes that answered a probe sent at or after `since`. The result is valid
   // until the table changes.

@@ -133,6 +133,13 @@ class ViewPlanner {
                              [&](Member member) { return is_lost(member) || is_worse(member); })) {
       return;
     }
+    const auto has_ended = [&](Member member) {
+      return get_health(member).fault == Fault::kStopped;
+    };
+    if (!group.is_promoting && !can_have_safe_witnesses(draft_, group_id) &&
+        !group.is_witnessed_by_arbitrator() && !std::ranges::all_of(group.live, has_ended)) {
+      return;
+    }
     for (const Member member : std::vector(group.live)) {
       remove_live_node(group_id, member,
                        is_worse(member) ? "it lacks records" : to_string(get_health(member).fault));

@@ -80,9 +80,9 @@ class WitnessPlanner {
   }
 
   // Returns true if an absent replica may run, and may be able to take over from the witnesses.
-  [[nodiscard]] bool has_promotable_replica() const {
-    return std::ranges::any_of(list_group_voters(next_, group_), [&](Member voter) {
-      return !contains_member(group_.live, voter) &&
+  [[nodiscard]] bool has_promotable_replica(const GroupView& group) const {
+    return std::ranges::any_of(list_group_voters(next_, group), [&](Member voter) {
+      return !contains_member(group.live, voter) &&
              facts_.find_log_state(voter) != LogState::kUnusable;
     });
   }
@@ -125,7 +125,7 @@ class WitnessPlanner {
       return connected;
     }
     // Commits wait for faulty witnesses as long as an absent replica may need their log.
-    const bool must_wait = !is_resigning && has_promotable_replica();
+    const bool must_wait = !is_resigning && has_promotable_replica(group_);
     if (remaining.empty() && must_wait && group_.is_witnessed_by_arbitrator()) {
       return {next_.arbitrator};
     }
@@ -152,7 +152,7 @@ class WitnessPlanner {
              has_suspicion(*facts_.find_report(replica), kArbitratorId, Fault::kUnreachable);
     };
     return can_arbitrator_witness(draft_) &&
-                   (has_promotable_replica() || std::ranges::none_of(group_.live, lacks_link))
+                   (has_promotable_replica(group_) || std::ranges::none_of(group_.live, lacks_link))
                ? Members{next_.arbitrator}
                : Members{};
   }
@@ -208,15 +208,16 @@ class WitnessPlanner {
     });
   }
 
-  // Prefers a whole group, another failure domain, nodes that already hold the log, no move, a low
-  // load, more nodes, and then the next group in order.
+  // Prefers a whole group, all running nodes of a group, another failure domain, nodes that already
+  // hold the log, no move, a low load, more nodes, and then the next group in order.
   [[nodiscard]] std::vector<Member> find_best_witnesses(bool (ViewDraft::*is_eligible)(Member)
                                                             const) const {
     const std::vector<Member> holders =
         group_.witnesses.empty() ? group_.list_log_holders() : group_.witnesses;
     const auto get_rank = [&](const std::vector<Member>& members) {
+      const GroupView& group = next_.get_group(members.front().node);
       return std::tuple(
-          are_safe(members),
+          are_safe(members), members == group.live && !has_promotable_replica(group),
           std::ranges::any_of(members,
                               [&](Member member) { return is_in_other_failure_domain(member); }),
           std::ranges::find_first_of(members, holders) != members.end(),

@@ -149,6 +149,21 @@ TEST_P(FailoverTest, SplitBetweenLastReplicasRefusesOnBothSides) {
   EXPECT_TRUE(cluster.wait_until_serving({1, 3}, 1s));
 }
 
+TEST_P(FailoverTest, SideWithoutAGroupRefusesWhileTheArbitratorWitnesses) {
+  TestCluster cluster(3, 2, GetParam());
+  cluster.form_cluster();
+  cluster.partition_nodes({1, 3, 5}, {2, 4, 6});
+  cluster.run_for(500ms);
+  cluster.get_network().heal_partitions();
+  cluster.partition_nodes({1, 2, 5}, {3, 4, 6});
+  cluster.run_for(2s);
+  EXPECT_FALSE(cluster.wait_until(
+      [&] {
+        return !cluster.list_serving({1, 2, 5}).empty() && !cluster.list_serving({3, 4, 6}).empty();
+      },
+      3s));
+}
+
 TEST_P(FailoverTest, LastOnlineGroupSurvivesASplitAndOnlyOneSideServes) {
   TestCluster cluster(2, 2, GetParam());
   cluster.form_cluster();
