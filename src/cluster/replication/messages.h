@@ -119,4 +119,10 @@ struct BackfillResponse {
   LogPiece piece;
 };
 
+// Has no effect. Sending it reveals a connection that the receiver has closed.
+struct LinkProbe {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 10);
+  PartitionId unused_partition;
+};
+
 }  // namespace tessdb

@@ -89,7 +89,11 @@ Status ReplicationService::check_log_memory() const {
 }
 
 void ReplicationService::install_view(View view, TimePoint now) {
+  const bool was_live = has_view() && is_live_process(context_.view, context_.get_self());
   context_.view = std::move(view);
+  if (was_live && !is_live_process(context_.view, context_.get_self())) {
+    probe_links();
+  }
   const auto count_partitions = [](const GroupView& group) { return group.primaries.size(); };
   const GroupView& own_group =
       context_.actor.self.node == kArbitratorId
@@ -105,6 +109,19 @@ void ReplicationService::install_view(View view, TimePoint now) {
   backfilling_groups_.clear();
   for (GroupId group; group.value < context_.view.topology.group_count; ++group.value) {
     add_witnesses(group);
+  }
+}
+
+// The other side of a split has closed its connections unnoticed. Each would lose the first votes
+// that this node relays after its return, and neither their sender nor their receiver would know.
+void ReplicationService::probe_links() {
+  const Topology& topology = context_.view.topology;
+  for (const GroupView& group : context_.view.groups) {
+    for (const Member member : group.live) {
+      for (std::uint32_t index = 0; index < topology.get_worker_count(member.node); ++index) {
+        context_.actor.transport.send(get_worker_endpoint(member.node, index), LinkProbe{});
+      }
+    }
   }
 }
 

@@ -43,6 +43,7 @@ class ReplicationService final : public Actor {
  private:
   [[nodiscard]] bool has_view() const { return !context_.view.groups.empty(); }
   void install_view(View view, TimePoint now);
+  void probe_links();
   void add_witnesses(GroupId group);
   void record_epochs(const EpochUpdate& update);
   void add_witnesses_to_report(WorkerReport& report) const;

@@ -10,6 +10,19 @@ bool has_ready_learner(const FrameEvent& /*event*/, const WorkerReport& report) 
   return !report.ready_learners.empty();
 }
 
+TEST_P(ScenarioTest, IsolatedNodeProbesItsLinksBeforeItIsLiveAgain) {
+  start_cluster();
+  const int& probe_count =
+      intercept_frames<LinkProbe>(FrameAction::kDeliver, match_receiver(witnesses_.back()));
+  isolate_nodes({kA});
+  wait_until_removed({kA});
+  run_for(2s);
+  EXPECT_EQ(probe_count, 0);
+  get_network().heal_partitions();
+  wait_until("the resumption", [&] { return is_live(kA); });
+  EXPECT_EQ(probe_count, 1);
+}
+
 TEST_P(ScenarioTest, Case14RestartBeforeDetection) {
   start_cluster();
   Call write = commit_write();
