@@ -13,7 +13,7 @@ constexpr std::size_t kBaselineWindowCount = 64;
 // The rate settles where at most one window in 36 exceeds the budget.
 constexpr double kRateIncreaseFactor = 1.02;
 constexpr double kMaxRateDecreaseFactor = 0.5;
-constexpr double kMinMoveRateShare = 0.25;
+constexpr double kMoveShare = 1.0 / 3;
 
 }  // namespace
 
@@ -39,9 +39,12 @@ CopyPacer::CopyPacer(const ReplicationSettings& settings, std::uint32_t worker_c
                                    worker_count) {}
 
 // A group lacks a replica until its rejoin ends, whereas a move can wait.
+double CopyPacer::get_priority_factor() {
+  return get_copy_count(CopyKind::kRejoin) > 0 ? 1 : kMoveShare;
+}
+
 double CopyPacer::get_min_bytes_per_second() {
-  const double share = get_copy_count(CopyKind::kRejoin) > 0 ? 1 : kMinMoveRateShare;
-  return std::min(share * min_rejoin_bytes_per_second_, max_bytes_per_second_);
+  return std::min(get_priority_factor() * min_rejoin_bytes_per_second_, max_bytes_per_second_);
 }
 
 void CopyPacer::record_commit_latency(Duration latency, TimePoint now) {
@@ -65,9 +68,9 @@ void CopyPacer::advance_window(TimePoint now) {
     }
     return;
   }
-  const Duration limit = find_baseline_latency() + latency_budget_;
-  const double factor = latency > limit ? std::min(1.0 * limit / latency, kMaxRateDecreaseFactor)
-                                        : kRateIncreaseFactor;
+  const auto limit = find_baseline_latency() + get_priority_factor() * latency_budget_;
+  const double factor =
+      latency > limit ? std::min(limit / latency, kMaxRateDecreaseFactor) : kRateIncreaseFactor;
   bytes_per_second_ =
       std::clamp(bytes_per_second_ * factor, get_min_bytes_per_second(), max_bytes_per_second_);
 }

@@ -39,6 +39,8 @@ class CopyPacer {
   std::uint32_t& get_copy_count(CopyKind kind) {
     return copy_counts_[static_cast<std::size_t>(kind)];
   }
+  // Returns the share of the minimum rate and of the latency budget that the copies get.
+  double get_priority_factor();
   double get_min_bytes_per_second();
   // Uses the latency of the window that has ended before `now`, if one has.
   void advance_window(TimePoint now);

@@ -50,7 +50,7 @@ TEST_F(CopyPacerTest, MovesShareTheRateAndWaitForARejoin) {
     EXPECT_EQ(rejoin.get_bytes_per_second(now_), min_rate_);
   }
   record_commits(5ms, 1s);
-  EXPECT_EQ(move.get_bytes_per_second(now_), min_rate_ / 4 / 2);
+  EXPECT_NEAR(move.get_bytes_per_second(now_), min_rate_ / 3.0 / 2, 1);
 }
 
 }  // namespace

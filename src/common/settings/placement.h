@@ -9,7 +9,7 @@ namespace tessdb {
 // The [placement] table of the configuration file.
 struct PlacementSettings {
   Duration load_interval = 1s;
-  std::uint32_t max_moves_per_group = 2;
+  std::uint32_t max_moves_per_group = 1;
 
   template <typename Visitor>
   void visit_fields(Visitor&& visit) {

@@ -42,10 +42,11 @@ struct ReplicationSettings {
           "Time without an acknowledgement after which a follower is probed");
     visit("learner_timeout", learner_timeout,
           "Time for which a replica that awaits admission may delay commits");
-    visit("copy_latency_budget", copy_latency_budget,
-          "Increase of the commit latency above which a copy slows down");
+    visit(
+        "copy_latency_budget", copy_latency_budget,
+        "Increase of the commit latency above which a rejoin slows down; a third of it for moves");
     visit("min_copy_bytes_per_second", min_copy_bytes_per_second,
-          "Lowest rate of all copies of a node in a rejoin; moves may fall to a quarter of it");
+          "Lowest rate of all copies of a node in a rejoin; moves may fall to a third of it");
     visit("max_copy_bytes_per_second", max_copy_bytes_per_second,
           "Highest rate of all copies of a node; it takes precedence over the minimum");
   }

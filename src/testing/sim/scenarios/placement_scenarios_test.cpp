@@ -143,6 +143,7 @@ TEST_P(PlacementScenarioTest, CopySurvivesTheSuspensionOfItsReceiver) {
 
 TEST_P(PlacementScenarioTest, MoveSurvivesASuspensionInItsSource) {
   options_.config.replication.max_copy_bytes_per_second = 16 * kKiB;
+  options_.config.placement.max_moves_per_group = 2;
   options_.shape.partitions_per_worker = 2;
   start_cluster();
   add_group_and_wait_for_copy();
@@ -171,6 +172,7 @@ TEST_P(PlacementScenarioTest, CancelledMovesBackOff) {
 TEST_P(PlacementScenarioTest, CopiesOfOneNodeShareOneRate) {
   constexpr std::size_t kBytesPerSecond = 16 * kKiB;
   options_.config.replication.max_copy_bytes_per_second = kBytesPerSecond;
+  options_.config.placement.max_moves_per_group = 2;
   options_.shape.partitions_per_worker = 2;
   options_.workload.key_count = 2048;
   start_cluster();
