@@ -41,15 +41,13 @@ std::vector<int> assign_control_cpus(const Topology& topology, NodeId node,
   return assign_worker_cpus(topology, node, allowed_cpus);
 }
 
-ThreadCpus pin_local_process(const ClusterConfig& config, NodeId node) {
+ThreadCpus assign_thread_cpus(const ClusterConfig& config, NodeId node) {
   if (!is_local_cluster(config)) {
     return {};
   }
   const std::vector<int> allowed_cpus = list_allowed_cpus();
-  ThreadCpus cpus{assign_worker_cpus(config.topology, node, allowed_cpus),
-                  assign_control_cpus(config.topology, node, allowed_cpus)};
-  set_allowed_cpus(cpus.workers);
-  return cpus;
+  return {assign_worker_cpus(config.topology, node, allowed_cpus),
+          assign_control_cpus(config.topology, node, allowed_cpus)};
 }
 
 std::vector<int> list_client_cpus(const ClusterConfig& config, std::vector<int> allowed_cpus) {

@@ -24,10 +24,9 @@ struct ThreadCpus {
   std::vector<int> control;
 };
 
-// If `config` puts all processes on one host, restricts the calling thread, and the threads that it
-// starts later, to the workers' CPUs. A restore on the disk threads then delays no other node.
-// Otherwise the returned lists are empty.
-ThreadCpus pin_local_process(const ClusterConfig& config, NodeId node);
+// Returns empty lists unless `config` puts all processes on one host. The other threads may use any
+// CPU, so that a disk write or a page fault does not stop a worker.
+ThreadCpus assign_thread_cpus(const ClusterConfig& config, NodeId node);
 
 // Returns those of `allowed_cpus` to which no node is pinned, or none if the nodes are not pinned.
 std::vector<int> list_client_cpus(const ClusterConfig& config, std::vector<int> allowed_cpus);
