@@ -23,6 +23,7 @@ STEP_COUNT = 8
 STEP_FACTOR = 1.12
 NORMAL_SECONDS = 3  # Before and after an overload.
 NORMAL_LATENCY_FACTOR = 2  # A median up to this multiple of the one before the overload is normal.
+MAX_DRAINED_P99_MS = 50
 
 
 def run_phases(cluster: Cluster, options: argparse.Namespace,
@@ -49,6 +50,14 @@ def compute_median_latency(intervals: list[Json]) -> float:
     return round(float(statistics.median(each["latency_ms"]["p50"] for each in intervals)), 2)
 
 
+def compute_recovery_ms(intervals: list[Json], quantile: str, max_latency_ms: float) -> int:
+    """Return the end of the last interval that has an error or a higher `quantile`."""
+    return round(INTERVAL_SECONDS * 1000) * max(
+        (index for index, interval in enumerate(intervals, start=1)
+         if interval["error_count"] or interval["latency_ms"][quantile] > max_latency_ms),
+        default=0)
+
+
 def measure_capacity(cluster: Cluster, options: argparse.Namespace) -> int:
     rates = [options.rate * STEP_FACTOR ** index for index in range(STEP_COUNT)]
     _, steps = run_phases(cluster, options, [(rate, STEP_SECONDS) for rate in rates])
@@ -67,8 +76,6 @@ def run_trial(cluster: Cluster, options: argparse.Namespace, capacity: int, fact
         cluster, options, [normal_phase, (capacity * factor, options.duration), normal_phase])
     views = [event.text for event in read_view_changes(cluster)[view_count:]]
     normal_latency = NORMAL_LATENCY_FACTOR * compute_median_latency(before)
-    slow_indexes = [index for index, interval in enumerate(after, start=1)
-                    if interval["error_count"] or interval["latency_ms"]["p50"] > normal_latency]
     overloaded_count = report["failure_counts"].get("overloaded", 0)
     figures = {
         "completed_rate": compute_rate(during),
@@ -79,7 +86,8 @@ def run_trial(cluster: Cluster, options: argparse.Namespace, capacity: int, fact
                               - report["dropped_count"]),
         "durable_lag_ms": report.get("durable_latency_ms", {}).get("max", 0),
         "suspension_count": sum("suspended node" in text for text in views),
-        "time_to_normal_ms": round(max(slow_indexes, default=0) * INTERVAL_SECONDS * 1000),
+        "time_to_normal_ms": compute_recovery_ms(after, "p50", normal_latency),
+        "time_to_drain_ms": compute_recovery_ms(after, "p99", MAX_DRAINED_P99_MS),
         "cpu_steal_percent": psutil.cpu_times_percent().steal}
     print(f"{factor} x {capacity} tx/s: {figures['completed_rate'] / capacity:.0%} completed;",
           ", ".join(f"{key} {value}" for key, value in figures.items()))

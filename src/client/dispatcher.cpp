@@ -205,8 +205,7 @@ void Dispatcher::send_request(Slot& slot) {
     return;
   }
   if (!link->window.is_open()) [[unlikely]] {
-    blocked_sends_[link].push_back({get_request_id(slot), context_.now});
-    return;
+    return block_send(slot, *link);
   }
   slot.state = State::kSent;
   ++slot.send_number;
@@ -217,6 +216,30 @@ void Dispatcher::send_request(Slot& slot) {
   slot.request->prepare_send(slot.partition);
   slot.request->append_frames(context_.transport.get_send_buffer(link->endpoint, Urgency::kPaced),
                               header, *link);
+}
+
+void Dispatcher::block_send(Slot& slot, WorkerLink& link) {
+  std::deque<BlockedSend>& queue = blocked_sends_[&link];
+  if (queue.size() >= link.window.get_size() / 2 && may_refuse_for_overload(slot) &&
+      overload_.should_refuse_arrival(link.queue_history, context_.now)) {
+    refuse_for_overload(slot);
+  } else {
+    queue.push_back({get_request_id(slot), context_.now});
+  }
+}
+
+bool Dispatcher::may_refuse_for_overload(const Slot& slot) {
+  return slot.request->target.admission < Admission::kUnlimited && !may_have_executed(slot);
+}
+
+void Dispatcher::refuse_for_overload(Slot& slot) {
+  WorkerLink& link = *slot.route.link;
+  if (link.overload_error.is_ok()) {
+    link.overload_error =
+        make_error(ErrorCode::kOverloaded, "node {} is offered more requests than it completes",
+                   link.endpoint.node);
+  }
+  fail_request(slot, link.overload_error);
 }
 
 void Dispatcher::handle_answers() {
@@ -397,15 +420,13 @@ void Dispatcher::resume_blocked_sends() {
       }
       // Sending it in the second half of its timeout would probably be wasted work.
       const Duration delay = context_.now - queue.front().start_time;
-      const bool is_refused = (slot->route.link->overload.should_refuse(delay, context_.now) &&
-                               slot->request->target.admission < Admission::kUnlimited) ||
-                              delay >= slot->deadline - context_.now;
-      if (!is_refused || may_have_executed(*slot)) {
-        send_request(*slot);
+      const bool is_late = delay >= slot->deadline - context_.now && !may_have_executed(*slot);
+      if ((overload_.should_refuse(slot->route.link->queue_history, delay, context_.now) &&
+           may_refuse_for_overload(*slot)) ||
+          is_late) {
+        refuse_for_overload(*slot);
       } else {
-        fail_request(*slot, make_error(ErrorCode::kOverloaded,
-                                       "node {} has a backlog; the request waited for {} ms",
-                                       link->endpoint.node, delay / 1ms));
+        send_request(*slot);
       }
     }
   }

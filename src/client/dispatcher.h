@@ -82,6 +82,9 @@ class Dispatcher {
   void fail_request(Slot& slot, Status status);
 
   void send_request(Slot& slot);
+  void block_send(Slot& slot, WorkerLink& link);
+  [[nodiscard]] static bool may_refuse_for_overload(const Slot& slot);
+  void refuse_for_overload(Slot& slot);
   void mark_waiting(Slot& slot);
   void handle_answers();
   void prefetch_slot(std::size_t index) const;
@@ -108,6 +111,7 @@ class Dispatcher {
   RetryQueue retries_;
   std::map<const WorkerLink*, std::deque<BlockedSend>>
       blocked_sends_;  // The keys are in one array.
+  OverloadDetector overload_;
   std::uint32_t retry_budget_;
   bool was_unavailable_ = false;
   TimePoint earliest_deadline_ = kNever;  // A lower bound.

@@ -296,6 +296,7 @@ void ProgramCall::handle_catalog_refresh() {
 }
 
 void ProgramCall::handle_hints(const Status& status) {
+  target.admission = Admission::kUnlimited;  // The limits have applied to the first lookup.
   status.is_ok() ? client_.scheduler.enqueue(*this) : abandon(status);
 }
 

@@ -23,7 +23,8 @@ struct WorkerLink {
   std::uint32_t connection_number = 0;
   std::uint32_t unanswered_count = 0;
   SendWindow window{};
-  OverloadDetector overload{};  // Of the requests that wait for `window`.
+  OverloadDetector::QueueHistory queue_history{};  // Of the requests that wait for `window`.
+  Status overload_error{};  // Formatted once, because a refusal must be cheap.
   TimePoint silence_start{};
   TimePoint probe_time = kNever;  // Of the Ping that tests a silent link.
   std::size_t queued_bytes = 0;   // At the last check.

@@ -21,6 +21,7 @@ class SendWindow {
   static constexpr Duration kTargetDelay = 50ms;
 
   [[nodiscard]] bool is_open() const { return sent_count_ - read_count_ < size_ || pings_.empty(); }
+  [[nodiscard]] std::uint32_t get_size() const { return size_; }
   [[nodiscard]] bool has_unanswered_ping() const { return !pings_.empty(); }
 
   // Returns true if the caller must send a Ping with this request.

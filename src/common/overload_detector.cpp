@@ -14,30 +14,37 @@ constexpr Duration kOverloadLinger = 500ms;  // From the last refusal to the end
 
 }  // namespace
 
-bool OverloadDetector::should_refuse(Duration delay, TimePoint now) {
-  const Duration service_gap = now - std::exchange(last_service_time_, now);
+bool OverloadDetector::should_refuse(QueueHistory& queue, Duration delay, TimePoint now) {
+  const Duration service_gap = now - std::exchange(queue.last_service_time, now);
   if (delay <= kTargetDelay) {
-    period_service_time_ = previous_period_delay_ = {};
-    period_delay_ = kTargetDelay;
-    growing_period_count_ = 0;
+    queue.period_service_time = queue.previous_period_delay = {};
+    queue.period_delay = kTargetDelay;
+    queue.growing_period_count = 0;
     return false;
   }
-  period_delay_ = std::min(period_delay_, delay);
-  period_service_time_ += std::min(service_gap, kMaxServiceGap);
-  if (period_service_time_ >= kDelayPeriod) {
-    growing_period_count_ = period_delay_ > previous_period_delay_ && delay > period_delay_
-                                ? growing_period_count_ + 1
-                                : 0;
-    previous_period_delay_ = std::exchange(period_delay_, delay);
-    period_service_time_ = {};
+  queue.period_delay = std::min(queue.period_delay, delay);
+  queue.period_service_time += std::min(service_gap, kMaxServiceGap);
+  if (queue.period_service_time >= kDelayPeriod) {
+    queue.growing_period_count =
+        queue.period_delay > queue.previous_period_delay && delay > queue.period_delay
+            ? queue.growing_period_count + 1
+            : 0;
+    queue.previous_period_delay = std::exchange(queue.period_delay, delay);
+    queue.period_service_time = {};
   }
-  if (now < overload_end_ ||
-      (growing_period_count_ >= kMinGrowingPeriodCount && delay >= kMinOverloadDelay)) {
-    overload_end_ = now + kOverloadLinger;
-    growing_period_count_ = 0;
-    return true;
+  if (queue.growing_period_count >= kMinGrowingPeriodCount && delay >= kMinOverloadDelay) {
+    overload_end_ = kNever;
+    queue.growing_period_count = 0;
   }
-  return false;
+  return should_refuse_arrival(queue, now);
+}
+
+bool OverloadDetector::should_refuse_arrival(const QueueHistory& queue, TimePoint now) {
+  if (now >= std::min(overload_end_, queue.last_service_time + kOverloadLinger)) {
+    return false;
+  }
+  overload_end_ = now + kOverloadLinger;
+  return true;
 }
 
 }  // namespace tessdb

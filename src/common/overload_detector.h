@@ -4,27 +4,35 @@
 
 namespace tessdb {
 
-// Decides which entries of one FIFO queue are refused instead of served. Not thread-safe.
+// Decides which entries of a sender's FIFO queues, one for each worker, are refused instead of
+// served. Not thread-safe.
 //
-// The backlog of a pause shrinks once the queue is served, and that of clients with a fixed number
+// The backlog of a pause shrinks once its queue is served, and that of clients with a fixed number
 // of requests is constant, so both may wait. A delay that keeps growing while the queue is served
-// is an overload. The queue then holds only kTargetDelay of arrivals, and so is empty soon after
-// the overload ends.
+// is an overload. Its bottleneck moves between the workers, so all queues then hold only
+// kTargetDelay of arrivals, and are empty soon after it ends.
 class OverloadDetector {
  public:
   static constexpr Duration kTargetDelay = 50ms;
 
-  // Call for each entry that leaves the queue, with the time for which it has waited.
-  [[nodiscard]] bool should_refuse(Duration delay, TimePoint now);
+  // The recent delays of one queue.
+  struct QueueHistory {
+    TimePoint last_service_time;
+    Duration period_service_time{};
+    // The shortest delays of the current and of the previous period.
+    Duration period_delay{};
+    Duration previous_period_delay{};
+    int growing_period_count = 0;
+  };
+
+  // Call for each entry that leaves `queue`, with the time for which it has waited.
+  [[nodiscard]] bool should_refuse(QueueHistory& queue, Duration delay, TimePoint now);
+  // Call for an arrival that would wait for about kTargetDelay or more. Refusing it at once is
+  // cheaper. A queue that is not served has paused, so its arrivals may wait.
+  [[nodiscard]] bool should_refuse_arrival(const QueueHistory& queue, TimePoint now);
 
  private:
-  TimePoint last_service_time_;
   TimePoint overload_end_ = TimePoint::min();
-  Duration period_service_time_{};
-  // The shortest delays of the current and of the previous period.
-  Duration period_delay_{};
-  Duration previous_period_delay_{};
-  int growing_period_count_ = 0;
 };
 
 }  // namespace tessdb

@@ -12,12 +12,13 @@ class OverloadDetectorTest : public testing::Test {
     int refusal_count = 0;
     for (int index = 0; index < duration / 1ms; ++index) {
       const Duration delay = first_delay + (last_delay - first_delay) * index / (duration / 1ms);
-      refusal_count += detector_.should_refuse(delay, now_ += 1ms) ? 1 : 0;
+      refusal_count += detector_.should_refuse(queue_, delay, now_ += 1ms) ? 1 : 0;
     }
     return refusal_count;
   }
 
   OverloadDetector detector_;
+  OverloadDetector::QueueHistory queue_;
   TimePoint now_{1h};
 };
 
@@ -40,7 +41,12 @@ TEST_F(OverloadDetectorTest, GrowingDelayIsCutToTheTargetUntilTheOverloadEnds) {
     EXPECT_EQ(serve_queue(100ms, 0ms, OverloadDetector::kTargetDelay), 0);
     EXPECT_EQ(serve_queue(1ms, 2 * OverloadDetector::kTargetDelay, {}), 1);
   }
+  OverloadDetector::QueueHistory other_queue;
+  EXPECT_FALSE(detector_.should_refuse_arrival(other_queue, now_));
+  EXPECT_TRUE(detector_.should_refuse(other_queue, 100ms, now_));
+  EXPECT_TRUE(detector_.should_refuse_arrival(queue_, now_));
   EXPECT_EQ(serve_queue(1s, 0ms, 0ms), 0);
+  EXPECT_FALSE(detector_.should_refuse_arrival(queue_, now_));
   EXPECT_EQ(serve_queue(1s, 1s, 0ms), 0);
 }
 

@@ -262,7 +262,9 @@ void LinkTable::schedule_paced_links() {
   for (Link* link : paced_links_) {
     link->has_paced_frames = false;
     const TimePoint flush_time = get_paced_flush_time(*link);
-    if (flush_time <= context_.now || count_queued_bytes(*link) >= kFullBatchSize) {
+    if (count_queued_bytes(*link) >= kFullBatchSize) {
+      schedule_flush(*link);
+    } else if (flush_time <= context_.now) {
       schedule_paced_flush(*link);
     } else {
       defer_flush(*link, flush_time);

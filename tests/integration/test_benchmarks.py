@@ -49,6 +49,14 @@ def test_fault_benchmark_sees_the_stall_of_a_paused_group(tmp_path):
     assert results["worst"]["pause_group"]["stall_ms"] > 200
 
 
+def test_overload_benchmark_offers_the_multiple_of_the_capacity(tmp_path):
+    last_line, results = run_benchmark("overload", tmp_path, "--capacity", 400, "--factor", 3,
+                                       "--trials", 1, "--duration", 1)
+    assert json.loads(last_line) == results["worst"]
+    report = results["trials"]["3.0"][0]["report"]
+    assert report["count"] + report["error_count"] == pytest.approx(6 * 200 + 1200, rel=0.15)
+
+
 def test_placement_benchmark_moves_the_minimum(tmp_path):
     _, results = run_benchmark("placement", tmp_path, "--resize", 6, "--steady-seconds", 1,
                                "--settle-seconds", 1)

@@ -99,6 +99,13 @@ TEST(ArrivalScheduleTest, GapsAreExponentialAndIndependent) {
   EXPECT_NEAR(long_pair_count / times.size(), std::exp(-2), 0.005);
 }
 
+TEST(ArrivalScheduleTest, RateChangesAtTheGivenTimes) {
+  ArrivalSchedule schedule(TimePoint(), 1e4, 7, {{1s, 4e4}, {2s, 2e4}});
+  EXPECT_NEAR(take_all_arrivals(schedule, TimePoint(1s)).size(), 1e4, 500);
+  EXPECT_NEAR(take_all_arrivals(schedule, TimePoint(2s)).size(), 4e4, 1000);
+  EXPECT_NEAR(take_all_arrivals(schedule, TimePoint(3s)).size(), 2e4, 700);
+}
+
 TEST(ArrivalScheduleTest, ConcurrentThreadsTakeEachArrivalOnce) {
   ArrivalSchedule shared_schedule(TimePoint(), 1e6, 7);
   auto other_thread = std::async(std::launch::async, take_all_arrivals, std::ref(shared_schedule),

@@ -87,7 +87,7 @@ class AdmissionControl {
       while (!window.waiters.empty() && has_capacity(window)) {
         const AdmissionWaiter& waiter = window.waiters.front();
         window.waiters.pop_front();
-        resume(waiter, !window.overload.should_refuse(now - waiter.start_time, now));
+        resume(waiter, !overload_.should_refuse(window.history, now - waiter.start_time, now));
       }
       may_have_waiters_ |= !window.waiters.empty();
     }
@@ -105,7 +105,7 @@ class AdmissionControl {
     Duration shortest_round_trip = Duration::max();
     Duration target_delay{};
     WaiterList waiters;
-    OverloadDetector overload;
+    OverloadDetector::QueueHistory history;
   };
 
   [[nodiscard]] bool has_capacity(const Window& window) const {
@@ -117,6 +117,7 @@ class AdmissionControl {
   std::vector<Window*> window_by_partition_;
   std::uint32_t min_window_size_ = 1;
   std::uint32_t total_outstanding_count_ = 0;
+  OverloadDetector overload_;
   bool may_have_waiters_ = false;
 };
 
