@@ -73,6 +73,9 @@ class SettingShrinker {
     shrink(settings.max_batch_requests, 0.1, 4, 16);
     shrink(settings.max_running_transactions, 0.1, 4, 16);
     shrink(settings.max_lock_waiters, 0.2, 1, 4);
+    if (shrink(settings.min_admitted_steps, 0.4, 1, 16)) {
+      shrink(settings.target_queue_delay, 0.7, 1ms, 10ms);
+    }
     shrink(settings.scan_page_bytes, 0.8, 256, 2 * kKiB);
     shrink(settings.scan_memory_bytes, 0.1, 512, 4 * kKiB);
     shrink(settings.scan_idle_timeout, 1, 500ms, 1s);
@@ -120,6 +123,17 @@ ClusterOptions draw_cluster_options(Random& random, const RunOptions& run_option
   const double clock_error = random.draw_element({0.0, 0.001, 0.2});
   options.max_clock_error = run_options.fault_classes.contains("clock") ? clock_error : 0;
   return options;
+}
+
+// The slowest workers are overloaded by a burst of requests, but not by the steady load.
+void draw_service_times(Random& random, Cluster& cluster) {
+  const auto frame_time = random.draw_element<Duration>({0us, 2us, 20us, 50us});
+  for (const NodeId node : cluster.list_processes()) {
+    const Duration time = frame_time * random.draw_between(2, 4) / 2;
+    cluster.get_simulation().set_service_time(
+        node, {.per_packet = time / 2, .per_frame = time, .per_byte = time / 2000});
+  }
+  spdlog::info("service time: {} to {} us for each frame", frame_time / 1us, 2 * frame_time / 1us);
 }
 
 template <typename Settings>
@@ -183,6 +197,7 @@ RunResult run_seed(std::uint64_t seed, const RunOptions& options) {
   if (const Status status = cluster.start(); !status.is_ok()) {
     return {make_error(status.get_code(), "the start failed: {}", status), {}};
   }
+  draw_service_times(random, cluster);
   cluster.set_load(random.draw_element({50, 100, 200, 400}));
   FaultInjector injector(cluster, options.fault_classes);
   // A short retention can expire the ID of a write that waits for a failover.
