@@ -116,11 +116,19 @@ void PartitionServer::answer_status_request(const CommitStatusRequest& request) 
     return;
   }
   CommitStatusReply reply{request.sender, primary_.id, request.send_time};
-  std::ranges::copy_if(
-      request.steps, std::back_inserter(reply.unknown_steps),
-      [&](const PendingStep& step) { return !primary_.waiters.is_waiting(step.id.attempt); });
+  for (const PendingStep& step : request.steps) {
+    if (primary_.waiters.is_waiting(step.id.attempt)) {
+      reply.waiting_attempts.push_back(step.id.attempt);
+    } else {
+      reply.unknown_steps.push_back(step);
+    }
+  }
   for (const OverduePrepare& prepare : request.prepares) {
     coordinator_.handle_overdue_prepare(prepare, request.sender);
+    if (find_initiator(prepare.attempt) == request.sender &&
+        coordinator_.is_running(prepare.attempt)) {
+      reply.waiting_attempts.push_back(prepare.attempt);
+    }
   }
   for (const AttemptId& attempt : request.decisions) {
     if (primary_.state.get_prepare_table().get_prepares(attempt).empty()) {

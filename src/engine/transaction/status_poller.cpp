@@ -28,6 +28,9 @@ void StatusPoller::handle_reply(const CommitStatusReply& reply) {
   for (const PendingStep& step : reply.unknown_steps) {
     coordinator_.handle_unknown_step(step);
   }
+  for (const AttemptId& attempt : reply.waiting_attempts) {
+    coordinator_.release_permits(attempt, reply.sender);
+  }
   if (reply.sender.value >= peers_.size()) {
     return;
   }

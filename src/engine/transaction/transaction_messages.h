@@ -181,6 +181,8 @@ struct CommitStatusReply {
   PartitionId sender;
   Duration request_time{};                 // CommitStatusRequest::send_time.
   std::vector<PendingStep> unknown_steps;  // No further vote follows for these.
+  // Steps and handoffs that have arrived, and wait for a lock or for another partition.
+  std::vector<AttemptId> waiting_attempts;
 };
 
 // A worker has discarded a Handoff or CommitStatusRequest for `sender`, because it is not that

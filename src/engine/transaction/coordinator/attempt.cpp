@@ -71,6 +71,14 @@ void Attempt::send_aborts(const std::optional<DeciderRefusal>& refusal) {
   }
 }
 
+void Attempt::release_permits(PartitionId partition) {
+  for (Step& step : steps_) {
+    if (step.partition == partition) {
+      step.permit = {};
+    }
+  }
+}
+
 bool Attempt::record_vote(const Vote& vote) {
   Step* step = vote.id.step_index < steps_.size() ? &steps_[vote.id.step_index] : nullptr;
   if (step == nullptr) {

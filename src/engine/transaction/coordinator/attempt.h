@@ -43,6 +43,8 @@ class Attempt {
   // barrier, because only this coordinator could have committed the attempt.
   void send_aborts(const std::optional<DeciderRefusal>& refusal);
 
+  void release_permits(PartitionId partition);
+
   // Returns false, without a change, if no step waits for `vote`.
   bool record_vote(const Vote& vote);
 

@@ -306,6 +306,14 @@ void Coordinator::handle_overdue_prepare(const OverduePrepare& prepare, Partitio
   home_.decisions.answer_participant(attempt, participant);
 }
 
+void Coordinator::release_permits(const AttemptId& attempt, PartitionId partition) {
+  if (const std::optional<std::uint64_t> number =
+          find_initiator(attempt) ? home_.handoffs.find_number(attempt) : find_running(attempt)) {
+    update_transaction(
+        *number, [&](RunningTransaction& transaction) { transaction.release_permits(partition); });
+  }
+}
+
 void Coordinator::handle_admission(std::uint64_t number, bool is_admitted) {
   update_transaction(
       number, [&](RunningTransaction& transaction) { transaction.handle_admission(is_admitted); });

@@ -30,6 +30,8 @@ class Coordinator {
   void handle_unknown_step(const PendingStep& step);
   void handle_resolution_request(const ResolutionRequest& request);
   void handle_overdue_prepare(const OverduePrepare& prepare, PartitionId participant);
+  // See RunningTransaction::release_permits.
+  void release_permits(const AttemptId& attempt, PartitionId partition);
   void handle_admission(std::uint64_t number, bool is_admitted);
   void handle_lock_release(const AttemptId& attempt);
   // Reports a link failure, or a new view if `failed_peer` is absent.
@@ -41,6 +43,9 @@ class Coordinator {
 
   [[nodiscard]] bool is_running(const WriteIdentity& identity) const {
     return numbers_by_id_.contains(get_id(identity));
+  }
+  [[nodiscard]] bool is_running(const AttemptId& attempt) const {
+    return find_running(attempt).has_value();
   }
   [[nodiscard]] std::size_t get_transaction_count() const {
     return own_load_.transaction_count + delegated_load_.transaction_count;

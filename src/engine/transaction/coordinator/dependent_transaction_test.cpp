@@ -450,6 +450,29 @@ TEST_F(StalledDeciderTest, ViewOfAnotherGroupCausesNoRequest) {
   release_held_frames();
 }
 
+struct SmallWindowTest : DependentTransactionTest {
+  SmallWindowTest() : DependentTransactionTest({.min_admitted_steps = 32}) {}
+};
+
+TEST_F(SmallWindowTest, WaitersForALockedKeyDoNotFillTheWindowOfItsWorker) {
+  const std::int64_t other_account_id = allocate_key({2});
+  send_program(make_insert(other_account_id, 100));
+  should_hold = [&](const SentFrame& frame) {
+    return frame.type == Resolution::kType && frame.sender == get_primary({3}).endpoint;
+  };
+  send_program(make_transfer(ids[3], ids[2], 1));
+  for (int count = 0; count < 20; ++count) {
+    const std::int64_t id = allocate_key({1});
+    set_account(id, ids[2]);
+    send_program(make_grant(id, 1));
+    send_program(make_balance_read(session_id));
+  }
+  const RequestId transfer = send_program(make_transfer(ids[1], other_account_id, 1));
+  run_for(200ms);
+  EXPECT_EQ(find_code(transfer), ErrorCode::kOk);
+  release_held_frames();
+}
+
 struct DependentMemoryTest : DependentTransactionTest {
   DependentMemoryTest() : DependentTransactionTest({.memory_limit_bytes = 128 * kKiB}) {}
 };

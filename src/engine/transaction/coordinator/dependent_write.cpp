@@ -24,6 +24,14 @@ PredictedRow predict_row(std::span<const RowAccess> accesses, PartitionId partit
 
 DependentWrite::~DependentWrite() { end_delegation(); }
 
+void DependentWrite::release_permits(PartitionId partition) {
+  if (delegation_) {
+    delegation_->permits.front() = {};
+  } else {
+    RunningTransaction::release_permits(partition);
+  }
+}
+
 void DependentWrite::handle_resolution(const Resolution& resolution) {
   if (resolution.decision && delegation_) {
     for (AdmissionControl::Permit& permit : delegation_->permits) {

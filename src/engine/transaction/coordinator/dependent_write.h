@@ -13,6 +13,7 @@ class DependentWrite final : public DependentTransaction {
   using DependentTransaction::DependentTransaction;
   ~DependentWrite() override;
 
+  void release_permits(PartitionId partition) override;
   void handle_resolution(const Resolution& resolution) override;
   void refuse(RefusalReason reason, const Status& status) override;
 
@@ -21,7 +22,7 @@ class DependentWrite final : public DependentTransaction {
   struct Delegation {
     AttemptId attempt;
     TimePoint start_time;
-    absl::InlinedVector<AdmissionControl::Permit, 2> permits{};
+    absl::InlinedVector<AdmissionControl::Permit, 2> permits{};  // The decider's is the first.
   };
 
   bool begin_attempt() override;

@@ -44,6 +44,9 @@ class RunningTransaction {
   void handle_lock_release();
   // Releases the attempt's locks if it has waited too long for another vote.
   void handle_blocking_report();
+  // Stops counting the steps or the handoff toward the backlog of `partition`, where they only wait
+  // for a lock or a vote. Otherwise one locked key would stop all transactions of its worker.
+  virtual void release_permits(PartitionId partition) { get_attempt().release_permits(partition); }
   // Retries if a step may be lost; see Attempt::has_lost_step.
   void handle_route_change(std::optional<Endpoint> failed_peer);
   // Receives the end of an attempt that this transaction has handed off.

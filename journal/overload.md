@@ -1,0 +1,103 @@
+# Overload must not create work
+
+Release 0.2.0 collapsed under `charging` instead of slowing down. Offered twice their capacity, six nodes completed 26% of
+it, 365,000 requests ended with an unknown outcome, and a commit took 7.3 s to become durable.
+
+Figures of real processes are from one 32-core virtual machine and builds with `-O2`, without a profile. Its speed
+varied by 30% within an hour, so a difference of under 10% between single runs is noise.
+
+## The loops
+
+The metrics of that run, in order:
+
+| Seconds beyond the capacity | Observation | Loop |
+|---|---|---|
+| 0 | The oldest prepare is 120 ms old, while most workers have short iterations | Reading node input first protects a worker only from its own clients. The other homes admit work for it without limit |
+| 1.5 to 6 | 8,000 and then 110,000 attempt timeouts a second | A restart queues the same work behind its first copy |
+| 1.5 to 7 | 11,000 to 85,000 requested aborts a second | A query that overtakes a handoff aborts it, and all earlier ones of its home |
+| 6 | All nodes refuse writes; 390,000 refusals a second | Old prepares stop the durable epoch, and one accepted retry makes a client resend its queue |
+
+The simulator could show none of this, because its threads took no time. Its workers now take time for each packet, frame and
+byte. With 55 µs a frame, six nodes complete about 24,000 handoffs a second, and four scenario tests reproduce the collapse.
+
+## Each change alone
+
+In the simulator. The first two columns offer 4 and 2 times the capacity for 4 s. The third pauses the six nodes in turn at 14,400 tx/s.
+The fourth offers 8,400 tx/s while two slower nodes flap. The slow network has a round trip of 2 to 9 ms. A cell has the
+completed tx/s and the longest durable lag.
+
+| Build | Overload | Overload, slow network | Pauses | Flapping, slow network |
+|---|---|---|---|---|
+| 0.2.0 | 14,900; 3.5 s | 14,700; 3.6 s | 2,400; 6.5 s | 2,300; 6.9 s |
+| Everything | 22,800; 0.44 s | 22,100; 0.52 s | 13,300; 0.84 s | 8,300; 0.40 s |
+| No admission: only the status requests and the client's changes | 23,300; 0.92 s | 23,100; 1.2 s | 9,700; 3.2 s | 8,300; 0.40 s |
+| Windows, but client input is never paused | 21,300; 0.80 s | 21,400; 1.4 s | 11,100; 1.8 s | 8,300; 0.36 s |
+| No refusal before half of the timeout | 22,700, but the latency is 2.8 s a second after the end, not 6 ms | 22,100; 3.2 s instead of 38 ms | Unchanged | Unchanged |
+| An accepted retry releases the whole queue | Unchanged | Unchanged | 13,200; 0.84 s | Unchanged |
+
+So removing the timers ends the collapse, and admission bounds the durable lag and the cost of a failover. The last row gains
+nothing once writes are no longer refused; it remains for a lagging disk.
+
+## Status requests
+
+A threshold on the age of a step or prepare is wrong for some network. So an old item only causes an empty request, and is overdue if it
+outlasts the reply. Steps travel directly but handoffs and votes through the backup, so one kind of request could overtake one
+of them, and restart a 16 MiB step that was still being sent. Hence the empty request takes the direct link, and the list the relay.
+
+A participant does not store its vote, so it cannot repeat it. It answers "unknown" for every step that does not wait for a lock, and the
+coordinator ignores that if the vote has arrived meanwhile.
+
+The coordinator's transactions moved from a hash table to an array that their number indexes. The array repeats their times, so the
+periodic checks do not touch the transactions.
+
+## Admission
+
+The window of a worker is a constant plus the answers of the last target delay. Real processes, six nodes, 800,000 tx/s offered, in
+single runs; they completed 204,000 without overload:
+
+| Design | Completed tx/s | Oldest prepare |
+|---|---|---|
+| A window for each worker. Excess transactions wait at their home | 135,000 | 160 to 265 ms |
+| Also pause client input when the total is full; 25 ms and 1,024 steps | 172,000 | 100 to 140 ms |
+| 10 ms and 256 steps | 176,000 | 30 to 55 ms |
+| **40 ms and 256 steps** | 174,000 | 75 to 95 ms |
+| The same without pacing | 155,000 | 40 to 90 ms |
+| 40 ms and 256 steps, and the generator keeps its mix; 890,000 offered | 203,000 | 70 to 95 ms |
+
+The first design executed every transaction twice, because only an execution finds its decider, and spent a quarter of the time on requests
+that it then refused. A total limit alone was not built: one stalled worker would fill it and stop all others.
+
+The waiters for one locked key filled the window of its worker, and stopped all other transactions there. Status replies now name them, and
+they stop counting.
+
+The longer target stayed, because a network's own queues must fit into it. The constant must be small: with 1,024 steps, the
+simulator's slower workers had a durable lag of 1 s.
+
+The generator replaced an `end_session` by a start for every two failed starts, although as many ends had failed. In an overload, it therefore offered a
+heavier mix: 4.0 instead of 3.4 KB of traffic for each transaction.
+
+## When to refuse
+
+The backlog of a pause must be served, and that of an overload must be gone a second after its end. A limit on the delay cannot do both,
+and CoDel's rule, a minimum that stays above a target, would refuse applications that keep a fixed number of requests
+outstanding. The rule is therefore a delay that has grown for 2 s. The price is up to 2 s of arrivals in the client's memory.
+
+| 24 nodes, twice the capacity | Until p99 ≤ 50 ms after the end |
+|---|---|
+| Each queue detects the overload for itself | 1.5 s |
+| One queue's detection applies to all queues of the client or worker | 0.5 s |
+
+The bottleneck moves between the workers, and each new one built up 2 s of backlog again.
+
+## Pacing
+
+Six nodes completed 88% of their `telco` capacity at twice that rate, with a flush interval of 50 ms. Batches of 48 KiB are sent at once, but counted as
+writes that a longer interval would save, so the interval rose to its limit. The send windows then limited the rate. Without them it stays near 8 ms. Together with
+refusals on arrival, that gave 1.35 instead of 1.19 million tx/s.
+
+## Not adopted
+
+A busy worker's late timers raise its suspicion timeout to 150 ms and more, which lengthens the next stall. Ignoring them gained 4% in the simulator's
+pauses. Real workers would have to tell their own computing from a host that withholds the core, and a CPU-time clock does not.
+
+Silence is already measured apart from bulk data: a worker asks the peer's control thread on another connection.
