@@ -88,6 +88,7 @@ TEST_P(WitnessLogScenarioTest, AnotherWitnessReplacesOneWithUnreadableFiles) {
       }
     });
   }
+  stall_disks({first_side_[1]}, 30ms);  // Otherwise the promotion can end before a read fails.
   expect_promotion_without_loss();
   EXPECT_GT(get_counter("witness_log_overflows_total"), 0);
 }
