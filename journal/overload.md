@@ -89,6 +89,21 @@ outstanding. The rule is therefore a delay that has grown for 2 s. The price is 
 
 The bottleneck moves between the workers, and each new one built up 2 s of backlog again.
 
+## Retries after lock conflicts
+
+With 50 to 100 µs a frame, 6 of about 600 random runs failed a liveness check. Their 3 to 32 keys made a backlog retry every 13 ms, faster than
+the slowest worker consumed the aborted steps, and that kept the lock holders slow.
+
+| Option | Runs that then pass | Longest of 64 conflicting writes of 400 keys |
+|---|---|---|
+| Unchanged | | 70 ms |
+| The backoff's limit grows with the number of steps | 1 of 6 | 189 ms |
+| After seven retries, probe the participants that have not voted | 1 of the 4 tried | 70 ms |
+| **The limit is a quarter of the transaction's age** | 3 of 6 | 70 ms |
+
+All three also asked less often about items that had long been overdue, which had been a fifth of the frames. In the other runs, a group's last node
+was saturated with few repeated attempts, so the steady load itself exceeded it. Random runs therefore use at most 40 µs.
+
 ## Pacing
 
 Six nodes completed 88% of their `telco` capacity at twice that rate, with a flush interval of 50 ms. Batches of 48 KiB are sent at once, but counted as

@@ -126,7 +126,9 @@ void StatusPoller::check_items() {
     }
   });
   for (auto& [partition, draft] : drafts_) {
-    send_request(partition, draft);
+    if (draft.is_due) {
+      send_request(partition, draft);
+    }
   }
   drafts_.clear();
 }
@@ -170,6 +172,11 @@ CommitStatusRequest* StatusPoller::find_request(PartitionId partition, TimePoint
   }
   Draft& draft = drafts_[partition];
   draft.needs_flush |= !is_overdue;
+  // An item that has waited for long is asked about less often.
+  draft.is_due |=
+      environment_.now >=
+      peer.last_request_time +
+          std::min(environment_.now - std::max(start_time, peer.loss_time), kMaxStatusDelay) / 4;
   return is_overdue ? &draft.request : nullptr;
 }
 

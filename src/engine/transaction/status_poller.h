@@ -58,6 +58,7 @@ class StatusPoller {
   struct Draft {
     CommitStatusRequest request;
     bool needs_flush = false;
+    bool is_due = false;
   };
 
   void request_blocking_resolutions();

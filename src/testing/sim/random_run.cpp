@@ -127,7 +127,7 @@ ClusterOptions draw_cluster_options(Random& random, const RunOptions& run_option
 
 // The slowest workers are overloaded by a burst of requests, but not by the steady load.
 void draw_service_times(Random& random, Cluster& cluster) {
-  const auto frame_time = random.draw_element<Duration>({0us, 2us, 20us, 50us});
+  const auto frame_time = random.draw_element<Duration>({0us, 2us, 8us, 20us});
   for (const NodeId node : cluster.list_processes()) {
     const Duration time = frame_time * random.draw_between(2, 4) / 2;
     cluster.get_simulation().set_service_time(

@@ -8,6 +8,8 @@ namespace {
 
 constexpr std::size_t kMaxRequesterCount = 16;
 constexpr int kMaxBackoffFactor = 64;
+constexpr int kAgePerBackoff = 4;
+constexpr Duration kMaxAgeBackoff = 250ms;
 constexpr std::uint32_t kMaxTimeoutDoublings = 5;
 
 Duration double_timeout(Duration base, std::uint32_t count) {
@@ -381,9 +383,12 @@ void RunningTransaction::retry_attempt() {
   abort_attempt();
   environment_.metrics.retries.add();
   const Duration first_delay = environment_.settings.retry_backoff;
-  wake_time_ =
-      environment_.now + compute_backoff(get_retry_count(), first_delay,
-                                         kMaxBackoffFactor * first_delay, environment_.random());
+  // With a fixed limit, the retries of a backlog would slow the lock holders, and so sustain it.
+  const Duration max_delay =
+      std::max(kMaxBackoffFactor * first_delay,
+               std::min((environment_.now - start_time_) / kAgePerBackoff, kMaxAgeBackoff));
+  wake_time_ = environment_.now +
+               compute_backoff(get_retry_count(), first_delay, max_delay, environment_.random());
 }
 
 void RunningTransaction::abandon_stalled_attempt() {

@@ -167,6 +167,7 @@ class RunningTransaction {
   TransactionAge age_;
   const TransactionRequest request_;
   absl::InlinedVector<Requester, 1> requesters_;
+  const TimePoint start_time_ = environment_.now;
   TimePoint deadline_ = TimePoint::min();
   TimePoint wake_time_ = kNever;  // The end of a backoff, or of the wait for admission.
   bool is_finished_ = false;
