@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <span>
@@ -23,9 +24,9 @@ struct Prepare {
 
   [[nodiscard]] ByteView get_payload() const { return {payload.data(), payload.size()}; }
 
-  absl::InlinedVector<char, 128> payload;
-  PrepareRecord record;  // Points into `payload`.
-  RangeSet ranges;       // Of `record`.
+  boost::container::small_vector<char, 128> payload;  // InlinedVector copies byte by byte.
+  PrepareRecord record;                               // Points into `payload`.
+  RangeSet ranges;                                    // Of `record`.
   LogPosition position;
   Epoch vote_epoch;
 };
