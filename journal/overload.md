@@ -104,6 +104,9 @@ the slowest worker consumed the aborted steps, and that kept the lock holders sl
 All three also asked less often about items that had long been overdue, which had been a fifth of the frames. In the other runs, a group's last node
 was saturated with few repeated attempts, so the steady load itself exceeded it. Random runs therefore use at most 40 µs.
 
+A worker that refused writes made the homes retry, which logged a prepare and an abort each time. In one run that was 240 KB/s, so the log never fell below the
+limit that had caused the refusal. Such a refusal now goes to the client at once.
+
 ## Pacing
 
 Six nodes completed 88% of their `telco` capacity at twice that rate, with a flush interval of 50 ms. Batches of 48 KiB are sent at once, but counted as

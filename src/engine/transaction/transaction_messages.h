@@ -65,6 +65,7 @@ enum class VoteKind : std::uint8_t {
   kOverloaded,  // The queue of one of its keys is full.
   kStaleHint,   // For the operation of `failure`.
   kUnchanged,   // Like kEvaluated, under the reply rule: no read is newer than committed_version.
+  kNotServing,  // The worker refuses writes, for the reason in `failure`.
 };
 
 struct Vote {

@@ -242,6 +242,18 @@ TEST_F(TwoPhaseCommitTest, RetriesAfterAParticipantFailsOverOrAVoteIsLost) {
   EXPECT_THAT(read_balances(), ElementsAre(40, 100, 160, 100));
 }
 
+TEST_F(TwoPhaseCommitTest, WriteRefusalOfAnotherWorkerIsPassedToTheClient) {
+  const Endpoint worker = get_primary({2}).endpoint;
+  deliver_frame({get_control_endpoint(worker.node), worker, EpochUpdate::kType,
+                 encode_to_string(EpochUpdate{.write_refusal = {ErrorCode::kUnavailable, "lag"}})});
+  for (const Program& program :
+       {make_transfer(ids[0], ids[2], 1), make_chained_update(ids[0], ids[2], ids[1]),
+        make_chained_update(ids[0], ids[1], ids[2])}) {
+    EXPECT_EQ(find_refusal(send_program(program)), RefusalReason::kNotServing);
+  }
+  EXPECT_EQ(sum_counter("attempt_retries_total"), 0);
+}
+
 TEST_F(TwoPhaseCommitTest, SlowParticipantRestartsNoAttempt) {
   should_hold = [&](const SentFrame& frame) { return frame.receiver == get_primary({2}).endpoint; };
   const RequestId transfer = send_program(make_transfer(ids[0], ids[2], 30));

@@ -9,9 +9,6 @@ namespace {
 
 // A handoff copies the request and the home's rows into one message.
 constexpr std::size_t kMaxHandoffSize = 4 * kMiB;
-// Nodes resume writes at slightly different times. After this many retries, the client probes.
-constexpr std::uint32_t kMaxNotServingRetryCount = 8;
-
 PredictedRow predict_row(std::span<const RowAccess> accesses, PartitionId partition) {
   const auto access = std::ranges::find_if(accesses, [&](const RowAccess& each) {
     return each.partition == partition && !each.is_reference && !each.read.is_prefix;
@@ -47,9 +44,7 @@ void DependentWrite::handle_resolution(const Resolution& resolution) {
   } else if (resolution.refusal && resolution.refusal->code == ErrorCode::kLimitExceeded) {
     raise_budget();
   } else if (const std::optional<DeciderRefusal>& refusal = resolution.refusal;
-             refusal && refusal->view >= environment_.view.number &&
-             (refusal->reason != RefusalReason::kNotServing ||
-              get_retry_count() >= kMaxNotServingRetryCount)) {
+             refusal && refusal->view >= environment_.view.number) {
     refuse(refusal->reason, {refusal->code, std::string(refusal->message)});
   } else {
     retry_attempt();

@@ -155,6 +155,8 @@ void RunningTransaction::handle_vote(const Vote& vote) {
                                    vote.epoch.generation != primary_.state.get_epoch().generation;
   if (vote.kind == VoteKind::kOverloaded) {
     refuse_for_full_queue();
+  } else if (vote.kind == VoteKind::kNotServing) {
+    refuse(RefusalReason::kNotServing, vote.failure.status);
   } else if (vote.kind == VoteKind::kRetry || is_other_generation) {
     retry_attempt();
   } else if (vote.kind == VoteKind::kStaleHint) {

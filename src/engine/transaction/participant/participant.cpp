@@ -58,6 +58,13 @@ void Participant::handle_step(const StepRequest& step) {
   }
   if (step.kind == StepKind::kProbe) {
     primary_.replies.queue_message(step.coordinator, Vote{step.id, step.kind});
+  } else if (const Status& refusal = primary_.environment.epochs.write_refusal;
+             step.kind == StepKind::kPrepare && !refusal.is_ok()) {
+    primary_.environment.context.transport.send(step.coordinator,
+                                                Vote{.id = step.id,
+                                                     .step_kind = step.kind,
+                                                     .kind = VoteKind::kNotServing,
+                                                     .failure = {refusal}});
   } else if (must_wait_for_catalog(step)) {
     wait_for_key(step, kCatalogKey, takes_locks(step.kind));
   } else if (could_fill_reply_queue(step) || !bind_step(step, work)) {
@@ -119,10 +126,8 @@ void Participant::resolve_from_seals(absl::FunctionRef<void(const Resolution&)> 
 bool Participant::bind_step(const StepRequest& step, LocalWork& work) {
   WorkerEnvironment& environment = primary_.environment;
   const Catalog& catalog = primary_.state.get_catalog();
-  const bool refuses_writes =
-      primary_.log.is_congested() || !environment.epochs.write_refusal.is_ok();
   if (step.schema_version != catalog.get_version() ||
-      (step.kind == StepKind::kPrepare && refuses_writes)) {
+      (step.kind == StepKind::kPrepare && primary_.log.is_congested())) {
     return false;
   }
   if (!step.program.empty()) {
