@@ -69,6 +69,7 @@ class AdmissionControl {
     const Window& window = *window_by_partition_[partition.value];
     return window.waiters.empty() && has_capacity(window);
   }
+  [[nodiscard]] bool may_have_waiters() const { return may_have_waiters_; }
   // Succeeds even if the window is full.
   Permit acquire_permit(PartitionId partition) {
     return Permit(*window_by_partition_[partition.value]);

@@ -5,10 +5,15 @@
 namespace tessdb {
 namespace {
 
-// A longer attempt has mostly waited.
+// A pause is this many times the run time, and more while small transactions have a backlog. Those
+// of several partitions wait for the large requests of each, so they need a time without any.
+constexpr int kPauseFactor = 2;
+constexpr int kBacklogPauseFactor = 16;
 constexpr Duration kMaxPause = 500ms;
-// A worker without traffic for this long ends a pause.
+constexpr Duration kMaxBacklogPause = 2s;
+// Each kind of pause ends after this long without a request or a backlog.
 constexpr Duration kIdleTime = 10ms;
+constexpr Duration kRecoveryTime = 50ms;
 constexpr Duration kSendBufferPollInterval = 2ms;
 
 }  // namespace
@@ -47,16 +52,16 @@ std::unique_ptr<LargeRequestQueue::Ticket> LargeRequestQueue::add_request(const 
              : std::make_unique<Ticket>(*this, request, is_retry);
 }
 
-TimePoint LargeRequestQueue::poll(TimePoint now, TimePoint last_traffic_time,
+TimePoint LargeRequestQueue::poll(TimePoint now, const Traffic& traffic,
                                   absl::FunctionRef<void(Request)> start) {
   for (const TimePoint start_time : ended_attempt_start_times_) {
-    pause_end_ = std::max(pause_end_, now) +
-                 std::min(now - start_time, kMaxPause) / static_cast<int>(slot_count_);
+    run_time_ += (now - start_time) / static_cast<int>(slot_count_);
+    last_end_time_ = now;
     --used_slot_count_;
   }
   ended_attempt_start_times_.clear();
   while (used_slot_count_ < slot_count_ && !waiters_.empty()) {
-    if (const TimePoint time = std::min(pause_end_, last_traffic_time + kIdleTime); now < time) {
+    if (const TimePoint time = compute_pause_end(traffic); now < time) {
       return time;
     }
     Ticket* ticket = find_next_waiter();
@@ -64,11 +69,20 @@ TimePoint LargeRequestQueue::poll(TimePoint now, TimePoint last_traffic_time,
       return now + kSendBufferPollInterval;
     }
     ticket->leave_queue();
-    ticket->start_time_ = pause_end_ = now;
+    ticket->start_time_ = now;
+    run_time_ = {};
     ++used_slot_count_;
     start(ticket->request_);
   }
   return ended_attempt_start_times_.empty() ? kNever : now;
+}
+
+TimePoint LargeRequestQueue::compute_pause_end(const Traffic& traffic) const {
+  const Duration pause = std::min(kPauseFactor * run_time_, kMaxPause);
+  const Duration backlog_pause = std::min(kBacklogPauseFactor * run_time_, kMaxBacklogPause);
+  return std::max(
+      std::min(last_end_time_ + pause, traffic.last_request_time + kIdleTime),
+      std::min(last_end_time_ + backlog_pause, traffic.last_backlog_time + kRecoveryTime));
 }
 
 LargeRequestQueue::Ticket* LargeRequestQueue::find_next_waiter() {

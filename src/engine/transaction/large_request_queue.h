@@ -13,7 +13,7 @@ namespace tessdb {
 
 // The attempts of one RequestClass whose home is on one worker. A few run at a time, which bounds
 // their memory, and the others wait without locks. Clients take turns. While the worker has other
-// traffic, a slot stays unused for as long as its last attempt has run.
+// traffic, a slot stays unused for a multiple of the time for which its last attempt has run.
 class LargeRequestQueue {
  public:
   struct Request {
@@ -21,6 +21,12 @@ class LargeRequestQueue {
     std::uint64_t transaction_number = 0;
     Endpoint client;
     std::size_t byte_count = 0;
+  };
+
+  // The worker's other transactions.
+  struct Traffic {
+    TimePoint last_request_time;
+    TimePoint last_backlog_time;  // At which AdmissionControl delayed some of them.
   };
 
   // A position in the queue, and later a slot. Its destruction releases either.
@@ -50,14 +56,13 @@ class LargeRequestQueue {
   // refused, and precedes the other requests of its client.
   std::unique_ptr<Ticket> add_request(const Request& request, bool is_retry);
 
-  // Calls `start` for each request that gets a slot. `last_traffic_time` is that of the worker's
-  // last request or step. Returns the time of the next call.
-  TimePoint poll(TimePoint now, TimePoint last_traffic_time,
-                 absl::FunctionRef<void(Request)> start);
+  // Calls `start` for each request that gets a slot. Returns the time of the next call.
+  TimePoint poll(TimePoint now, const Traffic& traffic, absl::FunctionRef<void(Request)> start);
 
   [[nodiscard]] bool is_idle() const { return used_slot_count_ == 0 && waiters_.empty(); }
 
  private:
+  [[nodiscard]] TimePoint compute_pause_end(const Traffic& traffic) const;
   // Returns null if each waiting client has too many unread replies.
   Ticket* find_next_waiter();
 
@@ -70,7 +75,8 @@ class LargeRequestQueue {
   // The end time of an attempt is known only at the next poll, so it uses its slot until then.
   std::size_t used_slot_count_ = 0;
   std::vector<TimePoint> ended_attempt_start_times_;
-  TimePoint pause_end_;
+  TimePoint last_end_time_;
+  Duration run_time_{};  // Of the attempts that ended after the last start, for each slot.
 };
 
 }  // namespace tessdb

@@ -166,18 +166,22 @@ TEST_F(LargeRequestTest, ClientsTakeTurnsAndAttemptsPauseForOtherTraffic) {
     tickets.push_back(queue.add_request({{0}, tickets.size(), {kClientNodeId, connection}}, false));
   }
   std::vector<std::uint64_t> numbers;
-  const auto poll_queue = [&](Duration time, Duration traffic_time) {
-    queue.poll(TimePoint(time), TimePoint(traffic_time), [&](LargeRequestQueue::Request request) {
-      tickets[numbers.emplace_back(request.transaction_number)].reset();
-    });
+  const auto poll_queue = [&](Duration time, Duration request_time, Duration backlog_time = -1s) {
+    queue.poll(TimePoint(time), {TimePoint(request_time), TimePoint(backlog_time)},
+               [&](LargeRequestQueue::Request request) {
+                 tickets[numbers.emplace_back(request.transaction_number)].reset();
+               });
     return numbers.size();
   };
   EXPECT_EQ(poll_queue(0ms, 0ms), 1);
   EXPECT_EQ(poll_queue(100ms, 100ms), 1);
-  EXPECT_EQ(poll_queue(199ms, 199ms), 1);
-  EXPECT_EQ(poll_queue(200ms, 200ms), 2);
-  EXPECT_EQ(poll_queue(300ms, 200ms), 3);
-  EXPECT_THAT(numbers, ::testing::ElementsAre(0, 3, 1));
+  EXPECT_EQ(poll_queue(299ms, 299ms), 1);
+  EXPECT_EQ(poll_queue(300ms, 300ms), 2);
+  EXPECT_EQ(poll_queue(400ms, 300ms), 3);
+  EXPECT_EQ(poll_queue(500ms, 300ms, 500ms), 3);
+  EXPECT_EQ(poll_queue(2099ms, 300ms, 2099ms), 3);
+  EXPECT_EQ(poll_queue(2100ms, 300ms, 2100ms), 4);
+  EXPECT_THAT(numbers, ::testing::ElementsAre(0, 3, 1, 2));
 }
 
 }  // namespace

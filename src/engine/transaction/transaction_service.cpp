@@ -77,11 +77,10 @@ void TransactionService::handle_message(const Message& message, TimePoint now) {
   environment_->now = now;
   const MessageType type = message.type;
   if (type == ExecuteRequest::kType) [[likely]] {
-    last_traffic_time_ = now;
+    environment_->traffic.last_request_time = now;
     handle_execute_request(message);
   } else if (get_family(type) == MessageFamily::kTransaction || type == AcknowledgeResults::kType ||
              type == CloseScan::kType) {
-    last_traffic_time_ = now;
     handle_notification(message);
   } else if (const std::optional<Role> required_role = find_required_role(type)) {
     handle_other_request(message, *required_role);
@@ -127,13 +126,16 @@ TimePoint TransactionService::poll(TimePoint now) {
   environment_->evaluator.reset_total_work();
   window_->execute_batches(batches_);
   visit_servers([&](PartitionServer& server) { wake_time = std::min(wake_time, server.poll()); });
+  const bool accepts_requests = environment_->admission.accepts_requests(now);
+  if (!accepts_requests || environment_->admission.may_have_waiters()) [[unlikely]] {
+    environment_->traffic.last_backlog_time = now;
+  }
   if (!environment_->medium_requests.is_idle() || !environment_->large_requests.is_idle())
       [[unlikely]] {
     wake_time = std::min(wake_time, start_large_requests());
   }
   environment_->programs.release_programs();
-  environment_->context.transport.set_client_input_paused(
-      !environment_->admission.accepts_requests(now));
+  environment_->context.transport.set_client_input_paused(!accepts_requests);
   wake_time = std::min(wake_time, update_indexes());
   if (now >= next_gauge_time_) {
     next_gauge_time_ = now + kGaugeInterval;
@@ -154,7 +156,7 @@ TimePoint TransactionService::start_large_requests() {
   TimePoint wake_time = kNever;
   for (LargeRequestQueue* queue : {&environment.medium_requests, &environment.large_requests}) {
     wake_time =
-        std::min(wake_time, queue->poll(environment.now, last_traffic_time_, start_request));
+        std::min(wake_time, queue->poll(environment.now, environment.traffic, start_request));
   }
   if (had_large_request && environment.large_requests.is_idle()) {
     environment.evaluator.release_memory();

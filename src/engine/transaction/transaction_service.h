@@ -87,7 +87,6 @@ class TransactionService final : public Actor, public PrimaryObserver {
   TimePoint load_start_time_ = kNever;
   TimePoint next_index_time_ = TimePoint::min();
   std::size_t index_turn_ = 0;
-  TimePoint last_traffic_time_;
   TimePoint next_gauge_time_ = TimePoint::min();
 };
 

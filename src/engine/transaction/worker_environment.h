@@ -87,6 +87,7 @@ struct WorkerEnvironment {
   AdmissionControl admission{context};
   LargeRequestQueue medium_requests{context, 8};
   LargeRequestQueue large_requests{context, 1};
+  LargeRequestQueue::Traffic traffic;
   CommittedVersions committed_versions;
   EpochUpdate epochs;
   std::uint64_t memory_limit_bytes = 0;      // This worker's share of the node's limit.
