@@ -23,7 +23,9 @@ void Attempt::send_step(StepRequest request) {
   }
   if (request.kind == StepKind::kRead && request.accesses.empty()) {
     request.kind = StepKind::kValidate;
-    append_frame(step.validation_frame, request);
+    step.validation =
+        std::make_unique<Validation>(Validation{request, std::string(request.index_changes)});
+    step.validation->request.index_changes = step.validation->index_changes;
   }
   has_locking_steps_ |= takes_locks(step.kind);
   add_pending_vote();
@@ -55,8 +57,7 @@ void Attempt::send_validations() {
       step.term = primary_.environment.get_term(step.partition);
       step.is_pending = true;
       add_pending_vote();
-      primary_.environment.context.transport.get_send_buffer(step.receiver, Urgency::kPaced)
-          .append(step.validation_frame.get_view());
+      primary_.environment.context.transport.send(step.receiver, step.validation->request);
     }
   }
 }

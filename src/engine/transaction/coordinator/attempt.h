@@ -3,6 +3,8 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
+#include <memory>
+
 #include "engine/transaction/outcome_service.h"
 
 namespace tessdb {
@@ -30,7 +32,8 @@ class Attempt {
 
   Attempt(PrimaryPartition& primary, const AttemptId& id) : primary_(primary), id_(id) {}
 
-  // Fills in the step's ID and coordinator, and sends it to the primary of its partition.
+  // Fills in the step's ID and coordinator, and sends it to the primary of its partition. The
+  // program, hints, parameters and read set of a kRead must outlive the attempt.
   void send_step(StepRequest request);
   // Adds a kPrepare step that the initiator of a handoff has sent.
   void expect_vote(const SentStep& step);
@@ -73,6 +76,12 @@ class Attempt {
   [[nodiscard]] bool has_lost_step(std::optional<Endpoint> failed_peer) const;
 
  private:
+  // It points into the client's request, of which each step would otherwise keep a copy.
+  struct Validation {
+    StepRequest request;
+    std::string index_changes;
+  };
+
   struct Step {
     PartitionId partition;
     StepKind kind{};
@@ -82,7 +91,7 @@ class Attempt {
     bool is_pending = true;
     std::uint64_t fingerprint = 0;
     std::optional<std::uint64_t> confirmed_fingerprint;  // Of a kRead.
-    Buffer validation_frame;                             // For a kRead without accesses.
+    std::unique_ptr<Validation> validation;              // For a kRead without accesses.
   };
 
   void add_pending_vote();
