@@ -287,7 +287,8 @@ StepRequest RunningTransaction::build_step(PartitionId partition, StepKind kind,
 }
 
 std::size_t RunningTransaction::get_max_parallel_step_count() const {
-  return 1 + environment_.settings.running_transaction_bytes / (request_.get_payload().size() + 1);
+  const std::size_t round_bytes = environment_.settings.running_transaction_bytes / 4;
+  return 1 + round_bytes / (request_.get_payload().size() + 1);
 }
 
 void RunningTransaction::finish_write(const Effects& home_effects, ByteView remote_writes) {
