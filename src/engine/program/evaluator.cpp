@@ -136,9 +136,8 @@ ValueView Evaluator::evaluate_node(const CompiledNode& node) {
       return inputs_.row.is_present();
     case Opcode::kRowVersion:
       return inputs_.row_version;
-    case Opcode::kResult:
     case Opcode::kResultRowCount:
-      return evaluate_result(node);
+      return get_result(operands[0]).row_count;
     case Opcode::kAnd:
     case Opcode::kOr:
       return evaluate_logical(node);
@@ -149,25 +148,10 @@ ValueView Evaluator::evaluate_node(const CompiledNode& node) {
   }
 }
 
-ValueView Evaluator::evaluate_result(const CompiledNode& node) {
-  const auto [operation_index, value_index, row_index] = node.operands;
-  const OperationResult& result = inputs_.results[operation_index];
-  if (result.get_fingerprint().data.empty()) {
-    if (!has_failed()) {
-      error_ = {ErrorCode::kAborted, "missing result"};  // Short enough not to allocate.
-    }
-    return {};
+void Evaluator::fail_missing_result() {
+  if (!has_failed()) {
+    error_ = {ErrorCode::kAborted, "missing result"};  // Short enough not to allocate.
   }
-  if (node.opcode == Opcode::kResultRowCount) {
-    return result.get_row_count();
-  }
-  if (row_index == 0) {
-    return consume_steps(value_index) ? result.get_value(value_index) : ValueView();
-  }
-  return row_index < result.get_row_count()
-             ? inputs_.result_values[operation_index]
-                                    [row_index * result.get_value_count() + value_index]
-             : ValueView();
 }
 
 ValueView Evaluator::evaluate_operator(const CompiledNode& node) {

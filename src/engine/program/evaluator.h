@@ -24,13 +24,20 @@ struct RowImage {
   const ValueView* values = nullptr;
 };
 
+// What later operations can use of an operation's result.
+struct ResultValues {
+  bool is_set = false;
+  std::uint32_t row_count = 0;
+  std::uint32_t value_count = 0;  // Of each row.
+  // Those of the first row or, if the operation has are_later_rows_used, of all rows in order.
+  const ValueView* values = nullptr;
+};
+
 // What the leaves of an expression refer to.
 struct EvaluationInputs {
   const ExpressionPool* expressions = nullptr;
   std::span<const ValueView> parameters;
-  std::span<const OperationResult> results;
-  // For each operation with are_later_rows_used: the values of all rows, row after row.
-  std::span<const std::span<const ValueView>> result_values;
+  std::span<const ResultValues> results;  // Indexed by operation.
   RowImage row;
   RowImage new_row;
   std::uint64_t row_version = 0;
@@ -50,6 +57,9 @@ class Evaluator {
     const CompiledNode& node = inputs_.expressions->get_nodes()[root];
     if (node.opcode == Opcode::kColumn) {
       return inputs_.row.get_column(node.operands[0]);
+    }
+    if (node.opcode == Opcode::kResult) {
+      return evaluate_result(node);
     }
     return node.opcode == Opcode::kParameter ? inputs_.parameters[node.operands[0]]
                                              : evaluate_node(node);
@@ -99,7 +109,21 @@ class Evaluator {
   [[gnu::cold]] void fail_step_limit();
   ValueView convert_operand(ValueView value, ValueType type, std::string_view subject);
   ValueView evaluate_node(const CompiledNode& node);
-  ValueView evaluate_result(const CompiledNode& node);
+  void fail_missing_result();
+  const ResultValues& get_result(std::uint32_t operation_index) {
+    const ResultValues& result = inputs_.results[operation_index];
+    if (!result.is_set) {
+      fail_missing_result();
+    }
+    return result;
+  }
+  ValueView evaluate_result(const CompiledNode& node) {
+    const auto [operation_index, value_index, row_index] = node.operands;
+    const ResultValues& result = get_result(operation_index);
+    return row_index < result.row_count
+               ? result.values[std::size_t{row_index} * result.value_count + value_index]
+               : ValueView();
+  }
   ValueView evaluate_operator(const CompiledNode& node);
   ValueView evaluate_logical(const CompiledNode& node);
   ValueView evaluate_range_check(const CompiledNode& node);

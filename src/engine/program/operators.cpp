@@ -366,9 +366,31 @@ std::optional<int> compare_values(ValueView left, ValueView right) {
 // Sums of integers are most of what transactions compute, so they skip the general dispatch.
 ValueView apply_operator(Opcode opcode, ValueView left, ValueView right, ScratchArena& arena,
                          Status& error) {
-  if (left.get_type() == kInt64 && right.get_type() == kInt64 &&
-      (opcode == Opcode::kAdd || opcode == Opcode::kSubtract)) {
-    return compute_integers(opcode, left.get_bits(), right.get_bits(), kInt64, error);
+  if (left.get_type() == kInt64 && right.get_type() == kInt64) {
+    switch (opcode) {
+      case Opcode::kAdd:
+      case Opcode::kSubtract:
+      case Opcode::kMultiply:
+        return compute_integers(opcode, left.get_bits(), right.get_bits(), kInt64, error);
+      case Opcode::kMinimum:
+        return std::min(left.get_bits(), right.get_bits());
+      case Opcode::kMaximum:
+        return std::max(left.get_bits(), right.get_bits());
+      case Opcode::kEqual:
+        return left.get_bits() == right.get_bits();
+      case Opcode::kNotEqual:
+        return left.get_bits() != right.get_bits();
+      case Opcode::kLess:
+        return left.get_bits() < right.get_bits();
+      case Opcode::kLessOrEqual:
+        return left.get_bits() <= right.get_bits();
+      case Opcode::kGreater:
+        return left.get_bits() > right.get_bits();
+      case Opcode::kGreaterOrEqual:
+        return left.get_bits() >= right.get_bits();
+      default:
+        break;
+    }
   }
   return apply_general_operator(opcode, left, right, arena, error);
 }

@@ -96,10 +96,14 @@ std::vector<ResultRow> OperationResult::get_rows() const {
   return rows;
 }
 
-void OperationResult::read_values(std::vector<ValueView>& values) const {
-  Decoder decoder = open_values(fingerprint_);
-  values.resize(std::size_t{row_count_} * value_count_);
+void ResultCodec::read_values(const OperationResult& result, std::span<ValueView> values) {
+  Decoder decoder = open_values(result.fingerprint_);
   std::generate(values.begin(), values.end(), [&] { return decoder.read<ValueView>(); });
+}
+
+void OperationResult::read_values(std::vector<ValueView>& values) const {
+  values.resize(std::size_t{row_count_} * value_count_);
+  ResultCodec::read_values(*this, values);
 }
 
 Status ResultSet::parse(std::string_view encoded) {

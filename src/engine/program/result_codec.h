@@ -4,6 +4,7 @@
 // and the counted fingerprint, which is the row count and the value count (varints) and the values.
 
 #include <optional>
+#include <span>
 
 #include "protocol/codec.h"
 #include "tessdb/result_set.h"
@@ -27,6 +28,8 @@ class ResultCodec {
   // Stores each result of `encoded` at its operation index, extending `results` if necessary.
   // Returns false if `encoded` is malformed.
   static bool parse_results(ByteView encoded, std::vector<OperationResult>& results);
+  // Reads the first values.size() values of `result`. Those that it lacks are null.
+  static void read_values(const OperationResult& result, std::span<ValueView> values);
 
  private:
   static bool parse_fingerprint(OperationResult& result);

@@ -26,6 +26,25 @@ Status fail_operation(const CompiledProgram& program, std::uint32_t operation_in
                                program.operations[operation_index].table->schema.name);
 }
 
+// Returns false if `encoded` is malformed. A planned program uses only the first row of a result.
+bool import_results(const CompiledProgram& program, ByteView encoded, ExecutionState& state) {
+  std::vector<OperationResult>& results = state.imported_results;
+  results.clear();
+  if (!ResultCodec::parse_results(encoded, results) || results.size() > state.results.size()) {
+    return false;
+  }
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    const OperationResult& result = results[index];
+    const std::span<ValueView> values = state.evaluator.get_arena().allocate_array<ValueView>(
+        result.has_row() ? program.operations[index].value_count : 0);
+    ResultCodec::read_values(result, values);
+    state.results[index] = {!result.get_fingerprint().data.empty(),
+                            static_cast<std::uint32_t>(result.get_row_count()),
+                            static_cast<std::uint32_t>(values.size()), values.data()};
+  }
+  return true;
+}
+
 // Records `access`. Returns std::nullopt if its version must be fetched.
 std::optional<RowVersion> read_version(const TableStore& table, RowAccess access,
                                        ExecutionState& state) {
@@ -120,9 +139,7 @@ Status Executor::start_program(const RowStore& store, const BoundProgram& progra
   const CompiledProgram& compiled = program.get_program();
   ExecutionState& state = *workspace_;
   state.results.assign(compiled.operations.size(), {});
-  state.result_values.resize(compiled.operations.size());
-  state.evaluator.get_inputs() = {&compiled.expressions, program.get_parameters(), state.results,
-                                  state.result_values};
+  state.evaluator.get_inputs() = {&compiled.expressions, program.get_parameters(), state.results};
   return compiled.check_schema_version(store.get_catalog());
 }
 
@@ -140,8 +157,7 @@ inline Status Executor::run_planned_operations(const RowStore& store, const Boun
   TESSDB_RETURN_IF_ERROR(start_program(store, program));
   ExecutionState& state = *workspace_;
   if (!options.imported_results.empty() &&
-      (!ResultCodec::parse_results(options.imported_results, state.results) ||
-       state.results.size() != program.get_routes().size())) {
+      !import_results(program.get_program(), options.imported_results, state)) {
     return {ErrorCode::kCorruption, "the results of a participant are malformed"};
   }
   const std::span<const OperationRoute> routes = program.get_routes();

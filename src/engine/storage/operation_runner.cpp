@@ -26,16 +26,17 @@ ByteView add_result(const CompiledOperation& operation, const ResultHeader& head
   if (!operation.is_result_used) {
     return fingerprint;
   }
-  // Later rows may point to these values, so they need an address that does not change.
-  ScratchArena& arena = state.evaluator.get_arena();
-  const ByteView copy = arena.copy_bytes(output.results.get_view().substr(offset));
-  TESSDB_CHECK(ResultCodec::parse_results(copy, state.results));
-  const std::size_t value_count = std::size_t{header.row_count} * header.value_count;
-  if (operation.are_later_rows_used && state.evaluator.consume_steps(value_count)) {
+  const std::uint32_t used_row_count =
+      operation.are_later_rows_used ? header.row_count : std::min(header.row_count, 1U);
+  const std::size_t value_count = std::size_t{used_row_count} * header.value_count;
+  if (!operation.are_later_rows_used || state.evaluator.consume_steps(value_count)) {
+    ScratchArena& arena = state.evaluator.get_arena();
     const std::span<ValueView> values = arena.allocate_array<ValueView>(value_count);
-    Decoder decoder(copy.substr(copy.size() - state.payload.size()));
+    // Later rows may point to these values, so they need an address that does not change.
+    Decoder decoder(arena.copy_bytes(state.payload.get_view()));
     std::ranges::generate(values, [&] { return decoder.read<ValueView>(); });
-    state.result_values[header.operation_index] = values;
+    state.results[header.operation_index] = {true, header.row_count, header.value_count,
+                                             values.data()};
   }
   return fingerprint;
 }

@@ -11,16 +11,16 @@ struct ExecutionState {
   Evaluator evaluator;  // Holds the error and the arena.
   Overlay overlay;
   WrittenKeyIndex written_keys;
-  std::vector<OperationResult> results;  // Of the operations whose results are used.
-  std::vector<std::span<const ValueView>> result_values;
-  bool is_dependent = false;  // Rows are opened through `locator`.
+  std::vector<ResultValues> results;  // Set for the operations whose results are used.
+  bool is_dependent = false;          // Rows are opened through `locator`.
   RowLocator locator;
   std::size_t examined_row_count = 0;
   std::size_t range_page_count = 0;
   WorkAmount budget = kMaxBudget;
-  std::int64_t row_budget = 0;  // What remains of budget.row_count.
-  Buffer key;                   // Scratch space.
-  Buffer payload;               // Scratch space.
+  std::int64_t row_budget = 0;                    // What remains of budget.row_count.
+  std::vector<OperationResult> imported_results;  // Scratch space.
+  Buffer key;                                     // Scratch space.
+  Buffer payload;                                 // Scratch space.
 };
 
 // Runs one operation: adds its writes to the overlay, and its read and its result to `output`.
