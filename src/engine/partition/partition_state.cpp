@@ -210,7 +210,7 @@ bool PartitionState::apply_prepare(ByteView payload) {
 }
 
 bool PartitionState::apply_change(const ResolveRecord& record) {
-  std::shared_ptr<const Prepare> removed = prepares_.remove_prepare(record.id);
+  PreparePointer removed = prepares_.remove_prepare(record.id);
   const Prepare* prepare = removed.get();
   if (prepare == nullptr) {
     return false;

@@ -1,18 +1,18 @@
 #include "engine/partition/prepare_table.h"
 
+#include "common/hash_table.h"
+
 namespace tessdb {
 namespace {
 
-std::uint32_t get_step_index(const std::shared_ptr<const Prepare>& prepare) {
+std::uint32_t get_step_index(const PreparePointer& prepare) {
   return prepare->record.id.step_index;
 }
 
 }  // namespace
 
-std::shared_ptr<const Prepare> Prepare::parse_record(ByteView payload, LogPosition position,
-                                                     Epoch vote_epoch) {
-  auto prepare = std::make_shared<Prepare>();
-  prepare->payload.assign(payload.begin(), payload.end());
+PreparePointer Prepare::parse_record(ByteView payload, LogPosition position, Epoch vote_epoch) {
+  boost::intrusive_ptr<Prepare> prepare(new Prepare(payload));
   prepare->position = position;
   prepare->vote_epoch = vote_epoch;
   Decoder decoder(prepare->get_payload());
@@ -23,7 +23,7 @@ std::shared_ptr<const Prepare> Prepare::parse_record(ByteView payload, LogPositi
   return decoder.is_complete() ? std::move(prepare) : nullptr;
 }
 
-bool PrepareTable::add_prepare(const std::shared_ptr<const Prepare>& prepare) {
+bool PrepareTable::add_prepare(const PreparePointer& prepare) {
   const PrepareRecord& record = prepare->record;
   auto& prepares = prepares_[record.id.attempt];
   const auto* next = std::ranges::lower_bound(prepares, record.id.step_index, {}, get_step_index);
@@ -43,7 +43,7 @@ bool PrepareTable::add_prepare(const std::shared_ptr<const Prepare>& prepare) {
   return true;
 }
 
-std::shared_ptr<const Prepare> PrepareTable::remove_prepare(const PrepareId& id) {
+PreparePointer PrepareTable::remove_prepare(const PrepareId& id) {
   const auto found = prepares_.find(id.attempt);
   if (found == prepares_.end()) {
     return nullptr;
@@ -53,7 +53,7 @@ std::shared_ptr<const Prepare> PrepareTable::remove_prepare(const PrepareId& id)
   if (position == prepares.end()) {
     return nullptr;
   }
-  std::shared_ptr<const Prepare> removed = std::move(*position);
+  PreparePointer removed = std::move(*position);
   if (prepares.size() == 1) {
     prepares_.erase(found);
   } else {
@@ -71,6 +71,8 @@ std::shared_ptr<const Prepare> PrepareTable::remove_prepare(const PrepareId& id)
       holders_by_key_.erase(entry);
     }
   }
+  shrink_if_sparse(prepares_);
+  shrink_if_sparse(holders_by_key_);
   if (!prepare->record.ranges.empty()) {
     std::erase(range_holders_, prepare);
   }
@@ -80,7 +82,7 @@ std::shared_ptr<const Prepare> PrepareTable::remove_prepare(const PrepareId& id)
 }
 
 const Prepare* PrepareTable::find_prepare(const PrepareId& id) const {
-  const std::span<const std::shared_ptr<const Prepare>> prepares = get_prepares(id.attempt);
+  const std::span<const PreparePointer> prepares = get_prepares(id.attempt);
   const auto prepare = std::ranges::find(prepares, id.step_index, get_step_index);
   return prepare == prepares.end() ? nullptr : prepare->get();
 }

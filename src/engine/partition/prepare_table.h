@@ -3,6 +3,8 @@
 #include <absl/container/inlined_vector.h>
 
 #include <boost/container/small_vector.hpp>
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <span>
@@ -12,21 +14,24 @@
 
 namespace tessdb {
 
-// An unresolved PrepareRecord.
-struct Prepare {
-  // Copies `payload`. Returns nullptr if it is not a PrepareRecord.
-  static std::shared_ptr<const Prepare> parse_record(ByteView payload, LogPosition position,
-                                                     Epoch vote_epoch);
+struct Prepare;
+// An atomic count would wait for the stores of the preceding log append, which miss the cache.
+using PreparePointer = boost::intrusive_ptr<const Prepare>;
 
-  Prepare() = default;
+// An unresolved PrepareRecord.
+struct Prepare : boost::intrusive_ref_counter<Prepare, boost::thread_unsafe_counter> {
+  // Copies `payload`. Returns nullptr if it is not a PrepareRecord.
+  static PreparePointer parse_record(ByteView payload, LogPosition position, Epoch vote_epoch);
+
+  explicit Prepare(ByteView bytes) : payload(bytes.data(), bytes.data() + bytes.size()) {}
   Prepare(const Prepare&) = delete;
   Prepare& operator=(const Prepare&) = delete;
 
   [[nodiscard]] ByteView get_payload() const { return {payload.data(), payload.size()}; }
 
-  boost::container::small_vector<char, 128> payload;  // InlinedVector copies byte by byte.
-  PrepareRecord record;                               // Points into `payload`.
-  RangeSet ranges;                                    // Of `record`.
+  boost::container::small_vector<char, 160> payload;
+  PrepareRecord record;  // Points into `payload`.
+  RangeSet ranges;       // Of `record`.
   LogPosition position;
   Epoch vote_epoch;
 };
@@ -40,15 +45,14 @@ struct LockHolder {
 class PrepareTable {
  public:
   // Returns false, without a change, if the table has a prepare with the same ID.
-  bool add_prepare(const std::shared_ptr<const Prepare>& prepare);
+  bool add_prepare(const PreparePointer& prepare);
   // Returns the removed prepare, or nullptr if there is none.
-  std::shared_ptr<const Prepare> remove_prepare(const PrepareId& id);
+  PreparePointer remove_prepare(const PrepareId& id);
 
   [[nodiscard]] bool empty() const { return prepares_.empty(); }
   [[nodiscard]] std::size_t size() const { return prepare_count_; }
   // Returns the prepares of `attempt` in step order, valid until the table changes.
-  [[nodiscard]] std::span<const std::shared_ptr<const Prepare>> get_prepares(
-      const AttemptId& attempt) const {
+  [[nodiscard]] std::span<const PreparePointer> get_prepares(const AttemptId& attempt) const {
     const auto found = prepares_.find(attempt);
     if (found == prepares_.end()) {
       return {};
@@ -60,7 +64,7 @@ class PrepareTable {
   template <typename Visitor>
   void visit_prepares(Visitor&& visit) const {
     for (const auto& [attempt, prepares] : prepares_) {
-      for (const std::shared_ptr<const Prepare>& prepare : prepares) {
+      for (const PreparePointer& prepare : prepares) {
         visit(*prepare);
       }
     }
@@ -82,8 +86,7 @@ class PrepareTable {
   [[nodiscard]] std::uint64_t get_reserved_bytes() const { return reserved_bytes_; }
 
  private:
-  boost::unordered_flat_map<AttemptId, absl::InlinedVector<std::shared_ptr<const Prepare>, 1>>
-      prepares_;
+  boost::unordered_flat_map<AttemptId, absl::InlinedVector<PreparePointer, 1>> prepares_;
   std::size_t prepare_count_ = 0;
   boost::unordered_flat_map<std::uint64_t, absl::InlinedVector<LockHolder, 1>> holders_by_key_;
   std::vector<const Prepare*> range_holders_;

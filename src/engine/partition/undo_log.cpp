@@ -13,7 +13,7 @@ bool UndoLog::apply_write_set(RowStore& store, ByteView write_set, LogPosition p
   return is_well_formed;
 }
 
-void UndoLog::add_resolution(Lsn lsn, std::shared_ptr<const Prepare> resolved) {
+void UndoLog::add_resolution(Lsn lsn, PreparePointer resolved) {
   add_header({lsn, 0, EntryKind::kResolution});
   resolved_prepares_.push_back(std::move(resolved));
 }

@@ -28,7 +28,7 @@ class UndoLog {
     add_entry(lsn, EntryKind::kOutcome, identity);
   }
   void add_prepare(Lsn lsn, const PrepareId& id) { add_entry(lsn, EntryKind::kPrepare, id); }
-  void add_resolution(Lsn lsn, std::shared_ptr<const Prepare> resolved);
+  void add_resolution(Lsn lsn, PreparePointer resolved);
   void add_decision(Lsn lsn, const AttemptId& attempt) {
     add_entry(lsn, EntryKind::kDecision, attempt);
   }
@@ -64,9 +64,9 @@ class UndoLog {
   }
   void revert_entry(EntryKind kind, ByteView payload, const Target& target);
 
-  ByteQueue entries_;                          // Each is an EntryHeader and its payload.
-  std::deque<std::function<void()>> actions_;  // One for each kAction entry.
-  std::deque<std::shared_ptr<const Prepare>> resolved_prepares_;  // One for each kResolution entry.
+  ByteQueue entries_;                             // Each is an EntryHeader and its payload.
+  std::deque<std::function<void()>> actions_;     // One for each kAction entry.
+  std::deque<PreparePointer> resolved_prepares_;  // One for each kResolution entry.
 };
 
 }  // namespace tessdb

@@ -13,7 +13,9 @@ const Row* copy_row(const FetchedRow& source, ScratchArena& arena) {
   const Row* row =
       new (memory.data()) Row{source.version, static_cast<std::uint32_t>(source.key.size()),
                               static_cast<std::uint32_t>(source.body.size())};
-  std::ranges::copy(source.body, std::ranges::copy(source.key, memory.data() + sizeof(Row)).out);
+  // std::ranges::copy would copy single bytes.
+  std::copy_n(source.body.data(), source.body.size(),
+              std::copy_n(source.key.data(), source.key.size(), memory.data() + sizeof(Row)));
   return row;
 }
 

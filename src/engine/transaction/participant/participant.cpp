@@ -80,7 +80,7 @@ void Participant::handle_resolution(const Resolution& resolution) {
   primary_.waiters.remove_waiter(resolution.attempt);
   const PrepareTable& table = primary_.state.get_prepare_table();
   for (std::size_t count = table.get_prepares(resolution.attempt).size(); count > 0; --count) {
-    const std::shared_ptr<const Prepare> prepare = table.get_prepares(resolution.attempt).front();
+    const PreparePointer prepare = table.get_prepares(resolution.attempt).front();
     resolve_prepare(*prepare, resolution.decision);
   }
   if (resolution.decision) {
