@@ -22,7 +22,9 @@ std::string encode_compressed_entry(LogEntry entry) {
     entry.records = {block.get_view()};
   }
   const ByteView records = std::exchange(entry.records, {}).bytes;
-  return encode_to_string(entry).append(records);
+  std::string encoded = encode_to_string(entry);
+  encoded.append(records);
+  return encoded;
 }
 
 Result<ByteView> decompress_records(const LogEntry& entry, Buffer& storage) {

@@ -5,12 +5,14 @@
 #include <limits>
 
 #include "common/errors.h"
+#include "common/prefetch.h"
 
 namespace tessdb {
 namespace {
 
 constexpr std::size_t kMinChunkBytes = 256;
 constexpr std::size_t kMaxChunkBytes = 64 * kKiB;
+constexpr std::size_t kPrefetchDistance = kKiB;
 
 }  // namespace
 
@@ -31,6 +33,11 @@ void LogBuffer::append(const LogRecord& record) {
     add_chunk(size);
   }
   Chunk& chunk = chunks_.back();
+  // A chunk is reused long after it has left the processor's cache.
+  if (const std::size_t offset = chunk.bytes.size() + std::max(size, kPrefetchDistance);
+      offset + kPrefetchDistance <= chunk.bytes.capacity()) {
+    prefetch_memory(chunk.bytes.data() + offset, std::min(size, kPrefetchDistance));
+  }
   append_log_record(chunk.bytes, record);
   chunk.record_ends.push_back(chunk.bytes.size());
   end_offset_ += size;

@@ -1,3 +1,4 @@
+#include "common/prefetch.h"
 #include "engine/partition/partition_state.h"
 
 namespace tessdb {
@@ -5,9 +6,18 @@ namespace tessdb {
 // A decision is forgotten only after every participant has logged its effects, so no restored
 // replica needs them, even one whose log ends before the record that forgets it.
 ByteView PartitionState::trim_disk_records(ByteView records, Buffer& storage) const {
+  constexpr std::size_t kPrefetchDistance = 2 * kKiB;
+  constexpr std::size_t kPrefetchSize = kKiB;
   storage.clear();
+  ByteView unprefetched = records;
   ByteView uncopied = records;
   for (ByteView remainder = records; const auto record = consume_log_record(remainder);) {
+    // The records have left the processor's cache, and each one's address depends on the last.
+    if (const std::size_t lead = remainder.size() - std::min(remainder.size(), unprefetched.size());
+        lead < kPrefetchDistance && !unprefetched.empty()) {
+      unprefetched = remainder.substr(std::min(lead + kPrefetchSize, remainder.size()));
+      prefetch_memory(remainder.data() + lead, remainder.size() - lead - unprefetched.size());
+    }
     if (record->type != DecisionRecord::kType) {
       continue;
     }
