@@ -147,12 +147,80 @@ struct TrailingBytes {
 };
 
 template <typename T>
+concept FixedWidthValue = std::is_arithmetic_v<T> || std::is_enum_v<T>;
+
+// Its Codec has `store` and `load`, which need no bounds check.
+template <typename T>
+concept FixedSizeEncoding = (Codec<T>::get_fixed_size() > 0);
+
+// Checks the bounds once for each run of fields that have a fixed size.
+template <typename T>
 struct AggregateCodec {
-  static void write(Buffer& output, const T& value) {
-    boost::pfr::for_each_field(value, [&](const auto& field) { encode(output, field); });
+  // Returns 0 unless all fields have a fixed size.
+  static constexpr std::size_t get_fixed_size() {
+    return find_run<0>().end_index == boost::pfr::tuple_size_v<T> ? find_run<0>().size : 0;
   }
+
+  template <std::size_t kIndex = 0>
+  static void write(Buffer& output, const T& value) {
+    if constexpr (constexpr Run kRun = find_run<kIndex>(); kRun.size > 0) {
+      store<kIndex>(output.extend(kRun.size), value);
+      write<kRun.end_index>(output, value);
+    } else if constexpr (kIndex < boost::pfr::tuple_size_v<T>) {
+      encode(output, boost::pfr::get<kIndex>(value));
+      write<kIndex + 1>(output, value);
+    }
+  }
+  template <std::size_t kIndex = 0>
   static void read(Decoder& input, T& value) {
-    boost::pfr::for_each_field(value, [&](auto& field) { input.read_into(field); });
+    if constexpr (constexpr Run kRun = find_run<kIndex>(); kRun.size > 0) {
+      static constexpr std::array<char, kRun.size> kZeros{};
+      const ByteView bytes = input.read_bytes(kRun.size);
+      if (!load<kIndex>(bytes.empty() ? kZeros.data() : bytes.data(), value)) [[unlikely]] {
+        input.set_failed();
+      }
+      read<kRun.end_index>(input, value);
+    } else if constexpr (kIndex < boost::pfr::tuple_size_v<T>) {
+      input.read_into(boost::pfr::get<kIndex>(value));
+      read<kIndex + 1>(input, value);
+    }
+  }
+
+  // These two handle the run that starts at kIndex. `load` returns false for an invalid value.
+  template <std::size_t kIndex = 0>
+  [[gnu::always_inline]] static void store(char* bytes, const T& value) {
+    if constexpr (find_run<kIndex>().size > 0) {
+      Codec<Field<kIndex>>::store(bytes, boost::pfr::get<kIndex>(value));
+      store<kIndex + 1>(bytes + Codec<Field<kIndex>>::get_fixed_size(), value);
+    }
+  }
+  template <std::size_t kIndex = 0>
+  [[gnu::always_inline]] static bool load(const char* bytes, T& value) {
+    if constexpr (find_run<kIndex>().size > 0) {
+      const bool is_valid = Codec<Field<kIndex>>::load(bytes, boost::pfr::get<kIndex>(value));
+      return load<kIndex + 1>(bytes + Codec<Field<kIndex>>::get_fixed_size(), value) && is_valid;
+    }
+    return true;
+  }
+
+ private:
+  template <std::size_t kIndex>
+  using Field = std::remove_const_t<boost::pfr::tuple_element_t<kIndex, T>>;
+
+  struct Run {
+    std::size_t end_index;
+    std::size_t size;
+  };
+
+  template <std::size_t kIndex>
+  static constexpr Run find_run() {
+    if constexpr (kIndex < boost::pfr::tuple_size_v<T>) {
+      if constexpr (FixedSizeEncoding<Field<kIndex>>) {
+        constexpr Run kRemainder = find_run<kIndex + 1>();
+        return {kRemainder.end_index, kRemainder.size + Codec<Field<kIndex>>::get_fixed_size()};
+      }
+    }
+    return {kIndex, 0};
   }
 };
 
@@ -203,11 +271,14 @@ struct Codec<T> {
   }
 };
 
-template <typename T>
-concept FixedWidthValue = std::is_arithmetic_v<T> || std::is_enum_v<T>;
-
 template <FixedWidthValue T>
 struct Codec<T> {
+  static constexpr std::size_t get_fixed_size() { return sizeof(T); }
+  static void store(char* bytes, T value) { store_unaligned(bytes, value); }
+  static bool load(const char* bytes, T& value) {
+    value = load_unaligned<T>(bytes);
+    return true;
+  }
   static void write(Buffer& output, T value) { store_unaligned(output.extend(sizeof(T)), value); }
   static void read(Decoder& input, T& value) {
     const ByteView bytes = input.read_bytes(sizeof(T));
@@ -217,15 +288,20 @@ struct Codec<T> {
 
 template <>
 struct Codec<bool> {
+  static constexpr std::size_t get_fixed_size() { return 1; }
+  static void store(char* bytes, bool value) { *bytes = static_cast<char>(value); }
+  static bool load(const char* bytes, bool& value) {
+    const auto byte = static_cast<std::uint8_t>(*bytes);
+    value = byte == 1;
+    return byte <= 1;
+  }
   static void write(Buffer& output, bool value) {
     encode(output, static_cast<std::uint8_t>(value));
   }
   static void read(Decoder& input, bool& value) {
-    const auto byte = input.read<std::uint8_t>();
-    if (byte > 1) {
+    if (const auto byte = input.read<char>(); !load(&byte, value)) {
       input.set_failed();
     }
-    value = byte == 1;
   }
 };
 
@@ -275,6 +351,10 @@ struct Codec<T> {
     for (; count > 0 && input.is_ok(); --count) {
       if constexpr (requires { typename T::mapped_type; }) {
         container.insert(input.read<std::pair<typename T::key_type, typename T::mapped_type>>());
+      } else if constexpr (requires {
+                             { container.emplace_back() } -> std::same_as<typename T::value_type&>;
+                           }) {
+        input.read_into(container.emplace_back());
       } else {
         container.insert(container.end(), input.read<typename T::value_type>());
       }

@@ -110,7 +110,7 @@ struct PrepareLocation {
   friend constexpr auto operator<=>(const PrepareLocation&, const PrepareLocation&) = default;
 };
 
-using PrepareLocations = absl::InlinedVector<PrepareLocation, 1>;
+using PrepareLocations = absl::InlinedVector<PrepareLocation, 2>;
 
 // What the decision of a dependent transaction carries to its participants.
 struct RemoteEffects {
