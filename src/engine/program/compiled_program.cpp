@@ -160,6 +160,7 @@ class OperationCompiler {
       return make_invalid("a range has no version; use expect_result");
     }
     operation_.range_columns = operation_.is_write() ? selecting_columns : operation_.read_columns;
+    operation_.fetched_columns = operation_.read_columns;
     if (operation_.is_write()) {
       operation_.moved_indexes = find_moved_indexes();
       // Checks, unique keys and the row size limit can depend on any column.
@@ -516,6 +517,45 @@ Status add_operation(const Operation& source, CompiledProgram& program,
   return {};
 }
 
+// Returns the columns whose stored contents a write may need even if no operation names them.
+ColumnMask find_implicitly_read_columns(const Table& table) {
+  ColumnMask columns = 0;
+  for (std::size_t index = 0; index < table.layout.get_column_count(); ++index) {
+    // The row size limit compares values with their defaults.
+    if (!is_string_type(table.layout.get_type(index)) ||
+        !table.layout.get_default(index).is_null()) {
+      columns |= get_column_bit(index);
+    }
+  }
+  const auto add_columns = [&](std::span<const std::uint16_t> indexes) {
+    for (const std::uint16_t index : indexes) {
+      columns |= get_column_bit(index);
+    }
+  };
+  add_columns(table.key_columns);
+  std::ranges::for_each(table.unique_keys, add_columns, &UniqueKey::columns);
+  std::ranges::for_each(table.indexes, add_columns, &Index::columns);
+  for (const CompiledNode& node : table.expressions.get_nodes()) {
+    columns |= node.opcode == Opcode::kColumn ? get_column_bit(node.operands[0]) : 0;
+  }
+  return columns;
+}
+
+// Later operations read a written row from the overlay, so a write fetches their columns too.
+void extend_fetched_columns(std::vector<CompiledOperation>& operations) {
+  std::map<const Table*, ColumnMask> columns_by_table;
+  for (const CompiledOperation& operation : operations) {
+    const auto [entry, is_new] = columns_by_table.try_emplace(operation.table);
+    entry->second |=
+        operation.fetched_columns | (is_new ? find_implicitly_read_columns(*operation.table) : 0);
+  }
+  for (CompiledOperation& operation : operations) {
+    if (operation.is_write()) {
+      operation.fetched_columns = columns_by_table.at(operation.table);
+    }
+  }
+}
+
 // Returns the first write, or else the first read, preferring partitioned tables. A row that is
 // reached through a reference is likely to be shared, so such a write comes first.
 std::uint32_t choose_home_operation(const std::vector<CompiledOperation>& operations) {
@@ -566,6 +606,7 @@ Result<std::shared_ptr<const CompiledProgram>> compile_program(const Program& pr
   if (compiled->is_scan && operation_count > 1) {
     return make_invalid("a scan must be the only operation of its program");
   }
+  extend_fetched_columns(compiled->operations);
   compiled->home_operation =
       program.home_operation.value_or(choose_home_operation(compiled->operations));
   compiled->has_fixed_home = program.home_operation || compiled->is_dependent ||

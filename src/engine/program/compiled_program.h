@@ -56,6 +56,9 @@ struct CompiledOperation {
   const UniqueKey* unique_key = nullptr;  // For KeyKind::kUnique.
   const Index* index = nullptr;           // For KeyKind::kRange; null for key order without one.
   ColumnMask read_columns = 0;
+  // What a dependent execution fetches. For a write, the other columns are strings of which the
+  // whole program needs only the size and whether they are null.
+  ColumnMask fetched_columns = 0;
   ColumnMask range_columns = 0;     // Of a range: those that select and order the rows to write.
   std::uint32_t moved_indexes = 0;  // As in OpenWrite.
   std::uint32_t value_count = 0;    // Of each row of the result.

@@ -96,7 +96,7 @@ void RowLayout::overwrite_column(char* body, std::size_t column_index, ValueView
   }
 }
 
-bool RowLayout::is_valid_body(ByteView body) const {
+bool RowLayout::is_valid_body(ByteView body, std::size_t omitted_size) const {
   const std::size_t column_count =
       body.size() < sizeof(std::uint16_t) ? 0 : get_stored_column_count(body.data());
   if (column_count == 0 || column_count > slots_.size() ||
@@ -115,7 +115,7 @@ bool RowLayout::is_valid_body(ByteView body) const {
       begin = end;
     }
   }
-  return begin == body.size();
+  return begin == body.size() + omitted_size;
 }
 
 }  // namespace tessdb

@@ -47,8 +47,9 @@ class RowLayout {
   // Precondition: `body` stores the column, and its string size equals that of `value`.
   void overwrite_column(char* body, std::size_t column_index, ValueView value) const;
 
-  // Returns true if reading the untrusted `body` is safe.
-  [[nodiscard]] bool is_valid_body(ByteView body) const;
+  // Returns true if reading the untrusted `body` is safe, except for the contents of strings in the
+  // `omitted_size` bytes after it.
+  [[nodiscard]] bool is_valid_body(ByteView body, std::size_t omitted_size = 0) const;
 
  private:
   struct Slot {

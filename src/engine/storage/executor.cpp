@@ -267,7 +267,7 @@ Status Executor::fetch_rows(const RowStore& store, ByteView accesses, RowVersion
       free_bytes -= access.reserved_bytes;
       output_.memory_growth += access.reserved_bytes;
       access.read.version = *version;
-      add_read(output_, access.read);
+      add_read(output_, access.get_dependency());
     }
   });
   output_.exceeds_budget = fetcher.exceeds_budget();

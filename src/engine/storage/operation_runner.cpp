@@ -355,10 +355,12 @@ class OperationRunner {
     if (is_home_ && state_.is_dependent) {
       output_.home_partition = state_.locator.get_partition(table_, key_hash);
     }
-    const std::optional<RowSource> source = open_rows(
-        *store_.find_table(table_.id),
-        {table_.id, is_prefix, operation_.reads_version, operation_.read_columns, key_hash, 0, key},
-        operation_.is_write(), range, state_, output_, operation_.moved_indexes);
+    const ColumnMask columns =
+        state_.is_dependent ? operation_.fetched_columns : operation_.read_columns;
+    const std::optional<RowSource> source =
+        open_rows(*store_.find_table(table_.id),
+                  {table_.id, is_prefix, operation_.reads_version, columns, key_hash, 0, key},
+                  operation_.is_write(), range, state_, output_, operation_.moved_indexes);
     inputs_.row_version = source ? source->get_version() : 0;
     return source;
   }

@@ -30,6 +30,18 @@ void merge_accesses(std::vector<RowAccess>& accesses) {
   accesses.resize(count);
 }
 
+std::uint32_t count_omitted_bytes(const RowLayout& layout, const char* body, ColumnMask columns) {
+  std::uint32_t size = 0;
+  for (std::size_t index = RowLayout::get_stored_column_count(body); index-- > 0;) {
+    if ((columns & get_column_bit(index)) == 0) {
+      size += layout.read_column(body, index).get_string_size();
+    } else if (is_string_type(layout.get_type(index))) {
+      break;
+    }
+  }
+  return size;
+}
+
 void RowFetcher::reset(const WorkAmount& budget, Buffer& output) {
   budget_ = budget;
   used_work_ = {};
@@ -85,7 +97,7 @@ bool RowFetcher::fetch_range(const TableStore& table, FetchedRows& fetched) {
   }
   std::uint32_t row_count = 0;
   read.version = range.visit_rows([&](const Row& row) {
-    append_row(table.get_table(), row, read.columns);
+    append_row(table.get_table(), row, fetched.access);
     return ++row_count < range.get_row_limit() && check_budget();
   });
   ++used_work_.row_count;
@@ -112,28 +124,32 @@ void RowFetcher::fetch_key(const TableStore& table, FetchedRows& fetched) {
           if (row_count == range->row_limit || (row_count++ > 0 && !check_budget())) {
             return false;
           }
-          append_row(table.get_table(), row, read.columns);
+          append_row(table.get_table(), row, fetched.access);
           return true;
         });
   } else if (const Row* row = source.get_row()) {
-    append_row(table.get_table(), *row, read.columns);
+    append_row(table.get_table(), *row, fetched.access);
   }
 }
 
-void RowFetcher::append_row(const Table& table, const Row& row, ColumnMask columns) {
+void RowFetcher::append_row(const Table& table, const Row& row, const RowAccess& access) {
   ++used_work_.row_count;
-  if (columns == ~ColumnMask{0}) {
-    encode(rows_, FetchedRow{row.version, row.get_key(), row.get_body()});
+  const ColumnMask columns = access.read.columns;
+  const char* body = row.get_body().data();
+  if (access.is_exclusive || columns == ~ColumnMask{0}) {
+    const std::uint32_t omitted_size = count_omitted_bytes(table.layout, body, columns);
+    encode(
+        rows_,
+        FetchedRow{row.version, omitted_size, row.get_key(), {body, row.body_size - omitted_size}});
     return;
   }
-  const char* body = row.get_body().data();
   values_.resize(RowLayout::get_stored_column_count(body));
   for (std::size_t index = 0; index < values_.size(); ++index) {
     values_[index] = (columns & get_column_bit(index)) != 0 ? table.layout.read_column(body, index)
                                                             : ValueView();
   }
   const std::size_t body_size = table.layout.compute_body_size(values_);
-  encode(rows_, row.version, row.get_key());
+  encode(rows_, row.version, /*omitted_size*/ std::uint32_t{0}, row.get_key());
   encode_varint(rows_, body_size);
   table.layout.write_body(values_, rows_.extend(body_size));
 }

@@ -22,6 +22,13 @@ struct RangeAccess {
 // A row, a prefix or a range that an execution reads or writes. An access whose table is
 // kLockOnlyTableId has no row: it only locks read.key_hash and reserves memory.
 struct RowAccess {
+  // A write also depends on the sizes of the columns that it does not fetch.
+  [[nodiscard]] RowRead get_dependency() const {
+    RowRead dependency = read;
+    dependency.columns |= is_exclusive ? ~ColumnMask{0} : 0;
+    return dependency;
+  }
+
   PartitionId partition;
   bool is_exclusive = false;
   bool is_reference = false;         // Each partition has a copy of the row.
@@ -43,12 +50,17 @@ struct FetchedRows {
   ByteView rows;                     // Encoded FetchedRow elements, in the order of the range.
 };
 
-// The columns that the access does not read are null in `body`.
+// For a read, the columns that the access does not name are null in `body`. For a write, `body` is
+// the stored one without its last `omitted_size` bytes, which only such columns occupy.
 struct FetchedRow {
   RowVersion version = 0;
+  std::uint32_t omitted_size = 0;
   ByteView key;
   ByteView body;
 };
+
+// Returns the size of the strings after the last one of `columns` in `body`.
+std::uint32_t count_omitted_bytes(const RowLayout& layout, const char* body, ColumnMask columns);
 
 // Returns what two accesses have in common if they concern the same rows. A page of a range is
 // identified by its bounds, because its size depends on the budget and on the rows before it.
@@ -87,7 +99,7 @@ class RowFetcher {
   bool fetch_range_version(const TableStore& table, RowRead& read);
   bool fetch_range(const TableStore& table, FetchedRows& fetched);
   void fetch_key(const TableStore& table, FetchedRows& fetched);
-  void append_row(const Table& table, const Row& row, ColumnMask columns);
+  void append_row(const Table& table, const Row& row, const RowAccess& access);
 
   WorkAmount budget_;
   WorkAmount used_work_;

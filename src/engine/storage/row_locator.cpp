@@ -7,12 +7,19 @@
 namespace tessdb {
 namespace {
 
+bool is_valid_row(const RowLayout& layout, const FetchedRow& row, ColumnMask columns) {
+  return layout.is_valid_body(row.body, row.omitted_size) &&
+         (row.omitted_size == 0 ||
+          row.omitted_size == count_omitted_bytes(layout, row.body.data(), columns));
+}
+
+// The copy has the stored body_size, but no memory for the omitted bytes, which nothing reads.
 const Row* copy_row(const FetchedRow& source, ScratchArena& arena) {
   const std::span<char> memory =
       arena.allocate_array<char>(sizeof(Row) + source.key.size() + source.body.size());
   const Row* row =
       new (memory.data()) Row{source.version, static_cast<std::uint32_t>(source.key.size()),
-                              static_cast<std::uint32_t>(source.body.size())};
+                              static_cast<std::uint32_t>(source.body.size() + source.omitted_size)};
   // std::ranges::copy would copy single bytes.
   std::copy_n(source.body.data(), source.body.size(),
               std::copy_n(source.key.data(), source.key.size(), memory.data() + sizeof(Row)));
@@ -53,7 +60,8 @@ bool RowLocator::add_entry(const FetchedRows& fetched, ScratchArena& arena) {
   const std::span<const Row*> rows = arena.allocate_array<const Row*>(row_count);
   std::size_t valid_count = 0;
   visit_encoded<FetchedRow>(fetched.rows, [&](const FetchedRow& row) {
-    if (table != nullptr && table->get_table().layout.is_valid_body(row.body)) {
+    if (table != nullptr &&
+        is_valid_row(table->get_table().layout, row, fetched.access.read.columns)) {
       rows[valid_count++] = copy_row(row, arena);
     }
   });

@@ -25,9 +25,11 @@ std::int64_t append_put(const Table& table, ByteView key, std::span<const ValueV
   return get_logical_row_size(key.size(), body_size);
 }
 
-// Encodes the changed columns. Returns the row's new logical size.
-std::int64_t append_update(const RowState& row, std::span<const ValueView> values,
-                           ExecutionState& state, Buffer& write_set) {
+// Encodes the assigned columns, except for unchanged ones among `known_columns`, whose stored
+// contents are available. Returns the row's new logical size.
+std::int64_t append_update(const RowState& row, ColumnMask known_columns,
+                           std::span<const ValueView> values, ExecutionState& state,
+                           Buffer& write_set) {
   const RowLayout& layout = row.table->layout;
   const char* body = row.stored->get_body().data();
   std::size_t column_count = RowLayout::get_stored_column_count(body);
@@ -37,7 +39,8 @@ std::int64_t append_update(const RowState& row, std::span<const ValueView> value
     if ((row.assigned_columns & get_column_bit(index)) == 0) {
       continue;
     }
-    if (const ValueView stored = layout.read_column(body, index); values[index] != stored) {
+    if (const ValueView stored = layout.read_column(body, index);
+        (known_columns & get_column_bit(index)) == 0 || values[index] != stored) {
       encode(state.payload, ColumnWrite{static_cast<std::uint8_t>(index), values[index]});
       is_resized |=
           index >= column_count || values[index].get_string_size() != stored.get_string_size();
@@ -52,14 +55,15 @@ std::int64_t append_update(const RowState& row, std::span<const ValueView> value
 }
 
 // Adds the difference between the stored and the final state of `row` to the write set.
-void add_write(const RowState& row, ExecutionState& state, ExecutionOutput& output) {
+void add_write(const RowState& row, ColumnMask known_columns, ExecutionState& state,
+               ExecutionOutput& output) {
   if (row.stored != nullptr) {
     output.memory_growth -= get_logical_row_size(row.key.size(), row.stored->body_size);
   }
   if (row.values != nullptr) {
     const std::span values(row.values, row.table->layout.get_column_count());
     output.memory_growth += row.stored != nullptr
-                                ? append_update(row, values, state, output.write_set)
+                                ? append_update(row, known_columns, values, state, output.write_set)
                                 : append_put(*row.table, row.key, values, output.write_set);
   } else if (row.stored != nullptr) {
     state.evaluator.consume_steps(row.stored->body_size / kCopiedBytesPerStep);
@@ -105,7 +109,7 @@ std::optional<std::uint32_t> WriteSetBuilder::add_written_rows(const CompiledPro
                                                                ExecutionState& state,
                                                                ExecutionOutput& output) {
   for (const RowState& row : state.overlay.get_written_rows()) {
-    add_row(row, state, output);
+    add_row(row, program.operations[row.operation_index].fetched_columns, state, output);
     if (program.can_change_unique_keys) {
       add_index_changes(row, state, output);
     }
@@ -116,14 +120,17 @@ std::optional<std::uint32_t> WriteSetBuilder::add_written_rows(const CompiledPro
   return std::nullopt;
 }
 
-void WriteSetBuilder::add_row(const RowState& row, ExecutionState& state, ExecutionOutput& output) {
+void WriteSetBuilder::add_row(const RowState& row, ColumnMask fetched_columns,
+                              ExecutionState& state, ExecutionOutput& output) {
   const std::size_t offset = output.write_set.size();
   const std::int64_t earlier_growth = output.memory_growth;
-  add_write(row, state, output);
-  if (state.is_dependent) {
+  if (!state.is_dependent) {
+    add_write(row, ~ColumnMask{0}, state, output);
+  } else {
     const RowLocator::Inputs& inputs = state.locator.get_inputs();
     const std::uint64_t key_hash = row.table->hash_key(row.key);
     const PartitionId partition = state.locator.get_partition(*row.table, key_hash);
+    add_write(row, partition == inputs.partition ? ~ColumnMask{0} : fetched_columns, state, output);
     const ByteView write = output.write_set.get_view().substr(offset);
     const std::int64_t growth = output.memory_growth - earlier_growth;
     if (row.table->schema.is_reference) {
@@ -232,7 +239,7 @@ Status WriteSetBuilder::change_index_entry(const RowStore& store,
   }
   row.values = primary_key.is_null() ? nullptr : &primary_key;
   row.assigned_columns = get_column_bit(0);
-  add_row(row, state, output);
+  add_row(row, ~ColumnMask{0}, state, output);
   return state.evaluator.get_error();
 }
 

@@ -27,7 +27,8 @@ class WriteSetBuilder {
     std::int64_t byte_count = 0;
   };
 
-  void add_row(const RowState& row, ExecutionState& state, ExecutionOutput& output);
+  void add_row(const RowState& row, ColumnMask fetched_columns, ExecutionState& state,
+               ExecutionOutput& output);
   void add_remote_growth(const RemoteGrowth& growth);
   Status change_index_entry(const RowStore& store, std::span<const IndexChange> changes,
                             ExecutionState& state, ExecutionOutput& output);

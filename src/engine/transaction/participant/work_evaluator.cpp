@@ -154,7 +154,7 @@ std::optional<Lock> WorkEvaluator::evaluate_dependent(const PartitionState& stat
     }
     const Lock lock{access.read.key_hash, is_write && access.is_exclusive};
     if (!is_write) {
-      finder.check_read(access.read);
+      finder.check_read(access.get_dependency());
     }
     if (is_write ? is_lock_blocked(prepares, lock) : finder.get_changed_key().has_value()) {
       return lock;
