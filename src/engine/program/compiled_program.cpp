@@ -556,6 +556,21 @@ void extend_fetched_columns(std::vector<CompiledOperation>& operations) {
   }
 }
 
+// Finds the last operations, after which only rows whose keys are parameters are accessed.
+void mark_final_accesses(CompiledProgram& program) {
+  const auto is_parameter = [&](ExpressionId root) {
+    return program.expressions.get_nodes()[root].opcode == Opcode::kParameter;
+  };
+  for (auto operation = program.operations.rbegin();
+       operation != program.operations.rend() && !operation->skipped_operation_count; ++operation) {
+    operation->can_affect_accesses = program.can_change_unique_keys;
+    if (operation->key_kind != KeyKind::kPrimary || operation->guard != kNoExpression ||
+        !std::ranges::all_of(operation->key, is_parameter)) {
+      return;
+    }
+  }
+}
+
 // Returns the first write, or else the first read, preferring partitioned tables. A row that is
 // reached through a reference is likely to be shared, so such a write comes first.
 std::uint32_t choose_home_operation(const std::vector<CompiledOperation>& operations) {
@@ -607,6 +622,7 @@ Result<std::shared_ptr<const CompiledProgram>> compile_program(const Program& pr
     return make_invalid("a scan must be the only operation of its program");
   }
   extend_fetched_columns(compiled->operations);
+  mark_final_accesses(*compiled);
   compiled->home_operation =
       program.home_operation.value_or(choose_home_operation(compiled->operations));
   compiled->has_fixed_home = program.home_operation || compiled->is_dependent ||

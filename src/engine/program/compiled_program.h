@@ -45,6 +45,7 @@ struct CompiledOperation {
   bool are_later_rows_used = false;  // A later operation uses a row other than the first.
   bool has_derived_key = false;      // The partition key or unique key uses a result.
   bool follows_key_change = false;   // An earlier operation can give a row its unique key.
+  bool can_affect_accesses = true;   // Its evaluation may change which rows are accessed after it.
   bool has_hint = false;             // It is one of unique_key_operations.
   bool returns_all_columns = false;
   bool is_start_exclusive = false;

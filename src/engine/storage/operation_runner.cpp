@@ -380,6 +380,11 @@ class OperationRunner {
   }
 
   void process_single_row(const RowState& row) {
+    // Such an execution only predicts the accesses of the next one.
+    if (state_.is_dependent && !operation_.can_affect_accesses &&
+        !state_.locator.get_missing_accesses().empty()) {
+      return evaluator_.set_error(make_missing_rows_error());
+    }
     check_version();
     process_row(row);
   }
