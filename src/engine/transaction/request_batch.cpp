@@ -15,6 +15,12 @@ RequestClass choose_first_class(const WorkAmount& batch_work) {
              : RequestClass::kMinimal;
 }
 
+bool are_all_routes_known(const BoundProgram& program) {
+  return std::ranges::all_of(program.get_routes(), [](const OperationRoute& route) {
+    return route.is_known || route.is_reference;
+  });
+}
+
 }  // namespace
 
 void RequestBatch::add_request(const QueuedRequest& queued) {
@@ -47,8 +53,9 @@ void RequestBatch::bind_request(BoundRequest& bound, RowPrefetcher& prefetcher) 
   if (bind_simple_request(*bound.queued, bound.program)) {
     bound.kind =
         can_plan(program, primary_.id) ? TransactionKind::kPlanned : TransactionKind::kDependent;
-    bound.is_local = !program.is_dependent() && program.get_partitions().size() == 1 &&
-                     program.get_partitions()[0] == primary_.id;
+    bound.is_local = program.get_partitions().size() == 1 &&
+                     program.get_partitions()[0] == primary_.id &&
+                     (!program.is_dependent() || are_all_routes_known(program));
     primary_.environment.key_sampler.record_request(program);
     prefetcher.add_program(primary_.state.get_store(), program, primary_.id);
   }
@@ -106,24 +113,32 @@ bool RequestBatch::execute_local_request(const QueuedRequest& queued, const Boun
   const LocalWork work{.partition = primary_.id,
                        .program = &program,
                        .budget = compute_budget(request_class, queued.payload.size())};
-  if (evaluator.evaluate_unless_blocked(primary_.state, work, identity.has_value()) ||
-      evaluator.has_stale_hint()) [[unlikely]] {
+  const bool is_blocked =
+      program.is_dependent()
+          ? evaluator
+                .evaluate_dependent(primary_.state, primary_.environment.topology, work,
+                                    identity.has_value())
+                .has_value()
+          : evaluator.evaluate_unless_blocked(primary_.state, work, identity.has_value())
+                .has_value();
+  const ExecutionOutput& output = evaluator.get_output();
+  if (is_blocked || output.has_stale_hint || !output.missing_accesses.empty()) [[unlikely]] {
     return false;
   }
-  const ExecutionOutput& output = evaluator.get_output();
   if (output.exceeds_budget) [[unlikely]] {
     request_class = RequestClass::kMedium;
     return false;
   }
   read_set_.clear();
   if ((queued.request.flags & kReturnReadSetFlag) != 0) {
-    evaluator.write_read_set(primary_.id, read_set_);
+    program.is_dependent() ? evaluator.write_dependent_read_set(read_set_)
+                           : evaluator.write_read_set(primary_.id, read_set_);
   }
   const ReplyContent result{evaluator.get_failure(), read_set_.get_view(),
                             output.results.get_view()};
   if (identity) {
     outcomes_.finish_write(requesters, *identity, result, {output.write_set.get_view()});
-  } else if (!queued.request.read_ticket ||
+  } else if (!queued.request.read_ticket || program.is_dependent() ||
              !outcomes_.finish_unconfirmed_read(queued.requester, *queued.request.read_ticket,
                                                 result, output.read_version)) {
     outcomes_.finish_read(requesters, result, primary_.state.get_epoch(),
