@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <thread>
 
 #include "benchmarks/in_process/in_process_cluster.h"
 #include "benchmarks/in_process/measurement.h"
@@ -40,6 +41,8 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(1, 32));
   CLI11_PARSE(app, argc, argv);
 
+  // Reference counts are atomic, as in a server, only once a process has started a thread.
+  std::thread([] {}).join();
   spdlog::set_level(spdlog::level::err);
   for (const std::string& workload : workloads) {
     if (const tessdb::Status status = measure_workload(workload, options); !status.is_ok()) {
