@@ -20,7 +20,6 @@ Status make_missing_rows_error() { return {ErrorCode::kAborted, "missing rows"};
 // Appends a result, whose values are in state.payload, and keeps it for later operations.
 ByteView add_result(const CompiledOperation& operation, const ResultHeader& header,
                     ExecutionState& state, ExecutionOutput& output) {
-  const std::size_t offset = output.results.size();
   const ByteView fingerprint =
       ResultCodec::append_result(output.results, header, state.payload.get_view());
   if (!operation.is_result_used) {
