@@ -3,6 +3,7 @@
 // Messages between a worker and the disk lane that stores the older pieces of its witness logs.
 
 #include "protocol/frame.h"
+#include "tessdb/ids.h"
 
 namespace tessdb {
 
