@@ -20,6 +20,7 @@ Both fail on 0.2.0 within a few hundred transactions. After that fix they found:
 | Fault | Cause | Fix |
 |---|---|---|
 | An optimistic transaction failed with `kInvalidArgument` on a unique key taken from an earlier result | The client's probe copied the key expression without the operations that it refers to | The engine resolves unique keys through the transaction's writes, and the probe is gone |
+| A program reported a later operation's error, in 2 of 96 seeds | A failed participant returned no results, so the home ignored its own earlier failure if that used any result | A failed participant returns the results before its failure |
 | The gateway crashed on a failed upsert in a savepoint, in 2 of 4 seeds | A plain insertion was marked as an update of unique columns | The mark depends on the operation |
 
 Repairing the probe was rejected: it would also have had to repeat guards, returns and earlier writes of its own statement,

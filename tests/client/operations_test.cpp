@@ -194,6 +194,19 @@ TEST_F(OperationsTest, ReportsDurability) {
             EpochStatus::kPending);
 }
 
+TEST_F(OperationsTest, ReportsTheFirstFailedOperationOfAllPartitions) {
+  insert_accounts(40);
+  Program program;
+  const auto source = program.read("account", {parameter(0) + 20});
+  program.update("account", {parameter(0)})
+      .abort_unless(source.get_column("balance") == parameter(1));
+  program.insert("account", {parameter(0) + 20});
+  for (int id = 0; id < 20; ++id) {
+    EXPECT_THAT(client_->execute(program, {id, 0}), HasError(kConditionFailed, "operation 1"));
+    EXPECT_THAT(client_->execute(program, {id, 100}), HasError(kDuplicateKey, "operation 2"));
+  }
+}
+
 TEST_F(OperationsTest, DryRunChangesNothing) {
   Program program = make_insert(1, "balance", 5);
   program.read("account", {1}).returning_columns({"balance"});

@@ -8,11 +8,10 @@ constexpr std::size_t kRequestCopyFactor = 4;
 constexpr std::size_t kUnevenParallelStepCount = 2;
 
 // Returns true if `failure` may only mean that a participant that failed returned no results.
-bool may_lack_imported_result(const LocalWork& work, const Failure& failure) {
-  if (failure.operation_index == kNoOperationIndex) {
-    return failure.status.get_code() != ErrorCode::kConflict;
-  }
-  return !work.program->get_program().operations[failure.operation_index].dependencies.empty();
+// It returns those before its failure, which are all that an earlier operation can use.
+bool may_lack_imported_result(const Failure& failure) {
+  return failure.operation_index == kNoOperationIndex &&
+         failure.status.get_code() != ErrorCode::kConflict;
 }
 
 }  // namespace
@@ -126,7 +125,7 @@ void PlannedTransaction::run_home() {
     return;
   }
   if (has_remote_operation_failed
-          ? home_failure.precedes(totals.failure) && !may_lack_imported_result(work, home_failure)
+          ? home_failure.precedes(totals.failure) && !may_lack_imported_result(home_failure)
           : home_failure.is_set()) {
     totals.failure = home_failure;
   }

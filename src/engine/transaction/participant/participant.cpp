@@ -244,6 +244,9 @@ Vote Participant::build_vote(const StepRequest& step) {
       encode(encoded_index_changes_, change);
     }
     vote.index_changes = encoded_index_changes_.get_view();
+  }
+  // The home needs the results before a failed operation to find an earlier failure of its own.
+  if (!vote.failure.is_set() || vote.failure.operation_index != kNoOperationIndex) {
     vote.results = evaluator.get_output().results.get_view();
   }
   return vote;
