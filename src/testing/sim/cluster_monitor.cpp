@@ -67,6 +67,9 @@ void ClusterMonitor::observe_frame(const FrameEvent& event) {
     if (report->has_lost_data) {
       failed_restores_.insert(member);
     }
+    if (report->log_state == LogState::kUnusable) {
+      unusable_replicas_.insert(member);
+    }
     for (const GroupId group : report->overflowed_groups) {
       if (!get_view().groups[group.value].list_witness_sets().empty() &&
           overflowed_groups_.insert(group).second) {
@@ -101,6 +104,8 @@ void ClusterMonitor::record_view(const View& view) {
       // A process that is promoted from its disk has no rows until the promotion is complete.
       if (!group.is_promoting) {
         replicas_.insert(group.live.begin(), group.live.end());
+        std::erase_if(unusable_replicas_,
+                      [&](Member member) { return contains_member(group.live, member); });
       }
     }
   }
@@ -189,6 +194,7 @@ bool ClusterMonitor::is_ack_set_safe(const View& view, const GroupView& group) c
              return view.topology.is_member(replica.node) &&
                     &view.get_group(replica.node) == &view.get_group(member.node) &&
                     has_rows(replica) && !drained_processes_.contains(replica) &&
+                    !unusable_replicas_.contains(replica) &&
                     !has_exceeded_witness_log(view.topology.get_group(replica.node)) &&
                     !contains_member(ack_set, replica);
            });

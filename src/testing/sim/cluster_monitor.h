@@ -70,6 +70,8 @@ class ClusterMonitor {
   std::set<Member> replicas_;         // The processes that have been live in the latest generation.
   std::set<Member> failed_restores_;  // Listed processes that report the loss of their rows.
   std::set<Member> drained_processes_;
+  // Absent replicas that have reported that no witness has the records that they lack.
+  std::set<Member> unusable_replicas_;
   std::set<GroupId> overflowed_groups_;
   std::multiset<GroupId> overflow_history_;
   Status violation_;
