@@ -79,8 +79,7 @@ Status ReplicationService::check_log_memory() const {
   if (byte_count <= get_log_memory_limit()) {
     return {};
   }
-  context_.count_event("log_memory_refusals_total",
-                       "Epochs in which a worker refused writes until more of its log was durable");
+  log_memory_refusal_counter_.add();
   return make_error(
       ErrorCode::kUnavailable,
       "a worker of node {} has {} bytes of log that are not durable; expected at most "

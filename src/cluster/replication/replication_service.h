@@ -67,6 +67,9 @@ class ReplicationService final : public Actor {
       backfilling_groups_;  // They have former witnesses, and this node holds logs.
   WorkerReport sent_report_;
   TimePoint next_progress_time_;
+  Metric& log_memory_refusal_counter_ = context_.actor.metrics.get_counter(
+      "log_memory_refusals_total",
+      "Epochs in which a worker refused writes until more of its log was durable");
 };
 
 }  // namespace tessdb

@@ -60,12 +60,13 @@ void ScanService::request_page(const Requester& requester, const ScanPageRequest
   if (entry == scans_.end()) {
     primary_.replies.queue_reply(
         requester,
-        ScanPageReply{requester.request_id,
-                      make_error(ErrorCode::kAborted,
-                                 "partition {} has no scan {:x}: the primary changed in a failover, "
-                                 "or the scan was idle "
-                                 "for scan_idle_timeout or while max_scan_count was reached",
-                                 primary_.id, request.scan_id)});
+        ScanPageReply{
+            requester.request_id,
+            make_error(ErrorCode::kAborted,
+                       "partition {} has no scan {:x}: the primary changed in a failover, "
+                       "or the scan was idle "
+                       "for scan_idle_timeout or while max_scan_count was reached",
+                       primary_.id, request.scan_id)});
     return;
   }
   Scan& scan = entry->second;
