@@ -22,6 +22,7 @@ bool Follower::can_continue() const {
 void Follower::open_stream() {
   header_.stream = ++context_.last_stream;
   header_.sequence = 0;
+  request_term_ = context_.view.get_group(header_.partition).term;
   needs_ack_ = false;
   copy_.reset();
   retransmit_time_ = TimePoint::min();
@@ -33,8 +34,9 @@ void Follower::set_accepts_copy(bool accepts_copy) {
   }
 }
 
+// A view arrives twice if it was provisional. A second stream would send the backlog again.
 void Follower::start_term() {
-  if (header_.sequence == 0) {
+  if (header_.sequence == 0 && request_term_ != context_.view.get_group(header_.partition).term) {
     open_stream();
   }
 }

@@ -44,6 +44,7 @@ class Follower {
   ReplicaLog& log_;
   Member primary_;
   StreamHeader header_;  // Of the last message received; sequence 0 before StreamStart.
+  Term request_term_;    // In which the stream was opened.
   bool accepts_copy_ = true;
   bool needs_ack_ = false;
   bool was_admissible_ = false;

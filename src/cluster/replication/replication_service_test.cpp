@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "testing/sim_kernel/simulation.h"
 
 namespace tessdb {
@@ -244,6 +246,20 @@ TEST_F(ReplicationServiceTest, PromotedNodeAdoptsTheWitnessLog) {
   EXPECT_TRUE(wait_for_barrier(kNodeB, write_row(kNodeB, 2, 20)));
   EXPECT_EQ(get_partition(kNodeB).rows[1], 10);
   EXPECT_EQ(simulation_.sum_counters()["replication_promotions_total"], 2);
+}
+
+TEST_F(ReplicationServiceTest, WitnessRequestsOneStreamIfItsViewArrivesTwice) {
+  std::set<StreamId> streams;
+  simulation_.add_observer([&](const sim::FrameEvent& event) {
+    const auto request = event.decode_as<StreamRequest>();
+    if (request && request->partition == kPartition && event.sender.node == kWitness &&
+        streams.insert(request->stream).second && streams.size() == 1) {
+      deliver_view(kWitness);
+    }
+  });
+  suspend_node(kNodeB, kNodeA);
+  EXPECT_TRUE(wait_for_barrier(kNodeA, write_row(kNodeA, 1, 10)));
+  EXPECT_EQ(streams.size(), 1);
 }
 
 TEST_F(ReplicationServiceTest, CopyConvergesUnderWritesAndTermChanges) {
