@@ -22,18 +22,21 @@ class Network:
         """Return the prefix that runs a command on `host`. No partition affects the host None."""
         return []
 
-    def block_links(self, links: Iterable[tuple[Host, Host]]) -> None:
-        """Atomically drop the packets of exactly these (sender, receiver) pairs."""
+    def block_links(self, links: Iterable[tuple[Host, Host]], rejects: bool = False) -> None:
+        """Atomically drop the packets of exactly these (sender, receiver) pairs.
+
+        With `rejects`, the sender of each packet receives a TCP reset.
+        """
         raise ValueError("blocking links requires a cluster with partitionable=True")
 
     def drop_packets(self, host: Host, percent: float) -> None:
         """Drop a random share of the packets from and to `host`, until heal is called."""
         raise ValueError("dropping packets requires a cluster with partitionable=True")
 
-    def split(self, *sides: Sequence[Host]) -> None:
+    def split(self, *sides: Sequence[Host], rejects: bool = False) -> None:
         """Separate `sides`. A host that is on no side reaches all hosts."""
-        self.block_links(link for senders, receivers in itertools.permutations(sides, 2)
-                         for link in itertools.product(senders, receivers))
+        self.block_links((link for senders, receivers in itertools.permutations(sides, 2)
+                          for link in itertools.product(senders, receivers)), rejects)
 
     def heal(self) -> None:
         self.block_links([])
@@ -66,10 +69,11 @@ class NamespaceNetwork(Network):
     def get_command_prefix(self, host: Host | None) -> list[str]:
         return ["nsenter", "--net", "--target", str(self._holders[host].pid)]
 
-    def block_links(self, links: Iterable[tuple[Host, Host]]) -> None:
+    def block_links(self, links: Iterable[tuple[Host, Host]], rejects: bool = False) -> None:
         pairs = ", ".join(f"{self.get_address(sender)} . {self.get_address(receiver)}"
                           for sender, receiver in links)
-        self._set_rules([f"ip saddr . ip daddr {{ {pairs} }} drop"] if pairs else [])
+        action = "ip protocol tcp reject with tcp reset" if rejects else "drop"
+        self._set_rules([f"ip saddr . ip daddr {{ {pairs} }} {action}"] if pairs else [])
 
     def drop_packets(self, host: Host, percent: float) -> None:
         self._set_rules([f"ip {field} {self.get_address(host)} numgen random mod 10000 "
