@@ -177,3 +177,31 @@ P5 depend on `quorum_timeout`, which does not adapt.
 On a contended host, a false suspicion is more likely during a restore and directly after a worker enters an ack
 set, until it has two windows of 100 ms with delays. That rate was not measured. The simulator's seed sweep and the
 100 power cuts were not repeated.
+
+## Check of 0.3.0, 2027-01-08
+
+A model that had written none of the code checked b29bb53 and fd773c2, and repeated each scripted defect below at
+b8a1240. The machine had a load average of 100 to 200, so no timing was judged.
+
+| Method | Result |
+|---|---|
+| `benchmarks.random_faults`, written for this check | 95 of 109 clusters passed, with 1.8 million operations. Three failures are the first and fourth defect. In ten, some node was always suspended as lossy or slow, although no packet was lost. In one, three faults destroyed every copy, so the driver no longer combines them |
+| The same faults under the SQL recorder, without its check of P5 | 18 clusters, 78,672 commits, no violation |
+| Variations of the wrong answers of 0.2.0, compared with PostgreSQL 15 | No wrong answer |
+| Review of the view planners, status requests and planned switches | The other defects, each then reproduced on real processes |
+
+| Defect | Sequence | Cause |
+|---|---|---|
+| A cluster recovery loses acknowledged commits although no data node has ended | The arbitrator restarts during a promotion from its log | Every replica, the former primary included, needs an answer from each witness set to know that its log is complete |
+| The surviving rack loses every commit since it left | It is cut off by resets or has restarted, the arbitrator pauses for 1 s, and the other rack dies | A refused connection counts as an ended process, so a silent arbitrator is dropped. In one group its log is then released for good |
+| The same in a cluster of one group | One node is paused, the arbitrator restarts after SIGTERM, and the other node dies seconds later | The new log does not start at the absent node's position |
+| The surviving rack waits for an operator | It is cut off by resets, and the other rack dies | It is no longer an absent voter |
+| Running nodes wait for an operator; 0.2.0 kept serving | A rack, or one node of a single group of 3, is silent, and the arbitrator crashes and restarts | The quorum rule while the arbitrator witnesses |
+| `drain` fails, and a returned node gets no primaries | A client ends with an open scan, as in `tessdb export` piped into `head` | The scan blocks planned switches until `scan_idle_timeout` |
+
+The tests that 0.2.0 had weakened are restored or replaced by ones as strict. Three changes expect less than before:
+
+| Test | Change | Verdict |
+|---|---|---|
+| `Case03ArbitratorRestart`, `SplitWhileTheLeadersGroupCannotReachTheArbitrator` | The winner of a split no longer commits without the arbitrator | Required by P1 |
+| `SplitBetweenLastReplicasRefusesOnBothSides` | Waits until the ended nodes have stopped voting | Valid, but it no longer covers a split before that view |
