@@ -1,5 +1,7 @@
 #include "engine/program/compiled_expression.h"
 
+#include <functional>
+
 #include "common/errors.h"
 #include "engine/program/result_position.h"
 #include "engine/program/table.h"
@@ -77,6 +79,50 @@ Result<ExpressionId> ExpressionPool::add_expression(const Expression& expression
                       stack.size());
   }
   return stack.back().root;
+}
+
+bool ExpressionPool::are_equivalent(ExpressionId left, ExpressionId right) const {
+  const Opcode opcode = nodes_[left].opcode;
+  if (opcode != nodes_[right].opcode || opcode == Opcode::kNewColumn) {
+    return false;
+  }
+  const auto& left_operands = nodes_[left].operands;
+  const auto& right_operands = nodes_[right].operands;
+  if (opcode == Opcode::kLiteral) {
+    return get_literal(left_operands[0]) == get_literal(right_operands[0]);
+  }
+  const std::size_t count = get_operand_count(opcode);
+  if (count == 0) {
+    return left_operands == right_operands;
+  }
+  // Operands precede their operator, so equivalent operators among them share an index already.
+  return std::equal(left_operands.begin(), left_operands.begin() + count, right_operands.begin(),
+                    [&](ExpressionId first, ExpressionId second) {
+                      const CompiledNode& node = nodes_[first];
+                      return get_operand_count(node.opcode) == 0
+                                 ? are_equivalent(first, second)
+                                 : node.cache_index < kCachedValueCount &&
+                                       node.cache_index == nodes_[second].cache_index;
+                    });
+}
+
+void ExpressionPool::find_common_subexpressions(ExpressionId first) {
+  constexpr std::size_t kMaxNodeCount = 128;  // Bounds the comparisons for each node.
+  const ExpressionId end = std::min(nodes_.size(), first + kMaxNodeCount);
+  std::uint8_t cached_count = 0;
+  for (ExpressionId later = first; later < end && cached_count < kCachedValueCount; ++later) {
+    if (get_operand_count(nodes_[later].opcode) == 0) {
+      continue;
+    }
+    for (ExpressionId earlier = first; earlier < later; ++earlier) {
+      if (are_equivalent(earlier, later)) {
+        std::uint8_t& index = nodes_[earlier].cache_index;
+        index = index < kCachedValueCount ? index : cached_count++;
+        nodes_[later].cache_index = index;
+        break;
+      }
+    }
+  }
 }
 
 ExpressionId ExpressionPool::add_node(CompiledNode node) {

@@ -15,12 +15,16 @@ struct Table;
 using ExpressionId = std::uint32_t;
 inline constexpr ExpressionId kNoExpression = UINT32_MAX;
 
+inline constexpr std::uint8_t kCachedValueCount = 16;
+
 struct CompiledNode {
   Opcode opcode = Opcode::kLiteral;
   // The operands of an operator. For a leaf: the index of its literal, parameter or column, or an
   // operation index, a value index and a row index.
   std::array<std::uint32_t, 3> operands{};
   bool follows_all_columns = false;  // As in ResultPosition, until the operation is compiled.
+  // Equal subexpressions of one operation share an index below kCachedValueCount.
+  std::uint8_t cache_index = kCachedValueCount;
 };
 
 // What an expression may refer to. Each of the first four scopes includes the previous ones. A
@@ -41,6 +45,8 @@ class ExpressionPool {
   Result<ExpressionId> add_expression(const Expression& expression, const Table& table,
                                       ExpressionScope scope);
   ExpressionId add_node(CompiledNode node);
+  // Sets the cache_index of the nodes from `first` on, which are those of one operation.
+  void find_common_subexpressions(ExpressionId first);
 
   [[nodiscard]] const std::vector<CompiledNode>& get_nodes() const { return nodes_; }
   [[nodiscard]] CompiledNode& get_mutable_node(ExpressionId id) { return nodes_[id]; }
@@ -48,6 +54,8 @@ class ExpressionPool {
 
  private:
   Result<CompiledNode> compile_node(const ExpressionNode& source, const Table& table);
+  // Returns true if the two have the same value for as long as an operation processes one row.
+  [[nodiscard]] bool are_equivalent(ExpressionId left, ExpressionId right) const;
 
   std::vector<CompiledNode> nodes_;
   std::vector<Value> literals_;

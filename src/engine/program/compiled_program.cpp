@@ -487,8 +487,13 @@ Status add_operation(const Operation& source, CompiledProgram& program,
                      std::set<TableId>& extended_indexes) {
   TESSDB_RETURN_IF_ERROR(check_structure(source));
   TESSDB_ASSIGN_OR_RETURN(table, resolve_table(program.catalog, source));
+  const ExpressionId first_node = program.expressions.get_nodes().size();
   TESSDB_ASSIGN_OR_RETURN(operation,
                           OperationCompiler(source, *table, program).compile_operation());
+  // The search is quadratic in an operation, so it must not run for all of a large program.
+  if (constexpr ExpressionId kMaxSearchedNodeCount = 4096; first_node < kMaxSearchedNodeCount) {
+    program.expressions.find_common_subexpressions(first_node);
+  }
   if (operation.unique_key != nullptr) {
     // A hint describes the index before the transaction, so it would miss the new entry.
     operation.follows_key_change = extended_indexes.contains(operation.unique_key->index->id);

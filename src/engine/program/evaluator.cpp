@@ -144,8 +144,17 @@ ValueView Evaluator::evaluate_node(const CompiledNode& node) {
     case Opcode::kCheckRange:
       return evaluate_range_check(node);
     default:
-      return evaluate_operator(node);
+      break;
   }
+  const std::uint32_t cache_bit = cacheable_mask_ & 1U << node.cache_index;
+  if (cache_bit == 0) {
+    return evaluate_operator(node);
+  }
+  if ((cached_mask_ & cache_bit) == 0) {
+    cached_values_[node.cache_index] = evaluate_operator(node);
+    cached_mask_ |= cache_bit;
+  }
+  return cached_values_[node.cache_index];
 }
 
 void Evaluator::fail_missing_result() {

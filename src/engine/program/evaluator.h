@@ -53,6 +53,15 @@ class Evaluator {
   [[nodiscard]] EvaluationInputs& get_inputs() { return inputs_; }
   [[nodiscard]] ScratchArena& get_arena() { return arena_; }
 
+  // Calls `process`, which evaluates each common subexpression only once. Of the inputs, it may
+  // change only new_row.
+  template <typename Function>
+  void cache_values_during(Function&& process) {
+    cacheable_mask_ = (1U << kCachedValueCount) - 1;
+    process();
+    cacheable_mask_ = cached_mask_ = 0;
+  }
+
   ValueView evaluate_expression(ExpressionId root) {
     const CompiledNode& node = inputs_.expressions->get_nodes()[root];
     if (node.opcode == Opcode::kColumn) {
@@ -135,6 +144,9 @@ class Evaluator {
   std::size_t step_limit_ = kMaxEvaluationStepCount;
   Status error_;
   bool has_work_limit_error_ = false;
+  std::uint32_t cacheable_mask_ = 0;  // Both have a bit for each CompiledNode::cache_index.
+  std::uint32_t cached_mask_ = 0;
+  std::array<ValueView, kCachedValueCount> cached_values_;
 };
 
 }  // namespace tessdb

@@ -389,6 +389,10 @@ class OperationRunner {
   }
 
   void process_row(const RowState& row) {
+    evaluator_.cache_values_during([&] { evaluate_row(row); });
+  }
+
+  void evaluate_row(const RowState& row) {
     inputs_.row = inputs_.new_row = row.get_image();
     std::span<ValueView> proposed_row;
     if (operation_.conditions_read_new_row) {
