@@ -17,13 +17,17 @@ std::size_t get_stored_column_count(const Row& row) {
   return RowLayout::get_stored_column_count(row.get_body().data());
 }
 
+std::unique_ptr<RowIndex> create_hash_index(StoreAllocators& allocators, std::uint64_t hash_seed) {
+  // Seed 0 would give hash_partition_key, whose low bits are not uniform within a partition.
+  return std::make_unique<HashIndex>(allocators.movable, hash_seed | 1);
+}
+
 std::unique_ptr<RowIndex> create_row_index(const Table& table, StoreAllocators& allocators,
                                            std::uint64_t hash_seed) {
   if (table.is_ordered()) {
     return std::make_unique<OrderedIndex>(allocators.pinned);
   }
-  // Seed 0 would give hash_partition_key, whose low bits are not uniform within a partition.
-  return std::make_unique<HashIndex>(allocators.movable, hash_seed | 1);
+  return create_hash_index(allocators, hash_seed);
 }
 
 }  // namespace
@@ -34,6 +38,9 @@ TableStore::TableStore(std::shared_ptr<const Table> table, StoreAllocators& allo
       id_(table->id),
       index_(create_row_index(*table, allocators, hash_seed)),
       indexes_(*index_, index_bytes) {
+  if (table->schema.is_reference) {
+    lookup_index_ = create_hash_index(allocators, hash_seed);
+  }
   set_table(std::move(table));
 }
 
@@ -140,18 +147,27 @@ void TableStore::replace_block(const void* old_address, void* new_address) {
   Row** slot = index_->find_slot(row->get_key());
   TESSDB_CHECK(slot != nullptr && *slot == old_address);
   *slot = row;
+  if (lookup_index_) {
+    *lookup_index_->find_slot(row->get_key()) = row;
+  }
 }
 
 Row* TableStore::create_row(ByteView key, std::size_t body_size) {
   Row* row = new (allocator_.allocate(sizeof(Row) + key.size() + body_size, this))
       Row{0, static_cast<std::uint32_t>(key.size()), static_cast<std::uint32_t>(body_size)};
   std::copy_n(key.data(), key.size(), reinterpret_cast<char*>(row + 1));
+  if (lookup_index_) {
+    lookup_index_->put_row(row);
+  }
   ++row_count_;
   logical_bytes_ += get_logical_row_size(key.size(), body_size);
   return row;
 }
 
 void TableStore::destroy_row(Row* row) {
+  if (lookup_index_ && find_row(row->get_key()) == row) {
+    lookup_index_->remove_row(row->get_key());
+  }
   --row_count_;
   logical_bytes_ -= get_logical_row_size(row->key_size, row->body_size);
   allocator_.deallocate(row);

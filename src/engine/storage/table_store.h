@@ -41,7 +41,7 @@ class TableStore final : private BlockOwner {
   void set_table(std::shared_ptr<const Table> table);
 
   [[nodiscard]] const Row* find_row(ByteView key) const {
-    Row* const* slot = index_->find_slot(key);
+    Row* const* slot = (lookup_index_ ? lookup_index_ : index_)->find_slot(key);
     return slot != nullptr ? *slot : nullptr;
   }
   // Returns false if `visit` ended the iteration. Unless the table is ordered, range.lower is a
@@ -99,6 +99,8 @@ class TableStore final : private BlockOwner {
   TableId id_;
   bool is_dropped_ = false;
   std::unique_ptr<RowIndex> index_;
+  // A reference table is ordered but mostly read by key, so it also has a hash index.
+  std::unique_ptr<RowIndex> lookup_index_;
   std::shared_ptr<const Table> table_;
   TableIndexes indexes_;
   RowVersion last_write_version_ = 0;
