@@ -60,6 +60,7 @@ void PartitionState::apply_record(const LogRecord& record, bool is_revocable) {
 void PartitionState::apply_records(ByteView records, bool is_revocable) {
   constexpr std::size_t kWindowSize = 32;
   constexpr std::size_t kMaxPrefetchedWriteSetSize = 8 * kKiB;
+  prepares_.drop_lock_index();
   RowPrefetcher prefetcher;
   while (!records.empty()) {
     boost::container::static_vector<LogRecord, kWindowSize> window;

@@ -32,8 +32,9 @@ bool PrepareTable::add_prepare(const PreparePointer& prepare) {
   }
   prepares.insert(next, prepare);
   ++prepare_count_;
-  for (const Lock& lock : record.locks) {
-    holders_by_key_[lock.key_hash].push_back({prepare.get(), lock.is_exclusive});
+  lock_count_ += record.locks.size();
+  if (has_lock_index_) {
+    index_locks(*prepare);
   }
   if (!record.ranges.empty()) {
     range_holders_.push_back(prepare.get());
@@ -61,24 +62,48 @@ PreparePointer PrepareTable::remove_prepare(const PrepareId& id) {
   }
   --prepare_count_;
   const Prepare* prepare = removed.get();
-  for (const Lock& lock : prepare->record.locks) {
-    const auto entry = holders_by_key_.find(lock.key_hash);
-    auto& holders = entry->second;
-    holders.erase(std::find_if(holders.begin(), holders.end(), [&](const LockHolder& holder) {
-      return holder.prepare == prepare;
-    }));
-    if (holders.empty()) {
-      holders_by_key_.erase(entry);
-    }
+  lock_count_ -= prepare->record.locks.size();
+  if (has_lock_index_) {
+    unindex_locks(*prepare);
   }
   shrink_if_sparse(prepares_);
-  shrink_if_sparse(holders_by_key_);
   if (!prepare->record.ranges.empty()) {
     std::erase(range_holders_, prepare);
   }
   catalog_change_count_ -= prepare->record.effects.catalog_change.empty() ? 0 : 1;
   reserved_bytes_ -= prepare->record.reserved_bytes;
   return removed;
+}
+
+void PrepareTable::drop_lock_index() {
+  if (std::exchange(has_lock_index_, false)) {
+    holders_by_key_ = {};
+  }
+}
+
+void PrepareTable::build_lock_index() const {
+  has_lock_index_ = true;
+  visit_prepares([&](const Prepare& prepare) { index_locks(prepare); });
+}
+
+void PrepareTable::index_locks(const Prepare& prepare) const {
+  for (const Lock& lock : prepare.record.locks) {
+    holders_by_key_[lock.key_hash].push_back({&prepare, lock.is_exclusive});
+  }
+}
+
+void PrepareTable::unindex_locks(const Prepare& prepare) {
+  for (const Lock& lock : prepare.record.locks) {
+    const auto entry = holders_by_key_.find(lock.key_hash);
+    auto& holders = entry->second;
+    holders.erase(std::find_if(holders.begin(), holders.end(), [&](const LockHolder& holder) {
+      return holder.prepare == &prepare;
+    }));
+    if (holders.empty()) {
+      holders_by_key_.erase(entry);
+    }
+  }
+  shrink_if_sparse(holders_by_key_);
 }
 
 const Prepare* PrepareTable::find_prepare(const PrepareId& id) const {

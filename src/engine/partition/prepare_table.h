@@ -49,6 +49,10 @@ class PrepareTable {
   // Returns the removed prepare, or nullptr if there is none.
   PreparePointer remove_prepare(const PrepareId& id);
 
+  // Only a primary looks up locks. After this call, they are not indexed until the next
+  // get_holders.
+  void drop_lock_index();
+
   [[nodiscard]] bool empty() const { return prepares_.empty(); }
   [[nodiscard]] std::size_t size() const { return prepare_count_; }
   // Returns the prepares of `attempt` in step order, valid until the table changes.
@@ -71,6 +75,9 @@ class PrepareTable {
   }
   // The result is valid until the table changes.
   [[nodiscard]] std::span<const LockHolder> get_holders(std::uint64_t key_hash) const {
+    if (!has_lock_index_) [[unlikely]] {
+      build_lock_index();
+    }
     const auto found = holders_by_key_.find(key_hash);
     if (found == holders_by_key_.end()) {
       return {};
@@ -79,16 +86,24 @@ class PrepareTable {
   }
   // Returns the prepares that have read a range.
   [[nodiscard]] std::span<const Prepare* const> get_range_holders() const { return range_holders_; }
-  [[nodiscard]] std::size_t get_locked_key_count() const { return holders_by_key_.size(); }
+  // A key counts once for each of its holders.
+  [[nodiscard]] std::size_t get_locked_key_count() const { return lock_count_; }
   // Returns true while a catalog change is prepared. It excludes all other transactions.
   [[nodiscard]] bool is_catalog_locked() const { return catalog_change_count_ > 0; }
   // Returns the memory that the pending writes add if they commit.
   [[nodiscard]] std::uint64_t get_reserved_bytes() const { return reserved_bytes_; }
 
  private:
+  void build_lock_index() const;
+  void index_locks(const Prepare& prepare) const;
+  void unindex_locks(const Prepare& prepare);
+
   boost::unordered_flat_map<AttemptId, absl::InlinedVector<PreparePointer, 1>> prepares_;
   std::size_t prepare_count_ = 0;
-  boost::unordered_flat_map<std::uint64_t, absl::InlinedVector<LockHolder, 1>> holders_by_key_;
+  std::size_t lock_count_ = 0;
+  mutable bool has_lock_index_ = false;
+  mutable boost::unordered_flat_map<std::uint64_t, absl::InlinedVector<LockHolder, 1>>
+      holders_by_key_;
   std::vector<const Prepare*> range_holders_;
   std::uint32_t catalog_change_count_ = 0;
   std::uint64_t reserved_bytes_ = 0;
