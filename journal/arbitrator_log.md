@@ -25,22 +25,35 @@ With the old rule, an arbitrator that is in every ack set is a quorum by itself 
 | The arbitrator and a voter of half of the groups, or more than half of the groups whole | Built. It has neither fault from two groups on |
 
 The last rule no longer implies that a quorum reaches every group. Two sides of a split between groups could then both
-serve, so evidence for serving also needs a live node of each such group, and a live leader is not replaced from the other
+serve, so evidence for serving also needs a data node of each group, and a live leader is not replaced from the other
 side. A quorum also need not contain a data node of the leader's ack set, so the arbitrator supervises and proposes while it
 witnesses.
 
 ## Ended processes
 
 Two quorums must intersect. So after a rack's processes have ended, either the other rack can drop a crashed arbitrator, or
-the restarted rack can take over from a dead one; not both. The first keeps a serving cluster serving. In the second the
-cluster is down until somebody starts the rack, so a declaration costs little. Ended processes therefore stop voting.
+the restarted rack can take over from a dead one; not both.
 
-The starting design also removed the arbitrator as a witness then. It stays: a firewall that rejects connections looks like
-an ended process, and that mistake now costs a declaration instead of data.
+The first version (5f4ef4f) followed the starting design: a process stopped voting once its port refused both the leader and the
+arbitrator. I judged that a firewall that rejects connections would then cost a declaration and no data. The independent check showed
+otherwise. A rack that was cut off by TCP resets for 230 ms needed the operator, and with a pause of the arbitrator it lost 310 to 556
+commits. Now only a drain proves that a process has ended. The price: after SIGKILL of a rack, a crash of the arbitrator stops
+service until that rack is started again.
 
-Witnesses from an incomplete group remain for two cases: the arbitrator fails after the absent processes have ended, or it
+Witnesses from an incomplete group remain for two cases: the arbitrator fails while no absent replica needs its log, or it
 gets SIGTERM. Without them one more death would roll back every group, as in 0.1.0. A slow arbitrator is not removed,
 because that would trade P1 for speed.
+
+## A restart of the only witness during a promotion
+
+I had seen this case and left it as a limit: the restarted arbitrator could not prove that the promoted node had every commit, so
+the cluster recovered from disk although no data node had ended. The independent check reproduced it in 6 of 6 runs, and it breaks P1.
+
+| Option | Judgement |
+|---|---|
+| The promoted node reports that it never committed, and the former primary returns | Not built. Some of its partitions may have committed while others lack old records |
+| The arbitrator syncs its log | Not built. It puts a disk into every commit during an outage |
+| The view lists the replaced live nodes, and they answer fetches | Built |
 
 ## Declarations
 

@@ -1,7 +1,7 @@
 /* Two groups in two racks, and the arbitrator as a witness. The properties are:
  * - no two disjoint sets of processes are quorums of one view;
  * - any two of the three failure domains have every acknowledged record;
- * - any two failure domains are a quorum, unless a process has been taken for ended;
+ * - any two failure domains are a quorum, unless a process has been drained;
  * - a primary commits only if it has every acknowledged record.
  *
  * Choosing a view is one step, which view_change.pml refines. Processes install it later, so a
@@ -97,7 +97,7 @@ inline promote_node(node) {
   finish_view(node)
 }
 
-/* Any node can seem silent or ended, so the planner may do each of these at any time. */
+/* Any node can be silent or drained, so the planner may do each of these at any time. */
 inline change_view(node, peer) {
   if
   :: contains_all(live, bit_of(node) | bit_of(peer)) ->

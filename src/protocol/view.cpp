@@ -35,6 +35,9 @@ bool is_well_formed(const GroupView& group, GroupId group_id, const Topology& to
          contains_members(group.live, group.bad_disks) &&
          std::all_of(group.suspended.begin(), group.suspended.end(), is_replica) &&
          std::ranges::all_of(group.list_witness_sets(), is_foreign_set) &&
+         std::ranges::all_of(
+             group.former_live_sets,
+             [&](const auto& set) { return std::ranges::all_of(set, is_replica); }) &&
          group.primaries.size() == topology.list_partitions(group_id).size() &&
          (!group.seal || is_well_formed(*group.seal, group.primaries.size(), topology)) &&
          (group.is_sealed()
@@ -204,8 +207,9 @@ bool is_well_formed(const View& view) {
       return false;
     }
   }
-  return std::ranges::all_of(view.absent_voters,
-                             [&](Member voter) { return is_data_node(topology, voter.node); });
+  const auto is_node = [&](Member process) { return is_data_node(topology, process.node); };
+  return std::ranges::all_of(view.absent_voters, is_node) &&
+         std::ranges::all_of(view.drained_processes, is_node);
 }
 
 Status check_compatibility(const View& view, NodeId self) {

@@ -61,6 +61,10 @@ struct GroupView {
   // Present from the view that takes the group offline until its return is durable.
   std::optional<Seal> seal;
   Outage last_outage;  // It does not count toward the retention of outcomes.
+  // While `is_promoting`: the live nodes that this promotion and each unfinished one before it have
+  // replaced. Every commit is on all members of one of these sets, or on the promoted node. Members
+  // that lose their memory are removed.
+  std::vector<std::vector<Member>> former_live_sets;
 
   friend bool operator==(const GroupView&, const GroupView&) = default;
 
@@ -116,6 +120,8 @@ struct View {
   // While the arbitrator is a witness: the replicas that are not live, and that its log can make
   // live. They vote, so the live nodes cannot commit without both them and the arbitrator.
   std::vector<Member> absent_voters;
+  // The processes that have left their groups in order to exit, and have no successor yet.
+  std::vector<Member> drained_processes;
 
   friend bool operator==(const View&, const View&) = default;
 

@@ -3,14 +3,6 @@
 namespace tessdb {
 namespace {
 
-// Two processes must agree, because a firewall between two hosts also refuses connections.
-bool has_process_ended(const ClusterFacts& facts, NodeId node) {
-  return std::ranges::all_of(std::array{kArbitratorId, facts.get_view().leader}, [&](NodeId id) {
-    const NodeReport* report = facts.get_node(id).report;
-    return report != nullptr && has_suspicion(*report, node, Fault::kStopped);
-  });
-}
-
 bool has_arbitrator_log_overflowed(const ClusterFacts& facts, GroupId group) {
   const NodeReport* report = facts.find_report(facts.get_view().arbitrator);
   return report != nullptr && report->view == facts.get_view().number &&
@@ -18,12 +10,10 @@ bool has_arbitrator_log_overflowed(const ClusterFacts& facts, GroupId group) {
          std::ranges::count(report->replication.overflowed_groups, group) > 0;
 }
 
+// A node whose port refuses connections may run behind a firewall, so it votes too.
 std::optional<Member> choose_absent_voter(const ClusterFacts& facts, NodeId node) {
   const View& view = facts.get_view();
   const NodeFacts& known = facts.get_node(node);
-  if (has_process_ended(facts, node)) {
-    return std::nullopt;
-  }
   if (known.report != nullptr) {
     return Member{node, known.incarnation};
   }
@@ -53,7 +43,8 @@ std::vector<Member> choose_absent_voters(const ViewDraft& draft) {
   for (const NodeId node : draft.get_facts().get_view().topology.list_members()) {
     const GroupView& group = next.get_group(node);
     if (!next.topology.is_member(node) || !group.has_ack_set() ||
-        find_member(group.live, node) != nullptr) {
+        find_member(group.live, node) != nullptr ||
+        find_member(next.drained_processes, node) != nullptr) {
       continue;
     }
     if (const std::optional<Member> voter = choose_absent_voter(draft.get_facts(), node)) {

@@ -5,10 +5,8 @@
 namespace tessdb {
 
 // Returns the View::absent_voters that the next view needs if the arbitrator is a witness in it:
-// the replicas that are not live, except those that have ended or that its log no longer extends.
-// Call it after all changes of the live nodes.
-//
-// The omission of a process that runs loses no commit, but its promotion may need the operator.
+// the replicas that are not live, except those that were drained or declared stopped, or that its
+// log no longer extends. Call it after all changes of the live nodes.
 std::vector<Member> choose_absent_voters(const ViewDraft& draft);
 
 }  // namespace tessdb

@@ -91,12 +91,18 @@ std::vector<NodeId> ClusterFacts::list_possible_survivors(GroupId group_id) cons
   const bool may_lack_later_view = get_node(view_.leader).is_replaced &&
                                    list_voters(view_).size() == 2 &&
                                    !evidence_.declared_stopped[view_.leader.value];
-  const bool has_witness_log =
-      !may_lack_later_view && std::ranges::any_of(group.witnesses, has_memory);
+  const bool has_replica_log =
+      group.is_promoting && has_memory(group.live.front()) &&
+      std::ranges::all_of(group.former_live_sets, [&](const std::vector<Member>& set) {
+        return std::ranges::any_of(set, has_memory);
+      });
+  const bool has_log =
+      has_replica_log || (!may_lack_later_view && std::ranges::any_of(group.witnesses, has_memory));
   // A blocked node waits for a witness that never answers if all of them have restarted.
-  const LogState min_unusable_state = std::ranges::any_of(group.list_log_holders(), has_memory)
-                                          ? LogState::kUnusable
-                                          : LogState::kBlocked;
+  const LogState min_unusable_state =
+      has_replica_log || std::ranges::any_of(group.list_log_holders(), has_memory)
+          ? LogState::kUnusable
+          : LogState::kBlocked;
   std::vector<NodeId> nodes = view_.topology.list_members(group_id);
   std::erase_if(nodes, [&](NodeId node) {
     const bool is_unusable =
@@ -106,7 +112,7 @@ std::vector<NodeId> ClusterFacts::list_possible_survivors(GroupId group_id) cons
       return is_unusable;
     }
     const bool is_gone = evidence_.declared_stopped[node.value] && get_node(node).report == nullptr;
-    return !has_witness_log || is_unusable || is_gone;
+    return !has_log || is_unusable || is_gone;
   });
   return nodes;
 }

@@ -114,8 +114,12 @@ class ConnectedSetSelector {
       const std::tuple rank{reporter_counts[node.value], has_live_peer,
                             find_member(group.bad_disks, node) != nullptr, node != view_.leader,
                             node};
-      if ((has_live_peer || facts_.find_promotion_candidate(view_.topology.get_group(node))) &&
-          (!best || *best < rank)) {
+      const std::optional<Member> candidate =
+          facts_.find_promotion_candidate(view_.topology.get_group(node));
+      const bool has_better_candidate =
+          candidate && std::ranges::count(facts_.get_node(conflict.reporter).report->suspicions,
+                                          *candidate, &Suspicion::suspect) == 0;
+      if ((has_live_peer || has_better_candidate) && (!best || *best < rank)) {
         best = rank;
       }
     }

@@ -41,8 +41,8 @@ void LossDetector::record_reply(NodeId peer, TimePoint probe_time, TimePoint now
   // On a host that stalls this thread, shorter waits for a core add up to a late reply too.
   const bool is_host_busy = stall_end_time_ > now - kBusyHostDuration;
   const bool was_lossy = is_lossy(now);
-  if (probe_time <= std::max(stall_end_time_, late_reply_time_) ||
-      (!was_lossy && (!is_new_delay || is_host_busy))) {
+  if (probe_time <= std::max(stall_end_time_, late_reply_time_) || is_host_busy ||
+      (!was_lossy && !is_new_delay)) {
     return;
   }
   path.late_reply_time = late_reply_time_ = now;

@@ -133,10 +133,8 @@ std::vector<Suspicion> PeerTable::list_suspicions() const {
   for (NodeId node; node.value < peers_.size(); ++node.value) {
     if (const Fault fault = get_fault(node); fault != Fault::kNone) {
       const Incarnation listed = get_listed_incarnation(*view_, node);
-      // An unreachable node outside the view matters too: it must not be admitted. One that has
-      // stopped must not be an absent voter.
-      if (listed != Incarnation{} || fault == Fault::kUnreachable ||
-          is_arbitrator_witness(*view_)) {
+      // An unreachable node outside the view matters too: it must not be admitted.
+      if (listed != Incarnation{} || fault == Fault::kUnreachable) {
         suspicions.push_back({{node, listed}, fault});
       }
     }

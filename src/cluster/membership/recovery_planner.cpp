@@ -218,8 +218,9 @@ std::variant<Epoch, Blocker> find_restart_epoch(const ClusterFacts& facts,
   if (watermark <= restart_epoch || is_epoch_lost(view.restart_epochs, watermark)) {
     return restart_epoch;
   }
-  if (std::ranges::any_of(summaries,
-                          [&](const auto& entry) { return entry.second.can_restore(watermark); })) {
+  if (!are_all_disks_reported(facts) || std::ranges::any_of(summaries, [&](const auto& entry) {
+        return entry.second.can_restore(watermark);
+      })) {
     return watermark;
   }
   Blocker blocker{.reason = fmt::format(

@@ -142,6 +142,10 @@ std::optional<Proposal> ViewChanger::plan_successor(const ClusterFacts& facts) {
     blocker_ = describe_unavailable_groups(facts);
     return plan_view(facts);
   }
+  // The arbitrator may reach both sides of a split, and would make the nodes of both live.
+  if (context_.self.node == kArbitratorId) {
+    return std::nullopt;
+  }
   needs_cluster_recovery_ = true;
   std::variant<Proposal, Blocker> plan = plan_recovery(facts, *lost_group);
   if (Blocker* blocker = std::get_if<Blocker>(&plan)) {
@@ -240,6 +244,10 @@ std::optional<Proposal> ViewChanger::plan_from_fresh_replies(const View& expecte
   if (plan && (plan->view != expected || starts_outage || may_miss_suspicion) &&
       now < reply_deadline) {
     deadline_ = reply_deadline;
+    return std::nullopt;
+  }
+  // One late reply of a replica does not take its group offline.
+  if (plan && list_offline_groups(plan->view).size() > list_offline_groups(expected).size()) {
     return std::nullopt;
   }
   return plan;

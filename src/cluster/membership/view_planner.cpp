@@ -32,6 +32,7 @@ class ViewPlanner {
       plan_placement(draft_);
     }
     admit_arbitrator();
+    forget_restarted_drained_nodes();
     plan_witnesses(draft_);
     cancel_interrupted_moves(draft_);
     apply_to_groups(&ViewPlanner::finish_group);
@@ -140,6 +141,9 @@ class ViewPlanner {
         !group.is_witnessed_by_arbitrator() && !std::ranges::all_of(group.live, has_ended)) {
       return;
     }
+    if (std::ranges::count(group.former_live_sets, group.live) == 0) {
+      group.former_live_sets.push_back(group.live);
+    }
     for (const Member member : std::vector(group.live)) {
       remove_live_node(group_id, member,
                        is_worse(member) ? "it lacks records" : to_string(get_health(member).fault));
@@ -185,6 +189,9 @@ class ViewPlanner {
             return peer != member && can_take_over(draft_, peer);
           })) {
         remove_live_node(group_id, member, report->is_draining ? "drained" : "packet loss");
+        if (report->is_draining) {
+          next_.drained_processes.push_back(member);
+        }
       }
     }
   }
@@ -222,6 +229,7 @@ class ViewPlanner {
     if (group.is_promoting && group.live == view_.groups[group_id.value].live &&
         has_reported(group.live, &WorkerReport::is_started)) {
       group.is_promoting = false;
+      group.former_live_sets.clear();
       draft_.add_cause(fmt::format("completed the promotion of node {}", group.live.front().node));
     }
   }
@@ -235,12 +243,27 @@ class ViewPlanner {
     }
   }
 
+  void forget_restarted_drained_nodes() {
+    std::erase_if(next_.drained_processes, [&](Member drained) {
+      const NodeFacts& node = facts_.get_node(drained.node);
+      return !next_.topology.is_member(drained.node) || is_live_process(next_, drained) ||
+             (node.report != nullptr && !node.report->is_draining);
+    });
+  }
+
   void finish_group(GroupId group_id, GroupView& group) {
     const GroupView& previous = view_.groups[group_id.value];
     if (group.is_sealed()) {
       // No replica acts on a later term, and reports about the seal must stay valid.
       group.term = previous.is_sealed() ? previous.term : next_.number;
       return;
+    }
+    for (std::vector<Member>& set : group.former_live_sets) {
+      std::erase_if(set,
+                    [&](Member member) { return !contains_member(group.get_replicas(), member); });
+    }
+    if (std::ranges::any_of(group.former_live_sets, std::ranges::empty)) {
+      group.former_live_sets.assign(1, {});  // The other sets prove nothing without it.
     }
     std::erase_if(group.suspension_terms, [&](const auto& entry) {
       return !contains_member(group.suspended, entry.first) &&

@@ -120,28 +120,43 @@ TEST(ViewPlannerTest, ReplacesADrainingArbitratorByWitnessesInAnotherFailureDoma
   EXPECT_THAT(facts.get_view().absent_voters, ElementsAre());
 }
 
-TEST(ViewPlannerTest, ReplacesAFailedArbitratorOnlyAfterTheAbsentReplicasHaveEnded) {
+TEST(ViewPlannerTest, KeepsAFailedArbitratorForNodesThatRefuseConnections) {
   TestFacts facts(2, 2);
   facts.silence_node(2, 1, Fault::kStopped);
   facts.silence_node(4, 1, Fault::kStopped);
   ASSERT_EQ(facts.change_view(), "1 s2 w0 | 3 s4 w0");
   EXPECT_THAT(facts.get_view().absent_voters,
               ElementsAre(facts.get_member(2), facts.get_member(4)));
-  facts.silence_node(0, 1, Fault::kUnreachable);
-  facts.report_suspicion(1, 2, Fault::kStopped);
-  facts.report_suspicion(1, 4, Fault::kStopped);
-  EXPECT_EQ(facts.change_view(), "unchanged");
-
-  facts.install_view(facts.get_view());
-  facts.set_answering(0, true);
-  for (const std::uint16_t reporter : {0, 1}) {
-    facts.report_suspicion(reporter, 2, Fault::kStopped);
-    facts.report_suspicion(reporter, 4, Fault::kStopped);
+  for (const std::uint16_t node : {0, 2, 4}) {
+    facts.silence_node(node, 1, Fault::kStopped);
   }
-  EXPECT_EQ(facts.change_view(), "1 s2 w0 | 3 s4 w0");
+  EXPECT_EQ(facts.change_view(), "unchanged");
+}
+
+TEST(ViewPlannerTest, ReplacesAFailedArbitratorIfTheAbsentNodesWereDrained) {
+  TestFacts facts(2, 2);
+  for (const std::uint16_t node : {2, 4}) {
+    facts.get_report(node).is_draining = true;
+    facts.report_switchable(node);
+    facts.change_view();
+    facts.set_answering(node, false);
+  }
+  ASSERT_EQ(format_groups(facts.get_view()), "1 s2 w0 | 3 s4 w0");
   EXPECT_THAT(facts.get_view().absent_voters, ElementsAre());
   facts.silence_node(0, 1, Fault::kSilent);
+  EXPECT_EQ(facts.change_view(), "unchanged");
+  facts.silence_node(0, 1, Fault::kUnreachable);
   EXPECT_EQ(facts.change_view(), "1 s2 w3 | 3 s4 w1");
+}
+
+TEST(ViewPlannerTest, PromotesNoNodeWithTheSameBrokenLink) {
+  TestFacts facts(3, 2);
+  facts.silence_node(4, 3, Fault::kSilent);
+  ASSERT_EQ(facts.change_view(), "1 2 | 3 s4 w5 w6 | 5 6");
+  facts.report_log_state(4, LogState::kCurrent);
+  facts.report_suspicion(1, 3, Fault::kUnreachable);
+  facts.report_suspicion(1, 4, Fault::kUnreachable);
+  EXPECT_EQ(facts.change_view(), "unchanged");
 }
 
 TEST(ViewPlannerTest, KeepsAnUnreachableNodeWithoutAWholeGroupOrTheArbitrator) {

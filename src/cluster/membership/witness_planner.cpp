@@ -125,7 +125,11 @@ class WitnessPlanner {
       return connected;
     }
     // Commits wait for faulty witnesses as long as an absent replica may need their log.
-    const bool must_wait = !is_resigning && has_promotable_replica(group_);
+    // A short silence of the arbitrator is not worth its log in any case.
+    const bool must_wait =
+        !is_resigning && (has_promotable_replica(group_) ||
+                          (group_.is_witnessed_by_arbitrator() &&
+                           draft_.get_health(next_.arbitrator).fault < Fault::kUnreachable));
     if (remaining.empty() && must_wait && group_.is_witnessed_by_arbitrator()) {
       return {next_.arbitrator};
     }
@@ -257,6 +261,11 @@ class WitnessPlanner {
       draft_.add_cause(fmt::format("replaced the witnesses of group {}", group_id_));
     } else if (group_.live == previous_.live) {
       draft_.add_cause(fmt::format("added witnesses to group {}", group_id_));
+    }
+    // After commits without witnesses, the new ones backfill from the primary.
+    if (group_.witnesses.empty() && previous_.has_ack_set() &&
+        !is_group_whole(facts_.get_view(), group_id_)) {
+      group_.former_witnesses.push_back({previous_.term});
     }
     group_.witnesses = std::move(witnesses);
     group_.witness_term = next_.number;

@@ -18,8 +18,8 @@ bool can_have_witnesses(const ViewDraft& draft, GroupId group_id);
 // of the live nodes.
 //
 // The witnesses are a whole group if possible, and otherwise the arbitrator. The live nodes of an
-// incomplete group take its place only if it resigns, or if it fails after the absent replicas have
-// ended.
+// incomplete group take its place only if it resigns, or if it fails while no absent replica needs
+// its log.
 void plan_witnesses(ViewDraft& draft);
 
 }  // namespace tessdb

@@ -140,7 +140,6 @@ TEST_P(FailoverTest, SplitBetweenLastReplicasRefusesOnBothSides) {
   cluster.form_cluster();
   cluster.crash_nodes({2, 4});
   ASSERT_TRUE(cluster.wait_for_groups(1, "1 s2 w0 | 3 s4 w0", 50ms));
-  ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_view(1).absent_voters.empty(); }, 300ms));
   const ViewNumber view = cluster.get_view(1).number;
   cluster.partition_nodes({1}, {3});
   EXPECT_TRUE(cluster.wait_until_refusing({1, 3}, 1200ms));

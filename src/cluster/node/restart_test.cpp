@@ -85,8 +85,8 @@ TEST_P(RestartTest, OutdatedReplicaWaitsForTheLastOne) {
   cluster.crash_nodes({1});
   cluster.run_for(1s);
   const Epoch durable = cluster.get_status(2).durable_epoch;
-  cluster.cut_power({2});
-  cluster.start_nodes({1});
+  cluster.cut_power({0, 2});  // The arbitrator loses the log.
+  cluster.start_nodes({0, 1});
   cluster.run_for(5s);
   EXPECT_THAT(cluster.get_status(1).awaited_nodes, ElementsAre(NodeId{2}));
   cluster.start_nodes({2});
@@ -131,9 +131,9 @@ TEST_P(RestartTest, DeclarationAcceptsTheRollbackOfTheOnlyLiveNode) {
   cluster.run_for(300ms);
   const sim::DiskImage old_image = cluster.get_disk(1).get_image();
   cluster.run_for(1s);
-  cluster.crash_nodes({1});
+  cluster.crash_nodes({0, 1});  // The arbitrator loses the log.
   cluster.get_disk(1).set_image(old_image);
-  cluster.start_nodes({1, 2});
+  cluster.start_nodes({0, 1, 2});
   cluster.run_for(3s);
   EXPECT_THAT(cluster.get_status(1).awaited_nodes, ElementsAre(NodeId{1}));
   EXPECT_EQ(to_string(cluster.run_command(1, DeclareStoppedCommand{{{1}}}).status), "ok");
@@ -143,7 +143,7 @@ TEST_P(RestartTest, DeclarationAcceptsTheRollbackOfTheOnlyLiveNode) {
 TEST_P(RestartTest, OnlyLiveNodeNeedsTheArbitratorForDurableEpochs) {
   TestCluster cluster(1, 2, GetParam());
   cluster.form_cluster();
-  cluster.crash_nodes({2});
+  ASSERT_EQ(to_string(cluster.run_command(2, DrainCommand{}).status), "ok");
   cluster.run_for(300ms);
   cluster.crash_nodes({0});
   const Epoch announced = cluster.get_status(1).announced_epoch;

@@ -10,6 +10,8 @@ namespace {
 
 // The rounds of requests for which a silent witness may still have the missing records.
 constexpr std::uint32_t kMaxStalledRoundCount = 20;
+// The same for a former live node, which is less likely to answer.
+constexpr std::uint32_t kMaxReplicaRoundCount = 2;
 // No epoch becomes durable during a promotion. Its requests wait, while those of an offline group
 // fail.
 constexpr Duration kMaxPromotionDuration = 1s;
@@ -23,6 +25,15 @@ std::uint64_t get_window_bytes(const ReplicationSettings& settings) {
 
 }  // namespace
 
+FetchResponse make_fetch_response(const FetchRequest& request, const ReplicaLog& log) {
+  return {.partition = request.partition,
+          .term = request.term,
+          .requester_tail = request.log.get_tail(),
+          .requester_commit_lsn = request.log.commit.lsn,
+          .tail = log.get_tail(),
+          .commit_lsn = log.get_commit_lsn()};
+}
+
 LogFetcher::LogFetcher(ReplicationContext& context, PartitionId partition, ReplicaLog& log,
                        LogState state, TimePoint start_time)
     : context_(context),
@@ -33,10 +44,16 @@ LogFetcher::LogFetcher(ReplicationContext& context, PartitionId partition, Repli
       state_(std::min(state, LogState::kBlocked)),
       request_time_(start_time) {
   TESSDB_CHECK(log.is_complete() && !witness_sets_.empty());
+  sources_ = witnesses_;
+  for (const std::vector<Member>& set : get_group().former_live_sets) {
+    std::ranges::copy_if(set, std::back_inserter(sources_), [&](Member member) {
+      return member != context.get_self() && !contains_member(sources_, member);
+    });
+  }
 }
 
 bool LogFetcher::handle_response(Member sender, const FetchResponse& response, TimePoint now) {
-  if (response.term != get_group().term || !contains_member(witnesses_, sender)) {
+  if (response.term != get_group().term || !contains_member(sources_, sender)) {
     return false;
   }
   Answer& answer = answers_[sender];
@@ -67,9 +84,25 @@ bool LogFetcher::handle_response(Member sender, const FetchResponse& response, T
   return has_changed;
 }
 
+bool LogFetcher::includes_log_of(Member source) const {
+  const auto answer = answers_.find(source);
+  return source == context_.get_self() ||
+         (answer != answers_.end() && answer->second.tail <= log_.get_tail());
+}
+
+// The former live nodes prove it even if all witnesses have restarted.
+bool LogFetcher::has_all_commits() const {
+  const auto is_included = [this](const std::vector<Member>& set) {
+    return std::ranges::any_of(set, std::bind_front(&LogFetcher::includes_log_of, this));
+  };
+  const auto& live_sets = get_group().former_live_sets;
+  return includes_witness_logs() ||
+         (!live_sets.empty() && std::ranges::all_of(live_sets, is_included));
+}
+
 // A set holds every record that was committed from its term until the next set's term. A primary
 // had all earlier commits when it wrote a record, so the term of the tail ends the search.
-bool LogFetcher::has_all_commits() const {
+bool LogFetcher::includes_witness_logs() const {
   const LogPosition tail = log_.get_tail();
   Term first_unknown_term =
       std::max(tail.term, get_group().get_suspension_term(context_.get_self()));
@@ -80,12 +113,8 @@ bool LogFetcher::has_all_commits() const {
     }
     first_unknown_term = std::max(first_unknown_term, get_group().seal.value().return_term);
   }
-  const auto is_included = [&](Member witness) {
-    const auto answer = answers_.find(witness);
-    return answer != answers_.end() && answer->second.tail <= tail;
-  };
   for (auto set = witness_sets_.rbegin(); set != witness_sets_.rend(); ++set) {
-    if (std::ranges::none_of(set->members, is_included)) {
+    if (std::ranges::none_of(set->members, std::bind_front(&LogFetcher::includes_log_of, this))) {
       return false;
     }
     if (set->term <= first_unknown_term) {
@@ -125,9 +154,11 @@ void LogFetcher::update_state() {
   const auto is_exhausted = [this](Member witness) { return this->is_exhausted(witness); };
   if (has_all_commits()) {
     state_ = LogState::kCurrent;
-  } else if (std::ranges::all_of(witnesses_, is_exhausted)) {
+  } else if (std::ranges::all_of(sources_, is_exhausted)) {
     state_ = LogState::kUnusable;
-  } else if (stalled_round_count_ > kMaxStalledRoundCount &&
+  } else if (stalled_round_count_ > (std::ranges::all_of(witnesses_, is_exhausted)
+                                         ? kMaxReplicaRoundCount
+                                         : kMaxStalledRoundCount) &&
              std::ranges::any_of(get_group().witnesses, is_exhausted)) {
     state_ = LogState::kBlocked;
   }
@@ -151,7 +182,7 @@ TimePoint LogFetcher::poll(TimePoint now) {
   }
   const FetchRequest request{partition_, get_group().term, log_.summarize(),
                              source_ ? get_window_bytes(context_.settings) : 0};
-  for (const Member witness : source_ ? std::vector{*source_} : witnesses_) {
+  for (const Member witness : source_ ? std::vector{*source_} : sources_) {
     context_.send_unless_backlogged(witness.node, request);
   }
   request_time_ = now + context_.settings.retransmit_interval;

@@ -8,8 +8,12 @@
 
 namespace tessdb {
 
-// Extends the log of a replica from the logs of its group's witnesses. A promoted node uses it
-// before it becomes primary, and an absent replica while no primary can serve its stream.
+// Returns the answer of a process that holds `log`, without a piece.
+FetchResponse make_fetch_response(const FetchRequest& request, const ReplicaLog& log);
+
+// Extends the log of a replica from the logs of its group's witnesses and former live nodes. A
+// promoted node uses it before it becomes primary, and an absent replica while no primary can serve
+// its stream.
 class LogFetcher {
  public:
   // Sends the first requests at `start_time`. `state` is what an earlier term revealed about `log`.
@@ -37,6 +41,8 @@ class LogFetcher {
 
   [[nodiscard]] const GroupView& get_group() const { return context_.view.get_group(partition_); }
   [[nodiscard]] bool is_exhausted(Member witness) const;
+  [[nodiscard]] bool includes_log_of(Member source) const;
+  [[nodiscard]] bool includes_witness_logs() const;
   void record_progress(Lsn remaining_record_count, TimePoint now);
   void update_state();
 
@@ -45,6 +51,7 @@ class LogFetcher {
   ReplicaLog& log_;
   std::vector<WitnessSet> witness_sets_;
   std::vector<Member> witnesses_;  // Of all sets.
+  std::vector<Member> sources_;    // `witnesses_` and the other members of the former live sets.
   std::map<Member, Answer> answers_;
   LogState state_;
   TimePoint request_time_;

@@ -149,6 +149,8 @@ void PartitionReplica::handle_message(Member sender, const Message& message, Tim
       fetched_state_ = LogState::kCurrent;
     }
   }
+  dispatch_message<FetchRequest>(
+      message, [&](const FetchRequest& request) { answer_fetch_request(sender, request); });
   dispatch_message<SealedLogResponse>(message, [&](const SealedLogResponse& response) {
     if (!has_stream() && seal_fetcher_.handle_response(response) && follower_) {
       follower_->open_stream();
@@ -159,6 +161,21 @@ void PartitionReplica::handle_message(Member sender, const Message& message, Tim
       handle_fetch_response(sender, response, now);
     });
   }
+}
+
+void PartitionReplica::answer_fetch_request(Member sender, const FetchRequest& request) {
+  if (!log_.is_complete() || request.term != get_group().term ||
+      log_.get_tail().term > request.term) {
+    return;
+  }
+  FetchResponse response = make_fetch_response(request, log_);
+  if (response.tail > response.requester_tail) {
+    const LogBuffer& buffer = log_.get_buffer();
+    response.piece = buffer.copy_piece(
+        buffer.find_common_prefix(request.log).value_or(request.log.commit.lsn) + 1,
+        ReadDirection::kForward, context_.settings.copy_piece_bytes);
+  }
+  context_.send(sender.node, response);
 }
 
 void PartitionReplica::handle_fetch_response(Member sender, const FetchResponse& response,

@@ -63,6 +63,8 @@ class PartitionReplica {
   void poll_restore(TimePoint now);
   void follow_during_restore();
   void assign_role(TimePoint now);
+  // Gives the log of a former live node to another replica during a promotion.
+  void answer_fetch_request(Member sender, const FetchRequest& request);
   void handle_fetch_response(Member sender, const FetchResponse& response, TimePoint now);
   void update_fetcher(TimePoint now);
   void stop_fetcher();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/replication/log_fetcher.h"
 #include "cluster/replication/seal_fetcher.h"
 
 namespace tessdb {
@@ -106,12 +107,7 @@ void Witness::send_fetched_pieces(Member requester, FetchRequest request, Lsn af
   if (request.term != get_group().term || log_.get_tail().term > request.term) {
     return;
   }
-  FetchResponse response{.partition = partition_,
-                         .term = request.term,
-                         .requester_tail = request.log.get_tail(),
-                         .requester_commit_lsn = request.log.commit.lsn,
-                         .tail = log_.get_tail(),
-                         .commit_lsn = log_.get_commit_lsn()};
+  FetchResponse response = make_fetch_response(request, log_.get_recent_log());
   if (response.tail <= response.requester_tail) {
     context_.send(requester.node, response);
     return;

@@ -67,7 +67,8 @@ void ClusterMonitor::observe_frame(const FrameEvent& event) {
     if (report->has_lost_data) {
       failed_restores_.insert(member);
     }
-    if (report->log_state == LogState::kUnusable) {
+    if (report->log_state == LogState::kUnusable &&
+        !get_view().get_group(member.node).is_promoting) {
       unusable_replicas_.insert(member);
     }
     for (const GroupId group : report->overflowed_groups) {
@@ -101,6 +102,11 @@ void ClusterMonitor::record_view(const View& view) {
   }
   if (view.get_generation() == get_view().get_generation()) {
     for (const GroupView& group : view.groups) {
+      std::set<std::vector<Member>>& live_sets = live_sets_[&group - view.groups.data()];
+      if (!group.is_promoting && view.number == get_view().number) {
+        live_sets.clear();
+      }
+      live_sets.insert(group.live);
       // A process that is promoted from its disk has no rows until the promotion is complete.
       if (!group.is_promoting) {
         replicas_.insert(group.live.begin(), group.live.end());
@@ -148,6 +154,14 @@ bool ClusterMonitor::has_rows(Member member) const {
 // It does not matter whether `view` still lists the survivor, except where nothing can hold the log
 // that it lacks: after the loss of all its witnesses, and beyond the size limit of that log.
 bool ClusterMonitor::has_survivor(const View& view, const GroupView& group) const {
+  // Together, these have every commit.
+  const auto has_member_with_rows = [&](const std::vector<Member>& set) {
+    return std::ranges::any_of(set, [&](Member member) { return has_rows(member); });
+  };
+  if (group.is_promoting &&
+      std::ranges::all_of(live_sets_.at(&group - view.groups.data()), has_member_with_rows)) {
+    return true;
+  }
   const bool has_witness_log =
       std::ranges::all_of(group.list_witness_sets(), [&](const WitnessSet& set) {
         return std::ranges::any_of(set.members, [&](Member member) { return is_running(member); });

@@ -69,6 +69,8 @@ class ClusterMonitor {
   std::map<std::uint32_t, Epoch> durable_epoch_by_generation_;
   std::set<Member> replicas_;         // The processes that have been live in the latest generation.
   std::set<Member> failed_restores_;  // Listed processes that report the loss of their rows.
+  // For each group, its live nodes in every view since the last one without a promotion.
+  std::map<std::size_t, std::set<std::vector<Member>>> live_sets_;
   std::set<Member> drained_processes_;
   // Absent replicas that have reported that no witness has the records that they lack.
   std::set<Member> unusable_replicas_;

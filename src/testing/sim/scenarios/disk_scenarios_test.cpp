@@ -285,7 +285,7 @@ TEST_P(DiskScenarioTest, ArbitratorHasTheWatermarkThatAFailedNodeHasLost) {
   crash_nodes(cluster_->list_peers(kB));
   wait_until_removed(cluster_->list_peers(kB));
   run_for(20ms);  // B syncs that view to its voter state.
-  crash_nodes({kB});
+  crash_nodes({kB, kArbitratorId});
   restart_with_empty_disk(kA);
   start_nodes(cluster_->list_processes());
   run_for(3s);

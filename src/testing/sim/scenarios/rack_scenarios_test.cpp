@@ -1,5 +1,6 @@
 // The rack of A has one node of each group. While it is absent, the arbitrator keeps the log.
 
+#include "cluster/replication/messages.h"
 #include "testing/sim/scenarios/scenario_fixture.h"
 
 namespace tessdb::sim {
@@ -40,6 +41,31 @@ class RackScenarioTest : public ScenarioTest {
         wait_until_healthy();
       }
     }
+  }
+
+  void drain_rack() {
+    for (const NodeId node : first_side_) {
+      EXPECT_EQ(to_string(cluster_->get_operator().run_command(node, DrainCommand{}, 5s)), "ok");
+    }
+  }
+
+  void restart_arbitrator_during_promotion() {
+    start_cluster();
+    isolate_nodes(first_side_);
+    run_for(12s);
+    Call write = commit_without_rack();
+    const int& response_count = intercept_frames<FetchResponse>(
+        FrameAction::kHold,
+        [](const FrameEvent& event, const auto&) { return event.sender.node == kArbitratorId; });
+    pause_nodes(second_side_);
+    get_network().heal_partitions();
+    wait_until("the promotion",
+               [&] { return response_count > 0 && get_view().get_group(kA).is_promoting; });
+    crash_nodes({kArbitratorId});
+    release_frames();
+    start_nodes({kArbitratorId});
+    resume_nodes(second_side_);
+    expect_service_without_loss(write);
   }
 
   void declare_stopped(NodeId receiver, const Nodes& nodes) {
@@ -146,9 +172,9 @@ TEST_P(RackScenarioTest, DeclarationOfTheRackAndTheArbitratorLosesNothing) {
   expect_service_without_loss(write);
 }
 
-TEST_P(RackScenarioTest, CrashOfTheArbitratorStopsNothingAfterTheRackHasEnded) {
+TEST_P(RackScenarioTest, CrashOfTheArbitratorStopsNothingAfterADrainOfTheRack) {
   start_cluster();
-  crash_nodes(first_side_);
+  drain_rack();
   run_for(500ms);
   crash_nodes({kArbitratorId});
   Call write = commit_write();
@@ -156,9 +182,9 @@ TEST_P(RackScenarioTest, CrashOfTheArbitratorStopsNothingAfterTheRackHasEnded) {
   expect_service_without_loss(write);
 }
 
-TEST_P(RackScenarioTest, RestartedRackTakesOverFromTheArbitratorAfterADeclaration) {
+TEST_P(RackScenarioTest, DrainedRackTakesOverFromTheArbitratorAfterADeclaration) {
   start_cluster();
-  crash_nodes(first_side_);
+  drain_rack();
   run_for(2s);
   Call write = commit_without_rack();
   cut_power(second_side_);
@@ -174,6 +200,45 @@ TEST_P(RackScenarioTest, RackReturnsFromAPowerLossAfterTheOtherNodesHaveDied) {
   Call write = commit_without_rack();
   cut_power(second_side_);
   start_nodes(first_side_);
+  expect_service_without_loss(write);
+}
+
+TEST_P(RackScenarioTest, CrashedRackReturnsAfterAPauseOfTheArbitratorAndTheDeathOfTheOthers) {
+  start_cluster();
+  crash_nodes(first_side_);
+  run_for(1s);
+  Call write = commit_without_rack();
+  pause_nodes({kArbitratorId}, 2s);
+  run_for(1s);
+  cut_power(second_side_);
+  run_for(1s);
+  start_nodes(first_side_);
+  expect_service_without_loss(write);
+}
+
+TEST_P(RackScenarioTest, PromotionContinuesFromTheFormerPrimary) {
+  restart_arbitrator_during_promotion();
+}
+
+TEST_P(RackScenarioTest, FormerPrimaryReturnsIfItCannotExtendThePromotedLog) {
+  options_.config.replication.retained_log_bytes = 256;
+  options_.config.replication.catch_up_log_bytes = 1 * kKiB;
+  restart_arbitrator_during_promotion();
+}
+
+TEST_P(RackScenarioTest, OnlyGroupBackfillsTheArbitratorAfterItsDrain) {
+  options_.shape.group_count = 1;
+  start_cluster();
+  pause_nodes(first_side_);
+  commit_without_rack();
+  ASSERT_EQ(to_string(cluster_->get_operator().run_command(kArbitratorId, DrainCommand{true}, 5s)),
+            "ok");
+  run_for(1s);
+  start_nodes({kArbitratorId});
+  run_for(1s);
+  Call write = commit_write();
+  cut_power(second_side_);
+  resume_nodes(first_side_);
   expect_service_without_loss(write);
 }
 
