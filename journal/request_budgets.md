@@ -68,7 +68,4 @@ about 2% more (callgrind on `transaction_service_benchmark`, at -O2 without link
 ## Remaining
 
 An execution is not interrupted, so a large one still delays its worker by up to 350 ms, and its locks delay writers.
-Each participant of a planned transaction receives and binds the whole request. Four clients that each set 4,000 bytes in
-2,000 rows grow a node by 320 MiB; with rounds of 64 instead of 16 MiB it was 371 MiB. Four clients that repeat an `UPDATE` of
-30,000 rows or of 14 MB still caused errors in `charging`, on a machine with five times as many runnable threads as cores.
-A large write can fill `uncommitted_log_bytes` for one round trip, in which other writes are refused and retried.
+[large_writes.md](large_writes.md) continues with writes and memory.

@@ -7,7 +7,7 @@ import os
 import pytest
 
 from harness.cluster import ClusterOptions, open_cluster
-from harness.network import can_create_namespaces
+from harness.network import Network, can_create_namespaces
 from harness.ports import reserve_ports
 from harness.programs import PROJECT_DIRECTORY, read_log_tail
 
@@ -28,6 +28,31 @@ def start_cluster(tmp_path):
                 open_cluster(next(directories), ClusterOptions(**options), initialize))
 
         yield start
+
+
+class SmallHost(Network):
+    """Shows each command a control group with a memory limit, which the kernel does not enforce."""
+
+    def __init__(self, memory_bytes):
+        self._memory_bytes = memory_bytes
+
+    def get_command_prefix(self, host):
+        return ["unshare", "--mount", "sh", "-c", "mount -t tmpfs tmpfs /sys/fs/cgroup && "
+                'echo "$0" > /sys/fs/cgroup/memory.max && exec "$@"', str(self._memory_bytes)]
+
+
+@pytest.fixture
+def start_small_cluster(start_cluster):
+    """Like `start_cluster`, with `share_bytes` of memory for each data node."""
+    def start(share_bytes, **options):
+        if not can_create_namespaces():
+            pytest.skip("mount namespaces require root")
+        cluster = start_cluster(initialize=False, **options)
+        cluster.network = SmallHost(len(cluster.node_ids) * share_bytes)
+        cluster.initialize()
+        return cluster
+
+    return start
 
 
 @pytest.fixture

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/resource_limits.h"
+#include "engine/transaction/worker_memory.h"
 
 namespace tessdb {
 namespace {
@@ -49,7 +50,14 @@ MemoryBudget compute_memory_budget(const ClusterConfig& config, NodeId node,
   }
   const std::uint64_t data_bytes = remaining_bytes / 100 * kDataPercent;
   const std::uint64_t row_memory_bytes = data_bytes / 100 * (100 + kFreeRowSpacePercent);
-  return {data_bytes, reserved_bytes + remaining_bytes - fixed_bytes - row_memory_bytes};
+  const std::uint64_t free_bytes =
+      reserved_bytes + remaining_bytes - fixed_bytes - row_memory_bytes;
+  const std::uint64_t request_bytes =
+      worker_count *
+      (kLargeRequestBytes + compute_retained_result_limit(data_bytes / worker_count));
+  // The logs of a small share need half of its free memory.
+  return {data_bytes,
+          free_bytes - (node == kArbitratorId ? 0 : std::min(request_bytes, free_bytes / 2))};
 }
 
 // The percentages add up to 100, because catch_up_log_bytes bounds three buffers: the worker's own

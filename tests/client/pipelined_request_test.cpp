@@ -88,5 +88,30 @@ TEST_F(PipelinedRequestTest, PrefixUpdates) {
   run_beside_transfers(program);
 }
 
+// A client that is not polled again never acknowledges its result.
+TEST_F(PipelinedRequestTest, UnacknowledgedResults) {
+  constexpr int kClientCount = 64;
+  constexpr int kWriteCount = 6;  // Of each client.
+  Program program;
+  program.upsert("file", {parameter(0), -1})
+      .set("data", parameter(1))
+      .returning(std::vector<Expression>(30, new_column("data")));
+  const std::string data(100'000, 'd');
+  std::vector<std::unique_ptr<Client>> clients;
+  for (int owner = 0; owner < kClientCount * kWriteCount; owner += kWriteCount) {
+    Client& client = *clients.emplace_back(connect({.threading = Threading::kCallerDriven}));
+    for (int offset = 0; offset < kWriteCount; ++offset) {
+      ASSERT_THAT(client.execute(program, {owner + offset, ""}), IsOk());
+    }
+    for (int offset = 0; offset < kWriteCount; ++offset) {
+      client.execute_async(program, {owner + offset, data}, {},
+                           [](const TransactionResult& /*result*/) {});
+    }
+    client.flush();
+    ASSERT_THAT(client_->execute(program, {owner, data}), IsOk());
+    ASSERT_THAT(client_->execute(make_transfer(), {owner % 100, (owner + 1) % 100, 1}), IsOk());
+  }
+}
+
 }  // namespace
 }  // namespace tessdb

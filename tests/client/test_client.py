@@ -51,14 +51,24 @@ def test_server_limits(start_cluster):
     run_cluster_tests(cluster, "ServerLimitTest.*")
 
 
-@pytest.mark.parametrize("name", ["PrefixReads", "UnreadReplies", "RangeReads",
-                                  "LoopsOfIndexLookups", "PrefixUpdates"])
-def test_pipelined_large_requests(cluster, name):
+def check_pipelined_requests(cluster, name, max_resident_bytes):
     run_cluster_tests(cluster, f"PipelinedRequestTest.{name}")
     peak_bytes = max(read_peak_resident_bytes(cluster.get_pid(node_id))
                      for node_id in cluster.node_ids)
-    # The log of the updates may use the node's whole buffer budget, which depends on the host.
-    assert IS_SANITIZED or name == "PrefixUpdates" or peak_bytes < 512 * 2**20
+    print(f"peak resident memory: {peak_bytes >> 20} MiB")
+    assert IS_SANITIZED or peak_bytes < max_resident_bytes
+
+
+@pytest.mark.parametrize("name", ["PrefixReads", "UnreadReplies", "RangeReads",
+                                  "LoopsOfIndexLookups", "PrefixUpdates"])
+def test_pipelined_large_requests(cluster, name):
+    check_pipelined_requests(cluster, name, 512 * 2**20)
+
+
+@pytest.mark.parametrize("name", ["RangeReads", "PrefixUpdates", "UnacknowledgedResults"])
+def test_pipelined_large_requests_with_a_small_share(start_small_cluster, name):
+    share_bytes = 512 * 2**20
+    check_pipelined_requests(start_small_cluster(share_bytes), name, share_bytes)
 
 
 def test_reserve_credit_example(cluster):

@@ -6,7 +6,6 @@ import psutil
 import psycopg
 import pytest
 
-from harness.network import Network, can_create_namespaces
 from harness.programs import IS_SANITIZED, read_peak_resident_bytes, sum_resident_bytes
 from harness.sql_servers import open_gateway
 from harness.threads import pause_threads
@@ -46,25 +45,11 @@ def test_refills_with_larger_rows_do_not_accumulate_memory(start_cluster):
     assert resident_sizes[-1] < resident_sizes[0] + limit_bytes * 3 // 4
 
 
-class SmallHost(Network):
-    """Shows each command a control group with a memory limit, which the kernel does not enforce."""
-
-    def __init__(self, memory_bytes):
-        self._memory_bytes = memory_bytes
-
-    def get_command_prefix(self, host):
-        return ["unshare", "--mount", "sh", "-c", "mount -t tmpfs tmpfs /sys/fs/cgroup && "
-                'echo "$0" > /sys/fs/cgroup/memory.max && exec "$@"', str(self._memory_bytes)]
-
-
 @pytest.mark.skipif(IS_SANITIZED, reason="sanitizers need memory of their own")
-def test_full_nodes_stay_within_their_share_with_an_absent_peer_or_a_stalled_disk(start_cluster):
-    if not can_create_namespaces():
-        pytest.skip("mount namespaces require root")
+def test_full_nodes_stay_within_their_share_with_an_absent_peer_or_a_stalled_disk(
+        start_small_cluster):
     share_bytes, row_bytes, batch_size = 512 * MEBIBYTE, 50_000, 20
-    cluster = start_cluster(initialize=False, worker_count=2)
-    cluster.network = SmallHost(len(cluster.node_ids) * share_bytes)
-    cluster.initialize()
+    cluster = start_small_cluster(share_bytes, worker_count=2)
     with (open_gateway(cluster) as gateway,
           psycopg.connect(gateway.get_connection_string(), autocommit=True) as connection):
         def write_batch(index):

@@ -12,7 +12,9 @@ Worker::Worker(const ActorContext& context)
       monitor_(context),
       replication_(context, transactions_, [this](NodeId node, Duration delay, TimePoint now) {
         monitor_.record_ack_delay(node, delay, now);
-      }) {}
+      }) {
+  transactions_.set_log_backlog_check([this] { return replication_.has_log_backlog(); });
+}
 
 void Worker::handle_message(const Message& message, TimePoint now) {
   switch (get_family(message.type)) {

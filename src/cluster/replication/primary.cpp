@@ -45,7 +45,14 @@ void Primary::start_term() {
 }
 
 LogPosition Primary::append_record(RecordType type, ByteView payload) {
-  return log_.append_and_apply(type, group_.term, payload);
+  constexpr std::size_t kMaxSmallRecordSize = 64 * kKiB;
+  const LogPosition position = log_.append_and_apply(type, group_.term, payload);
+  if (payload.size() > kMaxSmallRecordSize && payload.size() > get_large_record_size())
+      [[unlikely]] {
+    large_record_lsn_ = position.lsn;
+    large_record_size_ = payload.size();
+  }
+  return position;
 }
 
 Barrier Primary::request_barrier() {
@@ -79,8 +86,13 @@ void Primary::end_relay() {
 }
 
 bool Primary::is_congested() const {
-  return log_.get_buffer().count_bytes_after(log_.get_commit_lsn()) >
-         context_.settings.uncommitted_log_bytes;
+  const std::size_t byte_count = count_uncommitted_bytes();
+  const std::size_t limit_bytes = context_.settings.uncommitted_log_bytes;
+  return byte_count > limit_bytes && byte_count > limit_bytes + get_large_record_size();
+}
+
+bool Primary::has_backlog() const {
+  return count_uncommitted_bytes() > context_.settings.uncommitted_log_bytes / 2;
 }
 
 OutboundStream* Primary::find_stream(Member follower) const {

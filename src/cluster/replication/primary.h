@@ -35,6 +35,7 @@ class Primary final : public PrimaryLog {
   [[nodiscard]] RelayId get_relay() const override { return relay_; }
   [[nodiscard]] std::optional<LogPosition> find_confirmable_commit() const override;
   [[nodiscard]] bool is_congested() const override;
+  [[nodiscard]] bool has_backlog() const override;
   [[nodiscard]] Term get_term() const override { return group_.term; }
 
  private:
@@ -46,6 +47,13 @@ class Primary final : public PrimaryLog {
     bool is_ready = false;
   };
 
+  [[nodiscard]] std::size_t count_uncommitted_bytes() const {
+    return log_.get_buffer().count_bytes_after(log_.get_commit_lsn());
+  }
+  // Returns the size of the uncommitted record that is_congested ignores, or 0.
+  [[nodiscard]] std::size_t get_large_record_size() const {
+    return large_record_lsn_ > log_.get_commit_lsn() ? large_record_size_ : 0;
+  }
   [[nodiscard]] OutboundStream* find_stream(Member follower) const;
   [[nodiscard]] bool is_required(Member follower) const {
     return contains_member(required_followers_, follower);
@@ -77,6 +85,8 @@ class Primary final : public PrimaryLog {
   GroupView group_;
   Lsn term_start_lsn_ = 0;
   Lsn witness_start_lsn_ = 0;
+  Lsn large_record_lsn_ = 0;
+  std::size_t large_record_size_ = 0;
 
   std::vector<std::unique_ptr<OutboundStream>> streams_;
   std::map<Member, StreamId> last_started_streams_;  // In this term.

@@ -44,7 +44,10 @@ class PrimaryLog {
   }
 
   // Returns true if new writes must wait or be refused. Decisions and epoch records may continue.
+  // One large record does not count, so that it cannot exclude the small ones.
   [[nodiscard]] virtual bool is_congested() const = 0;
+  // Returns true if large writes must wait.
+  [[nodiscard]] virtual bool has_backlog() const { return is_congested(); }
   // The term increases, without a PrimaryObserver call, if a view changes the group but not the
   // primary. Pending barriers and records then stay valid, and the new ack set confirms them.
   [[nodiscard]] virtual Term get_term() const = 0;

@@ -71,11 +71,16 @@ void ReplicationService::record_epochs(const EpochUpdate& update) {
   }
 }
 
-Status ReplicationService::check_log_memory() const {
+std::uint64_t ReplicationService::count_non_durable_bytes() const {
   std::uint64_t byte_count = 0;
   for (const auto& replica : replicas_) {
     byte_count += replica->count_non_durable_bytes();
   }
+  return byte_count;
+}
+
+Status ReplicationService::check_log_memory() const {
+  const std::uint64_t byte_count = count_non_durable_bytes();
   if (byte_count <= get_log_memory_limit()) {
     return {};
   }

@@ -39,6 +39,10 @@ class ReplicationService final : public Actor {
   // Returns the reason to refuse new writes, if too much of the worker's log is not durable. That
   // also bounds the backlog of each disk that counts.
   Status check_log_memory() const;
+  // Returns true if large writes must wait, so that the log does not reach that limit.
+  [[nodiscard]] bool has_log_backlog() const {
+    return count_non_durable_bytes() > get_log_memory_limit() / 4;
+  }
 
  private:
   [[nodiscard]] bool has_view() const { return !context_.view.groups.empty(); }
@@ -56,6 +60,7 @@ class ReplicationService final : public Actor {
   [[nodiscard]] std::uint64_t get_log_memory_limit() const {
     return std::max(context_.settings.catch_up_log_bytes, context_.settings.uncommitted_log_bytes);
   }
+  [[nodiscard]] std::uint64_t count_non_durable_bytes() const;
   void send_report(TimePoint now);
 
   ReplicationContext context_;

@@ -9,14 +9,25 @@ namespace {
 constexpr std::size_t kPagesFreedPerStep = 16;
 // One session may use this fraction of the reply limit, so it cannot displace all others.
 constexpr std::size_t kSessionShareDivisor = 4;
+constexpr std::size_t kMaxSmallReplySize = kKiB;
+
+// The limits count only the contents of `replies`, which had `peak_bytes` before some were freed.
+void release_excess_capacity(RetainedReplies& replies, std::size_t peak_bytes) {
+  constexpr std::size_t kMaxExcessBytes = 64 * kKiB;
+  if (peak_bytes > 4 * replies.get_byte_count() + kMaxExcessBytes) [[unlikely]] {
+    replies = RetainedReplies(replies.get_encoding());
+  }
+}
 
 }  // namespace
 
 template <typename Predicate>
 bool OutcomeTable::free_replies_while(const SessionId& id, ActiveSession& session,
                                       Predicate&& is_obsolete) {
-  reply_bytes_ -= session.replies.get_byte_count();
+  const std::size_t peak_bytes = session.replies.get_byte_count();
+  reply_bytes_ -= peak_bytes;
   session.replies.free_replies_while(is_obsolete);
+  release_excess_capacity(session.replies, peak_bytes);
   reply_bytes_ += session.replies.get_byte_count();
   if (session.replies.get_byte_count() > 0) {
     return false;
@@ -57,13 +68,17 @@ bool OutcomeTable::add_outcome(const OutcomeRecord& record, Epoch epoch) {
 
   RetainedReplies& replies = session.replies;
   const std::size_t other_bytes = reply_bytes_ - replies.get_byte_count();
-  const std::size_t session_limit =
-      std::min(reply_limit_bytes_ / kSessionShareDivisor,
-               reply_limit_bytes_ - std::min(reply_limit_bytes_, other_bytes));
+  const std::size_t limit_bytes = record.reply.bytes.size() > kMaxSmallReplySize
+                                      ? large_reply_limit_bytes_
+                                      : small_reply_limit_bytes_;
+  const std::size_t session_limit = std::min(reply_limit_bytes_ / kSessionShareDivisor,
+                                             limit_bytes - std::min(limit_bytes, other_bytes));
   replies.add_reply({identity.sequence, epoch, record.reply.bytes});
+  const std::size_t peak_bytes = replies.get_byte_count();
   replies.free_replies_while([&](const RetainedReply& reply) {
     return reply.sequence < identity.acknowledged_below || replies.get_byte_count() > session_limit;
   });
+  release_excess_capacity(replies, peak_bytes);
   reply_bytes_ = other_bytes + replies.get_byte_count();
   return true;
 }

@@ -45,6 +45,12 @@ class OutcomeTable {
   // Undoes an add_outcome that returned true.
   void remove_outcome(const SessionId& id, std::uint32_t sequence);
 
+  // Sets by how much the retained replies may grow from now on, through a small reply and through a
+  // large one. The limit of the constructor applies too.
+  void limit_reply_growth(std::size_t small_reply_bytes, std::size_t large_reply_bytes) {
+    small_reply_limit_bytes_ = std::min(reply_limit_bytes_, reply_bytes_ + small_reply_bytes);
+    large_reply_limit_bytes_ = std::min(reply_limit_bytes_, reply_bytes_ + large_reply_bytes);
+  }
   void free_acknowledged_replies(const SessionId& id, std::uint32_t acknowledged_below);
   // Takes time linear in the number of active sessions.
   void free_replies_before(Epoch epoch);
@@ -82,6 +88,8 @@ class OutcomeTable {
   bool free_replies_while(const SessionId& id, ActiveSession& session, Predicate&& is_obsolete);
 
   std::size_t reply_limit_bytes_;
+  std::size_t small_reply_limit_bytes_ = reply_limit_bytes_;
+  std::size_t large_reply_limit_bytes_ = reply_limit_bytes_;
   std::size_t reply_bytes_ = 0;
   Epoch expiry_epoch_;
   // Has every session. The value of an active one is empty.

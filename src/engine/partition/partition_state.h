@@ -72,6 +72,10 @@ class PartitionState final : public ReplicatedState {
     outcomes_.free_acknowledged_replies(session, acknowledged_below);
   }
 
+  void limit_reply_growth(std::size_t small_reply_bytes, std::size_t large_reply_bytes) {
+    outcomes_.limit_reply_growth(small_reply_bytes, large_reply_bytes);
+  }
+
   // `observer` may be null. It is not told about revocations.
   void set_write_observer(WriteObserver* observer) { write_observer_ = observer; }
 

@@ -1,5 +1,7 @@
 #include "engine/program/codecs.h"
 
+#include "engine/program/encoded_operations.h"
+
 namespace tessdb {
 namespace {
 
@@ -62,5 +64,19 @@ void Codec<Program>::write(Buffer& output, const Program& program) {
 void Codec<Program>::read(Decoder& input, Program& program) {
   input.read_into(program.operations, program.home_operation);
 }
+
+std::vector<ByteView> split_encoded_operations(ByteView encoded_program) {
+  Decoder decoder(encoded_program);
+  std::vector<ByteView> operations(decoder.read_varint());
+  Operation decoded;
+  for (ByteView& operation : operations) {
+    operation = decoder.get_remainder();
+    decoder.read_into(decoded);
+    operation.remove_suffix(decoder.get_remainder().size());
+  }
+  return operations;
+}
+
+Operation decode_operation(ByteView encoded) { return decode<Operation>(encoded).value(); }
 
 }  // namespace tessdb

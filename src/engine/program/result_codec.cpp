@@ -61,6 +61,20 @@ bool ResultCodec::parse_results(ByteView encoded, std::vector<OperationResult>& 
   return true;
 }
 
+Buffer ResultCodec::renumber_results(ByteView encoded, std::span<const std::uint32_t> new_indexes) {
+  Buffer output;
+  for (Decoder decoder(encoded); !decoder.get_remainder().empty();) {
+    encode_varint(output, new_indexes[decoder.read_varint()]);
+    const auto flags = decoder.read<std::uint8_t>();
+    encode(output, flags);
+    if ((flags & kVersionFlag) != 0) {
+      encode(output, decoder.read<std::uint64_t>());
+    }
+    encode(output, decoder.read<ByteView>());
+  }
+  return output;
+}
+
 bool ResultCodec::parse_fingerprint(OperationResult& result) {
   Decoder decoder(result.fingerprint_);
   const std::uint64_t row_count = decoder.read_varint();

@@ -28,6 +28,9 @@ class ResultCodec {
   // Stores each result of `encoded` at its operation index, extending `results` if necessary.
   // Returns false if `encoded` is malformed.
   static bool parse_results(ByteView encoded, std::vector<OperationResult>& results);
+  // Returns the well-formed results `encoded`, with each operation index i replaced by
+  // new_indexes[i].
+  static Buffer renumber_results(ByteView encoded, std::span<const std::uint32_t> new_indexes);
   // Reads the first values.size() values of `result`. Those that it lacks are null.
   static void read_values(const OperationResult& result, std::span<ValueView> values);
 

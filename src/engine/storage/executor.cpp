@@ -20,10 +20,20 @@ constexpr std::size_t kStepsPerExaminedRow = 8;
 constexpr std::size_t kFetchedBytesPerStep = 16;
 
 Status fail_operation(const CompiledProgram& program, std::uint32_t operation_index,
-                      const ExecutionState& state, ExecutionOutput& output) {
-  output.failed_operation = operation_index;
-  return add_operation_context(state.evaluator.get_error(), operation_index,
+                      const ExecutionState& state, ExecutionOutput& output,
+                      const ProgramPart* part = nullptr) {
+  output.failed_operation =
+      part == nullptr ? operation_index : part->operation_indexes[operation_index];
+  return add_operation_context(state.evaluator.get_error(), *output.failed_operation,
                                program.operations[operation_index].table->schema.name);
+}
+
+[[gnu::cold]] void renumber_output(std::span<const std::uint32_t> request_indexes,
+                                   ExecutionOutput& output) {
+  output.results = ResultCodec::renumber_results(output.results.get_view(), request_indexes);
+  for (IndexChange& change : output.index_changes) {
+    change.operation_index = request_indexes[change.operation_index];
+  }
 }
 
 // Returns false if `encoded` is malformed. A planned program uses only the first row of a result.
@@ -148,6 +158,9 @@ Status Executor::execute(const RowStore& store, const BoundProgram& program,
   TESSDB_CHECK(!program.is_dependent());
   reset(options.budget);
   Status status = run_planned_operations(store, program, options);
+  if (options.part != nullptr) [[unlikely]] {
+    renumber_output(options.part->operation_indexes, output_);
+  }
   record_used_work();
   return status;
 }
@@ -163,19 +176,21 @@ inline Status Executor::run_planned_operations(const RowStore& store, const Boun
   const std::span<const OperationRoute> routes = program.get_routes();
   for (std::uint32_t index = 0; index < routes.size(); ++index) {
     const std::size_t results_size = output_.results.size();
-    if (routes[index].partition == options.partition) {
+    if (routes[index].partition == options.partition &&
+        !(routes[index].is_reference && options.part != nullptr &&
+          options.part->omits_reference_results)) {
       run_operation(store, program, index, state, output_);
     } else if (routes[index].is_reference) {
       run_operation(store, program, index, state, output_);
       output_.results.truncate(results_size);  // The home reports this result.
     }
     if (state.evaluator.has_failed()) {
-      return fail_operation(program.get_program(), index, state, output_);
+      return fail_operation(program.get_program(), index, state, output_, options.part);
     }
   }
   if (const std::optional<std::uint32_t> failed_index =
           workspace_->writes.add_written_rows(program.get_program(), state, output_)) {
-    return fail_operation(program.get_program(), *failed_index, state, output_);
+    return fail_operation(program.get_program(), *failed_index, state, output_, options.part);
   }
   return check_memory_limit(store, output_.memory_growth, options.memory_limit);
 }

@@ -24,6 +24,13 @@ struct IndexChange {
 
 inline constexpr std::uint64_t kNoMemoryLimit = std::numeric_limits<std::uint64_t>::max();
 
+// Describes a program that has only some operations of a request.
+struct ProgramPart {
+  // The index of each operation in the request. The output and the error use those.
+  std::vector<std::uint32_t> operation_indexes;
+  bool omits_reference_results = false;  // Another partition reports them.
+};
+
 struct ExecutionOptions {
   PartitionId partition;  // Selects the operations to execute.
   // For the home: the concatenated results of the other participants. An operation that uses a
@@ -32,6 +39,7 @@ struct ExecutionOptions {
   // A write set that grows RowStore::get_logical_bytes beyond this fails with kOutOfMemory.
   std::uint64_t memory_limit = kNoMemoryLimit;
   WorkAmount budget = kMaxBudget;
+  const ProgramPart* part = nullptr;  // Null if the program has all operations of its request.
 };
 
 struct DependentOptions {

@@ -14,7 +14,7 @@ constexpr Duration kMaxBacklogPause = 2s;
 // Each kind of pause ends after this long without a request or a backlog.
 constexpr Duration kIdleTime = 10ms;
 constexpr Duration kRecoveryTime = 50ms;
-constexpr Duration kSendBufferPollInterval = 2ms;
+constexpr Duration kBlockedPollInterval = 2ms;
 
 }  // namespace
 
@@ -53,7 +53,8 @@ std::unique_ptr<LargeRequestQueue::Ticket> LargeRequestQueue::add_request(const 
 }
 
 TimePoint LargeRequestQueue::poll(TimePoint now, const Traffic& traffic,
-                                  absl::FunctionRef<void(Request)> start) {
+                                  absl::FunctionRef<void(Request)> start,
+                                  RequestPredicate can_start) {
   for (const TimePoint start_time : ended_attempt_start_times_) {
     run_time_ += (now - start_time) / static_cast<int>(slot_count_);
     last_end_time_ = now;
@@ -64,9 +65,9 @@ TimePoint LargeRequestQueue::poll(TimePoint now, const Traffic& traffic,
     if (const TimePoint time = compute_pause_end(traffic); now < time) {
       return time;
     }
-    Ticket* ticket = find_next_waiter();
+    Ticket* ticket = find_next_waiter(can_start);
     if (ticket == nullptr) {
-      return now + kSendBufferPollInterval;
+      return now + kBlockedPollInterval;
     }
     ticket->leave_queue();
     ticket->start_time_ = now;
@@ -85,12 +86,13 @@ TimePoint LargeRequestQueue::compute_pause_end(const Traffic& traffic) const {
       std::min(last_end_time_ + backlog_pause, traffic.last_backlog_time + kRecoveryTime));
 }
 
-LargeRequestQueue::Ticket* LargeRequestQueue::find_next_waiter() {
+LargeRequestQueue::Ticket* LargeRequestQueue::find_next_waiter(RequestPredicate can_start) {
   auto client = waiters_.upper_bound(last_client_);
   for (std::size_t count = 0; count < waiters_.size(); ++count, ++client) {
     client = client == waiters_.end() ? waiters_.begin() : client;
     if (context_.transport.get_queued_bytes(client->first) <
-        context_.config.network.client_send_buffer_bytes) {
+            context_.config.network.client_send_buffer_bytes &&
+        can_start(client->second.front()->request_)) {
       last_client_ = client->first;
       return client->second.front();
     }

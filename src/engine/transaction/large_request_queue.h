@@ -21,7 +21,10 @@ class LargeRequestQueue {
     std::uint64_t transaction_number = 0;
     Endpoint client;
     std::size_t byte_count = 0;
+    bool is_write = false;
   };
+
+  using RequestPredicate = absl::FunctionRef<bool(const Request&)>;
 
   // The worker's other transactions.
   struct Traffic {
@@ -56,15 +59,17 @@ class LargeRequestQueue {
   // refused, and precedes the other requests of its client.
   std::unique_ptr<Ticket> add_request(const Request& request, bool is_retry);
 
-  // Calls `start` for each request that gets a slot. Returns the time of the next call.
-  TimePoint poll(TimePoint now, const Traffic& traffic, absl::FunctionRef<void(Request)> start);
+  // Calls `start` for each request that gets a slot. A client is skipped while `can_start` is false
+  // for its next request. Returns the time of the next call.
+  TimePoint poll(TimePoint now, const Traffic& traffic, absl::FunctionRef<void(Request)> start,
+                 RequestPredicate can_start);
 
   [[nodiscard]] bool is_idle() const { return used_slot_count_ == 0 && waiters_.empty(); }
 
  private:
   [[nodiscard]] TimePoint compute_pause_end(const Traffic& traffic) const;
-  // Returns null if each waiting client has too many unread replies.
-  Ticket* find_next_waiter();
+  // Returns null if each waiting client has too many unread replies, or cannot start.
+  Ticket* find_next_waiter(RequestPredicate can_start);
 
   const ActorContext& context_;
   const std::size_t slot_count_;

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "engine/program/result_codec.h"
 #include "engine/transaction/large_request_queue.h"
 #include "engine/transaction/test_client.h"
 
@@ -117,6 +118,37 @@ TEST_F(LargeRequestTest, AllPartitionsTogetherSendAtMostTheBudget) {
   should_hold = nullptr;
 }
 
+TEST_F(LargeRequestTest, EachParticipantReceivesOnlyItsPartAndReportsTheIndexesOfTheRequest) {
+  constexpr std::uint32_t kFileCount = 40;
+  Program program;
+  for (std::uint32_t number = 0; number < kFileCount; ++number) {
+    const std::int64_t owner = ids[number % ids.size()];
+    const Expression balance = program.read("account", {owner}).get_column("balance");
+    program.insert("file", {owner, parameter(number % 3) + number})
+        .set("data", std::string(kDataSize, 'd'))
+        .returning({balance + new_column("number")});
+  }
+  std::size_t step_bytes = 0;
+  should_hold = [&](const SentFrame& frame) {
+    step_bytes += frame.type == StepRequest::kType ? frame.payload.size() : 0;
+    return false;
+  };
+  const RequestId insertion = send_request(build_request(program, {0, 1000, 2000}));
+  run_for(100ms);
+  should_hold = nullptr;
+  EXPECT_LT(step_bytes, kFileCount * kDataSize);
+  std::vector<OperationResult> results;
+  ASSERT_TRUE(ResultCodec::parse_results(get_answer(insertion).results.bytes, results));
+  ASSERT_EQ(results.size(), 2 * kFileCount);
+  for (std::uint32_t number = 0; number < kFileCount; ++number) {
+    EXPECT_EQ(results[2 * number + 1].get_value(0).get_int64(), 100 + number % 3 * 1000 + number);
+  }
+  const RequestId duplicate = send_request(build_request(program, {3000, 4000, 2000}));
+  run_for(100ms);
+  EXPECT_EQ(find_code(duplicate), ErrorCode::kDuplicateKey);
+  EXPECT_THAT(to_string(get_answer(duplicate).status), ::testing::HasSubstr("operation 5 on"));
+}
+
 TEST_F(LargeRequestTest, VotesLeaveCapacityForSmallReplies) {
   insert_files(ids[1], 80);
   stalled_partitions.insert({1});
@@ -167,10 +199,12 @@ TEST_F(LargeRequestTest, ClientsTakeTurnsAndAttemptsPauseForOtherTraffic) {
   }
   std::vector<std::uint64_t> numbers;
   const auto poll_queue = [&](Duration time, Duration request_time, Duration backlog_time = -1s) {
-    queue.poll(TimePoint(time), {TimePoint(request_time), TimePoint(backlog_time)},
-               [&](LargeRequestQueue::Request request) {
-                 tickets[numbers.emplace_back(request.transaction_number)].reset();
-               });
+    queue.poll(
+        TimePoint(time), {TimePoint(request_time), TimePoint(backlog_time)},
+        [&](LargeRequestQueue::Request request) {
+          tickets[numbers.emplace_back(request.transaction_number)].reset();
+        },
+        [](const LargeRequestQueue::Request& /*request*/) { return true; });
     return numbers.size();
   };
   EXPECT_EQ(poll_queue(0ms, 0ms), 1);

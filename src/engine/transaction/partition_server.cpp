@@ -76,7 +76,7 @@ bool PartitionServer::handle_request(const Requester& requester, const Message& 
 void PartitionServer::handle_notification(const Message& message) {
   // Requests must not fill the queue of a stalled primary.
   const bool is_backlogged =
-      primary_.replies.get_queued_bytes() >= 2 * primary_.environment.settings.pending_reply_bytes;
+      primary_.replies.get_backlog_bytes() >= 2 * primary_.environment.settings.pending_reply_bytes;
   if (is_backlogged) [[unlikely]] {
     decline_message(primary_.environment, message);
   } else {

@@ -47,6 +47,9 @@ class PartitionServer {
   [[nodiscard]] Duration get_oldest_prepare_age() const {
     return status_poller_.get_oldest_prepare_age();
   }
+  [[nodiscard]] bool can_start_large_request(bool is_write) const {
+    return primary_.can_start_large_request(is_write);
+  }
   [[nodiscard]] const ScanService& get_scans() const { return scans_; }
   [[nodiscard]] std::size_t get_running_transaction_count() const {
     return coordinator_.get_transaction_count();

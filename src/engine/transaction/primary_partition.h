@@ -32,6 +32,12 @@ struct PrimaryPartition {
     }
   }
 
+  // Returns true if its reply and its records would leave capacity for small requests.
+  [[nodiscard]] bool can_start_large_request(bool is_write) const {
+    return replies.get_queued_bytes() <= environment.settings.pending_reply_bytes / 2 &&
+           !(is_write && (log.has_backlog() || environment.has_log_backlog()));
+  }
+
   WorkerEnvironment& environment;
   const PartitionId id;
   PartitionState& state;

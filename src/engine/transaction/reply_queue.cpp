@@ -37,11 +37,15 @@ void ReplyQueue::release_confirmed_messages() {
     }
   }
   entries_.pop_front(entries_.size() - remainder.size());
+  if (large_entry_barrier_ <= confirmed_barrier) {
+    large_entry_size_ = 0;
+  }
   release_durable_replies(confirmed_barrier);
 }
 
 void ReplyQueue::interrupt_requests(const Status& status) {
   const ByteQueue entries = std::exchange(entries_, {});
+  large_entry_size_ = 0;
   for (ByteView remainder = entries.get_view(); !remainder.empty();) {
     const char* start = remainder.data();
     if (const Entry entry = consume_entry(remainder); entry.request_id) {

@@ -58,6 +58,10 @@ class ReplyQueue {
   void interrupt_requests(const Status& status);
 
   [[nodiscard]] std::size_t get_queued_bytes() const { return entries_.size(); }
+  // Omits one large message, so that it cannot exclude the small ones.
+  [[nodiscard]] std::size_t get_backlog_bytes() const {
+    return entries_.size() - large_entry_size_;
+  }
 
  private:
   struct EntryHeader {
@@ -84,7 +88,13 @@ class ReplyQueue {
   template <typename M>
   void add_entry(const EntryHeader& header, const M& message) {
     store_unaligned(entries_.get_tail().extend(sizeof(header)), header);
+    const std::size_t offset = entries_.get_tail().size();
     append_frame(entries_.get_tail(), message);
+    if (const std::size_t size = entries_.get_tail().size() - offset;
+        size > kMaxSmallMessageSize && size > large_entry_size_) [[unlikely]] {
+      large_entry_size_ = size;
+      large_entry_barrier_ = header.barrier;
+    }
   }
   // Offers the last entry, which starts at `offset` of the tail, to the follower.
   void relay_entry(std::size_t offset);
@@ -95,7 +105,9 @@ class ReplyQueue {
 
   WorkerEnvironment& environment_;
   PrimaryLog& log_;
-  ByteQueue entries_;  // Each is an EntryHeader and a frame.
+  ByteQueue entries_;                 // Each is an EntryHeader and a frame.
+  std::size_t large_entry_size_ = 0;  // Of a frame in `entries_`, or 0.
+  Barrier large_entry_barrier_ = 0;
   std::deque<DurableReply> durable_replies_;
   std::size_t durable_reply_bytes_ = 0;
 };

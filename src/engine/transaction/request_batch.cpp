@@ -64,8 +64,13 @@ void RequestBatch::bind_request(BoundRequest& bound, RowPrefetcher& prefetcher) 
 void RequestBatch::execute_request(const BoundRequest& bound) {
   const QueuedRequest& queued = *bound.queued;
   RequestClass request_class = choose_first_class(primary_.environment.evaluator.get_total_work());
-  if (check_backlog(queued) &&
-      !(bound.is_local && execute_local_request(queued, bound.program, request_class))) {
+  const bool must_wait = queued.payload.size() > kMaxSmallMessageSize &&
+                         !primary_.can_start_large_request(queued.request.identity.has_value());
+  if (must_wait) [[unlikely]] {
+    request_class = RequestClass::kMedium;
+  }
+  if (check_backlog(queued) && !(bound.is_local && !must_wait &&
+                                 execute_local_request(queued, bound.program, request_class))) {
     coordinator_.start_transaction(&queued.requester, {queued.payload, *queued.program}, bound.kind,
                                    request_class);
   }
@@ -85,7 +90,7 @@ bool RequestBatch::bind_simple_request(const QueuedRequest& queued, BoundProgram
 }
 
 bool RequestBatch::check_backlog(const QueuedRequest& queued) {
-  const std::size_t reply_bytes = primary_.replies.get_queued_bytes();
+  const std::size_t reply_bytes = primary_.replies.get_backlog_bytes();
   const bool is_admitted =
       is_below_limit(reply_bytes, primary_.environment.settings.pending_reply_bytes,
                      queued.request) &&

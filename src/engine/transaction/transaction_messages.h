@@ -57,6 +57,7 @@ struct StepRequest {
   ByteView hints;
   ByteView parameters;
   WorkAmount budget = kMaxBudget;  // This partition's share.
+  ByteView program_part{};         // An encoded ProgramPart, unless `program` has all operations.
 };
 
 enum class VoteKind : std::uint8_t {

@@ -6,6 +6,7 @@
 #include "engine/storage/row_memory.h"
 #include "engine/transaction/partition_server.h"
 #include "engine/transaction/request_forwarder.h"
+#include "engine/transaction/worker_memory.h"
 #include "protocol/clock_messages.h"
 
 namespace tessdb {
@@ -30,6 +31,24 @@ std::optional<Role> find_required_role(MessageType type) {
   const bool is_read = type == HintRequest::kType || type == CatalogRequest::kType ||
                        type == OpenScanRequest::kType || type == ScanPageRequest::kType;
   return is_read ? std::optional(Role::kRead) : std::nullopt;
+}
+
+// Refuses the request before it is copied and compiled, unless the worker has capacity for it.
+bool admit_large_request(WorkerEnvironment& environment, const QueuedRequest& queued) {
+  constexpr std::size_t kMinLimitBytes = 16 * kMiB;
+  const std::size_t limit_bytes =
+      std::max(environment.settings.running_transaction_bytes, kMinLimitBytes);
+  const bool is_admitted =
+      is_below_limit(environment.large_request_bytes, limit_bytes, queued.request);
+  if (!is_admitted) {
+    environment.refuse_request(
+        queued.requester, RefusalReason::kOverloaded,
+        make_error(ErrorCode::kOverloaded,
+                   "the worker of partition {} has {} bytes of large requests; the limit is {} "
+                   "(running_transaction_bytes)",
+                   queued.request.header.partition, environment.large_request_bytes, limit_bytes));
+  }
+  return is_admitted;
 }
 
 }  // namespace
@@ -71,6 +90,10 @@ ReplicatedState& TransactionService::get_state(PartitionId partition) {
             .get();
   }
   return find_replica(partition)->state;
+}
+
+void TransactionService::set_log_backlog_check(std::function<bool()> has_log_backlog) {
+  environment_->has_log_backlog = std::move(has_log_backlog);
 }
 
 void TransactionService::handle_message(const Message& message, TimePoint now) {
@@ -153,10 +176,16 @@ TimePoint TransactionService::start_large_requests() {
     find_replica(request.home)->server->handle_admission(request.transaction_number, true);
     has_started = true;
   };
+  const auto can_start = [&](const LargeRequestQueue::Request& request) {
+    // A write that will be refused need not wait for that.
+    return find_replica(request.home)
+        ->server->can_start_large_request(request.is_write &&
+                                          environment.epochs.write_refusal.is_ok());
+  };
   TimePoint wake_time = kNever;
   for (LargeRequestQueue* queue : {&environment.medium_requests, &environment.large_requests}) {
-    wake_time =
-        std::min(wake_time, queue->poll(environment.now, environment.traffic, start_request));
+    wake_time = std::min(
+        wake_time, queue->poll(environment.now, environment.traffic, start_request, can_start));
   }
   if (had_large_request && environment.large_requests.is_idle()) {
     environment.evaluator.release_memory();
@@ -175,6 +204,7 @@ bool TransactionService::manage_memory() {
     used_bytes_ += replica->state.get_used_bytes();
   }
   used_bytes_ += row_memory_->count_excess_bytes(contents);
+  limit_retained_replies();
   const std::uint64_t limit_bytes = environment_->memory_limit_bytes;
   // The primaries on the other replicas take from the same memory before their records arrive.
   row_memory_->set_growth_limit((limit_bytes - std::min(limit_bytes, used_bytes_)) /
@@ -184,6 +214,22 @@ bool TransactionService::manage_memory() {
     has_work |= replica->state.run_background_step(environment_->settings.scan_page_bytes);
   }
   return has_work;
+}
+
+// Each partition may use what all of them leave. Large replies leave a quarter to the small ones.
+void TransactionService::limit_retained_replies() {
+  std::uint64_t total_bytes = 0;
+  for (const std::unique_ptr<Replica>& replica : replicas_) {
+    total_bytes += replica->state.get_outcomes().get_reply_bytes();
+  }
+  const std::uint64_t limit_bytes = compute_retained_result_limit(environment_->memory_limit_bytes);
+  const auto subtract_total = [&](std::uint64_t bytes) {
+    return bytes - std::min(bytes, total_bytes);
+  };
+  for (const std::unique_ptr<Replica>& replica : replicas_) {
+    replica->state.limit_reply_growth(subtract_total(limit_bytes),
+                                      subtract_total(limit_bytes / 4 * 3));
+  }
 }
 
 // The replicas take turns, so that no backup is far behind when the primaries finish.
@@ -276,6 +322,10 @@ void TransactionService::handle_execute_request(const Message& message) {
   }
   if (!admit_request(message, queued.requester, request.header,
                      is_write ? Role::kWrite : Role::kRead)) [[unlikely]] {
+    return;
+  }
+  if (message.payload.size() > kMaxSmallMessageSize && !admit_large_request(*environment_, queued))
+      [[unlikely]] {
     return;
   }
   queued.program = environment_->programs.find_program(message.sender, request);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -33,6 +34,8 @@ class TransactionService final : public Actor, public PrimaryObserver {
   // Creates the state on first use. It lives as long as the service; a partition that leaves the
   // node leaves it empty.
   ReplicatedState& get_state(PartitionId partition);
+  // Large writes wait while `has_log_backlog` returns true.
+  void set_log_backlog_check(std::function<bool()> has_log_backlog);
 
   void handle_message(const Message& message, TimePoint now) override;
   void handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
@@ -67,6 +70,7 @@ class TransactionService final : public Actor, public PrimaryObserver {
   void install_view(const View& view);
   // Returns true if work remains.
   bool manage_memory();
+  void limit_retained_replies();
   void report_load();
   // Takes one step in building or freeing indexes. Returns the time of the next one.
   TimePoint update_indexes();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <random>
 #include <span>
@@ -27,6 +28,9 @@ struct Requester {
 
 // The sends of one transaction. Empty for a transaction that the server started.
 using Requesters = std::span<const Requester>;
+
+// A larger request or reply does not count toward the queue limits of the small ones.
+inline constexpr std::size_t kMaxSmallMessageSize = 64 * kKiB;
 
 // Returns true if a queue of `size` admits `request`. Low priority may fill half of `limit`.
 inline bool is_below_limit(std::size_t size, std::size_t limit, const ExecuteRequest& request) {
@@ -88,6 +92,10 @@ struct WorkerEnvironment {
   LargeRequestQueue medium_requests{context, 8};
   LargeRequestQueue large_requests{context, 1};
   LargeRequestQueue::Traffic traffic;
+  // The total size of the running requests above kMaxSmallMessageSize.
+  std::size_t large_request_bytes = 0;
+  // Returns true if much of the worker's log is not durable.
+  std::function<bool()> has_log_backlog = [] { return false; };
   CommittedVersions committed_versions;
   EpochUpdate epochs;
   std::uint64_t memory_limit_bytes = 0;      // This worker's share of the node's limit.

@@ -49,7 +49,7 @@ void Attempt::require_read_confirmations(std::size_t step_count) {
   }
 }
 
-void Attempt::send_validations() {
+void Attempt::send_validations(absl::FunctionRef<void(StepRequest&)> describe_step) {
   for (Step& step : steps_) {
     if (step.kind == StepKind::kRead) {
       step.kind = StepKind::kValidate;
@@ -57,6 +57,9 @@ void Attempt::send_validations() {
       step.term = primary_.environment.get_term(step.partition);
       step.is_pending = true;
       add_pending_vote();
+      if (step.validation->index_changes.empty()) {
+        describe_step(step.validation->request);
+      }
       primary_.environment.context.transport.send(step.receiver, step.validation->request);
     }
   }

@@ -32,16 +32,16 @@ class Attempt {
 
   Attempt(PrimaryPartition& primary, const AttemptId& id) : primary_(primary), id_(id) {}
 
-  // Fills in the step's ID and coordinator, and sends it to the primary of its partition. The
-  // program, hints, parameters and read set of a kRead must outlive the attempt.
+  // Fills in the step's ID and coordinator, and sends it to the primary of its partition.
   void send_step(StepRequest request);
   // Adds a kPrepare step that the initiator of a handoff has sent.
   void expect_vote(const SentStep& step);
   // Makes the attempt wait for the second votes of its last `step_count` steps, of which each kRead
   // has `confirms_read`.
   void require_read_confirmations(std::size_t step_count);
-  // Sends each kRead step again as kValidate.
-  void send_validations();
+  // Sends each kRead step again as kValidate. The attempt does not store the operations and the
+  // read set of a step, so `describe_step` fills them in again.
+  void send_validations(absl::FunctionRef<void(StepRequest&)> describe_step);
   // Makes every participant release the attempt's locks and drop its waiting steps. It needs no
   // barrier, because only this coordinator could have committed the attempt.
   void send_aborts(const std::optional<DeciderRefusal>& refusal);
@@ -76,7 +76,6 @@ class Attempt {
   [[nodiscard]] bool has_lost_step(std::optional<Endpoint> failed_peer) const;
 
  private:
-  // It points into the client's request, of which each step would otherwise keep a copy.
   struct Validation {
     StepRequest request;
     std::string index_changes;

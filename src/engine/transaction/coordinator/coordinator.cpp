@@ -83,9 +83,8 @@ void Coordinator::update_transaction(std::uint64_t number, Update&& update) {
   if (const auto& identity = transaction.get_request().get_fields().identity) {
     numbers_by_id_.erase(get_id(*identity));
   }
-  Load& load = get_load(transaction.get_request());
-  --load.transaction_count;
-  load.request_bytes -= transaction.get_request().get_payload().size();
+  --get_load(transaction.get_request()).transaction_count;
+  get_byte_counter(transaction.get_request()) -= transaction.get_request().get_payload().size();
   entry = {};
   free_indexes_.push_back(number % kMaxEntryCount);
 }
@@ -184,9 +183,8 @@ void Coordinator::add_transaction(std::uint64_t number,
   if (const auto& identity = request.get_fields().identity) {
     numbers_by_id_.emplace(get_id(*identity), number);
   }
-  Load& load = get_load(request);
-  ++load.transaction_count;
-  load.request_bytes += request.get_payload().size();
+  ++get_load(request).transaction_count;
+  get_byte_counter(request) += request.get_payload().size();
   TESSDB_CHECK(free_indexes_.back() == number % kMaxEntryCount);
   Entry& entry = entries_[free_indexes_.back()];
   free_indexes_.pop_back();

@@ -70,6 +70,11 @@ class Coordinator {
   Load& get_load(const TransactionRequest& request) {
     return request.get_delegated_identity() ? delegated_load_ : own_load_;
   }
+  std::size_t& get_byte_counter(const TransactionRequest& request) {
+    return request.get_payload().size() > kMaxSmallMessageSize && !request.get_delegated_identity()
+               ? home_.primary.environment.large_request_bytes
+               : get_load(request).request_bytes;
+  }
   [[nodiscard]] TransactionId get_id(const WriteIdentity& identity) const {
     return {identity.session, home_.primary.id, identity.sequence};
   }

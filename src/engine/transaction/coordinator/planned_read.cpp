@@ -49,7 +49,7 @@ void PlannedRead::decide_outcome() {
   // The transaction is serialized here: after all remote reads and before their validation.
   read_barrier_ = primary_.log.request_barrier();
   stage_ = Stage::kValidationsSent;
-  get_attempt().send_validations();
+  get_attempt().send_validations([&](StepRequest& step) { get_plan().describe_step(step); });
   if (!get_attempt().has_pending_votes()) {
     finish_read(read_barrier_);
   }

@@ -24,10 +24,15 @@ bool PlannedTransaction::begin_attempt() {
     refuse(RefusalReason::kInvalid, status);
     return false;
   }
-  if (get_request().get_payload().size() * plan_.get_participants().size() >
-          kRequestCopyFactor * compute_budget(get_request_class(), 0).byte_count &&
-      RunningTransaction::raise_budget()) [[unlikely]] {
+  const auto exceeds_class = [&](RequestClass request_class) {
+    return get_request().get_payload().size() * plan_.get_participants().size() >
+           kRequestCopyFactor * compute_budget(request_class, 0).byte_count;
+  };
+  if (exceeds_class(get_request_class()) && RunningTransaction::raise_budget()) [[unlikely]] {
     return false;
+  }
+  if (exceeds_class(RequestClass::kSmall)) [[unlikely]] {
+    plan_.split_request();
   }
   sent_participant_count_ = 0;
   index_prediction_ = {};
@@ -87,13 +92,18 @@ bool PlannedTransaction::send_next_operations() {
   }
   const std::span<const PartitionId> remaining =
       plan_.get_participants().subspan(sent_participant_count_);
-  const std::size_t count = std::min(remaining.size(), get_round_size());
-  for (const PartitionId partition : remaining.first(count)) {
-    StepRequest step = build_step(partition, get_step_kind(), count);
+  const std::size_t min_count = std::min(remaining.size(), get_round_size());
+  const std::size_t max_count =
+      plan_.is_split() && !has_uneven_work_ ? remaining.size() : min_count;
+  std::size_t count = 0;
+  for (std::size_t sent_bytes = 0;
+       count < min_count || (count < max_count && sent_bytes < get_max_round_bytes()); ++count) {
+    StepRequest step = build_step(remaining[count], get_step_kind(), max_count);
     step.budget = compute_participant_budget();
     plan_.describe_step(step);
     extend_step(step);
     get_attempt().send_step(step);
+    sent_bytes += step.program.size() + step.parameters.size() + step.read_set.size();
   }
   sent_participant_count_ += count;
   return count > 0;

@@ -27,7 +27,7 @@ class PlannedTransaction : public RunningTransaction {
   void append_home_output(Buffer& results, Buffer& read_set) const;
   [[nodiscard]] const TransactionPlan& get_plan() const { return plan_; }
   [[nodiscard]] LocalWork get_home_work() const;
-  // Returns how many participants get their operations at a time.
+  // Returns how many participants get their operations at a time. A split request may reach more.
   [[nodiscard]] std::size_t get_round_size() const;
 
  private:

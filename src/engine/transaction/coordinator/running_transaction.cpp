@@ -113,8 +113,9 @@ void RunningTransaction::wait_in_large_request_queue(bool is_retry) {
   const Endpoint client =
       requesters_.empty() ? environment_.context.self : requesters_.back().endpoint;
   LargeRequestQueue& queue = is_large ? environment_.large_requests : environment_.medium_requests;
-  ticket_ =
-      queue.add_request({primary_.id, number_, client, request_.get_payload().size()}, is_retry);
+  ticket_ = queue.add_request({primary_.id, number_, client, request_.get_payload().size(),
+                               get_fields().identity.has_value()},
+                              is_retry);
   if (!ticket_) {
     return refuse_large_request();
   }
@@ -287,8 +288,7 @@ StepRequest RunningTransaction::build_step(PartitionId partition, StepKind kind,
 }
 
 std::size_t RunningTransaction::get_max_parallel_step_count() const {
-  const std::size_t round_bytes = environment_.settings.running_transaction_bytes / 4;
-  return 1 + round_bytes / (request_.get_payload().size() + 1);
+  return 1 + get_max_round_bytes() / (request_.get_payload().size() + 1);
 }
 
 void RunningTransaction::finish_write(const Effects& home_effects, ByteView remote_writes) {

@@ -102,7 +102,11 @@ class RunningTransaction {
   // `parallel_step_count` is the number of steps that are sent together with this one.
   [[nodiscard]] StepRequest build_step(PartitionId partition, StepKind kind,
                                        std::size_t parallel_step_count) const;
-  // Each step has a copy of the request, so a large one goes to a few participants at a time.
+  // A large request goes to a few participants at a time.
+  [[nodiscard]] std::size_t get_max_round_bytes() const {
+    return environment_.settings.running_transaction_bytes / 4;
+  }
+  // For steps that each have a copy of the request.
   [[nodiscard]] std::size_t get_max_parallel_step_count() const;
   // Logs the outcome that the attempt's totals describe, with the decision if they have prepares
   // and no failure, and finishes the transaction.

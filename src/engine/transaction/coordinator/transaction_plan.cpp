@@ -26,6 +26,7 @@ bool imports_results(const BoundProgram& program) {
 Status TransactionPlan::bind_request(const PrimaryPartition& home) {
   home_ = home.id;
   participants_.clear();
+  splitter_.reset();
   TESSDB_RETURN_IF_ERROR(bind_program(home));
 
   TESSDB_RETURN_IF_ERROR(check_read_set(request_.read_set, home.environment.topology));
@@ -48,7 +49,15 @@ LocalWork TransactionPlan::get_local_work() const {
   return {home_, has_operations(home_) ? &bound_program_ : nullptr, request_.read_set};
 }
 
+void TransactionPlan::split_request() {
+  splitter_ = std::make_unique<RequestSplitter>(compiled_program_ ? &bound_program_ : nullptr,
+                                                program_.encoded, request_.read_set);
+}
+
 void TransactionPlan::describe_step(StepRequest& step) const {
+  if (is_split()) [[unlikely]] {
+    return splitter_->describe_step(step);
+  }
   step.read_set = request_.read_set;
   if (has_operations(step.partition)) {
     step.program = program_.encoded;

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "engine/transaction/coordinator/request_splitter.h"
 #include "engine/transaction/coordinator/transaction_request.h"
 #include "engine/transaction/primary_partition.h"
 
@@ -28,7 +29,10 @@ class TransactionPlan {
 
   // Returns the operations and validations that the coordinator evaluates itself.
   [[nodiscard]] LocalWork get_local_work() const;
-  // Fills in what step.partition evaluates.
+  // Makes describe_step omit what only other partitions evaluate, until the next bind_request.
+  void split_request();
+  [[nodiscard]] bool is_split() const { return splitter_ != nullptr; }
+  // Fills in what step.partition evaluates. If is_split(), that is valid until the next call.
   void describe_step(StepRequest& step) const;
 
  private:
@@ -42,6 +46,7 @@ class TransactionPlan {
   std::shared_ptr<const CompiledProgram> compiled_program_;  // Null if there is no operation.
   BoundProgram bound_program_;
   absl::InlinedVector<PartitionId, 4> participants_;
+  std::unique_ptr<RequestSplitter> splitter_;
 };
 
 // Returns true if a TransactionPlan can run `program` at `home`. Otherwise the transaction is

@@ -67,13 +67,14 @@ void Participant::handle_step(const StepRequest& step) {
                                                      .failure = {refusal}});
   } else if (must_wait_for_catalog(step)) {
     wait_for_key(step, kCatalogKey, takes_locks(step.kind));
-  } else if (could_fill_reply_queue(step) || !bind_step(step, work)) {
+  } else if (could_fill_queues(step) || !bind_step(step, work)) {
     decline_step(primary_.environment, step);
   } else if (takes_locks(step.kind)) {
     run_prepare(step, work);
   } else {
     run_read(step, work);
   }
+  partial_program_.reset();
 }
 
 void Participant::handle_resolution(const Resolution& resolution) {
@@ -131,10 +132,9 @@ bool Participant::bind_step(const StepRequest& step, LocalWork& work) {
     return false;
   }
   if (!step.program.empty()) {
-    InternedProgram& program = environment.programs.intern_program(step.program);
-    if (!environment.programs.compile(program, catalog).is_ok() ||
-        !program_.bind(*program.compiled, step.parameters, step.hints, environment.topology)
-             .is_ok() ||
+    const CompiledProgram* compiled = compile_step(step, work);
+    if (compiled == nullptr ||
+        !program_.bind(*compiled, step.parameters, step.hints, environment.topology).is_ok() ||
         program_.is_dependent()) {
       return false;
     }
@@ -147,12 +147,32 @@ bool Participant::bind_step(const StepRequest& step, LocalWork& work) {
   return is_well_formed;
 }
 
+inline const CompiledProgram* Participant::compile_step(const StepRequest& step, LocalWork& work) {
+  const Catalog& catalog = primary_.state.get_catalog();
+  if (step.program_part.empty()) [[likely]] {
+    ProgramRegistry& programs = primary_.environment.programs;
+    InternedProgram& program = programs.intern_program(step.program);
+    return programs.compile(program, catalog).is_ok() ? program.compiled.get() : nullptr;
+  }
+  // A part depends on the keys of its request, so it would only evict other programs of the cache.
+  const auto compiled = compile_program(step.program, catalog);
+  part_ = decode<ProgramPart>(step.program_part);
+  if (!compiled.is_ok() || !part_ ||
+      (*compiled)->operations.size() != part_->operation_indexes.size()) {
+    return nullptr;
+  }
+  partial_program_ = *compiled;
+  work.part = &*part_;
+  return partial_program_.get();
+}
+
 // The large requests of several workers can all have their rows in this partition.
-bool Participant::could_fill_reply_queue(const StepRequest& step) const {
+bool Participant::could_fill_queues(const StepRequest& step) const {
   constexpr std::size_t kMaxSmallVoteSize = kMiB;
   return step.budget.byte_count > kMaxSmallVoteSize && step.kind != StepKind::kValidate &&
-         primary_.replies.get_queued_bytes() >
-             primary_.environment.settings.pending_reply_bytes / 4;
+         (primary_.replies.get_queued_bytes() >
+              primary_.environment.settings.pending_reply_bytes / 4 ||
+          (step.kind == StepKind::kPrepare && primary_.log.has_backlog()));
 }
 
 bool Participant::must_wait_for_catalog(const StepRequest& step) const {

@@ -27,7 +27,9 @@ class Participant {
  private:
   // Returns false if this partition cannot run `step` now, or cannot decode it.
   bool bind_step(const StepRequest& step, LocalWork& work);
-  [[nodiscard]] bool could_fill_reply_queue(const StepRequest& step) const;
+  // Returns null if the program of `step` is invalid.
+  const CompiledProgram* compile_step(const StepRequest& step, LocalWork& work);
+  [[nodiscard]] bool could_fill_queues(const StepRequest& step) const;
   [[nodiscard]] bool must_wait_for_catalog(const StepRequest& step) const;
   void run_read(const StepRequest& step, const LocalWork& work);
   void run_prepare(const StepRequest& step, const LocalWork& work);
@@ -40,6 +42,9 @@ class Participant {
 
   PrimaryPartition& primary_;
   BoundProgram program_;
+  // Set during a step that has only some operations of its request.
+  std::shared_ptr<const CompiledProgram> partial_program_;
+  std::optional<ProgramPart> part_;
   std::vector<IndexChange> index_changes_;
   Buffer encoded_index_changes_;
   Buffer read_set_;

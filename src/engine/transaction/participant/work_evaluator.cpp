@@ -82,7 +82,7 @@ void WorkEvaluator::evaluate(const PartitionState& state, const LocalWork& work)
   }
   record_status(executor_.execute(
       state.get_store(), *work.program,
-      {work.partition, work.imported_results, get_memory_limit(state), work.budget}));
+      {work.partition, work.imported_results, get_memory_limit(state), work.budget, work.part}));
 }
 
 void WorkEvaluator::validate_read_set(const RowStore& store, const LocalWork& work) {

@@ -46,6 +46,7 @@ struct LocalWork {
   std::span<const IndexChange> index_changes;  // Of this partition; excludes the other work.
   ByteView accesses;                           // Likewise: encoded RowAccesses to fetch.
   WorkAmount budget = kMaxBudget;
+  const ProgramPart* part = nullptr;  // As in ExecutionOptions.
 };
 
 // Returns true if a prepare of an attempt other than `attempt` holds a lock that excludes `lock`.
