@@ -1,6 +1,7 @@
 #include "engine/program/compiled_program.h"
 
 #include <bitset>
+#include <limits>
 #include <set>
 
 #include "common/errors.h"
@@ -531,6 +532,11 @@ ColumnMask find_implicitly_read_columns(const Table& table) {
         !table.layout.get_default(index).is_null()) {
       columns |= get_column_bit(index);
     }
+  }
+  // A write of one column includes all that share its bit.
+  if (const std::size_t count = table.layout.get_column_count();
+      count > std::numeric_limits<ColumnMask>::digits) {
+    columns |= get_column_bit(count - 1);
   }
   const auto add_columns = [&](std::span<const std::uint16_t> indexes) {
     for (const std::uint16_t index : indexes) {

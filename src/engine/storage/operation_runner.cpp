@@ -481,6 +481,7 @@ class OperationRunner {
 
   std::span<ValueView> build_updated_row(const std::vector<CompiledAssignment>& assignments) {
     const std::span<ValueView> values = allocate_row();
+    assigned_columns_ = 0;  // A proposed row is not written.
     if (inputs_.row.values != nullptr) {
       std::copy_n(inputs_.row.values, values.size(), values.begin());
     } else {

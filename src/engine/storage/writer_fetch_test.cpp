@@ -66,6 +66,35 @@ TEST_F(WriterFetchTest, LaterOperationSeesTheString) {
   }
 }
 
+TEST_F(WriterFetchTest, ConflictingUpsertKeepsTheString) {
+  create_rows();
+  for (std::int64_t id = 1; id < kRowCount; ++id) {
+    Program program;
+    program.read("item", {0}).set_as_home();
+    program.upsert("item", {id}).set("state", "proposed").set_on_conflict("amount", 1);
+    ASSERT_TRUE(database.commit(program).is_ok());
+    EXPECT_EQ(compare_state({}, id, make_state(id)), "1;");
+  }
+}
+
+TEST_F(WriterFetchTest, UpdateKeepsAStringThatSharesItsColumnBit) {
+  TableSchema schema{.name = "item", .columns = {{"id"}}, .primary_key = {"id"}};
+  while (schema.columns.size() < 63) {
+    schema.columns.push_back({"amount_" + std::to_string(schema.columns.size())});
+  }
+  schema.columns.push_back({"label", ValueType::kText});
+  schema.columns.push_back({"state", ValueType::kText});
+  ASSERT_TRUE(database.change_catalog(CreateTable{schema}).is_ok());
+  database.forces_dependent_execution = true;
+  for (std::int64_t id = 1; id < kRowCount; ++id) {
+    Program insertion;
+    insertion.insert("item", {id}).set("state", make_state(id));
+    ASSERT_TRUE(database.commit(insertion).is_ok());
+    ASSERT_TRUE(database.commit(make_update(id, "label", "new")).is_ok());
+    EXPECT_EQ(compare_state({}, id, make_state(id)), "1;");
+  }
+}
+
 TEST_F(WriterFetchTest, CheckSeesTheString) {
   create_rows({}, {{"differs", column("label") != column("state")}});
   for (std::int64_t id = 1; id < kRowCount; ++id) {
