@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "engine/storage/test_database.h"
 
 namespace tessdb {
@@ -117,6 +119,87 @@ TEST_F(WriterFetchTest, RowSizeLimitCountsTheOmittedString) {
   for (std::int64_t id = 1; id < kRowCount; ++id) {
     EXPECT_EQ(database.commit(make_update(id, "label", parameter(0)), {label}).get_code(),
               ErrorCode::kLimitExceeded);
+  }
+}
+
+// Most operations name few of the string columns, so that the others are not fetched.
+void add_random_operation(Program& program, int string_count, std::mt19937& random) {
+  const auto draw_column = [&] {
+    return "text_" + std::to_string(string_count - 1 - random() % 4);
+  };
+  const auto draw_value = [&]() -> Expression {
+    const auto kind = random() % 8;
+    if (kind == 0) {
+      return column(draw_column());
+    }
+    return kind == 1 ? Value()
+                     : Value(std::string(kind / 2 * 10, static_cast<char>('a' + random() % 3)));
+  };
+  const KeySelector key = {static_cast<std::int64_t>(random() % 3 + 1),
+                           static_cast<std::int64_t>(random() % 2)};
+  const std::string column_name = draw_column();
+  const Expression value = draw_value();
+  switch (random() % 8) {
+    case 0:
+      program.read("item", key).returning_columns({column_name});
+      break;
+    case 1:
+      program.erase("item", key);
+      break;
+    case 2:
+      program.insert("item", key).set(column_name, value);
+      break;
+    case 3:
+      program.update("item", key).set(column_name, value);
+      break;
+    case 4:
+      program.update("item", by_prefix({key.values.front()})).set(column_name, value);
+      break;
+    case 5:
+      program.upsert("item", key).set(column_name, value);
+      break;
+    case 6:
+      program.upsert("item", key)
+          .set(draw_column(), "proposed")
+          .set_on_conflict(column_name, value);
+      break;
+    default:
+      program.upsert("item", key)
+          .skip_unless(is_null(new_column(draw_column())))
+          .set(column_name, value);
+  }
+}
+
+TEST(WriterFetchDifferentialTest, RandomProgramsWriteWhatTheyWriteInOnePartition) {
+  std::mt19937 random(1);
+  for (const int string_count : {4, 62, 63, 64}) {
+    TableSchema schema{.name = "item",
+                       .columns = {{"id"}, {"number"}},
+                       .primary_key = {"id", "number"},
+                       .partition_key = {"id"}};
+    for (int index = 0; index < string_count; ++index) {
+      schema.columns.push_back({"text_" + std::to_string(index), ValueType::kText});
+    }
+    TestDatabase expected;
+    TestDatabase actual(8);
+    actual.forces_dependent_execution = true;
+    ASSERT_TRUE(expected.change_catalog(CreateTable{schema}).is_ok());
+    ASSERT_TRUE(actual.change_catalog(CreateTable{schema}).is_ok());
+    for (int count = 0; count < 1000; ++count) {
+      Program program;
+      program.read("item", {0, 0}).set_as_home();
+      for (auto remaining = random() % 4 + 1; remaining > 0; --remaining) {
+        add_random_operation(program, string_count, random);
+      }
+      ASSERT_EQ(actual.query_rows(program), expected.query_rows(program));
+      for (const std::int64_t id : {1, 2, 3}) {
+        Program read;
+        read.read("item", by_prefix({id})).returning_all_columns();
+        ASSERT_EQ(actual.query_rows(read), expected.query_rows(read));
+      }
+    }
+    EXPECT_GT(actual.version, 3500);  // 3,000 reads, and most of the random programs.
+    EXPECT_GT(actual.fetched_byte_count, 0);
   }
 }
 
