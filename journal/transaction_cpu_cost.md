@@ -11,7 +11,7 @@ No function of `src/engine/transaction` or `src/engine/partition` exceeded 1%.
 
 ## Microbenchmark
 
-`build/release/transaction_service_benchmark` runs batches of 64 requests without sockets, with all
+The former `transaction_service_benchmark` ran batches of 64 requests without sockets, with all
 rows in the cache. A figure covers the primaries, the backups and the test network. These are
 medians of seven alternating runs, in nanoseconds, at a load average of about 30. The minimum of a
 series was up to 28% below its median, so small differences mean nothing.
