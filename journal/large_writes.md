@@ -38,7 +38,8 @@ with four to six times as many runnable threads as cores. The changes were measu
 | `PrefixUpdates` | 31 GiB | 0; 973 MiB | 0; 327 MiB |
 | The same | 512 MiB | 0; 270 MiB | 0; 193 MiB |
 
-With two workers and 60% of the memory limit filled first, the two updates peak at 345 and 367 MiB of 512.
+With two workers and 60% of the memory limit filled first, the two updates peak at 345 and 367 MiB of 512,
+without an error. Before, they took 489 and 573 MiB and caused 2,587 and 1,492 errors.
 
 Beside `charging` at 5,000 tx/s, a `COPY` of 30,000 rows with 30 columns and two unique keys timed out after 10 s, and now
 takes 2.1 s. Eight clients that each ran the 14 MB `UPDATE` three times took 8.4 s, and now 1.0 s.
@@ -47,6 +48,9 @@ The simulator's requests are small, so a build that splits every planned request
 
 ## Mistakes
 
+- Setting each partition's reply limit in every poll cost a small transaction 400 instructions. It is now set when the total
+  changes by a mebibyte. `telco` takes 34,699 instructions instead of the original 34,871, and `charging` 107,186 instead of
+  107,009 (callgrind on `transaction_benchmark`, one run each, at -O2).
 - With the results' limit alone, `UnacknowledgedResults` still took 494 MiB. A session kept the capacity of a reply
   that was dropped at once. Releasing it gave 351 MiB.
 - A part is a program with its own home, so each participant would have reported the results of reference tables. Omitting them

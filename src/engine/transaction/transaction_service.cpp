@@ -198,13 +198,19 @@ TimePoint TransactionService::start_large_requests() {
 bool TransactionService::manage_memory() {
   RowMemory::Contents contents;
   used_bytes_ = 0;
+  std::uint64_t reply_bytes = 0;
   for (const std::unique_ptr<Replica>& replica : replicas_) {
     contents.logical_bytes += replica->state.get_store().get_logical_bytes();
     contents.garbage_bytes += replica->state.get_store().get_garbage_bytes();
     used_bytes_ += replica->state.get_used_bytes();
+    reply_bytes += replica->state.get_outcomes().get_reply_bytes();
   }
   used_bytes_ += row_memory_->count_excess_bytes(contents);
-  limit_retained_replies();
+  if (reply_bytes / kMiB != retained_reply_bytes_ / kMiB || environment_->now >= next_gauge_time_)
+      [[unlikely]] {
+    retained_reply_bytes_ = reply_bytes;
+    limit_retained_replies();
+  }
   const std::uint64_t limit_bytes = environment_->memory_limit_bytes;
   // The primaries on the other replicas take from the same memory before their records arrive.
   row_memory_->set_growth_limit((limit_bytes - std::min(limit_bytes, used_bytes_)) /
@@ -218,13 +224,9 @@ bool TransactionService::manage_memory() {
 
 // Each partition may use what all of them leave. Large replies leave a quarter to the small ones.
 void TransactionService::limit_retained_replies() {
-  std::uint64_t total_bytes = 0;
-  for (const std::unique_ptr<Replica>& replica : replicas_) {
-    total_bytes += replica->state.get_outcomes().get_reply_bytes();
-  }
   const std::uint64_t limit_bytes = compute_retained_result_limit(environment_->memory_limit_bytes);
   const auto subtract_total = [&](std::uint64_t bytes) {
-    return bytes - std::min(bytes, total_bytes);
+    return bytes - std::min(bytes, retained_reply_bytes_);
   };
   for (const std::unique_ptr<Replica>& replica : replicas_) {
     replica->state.limit_reply_growth(subtract_total(limit_bytes),

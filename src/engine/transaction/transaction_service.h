@@ -84,6 +84,7 @@ class TransactionService final : public Actor, public PrimaryObserver {
   std::shared_ptr<RowMemory> row_memory_;
   std::uint64_t used_bytes_ = 0;   // Of all replicas, as it counts toward the memory limit.
   std::size_t replica_count_ = 1;  // The live nodes of the group.
+  std::uint64_t retained_reply_bytes_ = 0;  // Of all replicas, for limit_retained_replies.
   std::vector<std::unique_ptr<Replica>> replicas_;
   std::vector<Replica*> replica_by_partition_;
   std::vector<PartitionServer*> servers_;
