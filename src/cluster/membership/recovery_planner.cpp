@@ -34,6 +34,9 @@ void start_generation(View& view, const std::vector<Member>& replicas) {
   view.leader = replicas.front().node;
   view.live_since.assign(view.topology.get_node_count() + 1, Term{});
   view.groups.resize(view.topology.group_count);
+  view.absent_voters.clear();
+  std::erase_if(view.drained_processes,
+                [&](Member drained) { return find_member(replicas, drained.node) != nullptr; });
   for (PartitionPlacement& partition : view.topology.partitions) {
     partition.move_target.reset();
   }

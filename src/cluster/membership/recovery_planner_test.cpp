@@ -62,6 +62,20 @@ TEST_F(RecoveryPlannerTest, GroupStaysOfflineFromItsSealUntilItsResumeEpoch) {
   EXPECT_FALSE(stays_offline(20));
 }
 
+TEST_F(RecoveryPlannerTest, RestoringNodeIsNeitherDrainedNorAbsent) {
+  lose_second_group();
+  View view = facts_.get_view();
+  view.drained_processes = {view.groups[0].live[0]};
+  view.absent_voters = {view.groups[0].live[1]};
+  facts_.install_view(view);
+  for (const std::uint16_t node : {1, 2, 3, 4}) {
+    fence_node(node, 10, 30);
+  }
+  const View recovered = get_plan<Proposal>().view;
+  EXPECT_THAT(recovered.drained_processes, testing::IsEmpty());
+  EXPECT_THAT(recovered.absent_voters, testing::IsEmpty());
+}
+
 TEST_F(RecoveryPlannerTest, DeclarationHoldsOnlyForASilentProcess) {
   facts_.restart_node(3);
   facts_.get_report(2).declared_stopped = {facts_.get_member(4)};

@@ -143,6 +143,10 @@ void PartitionServer::answer_status_request(const CommitStatusRequest& request) 
 }
 
 void PartitionServer::handle_link_failure(Endpoint peer) {
+  if (peer.is_client()) {
+    scans_.handle_client_failure(peer);
+    return;
+  }
   coordinator_.handle_route_change(peer);
   status_poller_.handle_link_failure(peer.node);
 }

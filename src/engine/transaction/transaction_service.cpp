@@ -133,9 +133,9 @@ void TransactionService::handle_link_failure(Endpoint peer, LinkFailure /*failur
   environment_->now = now;
   if (peer.is_client()) {
     environment_->programs.remove_client(peer);
-    return;
+  } else {
+    forwarder_->handle_link_failure(peer);
   }
-  forwarder_->handle_link_failure(peer);
   visit_servers([&](PartitionServer& server) { server.handle_link_failure(peer); });
 }
 

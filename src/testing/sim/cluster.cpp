@@ -115,6 +115,7 @@ void Cluster::start_process(NodeId node) {
 }
 
 void Cluster::set_load(double rate) {
+  load_rate_ = rate;
   const auto interval = rate == 0 ? 0.0s : 1.0s * client_hosts_.size() / rate;
   for (const NodeId host : client_hosts_) {
     get_client(host).set_mean_interval(std::chrono::duration_cast<Duration>(interval));
@@ -281,6 +282,21 @@ void Cluster::wait_for_client(const std::function<bool()>& condition) {
 }
 
 Status Cluster::write_all_keys() {
+  const auto count_refusals = [&] {
+    return simulation_.sum_counters()["log_memory_refusals_total"];
+  };
+  const std::int64_t refusal_count = count_refusals();
+  Status status = try_write_all_keys();
+  if (!status.is_ok() && count_refusals() > refusal_count) {
+    const double rate = load_rate_;
+    set_load(0);
+    status = try_write_all_keys();
+    set_load(rate);
+  }
+  return status;
+}
+
+Status Cluster::try_write_all_keys() {
   const NodeId verifier = add_client(kVerifierOptions);
   std::vector<history::Step> steps;
   for (history::Key key = history::kReferenceKey; key < get_key_count(); ++key) {

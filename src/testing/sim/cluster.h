@@ -69,6 +69,7 @@ class Cluster {
   Status wait_until_healthy(Duration timeout = 30s);
 
   // Requires a new client to commit one durable transaction that locks every key and partition.
+  // If the load exceeds a shrunk `catch_up_log_bytes`, a second attempt runs without the load.
   Status write_all_keys();
 
   // Makes the final check require that the commits acknowledged so far in `generation` survive.
@@ -92,6 +93,7 @@ class Cluster {
   Status run_final_checks();
   Status wait_until_quiescent();
   Status check_replicas(NodeId verifier);
+  Status try_write_all_keys();
   Status check_history(NodeId verifier);
 
   ClusterOptions options_;
@@ -101,6 +103,7 @@ class Cluster {
   ClusterMonitor monitor_;
   OperatorClient operator_;
   std::vector<NodeId> client_hosts_;
+  double load_rate_ = 0;
   std::optional<ExpiryWorkload> expiry_workload_;
   std::optional<RangeWorkload> range_workload_;
 };

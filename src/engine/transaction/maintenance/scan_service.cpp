@@ -21,6 +21,7 @@ void ScanService::open_scan(const Requester& requester, const OpenScanRequest& r
   }
   Scan scan{.epoch = request.epoch,
             .open_time = environment.now,
+            .client = requester.endpoint,
             .last_request_time = environment.now,
             .idle_start_time = environment.now};
   if (const Status status = create_table_scans(request, scan); !status.is_ok()) {
@@ -47,7 +48,8 @@ void ScanService::open_scan(const Requester& requester, const OpenScanRequest& r
 TimePoint ScanService::find_oldest_open_time() const {
   TimePoint oldest_time = kNever;
   for (const auto& [scan_id, scan] : scans_) {
-    if (!scan.is_finished() || scan.last_page_barrier > primary_.log.get_confirmed_barrier()) {
+    if (scan.client &&
+        (!scan.is_finished() || scan.last_page_barrier > primary_.log.get_confirmed_barrier())) {
       oldest_time = std::min(oldest_time, scan.open_time);
     }
   }
@@ -70,6 +72,7 @@ void ScanService::request_page(const Requester& requester, const ScanPageRequest
     return;
   }
   Scan& scan = entry->second;
+  scan.client = requester.endpoint;
   scan.last_request_time = environment.now;
   scan.idle_start_time = environment.now + request.header.timeout_milliseconds * 1ms;
   if (std::uint64_t{request.page_index} + 1 == scan.page_count) {
@@ -90,6 +93,14 @@ void ScanService::close_scan(ScanId scan_id) {
   const auto closed = scans_.extract(scan_id);
   if (!closed.empty() && closed.mapped().requester) {
     request_page(closed.mapped().requester.value_or(Requester()), {.scan_id = scan_id});
+  }
+}
+
+void ScanService::handle_client_failure(Endpoint client) {
+  for (auto& [scan_id, scan] : scans_) {
+    if (scan.client == client) {
+      scan.client.reset();
+    }
   }
 }
 

@@ -22,6 +22,8 @@ class ScanService final : public WriteObserver {
   void open_scan(const Requester& requester, const OpenScanRequest& request);
   void request_page(const Requester& requester, const ScanPageRequest& request);
   void close_scan(ScanId scan_id);
+  // A planned change no longer waits for the scans of `client`, unless it requests another page.
+  void handle_client_failure(Endpoint client);
   // Refuses the page requests that wait. The scans stay open.
   void refuse_all(RefusalReason reason, const Status& status);
 
@@ -40,6 +42,7 @@ class ScanService final : public WriteObserver {
 
     Epoch epoch;
     TimePoint open_time;
+    std::optional<Endpoint> client;  // Sent the last request. Empty after its disconnection.
     std::deque<std::unique_ptr<TableScan>> tables;  // The targets that remain.
     std::uint32_t target_index = 0;                 // Of tables.front().
     std::uint32_t page_count = 0;
@@ -51,7 +54,7 @@ class ScanService final : public WriteObserver {
     TimePoint idle_start_time;  // While a request waits, its deadline.
   };
 
-  // A scan is open until its last page has left. Returns kNever if none is.
+  // A scan is open until its last page or its client has left. Returns kNever if none is.
   [[nodiscard]] TimePoint find_oldest_open_time() const;
   Status create_table_scans(const OpenScanRequest& request, Scan& scan);
   // At `max_scan_count`, ends the scan that has been idle longest. Returns false if all are in use.

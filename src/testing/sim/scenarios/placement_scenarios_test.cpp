@@ -33,23 +33,27 @@ class PlacementScenarioTest : public ScenarioTest {
   Nodes add_group() { return change_nodes({get_view().topology.group_count}, GetParam(), {}); }
   void retire_group(GroupId group) { change_nodes(group, 0, cluster_->list_group(group)); }
 
+  AsyncClient& get_library() { return cluster_->get_client(clients_[0]).get_library(); }
+
+  Result<ScanCursor> open_scan(AsyncClient& library) {
+    std::optional<Result<ScanCursor>> cursor;
+    library.open_scan_async({ScanQuery::for_table(history::kAccountTable)},
+                            [&](Result<ScanCursor> result) { cursor = std::move(result); });
+    wait_until("an open scan", [&] { return cursor.has_value(); });
+    return std::move(cursor).value();
+  }
+
   // Reads a scan that opens before `start_change` only 3 s after it.
   void expect_scan_to_survive(const std::function<void()>& start_change) {
-    const auto get_library = [&]() -> AsyncClient& {
-      return cluster_->get_client(clients_[0]).get_library();
-    };
-    std::optional<Result<ScanCursor>> cursor;
-    get_library().open_scan_async({ScanQuery::for_table(history::kAccountTable)},
-                                  [&](Result<ScanCursor> result) { cursor = std::move(result); });
-    wait_until("an open scan", [&] { return cursor.has_value(); });
-    ASSERT_TRUE(cursor.value().is_ok());
+    Result<ScanCursor> cursor = open_scan(get_library());
+    ASSERT_TRUE(cursor.is_ok());
     start_change();
     run_for(3s);
     std::size_t row_count = 0;
     for (bool is_last = false; !is_last;) {
       std::optional<Result<ScanPage>> page;
       get_library().read_scan_page_async(
-          *cursor.value(), [&](Result<ScanPage> result) { page = std::move(result); });
+          *cursor, [&](Result<ScanPage> result) { page = std::move(result); });
       wait_until("a page", [&] { return page.has_value(); });
       ASSERT_TRUE(page.value().is_ok()) << page.value().get_status().get_message();
       row_count += page.value()->rows.get_row_count();
@@ -205,6 +209,16 @@ TEST_P(PlacementScenarioTest, DrainWaitsForAnOpenScan) {
   start_cluster();
   expect_scan_to_survive([&] { cluster_->get_operator().send_command(kA, DrainCommand{}); });
   wait_until("the exit", [&] { return !get_simulation().is_running(kA); });
+}
+
+TEST_P(PlacementScenarioTest, DrainDoesNotWaitForTheScanOfACrashedClient) {
+  start_cluster();
+  const NodeId host = cluster_->add_client({});
+  ASSERT_TRUE(open_scan(cluster_->get_client(host).get_library()).is_ok());
+  get_simulation().crash_process(host);
+  cluster_->get_operator().send_command(kA, DrainCommand{});
+  wait_until(
+      "the exit", [&] { return !get_simulation().is_running(kA); }, 2s);
 }
 
 TEST_P(PlacementScenarioTest, ResumedNodeGetsItsPrimariesAfterAnOpenScan) {
