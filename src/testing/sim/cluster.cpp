@@ -190,19 +190,16 @@ Status Cluster::finish() {
   for (const NodeId host : client_hosts_) {
     wait_for_client([&client = get_client(host)] { return client.is_idle(); });
   }
-  // A view that was proposed during the faults interrupts a scan. A wrong answer
-  // stays in the history, so a later attempt cannot hide it.
-  constexpr int kMaxAttemptCount = 2;
-  for (int attempt = 1;; ++attempt) {
-    TESSDB_RETURN_IF_ERROR(wait_until_healthy());
-    const ViewNumber view = monitor_.get_view().number;
-    Status status = run_final_checks();
-    const bool is_unanswered =
-        status.get_code() == ErrorCode::kAborted || status.get_code() == ErrorCode::kUnavailable;
-    if (!is_unanswered || monitor_.get_view().number == view || attempt == kMaxAttemptCount) {
-      return status;
-    }
+  TESSDB_RETURN_IF_ERROR(wait_until_healthy());
+  const ViewNumber view = monitor_.get_view().number;
+  Status status = run_final_checks();
+  if (status.get_code() != ErrorCode::kAborted && status.get_code() != ErrorCode::kUnavailable) {
+    return status;
   }
+  // A view that was proposed during the faults interrupts a scan, and so does a delayed stop
+  // command. A wrong answer stays in the history, so the second attempt cannot hide it.
+  TESSDB_RETURN_IF_ERROR(wait_until_healthy());
+  return monitor_.get_view().number == view ? status : run_final_checks();
 }
 
 Status Cluster::run_final_checks() {

@@ -44,8 +44,8 @@ Status FaultInjector::check_service_without_peers(const std::vector<NodeId>& sur
     crash_peers(survivor);
   }
   ++counters_["sim_survival_checks_total"];
-  // Requests fail while no node serves.
-  if (rack_return_time_ > TimePoint()) {
+  // Requests fail while no node serves, and a healed connection may wait for a retransmission.
+  if (rack_return_time_ > TimePoint() || count_started_groups(monitor_.get_view()) == 1) {
     cluster_.run_for(std::max(rack_return_time_ - simulation_.get_time(), Duration{}));
     std::ignore = cluster_.run_until(
         [&] {
