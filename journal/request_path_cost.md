@@ -5,8 +5,8 @@
 A model of the packets says that a million `charging` transactions a second need 9 µs of user time in the nodes, and five million
 of `telco` 2.2 µs. The earlier microbenchmark had no handoff, no log and only rows in the cache, and a cluster on a shared machine
 cannot resolve a change of 2%. `transaction_benchmark` ([description](../docs/benchmarks.md#transactions-without-sockets)) runs the real
-actors, client and drivers on one thread. **The targets are not met:** the changes below gain about a sixth for `charging`, and
-nothing measurable for `telco`.
+actors, client and drivers on one thread. **The targets are not met:** the changes below gain about 15% for `charging`, and
+at most 10% for `telco`.
 
 ## Results
 
@@ -20,6 +20,33 @@ first seven changes below, and the host delayed its second run.
 | `policy` | 6.17, 6.28, 6.24 | 5.89, 6.94, 5.53 |
 | Log thread, µs: `charging` | 1.79, 1.75, 1.81 | 1.73, 1.91, 1.72 |
 | User time of 24 nodes at 500,000 `charging` tx/s, µs | 30.8, 29.6, 35.4 | 26.5, 28.9, 25.8 |
+
+All ten changes, in one run of 200,000 subscribers at `-O2`, with both versions on one CPU of a busy machine. Differences of single
+types below about a fifth are noise there.
+
+| Type | Workers before, µs | Workers after, µs | Log, µs | Client, µs | Allocations | Frames | Frame bytes | Disk bytes |
+|---|---|---|---|---|---|---|---|---|
+| **`telco`** | 2.29 | 2.07 | 0.29 | 0.76 | 0.33 | 3.03 | 687 | 123 |
+| `route_call` | 0.69 | 0.69 | 0.01 | 0.75 | 0.01 | 2.72 | 293 | 4 |
+| `get_profile` | 0.85 | 0.84 | 0.01 | 0.74 | 0.01 | 2.21 | 2192 | 4 |
+| `update_location` | 1.58 | 1.49 | 0.17 | 0.46 | 0.03 | 2.41 | 371 | 93 |
+| `reserve_credit` | 4.50 | 4.26 | 0.39 | 0.61 | 0.04 | 2.41 | 360 | 142 |
+| `settle_call` | 3.31 | 3.09 | 0.34 | 0.47 | 0.03 | 2.41 | 322 | 113 |
+| `transfer_credit` | 10.35 | 7.04 | 0.88 | 0.72 | 6.00 | 4.42 | 1485 | 294 |
+| `update_profile` | 3.98 | 4.37 | 2.18 | 1.29 | 0.44 | 2.44 | 4019 | 3943 |
+| `read_balances` | 3.18 | 2.69 | 0.01 | 0.63 | 5.27 | 3.93 | 591 | 4 |
+| **`charging`** | 13.33 | 11.32 | 1.54 | 1.31 | 5.82 | 4.90 | 2696 | 671 |
+| `start_session` | 27.22 | 24.51 | 2.48 | 2.02 | 8.68 | 6.83 | 3881 | 1040 |
+| `update_session` | 15.50 | 13.00 | 1.78 | 1.55 | 6.14 | 4.39 | 3290 | 904 |
+| `end_session` | 15.51 | 14.24 | 1.64 | 1.38 | 7.87 | 4.43 | 2562 | 507 |
+| `get_balance` | 3.25 | 4.08 | 0.01 | 0.96 | 1.08 | 4.97 | 561 | 5 |
+| `route_forwarded_call` | 2.29 | 2.32 | 0.01 | 0.87 | 1.08 | 3.09 | 286 | 4 |
+| **`policy`** | 6.10 | 5.57 | 0.84 | 1.01 | 3.69 | 3.52 | 892 | 544 |
+| `guarded_debit` | 2.07 | 1.70 | 0.21 | 0.78 | 0.03 | 2.41 | 292 | 76 |
+| `consume_bundles` | 6.53 | 5.66 | 0.33 | 1.10 | 0.02 | 2.41 | 434 | 98 |
+| `replace_state` | 2.79 | 2.71 | 1.22 | 1.09 | 0.18 | 2.42 | 2247 | 2191 |
+| `lease_address` | 7.47 | 7.15 | 0.71 | 0.54 | 9.20 | 5.29 | 723 | 213 |
+| `release_address` | 7.92 | 8.30 | 0.72 | 0.77 | 9.20 | 5.29 | 689 | 198 |
 
 A node in the cluster needs about twice the microbenchmark's time for `charging`. The cause was not isolated. It shares its core with
 another thread, the kernel runs for half of the time and evicts its code and data, and it writes checkpoints.
