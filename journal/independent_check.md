@@ -205,3 +205,12 @@ The tests that 0.2.0 had weakened are restored or replaced by ones as strict. Th
 |---|---|---|
 | `Case03ArbitratorRestart`, `SplitWhileTheLeadersGroupCannotReachTheArbitrator` | The winner of a split no longer commits without the arbitrator | Required by P1 |
 | `SplitBetweenLastReplicasRefusesOnBothSides` | Waits until the ended nodes have stopped voting | Valid, but it no longer covers a split before that view |
+
+### Follow-up
+
+98cc14e fixes the first four defects; their scripts then lost no commit and needed no operator. It also removes the
+wait from `SplitBetweenLastReplicasRefusesOnBothSides`. 63cb371 fixes the sixth. The fifth stays: it is the price of P1
+that [arbitrator_log.md](arbitrator_log.md) explains.
+
+The SQL differential test found one more defect on main, in an optimization that was never released: an upsert of a
+remote row stored a string that had not been fetched (29be1b4, fixed in c8b2bb8).

@@ -143,12 +143,14 @@ std::optional<std::uint64_t> RangeSet::find_changed_range(const RowStore& store,
   }
   const Range* changed = nullptr;
   const auto check_write = [&](const auto& write) {
-    std::span<const Range> ranges =
-        std::ranges::equal_range(ranges_, write.table, {}, &Range::table);
+    std::span<const Range> ranges(
+        std::ranges::lower_bound(ranges_, write.table, {}, &Range::table),
+        std::ranges::upper_bound(ranges_, write.table, {}, &Range::table));
     const TableStore* table = store.find_table(write.table);
     while (changed == nullptr && table != nullptr && !ranges.empty()) {
-      const std::span<const Range> index_ranges =
-          std::ranges::equal_range(ranges, ranges.front().index, {}, &Range::index);
+      const std::span<const Range> index_ranges(
+          ranges.begin(),
+          std::ranges::upper_bound(ranges, ranges.front().index, {}, &Range::index));
       changed = IndexRanges(*table, index_ranges, step_budget).find_changed_range(write);
       ranges = ranges.subspan(index_ranges.size());
     }

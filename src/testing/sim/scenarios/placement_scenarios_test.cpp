@@ -63,7 +63,7 @@ class PlacementScenarioTest : public ScenarioTest {
   }
 
   Nodes add_group_and_wait_for_copy() {
-    const Nodes nodes = add_group();
+    Nodes nodes = add_group();
     const int& piece_count = count_deliveries<CopyPiece>(match_receiver(nodes.front()));
     wait_until("the first copy", [&] { return piece_count > 0; });
     return nodes;
