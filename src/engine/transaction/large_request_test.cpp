@@ -43,6 +43,19 @@ struct LargeRequestTest : ::testing::Test, AccountCluster {
   }
 };
 
+// Two participants fill a round of steps and fail, so the third one receives no step.
+TEST_F(LargeRequestTest, ExceededLimitIsReportedIfTheHomeUsesAResultOfALaterRound) {
+  Program program;
+  const auto source = program.read("account", {ids[3]});
+  program.update("account", {ids[0]}).set("balance", source.get_column("balance"));
+  program.insert("file", {ids[1], 0}).set("data", parameter(0));
+  program.insert("file", {ids[2], 0}).set("data", parameter(0));
+  const RequestId request = send_request(build_request(program, {std::string(9 * kMiB, 'd')}));
+  run_for(100ms);
+  EXPECT_EQ(find_code(request), ErrorCode::kLimitExceeded) << to_string(get_answer(request).status);
+  EXPECT_EQ(get_answer(request).failed_operation_index, 2);
+}
+
 TEST_F(LargeRequestTest, OneRunsAtATimeAndSmallRequestsOvertakeTheOthers) {
   insert_files(ids[1], 20);
   should_hold = [](const SentFrame& frame) {

@@ -7,11 +7,12 @@ namespace {
 constexpr std::size_t kRequestCopyFactor = 4;
 constexpr std::size_t kUnevenParallelStepCount = 2;
 
-// Returns true if `failure` may only mean that a participant that failed returned no results.
-// It returns those before its failure, which are all that an earlier operation can use.
+// Returns true if `failure` may only mean that the results of a participant are missing. One that
+// fails returns those before its failure, but after an exceeded limit later rounds are not sent.
 bool may_lack_imported_result(const Failure& failure) {
-  return failure.operation_index == kNoOperationIndex &&
-         failure.status.get_code() != ErrorCode::kConflict;
+  const ErrorCode code = failure.status.get_code();
+  return code == ErrorCode::kAborted ||
+         (failure.operation_index == kNoOperationIndex && code != ErrorCode::kConflict);
 }
 
 }  // namespace
