@@ -304,11 +304,10 @@ class DifferentialTest : public testing::Test {
   }
 
   void add_column(ModelTable& table) {
-    const std::array defaults{Value(), Value(17), Value("default")};
-    const Value& value = choose_element(random_, defaults);
+    const Value typed_value = draw_percent(random_, 50) ? Value(17) : Value("default");
+    const Value value = draw_percent(random_, 50) ? typed_value : Value();
     table.schema.columns.push_back({fmt::format("added_{}", table.schema.columns.size()),
-                                    value.is_null() ? ValueType::kInt64 : value.get_type(), true,
-                                    value});
+                                    typed_value.get_type(), true, value});
     require_code(choose_client().add_column(table.schema.name, table.schema.columns.back()));
     for (auto& [key, row] : table.rows) {
       row.push_back(convert_to_cell(value));

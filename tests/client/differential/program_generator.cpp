@@ -11,6 +11,8 @@ constexpr unsigned kFirstNewSample = 2;
 constexpr unsigned kSampleCount = 4;
 // Above the 16 written rows at which the engine changes how it finds a transaction's own writes.
 constexpr unsigned kMaxBulkRowCount = 24;
+// From this request size on, each participant of a planned transaction gets only its operations.
+constexpr std::size_t kSplitRequestSize = 2 << 20;
 
 // Returns the number of different values that a column gets.
 std::int64_t get_domain_size(const std::string& column_name) {
@@ -55,6 +57,10 @@ class ShapeGenerator {
     for (std::size_t count = 1 + random_() % 7; count > 0; --count) {
       add_statement(0);
     }
+    if (!is_dependent_ && draw_percent(25)) {
+      program_.read("counter", {make_parameter({"counter", "id", 0})})
+          .skip_unless(!is_null(std::string(kSplitRequestSize, 'x')));
+    }
     shape_.prepared = program_;
     return shape_;
   }
@@ -80,8 +86,19 @@ class ShapeGenerator {
     return parameter(index);
   }
 
-  // With `table`, the expression may use the columns of the operation's row.
+  // With `table`, the expression may use the columns of the last operation's row, and may repeat a
+  // subexpression of that operation, whose value the engine caches.
   Expression make_number(const ModelTable* table, int depth = 0) {
+    if (table == nullptr) {
+      return make_new_number(table, depth);
+    }
+    std::vector<Expression>& numbers = numbers_by_operation_[program_.operations.size() - 1];
+    return !numbers.empty() && draw_percent(15)
+               ? choose_element(random_, numbers)
+               : numbers.emplace_back(make_new_number(table, depth));
+  }
+
+  Expression make_new_number(const ModelTable* table, int depth) {
     if (depth < 2 && draw_percent(40)) {
       constexpr std::array kOpcodes{Opcode::kAdd, Opcode::kAdd, Opcode::kSubtract, Opcode::kMinimum,
                                     Opcode::kCoalesce};
@@ -221,8 +238,10 @@ class ShapeGenerator {
       builder.abort_unless(draw_percent(50) ? row_exists()
                                             : is_distinct(100 / make_number(&table), 9));
     }
-    if (draw_percent(35)) {
+    if (!reads_few_columns_ && draw_percent(50)) {
       builder.returning_all_columns();
+    } else if (draw_percent(30)) {
+      builder.returning({column(choose_element(random_, table.schema.columns).name)});
     }
     while (draw_percent(45)) {
       builder.returning({make_number(&table)});
@@ -328,10 +347,12 @@ class ShapeGenerator {
   const bool uses_results_ = is_dependent_ || draw_percent(40);
   const bool is_local_ = draw_percent(20);
   const bool is_read_only_ = draw_percent(12);
+  const bool reads_few_columns_ = draw_percent(35);
 
   ProgramShape shape_;
   Program& program_ = shape_.program;
   std::vector<Expression> variables_;  // Numbers from earlier results.
+  std::map<std::size_t, std::vector<Expression>> numbers_by_operation_;
 };
 
 }  // namespace
@@ -347,6 +368,19 @@ std::vector<TableSchema> make_table_schemas() {
     wide_table.columns.push_back({"column_" + std::to_string(wide_table.columns.size())});
   }
   return {wide_table,
+          // A write of a row in another partition omits the trailing strings that nothing reads.
+          {.name = "message",
+           .columns = {{"account"},
+                       {"number"},
+                       {"phone", kText},
+                       {"subject", kText, false, "none"},
+                       {"body", kText},
+                       {"size"},
+                       {"signature", kText}},
+           .primary_key = {"account", "number"},
+           .partition_key = {"account"},
+           .unique_keys = {{"by_sender", {"phone"}}},
+           .indexes = {{"by_size", {"size"}}}},
           {.name = "account",
            .columns = {{"id"},
                        {"phone", kText},

@@ -9,7 +9,7 @@ namespace {
 
 struct CellFormatter {
   std::string operator()(Null /*null*/) const { return "null"; }
-  std::string operator()(const std::string& text) const { return fmt::format("'{}'", text); }
+  std::string operator()(const std::string& text) const { return fmt::format("'{:.200}'", text); }
   std::string operator()(const auto& value) const { return fmt::to_string(value); }
 };
 
