@@ -120,6 +120,9 @@ void EpollEventLoop::read_ready_links(std::span<const epoll_event> events) {
   }
   const std::size_t postponed_count = read_scheduler_.start_reads(context_.batch, context_.arena);
   postponed_read_count_.add(postponed_count);
+  if (postponed_count > 0) {
+    pacer_.record_input_backlog();
+  }
   had_only_paused_input_ = postponed_count == events.size();
   context_.batch.submit();
 }

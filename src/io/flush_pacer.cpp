@@ -9,6 +9,9 @@ constexpr Duration kControlPeriod = 40ms;
 constexpr double kMinUtilization = 0.8;
 // A thread with shorter iterations keeps up: it only fills its spare time with smaller batches.
 constexpr Duration kMinIterationTime = 1ms;
+// Admission also shortens the iterations, but leaves requests unread in at least this share of
+// them.
+constexpr double kMinBacklogShare = 0.25;
 constexpr Duration kStep = 100us;
 
 }  // namespace
@@ -28,12 +31,14 @@ void FlushPacer::record_iteration(TimePoint start_time, TimePoint end_time) {
     busy_time_ = 0ns;
     flush_count_ = 0;
     iteration_count_ = 0;
+    backlog_count_ = 0;
   }
 }
 
 void FlushPacer::adjust_interval(Duration period) {
-  const bool is_saturated =
-      busy_time_ > kMinUtilization * period && busy_time_ >= kMinIterationTime * iteration_count_;
+  const bool is_behind = busy_time_ >= kMinIterationTime * iteration_count_ ||
+                         backlog_count_ >= kMinBacklogShare * iteration_count_;
+  const bool is_saturated = is_behind && busy_time_ > kMinUtilization * period;
   const bool has_costly_flushes = flush_count_ / (period / 1.0s) > min_flush_rate_;
   const Duration change =
       is_saturated && has_costly_flushes ? interval_ / 2 + kStep : -(interval_ / 4 + kStep);

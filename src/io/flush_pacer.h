@@ -17,6 +17,8 @@ class FlushPacer {
   // Counts a write that a longer interval could have postponed, to a peer that asks for
   // `peer_interval`.
   void record_paced_flush(Duration peer_interval);
+  // Counts an iteration that has left requests unread.
+  void record_input_backlog() { ++backlog_count_; }
   void record_iteration(TimePoint start_time, TimePoint end_time);
 
   [[nodiscard]] Duration get_interval() const { return interval_; }
@@ -37,6 +39,7 @@ class FlushPacer {
   Duration busy_time_{};
   std::int64_t flush_count_ = 0;
   std::int64_t iteration_count_ = 0;
+  std::int64_t backlog_count_ = 0;
 };
 
 }  // namespace tessdb

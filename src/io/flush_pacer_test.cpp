@@ -40,6 +40,17 @@ TEST_F(FlushPacerTest, BusyThreadWithShortIterationsIsNotPaced) {
   EXPECT_EQ(pacer_.get_interval(), 0ns);
 }
 
+TEST_F(FlushPacerTest, BusyThreadThatLeavesRequestsUnreadIsPaced) {
+  for (const Duration busy_time : {200us, 100us}) {
+    for (const TimePoint end_time = now_ + 2s; now_ < end_time; now_ += 200us) {
+      pacer_.record_paced_flush(0ns);
+      pacer_.record_input_backlog();
+      pacer_.record_iteration(now_, now_ + busy_time);
+    }
+    EXPECT_EQ(pacer_.get_interval(), busy_time == 200us ? settings_.max_flush_interval : 0ns);
+  }
+}
+
 TEST_F(FlushPacerTest, LongestIntervalFollowsThePeers) {
   for (const Duration interval : {20ms, 0ms}) {
     peer_interval_ = interval;
