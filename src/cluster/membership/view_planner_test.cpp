@@ -63,6 +63,16 @@ TEST(ViewPlannerTest, SpreadsWitnessesOverHealthyGroups) {
   EXPECT_EQ(facts.change_view(), "1 s2 w7 w8 | 3 s4 w9 w10 | 5 6 | 7 8 | 9 10");
 }
 
+TEST(ViewPlannerTest, AvoidsWitnessesThatWereRecentlySuspended) {
+  TestFacts facts(3, 2);
+  facts.silence_node(4, 3, Fault::kSilent);
+  ASSERT_EQ(facts.change_view(), "1 2 | 3 s4 w5 w6 | 5 6");
+  facts.report_ready(4);
+  ASSERT_EQ(facts.change_view(), "1 2 | 3 4 | 5 6");
+  facts.silence_node(2, 1, Fault::kSilent);
+  EXPECT_EQ(facts.change_view(), "1 s2 w5 w6 | 3 4 | 5 6");
+}
+
 TEST(ViewPlannerTest, SuspendsASilentWitnessOntoAThirdGroup) {
   TestFacts facts(3, 2);
   facts.silence_node(2, 1, Fault::kSilent);

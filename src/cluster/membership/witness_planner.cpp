@@ -212,8 +212,17 @@ class WitnessPlanner {
     });
   }
 
+  [[nodiscard]] Term find_last_admission(const Members& members) const {
+    Term last_admission;
+    for (const Member member : members) {
+      last_admission = std::max(last_admission, next_.live_since[member.node.value]);
+    }
+    return last_admission;
+  }
+
   // Prefers a whole group, all running nodes of a group, another failure domain, nodes that already
-  // hold the log, no move, a low load, more nodes, and then the next group in order.
+  // hold the log, no move, a low load, more nodes, the longest time without a fault, and then the
+  // next group in order.
   [[nodiscard]] std::vector<Member> find_best_witnesses(bool (ViewDraft::*is_eligible)(Member)
                                                             const) const {
     const std::vector<Member> holders =
@@ -226,7 +235,8 @@ class WitnessPlanner {
                               [&](Member member) { return is_in_other_failure_domain(member); }),
           std::ranges::find_first_of(members, holders) != members.end(),
           !receives_partition(members.front()),
-          -static_cast<std::int64_t>(count_other_witnessed_groups(members)), members.size());
+          -static_cast<std::int64_t>(count_other_witnessed_groups(members)), members.size(),
+          -static_cast<std::int64_t>(find_last_admission(members).value));
     };
     std::vector<Member> best;
     for (std::size_t offset = 1; offset < next_.groups.size(); ++offset) {
