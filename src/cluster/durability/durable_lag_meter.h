@@ -16,6 +16,7 @@ class DurableLagMeter {
   explicit DurableLagMeter(MetricRegistry& metrics);
 
   void record_epochs(Epoch announced, Epoch durable, TimePoint now);
+  [[nodiscard]] Duration get_lag() const { return lag_; }
 
  private:
   static constexpr std::array kBucketBoundsMs{100, 130, 170, 200, 300, 500, 1000, 5000};
@@ -26,7 +27,8 @@ class DurableLagMeter {
   };
 
   std::deque<OpenedEpoch> pending_epochs_;
-  Metric& lag_;
+  Duration lag_{};
+  Metric& lag_gauge_;
   Metric& delay_sum_;
   std::array<Metric*, kBucketBoundsMs.size() + 1> delay_buckets_{};
 };
