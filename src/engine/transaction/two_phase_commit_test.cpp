@@ -146,6 +146,17 @@ TEST_F(TwoPhaseCommitTest, OppositeTransfersDoNotDeadlock) {
   EXPECT_THAT(read_balances(), ElementsAre(75, 100, 125, 100));
 }
 
+TEST_F(TwoPhaseCommitTest, AgeIsTheTimeOfTheClusterAndNotOfTheHost) {
+  hold_messages<StepRequest>();
+  const auto start_transfer = [&](std::int64_t source) {
+    send_program(make_transfer(source, ids[2], 30));
+    return Decoder(held_frames.back().payload).read<StepRequest>().age.start_microseconds;
+  };
+  const std::int64_t host_time = start_transfer(ids[0]);
+  broadcast_message(ClusterTimeUpdate{5'000'000});
+  EXPECT_EQ(start_transfer(ids[1]), host_time + 5'000'000);
+}
+
 TEST_F(TwoPhaseCommitTest, OvertakenReadFallsBackToLocks) {
   hold_messages<Vote>();
   const RequestId read = send_program(make_read({ids[0], ids[2]}));

@@ -36,7 +36,11 @@ RunningTransaction::RunningTransaction(const HomeServices& home, std::uint64_t n
       decisions_(home.decisions),
       number_(number),
       // Any total order avoids deadlock. The wall clock only makes this one fair.
-      age_{environment_.get_wall_time().time_since_epoch().count(), number},
+      age_{environment_.get_cluster_time()
+               .value_or(environment_.get_wall_time())
+               .time_since_epoch()
+               .count(),
+           number},
       request_(std::move(request)) {
   extend_deadline(get_fields().header.timeout_milliseconds);
 }
