@@ -94,6 +94,23 @@ TEST_P(RestartTest, OutdatedReplicaWaitsForTheLastOne) {
   EXPECT_GE(cluster.get_view(1).restart_epochs.at(0), durable);
 }
 
+TEST_P(RestartTest, OutdatedReplicaServesFromTheLogOfTheArbitratorAfterADeclaration) {
+  TestCluster cluster(1, 2, GetParam());
+  cluster.form_cluster();
+  cluster.crash_nodes({1});
+  cluster.run_for(1s);
+  const Epoch durable = cluster.get_status(2).durable_epoch;
+  cluster.cut_power({2});
+  cluster.start_nodes({1});
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.get_status(1).awaited_nodes, ElementsAre(NodeId{2}));
+  EXPECT_EQ(to_string(cluster.run_command(1, DeclareStoppedCommand{{{2}}}).status), "ok");
+  ASSERT_TRUE(cluster.wait_until_serving({1}, 2s));
+  EXPECT_EQ(cluster.get_view(1).get_generation(), 1);
+  cluster.run_for(1s);
+  EXPECT_GT(cluster.get_status(1).durable_epoch, durable);
+}
+
 TEST_P(RestartTest, RolledBackLastReplicaWaitsForItsCurrentDisk) {
   for (const std::string groups : {"1 s2 w0", "1 s2 w3 w4 | 3 4", "1 s2 w0 | 3 s4 w0"}) {
     TestCluster cluster(groups == "1 s2 w0" ? 1 : 2, 2, GetParam());

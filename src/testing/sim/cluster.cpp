@@ -284,7 +284,8 @@ Status Cluster::write_all_keys() {
   };
   const std::int64_t refusal_count = count_refusals();
   Status status = try_write_all_keys();
-  if (!status.is_ok() && count_refusals() > refusal_count) {
+  if (!status.is_ok() && count_refusals() > refusal_count &&
+      options_.config.replication.catch_up_log_bytes < kMiB) {
     const double rate = load_rate_;
     set_load(0);
     status = try_write_all_keys();

@@ -13,7 +13,12 @@ void FaultInjector::run_with_transient_fault(NodeId node) {
   const int count = random_.draw_between(2, 4);
   std::vector<std::function<void()>> faults = {
       [&] { run_with_paused_nodes(cluster_, nodes, duration); },
-      [&] { run_with_isolated_nodes(cluster_, nodes, duration); },
+      [&] {
+        run_with_isolated_nodes(cluster_, nodes, duration);
+        if (count_started_groups(monitor_.get_view()) == 1) {
+          rack_return_time_ = simulation_.get_time();  // The node is a rack.
+        }
+      },
       [&] { run_with_stalled_disk(cluster_, node, duration); },
       [&] { run_with_throttled_node(cluster_, node, duration); },
       [&] { pause_repeatedly(cluster_, node, count, duration / 4, draw_fault_duration()); },
@@ -45,7 +50,7 @@ Status FaultInjector::check_service_without_peers(const std::vector<NodeId>& sur
   }
   ++counters_["sim_survival_checks_total"];
   // Requests fail while no node serves, and a healed connection may wait for a retransmission.
-  if (rack_return_time_ > TimePoint() || count_started_groups(monitor_.get_view()) == 1) {
+  if (rack_return_time_ > TimePoint()) {
     cluster_.run_for(std::max(rack_return_time_ - simulation_.get_time(), Duration{}));
     std::ignore = cluster_.run_until(
         [&] {
