@@ -54,10 +54,46 @@ now needs steady sizes and eight uneven intervals, and waits while a scan is ope
 ## Latency during a resize
 
 The goals were a p99 of 5 ms and a stall of 50 ms, within 45 s for each step. The steps take 3 to 7 s and miss the first
-two; `docs/placement.md` has the figures. The copy's pacer watches only its own partition's commits, and nothing limits the
+two; the stalls were 44 to 279 ms. The copy's pacer watches only its own partition's commits, and nothing limits the
 moves of the whole cluster, so twelve copies and their checkpoints run at once. One run with smaller pieces and one move for
 each group met the stall goal and had a p99 of 4.6 ms. It is not the default, because an exchange needs two moves and the
-copy settings also apply to a rejoin. A rate limit for moves alone is the next thing to try.
+copy settings also apply to a rejoin. A rate limit for moves alone is the next thing to try;
+[copy_rate.md](copy_rate.md) continues from there.
+
+## Balancing by load was removed
+
+It acted at any utilization, 13 s after a load began. On 24 nodes, in one run of 20 s each:
+
+| Load | 0.2.0 | Without it (14c353f, with the later changes) |
+|---|---|---|
+| `telco`, 1.25 million tx/s | 5 views, a stall of 157 ms | No view, 32 ms |
+| `charging`, 200,000 tx/s | 3 views, 125 ms | No view, 17 ms |
+
+It could have stayed for workers near their capacity, if it raised the rate that meets 5 ms. These are worst p99s in ms of
+3 s of `telco`, with `-O2`. The balancer ran beforehand at a low rate, so its own stalls do not count.
+
+| 24 nodes, one run | 1.8 million | 2.2 | 2.6 |
+|---|---|---|---|
+| Not balanced | 8.1 | 12 | 123 |
+| Balanced | 15 | 69 | 89 |
+
+| 6 nodes, three pairs side by side | 600,000 | 700,000 | 800,000 | 900,000 |
+|---|---|---|---|---|
+| Not balanced | 3.5, 3.3, 4.6 | 2.9, 3.7, 5.2 | 77, 16, 4.8 | 18, 5.4, 35 |
+| Balanced | 3.5, 3.7, 3.0 | 4.6, 3.7, 3.4 | 7.7, 4.0, 4.7 | 83, 9.5, 11 |
+
+Six nodes may gain one such step; an earlier single run before and after balancing suggested more (55 and 6.2 ms at 900,000).
+The ranges overlap, and 24 nodes gain nothing, because a worker has only two primaries there. A trigger near capacity was not
+built: a worker's busy time does not show it, since it fills spare time with smaller batches. If a small cluster needs that
+step, changing primaries within a group is the part to bring back, because it copies nothing.
+
+## A group without partitions
+
+Killing both nodes of a new group during its first copy stopped the cluster, and restarting them caused a cluster recovery.
+A retiring group had the same window after its last move. Every quorum needed a member of every ack set, but that rule exists
+to fence commits, and such a group has none. It is now left out of quorums, of the recovery's fence and of the silent-group
+rule. The watermark still waits for its disks, which a move needs. The leader leaves it in the view of the last move, because
+the supervisors are the leader's ack set.
 
 ## Found by the simulator
 
