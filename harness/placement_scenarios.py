@@ -7,10 +7,12 @@ from harness.trial import Trial
 
 def prepare_resize(cluster: Cluster, node_count: int) -> list[int]:
     """Start new groups, or remove the first ones from the file. Return the nodes to retire."""
+    added_ids: list[int] = []
     while len(cluster.node_ids) < node_count:
-        cluster.start_nodes(*cluster.add_nodes(cluster.options.replica_count))
+        added_ids += cluster.add_nodes(cluster.options.replica_count)
     retired_ids = cluster.node_ids[:len(cluster.node_ids) - node_count]
     cluster.remove_nodes(*retired_ids)
+    cluster.start_nodes(*added_ids)  # The calls above rewrite the file that these nodes read.
     return retired_ids
 
 
