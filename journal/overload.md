@@ -113,6 +113,40 @@ Six nodes completed 88% of their `telco` capacity at twice that rate, with a flu
 writes that a longer interval would save, so the interval rose to its limit. The send windows then limited the rate. Without them it stays near 8 ms. Together with
 refusals on arrival, that gave 1.35 instead of 1.19 million tx/s.
 
+## On 24 machines
+
+docs/performance_cluster.md has the ten-minute run, which missed its target. A first run of 80 s at 250,000 tx/s had 1.6 million errors and a durable lag of 9.9 s.
+
+The cause was a loop that neither loopback nor the simulator has, because their links are too fast. After a suspension, commits wait until the new witnesses have the
+log since the durable epoch: 12 MB for each second of lag and each witness. Meanwhile no epoch becomes durable, so the next suspension, or the
+next replacement of a witness, has more to send. A lone node committed as few as 456 tx/s.
+
+| Build, while two nodes flap and then eight pause in turn | Unknown outcomes of one generator | Longest durable lag |
+|---|---|---|
+| Unchanged, 20 s | About 2,100 | 6.4 s |
+| Wrong guess: the windows are too small. 200 ms and 2,048 steps | 18,546 | 9.0 s |
+| Wrong guess: there are too many packets. A `batch_interval` of 5 ms | 838, and a fifth less throughput | 6.1 s |
+| **A flapping node waits four times the durable lag, and the witnesses are the nodes that have been live the longest**; 44 s | 0 | 1.7 s |
+
+The two changes were not measured apart. They weaken the loop but do not remove it: pauses in turn triggered it again in the long run. Witnesses could
+start at the record that all replicas have synced, which does not lag. That changes what promotions and seals rely on, and was not tried.
+A first version counted the lag at every removal, and so held a node for 10 s after promotions during a split.
+
+A machine with 19% steal time was saturated and caused refusals, but its flush interval stayed near zero. Paused client input shortens the iterations, which the pacer took for keeping up.
+It now also counts unread requests. The interval of such a machine then rose to 15 ms; the gain could not be told from the changes of the steal time.
+
+Still open: a machine that loses 20 to 40% of its CPU time stays live and limits the cluster. And refusals continued for 3 s after an overload; whether a slow machine
+or the detector's own state sustained them is unknown.
+
+## CPU time
+
+Six nodes, alternating runs, µs of user and system time for each transaction. The later build includes other changes.
+
+| Workload | Before | After |
+|---|---|---|
+| `charging`, 170,000 tx/s | 39.9, 39.2, and 56.5 in a run that fell behind | 39.5, 39.7, 40.8 |
+| `telco`, 700,000 tx/s | 9.40, 9.33, 9.51 | 9.40, 9.43, 9.39 |
+
 ## Not adopted
 
 A busy worker's late timers raise its suspicion timeout to 150 ms and more, which lengthens the next stall. Ignoring them gained 4% in the simulator's
