@@ -204,9 +204,12 @@ class PlacementPlanner {
         return topology_.nodes[node.value].stage != NodeStage::kRetiring;
       });
       if (nodes.empty() || !can_spare_retiring_nodes(id) ||
-          std::ranges::any_of(nodes, [&](NodeId node) {
-            return holds_witness_log(node) || !are_primaries_switchable(facts_, node);
-          })) {
+          std::ranges::any_of(nodes, [&](NodeId node) { return holds_witness_log(node); })) {
+        continue;
+      }
+      // Each node retries its switches by its own clock, so two may never be ready at once.
+      std::erase_if(nodes, [&](NodeId node) { return !are_primaries_switchable(facts_, node); });
+      if (nodes.empty()) {
         continue;
       }
       for (const NodeId node : nodes) {

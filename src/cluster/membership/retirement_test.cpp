@@ -68,5 +68,18 @@ TEST_F(RetirementTest, GroupWithoutPartitionsGivesUpItsLastLiveNode) {
   EXPECT_TRUE(get_view().groups[kGroup.value].witnesses.empty());
 }
 
+TEST(ConcurrentRetirementTest, RemovesNodesThatAreSwitchableAtDifferentTimes) {
+  TestFacts facts(1, 4);
+  View view = facts.get_view();
+  view.topology.nodes[3].stage = NodeStage::kRetiring;
+  view.topology.nodes[4].stage = NodeStage::kRetiring;
+  facts.install_view(view);
+  EXPECT_EQ(facts.change_view(), "unchanged");
+  facts.report_switchable(3);
+  EXPECT_EQ(facts.change_view(), "1 2 4");
+  facts.report_switchable(4);
+  EXPECT_EQ(facts.change_view(), "1 2");
+}
+
 }  // namespace
 }  // namespace tessdb
