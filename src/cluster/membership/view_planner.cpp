@@ -91,14 +91,36 @@ class ViewPlanner {
     }
   }
 
-  // If the arbitrator witnesses and reaches both sides of a split, each side could replace the live
-  // nodes of the other forever. So the leader's side wins, unless it lacks a group.
-  [[nodiscard]] bool is_loss_confirmed(Member member) const {
-    const auto is_suspected_by = [&](NodeId reporter, NodeId node) {
-      const NodeReport* report = facts_.get_node(reporter).report;
-      return report != nullptr && (has_suspicion(*report, node, Fault::kUnreachable) ||
-                                   has_suspicion(*report, node, Fault::kStopped));
+  [[nodiscard]] bool is_suspected_by(NodeId reporter, NodeId node) const {
+    const NodeReport* report = facts_.get_node(reporter).report;
+    return report != nullptr && (has_suspicion(*report, node, Fault::kUnreachable) ||
+                                 has_suspicion(*report, node, Fault::kStopped));
+  }
+
+  // Returns true if a split has the live nodes of some group on its other side, the arbitrator
+  // reaches them, and `member` is on the leader's side. Their suspicions of it then do not count.
+  [[nodiscard]] bool is_on_leader_side_of_split(Member member) const {
+    const auto is_across = [&](Member other) {
+      return is_suspected_by(view_.leader, other.node) &&
+             !is_suspected_by(kArbitratorId, other.node);
     };
+    return view_.get_group(member.node).is_witnessed_by_arbitrator() &&
+           draft_.is_connected(view_.arbitrator) && facts_.find_report(member) != nullptr &&
+           !facts_.has_lost_memory(member) && !is_suspected_by(kArbitratorId, member.node) &&
+           !is_suspected_by(view_.leader, member.node) &&
+           std::ranges::any_of(view_.groups, [&](const GroupView& group) {
+             return group.is_witnessed_by_arbitrator() && !group.is_offline() &&
+                    std::ranges::all_of(group.live, is_across) &&
+                    std::ranges::all_of(group.suspended, [&](Member absent) {
+                      return is_suspected_by(kArbitratorId, absent.node);
+                    });
+           });
+  }
+
+  // If the arbitrator witnesses and reaches both sides of a split, each side could replace the live
+  // nodes of the other forever. So the leader's side wins, unless it lacks a group or the
+  // arbitrator does not reach its `candidate`.
+  [[nodiscard]] bool is_loss_confirmed(Member member, Member candidate) const {
     const auto is_lacking = [&](GroupId group) {
       return is_quorum_group(view_.groups[group.value]) &&
              std::ranges::all_of(view_.topology.list_members(group),
@@ -107,9 +129,10 @@ class ViewPlanner {
     return !view_.get_group(member.node).is_witnessed_by_arbitrator() ||
            !draft_.is_connected(view_.arbitrator) || facts_.has_lost_memory(member) ||
            facts_.is_promotion_stalled(member) || is_suspected_by(kArbitratorId, member.node) ||
-           (std::ranges::any_of(view_.topology.list_groups(), is_lacking)
-                ? member.node == view_.leader
-                : is_suspected_by(view_.leader, member.node));
+           (!is_suspected_by(kArbitratorId, candidate.node) &&
+            (std::ranges::any_of(view_.topology.list_groups(), is_lacking)
+                 ? member.node == view_.leader
+                 : is_suspected_by(view_.leader, member.node)));
   }
 
   // The promoted node verifies that it can complete its log, so a wrong choice costs only time.
@@ -123,7 +146,7 @@ class ViewPlanner {
     }
     const auto is_lost = [&](Member member) {
       return !get_health(member).is_connected && get_health(member).fault >= Fault::kUnreachable &&
-             is_loss_confirmed(member);
+             is_loss_confirmed(member, *candidate);
     };
     const auto is_worse = [&](Member member) {
       const std::optional<LogState> state = facts_.find_log_state(member);
@@ -167,6 +190,7 @@ class ViewPlanner {
     for (const Member member : std::vector(group.live)) {
       if (const NodeHealth& health = get_health(member);
           !health.is_connected && health.fault >= min_fault &&
+          !is_on_leader_side_of_split(member) &&
           (can_suspend || facts_.has_lost_memory(member) ||
            (health.fault == Fault::kStopped && can_remove_ended_node(group_id)))) {
         remove_live_node(group_id, member, to_string(health.fault));
@@ -283,7 +307,8 @@ class ViewPlanner {
 
   void choose_leader() {
     const Member* leader = find_member(next_.get_group(view_.leader).live, view_.leader);
-    if (leader != nullptr && get_health(*leader).fault < Fault::kUnreachable) {
+    if (leader != nullptr &&
+        (get_health(*leader).fault < Fault::kUnreachable || is_on_leader_side_of_split(*leader))) {
       return;
     }
     // The arbitrator may reach a leader that this side of a split does not.

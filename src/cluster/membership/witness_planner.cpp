@@ -120,8 +120,8 @@ class WitnessPlanner {
       return has_fault || is_resigning || !are_safe(remaining) || is_improvement(safe) ? safe
                                                                                        : remaining;
     }
-    if (Members connected = find_best_witnesses(&ViewDraft::is_connected);
-        are_safe(connected) && (is_resigning || !are_safe(remaining))) {
+    Members connected = find_best_witnesses(&ViewDraft::is_connected);
+    if (are_safe(connected) && (is_resigning || !are_safe(remaining))) {
       return connected;
     }
     // Commits wait for faulty witnesses as long as an absent replica may need their log.
@@ -130,14 +130,17 @@ class WitnessPlanner {
         !is_resigning && (has_promotable_replica(group_) ||
                           (group_.is_witnessed_by_arbitrator() &&
                            draft_.get_health(next_.arbitrator).fault < Fault::kUnreachable));
-    if (remaining.empty() && must_wait && group_.is_witnessed_by_arbitrator()) {
+    if (remaining.empty() && must_wait &&
+        (group_.is_witnessed_by_arbitrator() ||
+         (previous_.is_sealed() && is_arbitrator_witness(facts_.get_view())))) {
       return {next_.arbitrator};
     }
     if (!remaining.empty() && !is_resigning &&
         (!has_fault || (must_wait && (are_safe(remaining) || draft_.has_connected(remaining))))) {
       return remaining;
     }
-    return choose_unsafe_witnesses(std::move(remaining), has_primary);
+    return are_safe(connected) ? connected
+                               : choose_unsafe_witnesses(std::move(remaining), has_primary);
   }
 
   [[nodiscard]] Members add_safe_witnesses(const Members& witnesses) const {

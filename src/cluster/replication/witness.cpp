@@ -121,6 +121,8 @@ void Witness::send_fetched_pieces(Member requester, FetchRequest request, Lsn af
                     context_.send(requester.node, response);
                     if (response.has_next_piece) {
                       request.window_bytes -= piece.records.size();
+                      // If this piece is lost, the next must not look like the earliest one.
+                      request.log = {};
                       send_fetched_pieces(requester, std::move(request), piece.last_lsn);
                     }
                   });

@@ -60,6 +60,15 @@ Status FaultInjector::check_service_without_peers(const std::vector<NodeId>& sur
         2s);
   }
   Status status = cluster_.write_all_keys();
+  // A group is offline while a slow processor applies a long log.
+  const auto is_applying_log = [&](NodeId node) {
+    return simulation_.get_service_time(node).per_frame >= 8us &&
+           monitor_.get_view().get_group(node).is_offline();
+  };
+  if (!status.is_ok() && std::ranges::any_of(survivors, is_applying_log) &&
+      cluster_.run_until([&] { return std::ranges::none_of(survivors, is_applying_log); }, 10s)) {
+    status = cluster_.write_all_keys();
+  }
   cluster_.end_faults();
   return count_overflows() > 0 ? Status() : status;
 }

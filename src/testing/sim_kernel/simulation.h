@@ -60,6 +60,10 @@ class Simulation {
   void set_service_time(NodeId host, const ServiceTime& service_time) {
     environment_.service_times[host] = service_time;
   }
+  [[nodiscard]] ServiceTime get_service_time(NodeId host) const {
+    const auto entry = environment_.service_times.find(host);
+    return entry == environment_.service_times.end() ? ServiceTime{} : entry->second;
+  }
 
   [[nodiscard]] bool is_running(NodeId host) const { return running_processes_.contains(host); }
   // The next three functions require a running host.

@@ -148,6 +148,21 @@ TEST_P(RackScenarioTest, SplitWithLiveNodesOnBothSidesSettles) {
   EXPECT_EQ(get_monitor().is_serving(kA), get_monitor().is_serving(first_side_[2]));
 }
 
+TEST_P(RackScenarioTest, SplitSettlesIfTheArbitratorReachesOnlyTheLiveNodes) {
+  start_cluster();
+  const Nodes absent = Nodes{kA} + cluster_->list_peers(first_side_[1]);
+  pause_nodes(absent);
+  wait_until_removed(absent);
+  get_network().partition_hosts(first_side_, second_side_);
+  get_network().partition_hosts(absent, {kArbitratorId});
+  resume_nodes(absent);
+  run_for(2500ms);
+  const ViewNumber view = get_view().number;
+  run_for(3s);
+  EXPECT_EQ(get_view().number, view);
+  EXPECT_FALSE(get_monitor().is_serving(kB) && get_monitor().is_serving(first_side_[1]));
+}
+
 TEST_P(RackScenarioTest, GroupStaysOnlineForAReplicaWhoseControlThreadHasReturned) {
   start_cluster();
   pause_nodes(first_side_);

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cluster/replication/messages.h"
 #include "testing/sim/scenarios/scenario_fixture.h"
 
 namespace tessdb::sim {
@@ -52,6 +53,31 @@ TEST_P(WitnessLogScenarioTest, ReturningNodeCatchesUpWithoutACopyAndTheFilesAreR
   wait_until_healthy();
   EXPECT_EQ(get_counter("replication_copies_total"), 0);
   EXPECT_EQ(count_witness_files(first_side_[1]), 0);
+}
+
+TEST_P(WitnessLogScenarioTest, LostPieceOfAWindowDoesNotMakeTheReplicaUnusable) {
+  options_.config.replication.copy_piece_bytes = 256;
+  start_cluster();
+  commit_transfer_without_a();
+  run_for(1s);
+  const int& lost_count = intercept_first_frame<FetchResponse>(
+      FrameAction::kHold,
+      [](const FrameEvent&, const FetchResponse& response) { return response.has_next_piece; });
+  const int& unusable_count =
+      count_deliveries<WorkerReport>([](const FrameEvent&, const WorkerReport& report) {
+        return report.log_state == LogState::kUnusable;
+      });
+  crash_nodes(cluster_->list_peers(first_side_[1]));
+  run_for(1s);
+  get_network().partition_hosts({kA}, cluster_->list_peers(kA));
+  resume_nodes({kA});
+  run_for(1s);
+  crash_nodes(cluster_->list_peers(kA));
+  wait_until("the promotion",
+             [&] { return is_live(kA) && !get_view().get_group(kA).is_promoting; });
+  EXPECT_EQ(lost_count, 1);
+  EXPECT_EQ(unusable_count, 0);
+  EXPECT_EQ(get_view().get_generation(), 1);
 }
 
 TEST_P(WitnessLogScenarioTest, RestartedWitnessRemovesItsFiles) {
