@@ -46,8 +46,13 @@ bool OutboundStream::can_send_batch(bool is_required) const {
   if (in_flight_.empty()) {
     return true;
   }
-  if (get_bytes_in_flight() >=
-      (is_required ? settings.uncommitted_log_bytes : settings.learner_window_bytes)) {
+  // The uncommitted records are the writes of one round trip. A learner's window is in addition to
+  // them, so that a high write rate does not use it up.
+  const std::uint64_t window_bytes =
+      is_required ? settings.uncommitted_log_bytes
+                  : settings.learner_window_bytes +
+                        log_.get_buffer().count_bytes_after(log_.get_commit_lsn());
+  if (get_bytes_in_flight() >= window_bytes) {
     return false;
   }
   return in_flight_.size() < settings.max_batches_in_flight || is_copying() ||

@@ -129,7 +129,14 @@ struct FakeController final : Actor {
 // Two groups of two nodes. A test edits group 0 of the view and installs it on chosen nodes.
 class ReplicationServiceTest : public testing::Test {
  protected:
-  ReplicationServiceTest() {
+  explicit ReplicationServiceTest(
+      std::size_t copy_piece_bytes = ReplicationSettings{}.copy_piece_bytes)
+      : simulation_({.topology = Topology::make_uniform({.group_count = 2}),
+                     .replication = {.retained_log_bytes = 1,
+                                     .catch_up_log_bytes = 8 * kKiB,
+                                     .copy_piece_bytes = copy_piece_bytes,
+                                     .learner_window_bytes = 256}},
+                    1) {
     view_.topology = simulation_.get_config().topology;
     for (const NodeId node : {kNodeA, kNodeB, kWitness, kSecondWitness}) {
       start_node(node);
@@ -200,11 +207,7 @@ class ReplicationServiceTest : public testing::Test {
     return static_cast<FakeController&>(simulation_.get_actor(get_control_endpoint(node))).report;
   }
 
-  sim::Simulation simulation_{{.topology = Topology::make_uniform({.group_count = 2}),
-                               .replication = {.retained_log_bytes = 1,
-                                               .catch_up_log_bytes = 8 * kKiB,
-                                               .learner_window_bytes = 256}},
-                              1};
+  sim::Simulation simulation_;
   View view_;
 };
 
@@ -283,6 +286,29 @@ TEST_F(ReplicationServiceTest, CopyConvergesUnderWritesAndTermChanges) {
   EXPECT_EQ(get_partition(kNodeB).rows, get_partition(kNodeA).rows);
   EXPECT_EQ(get_partition(kNodeB).copy_count, 1);
   EXPECT_EQ(get_report(kNodeA).ready_learners.size(), 2);
+}
+
+class SmallBatchReplicationTest : public ReplicationServiceTest {
+ protected:
+  SmallBatchReplicationTest() : ReplicationServiceTest(/*copy_piece_bytes=*/128) {}
+};
+
+TEST_F(SmallBatchReplicationTest, LearnerCatchesUpIfTheWritesOfARoundTripExceedItsWindow) {
+  constexpr int kStepCount = 1000;
+  constexpr int kBacklogStepCount = 20;
+  constexpr int kRowCount = 8;
+  suspend_node(kNodeB, kNodeA);
+  for (int step = 0; step < kStepCount; ++step) {
+    for (int key = 0; key < kRowCount; ++key) {
+      write_row(kNodeA, key, step);
+    }
+    run_for(20us);
+    if (step == kBacklogStepCount) {
+      simulation_.pause_process(kNodeB, 0s);
+    }
+  }
+  EXPECT_GE(get_partition(kNodeB).rows[0], kStepCount * 9 / 10);
+  EXPECT_EQ(get_partition(kNodeB).copy_count, 0);
 }
 
 TEST_F(ReplicationServiceTest, LearnerIsNotRequiredWhileAnotherPartitionCatchesUp) {
