@@ -55,29 +55,24 @@ TEST_P(WitnessLogScenarioTest, ReturningNodeCatchesUpWithoutACopyAndTheFilesAreR
   EXPECT_EQ(count_witness_files(first_side_[1]), 0);
 }
 
-TEST_P(WitnessLogScenarioTest, LostPieceOfAWindowDoesNotMakeTheReplicaUnusable) {
+// After the loss of a piece, the requester would conclude that the witness lacks its records.
+TEST_P(WitnessLogScenarioTest, OnlyTheFirstPieceOfAWindowNamesTheTailOfTheRequester) {
   options_.config.replication.copy_piece_bytes = 256;
   start_cluster();
   commit_transfer_without_a();
   run_for(1s);
-  const int& lost_count = intercept_first_frame<FetchResponse>(
-      FrameAction::kHold,
+  const int& continued_count = count_deliveries<FetchResponse>(
       [](const FrameEvent&, const FetchResponse& response) { return response.has_next_piece; });
-  const int& unusable_count =
-      count_deliveries<WorkerReport>([](const FrameEvent&, const WorkerReport& report) {
-        return report.log_state == LogState::kUnusable;
-      });
-  crash_nodes(cluster_->list_peers(first_side_[1]));
-  run_for(1s);
-  get_network().partition_hosts({kA}, cluster_->list_peers(kA));
-  resume_nodes({kA});
-  run_for(1s);
+  const int& gap_count = count_deliveries<FetchResponse>([](const FrameEvent&,
+                                                            const FetchResponse& response) {
+    return response.requester_tail.lsn > 0 && response.piece.base.lsn > response.requester_tail.lsn;
+  });
   crash_nodes(cluster_->list_peers(kA));
+  resume_nodes({kA});
   wait_until("the promotion",
              [&] { return is_live(kA) && !get_view().get_group(kA).is_promoting; });
-  EXPECT_EQ(lost_count, 1);
-  EXPECT_EQ(unusable_count, 0);
-  EXPECT_EQ(get_view().get_generation(), 1);
+  EXPECT_GT(continued_count, 0);
+  EXPECT_EQ(gap_count, 0);
 }
 
 TEST_P(WitnessLogScenarioTest, RestartedWitnessRemovesItsFiles) {
