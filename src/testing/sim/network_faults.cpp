@@ -131,8 +131,15 @@ bool FaultInjector::split_network(NodeId /*target*/) {
 }
 
 bool FaultInjector::split_network_until_refusal(NodeId /*target*/) {
-  const auto sides = draw_sides();
+  auto sides = draw_sides();
   ++partition_number_;
+  // A joining or retiring node on neither side would connect them.
+  for (const NodeId node : cluster_.list_processes()) {
+    if (node != kArbitratorId &&
+        std::ranges::count(sides[0], node) + std::ranges::count(sides[1], node) == 0) {
+      sides[0].push_back(node);
+    }
+  }
   network_.partition_hosts(sides[0], sides[1]);
   cluster_.run_for(history::CheckOptions{}.refusal_timeout);
   const auto has_serving_node = [this](const std::vector<NodeId>& side) {
