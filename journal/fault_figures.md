@@ -152,3 +152,49 @@ In the last 15 minutes of the run at 2 million tx/s, all nodes together grew by 
 
 With `--nodes 144 --subscribers 144000 --rate 20000`, in one trial each, `kill_node` stalled requests for 36 ms and
 `split_replicas` for 445 ms.
+
+## 0.3.0 against 0.2.0
+
+d84e650 (0.2.0) and 9dafb9a ran alternately, three times each, on one virtual machine with 32 AMD EPYC vCPUs: 24 nodes, default
+settings, `scripts/build.sh tessdb` without a profile. A cell lists the runs in order. The host was busy during the first pair, and
+unequally so, which leaves two pairs to compare. `bench verify` passed after every run.
+
+```sh
+/usr/bin/python3 -m benchmarks.faults --scenario pause_rack:1 kill_all_but_one_per_group:1 --hold 15
+/usr/bin/python3 -m benchmarks.headline --workload charging --subscribers 1000000 --rate 250000 --duration 60 --runs 1
+/usr/bin/python3 -m benchmarks.headline --subscribers 1000000 --rate 1000000 --duration 30 --runs 1
+```
+
+| Measurement | Figure | d84e650 | 9dafb9a |
+|---|---|---|---|
+| A rack pauses; no errors | Steal time, % | 7.5, 0.4, 0.0 | 19.9, 0.1, 0.0 |
+| | Stall, ms | 108, 47, 64 | 867, 69, 63 |
+| | Median p99 during the outage, ms | 3.64, 1.37, 1.22 | 15.8, 1.51, 1.36 |
+| | Stall at the return, ms | 110, 23, 30 | 131, 21, 20 |
+| A rack is killed; no errors | Steal time, % | 9.0, 0.3, 0.1 | 23.5, 0.0, 0.1 |
+| | Stall, ms | 104, 45, 47 | 438, 66, 63 |
+| | Until the first view, ms | 49, 34, 32 | 76, 46, 41 |
+| | Median p99 during the outage, ms | 3.67, 1.19, 1.22 | 14.0, 1.42, 1.34 |
+| | Stall at the return, ms | 143, 50, 33 | 139, 20, 24 |
+| `charging`, 250,000 tx/s | Steal time, % | 28.6, 0.34, 0.07 | 31.0, 0.06, 0.04 |
+| | Worst p99, ms | 5,177, 4.70, 4.22 | 918, 2.61, 2.58 |
+| | Longest latency, ms | 5,379, 31, 73 | 3,407, 14, 12 |
+| | Errors | 7,253,883, 0, 0 | 51,357, 0, 0 |
+| | Nodes' CPU time for each transaction, µs | 126, 92.0, 91.9 | 63.5, 95.1, 94.7 |
+| | View changes | 41, 3, 3 | 0, 0, 0 |
+| `telco`, 1,000,000 tx/s | Steal time, % | 39.1, 1.21, 0.09 | 7.48, 0.14, 0.07 |
+| | Worst p99, ms | 2,687, 4.19, 3.28 | 11.5, 2.62, 2.51 |
+| | Longest latency, ms | 3,157, 24, 26 | 48, 24, 18 |
+| | Errors | 8,690,317, 0, 0 | 0, 0, 0 |
+| | Nodes' CPU time for each transaction, µs | 16.9, 20.8, 21.2 | 18.9, 21.7, 21.8 |
+| | View changes | 3, 3, 6 | 0, 0, 0 |
+
+The steal time of the last two measurements includes the load and the verification, and their CPU time the ledger scans.
+
+Without a fault the tail is shorter and the view stays, but a transaction takes 3 to 4% more CPU time. A rack's death stalls
+requests about 18 ms longer, as in the first measurement of [the arbitrator's log](arbitrator_log.md#cost), and its return less.
+These runs do not separate the effects of single changes.
+
+Earlier figures of 0.2.0, with six partitions for each worker and a `network.batch_interval` of 100 µs: the worst of ten stalls was
+119 ms for a rack's death and 140 ms at its return, and 70 and 48 ms for its pause. 60 s of `telco` at 2.2 million tx/s had 13 view
+changes by the balancer and a worst p99 of 9.98 ms.
