@@ -130,6 +130,18 @@ TEST(ViewPlannerTest, ReplacesADrainingArbitratorByWitnessesInAnotherFailureDoma
   EXPECT_THAT(facts.get_view().absent_voters, ElementsAre());
 }
 
+TEST(ViewPlannerTest, NoGroupReturnsToADrainingArbitrator) {
+  TestFacts facts(2, 2);
+  facts.silence_node(2, 1, Fault::kSilent);
+  facts.silence_node(4, 3, Fault::kSilent);
+  facts.change_view();
+  View view = facts.get_view();
+  view.groups[1].witnesses = view.groups[0].live;
+  facts.install_view(view);
+  facts.get_report(0).is_draining = true;
+  EXPECT_EQ(facts.change_view(), "1 s2 w3 | 3 s4 w1");
+}
+
 TEST(ViewPlannerTest, KeepsAFailedArbitratorForNodesThatRefuseConnections) {
   TestFacts facts(2, 2);
   facts.silence_node(2, 1, Fault::kStopped);

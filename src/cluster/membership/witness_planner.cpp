@@ -130,7 +130,8 @@ class WitnessPlanner {
         !is_resigning && (has_promotable_replica(group_) ||
                           (group_.is_witnessed_by_arbitrator() &&
                            draft_.get_health(next_.arbitrator).fault < Fault::kUnreachable));
-    if (!are_safe(remaining) && must_wait && is_arbitrator_witness(facts_.get_view())) {
+    if (!are_safe(remaining) && must_wait && is_arbitrator_witness(facts_.get_view()) &&
+        !is_arbitrator_resigning(draft_)) {
       return {next_.arbitrator};
     }
     if (!remaining.empty() && !is_resigning &&
