@@ -128,3 +128,59 @@ The 1,000,500 seeds ran these recovery paths:
 | Damaged voter file | 45,864 | 43,581 |
 | Wait for the current disk of a last replica | 52,186 | 52,186 |
 | Declaration by the operator | 5,635 | 5,627 |
+
+## Sweeps of 0.3.0, 2027-01-08
+
+Random runs now give each frame a service time of up to 40 µs, and the monitor checks every ack set against P1. No sweep
+of 200,000 seeds has passed since. No seed had a wrong answer in its history, but a run ends at its first violation.
+
+| Commit | Seeds | Failed | Did not end |
+|---|---|---|---|
+| 9dafb9a | 220,000 | 16 | 1 |
+| 8781fec | 201,600 from 420000000 | 11 | 0 |
+| 8e621db | 201,600 from 440000000 | 13 | At least one, from 440126000 to 440130199 |
+
+They led to these fixes:
+
+| Defect | Commit |
+|---|---|
+| A node stayed listed as drained after a cluster recovery, so it lost its vote when it was next suspended | 63cb371 |
+| Wait-die ages came from each host's clock | 3a8d100 |
+| Retiring nodes had to be switchable at the same instant | 7c5085b |
+| A learner's window could be smaller than the writes of one round trip | 8f5d74b |
+| A lost piece of a fetched window made a replica unusable; witnesses or promotions alternated forever; witnesses of the same rack replaced a silent arbitrator | 944f5ad, 8781fec, 12971bd, 8e621db |
+
+12971bd itself made witnesses alternate in about one of 2,000 seeds, and 8e621db repairs that. `choose_witnesses` now has
+too many cases. A ranking of all candidate sets, with a test that planning reaches a fixed point, should replace them.
+
+### Open failures
+
+A seed reproduces only on its commit. "From the trace" means that no experiment has confirmed the cause.
+
+| Seed and commit | Failure | Cause |
+|---|---|---|
+| 430169359, 12971bd | P1: a cluster recovery although a suspended primary has every commit | A delayed view promotes a node that has started a copy meanwhile, and the only witness has restarted. `list_possible_survivors` requires the promoted node to have its rows, where a running process may suffice |
+| 440048951, 8e621db; 430184518, 12971bd | The same message | Not diagnosed. The promoted node had restarted, so the monitor may be wrong |
+| 440018877 and 440033749, 8e621db | P1: an ack set has no whole group and no arbitrator | From the trace: the arbitrator was not usable and not yet a witness, and the planner took part of a group instead of waiting |
+| 440079826, 8e621db | P5: both sides serve 3 s after a split | From the trace: the arbitrator adds the absent voters that it reaches and the leader removes them, forever |
+| 440164303, 8e621db | Two views have one number | From the trace: the arbitrator is drained by force, and the disk of the only data voter is rolled back to before it added a group |
+| 440047036, 440074304, 440134764, 440146140 and 440187056, 8e621db | A write of all keys starves on saturated workers | See below |
+| 440009956, 440105720 and 440149460, 8e621db | A write is refused, or the cluster does not become healthy | Not diagnosed |
+| 420106380, 8781fec | An arbitrator that missed about 70 views does not rejoin, and two nodes never retire | Not diagnosed |
+| 420123151 and 420053472, 8781fec | Errors of the simulator | A node that joins during a split connects its sides; the only current disk of a group is damaged |
+
+A wide write starves for three reasons. A resend after `schema_changed` or `overloaded` gets a new age. Key queues are in
+arrival order, so age gives no priority there. A long lock wait counts as a stall, so the attempt releases its locks and
+queues again. Keeping the age passed one of five seeds. With that, overtaking waiters that are 50 ms younger, and the
+longest stall timeout, four passed. None of this was kept, because its cost on hot keys was not measured.
+
+### Real processes
+
+Each cluster ran on one virtual machine with 8 cores.
+
+| Check | Commit | Runs | Failed | Lost commits |
+|---|---|---|---|---|
+| `benchmarks.rack_loss`, absences of 50 ms to 60 s | 9dafb9a | 960 | 1: a failover ended the checker's scan | 0 of 2,255,306 |
+| The same, up to 2 s | 8781fec | 768 | 2: of 36 nodes, not all were live within 30 s. A simulator sweep shared that machine | 0 of 983,322 |
+| `benchmarks.random_faults` | 9dafb9a | 96 | 1: the checker reported P5 for a takeover. The logs show a gap of 1.1 s between the two sides | |
+| The same | 8781fec | 48 | 1: `bench run` read its ledger while a group was offline | |

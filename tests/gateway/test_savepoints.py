@@ -5,6 +5,8 @@ import random
 
 import psycopg
 import pytest
+
+from harness.programs import IS_SANITIZED
 from psycopg import errors
 
 pytestmark = pytest.mark.sanitizer
@@ -85,6 +87,7 @@ def test_duplicate_key_depends_on_no_other_column(connect, row):
 
 
 def test_large_insertion_is_rolled_back(connect):
+    row_count = 1_500 if IS_SANITIZED else 15_000
     connection = connect()
     connection.execute(TABLE)
     with connection.transaction():
@@ -92,7 +95,7 @@ def test_large_insertion_is_rolled_back(connect):
             with (contextlib.suppress(psycopg.IntegrityError),
                   connection.transaction(force_rollback=True),
                   connection.cursor().copy("COPY t (id, u) FROM STDIN") as copy):
-                copy.write("".join(f"{key}\t{key}\n" for key in range(15_000)) + last_record)
+                copy.write("".join(f"{key}\t{key}\n" for key in range(row_count)) + last_record)
         connection.execute("INSERT INTO t VALUES (1, 1)")
     assert connection.execute("SELECT count(*) FROM t").fetchone() == (1,)
 
