@@ -5,9 +5,9 @@ import random
 
 import psycopg
 import pytest
+from psycopg import errors
 
 from harness.programs import IS_SANITIZED
-from psycopg import errors
 
 pytestmark = pytest.mark.sanitizer
 
