@@ -15,9 +15,16 @@ from harness.cluster import Cluster
 from harness.programs import Json
 
 
-def sum_cpu_seconds(cluster: Cluster) -> float:
-    times = (psutil.Process(cluster.get_pid(node_id)).cpu_times() for node_id in cluster.node_ids)
-    return sum(float(cpu.user + cpu.system) for cpu in times)
+def sum_cpu_seconds(cluster: Cluster) -> dict[str, float]:
+    """Return the nodes' CPU time, its user part, and the part of threads other than workers."""
+    seconds = dict.fromkeys(("server_cpu", "user", "background"), 0.0)
+    for node_id in cluster.node_ids:
+        for thread in psutil.Process(cluster.get_pid(node_id)).threads():
+            seconds["server_cpu"] += thread.user_time + thread.system_time
+            seconds["user"] += thread.user_time
+            if not psutil.Process(thread.id).name().startswith("worker"):
+                seconds["background"] += thread.user_time + thread.system_time
+    return seconds
 
 
 def run_load(cluster: Cluster, options: argparse.Namespace, rate: int, seconds: float) -> Json:
@@ -29,9 +36,11 @@ def run_load(cluster: Cluster, options: argparse.Namespace, rate: int, seconds: 
     cpu_seconds = sum_cpu_seconds(cluster)
     report = run_workload(cluster, rate, seconds, "--workload", options.workload,
                           "--warm-up", warm_up_seconds, *options.bench_arguments)
+    transaction_count = report["count"] + rate * warm_up_seconds
+    for name, total in sum_cpu_seconds(cluster).items():
+        report[f"{name}_us_per_tx"] = round(
+            1e6 * (total - cpu_seconds[name]) / transaction_count, 2)
     return report | {
-        "server_cpu_us_per_tx": round(1e6 * (sum_cpu_seconds(cluster) - cpu_seconds)
-                                      / (report["count"] + rate * warm_up_seconds), 2),
         "checkpoint_count": cluster.sum_metric("checkpoints_total") - checkpoint_count,
         "view_change_count": cluster.get_status()["view"] - view_number}
 

@@ -43,8 +43,8 @@ def round_rate(rate: float) -> int:
 def format_run(report: Json) -> str:
     latency = report["latency_ms"]
     details = "".join(f"  {name} {report[name]}" for name in (
-        "error_count", "generator_cpu_cores", "server_cpu_us_per_tx", "checkpoint_count",
-        "view_change_count") if name in report)
+        "error_count", "generator_cpu_cores", "server_cpu_us_per_tx", "user_us_per_tx",
+        "background_us_per_tx", "checkpoint_count", "view_change_count") if name in report)
     return (f"{report['offered_rate']:9.0f} tx/s {report['duration_seconds']:3.0f} s "
             f"{'pass' if meets_target(report) else 'MISS'}  p50 {latency['p50']:.2f}  "
             f"p99 {latency['p99']:.2f} (worst type {get_worst_p99_ms(report):.2f})  "
