@@ -61,7 +61,8 @@ void IdleStrategy::record_wait(Duration wait) {
 }
 
 bool IdleStrategy::is_polling() const {
-  return mean_wait_ < max_poll_duration_ / 2 && mean_frame_count_ <= kMaxSequentialFrameCount;
+  return mean_wait_ < max_poll_duration_ / 2 &&
+         (max_batch_interval_ == 0ns || mean_frame_count_ <= kMaxSequentialFrameCount);
 }
 
 }  // namespace tessdb

@@ -8,9 +8,9 @@ namespace tessdb {
 // Decides how a worker waits. Waking a sleeping thread costs tens of microseconds on a virtual
 // machine, both in latency and in CPU time.
 //
-// If frames arrive one at a time and in quick succession, their sender is waiting for each answer,
-// so the worker polls. If they arrive together, it sleeps briefly to collect a larger batch. See
-// journal/idle_polling.md. Not thread-safe.
+// So a worker polls while frames arrive in quick succession. With a batch_interval, it instead
+// sleeps briefly to collect a larger batch, unless they arrive one at a time: their sender is then
+// waiting for each answer. See journal/idle_polling.md. Not thread-safe.
 class IdleStrategy {
  public:
   // Always sleeps until the next event.

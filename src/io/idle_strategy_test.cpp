@@ -20,6 +20,15 @@ TEST(IdleStrategyTest, PollsOnlyWhileWaitsAreShort) {
   EXPECT_FALSE(strategy.is_polling());
 }
 
+TEST(IdleStrategyTest, PollsForConcurrentFramesByDefault) {
+  IdleStrategy strategy(NetworkSettings{});
+  for (TimePoint now{1h}; now < TimePoint{1h + 10ms}; now += 100us) {
+    strategy.record_wait(10us);
+    strategy.record_batch(now, 10);
+  }
+  EXPECT_TRUE(strategy.is_polling());
+}
+
 TEST(IdleStrategyTest, HeartbeatBurstsDoNotStartPolling) {
   IdleStrategy strategy({.busy_poll_duration = 500us});
   for (int heartbeat = 0; heartbeat < 100; ++heartbeat) {

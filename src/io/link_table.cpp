@@ -10,6 +10,8 @@ constexpr Duration kDeliveryCheckInterval = 200ms;
 constexpr int kMaxRetransmissionTimeoutCount = 2;
 // Pacing would not reduce the cost of a batch of this size.
 constexpr std::size_t kFullBatchSize = 48 * kKiB;
+// A deferred frame for another thread starts a new batch instead of reallocating one of this size.
+constexpr std::size_t kMaxExtendedBatchSize = 4 * kKiB;
 
 bool is_permitted(MessageFamily family, Endpoint sender) {
   if (sender.is_client()) {
@@ -84,6 +86,8 @@ Buffer& LinkTable::get_send_buffer(Endpoint receiver, Urgency urgency) {
   } else if (!link->has_deferred_frames && !link->has_immediate_frames) {
     defer_flush(*link, std::max(context_.now + context_.settings.deferred_flush_delay,
                                 get_paced_flush_time(*link)));
+  } else if (link->mailbox != nullptr && link->pending_frames.size() >= kMaxExtendedBatchSize) {
+    link->mailbox->add_batch({context_.self.lane, std::exchange(link->pending_frames, Buffer())});
   }
   return link->connection ? link->connection->get_send_buffer() : link->pending_frames;
 }
@@ -258,19 +262,28 @@ TimePoint LinkTable::get_paced_flush_time(const Link& link) const {
   return link.last_flush_time + std::max(link.announced_flush_interval, link.peer_flush_interval);
 }
 
-void LinkTable::schedule_paced_links() {
-  for (Link* link : paced_links_) {
-    link->has_paced_frames = false;
-    const TimePoint flush_time = get_paced_flush_time(*link);
-    if (count_queued_bytes(*link) >= kFullBatchSize) {
-      schedule_flush(*link);
+void LinkTable::schedule_paced_links(std::size_t paced_count) {
+  constexpr std::size_t kMaxTurnCount = 8;
+  paced_count = std::max(paced_count, paced_links_.size() / kMaxTurnCount);
+  const std::size_t immediate_count = immediate_links_.size();
+  auto next = paced_links_.begin();
+  while (next != paced_links_.end() && immediate_links_.size() - immediate_count < paced_count) {
+    Link& link = **next++;
+    link.has_paced_frames = false;
+    const std::size_t queued_bytes = count_queued_bytes(link);
+    if (queued_bytes == 0) {
+      continue;  // The frames have left with an immediate one.
+    }
+    const TimePoint flush_time = get_paced_flush_time(link);
+    if (queued_bytes >= kFullBatchSize) {
+      schedule_flush(link);
     } else if (flush_time <= context_.now) {
-      schedule_paced_flush(*link);
+      schedule_paced_flush(link);
     } else {
-      defer_flush(*link, flush_time);
+      defer_flush(link, flush_time);
     }
   }
-  paced_links_.clear();
+  paced_links_.erase(paced_links_.begin(), next);
 }
 
 void LinkTable::schedule_paced_flush(Link& link) {
@@ -280,8 +293,8 @@ void LinkTable::schedule_paced_flush(Link& link) {
   schedule_flush(link);
 }
 
-void LinkTable::flush() {
-  schedule_paced_links();
+void LinkTable::flush(std::size_t paced_count) {
+  schedule_paced_links(paced_count);
   for (const auto step : {&LinkTable::start_flush, &LinkTable::finish_flush}) {
     for (Link* link : immediate_links_) {
       if (const Status status = link->is_closed ? Status() : (this->*step)(*link);
@@ -313,12 +326,9 @@ Status LinkTable::start_flush(Link& link) {
     link.last_flush_time = context_.now;
     return link.connection->start_write(context_.batch);
   }
-  if (link.pending_frames.empty()) {
-    return {};
-  }
   if (link.mailbox != nullptr) {
     link.mailbox->post_batch({context_.self.lane, std::exchange(link.pending_frames, Buffer())});
-  } else {
+  } else if (!link.pending_frames.empty()) {
     context_.now = read_clock();  // A client may flush long after its last iteration.
     connector_.start_dial(link.endpoint);
   }

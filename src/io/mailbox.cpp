@@ -12,12 +12,9 @@ Result<std::shared_ptr<Mailbox>> Mailbox::create() {
   return std::make_shared<Mailbox>(std::move(event));
 }
 
-void Mailbox::post_batch(Batch batch) {
-  {
-    const std::lock_guard lock(mutex_);
-    batches_.push_back(std::move(batch));
-  }
-  wake();
+void Mailbox::add_batch(Batch batch) {
+  const std::lock_guard lock(mutex_);
+  batches_.push_back(std::move(batch));
 }
 
 void Mailbox::wake() {

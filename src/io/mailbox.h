@@ -23,7 +23,12 @@ class Mailbox {
   static Result<std::shared_ptr<Mailbox>> create();
   explicit Mailbox(FileDescriptor event) : event_(std::move(event)) {}
 
-  void post_batch(Batch batch);
+  // The receiver gets `batch` at the next wake, at the latest.
+  void add_batch(Batch batch);
+  void post_batch(Batch batch) {
+    add_batch(std::move(batch));
+    wake();
+  }
   void wake();
 
   // The receiver polls this descriptor edge-triggered and calls take_batches after each event.

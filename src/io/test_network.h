@@ -87,7 +87,8 @@ class NetworkTest : public testing::Test, protected TestCredentials {
                                              config.network,
                                              authenticator,
                                              {{kControlLane, *Mailbox::create()}},
-                                             *open_listener(listen_address)}));
+                                             *open_listener(listen_address),
+                                             are_nodes_workers}));
     process.authenticator = authenticator;
     return process;
   }
@@ -129,6 +130,8 @@ class NetworkTest : public testing::Test, protected TestCredentials {
     EXPECT_THAT(process.failures[0].reason, testing::HasSubstr(reason));
     process.failures.erase(process.failures.begin());
   }
+
+  bool are_nodes_workers = false;
 
  private:
   TestProcess& add_process(std::unique_ptr<EventLoop> loop) {

@@ -19,10 +19,11 @@ struct NetworkSettings {
   Duration deferred_flush_delay = 10ms;
   Duration max_flush_interval = 50ms;
   std::uint32_t min_flush_rate = 1000;
+  std::uint32_t flushes_per_iteration = 4;
   Duration busy_poll_duration = 300us;
-  // 100us saves a fifth of the CPU time at 10,000 tx/s for each worker. It is off because clients
-  // that wait for each answer lose up to 40% of their throughput. Use it where cores are shared.
-  // See journal/idle_polling.md.
+  // 100us saves half of the CPU time at 10,000 tx/s for each worker. It is off because it adds
+  // latency, and clients that wait for each answer lose up to 40% of their throughput. Use it where
+  // cores are shared. See journal/idle_polling.md.
   Duration batch_interval = 0us;
   bool use_io_uring = true;
   std::uint32_t max_client_connections = 8192;
@@ -51,9 +52,10 @@ struct NetworkSettings {
           ZeroAllowed::kYes);
     visit("min_flush_rate", min_flush_rate,
           "Writes per second below which a worker paces no further");
+    visit("flushes_per_iteration", flushes_per_iteration,
+          "Connections with requests or replies that a worker writes to before it reads again");
     visit("busy_poll_duration", busy_poll_duration,
-          "Longest time for which a worker polls for the next of sequential requests; 0 disables "
-          "polling",
+          "Longest time for which a busy worker polls for input; 0 disables polling",
           ZeroAllowed::kYes);
     visit("batch_interval", batch_interval,
           "Time between two batches of a worker whose requests are concurrent; 0 handles each at "
