@@ -33,7 +33,8 @@ std::string read_entry(Decoder& input) {
   }
   records.append(input.read<ByteView>());
   entry.records = {records.get_view()};
-  return entry.uncompressed_bytes == 0 ? encode_compressed_entry(entry) : encode_to_string(entry);
+  Buffer block;
+  return encode_to_string(entry.uncompressed_bytes == 0 ? compress_entry(entry, block) : entry);
 }
 
 Status write_segment(FileSystem& files, Decoder& input) {

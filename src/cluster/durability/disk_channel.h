@@ -20,8 +20,8 @@ class DiskChannel {
   [[nodiscard]] PartitionId get_partition() const { return partition_; }
 
   template <typename M>
-  void send_to_log_lane(const M& message) {
-    context_.transport.send({context_.self.node, kLogLane}, message);
+  void send_to_log_lane(const M& message, Urgency urgency = Urgency::kImmediate) {
+    context_.transport.send({context_.self.node, kLogLane}, message, urgency);
   }
   template <typename M>
   void send_to_checkpoint_lane(const M& message, Urgency urgency = Urgency::kImmediate) {
@@ -30,7 +30,9 @@ class DiskChannel {
 
   void send_entry(const AppendEntry& request) {
     backlog_bytes_ += request.entry.records.bytes.size();
-    send_to_log_lane(request);
+    const bool is_urgent =
+        request.attributes.needs_compression || request.entry.closed_epoch != Epoch{};
+    send_to_log_lane(request, is_urgent ? Urgency::kImmediate : Urgency::kDeferred);
   }
   void send_piece(ByteView piece, Urgency urgency) {
     backlog_bytes_ += piece.size();

@@ -88,6 +88,7 @@ struct DiskReport {
 struct EntryAttributes {
   Term closed_term;  // The term of the record that closes LogEntry::closed_epoch.
   bool has_state_records = false;
+  bool needs_compression = true;
 };
 
 // Worker to log lane.

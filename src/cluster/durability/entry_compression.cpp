@@ -10,21 +10,18 @@ constexpr int kAcceleration = 4;
 
 }  // namespace
 
-std::string encode_compressed_entry(LogEntry entry) {
+LogEntry compress_entry(LogEntry entry, Buffer& storage) {
   const int size = static_cast<int>(entry.records.bytes.size());
-  const int max_size = size - size / 8;
-  thread_local Buffer block;
-  block.clear();
-  block.truncate(LZ4_compress_fast(entry.records.bytes.data(), block.extend(max_size), size,
-                                   max_size, kAcceleration));
-  if (!block.empty()) {
+  // With this capacity, LZ4 omits its bounds checks.
+  const int capacity = LZ4_compressBound(size);
+  storage.clear();
+  storage.truncate(LZ4_compress_fast(entry.records.bytes.data(), storage.extend(capacity), size,
+                                     capacity, kAcceleration));
+  if (!storage.empty() && std::cmp_less_equal(storage.size(), size - size / 8)) {
     entry.uncompressed_bytes = size;
-    entry.records = {block.get_view()};
+    entry.records = {storage.get_view()};
   }
-  const ByteView records = std::exchange(entry.records, {}).bytes;
-  std::string encoded = encode_to_string(entry);
-  encoded.append(records);
-  return encoded;
+  return entry;
 }
 
 Result<ByteView> decompress_records(const LogEntry& entry, Buffer& storage) {

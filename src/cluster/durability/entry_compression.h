@@ -4,9 +4,9 @@
 
 namespace tessdb {
 
-// Returns the encoding of `entry`, with its records compressed unless that saves less than an
+// Returns `entry` with its records compressed into `storage`, unless that saves less than an
 // eighth. Precondition: they are not compressed yet.
-std::string encode_compressed_entry(LogEntry entry);
+LogEntry compress_entry(LogEntry entry, Buffer& storage);
 
 // Returns the uncompressed records, which point into `entry` or `storage`, or kCorruption.
 Result<ByteView> decompress_records(const LogEntry& entry, Buffer& storage);

@@ -9,7 +9,8 @@ namespace {
 
 TEST(EntryCompressionTest, CompressesOnlyCompressibleRecords) {
   for (const std::string& records : {std::string(100 * kKiB, 'r'), std::string("0123456789")}) {
-    const std::string encoded = encode_compressed_entry({.records = {records}});
+    Buffer block;
+    const std::string encoded = encode_to_string(compress_entry({.records = {records}}, block));
     const auto entry = Decoder(encoded).read<LogEntry>();
     EXPECT_EQ(entry.uncompressed_bytes != 0, records.size() > kKiB);
     EXPECT_LT(encoded.size(), kKiB);
@@ -27,7 +28,8 @@ TEST(EntryCompressionTest, RecordsSurviveAtEverySizeAndPeriodAroundTheLibrarysTh
       for (std::size_t index = 0; index < size; ++index) {
         records[index] = index < period ? static_cast<char>(random()) : records[index - period];
       }
-      const std::string encoded = encode_compressed_entry({.records = {records}});
+      Buffer block;
+      const std::string encoded = encode_to_string(compress_entry({.records = {records}}, block));
       Buffer storage;
       ASSERT_TRUE(*decompress_records(Decoder(encoded).read<LogEntry>(), storage) == records);
     }
@@ -35,8 +37,8 @@ TEST(EntryCompressionTest, RecordsSurviveAtEverySizeAndPeriodAroundTheLibrarysTh
 }
 
 TEST(EntryCompressionTest, RejectsAWrongUncompressedSize) {
-  const std::string encoded = encode_compressed_entry({.records = {std::string(1000, 'r')}});
-  auto entry = Decoder(encoded).read<LogEntry>();
+  Buffer block;
+  LogEntry entry = compress_entry({.records = {std::string(1000, 'r')}}, block);
   for (const std::uint32_t size : {999U, 1001U, UINT32_MAX}) {
     entry.uncompressed_bytes = size;
     Buffer storage;

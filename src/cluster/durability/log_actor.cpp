@@ -6,6 +6,17 @@
 #include "cluster/durability/entry_compression.h"
 
 namespace tessdb {
+namespace {
+
+// Unlike encode_to_string, it copies the records only once.
+std::string encode_entry(LogEntry entry) {
+  const ByteView records = std::exchange(entry.records, {}).bytes;
+  std::string encoded = encode_to_string(entry);
+  encoded.append(records);
+  return encoded;
+}
+
+}  // namespace
 
 LogActor::LogActor(const ActorContext& context, FileSystem& files)
     : context_(context),
@@ -51,8 +62,10 @@ TimePoint LogActor::poll(TimePoint now) {
 
 void LogActor::queue_entry(const AppendEntry& request, TimePoint now) {
   const LogEntry& entry = request.entry;
-  pending_entries_.push_back(
-      {entry.partition, entry.records.bytes.size(), now, encode_compressed_entry(entry)});
+  pending_entries_.push_back({entry.partition, entry.records.bytes.size(), now,
+                              encode_entry(request.attributes.needs_compression
+                                               ? compress_entry(entry, compressed_records_)
+                                               : entry)});
   pending_bytes_ += entry.records.bytes.size();
   PartitionInput& input = inputs_[entry.partition];
   if (request.attributes.has_state_records) {

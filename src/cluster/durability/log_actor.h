@@ -54,6 +54,7 @@ class LogActor final : public Actor {
   Epoch durable_epoch_;
   Epoch highest_reported_epoch_;  // Of DiskReport::closed_epoch.
 
+  Buffer compressed_records_;
   std::deque<PendingEntry> pending_entries_;
   std::size_t pending_bytes_ = 0;
   std::map<PartitionId, PartitionInput> inputs_;

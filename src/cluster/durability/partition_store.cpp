@@ -5,9 +5,10 @@
 namespace tessdb {
 
 PartitionStore::PartitionStore(const ActorContext& context, PartitionId partition,
-                               ReplicatedState& state)
+                               ReplicatedState& state, EntryEncoder& encoder)
     : channel_(context, partition),
       state_(state),
+      encoder_(encoder),
       restorer_(channel_, state),
       checkpointer_(channel_, state),
       next_entry_{.entry = {.partition = partition}} {}
@@ -79,7 +80,7 @@ void PartitionStore::append_committed(ByteView records, LogPosition last) {
   }
   if (next_entry_.entry.closed_epoch != Epoch{}) {
     send_buffered_records();
-  } else if (buffered_records_.size() >= channel_.get_settings().log_entry_bytes) {
+  } else if (buffered_records_.size() >= encoder_.get_entry_bytes()) {
     hold_buffered_records();
   }
 }
@@ -104,10 +105,8 @@ void PartitionStore::hold_buffered_records() {
 
 void PartitionStore::send_held_records() {
   if (!held_records_.empty()) {
-    thread_local Buffer storage;  // One for all partitions stays in the processor's cache.
-    const ByteView records = held_records_.get_view();
-    held_entry_.entry.records = {is_ahead_of_restore_ ? records
-                                                      : state_.trim_disk_records(records, storage)};
+    encoder_.encode_records(held_records_.get_view(), is_ahead_of_restore_ ? nullptr : &state_,
+                            held_entry_);
     channel_.send_entry(held_entry_);
     held_records_.clear();
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/durability/checkpointer.h"
+#include "cluster/durability/entry_encoder.h"
 #include "cluster/durability/restorer.h"
 #include "cluster/replication/replica_store.h"
 
@@ -9,7 +10,8 @@ namespace tessdb {
 // The ReplicaStore of one partition. It runs on the worker and leaves all I/O to the disk lanes.
 class PartitionStore final : public ReplicaStore {
  public:
-  PartitionStore(const ActorContext& context, PartitionId partition, ReplicatedState& state);
+  PartitionStore(const ActorContext& context, PartitionId partition, ReplicatedState& state,
+                 EntryEncoder& encoder);
 
   void start_restore(const View& view, RestoreTarget target) override;
   std::optional<Result<LogPosition>> poll_restore() override;
@@ -51,6 +53,7 @@ class PartitionStore final : public ReplicaStore {
 
   DiskChannel channel_;
   ReplicatedState& state_;
+  EntryEncoder& encoder_;
   Restorer restorer_;
   Checkpointer checkpointer_;
   std::uint64_t id_count_ = 0;

@@ -13,8 +13,9 @@ WorkerDurability::~WorkerDurability() = default;
 ReplicaStore& WorkerDurability::add_partition(PartitionId partition, ReplicatedState& state) {
   std::unique_ptr<PartitionStore>& store = stores_[partition];
   if (store == nullptr) {
-    store = std::make_unique<PartitionStore>(context_, partition, state);
+    store = std::make_unique<PartitionStore>(context_, partition, state, encoder_);
   }
+  encoder_.set_partition_count(active_stores_.size() + 1);
   return *active_stores_.emplace_back(store.get());
 }
 
@@ -22,6 +23,7 @@ void WorkerDurability::remove_partition(PartitionId partition) {
   PartitionStore* store = stores_.at(partition).get();
   store->clear();
   std::erase(active_stores_, store);
+  encoder_.set_partition_count(active_stores_.size());
 }
 
 void WorkerDurability::handle_message(const Message& message, TimePoint now) {
@@ -48,6 +50,7 @@ void WorkerDurability::handle_message(const Message& message, TimePoint now) {
 }
 
 TimePoint WorkerDurability::poll(TimePoint now) {
+  encoder_.reset_budget();
   TimePoint next_poll_time = kNever;
   for (PartitionStore* store : active_stores_) {
     next_poll_time = std::min(next_poll_time, store->poll(now));

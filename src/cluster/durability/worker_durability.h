@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "cluster/durability/entry_encoder.h"
 #include "cluster/replication/replica_store.h"
 #include "engine/partition/replicated_state.h"
 #include "protocol/actor.h"
@@ -30,6 +31,7 @@ class WorkerDurability final : public Actor {
 
  private:
   ActorContext context_;
+  EntryEncoder encoder_{context_.config.durability};
   std::map<PartitionId, std::unique_ptr<PartitionStore>> stores_;
   std::vector<PartitionStore*> active_stores_;
 };

@@ -14,6 +14,7 @@ struct DurabilitySettings {
   Duration stop_linger = 200ms;
   std::size_t log_segment_bytes = 32 * kMiB;
   std::size_t log_entry_bytes = 64 * kKiB;
+  std::size_t worker_compression_bytes = 96 * kKiB;
   std::size_t log_batch_bytes = 4 * kMiB;
   Duration checkpoint_interval = 30s;
   Duration checkpoint_max_duration = 300s;
@@ -39,7 +40,10 @@ struct DurabilitySettings {
           "Time for which a node stays up after a clean stop, so that its peers learn of the stop");
     visit("log_segment_bytes", log_segment_bytes, "Size at which the redo log starts a new file");
     visit("log_entry_bytes", log_entry_bytes,
-          "Records that a partition buffers before it passes them to the redo log");
+          "Records that a partition buffers, at most, before it passes them to the redo log");
+    visit(
+        "worker_compression_bytes", worker_compression_bytes,
+        "Records that a worker compresses without serving requests; the log thread does the rest");
     visit("log_batch_bytes", log_batch_bytes, "Redo log data written with one sync, at most");
     visit("checkpoint_interval", checkpoint_interval,
           "Time between the checkpoints of a partition that takes writes");

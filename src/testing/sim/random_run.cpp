@@ -57,6 +57,7 @@ class SettingShrinker {
     shrink(settings.disk_retry_interval, 0.8, 20ms, 200ms);
     shrink(settings.log_segment_bytes, 1, 16 * kKiB, 128 * kKiB);
     shrink(settings.log_entry_bytes, 0.5, 200, 2 * kKiB);
+    settings.worker_compression_bytes = settings.log_entry_bytes * 3 / 2;
     shrink(settings.checkpoint_interval, 0.8, 100ms, 1s);
     shrink(settings.checkpoint_log_bytes, 0.3, 32 * kKiB, 256 * kKiB);
     shrink(settings.checkpoint_piece_bytes, 0.9, 64, 1 * kKiB);

@@ -1,0 +1,27 @@
+#include "cluster/durability/entry_encoder.h"
+
+#include "cluster/durability/entry_compression.h"
+
+namespace tessdb {
+
+// The close of an epoch makes a worker encode the buffered records of all its partitions at once.
+void EntryEncoder::set_partition_count(std::size_t partition_count) {
+  constexpr std::size_t kFullEntryCount = 4;
+  entry_bytes_ = settings_.log_entry_bytes * kFullEntryCount /
+                 std::clamp(partition_count, kFullEntryCount, 4 * kFullEntryCount);
+}
+
+void EntryEncoder::encode_records(ByteView records, const ReplicatedState* state,
+                                  AppendEntry& request) {
+  if (state != nullptr) {
+    records = state->trim_disk_records(records, trimmed_records_);
+  }
+  request.entry.records = {records};
+  if (compressed_bytes_ + records.size() <= settings_.worker_compression_bytes) {
+    compressed_bytes_ += records.size();
+    request.entry = compress_entry(request.entry, compressed_records_);
+    request.attributes.needs_compression = false;
+  }
+}
+
+}  // namespace tessdb
