@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "common/cpu_affinity.h"
-
 namespace tessdb {
 namespace {
 
@@ -41,13 +39,14 @@ std::vector<int> assign_control_cpus(const Topology& topology, NodeId node,
   return assign_worker_cpus(topology, node, allowed_cpus);
 }
 
-ThreadCpus assign_thread_cpus(const ClusterConfig& config, NodeId node) {
-  if (!is_local_cluster(config)) {
+ThreadCpus assign_thread_cpus(const ClusterConfig& config, NodeId node,
+                              const std::vector<int>& allowed_cpus) {
+  if (!is_local_cluster(config) || node == kArbitratorId) {
     return {};
   }
-  const std::vector<int> allowed_cpus = list_allowed_cpus();
   return {assign_worker_cpus(config.topology, node, allowed_cpus),
-          assign_control_cpus(config.topology, node, allowed_cpus)};
+          assign_control_cpus(config.topology, node, allowed_cpus),
+          list_client_cpus(config, allowed_cpus)};
 }
 
 std::vector<int> list_client_cpus(const ClusterConfig& config, std::vector<int> allowed_cpus) {

@@ -22,13 +22,14 @@ std::vector<int> assign_control_cpus(const Topology& topology, NodeId node,
 struct ThreadCpus {
   std::vector<int> workers;
   std::vector<int> control;
+  std::vector<int> background;  // For all other threads, whose bursts would stop a worker.
 };
 
-// Returns empty lists unless `config` puts all processes on one host. The other threads may use any
-// CPU, so that a disk write or a page fault does not stop a worker.
-ThreadCpus assign_thread_cpus(const ClusterConfig& config, NodeId node);
+// Returns empty lists unless `config` puts all processes on one host.
+ThreadCpus assign_thread_cpus(const ClusterConfig& config, NodeId node,
+                              const std::vector<int>& allowed_cpus);
 
-// Returns those of `allowed_cpus` to which no node is pinned, or none if the nodes are not pinned.
+// Returns those of `allowed_cpus` to which no worker is pinned, or none if workers are not pinned.
 std::vector<int> list_client_cpus(const ClusterConfig& config, std::vector<int> allowed_cpus);
 
 }  // namespace tessdb

@@ -32,6 +32,16 @@ TEST(CpuAssignmentTest, LeavesSmallAndOversizedClustersUnpinned) {
               IsEmpty());
 }
 
+TEST(CpuAssignmentTest, KeepsBackgroundThreadsOffTheCpusOfWorkers) {
+  ClusterConfig config;
+  config.topology = Topology::make_uniform({.group_count = 3});
+  config.processes.resize(7);
+  EXPECT_THAT(assign_thread_cpus(config, NodeId{3}, kCpus).background, ElementsAre(0, 1));
+  EXPECT_THAT(assign_thread_cpus(config, kArbitratorId, kCpus).background, IsEmpty());
+  config.processes.back().host = "other";
+  EXPECT_THAT(assign_thread_cpus(config, NodeId{3}, kCpus).background, IsEmpty());
+}
+
 TEST(CpuAssignmentTest, LeavesTheFirstCpusToClientsOfALocalCluster) {
   ClusterConfig config;
   config.topology = Topology::make_uniform({.group_count = 3});

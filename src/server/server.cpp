@@ -117,7 +117,8 @@ Status wait_for_exit_request(ActorHost& host, const sigset_t& signals) {
 }  // namespace
 
 Status run_server(ClusterConfig config, NodeId node) {
-  const ThreadCpus cpus = assign_thread_cpus(config, node);
+  const ThreadCpus cpus = assign_thread_cpus(config, node, list_allowed_cpus());
+  set_allowed_cpus(cpus.background);  // New threads inherit them.
   const sigset_t signals = block_signals();
   TESSDB_ASSIGN_OR_RETURN(file_system,
                           open_posix_file_system(config.get_process(node).data_directory));
