@@ -164,15 +164,11 @@ A seed reproduces only on its commit. "From the trace" means that no experiment 
 | 440018877 and 440033749, 8e621db | P1: an ack set has no whole group and no arbitrator | From the trace: the arbitrator was not usable and not yet a witness, and the planner took part of a group instead of waiting |
 | 440079826, 8e621db | P5: both sides serve 3 s after a split | From the trace: the arbitrator adds the absent voters that it reaches and the leader removes them, forever |
 | 440164303, 8e621db | Two views have one number | From the trace: the arbitrator is drained by force, and the disk of the only data voter is rolled back to before it added a group |
-| 440047036, 440074304, 440134764, 440146140 and 440187056, 8e621db | A write of all keys starves on saturated workers | See below |
 | 440009956, 440105720 and 440149460, 8e621db | A write is refused, or the cluster does not become healthy | Not diagnosed |
 | 420106380, 8781fec | An arbitrator that missed about 70 views does not rejoin, and two nodes never retire | Not diagnosed |
 | 420123151 and 420053472, 8781fec | Errors of the simulator | A node that joins during a split connects its sides; the only current disk of a group is damaged |
 
-A wide write starves for three reasons. A resend after `schema_changed` or `overloaded` gets a new age. Key queues are in
-arrival order, so age gives no priority there. A long lock wait counts as a stall, so the attempt releases its locks and
-queues again. Keeping the age passed one of five seeds. With that, overtaking waiters that are 50 ms younger, and the
-longest stall timeout, four passed. None of this was kept, because its cost on hot keys was not measured.
+In five more seeds a write of all keys starved; [starvation.md](starvation.md) has the causes.
 
 ### Real processes
 

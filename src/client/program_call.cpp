@@ -51,6 +51,7 @@ void ProgramCall::initialize(const AsyncClient::Submission& submission, ByteView
            (submission.is_optimistic_read || options.returns_read_set ? kReturnReadSetFlag : 0);
   decider_.reset();
   is_started_ = false;
+  was_sent_ = false;
   has_refreshed_catalog_ = false;
   has_requested_hints_ = false;
   has_stale_hint_ = false;
@@ -263,8 +264,13 @@ void ProgramCall::append_transaction(Buffer& output, const RequestHeader& header
     request.mode = ExecuteMode::kWrite;
     request.identity = get_identity();
   } else {
-    request.flags &= ~kReplyWhenDurableFlag;
+    request.flags.bits &= ~kReplyWhenDurableFlag;
   }
+  if (was_sent_) [[unlikely]] {
+    request.flags.age_milliseconds =
+        (client_.context.compute_deadline(timeout_) - target.deadline) / 1ms;
+  }
+  was_sent_ = true;
   append_frame(output, request);
 }
 

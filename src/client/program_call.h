@@ -66,6 +66,7 @@ class ProgramCall final : public TransactionCall,
   bool is_dry_run_ : 1 = false;
   bool is_schema_version_fixed_ : 1 = false;
   bool is_started_ : 1 = false;
+  bool was_sent_ : 1 = false;
   bool has_refreshed_catalog_ : 1 = false;
   bool has_requested_hints_ : 1 = false;
   bool has_stale_hint_ : 1 = false;

@@ -109,6 +109,35 @@ inline constexpr std::uint8_t kLowPriorityFlag = 1;       // Runs last and is re
 inline constexpr std::uint8_t kReplyWhenDurableFlag = 2;  // Delays a kWrite's reply.
 inline constexpr std::uint8_t kReturnReadSetFlag = 4;     // Fills ExecuteReply::read_set.
 
+// The flags of a request and, for a resend, the time since its call began. A transaction's priority
+// in lock conflicts counts from then. The time is encoded only if it is not 0.
+struct RequestFlags {
+  constexpr RequestFlags(std::uint8_t bits = 0) : bits(bits) {}
+  constexpr operator std::uint8_t() const { return bits; }
+
+  std::uint8_t bits;
+  std::uint32_t age_milliseconds = 0;
+};
+
+template <>
+struct Codec<RequestFlags> {
+  static constexpr std::uint8_t kHasAgeFlag = 0x80;
+
+  static void write(Buffer& output, RequestFlags flags) {
+    if (flags.age_milliseconds == 0) [[likely]] {
+      return encode(output, flags.bits);
+    }
+    encode(output, static_cast<std::uint8_t>(flags.bits | kHasAgeFlag), flags.age_milliseconds);
+  }
+  static void read(Decoder& input, RequestFlags& flags) {
+    flags = input.read<std::uint8_t>();
+    if ((flags.bits & kHasAgeFlag) != 0) [[unlikely]] {
+      flags.bits ^= kHasAgeFlag;
+      input.read_into(flags.age_milliseconds);
+    }
+  }
+};
+
 // Stands for the client's request to the partition's backup to confirm `term`. The client sent it
 // after the read was invoked. Only the client interprets the other two fields.
 struct ReadTicket {
@@ -123,7 +152,7 @@ struct ExecuteRequest {
   static constexpr MessageType kType = make_message_type(MessageFamily::kClient, 2);
   RequestHeader header;
   ExecuteMode mode{};
-  std::uint8_t flags = 0;
+  RequestFlags flags{};
   std::optional<WriteIdentity> identity;  // Present if and only if `mode` is kWrite.
   Epoch last_seen_epoch;         // The highest ExecuteReply::epoch that the client has seen.
   SchemaVersion schema_version;  // Of the catalog with which the client routed the request.

@@ -7,13 +7,15 @@ namespace tessdb {
 // Between control threads: a reading of the sender's wall clock.
 struct ClockReport {
   static constexpr MessageType kType = make_message_type(MessageFamily::kMembership, 64);
-  std::int64_t unix_microseconds = 0;  // An encoded Duration holds only 36 years.
+  std::int64_t unix_microseconds = 0;       // An encoded Duration holds only 36 years.
+  std::int64_t age_clock_microseconds = 0;  // See ClusterClock.
 };
 
 // Control to workers: the cluster's time since 1970, minus the monotonic clock of this process.
 struct ClusterTimeUpdate {
   static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 64);
   std::int64_t offset_microseconds = 0;
+  std::int64_t age_clock_offset_microseconds = 0;  // Likewise for the age clock.
 };
 
 }  // namespace tessdb

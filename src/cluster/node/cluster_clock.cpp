@@ -23,7 +23,8 @@ void ClusterClock::record_contact(NodeId peer, TimePoint now) {
   if (now >= report_time) {
     report_time = now + kClockInterval;
     context_.transport.send(get_control_endpoint(peer),
-                            ClockReport{context_.process.get_unix_time(now) / 1us},
+                            ClockReport{context_.process.get_unix_time(now) / 1us,
+                                        now.time_since_epoch() / 1us + get_age_clock_offset(now)},
                             Urgency::kDeferred);
   }
 }
@@ -36,6 +37,17 @@ void ClusterClock::handle_report(NodeId peer, const std::string& host, const Clo
   monotonic_offsets_[peer] =
       std::clamp(report.unix_microseconds, -kMaxMicroseconds, kMaxMicroseconds) -
       now.time_since_epoch() / 1us;
+  age_clock_offset_ =
+      std::max(get_age_clock_offset(now),
+               std::clamp<std::int64_t>(report.age_clock_microseconds, 0, kMaxMicroseconds) -
+                   now.time_since_epoch() / 1us);
+}
+
+std::int64_t ClusterClock::get_age_clock_offset(TimePoint now) {
+  if (!age_clock_offset_) {
+    age_clock_offset_ = (context_.process.get_unix_time(now) - now.time_since_epoch()) / 1us;
+  }
+  return *age_clock_offset_;
 }
 
 void ClusterClock::poll(TimePoint now) {
@@ -50,7 +62,8 @@ void ClusterClock::poll(TimePoint now) {
   clock_error_.set((monotonic_offsets_[self] - median_offset) / 1000);
   if (self != kArbitratorId) {
     for (std::uint32_t index = 0; index < context_.get_worker_count(); ++index) {
-      context_.transport.send(get_worker_endpoint(self, index), ClusterTimeUpdate{median_offset});
+      context_.transport.send(get_worker_endpoint(self, index),
+                              ClusterTimeUpdate{median_offset, get_age_clock_offset(now)});
     }
   }
 }

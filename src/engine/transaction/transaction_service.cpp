@@ -448,6 +448,7 @@ void TransactionService::handle_local_message(const Message& message) {
   });
   dispatch_message<ClusterTimeUpdate>(message, [&](const ClusterTimeUpdate& update) {
     environment_->cluster_time_offset = std::chrono::microseconds(update.offset_microseconds);
+    environment_->age_clock_offset_microseconds = update.age_clock_offset_microseconds;
   });
   dispatch_message<ServingUpdate>(message, [&](const ServingUpdate& update) {
     Status& status = environment_->serving_status;

@@ -146,14 +146,14 @@ TEST_F(TwoPhaseCommitTest, OppositeTransfersDoNotDeadlock) {
   EXPECT_THAT(read_balances(), ElementsAre(75, 100, 125, 100));
 }
 
-TEST_F(TwoPhaseCommitTest, AgeIsTheTimeOfTheClusterAndNotOfTheHost) {
+TEST_F(TwoPhaseCommitTest, AgeFollowsTheClockOfTheClusterAndNotOfTheHost) {
   hold_messages<StepRequest>();
   const auto start_transfer = [&](std::int64_t source) {
     send_program(make_transfer(source, ids[2], 30));
     return Decoder(held_frames.back().payload).read<StepRequest>().age.start_microseconds;
   };
   const std::int64_t host_time = start_transfer(ids[0]);
-  broadcast_message(ClusterTimeUpdate{5'000'000});
+  broadcast_message(ClusterTimeUpdate{.age_clock_offset_microseconds = 5'000'000});
   EXPECT_EQ(start_transfer(ids[1]), host_time + 5'000'000);
 }
 
@@ -426,16 +426,33 @@ TEST(LockQueueTest, RefusesAHandoffWhoseDeciderFindsAFullQueue) {
   AccountCluster cluster({.max_lock_waiters = 1});
   const auto& ids = cluster.ids;
   cluster.hold_messages<Handoff>();
-  const RequestId oldest = cluster.send_program(make_chained_update(ids[0], ids[1], ids[2]));
+  const RequestId handoff = cluster.send_program(make_chained_update(ids[0], ids[1], ids[2]));
   cluster.run_for(1ms);
   cluster.should_hold = [&](const SentFrame& frame) {
     return frame.type == Resolution::kType && frame.receiver == cluster.get_primary({2}).endpoint;
   };
   cluster.send_program(make_transfer(ids[3], ids[2], 1));
-  cluster.send_program(make_transfer(ids[3], ids[2], 1));
+  TestRequest older_waiter = cluster.build_request(make_transfer(ids[3], ids[2], 1));
+  older_waiter.fields.flags.age_milliseconds = 2;
+  cluster.send_request(older_waiter);
   cluster.deliver_frame(cluster.held_frames.front());
   cluster.run_until_idle();
-  EXPECT_EQ(cluster.find_refusal(oldest), RefusalReason::kOverloaded);
+  EXPECT_EQ(cluster.find_refusal(handoff), RefusalReason::kOverloaded);
+}
+
+TEST(LockQueueTest, ResendKeepsItsAgeAndEvictsTheYoungestWaiter) {
+  AccountCluster cluster({.max_lock_waiters = 2});
+  cluster.hold_messages<Resolution>();
+  cluster.send_program(make_transfer(cluster.ids[0], cluster.ids[2], 30));
+  const RequestId first = cluster.send_program(make_debit(cluster.ids[2], 1));
+  const RequestId second = cluster.send_program(make_debit(cluster.ids[2], 2));
+  TestRequest request = cluster.build_request(make_debit(cluster.ids[2], 4));
+  request.fields.flags.age_milliseconds = 1;
+  const RequestId resend = cluster.send_request(request);
+  EXPECT_EQ(cluster.find_refusal(second), RefusalReason::kOverloaded);
+  cluster.release_held_frames();
+  EXPECT_THAT(cluster.get_values(resend), ElementsAre(126));
+  EXPECT_THAT(cluster.get_values(first), ElementsAre(125));
 }
 
 TEST(LockQueueTest, RefusesWaitersAboveTheLimit) {

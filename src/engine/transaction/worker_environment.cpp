@@ -13,11 +13,6 @@ WorkerEnvironment::WorkerEnvironment(const ActorContext& actor_context)
       serving_status(make_error(ErrorCode::kUnavailable, "node {} has not joined a cluster yet",
                                 context.self.node)) {}
 
-Timestamp WorkerEnvironment::get_wall_time() const {
-  return Timestamp(
-      std::chrono::duration_cast<Timestamp::duration>(context.process.get_unix_time(now)));
-}
-
 std::optional<Timestamp> WorkerEnvironment::get_cluster_time() const {
   if (!cluster_time_offset) {
     return std::nullopt;

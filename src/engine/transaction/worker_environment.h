@@ -56,7 +56,6 @@ struct WorkerEnvironment {
   // Returns the term of this node's group, or 0 unless this incarnation is live in it.
   [[nodiscard]] Term find_own_term() const;
   [[nodiscard]] bool has_view() const { return view.number != ViewNumber(); }
-  [[nodiscard]] Timestamp get_wall_time() const;
   // Returns std::nullopt until another process has reported its clock.
   [[nodiscard]] std::optional<Timestamp> get_cluster_time() const;
   // Extends `timeout` by the pacing of a prepare, its vote and its decision.
@@ -102,6 +101,7 @@ struct WorkerEnvironment {
   std::uint32_t stored_partition_count = 1;  // Of this worker.
   KeySampler key_sampler;
   std::optional<std::chrono::microseconds> cluster_time_offset;  // Of the last ClusterTimeUpdate.
+  std::int64_t age_clock_offset_microseconds = 0;                // Likewise.
   Status serving_status;  // An error while the node refuses all requests.
 };
 

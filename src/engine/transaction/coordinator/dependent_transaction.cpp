@@ -34,7 +34,8 @@ bool DependentTransaction::execute_program() {
         get_fields().identity && lacks_rows() &&
         (get_fields().decider || environment_.evaluator.get_output().home_partition != primary_.id);
     wait_for_key(lock->key_hash, will_lock && lock->is_exclusive,
-                 environment_.evaluator.list_dependent_ranges(primary_.id));
+                 environment_.evaluator.list_dependent_ranges(primary_.id),
+                 environment_.evaluator.list_dependent_locks(primary_.id, is_write()));
     return false;
   }
   if (environment_.evaluator.get_output().has_stale_hint && handle_stale_hint()) {

@@ -135,7 +135,7 @@ bool DependentWrite::hand_off(PartitionId decider) {
     return true;
   }
   if (const std::optional<Lock> lock = find_blocked_lock(primary_, record)) {
-    wait_for_key(lock->key_hash, lock->is_exclusive, record.ranges);
+    wait_for_key(lock->key_hash, lock->is_exclusive, record.ranges, record.locks);
     return true;
   }
   if (RangeConflictFinder(primary_.state).overtakes_waiter(record, primary_.waiters)) {

@@ -1,5 +1,7 @@
 #include "engine/transaction/coordinator/planned_transaction.h"
 
+#include "engine/transaction/participant/participant.h"
+
 namespace tessdb {
 namespace {
 
@@ -148,7 +150,8 @@ bool PlannedTransaction::evaluate_home(const LocalWork& work) {
   const std::optional<std::uint64_t> blocked_key = environment_.evaluator.evaluate_unless_blocked(
       primary_.state, work, get_fields().identity.has_value());
   if (blocked_key) {
-    wait_for_key(*blocked_key, false, environment_.evaluator.list_ranges(work));
+    wait_for_key(*blocked_key, false, environment_.evaluator.list_ranges(work),
+                 collect_locks(work, get_fields().identity.has_value()));
     return false;
   }
   return !environment_.evaluator.exceeds_budget() || !RunningTransaction::raise_budget();

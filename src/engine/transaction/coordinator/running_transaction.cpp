@@ -10,19 +10,23 @@ constexpr std::size_t kMaxRequesterCount = 16;
 constexpr int kMaxBackoffFactor = 64;
 constexpr int kAgePerBackoff = 4;
 constexpr Duration kMaxAgeBackoff = 250ms;
-constexpr std::uint32_t kMaxTimeoutDoublings = 5;
-
-Duration double_timeout(Duration base, std::uint32_t count) {
-  return base * (1U << std::min(count, kMaxTimeoutDoublings));
-}
+// A catalog change needs all locks, so it would otherwise lose to every transaction in flight.
+constexpr Duration kInitialCatalogChangeAge = 250ms;
 
 // The votes of a larger request take longer without any stall.
-Duration scale_stall_timeout(Duration base, std::uint32_t stall_count, RequestClass request_class) {
+Duration scale_stall_timeout(Duration base, RequestClass request_class) {
   constexpr int kMediumFactor = 4;
-  constexpr std::uint32_t kLargeDoublings = 3;
-  return double_timeout(
-      request_class >= RequestClass::kMedium ? kMediumFactor * base : base,
-      stall_count + (request_class == RequestClass::kLarge ? kLargeDoublings : 0));
+  constexpr int kLargeFactor = 32;
+  return request_class == RequestClass::kLarge    ? kLargeFactor * base
+         : request_class == RequestClass::kMedium ? kMediumFactor * base
+                                                  : base;
+}
+
+// Returns the TransactionAge::start_microseconds of `request` if its call began `elapsed` ago.
+std::int64_t compute_start_microseconds(const WorkerEnvironment& environment,
+                                        const TransactionRequest& request, Duration elapsed) {
+  return environment.now.time_since_epoch() / 1us + environment.age_clock_offset_microseconds -
+         (elapsed + (request.changes_catalog() ? kInitialCatalogChangeAge : 0ns)) / 1us;
 }
 
 }  // namespace
@@ -35,11 +39,9 @@ RunningTransaction::RunningTransaction(const HomeServices& home, std::uint64_t n
       outcomes_(home.outcomes),
       decisions_(home.decisions),
       number_(number),
-      // Any total order avoids deadlock. The wall clock only makes this one fair.
-      age_{environment_.get_cluster_time()
-               .value_or(environment_.get_wall_time())
-               .time_since_epoch()
-               .count(),
+      // Any total order avoids deadlock. The age clock only makes this one fair.
+      age_{compute_start_microseconds(environment_, request,
+                                      request.get_fields().flags.age_milliseconds * 1ms),
            number},
       request_(std::move(request)) {
   extend_deadline(get_fields().header.timeout_milliseconds);
@@ -182,10 +184,17 @@ void RunningTransaction::handle_unknown_step(const PendingStep& step) {
 void RunningTransaction::handle_lock_release() { advance_attempt(); }
 
 void RunningTransaction::handle_blocking_report() {
-  if (get_attempt().has_pending_votes() &&
-      environment_.now - get_attempt().get_send_time() >=
+  if (!get_attempt().has_pending_votes()) {
+    return;
+  }
+  const Duration wait_time = environment_.now - get_attempt().get_send_time();
+  // The wait must also be half of the transaction's age. So it doubles with each stall, until it
+  // suffices for any participant that is only slow or waits for a lock.
+  if (wait_time >=
           scale_stall_timeout(environment_.add_pacing_delay(environment_.settings.stall_timeout),
-                              stall_count_, request_class_)) {
+                              request_class_) &&
+      age_.start_microseconds >=
+          compute_start_microseconds(environment_, request_, 2 * wait_time)) {
     environment_.count_event("stalled_attempts_total",
                              "Attempts that released their locks because a participant stalled");
     abandon_stalled_attempt();
@@ -218,7 +227,6 @@ void RunningTransaction::refuse_stale_hint(const Failure& failure) {
 
 void RunningTransaction::adopt_attempt(const Handoff& handoff) {
   age_ = handoff.age;
-  stall_count_ = handoff.earlier_attempt_count;
   attempt_.emplace(primary_, handoff.vote.id.attempt);
   for (const SentStep& step : handoff.steps) {
     get_attempt().expect_vote(step);
@@ -346,15 +354,16 @@ void RunningTransaction::finish_read(Barrier barrier) {
   finish_transaction();
 }
 
-void RunningTransaction::wait_for_key(std::uint64_t key_hash, bool excludes_others,
-                                      ByteView ranges) {
+void RunningTransaction::wait_for_key(std::uint64_t key_hash, bool excludes_others, ByteView ranges,
+                                      const LockList& locks) {
   switch (primary_.waiters.add_waiter(key_hash, {get_attempt().get_id(),
                                                  age_,
                                                  get_attempt().has_locking_steps(),
                                                  request_.changes_catalog(),
                                                  excludes_others,
                                                  {},
-                                                 std::string(ranges)})) {
+                                                 std::string(ranges),
+                                                 locks})) {
     case WaitResult::kWaiting:
       environment_.metrics.lock_waits.add();
       break;
@@ -399,7 +408,6 @@ void RunningTransaction::retry_attempt() {
 }
 
 void RunningTransaction::abandon_stalled_attempt() {
-  stall_count_ += phase_ == Phase::kProbesSent ? 0 : 1;
   stalled_partitions_ = get_attempt().list_pending_partitions();
   retry_attempt();
 }

@@ -119,8 +119,9 @@ class RunningTransaction {
 
   // Makes the attempt of `handoff` the only one of this transaction. It waits for all votes.
   void adopt_attempt(const Handoff& handoff);
-  // `excludes_others` is that of LockWaiter.
-  void wait_for_key(std::uint64_t key_hash, bool excludes_others = false, ByteView ranges = {});
+  // The last three parameters are those of LockWaiter.
+  void wait_for_key(std::uint64_t key_hash, bool excludes_others = false, ByteView ranges = {},
+                    const LockList& locks = {});
   void refuse_stale_hint(const Failure& failure);
   void retry_attempt();
   // Ends the attempt without starting another.
@@ -178,7 +179,6 @@ class RunningTransaction {
 
   std::uint32_t attempt_count_ = 0;
   std::uint32_t admission_wait_count_ = 0;
-  std::uint32_t stall_count_ = 0;
   std::vector<PartitionId> stalled_partitions_;  // The next attempt probes them before it locks.
 
   mutable std::optional<Attempt> attempt_;  // Empty between attempts.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <map>
@@ -21,6 +23,7 @@ struct LockWaiter {
   bool excludes_others = false;  // It keeps the key locked exclusively after it has run.
   std::string step;  // A participant's encoded StepRequest; empty for the home's own operations.
   std::string ranges{};  // Encoded RowReads of the ranges that it reads in this partition.
+  LockList locks{};      // All that must be available at once in this partition.
 };
 
 struct RangeWaiter {
@@ -30,15 +33,19 @@ struct RangeWaiter {
 
 enum class WaitResult : std::uint8_t { kWaiting, kMustDie, kQueueFull };
 
-// The attempts that wait for locks at one primary. Each key has two bounded FIFO queues. When the
-// key is released, the waiters that take no exclusive lock run first, because they do not delay
-// each other, and then those that do. A woken attempt evaluates again and may wait again.
+// The attempts that wait for locks at one primary. Each key has two bounded queues in age order.
+// When the key is released, the waiters that take no exclusive lock run first, because they do not
+// delay each other, and then those that do. A woken attempt evaluates again and may wait again.
+//
+// A waiter reserves all of its locks against younger prepares. So the oldest one waits only for the
+// prepares that existed at its arrival, however many keys it needs.
 class LockWaiters {
  public:
   LockWaiters(const PrepareTable& prepares, std::size_t max_queue_length)
       : prepares_(prepares), max_queue_length_(max_queue_length) {}
 
-  // Applies wait-die: an attempt that holds locks may wait only for younger ones.
+  // Applies wait-die: an attempt that holds locks may wait only for younger ones. A full queue
+  // rejects its youngest waiter.
   WaitResult add_waiter(std::uint64_t key_hash, LockWaiter waiter);
   void remove_waiter(const AttemptId& attempt);
   // Wakes the waiters of a prepare that was just resolved.
@@ -49,6 +56,11 @@ class LockWaiters {
   // Returns the attempts for which is_blocking became true since the last call.
   std::vector<AttemptId> take_new_blocking_attempts() {
     return std::exchange(new_blocking_attempts_, {});
+  }
+
+  // Returns true if one of `locks` conflicts with a lock of a waiter that is older than `age`.
+  [[nodiscard]] bool is_reserved(std::span<const Lock> locks, const TransactionAge& age) const {
+    return !reservations_.empty() && has_older_reservation(locks, age);
   }
 
   // Returns the waiters that have ranges, valid until the next change.
@@ -72,17 +84,27 @@ class LockWaiters {
     std::uint64_t key_hash = 0;
     LockWaiter waiter;
     RangeSet ranges{};  // Of `waiter`.
+    bool is_evicted = false;
+  };
+
+  struct QueueEntry {
+    TransactionAge age;
+    AttemptId attempt;
   };
 
   struct KeyQueues {
-    std::vector<AttemptId>& get_queue(const LockWaiter& waiter) {
+    std::vector<QueueEntry>& get_queue(const LockWaiter& waiter) {
       return waiter.excludes_others ? locking : lock_free;
     }
 
-    std::vector<AttemptId> lock_free;
-    std::vector<AttemptId> locking;
+    std::vector<QueueEntry> lock_free;
+    std::vector<QueueEntry> locking;
   };
 
+  static void insert_entry(std::vector<QueueEntry>& queue, const LockWaiter& waiter);
+  [[nodiscard]] bool has_older_reservation(std::span<const Lock> locks,
+                                           const TransactionAge& age) const;
+  void remove_reservations(const LockWaiter& waiter);
   // Returns true if an earlier waiter has taken the key, and `queued` may go on waiting for it.
   bool can_keep_waiting(const QueuedWaiter& queued);
   // Marks the attempts for which `waiter` would wait. Returns true if it is older than all of them.
@@ -93,6 +115,7 @@ class LockWaiters {
   std::size_t max_queue_length_;
   std::map<AttemptId, QueuedWaiter> waiters_;
   boost::unordered_flat_map<std::uint64_t, KeyQueues> queues_;
+  absl::btree_multiset<std::pair<Lock, TransactionAge>> reservations_;
   std::set<AttemptId> range_attempts_;  // Some may have stopped waiting.
   std::deque<AttemptId> woken_attempts_;
   std::set<AttemptId> blocking_attempts_;

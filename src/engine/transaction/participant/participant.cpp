@@ -186,7 +186,7 @@ bool Participant::must_wait_for_catalog(const StepRequest& step) const {
 void Participant::run_read(const StepRequest& step, const LocalWork& work) {
   WorkEvaluator& evaluator = primary_.environment.evaluator;
   if (const auto key = evaluator.evaluate_unless_blocked(primary_.state, work, false)) {
-    wait_for_key(step, *key, false, evaluator.list_ranges(work));
+    wait_for_key(step, *key, false, evaluator.list_ranges(work), collect_locks(work, false));
     return;
   }
   Vote vote = build_vote(step);
@@ -214,7 +214,7 @@ void Participant::run_prepare(const StepRequest& step, const LocalWork& work) {
   PrepareRecord record{step.id, step.age, collect_locks(work, step.kind == StepKind::kPrepare)};
   primary_.environment.evaluator.describe_footprint(work, step.kind == StepKind::kPrepare, record);
   if (const std::optional<Lock> lock = find_blocked_lock(primary_, record)) {
-    wait_for_key(step, lock->key_hash, lock->is_exclusive, record.ranges);
+    wait_for_key(step, lock->key_hash, lock->is_exclusive, record.ranges, record.locks);
     return;
   }
   primary_.environment.evaluator.evaluate(primary_.state, work);
@@ -232,7 +232,7 @@ void Participant::run_prepare(const StepRequest& step, const LocalWork& work) {
     RangeConflictFinder finder(primary_.state, step.id.attempt);
     finder.check_writes(record.effects.write_set);
     if (const std::optional<std::uint64_t> blocked_key = finder.find_blocked_key()) {
-      return wait_for_key(step, *blocked_key, false);
+      return wait_for_key(step, *blocked_key, false, {}, record.locks);
     }
     if (finder.overtakes_waiter(record, primary_.waiters)) {
       return decline_step(primary_.environment, step);
@@ -273,10 +273,10 @@ Vote Participant::build_vote(const StepRequest& step) {
 }
 
 void Participant::wait_for_key(const StepRequest& step, std::uint64_t key_hash,
-                               bool excludes_others, ByteView ranges) {
+                               bool excludes_others, ByteView ranges, const LockList& locks) {
   const WaitResult result = primary_.waiters.add_waiter(
       key_hash, {step.id.attempt, step.age, step.holds_locks, !step.catalog_change.empty(),
-                 excludes_others, encode_to_string(step), std::string(ranges)});
+                 excludes_others, encode_to_string(step), std::string(ranges), locks});
   if (result == WaitResult::kWaiting) {
     primary_.environment.metrics.lock_waits.add();
   } else {

@@ -36,7 +36,7 @@ class Participant {
   // Returns the vote for the last evaluation, valid until the next one.
   Vote build_vote(const StepRequest& step);
   void wait_for_key(const StepRequest& step, std::uint64_t key_hash, bool excludes_others,
-                    ByteView ranges = {});
+                    ByteView ranges = {}, const LockList& locks = {});
 
   void resolve_prepare(const Prepare& prepare, const std::optional<DecisionView>& decision);
 

@@ -31,10 +31,11 @@ class RangeConflictFinder {
     }
   }
 
-  // Returns true if `record` would delay an older transaction that waits to read a range. The
-  // prepare must then be declined: overlapping writers would otherwise starve the reader.
+  // Returns true if `record` would delay an older transaction that waits for keys or ranges. The
+  // prepare must then be declined: overlapping prepares would otherwise starve the waiter.
   bool overtakes_waiter(const PrepareRecord& record, LockWaiters& waiters) {
-    return waiters.may_have_range_waiters() && overtakes_range_waiter(record, waiters);
+    return waiters.is_reserved({record.locks.data(), record.locks.size()}, record.age) ||
+           (waiters.may_have_range_waiters() && overtakes_range_waiter(record, waiters));
   }
 
   // Returns the key to wait for.

@@ -188,6 +188,16 @@ ByteView WorkEvaluator::list_dependent_ranges(PartitionId partition) {
   return ranges_.get_view();
 }
 
+LockList WorkEvaluator::list_dependent_locks(PartitionId partition, bool is_write) const {
+  LockList locks;
+  for (const RowAccess& access : get_output().accesses) {
+    if (access.partition == partition) {
+      locks.push_back({access.read.key_hash, is_write && access.is_exclusive});
+    }
+  }
+  return locks;
+}
+
 void WorkEvaluator::describe_footprint(const LocalWork& work, bool allows_exclusive,
                                        PrepareRecord& record) {
   ranges_.clear();

@@ -77,6 +77,8 @@ class WorkEvaluator {
   // ranges of `work`, and those that the last evaluate_dependent has read in `partition`.
   ByteView list_ranges(const LocalWork& work);
   ByteView list_dependent_ranges(PartitionId partition);
+  // Returns the locks that must be available in `partition` for the last evaluate_dependent.
+  [[nodiscard]] LockList list_dependent_locks(PartitionId partition, bool is_write) const;
   // Sets the ranges and the open writes of `record`, valid until the next call.
   void describe_footprint(const LocalWork& work, bool allows_exclusive, PrepareRecord& record);
 
