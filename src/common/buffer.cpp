@@ -13,4 +13,6 @@ void Buffer::reserve(std::size_t capacity) {
   data_ = std::move(data);
 }
 
+void Buffer::grow(std::size_t added_size) { reserve(std::max(size_ + added_size, 2 * capacity_)); }
+
 }  // namespace tessdb

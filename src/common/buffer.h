@@ -28,6 +28,31 @@ void store_unaligned(char* destination, T value) {
   std::memcpy(destination, &value, sizeof(T));
 }
 
+// Most keys have 8 to 16 bytes, which two words cover. A library call would cost several times
+// more.
+inline bool is_covered_by_two_words(std::size_t size) { return size - 8 <= 8; }
+
+// Returns the end of the copy. Precondition: the source and the destination do not overlap.
+[[gnu::always_inline]] inline char* store_bytes(char* destination, ByteView bytes) {
+  const std::size_t size = bytes.size();
+  if (is_covered_by_two_words(size)) {
+    std::memcpy(destination, bytes.data(), 8);
+    std::memcpy(destination + size - 8, bytes.data() + size - 8, 8);
+  } else if (size > 0) {
+    std::memcpy(destination, bytes.data(), size);
+  }
+  return destination + size;
+}
+
+[[gnu::always_inline]] inline bool are_keys_equal(ByteView left, ByteView right) {
+  const std::size_t size = left.size();
+  if (size != right.size() || !is_covered_by_two_words(size)) {
+    return left == right;
+  }
+  return std::memcmp(left.data(), right.data(), 8) == 0 &&
+         std::memcmp(left.data() + size - 8, right.data() + size - 8, 8) == 0;
+}
+
 // A growable byte array. Unlike std::string, it appends inline and grows without initializing.
 class Buffer {
  public:
@@ -62,14 +87,16 @@ class Buffer {
   // Appends `count` uninitialized bytes and returns their address.
   [[gnu::always_inline]] char* extend(std::size_t count) {
     if (count > capacity_ - size_) [[unlikely]] {
-      reserve(std::max(size_ + count, 2 * capacity_));
+      grow(count);
     }
     return data_.get() + std::exchange(size_, size_ + count);
   }
   // Precondition: `bytes` does not point into this buffer.
-  void append(ByteView bytes) { std::copy_n(bytes.data(), bytes.size(), extend(bytes.size())); }
+  void append(ByteView bytes) { store_bytes(extend(bytes.size()), bytes); }
 
  private:
+  [[gnu::noinline]] void grow(std::size_t added_size);
+
   std::unique_ptr<char[]> data_;
   std::size_t size_ = 0;
   std::size_t capacity_ = 0;

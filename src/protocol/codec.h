@@ -38,11 +38,31 @@ void encode(Buffer& output, const T&... values) {
   (Codec<T>::write(output, values), ...);
 }
 
-inline void encode_varint(Buffer& output, std::uint64_t value) {
+[[gnu::always_inline]] inline std::size_t get_varint_size(std::uint64_t value) {
+  return value < 0x80 ? 1 : (std::bit_width(value) + 6) / 7;
+}
+
+// The store functions write to memory that the caller has sized, and return the end of their
+// output.
+[[gnu::always_inline]] inline char* store_varint(char* output, std::uint64_t value) {
   for (; value >= 0x80; value >>= 7) {
-    *output.extend(1) = static_cast<char>(value | 0x80);
+    *output++ = static_cast<char>(value | 0x80);
   }
-  *output.extend(1) = static_cast<char>(value);
+  *output = static_cast<char>(value);
+  return output + 1;
+}
+
+// Returns the size of `size` bytes with their count.
+[[gnu::always_inline]] inline std::size_t get_counted_size(std::size_t size) {
+  return get_varint_size(size) + size;
+}
+
+[[gnu::always_inline]] inline char* store_counted_bytes(char* output, ByteView bytes) {
+  return store_bytes(store_varint(output, bytes.size()), bytes);
+}
+
+inline void encode_varint(Buffer& output, std::uint64_t value) {
+  store_varint(output.extend(get_varint_size(value)), value);
 }
 
 // Reads untrusted bytes. After the first error every read returns an empty value, so a caller
@@ -63,7 +83,7 @@ class Decoder {
     (Codec<T>::read(*this, values), ...);
   }
 
-  ByteView read_bytes(std::size_t count) {
+  [[gnu::always_inline]] ByteView read_bytes(std::size_t count) {
     if (count > remainder_.size()) [[unlikely]] {
       set_failed();
       return {};
@@ -73,18 +93,24 @@ class Decoder {
     return bytes;
   }
 
-  std::uint64_t read_varint() {
-    std::uint64_t value = 0;
-    for (unsigned shift = 0; shift < 64 && !remainder_.empty(); shift += 7) {
-      const auto byte = static_cast<std::uint8_t>(remainder_.front());
-      remainder_.remove_prefix(1);
-      value |= std::uint64_t{byte & 0x7FU} << shift;
-      if (byte < 0x80) {
-        return value;
-      }
+  [[gnu::always_inline]] std::uint64_t read_varint() {
+    const bool is_short = !remainder_.empty() && static_cast<std::uint8_t>(remainder_[0]) < 0x80;
+    if (is_short) [[likely]] {
+      return static_cast<std::uint8_t>(read_bytes(1).front());
     }
-    set_failed();
-    return 0;
+    const auto [value, size] = parse_varint(remainder_);
+    read_bytes(size);
+    return value;
+  }
+
+  // Calls `read_fields` with a copy of this decoder, which the compiler can keep in registers. The
+  // copy has no memory limit.
+  template <typename Reader>
+  [[gnu::always_inline]] void read_through_copy(Reader&& read_fields) {
+    Decoder copy(remainder_);
+    read_fields(copy);
+    remainder_ = copy.remainder_;
+    is_ok_ &= copy.is_ok_;
   }
 
   // Calls `read_contents`, which sees only the next `size` bytes, and skips those that it leaves.
@@ -116,6 +142,20 @@ class Decoder {
   [[nodiscard]] ByteView get_remainder() const { return remainder_; }
 
  private:
+  // Returns the value and its size, or 0 and SIZE_MAX if `input` does not start with a varint.
+  [[gnu::noinline]] static std::pair<std::uint64_t, std::size_t> parse_varint(ByteView input) {
+    constexpr std::size_t kMaxSize = 10;
+    std::uint64_t value = 0;
+    for (std::size_t index = 0; index < std::min(input.size(), kMaxSize); ++index) {
+      const auto byte = static_cast<std::uint8_t>(input[index]);
+      value |= std::uint64_t{byte & 0x7FU} << 7 * index;
+      if (byte < 0x80) {
+        return {value, index + 1};
+      }
+    }
+    return {0, SIZE_MAX};
+  }
+
   ByteView remainder_;
   bool is_ok_ = true;
   std::size_t memory_use_ = 0;
@@ -227,12 +267,12 @@ struct AggregateCodec {
 // Inlines the code of all fields, which the compiler otherwise leaves as a call for each nested
 // aggregate. Types that own memory are left out, because their code would be large.
 template <typename T>
-struct FlatAggregateCodec {
+struct FlatAggregateCodec : AggregateCodec<T> {
   [[gnu::flatten]] static void write(Buffer& output, const T& value) {
     AggregateCodec<T>::write(output, value);
   }
   [[gnu::flatten]] static void read(Decoder& input, T& value) {
-    AggregateCodec<T>::read(input, value);
+    input.read_through_copy([&](Decoder& copy) { AggregateCodec<T>::read(copy, value); });
   }
 };
 
@@ -311,8 +351,7 @@ concept ByteString = std::is_same_v<T, std::string> || std::is_same_v<T, ByteVie
 template <ByteString T>
 struct Codec<T> {
   static void write(Buffer& output, ByteView value) {
-    encode_varint(output, value.size());
-    output.append(value);
+    store_counted_bytes(output.extend(get_counted_size(value.size())), value);
   }
   static void read(Decoder& input, T& value) { value = input.read_bytes(input.read_varint()); }
 };
@@ -397,7 +436,7 @@ struct Codec<std::optional<T>> {
   static void read(Decoder& input, std::optional<T>& value) {
     value.reset();
     if (input.read<bool>()) {
-      value = input.read<T>();
+      input.read_into(value.emplace(T{}));
     }
   }
 };
@@ -439,7 +478,11 @@ struct Codec<Status> {
   }
   static void read(Decoder& input, Status& status) {
     const auto code = input.read<ErrorCode>();
-    status = code == ErrorCode::kOk ? Status() : Status(code, input.read<std::string>());
+    if (code != ErrorCode::kOk) {
+      status = Status(code, input.read<std::string>());
+    } else if (!status.is_ok()) {
+      status = Status();
+    }
   }
 };
 

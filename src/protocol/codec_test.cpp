@@ -65,6 +65,37 @@ TEST(LogRecordTest, HasTheDocumentedHeaderSize) {
   EXPECT_TRUE(input.empty());
 }
 
+TEST(CodecTest, VarintOfEachWidthRoundTripsAndFailsIfTruncated) {
+  for (unsigned bit_count = 0; bit_count < 64; ++bit_count) {
+    const std::uint64_t power = std::uint64_t{1} << bit_count;
+    for (const std::uint64_t value : {power - 1, power, power + (power - 1)}) {
+      Buffer buffer;
+      encode_varint(buffer, value);
+      Decoder decoder(buffer.get_view());
+      EXPECT_EQ(decoder.read_varint(), value);
+      EXPECT_TRUE(decoder.is_complete());
+      Decoder truncated(buffer.get_view().substr(0, buffer.size() - 1));
+      EXPECT_EQ(truncated.read_varint(), 0);
+      EXPECT_FALSE(truncated.is_ok());
+    }
+  }
+  const std::string overlong = std::string(10, '\x80') + '\0';
+  EXPECT_FALSE(decode<ByteView>(overlong));
+}
+
+TEST(CodecTest, StringOfEachShortSizeIsCopiedAndComparedWhole) {
+  for (std::string text; text.size() < 140; text += static_cast<char>(text.size())) {
+    EXPECT_EQ(decode<std::string>(encode_to_string(text)), text);
+    EXPECT_TRUE(are_keys_equal(text, std::string(text)));
+    EXPECT_FALSE(are_keys_equal(text, text + '\0'));
+    for (std::size_t index = 0; index < text.size(); ++index) {
+      std::string changed = text;
+      changed[index] ^= 1;
+      ASSERT_FALSE(are_keys_equal(text, changed)) << index << " of " << text.size();
+    }
+  }
+}
+
 struct OldSettings {
   static constexpr bool kIsExtensible = true;
   std::string name;

@@ -13,24 +13,45 @@
 
 namespace tessdb {
 
+// Returns true for the types whose values are encoded as their 64 bits.
+constexpr bool is_word_type(ValueType type) {
+  return (type >= ValueType::kInt64 && type <= ValueType::kTimestamp) || type == ValueType::kDate;
+}
+
+[[gnu::always_inline]] inline std::size_t get_encoded_size(ValueView value) {
+  if (is_word_type(value.get_type())) {
+    return 1 + sizeof(std::int64_t);
+  }
+  // A bool takes one byte, like the count of an empty string.
+  return value.is_null() ? 1 : 1 + get_counted_size(value.get_string_size());
+}
+
+// Writes get_encoded_size(value) bytes and returns their end.
+[[gnu::always_inline]] inline char* store_encoded_value(char* output, ValueView value) {
+  const ValueType type = value.get_type();
+  *output++ = static_cast<char>(type);
+  if (is_word_type(type)) {
+    store_unaligned(output, value.get_bits());
+    return output + sizeof(std::int64_t);
+  }
+  if (is_string_type(type)) {
+    return store_counted_bytes(output, value.get_string());
+  }
+  if (!value.is_null()) {
+    *output++ = static_cast<char>(value.get_bits() != 0);
+  }
+  return output;
+}
+
 template <>
 struct Codec<ValueView> {
   static void write(Buffer& output, ValueView value) {
-    const ValueType type = value.get_type();
-    encode(output, type);
-    if (is_string_type(type)) {
-      encode(output, value.get_string());
-    } else if (type == ValueType::kBool) {
-      encode(output, value.get_bool());
-    } else if (type != ValueType::kNull) {
-      encode(output, value.get_bits());
-    }
+    store_encoded_value(output.extend(get_encoded_size(value)), value);
   }
-  static void read(Decoder& input, ValueView& value) {
+  [[gnu::flatten]] static void read(Decoder& input, ValueView& value) {
     const auto type = input.read<ValueType>();
-    value = {};
-    if (type > kLastValueType) {
-      input.set_failed();
+    if (is_word_type(type)) {
+      value = {type, input.read<std::int64_t>()};
     } else if (is_string_type(type)) {
       value = {type, input.read<ByteView>()};
       if (type != ValueType::kText && type != ValueType::kBytes && !is_canonical_value(value))
@@ -40,8 +61,11 @@ struct Codec<ValueView> {
       }
     } else if (type == ValueType::kBool) {
       value = input.read<bool>();
-    } else if (type != ValueType::kNull) {
-      value = {type, input.read<std::int64_t>()};
+    } else {
+      value = {};
+      if (type != ValueType::kNull) {
+        input.set_failed();
+      }
     }
   }
 };

@@ -9,7 +9,6 @@
 
 namespace tessdb {
 
-inline constexpr ValueType kLastValueType = ValueType::kDate;
 inline constexpr std::uint32_t kMaxTimestampPrecision = 6;
 
 // Fails unless a column can have this type.
@@ -20,6 +19,6 @@ std::int64_t pack_column_type(const ColumnType& type);
 Result<ColumnType> unpack_column_type(std::int64_t packed);
 
 // Returns false for a decimal or inet whose text is not canonical.
-bool is_canonical_value(ValueView value);
+[[gnu::noinline]] bool is_canonical_value(ValueView value);
 
 }  // namespace tessdb

@@ -10,8 +10,6 @@ constexpr std::uint8_t kSkippedFlag = 1;
 constexpr std::uint8_t kVersionFlag = 2;
 constexpr std::uint8_t kReturnFlag = 4;
 
-std::size_t get_varint_size(std::uint32_t value) { return (std::bit_width(value | 1) + 6) / 7; }
-
 Decoder open_values(ByteView fingerprint) {
   Decoder decoder(fingerprint);
   decoder.read_varint();
@@ -75,7 +73,7 @@ Buffer ResultCodec::renumber_results(ByteView encoded, std::span<const std::uint
   return output;
 }
 
-bool ResultCodec::parse_fingerprint(OperationResult& result) {
+[[gnu::flatten]] bool ResultCodec::parse_fingerprint(OperationResult& result) {
   Decoder decoder(result.fingerprint_);
   const std::uint64_t row_count = decoder.read_varint();
   const std::uint64_t value_count = decoder.read_varint();
@@ -90,7 +88,7 @@ bool ResultCodec::parse_fingerprint(OperationResult& result) {
   return decoder.is_complete();
 }
 
-ValueView OperationResult::get_value(std::size_t value_index) const {
+[[gnu::flatten]] ValueView OperationResult::get_value(std::size_t value_index) const {
   ValueView value;
   if (has_row() && value_index < value_count_) {
     Decoder decoder = open_values(fingerprint_);
@@ -110,7 +108,8 @@ std::vector<ResultRow> OperationResult::get_rows() const {
   return rows;
 }
 
-void ResultCodec::read_values(const OperationResult& result, std::span<ValueView> values) {
+[[gnu::flatten]] void ResultCodec::read_values(const OperationResult& result,
+                                               std::span<ValueView> values) {
   Decoder decoder = open_values(result.fingerprint_);
   std::generate(values.begin(), values.end(), [&] { return decoder.read<ValueView>(); });
 }

@@ -27,7 +27,7 @@ class ScratchArena {
 
   ByteView copy_bytes(ByteView bytes) {
     char* copy = allocate_array<char>(bytes.size()).data();
-    std::copy_n(bytes.data(), bytes.size(), copy);
+    store_bytes(copy, bytes);
     return {copy, bytes.size()};
   }
 
