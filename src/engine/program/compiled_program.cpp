@@ -162,6 +162,7 @@ class OperationCompiler {
     }
     operation_.range_columns = operation_.is_write() ? selecting_columns : operation_.read_columns;
     operation_.fetched_columns = operation_.read_columns;
+    operation_.row_use = find_row_use();
     if (operation_.is_write()) {
       operation_.moved_indexes = find_moved_indexes();
       // Checks, unique keys and the row size limit can depend on any column.
@@ -256,6 +257,17 @@ class OperationCompiler {
       }
     }
     return moved_indexes;
+  }
+
+  [[nodiscard]] RowUse find_row_use() const {
+    if (operation_.kind == OperationKind::kInsert || operation_.kind == OperationKind::kErase) {
+      return operation_.kind == OperationKind::kInsert ? RowUse::kInsert : RowUse::kErase;
+    }
+    ColumnMask columns = operation_.read_columns;
+    for (const CompiledAssignment& assignment : operation_.assignments) {
+      columns |= get_column_bit(assignment.column_index);
+    }
+    return get_row_use(table_, columns);
   }
 
   Status compile_unordered_range() {

@@ -23,6 +23,16 @@ constexpr ColumnMask get_column_bit(std::size_t column_index) {
   return ColumnMask{1} << std::min<std::size_t>(column_index, 63);
 }
 
+// What an access will need of its row and of the table's index. It only guides prefetching.
+enum class RowUse : std::uint8_t { kLeadingColumns, kWholeRow, kErase, kInsert };
+
+// The contents of the last string column are at the end of a row.
+inline RowUse get_row_use(const Table& table, ColumnMask columns) {
+  const std::optional<std::size_t> last_string = table.layout.find_last_string_column();
+  return last_string && (columns & get_column_bit(*last_string)) != 0 ? RowUse::kWholeRow
+                                                                      : RowUse::kLeadingColumns;
+}
+
 // An Operation with its names resolved.
 struct CompiledOperation {
   [[nodiscard]] bool is_write() const { return kind != OperationKind::kRead; }
@@ -37,6 +47,7 @@ struct CompiledOperation {
 
   OperationKind kind = OperationKind::kRead;
   KeyKind key_kind = KeyKind::kPrimary;
+  RowUse row_use = RowUse::kLeadingColumns;
   bool returns_version = false;
   bool reads_version = false;
   bool conditions_read_new_row = false;

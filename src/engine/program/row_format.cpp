@@ -39,6 +39,9 @@ void RowLayout::add_column(ValueType type, Value default_value) {
     slot.null_flags_offset = slot.offset++;
   }
   slot.end_offset = slot.offset + get_slot_size(type);
+  if (is_string_type(type)) {
+    last_string_column_ = slots_.size();
+  }
   slots_.push_back(slot);
   defaults_.push_back(std::move(default_value));
 }

@@ -28,6 +28,9 @@ class RowLayout {
   [[nodiscard]] ValueView get_default(std::size_t column_index) const {
     return defaults_[column_index];
   }
+  [[nodiscard]] std::optional<std::size_t> find_last_string_column() const {
+    return last_string_column_;
+  }
   static std::size_t get_stored_column_count(const char* body) {
     return load_unaligned<std::uint16_t>(body);
   }
@@ -67,6 +70,7 @@ class RowLayout {
 
   std::vector<Slot> slots_;
   std::vector<Value> defaults_;
+  std::optional<std::uint16_t> last_string_column_;
 };
 
 inline std::size_t RowLayout::get_string_begin(const char* body, const Slot& slot) const {

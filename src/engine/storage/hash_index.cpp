@@ -3,24 +3,15 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
-#include "common/prefetch.h"
-
 namespace tessdb {
 namespace {
 
-constexpr std::size_t kSegmentCapacity = 256;
 constexpr std::size_t kSplitThreshold = 208;
 constexpr std::size_t kMergeThreshold = 96;  // For two sibling segments together.
-constexpr std::size_t kPrefetchedRowBytes = 192;
 constexpr std::size_t kVisitedRowBytes = 96;
 constexpr std::size_t kVisitPrefetchDistance = 12;
 
-struct Entry {
-  std::uint64_t hash = 0;
-  Row* row = nullptr;
-};
-
-std::size_t get_next_index(std::size_t index) { return (index + 1) % kSegmentCapacity; }
+std::size_t get_next_index(std::size_t index) { return (index + 1) % HashIndex::kSegmentCapacity; }
 
 // Returns the bit in which the hashes of two sibling segments of `depth` differ.
 std::uint64_t get_sibling_bit(unsigned depth) { return std::uint64_t{1} << (64 - depth); }
@@ -37,46 +28,39 @@ std::uint64_t decode_position(const std::string& position) {
 
 }  // namespace
 
-struct HashIndex::Segment {
-  // Returns the first entry of the probe sequence of `hash` that is empty or satisfies `is_match`.
-  template <typename Predicate>
-  Entry& probe_entries(std::uint64_t hash, Predicate is_match) {
-    std::size_t index = hash % kSegmentCapacity;
-    while (entries[index].row != nullptr && !is_match(entries[index])) {
-      index = get_next_index(index);
+template <typename Predicate>
+HashIndex::Entry& HashIndex::Segment::probe_entries(std::uint64_t hash, Predicate is_match) {
+  std::size_t index = hash % kSegmentCapacity;
+  while (entries[index].row != nullptr && !is_match(entries[index])) {
+    index = get_next_index(index);
+  }
+  return entries[index];
+}
+
+[[gnu::always_inline]] inline HashIndex::Entry& HashIndex::Segment::find_entry(std::uint64_t hash,
+                                                                               ByteView key) {
+  return probe_entries(hash, [&](const Entry& entry) {
+    return entry.hash == hash && are_keys_equal(entry.row->get_key(), key);
+  });
+}
+
+void HashIndex::Segment::insert_entry(Entry entry) {
+  probe_entries(entry.hash, [](const Entry&) { return false; }) = entry;
+  ++entry_count;
+}
+
+// Moves later entries of the probe sequence back, so that no tombstone is needed.
+void HashIndex::Segment::remove_entry(Entry& entry) {
+  std::size_t gap = &entry - entries.data();
+  for (std::size_t index = get_next_index(gap); entries[index].row != nullptr;
+       index = get_next_index(index)) {
+    if ((index - entries[index].hash) % kSegmentCapacity >= (index - gap) % kSegmentCapacity) {
+      entries[std::exchange(gap, index)] = entries[index];
     }
-    return entries[index];
   }
-
-  Entry& find_entry(std::uint64_t hash, ByteView key) {
-    return probe_entries(hash, [&](const Entry& entry) {
-      return entry.hash == hash && entry.row->get_key() == key;
-    });
-  }
-
-  void insert_entry(Entry entry) {
-    probe_entries(entry.hash, [](const Entry&) { return false; }) = entry;
-    ++entry_count;
-  }
-
-  // Moves later entries of the probe sequence back, so that no tombstone is needed.
-  void remove_entry(Entry& entry) {
-    std::size_t gap = &entry - entries.data();
-    for (std::size_t index = get_next_index(gap); entries[index].row != nullptr;
-         index = get_next_index(index)) {
-      if ((index - entries[index].hash) % kSegmentCapacity >= (index - gap) % kSegmentCapacity) {
-        entries[std::exchange(gap, index)] = entries[index];
-      }
-    }
-    entries[gap] = {};
-    --entry_count;
-  }
-
-  std::uint64_t sample_hash = 0;  // Any hash that belongs to this segment.
-  unsigned depth = 0;             // The number of high bits that all hashes of this segment share.
-  unsigned entry_count = 0;
-  std::array<Entry, kSegmentCapacity> entries{};
-};
+  entries[gap] = {};
+  --entry_count;
+}
 
 HashIndex::~HashIndex() {
   for (std::size_t index = 0; index < directory_.size();) {
@@ -98,13 +82,12 @@ inline HashIndex::Segment& HashIndex::get_segment(std::uint64_t hash) const {
   return *directory_[get_directory_index(hash)];
 }
 
-Row** HashIndex::find_slot(ByteView key) const {
+[[gnu::flatten]] Row* HashIndex::find_row(ByteView key) const {
   if (directory_.empty()) {
     return nullptr;
   }
   const std::uint64_t hash = hash_key(key);
-  Entry& entry = get_segment(hash).find_entry(hash, key);
-  return entry.row != nullptr ? &entry.row : nullptr;
+  return get_segment(hash).find_entry(hash, key).row;
 }
 
 Row* HashIndex::put_row(Row* row) {
@@ -113,8 +96,11 @@ Row* HashIndex::put_row(Row* row) {
     directory_.resize(1);
     create_segment(hash, 0);
   }
-  if (Entry& entry = get_segment(hash).find_entry(hash, row->get_key()); entry.row != nullptr) {
-    return std::exchange(entry.row, row);
+  Segment& segment = get_segment(hash);
+  if (Entry& entry = segment.find_entry(hash, row->get_key());
+      entry.row != nullptr || segment.entry_count < kSplitThreshold) {
+    segment.entry_count += entry.row == nullptr ? 1 : 0;
+    return std::exchange(entry, {hash, row}).row;
   }
   while (get_segment(hash).entry_count >= kSplitThreshold) {
     split_segment(hash);
@@ -138,25 +124,14 @@ Row* HashIndex::remove_row(ByteView key) {
   return row;
 }
 
-HashIndex::Probe HashIndex::make_probe(ByteView key) const {
+[[gnu::flatten]] HashIndex::Probe HashIndex::make_probe(ByteView key) const {
   const std::uint64_t hash = hash_key(key);
   return {&directory_[get_directory_index(hash)], hash};
 }
 
-void HashIndex::prefetch_entries(std::span<const Probe> probes) {
-  for (const Probe& probe : probes) {
-    prefetch_memory(&(*probe.segment)->entries[probe.hash % kSegmentCapacity], 4 * sizeof(Entry));
-  }
-}
-
-void HashIndex::prefetch_rows(std::span<const Probe> probes) {
-  prefetch_entries(probes);
-  for (const Probe& probe : probes) {
-    const auto has_hash = [&](const Entry& entry) { return entry.hash == probe.hash; };
-    if (const Row* row = (*probe.segment)->probe_entries(probe.hash, has_hash).row) {
-      prefetch_memory(row, kPrefetchedRowBytes);
-    }
-  }
+const Row* HashIndex::find_candidate(const Probe& probe) {
+  const auto has_hash = [&](const Entry& entry) { return entry.hash == probe.hash; };
+  return (*probe.segment)->probe_entries(probe.hash, has_hash).row;
 }
 
 void HashIndex::visit_rows(TableCursor& cursor, RowVisitor visit) const {

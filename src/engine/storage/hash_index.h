@@ -1,8 +1,9 @@
 #pragma once
 
-#include <span>
+#include <array>
 #include <vector>
 
+#include "common/prefetch.h"
 #include "engine/storage/row_allocator.h"
 #include "engine/storage/row_index.h"
 
@@ -15,6 +16,8 @@ class HashIndex final : public RowIndex, private BlockOwner {
   struct Segment;
 
  public:
+  static constexpr std::size_t kSegmentCapacity = 256;
+
   // A lookup that has not read the index yet. It is valid until the next insertion or removal.
   struct Probe {
     Segment* const* segment;
@@ -25,7 +28,7 @@ class HashIndex final : public RowIndex, private BlockOwner {
   HashIndex(const HashIndex&) = delete;
   ~HashIndex() override;
 
-  [[nodiscard]] Row** find_slot(ByteView key) const override;
+  [[nodiscard]] Row* find_row(ByteView key) const override;
   Row* put_row(Row* row) override;
   Row* remove_row(ByteView key) override;
   void visit_rows(TableCursor& cursor, RowVisitor visit) const override;
@@ -33,11 +36,37 @@ class HashIndex final : public RowIndex, private BlockOwner {
 
   // Precondition: the index is not empty.
   [[nodiscard]] Probe make_probe(ByteView key) const;
-  // `probes` may belong to different indexes.
-  static void prefetch_entries(std::span<const Probe> probes);
-  static void prefetch_rows(std::span<const Probe> probes);
+  static void prefetch_entries(const Probe& probe) {
+    prefetch_memory(&(*probe.segment)->entries[probe.hash % kSegmentCapacity], 6 * sizeof(Entry));
+  }
+  // Prefetches what an insertion or a removal needs besides the entries.
+  static void prefetch_entry_count(const Probe& probe) {
+    prefetch_memory(&(*probe.segment)->entry_count, 1);
+  }
+  // Returns the row with the hash of `probe`, or null. It does not read the row.
+  static const Row* find_candidate(const Probe& probe);
 
  private:
+  struct Entry {
+    std::uint64_t hash = 0;
+    Row* row = nullptr;
+  };
+
+  struct Segment {
+    // Returns the first entry of the probe sequence of `hash` that is empty or satisfies
+    // `is_match`.
+    template <typename Predicate>
+    Entry& probe_entries(std::uint64_t hash, Predicate is_match);
+    Entry& find_entry(std::uint64_t hash, ByteView key);
+    void insert_entry(Entry entry);
+    void remove_entry(Entry& entry);
+
+    std::uint64_t sample_hash = 0;  // Any hash that belongs to this segment.
+    unsigned depth = 0;  // The number of high bits that all hashes of this segment share.
+    unsigned entry_count = 0;
+    std::array<Entry, kSegmentCapacity> entries{};
+  };
+
   void replace_block(const void* old_address, void* new_address) override;
   // Directs the hashes of `segment` to it.
   void link_segment(Segment* segment);

@@ -1,36 +1,280 @@
 #include "engine/storage/ordered_index.h"
 
-namespace tessdb {
+#include "common/errors.h"
 
-OrderedIndex::AbbreviatedKey::AbbreviatedKey(ByteView key) {
-  std::array<char, 16> padded{};
-  const char* bytes = key.data();
-  if (key.size() < padded.size()) {
-    std::copy(key.begin(), key.end(), padded.begin());
-    bytes = padded.data();
+namespace tessdb {
+namespace {
+
+// A removal that leaves a node with fewer entries refills it from a sibling, or merges the two.
+constexpr std::size_t kMinNodeEntryCount = 14;
+constexpr std::size_t kMaxMergedEntryCount = 29;
+
+InnerTreeNode& as_inner_node(TreeNode& node) { return static_cast<InnerTreeNode&>(node); }
+
+// Calls `visit` with each pair of corresponding arrays of two nodes of one level.
+template <typename Visitor>
+void visit_arrays(TreeNode& first, TreeNode& second, Visitor visit) {
+  visit(first.keys.data(), second.keys.data());
+  if (first.is_leaf) {
+    visit(first.rows.data(), second.rows.data());
+  } else {
+    visit(first.children.data(), second.children.data());
+    visit(as_inner_node(first).separators.data(), as_inner_node(second).separators.data());
   }
-  high = __builtin_bswap64(load_unaligned<std::uint64_t>(bytes));
-  low = __builtin_bswap64(load_unaligned<std::uint64_t>(bytes + sizeof(high)));
 }
 
-Row** OrderedIndex::find_slot(ByteView key) const {
-  const auto entry = entries_.find(SearchKey(key));
-  return entry == entries_.end() ? nullptr : &entry->row;
+// The caller sets the new entry.
+void insert_entry(TreeNode& node, std::size_t index) {
+  TESSDB_CHECK(node.count < TreeNode::kCapacity);
+  visit_arrays(node, node, [&](auto* elements, auto* /*same*/) {
+    std::copy_backward(elements + index, elements + node.count, elements + node.count + 1);
+  });
+  ++node.count;
+}
+
+void remove_entry(TreeNode& node, std::size_t index) {
+  visit_arrays(node, node, [&](auto* elements, auto* /*same*/) {
+    std::copy(elements + index + 1, elements + node.count, elements + index);
+  });
+  node.keys[--node.count] = {};
+}
+
+// Keeps the order of all entries, and gives the first `left_count` to `left`.
+void redistribute_entries(TreeNode& left, TreeNode& right, std::size_t left_count) {
+  const std::size_t right_count = left.count + right.count - left_count;
+  TESSDB_CHECK(left_count <= TreeNode::kCapacity && right_count <= TreeNode::kCapacity);
+  visit_arrays(left, right, [&](auto* first, auto* second) {
+    if (left_count < left.count) {
+      std::copy_backward(second, second + right.count, second + right_count);
+      std::copy(first + left_count, first + left.count, second);
+    } else if (const std::size_t moved_count = left_count - left.count; moved_count > 0) {
+      std::copy_n(second, moved_count, first + left.count);
+      std::copy_n(second + moved_count, right_count, second);
+    }
+  });
+  left.count = left_count;
+  right.count = right_count;
+  for (TreeNode* node : {&left, &right}) {
+    std::fill(node->keys.begin() + node->count, node->keys.end(), AbbreviatedKey());
+  }
+}
+
+void link_nodes(TreeNode& left, TreeNode* right) {
+  left.next = right;
+  if (right != nullptr) {
+    right->previous = &left;
+  }
+}
+
+bool is_row_below(const TreeNode& leaf, std::size_t index, const SearchKey& key) {
+  const __uint128_t abbreviation = leaf.keys[index].get_number();
+  return abbreviation != key.abbreviation ? abbreviation < key.abbreviation
+                                          : leaf.rows[index]->get_key() < key.key;
+}
+
+}  // namespace
+
+OrderedIndex::~OrderedIndex() {
+  if (root_ != nullptr) {
+    destroy_subtree(root_);
+  }
+}
+
+inline TreeNode& OrderedIndex::find_leaf(const SearchKey& key) const {
+  if (last_leaf_ != nullptr && last_leaf_->keys[0].get_number() < key.abbreviation &&
+      key.abbreviation < last_leaf_->keys[last_leaf_->count - 1].get_number()) {
+    return *last_leaf_;
+  }
+  TreeNode* node = root_;
+  while (!node->is_leaf) {
+    node = node->children[as_inner_node(*node).find_child_index(key)];
+    prefetch_memory(node, sizeof(TreeNode));
+  }
+  return *(last_leaf_ = node);
+}
+
+[[gnu::flatten]] Row* OrderedIndex::find_row(ByteView key) const {
+  if (root_ == nullptr) {
+    return nullptr;
+  }
+  const SearchKey search_key(key);
+  const TreeNode& leaf = find_leaf(search_key);
+  const std::size_t index = leaf.find_lower_bound(search_key);
+  return leaf.has_key_at(index, search_key) ? leaf.rows[index] : nullptr;
 }
 
 Row* OrderedIndex::put_row(Row* row) {
-  const auto [entry, is_inserted] = entries_.insert(Entry{AbbreviatedKey(row->get_key()), row});
-  return is_inserted ? nullptr : std::exchange(entry->row, row);
+  if (root_ == nullptr) {
+    root_ = create_node(true);
+  }
+  const SearchKey key(row->get_key());
+  TreeNode* leaf = &find_leaf(key);
+  std::size_t index = leaf->find_lower_bound(key);
+  if (leaf->has_key_at(index, key)) {
+    return std::exchange(leaf->rows[index], row);
+  }
+  if (leaf->count == TreeNode::kCapacity) {
+    leaf = &split_path(key);
+    index = leaf->find_lower_bound(key);
+  }
+  insert_entry(*leaf, index);
+  leaf->keys[index] = AbbreviatedKey(key.key);
+  leaf->rows[index] = row;
+  return nullptr;
 }
 
 Row* OrderedIndex::remove_row(ByteView key) {
-  const auto entry = entries_.find(SearchKey(key));
-  if (entry == entries_.end()) {
+  if (root_ == nullptr) {
     return nullptr;
   }
-  Row* row = entry->row;
-  entries_.erase(entry);
+  const SearchKey search_key(key);
+  TreeNode& leaf = find_leaf(search_key);
+  const std::size_t index = leaf.find_lower_bound(search_key);
+  if (!leaf.has_key_at(index, search_key)) {
+    return nullptr;
+  }
+  Row* row = leaf.rows[index];
+  remove_entry(leaf, index);
+  if (leaf.count < kMinNodeEntryCount && !root_->is_leaf) {
+    last_leaf_ = nullptr;
+    rebalance_path(as_inner_node(*root_), search_key);
+    if (root_->count == 1) {
+      allocator_.deallocate(std::exchange(root_, root_->children[0]));
+    }
+  }
   return row;
+}
+
+TreeNode& OrderedIndex::split_path(const SearchKey& key) {
+  if (root_->count == TreeNode::kCapacity) {
+    TreeNode* child = std::exchange(root_, create_node(false));
+    root_->count = 1;
+    root_->keys[0] = AbbreviatedKey(ByteView());
+    root_->children[0] = child;
+  }
+  TreeNode* node = root_;
+  while (!node->is_leaf) {
+    InnerTreeNode& parent = as_inner_node(*node);
+    if (const std::size_t index = parent.find_child_index(key);
+        parent.children[index]->count == TreeNode::kCapacity) {
+      split_child(parent, index, key);
+    }
+    node = parent.children[parent.find_child_index(key)];
+  }
+  return *node;
+}
+
+void OrderedIndex::split_child(InnerTreeNode& parent, std::size_t index, const SearchKey& key) {
+  TreeNode& left = *parent.children[index];
+  TreeNode* right = create_node(left.is_leaf);
+  // Ascending keys would leave every node half empty. An inner node needs two children.
+  const bool is_appending =
+      left.next == nullptr && left.keys.back().get_number() < key.abbreviation;
+  link_nodes(*right, left.next);
+  link_nodes(left, right);
+  insert_entry(parent, index + 1);
+  parent.children[index + 1] = right;
+  parent.separators[index + 1] = nullptr;
+  move_entries(parent, index + 1, is_appending ? left.count - 2 : left.count / 2);
+}
+
+void OrderedIndex::rebalance_path(InnerTreeNode& parent, const SearchKey& key) {
+  const std::size_t child_index = parent.find_child_index(key);
+  TreeNode& child = *parent.children[child_index];
+  if (!child.is_leaf) {
+    rebalance_path(as_inner_node(child), key);
+  }
+  if (child.count < kMinNodeEntryCount) {
+    TESSDB_CHECK(parent.count >= 2);
+    const std::size_t index = std::max<std::size_t>(child_index, 1);
+    const std::size_t count = parent.children[index - 1]->count + parent.children[index]->count;
+    move_entries(parent, index, count <= kMaxMergedEntryCount ? count : count / 2);
+  }
+}
+
+void OrderedIndex::move_entries(InnerTreeNode& parent, std::size_t index, std::size_t left_count) {
+  TreeNode& left = *parent.children[index - 1];
+  TreeNode& right = *parent.children[index];
+  AbbreviatedKey& bound = parent.keys[index];
+  Row*& separator = parent.separators[index];
+  if (right.is_leaf) {
+    destroy_separator(separator);
+  } else {
+    right.keys[0] = bound;
+    as_inner_node(right).separators[0] = separator;
+  }
+  redistribute_entries(left, right, left_count);
+  if (right.count == 0) {
+    link_nodes(left, right.next);
+    allocator_.deallocate(&right);
+    remove_entry(parent, index);
+  } else if (right.is_leaf) {
+    bound = right.keys[0];
+    separator = bound.get_number() == left.keys[left.count - 1].get_number()
+                    ? create_separator(right.rows[0]->get_key())
+                    : nullptr;
+  } else {
+    bound = std::exchange(right.keys[0], AbbreviatedKey(ByteView()));
+    separator = std::exchange(as_inner_node(right).separators[0], nullptr);
+  }
+}
+
+TreeNode* OrderedIndex::create_node(bool is_leaf) {
+  if (is_leaf) {
+    return new (allocator_.allocate(sizeof(TreeNode))) TreeNode();
+  }
+  auto* node = new (allocator_.allocate(sizeof(InnerTreeNode))) InnerTreeNode();
+  node->is_leaf = false;
+  node->children = {};
+  return node;
+}
+
+void OrderedIndex::destroy_subtree(TreeNode* node) {
+  for (std::size_t index = 0; !node->is_leaf && index < node->count; ++index) {
+    destroy_separator(as_inner_node(*node).separators[index]);
+    destroy_subtree(node->children[index]);
+  }
+  allocator_.deallocate(node);
+}
+
+Row* OrderedIndex::create_separator(ByteView key) {
+  Row* separator = new (allocator_.allocate(sizeof(Row) + key.size()))
+      Row{0, static_cast<std::uint32_t>(key.size()), 0};
+  store_bytes(reinterpret_cast<char*>(separator + 1), key);
+  return separator;
+}
+
+void OrderedIndex::destroy_separator(Row* separator) {
+  if (separator != nullptr) {
+    allocator_.deallocate(separator);
+  }
+}
+
+bool OrderedIndex::advance_probe(Probe& probe) {
+  const TreeNode& node = *probe.node;
+  if (node.is_leaf) {
+    return false;
+  }
+  const __uint128_t prefix = probe.prefix.get_number();
+  const std::size_t index = node.count_lower_keys(prefix);
+  const bool is_bound = index < node.count && node.keys[index].get_number() == prefix;
+  probe.node = node.children[is_bound ? index : index - 1];
+  return true;
+}
+
+std::span<Row* const> OrderedIndex::list_candidates(const Probe& probe, std::size_t max_count) {
+  const TreeNode& leaf = *probe.node;
+  const __uint128_t lowest = probe.prefix.get_number();
+  const __uint128_t highest = probe.prefix_size < AbbreviatedKey::kSize
+                                  ? lowest | ~__uint128_t{0} >> 8 * probe.prefix_size
+                                  : lowest;
+  const std::size_t first = leaf.count_lower_keys(lowest);
+  const std::size_t max_end = std::min<std::size_t>(first + max_count, leaf.count);
+  std::size_t end = first;
+  while (end < max_end && leaf.keys[end].get_number() <= highest) {
+    ++end;
+  }
+  return {leaf.rows.data() + first, end - first};
 }
 
 void OrderedIndex::visit_rows(TableCursor& cursor, RowVisitor visit) const {
@@ -46,20 +290,51 @@ void OrderedIndex::visit_rows(TableCursor& cursor, RowVisitor visit) const {
 }
 
 bool OrderedIndex::visit_range(const KeyRange& range, RowVisitor visit) const {
-  const auto visit_entries = [&](auto entry, auto end) {
-    for (; entry != end && range.contains(entry->get_key()); ++entry) {
-      if (!visit(*entry->row)) {
+  if (root_ == nullptr) {
+    return true;
+  }
+  const SearchKey lower(range.lower);
+  const SearchKey upper(range.upper);
+  return range.is_descending ? visit_descending(lower, upper, visit)
+                             : visit_ascending(lower, upper, visit);
+}
+
+bool OrderedIndex::visit_ascending(const SearchKey& lower, const SearchKey& upper,
+                                   RowVisitor visit) const {
+  const TreeNode* leaf = &find_leaf(lower);
+  for (std::size_t index = leaf->find_lower_bound(lower); leaf != nullptr; index = 0) {
+    for (; index < leaf->count; ++index) {
+      if (!upper.key.empty() && !is_row_below(*leaf, index, upper)) {
+        return true;
+      }
+      if (!visit(*leaf->rows[index])) {
         return false;
       }
     }
-    return true;
-  };
-  if (!range.is_descending) {
-    return visit_entries(entries_.lower_bound(SearchKey(range.lower)), entries_.end());
+    leaf = leaf->next;
   }
-  const auto end =
-      range.upper.empty() ? entries_.end() : entries_.lower_bound(SearchKey(range.upper));
-  return visit_entries(std::make_reverse_iterator(end), entries_.rend());
+  return true;
+}
+
+bool OrderedIndex::visit_descending(const SearchKey& lower, const SearchKey& upper,
+                                    RowVisitor visit) const {
+  const TreeNode* leaf = upper.key.empty() ? root_ : &find_leaf(upper);
+  while (!leaf->is_leaf) {
+    leaf = leaf->children[leaf->count - 1];
+  }
+  for (std::size_t end = upper.key.empty() ? SIZE_MAX : leaf->find_lower_bound(upper);
+       leaf != nullptr; end = SIZE_MAX) {
+    for (std::size_t index = std::min<std::size_t>(end, leaf->count); index-- > 0;) {
+      if (is_row_below(*leaf, index, lower)) {
+        return true;
+      }
+      if (!visit(*leaf->rows[index])) {
+        return false;
+      }
+    }
+    leaf = leaf->previous;
+  }
+  return true;
 }
 
 }  // namespace tessdb

@@ -1,9 +1,10 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <span>
 
+#include "common/prefetch.h"
 #include "engine/storage/row_allocator.h"
-#include "engine/storage/row_index.h"
+#include "engine/storage/tree_node.h"
 
 namespace tessdb {
 
@@ -20,13 +21,23 @@ struct KeyRange {
   bool is_descending = false;
 };
 
-// A B-tree over all keys of a table, for prefix reads. A row's position is its key.
+// A B+ tree over all keys of a table, for prefix reads. A row's position is its key. Unlike the
+// trees of libraries, it lets a batch of lookups descend together, so that their cache misses
+// overlap. Even its const methods are not thread-safe.
 class OrderedIndex final : public RowIndex {
  public:
-  explicit OrderedIndex(RowAllocator& allocator)
-      : entries_(KeyOrder(), ContainerAllocator<Entry>(allocator)) {}
+  // A lookup in progress. It is valid until the next insertion or removal.
+  struct Probe {
+    const TreeNode* node;
+    AbbreviatedKey prefix;
+    std::size_t prefix_size;
+  };
 
-  [[nodiscard]] Row** find_slot(ByteView key) const override;
+  explicit OrderedIndex(RowAllocator& allocator) : allocator_(allocator) {}
+  OrderedIndex(const OrderedIndex&) = delete;
+  ~OrderedIndex() override;
+
+  [[nodiscard]] Row* find_row(ByteView key) const override;
   Row* put_row(Row* row) override;
   Row* remove_row(ByteView key) override;
   void visit_rows(TableCursor& cursor, RowVisitor visit) const override;
@@ -35,55 +46,39 @@ class OrderedIndex final : public RowIndex {
   // Returns false if `visit` ended the iteration.
   bool visit_range(const KeyRange& range, RowVisitor visit) const;
 
+  // Precondition: the index is not empty.
+  [[nodiscard]] Probe make_probe(ByteView prefix) const {
+    return {root_, AbbreviatedKey(prefix), prefix.size()};
+  }
+  // Moves `probe` down one level without reading the child. Returns false if it is at a leaf.
+  static bool advance_probe(Probe& probe);
+  static void prefetch_node(const Probe& probe) { prefetch_memory(probe.node, sizeof(TreeNode)); }
+  // Returns up to `max_count` rows of the leaf of `probe` that may have its prefix.
+  static std::span<Row* const> list_candidates(const Probe& probe, std::size_t max_count);
+
  private:
-  // The first 16 bytes of a key, as big-endian words. They decide most comparisons without a row.
-  struct AbbreviatedKey {
-    explicit AbbreviatedKey(ByteView key);
+  // These require a root. An empty `upper` is no bound.
+  bool visit_ascending(const SearchKey& lower, const SearchKey& upper, RowVisitor visit) const;
+  bool visit_descending(const SearchKey& lower, const SearchKey& upper, RowVisitor visit) const;
+  [[nodiscard]] TreeNode& find_leaf(const SearchKey& key) const;
+  // Splits each full node on the path of `key`, and returns the leaf.
+  TreeNode& split_path(const SearchKey& key);
+  void split_child(InnerTreeNode& parent, std::size_t index, const SearchKey& key);
+  // Refills or merges the sparse nodes on the path of `key`, from the leaf up.
+  void rebalance_path(InnerTreeNode& parent, const SearchKey& key);
+  // Moves entries between the children at `index` - 1 and `index`, until the first has
+  // `left_count`. The second is removed if it becomes empty.
+  void move_entries(InnerTreeNode& parent, std::size_t index, std::size_t left_count);
 
-    std::uint64_t high;
-    std::uint64_t low;
-  };
+  TreeNode* create_node(bool is_leaf);
+  void destroy_subtree(TreeNode* node);
+  Row* create_separator(ByteView key);
+  void destroy_separator(Row* separator);
 
-  struct Entry {
-    [[nodiscard]] ByteView get_key() const { return row->get_key(); }
-
-    AbbreviatedKey abbreviation;
-    mutable Row* row;
-  };
-
-  struct SearchKey {
-    explicit SearchKey(ByteView key) : abbreviation(key), key(key) {}
-    [[nodiscard]] ByteView get_key() const { return key; }
-
-    AbbreviatedKey abbreviation;
-    ByteView key;
-  };
-
-  struct KeyOrder {
-    using is_transparent = void;
-    // A node has ten entries, for which a linear search mispredicts fewer branches.
-    using absl_btree_prefer_linear_node_search = std::true_type;
-
-    template <typename Left, typename Right>
-    absl::weak_ordering operator()(const Left& left, const Right& right) const {
-      const AbbreviatedKey& first = left.abbreviation;
-      const AbbreviatedKey& second = right.abbreviation;
-      bool is_less = first.high < second.high;
-      if (first.high == second.high) [[unlikely]] {
-        is_less = first.low < second.low;
-        if (first.low == second.low) {
-          const int order = left.get_key().compare(right.get_key());
-          if (order == 0) {
-            return absl::weak_ordering::equivalent;
-          }
-          is_less = order < 0;
-        }
-      }
-      return is_less ? absl::weak_ordering::less : absl::weak_ordering::greater;
-    }
-  };
-
-  absl::btree_set<Entry, KeyOrder, ContainerAllocator<Entry>> entries_;
+  RowAllocator& allocator_;
+  TreeNode* root_ = nullptr;
+  // A transaction usually returns to the same leaf, to read or write a row or its neighbors.
+  mutable TreeNode* last_leaf_ = nullptr;
 };
 
 }  // namespace tessdb

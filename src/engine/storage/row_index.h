@@ -40,10 +40,8 @@ class RowIndex {
  public:
   virtual ~RowIndex() = default;
 
-  // Returns the address of the pointer to the row, through which a row with the same key may
-  // replace it, or null. It is valid until the next insertion or removal.
-  [[nodiscard]] virtual Row** find_slot(ByteView key) const = 0;
-  // Returns the row that `row` replaces, or null.
+  [[nodiscard]] virtual Row* find_row(ByteView key) const = 0;
+  // Returns the row that `row` replaces, or null. A replacement allocates nothing.
   virtual Row* put_row(Row* row) = 0;
   // Returns the removed row, or null.
   virtual Row* remove_row(ByteView key) = 0;

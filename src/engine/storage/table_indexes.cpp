@@ -53,7 +53,7 @@ bool TableIndexes::begin_write(const RowWrite& write) {
   if (!is_any_affected) {
     return false;
   }
-  const Row* row = find_row(write.key);
+  const Row* row = rows_.find_row(write.key);
   for (IndexState& index : indexes_) {
     encode_entry(index, row, index.old_entry);
   }
@@ -61,7 +61,7 @@ bool TableIndexes::begin_write(const RowWrite& write) {
 }
 
 void TableIndexes::finish_write(ByteView key, RowVersion version) {
-  const Row* row = find_row(key);
+  const Row* row = rows_.find_row(key);
   for (IndexState& index : indexes_) {
     encode_entry(index, row, entry_);
     if (entry_.get_view() == index.old_entry.get_view()) {
@@ -109,11 +109,6 @@ void TableIndexes::encode_entry(const IndexState& index, const Row* row, Buffer&
     encode_index_entry(*table_, index.definition, {&table_->layout, row->get_body().data()},
                        row->get_key(), entry);
   }
-}
-
-const Row* TableIndexes::find_row(ByteView key) const {
-  Row* const* slot = rows_.find_slot(key);
-  return slot != nullptr ? *slot : nullptr;
 }
 
 void TableIndexes::build_entries(IndexState& index, std::size_t row_limit) {

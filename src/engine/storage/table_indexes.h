@@ -52,7 +52,6 @@ class TableIndexes {
   };
 
   void encode_entry(const IndexState& index, const Row* row, Buffer& entry) const;
-  [[nodiscard]] const Row* find_row(ByteView key) const;
   void build_entries(IndexState& index, std::size_t row_limit);
 
   const RowIndex& rows_;

@@ -2,7 +2,6 @@
 
 #include "common/errors.h"
 #include "common/topology.h"
-#include "engine/storage/hash_index.h"
 
 namespace tessdb {
 namespace {
@@ -17,17 +16,16 @@ std::size_t get_stored_column_count(const Row& row) {
   return RowLayout::get_stored_column_count(row.get_body().data());
 }
 
-std::unique_ptr<RowIndex> create_hash_index(StoreAllocators& allocators, std::uint64_t hash_seed) {
-  // Seed 0 would give hash_partition_key, whose low bits are not uniform within a partition.
-  return std::make_unique<HashIndex>(allocators.movable, hash_seed | 1);
+template <typename IndexType, typename... Arguments>
+std::optional<IndexType> create_index_if(bool is_needed, Arguments&&... arguments) {
+  if (!is_needed) {
+    return std::nullopt;
+  }
+  return std::optional<IndexType>(std::in_place, std::forward<Arguments>(arguments)...);
 }
 
-std::unique_ptr<RowIndex> create_row_index(const Table& table, StoreAllocators& allocators,
-                                           std::uint64_t hash_seed) {
-  if (table.is_ordered()) {
-    return std::make_unique<OrderedIndex>(allocators.pinned);
-  }
-  return create_hash_index(allocators, hash_seed);
+RowIndex& choose_index(auto& preferred, auto& other) {
+  return preferred ? static_cast<RowIndex&>(*preferred) : *other;
 }
 
 }  // namespace
@@ -36,11 +34,13 @@ TableStore::TableStore(std::shared_ptr<const Table> table, StoreAllocators& allo
                        std::uint64_t hash_seed, std::uint64_t& index_bytes)
     : BlockOwner(allocators.movable),
       id_(table->id),
-      index_(create_row_index(*table, allocators, hash_seed)),
-      indexes_(*index_, index_bytes) {
-  if (table->schema.is_reference) {
-    lookup_index_ = create_hash_index(allocators, hash_seed);
-  }
+      // Seed 0 would give hash_partition_key, whose low bits are not uniform within a partition.
+      hash_index_(create_index_if<HashIndex>(!table->is_ordered() || table->schema.is_reference,
+                                             allocators.movable, hash_seed | 1)),
+      ordered_index_(create_index_if<OrderedIndex>(table->is_ordered(), allocators.pinned)),
+      index_(choose_index(ordered_index_, hash_index_)),
+      lookup_index_(choose_index(hash_index_, ordered_index_)),
+      indexes_(index_, index_bytes) {
   set_table(std::move(table));
 }
 
@@ -51,8 +51,8 @@ void TableStore::set_table(std::shared_ptr<const Table> table) {
 }
 
 bool TableStore::visit_range(const KeyRange& range, RowVisitor visit) const {
-  if (table_->is_ordered()) {
-    return static_cast<const OrderedIndex&>(*index_).visit_range(range, visit);
+  if (ordered_index_) {
+    return ordered_index_->visit_range(range, visit);
   }
   const Row* row = find_row(range.lower);
   return row == nullptr || visit(*row);
@@ -132,42 +132,45 @@ bool TableStore::free_rows(std::size_t row_limit) {
   indexes_.drop_all();
   const bool has_entries = indexes_.free_entries(row_limit);
   std::vector<const Row*> rows;
-  index_->visit_rows(free_cursor_, [&](const Row& row) {
+  index_.visit_rows(free_cursor_, [&](const Row& row) {
     rows.push_back(&row);
     return rows.size() < row_limit;
   });
   for (const Row* row : rows) {
-    destroy_row(index_->remove_row(row->get_key()));
+    destroy_row(remove_row(row->get_key()));
   }
   return has_entries || row_count_ > 0;
 }
 
 void TableStore::replace_block(const void* old_address, void* new_address) {
   auto* row = static_cast<Row*>(new_address);
-  Row** slot = index_->find_slot(row->get_key());
-  TESSDB_CHECK(slot != nullptr && *slot == old_address);
-  *slot = row;
-  if (lookup_index_) {
-    *lookup_index_->find_slot(row->get_key()) = row;
+  TESSDB_CHECK(put_row(row) == old_address);
+}
+
+Row* TableStore::put_row(Row* row) {
+  if (&lookup_index_ != &index_) {
+    lookup_index_.put_row(row);
   }
+  return index_.put_row(row);
+}
+
+Row* TableStore::remove_row(ByteView key) {
+  if (&lookup_index_ != &index_) {
+    lookup_index_.remove_row(key);
+  }
+  return index_.remove_row(key);
 }
 
 Row* TableStore::create_row(ByteView key, std::size_t body_size) {
   Row* row = new (allocator_.allocate(sizeof(Row) + key.size() + body_size, this))
       Row{0, static_cast<std::uint32_t>(key.size()), static_cast<std::uint32_t>(body_size)};
   std::copy_n(key.data(), key.size(), reinterpret_cast<char*>(row + 1));
-  if (lookup_index_) {
-    lookup_index_->put_row(row);
-  }
   ++row_count_;
   logical_bytes_ += get_logical_row_size(key.size(), body_size);
   return row;
 }
 
 void TableStore::destroy_row(Row* row) {
-  if (lookup_index_ && find_row(row->get_key()) == row) {
-    lookup_index_->remove_row(row->get_key());
-  }
   --row_count_;
   logical_bytes_ -= get_logical_row_size(row->key_size, row->body_size);
   allocator_.deallocate(row);
@@ -190,12 +193,12 @@ std::optional<RowVersion> TableStore::change_row(const RowWrite& write, RowVersi
   }
   Row* old_row = nullptr;
   if (write.kind == WriteKind::kErase) {
-    old_row = index_->remove_row(write.key);
+    old_row = remove_row(write.key);
   } else if (table_->layout.is_valid_body(write.payload)) {
     Row* row = create_row(write.key, write.payload.size());
     row->version = version;
     std::memcpy(row->get_mutable_body(), write.payload.data(), write.payload.size());
-    old_row = index_->put_row(row);
+    old_row = put_row(row);
   } else {
     return std::nullopt;
   }
@@ -217,12 +220,12 @@ std::optional<RowVersion> TableStore::update_row(const RowWrite& write, RowVersi
   if (!decode_column_writes(write.payload)) {
     return std::nullopt;
   }
-  Row** slot = index_->find_slot(write.key);
-  if (slot == nullptr) {
+  Row* stored = lookup_index_.find_row(write.key);
+  if (stored == nullptr) {
     return change_row({WriteKind::kErase, id_, write.key}, version, undo);
   }
   const RowLayout& layout = table_->layout;
-  Row& row = **slot;
+  Row& row = *stored;
   const RowVersion previous_version = row.version;
   if (undo != nullptr) {
     append_inverse_update(row, *undo);
@@ -238,9 +241,10 @@ std::optional<RowVersion> TableStore::update_row(const RowWrite& write, RowVersi
       layout.overwrite_column(row.get_mutable_body(), column.column_index, column.value);
     }
   } else {
-    destroy_row(std::exchange(*slot, build_updated_row(row)));
+    stored = build_updated_row(row);
+    destroy_row(put_row(stored));
   }
-  (*slot)->version = version;
+  stored->version = version;
   return previous_version;
 }
 

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "engine/storage/hash_index.h"
 #include "engine/storage/ordered_index.h"
 #include "engine/storage/table_indexes.h"
 #include "engine/storage/write_set.h"
@@ -29,7 +30,13 @@ class TableStore final : private BlockOwner {
 
   [[nodiscard]] TableId get_id() const { return id_; }
   [[nodiscard]] const Table& get_table() const { return *table_; }
-  [[nodiscard]] const RowIndex& get_index() const { return *index_; }
+  [[nodiscard]] const RowIndex& get_index() const { return index_; }
+  // A table has one of these two. A reference table is ordered but mostly read by key, so it has
+  // both.
+  [[nodiscard]] const std::optional<HashIndex>& get_hash_index() const { return hash_index_; }
+  [[nodiscard]] const std::optional<OrderedIndex>& get_ordered_index() const {
+    return ordered_index_;
+  }
   [[nodiscard]] const TableIndexes& get_indexes() const { return indexes_; }
   TableIndexes& get_indexes() { return indexes_; }
   [[nodiscard]] std::uint64_t get_row_count() const { return row_count_; }
@@ -40,10 +47,7 @@ class TableStore final : private BlockOwner {
   // Ends the dropped state. Precondition: no row stores a column that `table` lacks.
   void set_table(std::shared_ptr<const Table> table);
 
-  [[nodiscard]] const Row* find_row(ByteView key) const {
-    Row* const* slot = (lookup_index_ ? lookup_index_ : index_)->find_slot(key);
-    return slot != nullptr ? *slot : nullptr;
-  }
+  [[nodiscard]] const Row* find_row(ByteView key) const { return lookup_index_.find_row(key); }
   // Returns false if `visit` ended the iteration. Unless the table is ordered, range.lower is a
   // whole key.
   bool visit_range(const KeyRange& range, RowVisitor visit) const;
@@ -84,6 +88,9 @@ class TableStore final : private BlockOwner {
  private:
   void replace_block(const void* old_address, void* new_address) override;
   RowVersion& get_stripe(ByteView key);
+  // As in RowIndex, for both indexes.
+  Row* put_row(Row* row);
+  Row* remove_row(ByteView key);
   Row* create_row(ByteView key, std::size_t body_size);
   void destroy_row(Row* row);
   // These return the row's previous version, or std::nullopt if `write` is malformed. They append
@@ -98,9 +105,10 @@ class TableStore final : private BlockOwner {
 
   TableId id_;
   bool is_dropped_ = false;
-  std::unique_ptr<RowIndex> index_;
-  // A reference table is ordered but mostly read by key, so it also has a hash index.
-  std::unique_ptr<RowIndex> lookup_index_;
+  std::optional<HashIndex> hash_index_;
+  std::optional<OrderedIndex> ordered_index_;
+  RowIndex& index_;         // The ordered one, if any.
+  RowIndex& lookup_index_;  // The hashed one, if any.
   std::shared_ptr<const Table> table_;
   TableIndexes indexes_;
   RowVersion last_write_version_ = 0;
