@@ -10,24 +10,10 @@ std::uint16_t get_slot_size(ValueType type) {
   return type == ValueType::kBool ? 1 : sizeof(std::int64_t);
 }
 
-void store_number(char* slot, ValueType type, ValueView value) {
-  if (type == ValueType::kBool) {
-    *slot = static_cast<char>(value.get_bits());
-  } else {
-    store_unaligned(slot, value.get_bits());
-  }
-}
-
-void store_string(char* destination, ValueView value) {
-  if (value.get_string_size() > 0) {
-    std::memcpy(destination, value.get_string().data(), value.get_string_size());
-  }
-}
-
 }  // namespace
 
 void RowLayout::add_column(ValueType type, Value default_value) {
-  Slot slot{type, sizeof(std::uint16_t), 0, 0, 0};
+  Slot slot{type, static_cast<char>(1U << slots_.size() % 8), sizeof(std::uint16_t), 0, 0, 0};
   if (!slots_.empty()) {
     const Slot& last = slots_.back();
     slot.offset = last.end_offset;
@@ -40,13 +26,19 @@ void RowLayout::add_column(ValueType type, Value default_value) {
   }
   slot.end_offset = slot.offset + get_slot_size(type);
   if (is_string_type(type)) {
-    last_string_column_ = slots_.size();
+    last_string_column_ = column_count_;
+    string_slots_.push_back(slot);
   }
+  ++column_count_;
   slots_.push_back(slot);
   defaults_.push_back(std::move(default_value));
 }
 
-[[gnu::flatten]] void RowLayout::read_columns(const char* body, std::span<ValueView> values) const {
+ValueView RowLayout::read_absent_column(std::size_t column_index) const {
+  return get_default(column_index);
+}
+
+void RowLayout::read_columns(const char* body, std::span<ValueView> values) const {
   for (std::size_t index = 0; index < values.size(); ++index) {
     values[index] = read_column(body, index);
   }
@@ -72,30 +64,19 @@ void RowLayout::write_body(std::span<const ValueView> values, char* body) const 
   std::memset(body, 0, string_end);
   store_unaligned(body, static_cast<std::uint16_t>(values.size()));
   for (std::size_t index = 0; index < values.size(); ++index) {
-    const Slot& slot = slots_[index];
-    if (values[index].is_null()) {
-      body[slot.null_flags_offset] |= get_null_flag(index);
+    const Slot slot = slots_[index];
+    const ValueView value = values[index];
+    if (value.is_null()) {
+      body[slot.null_flags_offset] |= slot.null_flag;
     }
-    if (is_string_type(slot.type)) {
-      store_string(body + string_end, values[index]);
-      string_end += values[index].get_string_size();
-      store_unaligned(body + slot.offset, string_end);
-    } else {
-      store_number(body + slot.offset, slot.type, values[index]);
+    if (!is_string_type(slot.type)) {
+      store_number(body, slot, value);
+      continue;
     }
-  }
-}
-
-void RowLayout::overwrite_column(char* body, std::size_t column_index, ValueView value) const {
-  const Slot& slot = slots_[column_index];
-  char& null_flags = body[slot.null_flags_offset];
-  const char null_flag = get_null_flag(column_index);
-  null_flags =
-      static_cast<char>(value.is_null() ? null_flags | null_flag : null_flags & ~null_flag);
-  if (is_string_type(slot.type)) {
-    store_string(body + get_string_begin(body, slot), value);
-  } else {
-    store_number(body + slot.offset, slot.type, value);
+    if (value.get_string_size() > 0) {
+      string_end = store_bytes(body + string_end, value.get_string()) - body;
+    }
+    store_unaligned(body + slot.offset, string_end);
   }
 }
 
@@ -106,17 +87,16 @@ bool RowLayout::is_valid_body(ByteView body, std::size_t omitted_size) const {
       slots_[column_count - 1].end_offset > body.size()) {
     return false;
   }
-  std::size_t begin = slots_[column_count - 1].end_offset;
-  for (std::size_t index = 0; index < column_count; ++index) {
-    const Slot& slot = slots_[index];
-    if (is_string_type(slot.type)) {
-      const std::size_t end = load_unaligned<StringOffset>(body.data() + slot.offset);
-      const bool is_null = (body[slot.null_flags_offset] & get_null_flag(index)) != 0;
-      if (end < begin || (is_null && end != begin)) {
-        return false;
-      }
-      begin = end;
+  const std::size_t slots_end = slots_[column_count - 1].end_offset;
+  std::size_t begin = slots_end;
+  for (auto slot = string_slots_.begin(); slot != string_slots_.end() && slot->offset < slots_end;
+       ++slot) {
+    const std::size_t end = load_unaligned<StringOffset>(body.data() + slot->offset);
+    const bool is_null = (body[slot->null_flags_offset] & slot->null_flag) != 0;
+    if (end < begin || (is_null && end != begin)) {
+      return false;
     }
+    begin = end;
   }
   return begin == body.size() + omitted_size;
 }

@@ -21,7 +21,7 @@ class RowLayout {
 
   void add_column(ValueType type, Value default_value);
 
-  [[nodiscard]] std::size_t get_column_count() const { return slots_.size(); }
+  [[nodiscard]] std::size_t get_column_count() const { return column_count_; }
   [[nodiscard]] ValueType get_type(std::size_t column_index) const {
     return slots_[column_index].type;
   }
@@ -57,19 +57,27 @@ class RowLayout {
  private:
   struct Slot {
     ValueType type;
+    char null_flag;  // In the byte at `null_flags_offset`.
     std::uint16_t offset;
     std::uint16_t end_offset;
     std::uint16_t null_flags_offset;
     std::uint16_t previous_string_offset;  // Of the nearest earlier string slot, or 0.
   };
 
-  static char get_null_flag(std::size_t column_index) {
-    return static_cast<char>(1U << column_index % 8);
+  static void store_number(char* body, const Slot& slot, ValueView value) {
+    if (slot.type == ValueType::kBool) {
+      body[slot.offset] = static_cast<char>(value.get_bits());
+    } else {
+      store_unaligned(body + slot.offset, value.get_bits());
+    }
   }
+  [[nodiscard, gnu::noinline]] ValueView read_absent_column(std::size_t column_index) const;
   [[nodiscard]] std::size_t get_string_begin(const char* body, const Slot& slot) const;
 
   std::vector<Slot> slots_;
   std::vector<Value> defaults_;
+  std::vector<Slot> string_slots_;
+  std::uint16_t column_count_ = 0;
   std::optional<std::uint16_t> last_string_column_;
 };
 
@@ -79,23 +87,37 @@ inline std::size_t RowLayout::get_string_begin(const char* body, const Slot& slo
              : slots_[get_stored_column_count(body) - 1].end_offset;
 }
 
-inline ValueView RowLayout::read_column(const char* body, std::size_t column_index) const {
+[[gnu::always_inline]] inline ValueView RowLayout::read_column(const char* body,
+                                                               std::size_t column_index) const {
   if (column_index >= get_stored_column_count(body)) [[unlikely]] {
-    return defaults_[column_index];
+    return read_absent_column(column_index);
   }
   const Slot& slot = slots_[column_index];
-  if ((body[slot.null_flags_offset] & get_null_flag(column_index)) != 0) {
+  if ((body[slot.null_flags_offset] & slot.null_flag) != 0) {
     return {};
   }
   if (is_string_type(slot.type)) {
-    const std::size_t begin = get_string_begin(body, slot);
-    const std::size_t end = load_unaligned<StringOffset>(body + slot.offset);
+    const StringOffset begin = get_string_begin(body, slot);
+    const auto end = load_unaligned<StringOffset>(body + slot.offset);
     return {slot.type, ByteView(body + begin, end - begin)};
   }
   if (slot.type == ValueType::kBool) {
     return body[slot.offset] != 0;
   }
   return {slot.type, load_unaligned<std::int64_t>(body + slot.offset)};
+}
+
+inline void RowLayout::overwrite_column(char* body, std::size_t column_index,
+                                        ValueView value) const {
+  const Slot slot = slots_[column_index];
+  char& null_flags = body[slot.null_flags_offset];
+  null_flags = static_cast<char>(value.is_null() ? null_flags | slot.null_flag
+                                                 : null_flags & ~slot.null_flag);
+  if (!is_string_type(slot.type)) {
+    store_number(body, slot, value);
+  } else if (value.get_string_size() > 0) {
+    store_bytes(body + get_string_begin(body, slot), value.get_string());
+  }
 }
 
 }  // namespace tessdb

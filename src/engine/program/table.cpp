@@ -6,7 +6,6 @@
 #include "engine/program/catalog.h"
 #include "engine/program/column_type.h"
 #include "engine/program/conversion.h"
-#include "engine/program/key_encoding.h"
 #include "engine/program/program_errors.h"
 #include "tessdb/limits.h"
 
@@ -258,11 +257,6 @@ Result<std::uint16_t> Table::resolve_column(std::string_view name) const {
   }
   return make_error(ErrorCode::kUnknownColumn, "table '{}' has no column '{}'", schema.name,
                     name.substr(0, kMaxNameSize));
-}
-
-std::uint64_t Table::hash_key(ByteView key) const {
-  return hash_routing_key(
-      is_ordered() ? get_key_prefix(key, std::span(key_types).first(partition_key_length)) : key);
 }
 
 const Index* Table::find_index(TableId index_id) const {

@@ -9,6 +9,7 @@
 #include "common/ids.h"
 #include "common/topology.h"
 #include "engine/program/compiled_expression.h"
+#include "engine/program/key_encoding.h"
 #include "engine/program/row_format.h"
 #include "tessdb/limits.h"
 #include "tessdb/schema.h"
@@ -62,7 +63,10 @@ struct Table {
     return hash_partition_key(partition_key) ^ hash_seed;
   }
   // Likewise for the partition key with which the encoded `key` starts.
-  [[nodiscard]] std::uint64_t hash_key(ByteView key) const;
+  [[nodiscard]] std::uint64_t hash_key(ByteView key) const {
+    return hash_routing_key(
+        is_ordered() ? get_key_prefix(key, std::span(key_types).first(partition_key_length)) : key);
+  }
   // Returns true if several rows can have the same partition key.
   [[nodiscard]] bool is_ordered() const { return partition_key_length < key_types.size(); }
   // Returns null if the table has no such index.

@@ -47,7 +47,7 @@ void RowStore::set_catalog(Catalog catalog) {
       if (table->get_indexes().has_background_work()) {
         changed_tables_.push_back(table->get_id());
       }
-      table_cache_[table->get_id().value % table_cache_.size()] = table.get();
+      table_cache_[table->get_id().value % table_cache_.size()] = {table->get_id(), table.get()};
     }
   }
 }
@@ -96,16 +96,19 @@ bool RowStore::apply(ByteView write_set, RowVersion version, Buffer* undo) {
 
 void RowStore::revert(ByteView undo) {
   while (!undo.empty()) {
-    undo.remove_suffix(sizeof(std::uint32_t));
-    const auto entry_size = load_unaligned<std::uint32_t>(undo.data() + undo.size());
-    Decoder decoder(undo.substr(undo.size() - entry_size));
-    undo.remove_suffix(entry_size);
-    const auto inverse = decoder.read<RowWrite>();
-    const auto state = decoder.read<TableStore::UndoState>();
+    const auto take_suffix = [&](std::size_t size) {
+      TESSDB_CHECK(size <= undo.size());
+      undo.remove_suffix(size);
+      return ByteView(undo.data() + undo.size(), size);
+    };
+    using Trailer = TableStore::UndoTrailer;
+    const auto trailer = Decoder(take_suffix(Codec<Trailer>::get_fixed_size())).read<Trailer>();
+    const RowWrite inverse{trailer.kind, trailer.table, take_suffix(trailer.key_size),
+                           take_suffix(trailer.payload_size)};
     TableStore* table = find_mutable_table(inverse.table);
-    TESSDB_CHECK(decoder.is_complete() && table != nullptr);
+    TESSDB_CHECK(table != nullptr);
     logical_bytes_ -= table->get_logical_bytes();
-    table->revert_write(inverse, state);
+    table->revert_write(inverse, trailer);
     logical_bytes_ += table->get_logical_bytes();
   }
 }
@@ -145,7 +148,7 @@ std::uint64_t RowStore::free_garbage_rows(std::size_t row_limit) {
 }
 
 // Frees garbage at least as fast as rows are added, so that the two do not add up in memory.
-void RowStore::compensate_growth(std::uint64_t initial_bytes) {
+inline void RowStore::compensate_growth(std::uint64_t initial_bytes) {
   while (!garbage_.empty() && initial_bytes < logical_bytes_) {
     initial_bytes += free_garbage_rows(64);
   }
@@ -175,8 +178,6 @@ std::optional<RowVersion> RowStore::get_current_version(const RowRead& read,
   return row != nullptr ? row->version : table->get_stripe_version(read.key_hash);
 }
 
-std::uint64_t RowStore::get_logical_bytes() const { return logical_bytes_; }
-
 std::uint64_t RowStore::get_garbage_bytes() const {
   std::uint64_t bytes = 0;
   for (const auto& table : garbage_) {
@@ -193,8 +194,6 @@ std::uint64_t RowStore::get_row_count() const {
   return row_count;
 }
 
-const TableStore* RowStore::find_table(TableId id) const { return find_mutable_table(id); }
-
 const TableStore* RowStore::find_next_table(TableId id) const {
   const std::size_t index = find_table_index(id);
   return index < tables_.size() ? tables_[index].get() : nullptr;
@@ -206,11 +205,7 @@ std::size_t RowStore::find_table_index(TableId id) const {
          tables_.begin();
 }
 
-TableStore* RowStore::find_mutable_table(TableId id) const {
-  TableStore* cached = table_cache_[id.value % table_cache_.size()];
-  if (cached != nullptr && cached->get_id() == id) [[likely]] {
-    return cached;
-  }
+TableStore* RowStore::search_table(TableId id) const {
   const std::size_t index = find_table_index(id);
   TableStore* table = index < tables_.size() ? tables_[index].get() : nullptr;
   return table != nullptr && table->get_id() == id && !table->is_dropped() ? table : nullptr;

@@ -54,7 +54,7 @@ class RowStore {
                                                               std::int64_t& row_budget) const;
 
   // Returns the size of the catalog's rows with their index entries. Equal on all replicas.
-  [[nodiscard]] std::uint64_t get_logical_bytes() const;
+  [[nodiscard]] std::uint64_t get_logical_bytes() const { return logical_bytes_; }
   // Returns the logical size plus the size of the indexes.
   [[nodiscard]] std::uint64_t get_used_bytes() const { return logical_bytes_ + index_bytes_; }
   // Returns the logical size of the rows that free_garbage has not freed yet.
@@ -63,7 +63,7 @@ class RowStore {
   [[nodiscard]] std::uint64_t get_row_count() const;
 
   // For the cursors and the executor of this component. Null if the catalog has no such table.
-  [[nodiscard]] const TableStore* find_table(TableId id) const;
+  [[nodiscard]] const TableStore* find_table(TableId id) const { return find_mutable_table(id); }
   // Returns the table with the lowest ID >= `id`, be it dropped but not released, or null.
   [[nodiscard]] const TableStore* find_next_table(TableId id) const;
 
@@ -75,7 +75,11 @@ class RowStore {
 
  private:
   [[nodiscard]] std::size_t find_table_index(TableId id) const;
-  [[nodiscard]] TableStore* find_mutable_table(TableId id) const;
+  [[nodiscard]] TableStore* find_mutable_table(TableId id) const {
+    const auto& [cached_id, table] = table_cache_[id.value % table_cache_.size()];
+    return cached_id == id ? table : search_table(id);
+  }
+  [[nodiscard, gnu::noinline]] TableStore* search_table(TableId id) const;
   void attach_table(const std::shared_ptr<const Table>& table);
   // Returns the freed logical bytes. Precondition: there is garbage.
   std::uint64_t free_garbage_rows(std::size_t row_limit);
@@ -89,8 +93,8 @@ class RowStore {
   std::shared_ptr<RowMemory> memory_;
   std::vector<std::unique_ptr<TableStore>> tables_;  // Ordered by ID.
   std::vector<std::unique_ptr<TableStore>> garbage_;
-  // Tables of the catalog, indexed by the low bits of their IDs.
-  std::array<TableStore*, 32> table_cache_{};
+  // Tables of the catalog, indexed by the low bits of their IDs. No table has the ID 0.
+  std::array<std::pair<TableId, TableStore*>, 32> table_cache_{};
 };
 
 }  // namespace tessdb

@@ -127,6 +127,32 @@ TEST_F(RowStoreTest, RevertRestoresRowsVersionsAndCatalog) {
   EXPECT_EQ(describe_store(store_), initial_state);
 }
 
+TEST_F(RowStoreTest, MalformedUpdateChangesNothing) {
+  Program program;
+  program.upsert("account", {1}).set("balance", 5);
+  ASSERT_TRUE(database_.commit(program).is_ok());
+  const auto initial_state = describe_store(store_);
+  const TableId table = (*store_.get_catalog().find_table("account"))->id;
+  Buffer key;
+  append_key_value(key, 1);
+  const std::string valid = encode_to_string(ColumnWrite{2, 6});
+  const auto apply_update = [&](const std::string& payload, Buffer& undo) {
+    return store_.apply(
+        encode_to_string(RowWrite{WriteKind::kUpdate, table, key.get_view(), payload}),
+        database_.version + 1, &undo);
+  };
+  Buffer undo;
+  for (const std::string& suffix :
+       {valid, encode_to_string(ColumnWrite{3, 7}), encode_to_string(ColumnWrite{4}),
+        encode_to_string(ColumnWrite{3, Bytes{"data"}}).substr(0, 5)}) {
+    EXPECT_FALSE(apply_update(valid + suffix, undo));
+    EXPECT_TRUE(undo.empty());
+    EXPECT_EQ(describe_store(store_), initial_state);
+  }
+  EXPECT_TRUE(apply_update(valid, undo));
+  EXPECT_NE(describe_store(store_), initial_state);
+}
+
 TEST_F(RowStoreTest, FuzzySnapshotRestoresAsCheckpointAndAsCopy) {
   for (const std::size_t piece_size : {8000, 5000, 2000}) {
     RowStore copy(2), restored(4);

@@ -1,19 +1,28 @@
 #include "engine/storage/table_store.h"
 
+#include <boost/container/static_vector.hpp>
+
 #include "common/errors.h"
 #include "common/topology.h"
 
 namespace tessdb {
 namespace {
 
-constexpr std::size_t kStripeCount = 4096;
+using ColumnWrites = boost::container::static_vector<ColumnWrite, kMaxColumnCount>;
 
-std::size_t get_stripe_index(std::uint64_t key_hash) {
-  return key_hash / kSlotCount % kStripeCount;
-}
-
-std::size_t get_stored_column_count(const Row& row) {
-  return RowLayout::get_stored_column_count(row.get_body().data());
+// Returns false unless the columns ascend, exist and have their types.
+bool decode_column_writes(ByteView payload, const RowLayout& layout, ColumnWrites& columns) {
+  Decoder decoder(payload);
+  for (std::size_t min_index = 0; !decoder.get_remainder().empty();) {
+    const auto [index, value] = decoder.read<ColumnWrite>();
+    if (index < min_index || index >= layout.get_column_count() ||
+        (value.get_type() != layout.get_type(index) && !value.is_null())) {
+      return false;
+    }
+    columns.push_back({index, value});
+    min_index = index + 1;
+  }
+  return decoder.is_ok();
 }
 
 template <typename IndexType, typename... Arguments>
@@ -58,52 +67,63 @@ bool TableStore::visit_range(const KeyRange& range, RowVisitor visit) const {
   return row == nullptr || visit(*row);
 }
 
-const RowVersion* TableStore::find_stripe(std::uint64_t key_hash) const {
-  return stripe_versions_.empty() ? nullptr : &stripe_versions_[get_stripe_index(key_hash)];
-}
-
-RowVersion TableStore::get_stripe_version(std::uint64_t key_hash) const {
-  const RowVersion* stripe = find_stripe(key_hash);
-  return stripe == nullptr ? 0 : *stripe;
-}
-
-RowVersion& TableStore::get_stripe(ByteView key) {
-  stripe_versions_.resize(kStripeCount);
+inline RowVersion& TableStore::get_stripe(ByteView key) {
+  if (stripe_versions_.empty()) [[unlikely]] {
+    stripe_versions_.resize(kStripeCount);
+  }
   return stripe_versions_[get_stripe_index(table_->hash_key(key))];
+}
+
+inline TableStore::RowChange TableStore::change_row(const RowWrite& write, RowVersion version,
+                                                    Buffer* undo) {
+  const bool changes_entries = !indexes_.empty() && indexes_.begin_write(write);
+  const RowChange change = write.kind == WriteKind::kUpdate ? update_row(write, version, undo)
+                                                            : replace_row(write, version, undo);
+  if (changes_entries) {
+    indexes_.finish_write(write.key, version);
+  }
+  return change;
 }
 
 bool TableStore::apply_write(const RowWrite& write, RowVersion version, Buffer* undo) {
   const std::size_t undo_offset = undo != nullptr ? undo->size() : 0;
-  const std::optional<RowVersion> previous_version = change_indexed_row(write, version, undo);
-  if (!previous_version) {
+  const RowChange change = change_row(write, version, undo);
+  if (change.is_malformed) {
     return false;
   }
   last_write_version_ = version;
-  if (*previous_version == 0 && write.kind != WriteKind::kPut) [[unlikely]] {
+  if (change.previous_version == 0 && write.kind != WriteKind::kPut) [[unlikely]] {
     untracked_version_ = std::max(untracked_version_, version);
   }
-  UndoState state{*previous_version};
   // The stripe changes even if the row is absent, so replay over a fuzzy snapshot converges.
-  if (write.kind == WriteKind::kErase || table_->is_ordered()) {
-    state.stripe_version = std::exchange(get_stripe(write.key), version);
-  }
+  const bool changes_stripe = write.kind == WriteKind::kErase || ordered_index_;
+  const RowVersion stripe_version =
+      changes_stripe ? std::exchange(get_stripe(write.key), version) : 0;
   if (undo != nullptr) {
-    encode(*undo, state);
-    encode(*undo, static_cast<std::uint32_t>(undo->size() - undo_offset));
+    const UndoTrailer trailer{change.previous_version,
+                              stripe_version,
+                              id_,
+                              static_cast<std::uint32_t>(write.key.size()),
+                              static_cast<std::uint32_t>(undo->size() - undo_offset),
+                              change.inverse_kind,
+                              changes_stripe};
+    char* output = undo->extend(write.key.size() + Codec<UndoTrailer>::get_fixed_size());
+    Codec<UndoTrailer>::store(store_bytes(output, write.key), trailer);
   }
   return true;
 }
 
-void TableStore::revert_write(const RowWrite& inverse, const UndoState& state) {
-  TESSDB_CHECK(change_indexed_row(inverse, state.row_version, nullptr).has_value());
-  if (state.stripe_version) {
-    get_stripe(inverse.key) = *state.stripe_version;
+void TableStore::revert_write(const RowWrite& inverse, const UndoTrailer& trailer) {
+  const RowChange change = change_row(inverse, trailer.row_version, nullptr);
+  TESSDB_CHECK(!change.is_malformed);
+  if (trailer.has_stripe_version) {
+    get_stripe(inverse.key) = trailer.stripe_version;
   }
 }
 
 bool TableStore::install_row(ByteView key, ByteView body, RowVersion version) {
   untracked_version_ = std::max(untracked_version_, version);
-  return change_indexed_row({WriteKind::kPut, id_, key, body}, version, nullptr).has_value();
+  return !change_row({WriteKind::kPut, id_, key, body}, version, nullptr).is_malformed;
 }
 
 TableStore::StripeVersions TableStore::list_stripe_versions() const {
@@ -144,155 +164,117 @@ bool TableStore::free_rows(std::size_t row_limit) {
 
 void TableStore::replace_block(const void* old_address, void* new_address) {
   auto* row = static_cast<Row*>(new_address);
-  TESSDB_CHECK(put_row(row) == old_address);
+  const Row* replaced = put_row(row);
+  TESSDB_CHECK(replaced == old_address);
 }
 
-Row* TableStore::put_row(Row* row) {
+inline Row* TableStore::put_row(Row* row) {
   if (&lookup_index_ != &index_) {
     lookup_index_.put_row(row);
   }
   return index_.put_row(row);
 }
 
-Row* TableStore::remove_row(ByteView key) {
+inline Row* TableStore::remove_row(ByteView key) {
   if (&lookup_index_ != &index_) {
     lookup_index_.remove_row(key);
   }
   return index_.remove_row(key);
 }
 
-Row* TableStore::create_row(ByteView key, std::size_t body_size) {
+inline Row* TableStore::create_row(ByteView key, std::size_t body_size) {
   Row* row = new (allocator_.allocate(sizeof(Row) + key.size() + body_size, this))
       Row{0, static_cast<std::uint32_t>(key.size()), static_cast<std::uint32_t>(body_size)};
-  std::copy_n(key.data(), key.size(), reinterpret_cast<char*>(row + 1));
+  store_bytes(reinterpret_cast<char*>(row + 1), key);
   ++row_count_;
   logical_bytes_ += get_logical_row_size(key.size(), body_size);
   return row;
 }
 
-void TableStore::destroy_row(Row* row) {
+inline void TableStore::destroy_row(Row* row) {
   --row_count_;
   logical_bytes_ -= get_logical_row_size(row->key_size, row->body_size);
   allocator_.deallocate(row);
 }
 
-std::optional<RowVersion> TableStore::change_indexed_row(const RowWrite& write, RowVersion version,
-                                                         Buffer* undo) {
-  const bool changes_entries = !indexes_.empty() && indexes_.begin_write(write);
-  const std::optional<RowVersion> previous_version = change_row(write, version, undo);
-  if (changes_entries) {
-    indexes_.finish_write(write.key, version);
-  }
-  return previous_version;
-}
-
-std::optional<RowVersion> TableStore::change_row(const RowWrite& write, RowVersion version,
-                                                 Buffer* undo) {
-  if (write.kind == WriteKind::kUpdate) {
-    return update_row(write, version, undo);
-  }
+TableStore::RowChange TableStore::replace_row(const RowWrite& write, RowVersion version,
+                                              Buffer* undo) {
   Row* old_row = nullptr;
   if (write.kind == WriteKind::kErase) {
     old_row = remove_row(write.key);
   } else if (table_->layout.is_valid_body(write.payload)) {
     Row* row = create_row(write.key, write.payload.size());
     row->version = version;
-    std::memcpy(row->get_mutable_body(), write.payload.data(), write.payload.size());
+    store_bytes(row->get_mutable_body(), write.payload);
     old_row = put_row(row);
   } else {
-    return std::nullopt;
-  }
-  if (undo != nullptr) {
-    encode(*undo, old_row != nullptr
-                      ? RowWrite{WriteKind::kPut, id_, write.key, old_row->get_body()}
-                      : RowWrite{WriteKind::kErase, id_, write.key});
+    return {.is_malformed = true};
   }
   if (old_row == nullptr) {
-    return 0;
+    return {};
   }
-  const RowVersion previous_version = old_row->version;
+  if (undo != nullptr) {
+    undo->append(old_row->get_body());
+  }
+  const RowChange change{old_row->version, WriteKind::kPut};
   destroy_row(old_row);
-  return previous_version;
+  return change;
 }
 
-std::optional<RowVersion> TableStore::update_row(const RowWrite& write, RowVersion version,
-                                                 Buffer* undo) {
-  if (!decode_column_writes(write.payload)) {
-    return std::nullopt;
-  }
-  Row* stored = lookup_index_.find_row(write.key);
-  if (stored == nullptr) {
-    return change_row({WriteKind::kErase, id_, write.key}, version, undo);
-  }
+[[gnu::flatten]] TableStore::RowChange TableStore::update_row(const RowWrite& write,
+                                                              RowVersion version, Buffer* undo) {
   const RowLayout& layout = table_->layout;
-  Row& row = *stored;
-  const RowVersion previous_version = row.version;
-  if (undo != nullptr) {
-    append_inverse_update(row, *undo);
+  ColumnWrites columns;
+  if (!decode_column_writes(write.payload, layout, columns)) {
+    return {.is_malformed = true};
   }
-  const auto keeps_size = [&](const ColumnWrite& column) {
-    return column.column_index < get_stored_column_count(row) &&
-           (!is_string_type(layout.get_type(column.column_index)) ||
-            layout.read_column(row.get_body().data(), column.column_index).get_string_size() ==
-                column.value.get_string_size());
-  };
-  if (std::all_of(column_writes_.begin(), column_writes_.end(), keeps_size)) {
-    for (const ColumnWrite& column : column_writes_) {
-      layout.overwrite_column(row.get_mutable_body(), column.column_index, column.value);
+  Row* row = lookup_index_.find_row(write.key);
+  if (row == nullptr) {
+    return {};
+  }
+  RowChange change{row->version, WriteKind::kUpdate};
+  char* body = row->get_mutable_body();
+  bool keeps_size =
+      columns.empty() || columns.back().column_index < RowLayout::get_stored_column_count(body);
+  if (keeps_size) [[likely]] {
+    for (const auto& [index, value] : columns) {
+      const ValueView stored = layout.read_column(body, index);
+      keeps_size &= stored.get_string_size() == value.get_string_size();
+      if (undo != nullptr) {
+        encode(*undo, ColumnWrite{index, stored});
+      }
+    }
+  } else if (undo != nullptr) {
+    // Only a whole row can undo the addition of stored columns.
+    undo->append(row->get_body());
+    change.inverse_kind = WriteKind::kPut;
+  }
+  if (keeps_size) {
+    for (const auto& [index, value] : columns) {
+      layout.overwrite_column(body, index, value);
     }
   } else {
-    stored = build_updated_row(row);
-    destroy_row(put_row(stored));
+    row = resize_row(*row, {columns.data(), columns.size()});
   }
-  stored->version = version;
-  return previous_version;
-}
-
-bool TableStore::decode_column_writes(ByteView payload) {
-  const RowLayout& layout = table_->layout;
-  column_writes_.clear();
-  Decoder decoder(payload);
-  for (std::size_t min_index = 0; !decoder.get_remainder().empty();) {
-    ColumnWrite& column = column_writes_.emplace_back();
-    decoder.read_into(column);
-    if (column.column_index < min_index || column.column_index >= layout.get_column_count() ||
-        (!column.value.is_null() &&
-         column.value.get_type() != layout.get_type(column.column_index))) {
-      return false;
-    }
-    min_index = column.column_index + 1;
-  }
-  return decoder.is_ok();
-}
-
-void TableStore::append_inverse_update(const Row& row, Buffer& undo) {
-  // Only a whole row can undo the addition of stored columns.
-  if (!column_writes_.empty() &&
-      column_writes_.back().column_index >= get_stored_column_count(row)) {
-    encode(undo, RowWrite{WriteKind::kPut, id_, row.get_key(), row.get_body()});
-    return;
-  }
-  inverse_payload_.clear();
-  for (const ColumnWrite& column : column_writes_) {
-    encode(inverse_payload_, column.column_index,
-           table_->layout.read_column(row.get_body().data(), column.column_index));
-  }
-  encode(undo, RowWrite{WriteKind::kUpdate, id_, row.get_key(), inverse_payload_.get_view()});
+  row->version = version;
+  return change;
 }
 
 // The row is extended only to the last written column. Its size then depends on its writes alone,
 // and not on the catalog under which they were replayed.
-Row* TableStore::build_updated_row(const Row& row) {
+Row* TableStore::resize_row(const Row& row, std::span<const ColumnWrite> columns) {
   const RowLayout& layout = table_->layout;
-  values_.resize(
-      std::max<std::size_t>(get_stored_column_count(row), column_writes_.back().column_index + 1));
-  layout.read_columns(row.get_body().data(), values_);
-  for (const ColumnWrite& column : column_writes_) {
+  const char* body = row.get_body().data();
+  values_.resize(std::max<std::size_t>(RowLayout::get_stored_column_count(body),
+                                       columns.back().column_index + 1));
+  layout.read_columns(body, values_);
+  for (const ColumnWrite& column : columns) {
     values_[column.column_index] = column.value;
   }
-  Row* updated_row = create_row(row.get_key(), layout.compute_body_size(values_));
-  layout.write_body(values_, updated_row->get_mutable_body());
-  return updated_row;
+  Row* resized = create_row(row.get_key(), layout.compute_body_size(values_));
+  layout.write_body(values_, resized->get_mutable_body());
+  destroy_row(put_row(resized));
+  return resized;
 }
 
 }  // namespace tessdb

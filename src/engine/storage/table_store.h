@@ -52,8 +52,13 @@ class TableStore final : private BlockOwner {
   // whole key.
   bool visit_range(const KeyRange& range, RowVisitor visit) const;
   // Returns null while all stripes have version 0.
-  [[nodiscard]] const RowVersion* find_stripe(std::uint64_t key_hash) const;
-  [[nodiscard]] RowVersion get_stripe_version(std::uint64_t key_hash) const;
+  [[nodiscard]] const RowVersion* find_stripe(std::uint64_t key_hash) const {
+    return stripe_versions_.empty() ? nullptr : &stripe_versions_[get_stripe_index(key_hash)];
+  }
+  [[nodiscard]] RowVersion get_stripe_version(std::uint64_t key_hash) const {
+    const RowVersion* stripe = find_stripe(key_hash);
+    return stripe == nullptr ? 0 : *stripe;
+  }
   // Returns at least the version of each write of which the indexes have no trace, because a
   // snapshot already had its effect.
   [[nodiscard]] RowVersion get_untracked_version() const { return untracked_version_; }
@@ -69,12 +74,17 @@ class TableStore final : private BlockOwner {
   // Appends one undo entry to `undo` unless it is null. Returns false, without any effect, if
   // `write` is malformed.
   bool apply_write(const RowWrite& write, RowVersion version, Buffer* undo);
-  // An undo entry is the inverse RowWrite, an UndoState and the size of the two (4 bytes).
-  struct UndoState {
+  // An undo entry is the payload and the key of the inverse write, followed by this.
+  struct UndoTrailer {
     RowVersion row_version = 0;
-    std::optional<RowVersion> stripe_version;
+    RowVersion stripe_version = 0;
+    TableId table;
+    std::uint32_t key_size = 0;
+    std::uint32_t payload_size = 0;
+    WriteKind kind = WriteKind::kErase;
+    bool has_stripe_version = false;
   };
-  void revert_write(const RowWrite& inverse, const UndoState& state);
+  void revert_write(const RowWrite& inverse, const UndoTrailer& trailer);
 
   // For snapshots. The functions that return bool reject malformed input.
   bool install_row(ByteView key, ByteView body, RowVersion version);
@@ -86,6 +96,17 @@ class TableStore final : private BlockOwner {
   bool free_rows(std::size_t row_limit);
 
  private:
+  static constexpr std::size_t kStripeCount = 4096;
+
+  struct RowChange {
+    RowVersion previous_version = 0;
+    WriteKind inverse_kind = WriteKind::kErase;
+    bool is_malformed = false;  // Then nothing has changed.
+  };
+
+  static std::size_t get_stripe_index(std::uint64_t key_hash) {
+    return key_hash / kSlotCount % kStripeCount;
+  }
   void replace_block(const void* old_address, void* new_address) override;
   RowVersion& get_stripe(ByteView key);
   // As in RowIndex, for both indexes.
@@ -93,15 +114,11 @@ class TableStore final : private BlockOwner {
   Row* remove_row(ByteView key);
   Row* create_row(ByteView key, std::size_t body_size);
   void destroy_row(Row* row);
-  // These return the row's previous version, or std::nullopt if `write` is malformed. They append
-  // the inverse write to `undo` unless it is null.
-  std::optional<RowVersion> change_row(const RowWrite& write, RowVersion version, Buffer* undo);
-  std::optional<RowVersion> change_indexed_row(const RowWrite& write, RowVersion version,
-                                               Buffer* undo);
-  std::optional<RowVersion> update_row(const RowWrite& write, RowVersion version, Buffer* undo);
-  bool decode_column_writes(ByteView payload);
-  void append_inverse_update(const Row& row, Buffer& undo);
-  Row* build_updated_row(const Row& row);
+  // These append the payload of the inverse write to `undo` unless it is null.
+  RowChange change_row(const RowWrite& write, RowVersion version, Buffer* undo);
+  RowChange replace_row(const RowWrite& write, RowVersion version, Buffer* undo);
+  RowChange update_row(const RowWrite& write, RowVersion version, Buffer* undo);
+  [[gnu::noinline]] Row* resize_row(const Row& row, std::span<const ColumnWrite> columns);
 
   TableId id_;
   bool is_dropped_ = false;
@@ -118,11 +135,7 @@ class TableStore final : private BlockOwner {
   std::uint64_t logical_bytes_ = 0;
   std::vector<RowVersion> stripe_versions_;  // Empty while all are 0.
   TableCursor free_cursor_;
-
-  // Reused by update_row.
-  std::vector<ColumnWrite> column_writes_;
-  std::vector<ValueView> values_;
-  Buffer inverse_payload_;
+  std::vector<ValueView> values_;  // Reused by resize_row.
 };
 
 }  // namespace tessdb

@@ -31,6 +31,23 @@ struct ColumnWrite {
   ValueView value;
 };
 
+[[gnu::always_inline]] inline char* store_column_write(char* output, const ColumnWrite& write) {
+  *output = static_cast<char>(write.column_index);
+  return store_encoded_value(output + 1, write.value);
+}
+
+// Appends a RowWrite, and returns the address at which the caller stores its payload.
+[[gnu::always_inline]] inline char* begin_row_write(Buffer& write_set, WriteKind kind,
+                                                    TableId table, ByteView key,
+                                                    std::size_t payload_size) {
+  char* output = write_set.extend(sizeof(kind) + sizeof(table.value) +
+                                  get_counted_size(key.size()) + get_counted_size(payload_size));
+  store_unaligned(output, kind);
+  store_unaligned(output + sizeof(kind), table.value);
+  return store_varint(store_counted_bytes(output + sizeof(kind) + sizeof(table.value), key),
+                      payload_size);
+}
+
 // Writes that the deciding partition has computed for a participant.
 struct RemoteWrite {
   std::optional<PartitionId> partition;  // Absent for a reference table, which all of them have.
