@@ -1,8 +1,84 @@
 #include "engine/program/bound_program.h"
 
 #include "engine/program/program_errors.h"
+#include "protocol/encoded_sequence.h"
 
 namespace tessdb {
+namespace {
+
+// Returns false unless `encoded` is exactly values.size() values.
+[[gnu::flatten]] bool decode_values(ByteView encoded, std::span<ValueView> values) {
+  Decoder decoder(encoded);
+  for (auto value = values.begin(); value != values.end() && decoder.is_ok(); ++value) {
+    decoder.read_into(*value);
+  }
+  return decoder.is_complete();
+}
+
+[[gnu::cold]] Status describe_parameter_error(ByteView parameters, std::size_t expected_count) {
+  std::size_t count = 0;
+  return visit_encoded<ValueView>(parameters, [&](ValueView) { ++count; })
+             ? make_error(ErrorCode::kInvalidArgument, "the request has {} parameters; expected {}",
+                          count, expected_count)
+             : make_error(ErrorCode::kInvalidArgument, "parameter {} is malformed", count);
+}
+
+[[gnu::cold]] Status describe_unroutable_program(const CompiledProgram& program) {
+  return {ErrorCode::kInvalidArgument, program.is_scan
+                                           ? "a scan cannot be executed as a transaction"
+                                           : "an insert has no value for a computed default"};
+}
+
+}  // namespace
+
+inline std::span<OperationRoute> BoundProgram::resize_routes() {
+  route_count_ = program_->route_plans.size();
+  if (routes_.size() < route_count_) [[unlikely]] {
+    routes_.resize(route_count_);
+  }
+  return {routes_.data(), route_count_};
+}
+
+inline bool BoundProgram::append_parameter_key(const RoutePlan& plan, Buffer& key) const {
+  // No encoding is four times as long as its value, apart from a few bytes.
+  constexpr std::size_t kMaxStringSize = kMaxKeySize / 8;
+  if (plan.key_type == ValueType::kNull) {
+    return false;
+  }
+  const ValueView value = parameters_[plan.parameter_index];
+  if (value.get_type() != plan.key_type || value.get_string_size() > kMaxStringSize) {
+    return false;
+  }
+  append_key_value(key, value);
+  return true;
+}
+
+inline bool BoundProgram::hash_routing_key(std::size_t operation_index) {
+  const RoutePlan& plan = program_->route_plans[operation_index];
+  std::uint64_t& key_hash = routes_[operation_index].key_hash;
+  const std::uint32_t offset = retained_keys_.size();
+  KeyLocation location{offset};
+  bool is_valid = true;
+  if (plan.same_key_operation && routes_[*plan.same_key_operation].is_known) {
+    key_hash = routes_[*plan.same_key_operation].key_hash;
+    location = key_locations_[*plan.same_key_operation];
+  } else if (append_parameter_key(plan, retained_keys_)) {
+    location.size = retained_keys_.size() - offset;
+    key_hash = hash_partition_key({retained_keys_.data() + offset, location.size});
+  } else {
+    const ByteView key = encode_routing_key(operation_index);
+    key_hash = program_->operations[operation_index].table->hash_routing_key(key);
+    retained_keys_.append(key);
+    location.size = key.size();
+    is_valid = !has_key_error();
+  }
+  if (operation_index < kRetainedKeyCount) {
+    key_locations_[operation_index] = location;
+  } else {
+    retained_keys_.truncate(offset);
+  }
+  return is_valid;
+}
 
 Status BoundProgram::bind(const CompiledProgram& program, ByteView parameters, ByteView hints,
                           const Topology& topology) {
@@ -12,66 +88,75 @@ Status BoundProgram::bind(const CompiledProgram& program, ByteView parameters, B
 
 Status BoundProgram::bind_without_routes(const CompiledProgram& program, ByteView parameters) {
   TESSDB_CHECK(program.unique_key_operations.empty());
-  routes_.assign(program.operations.size(), {.is_known = false});
+  program_ = &program;
+  for (OperationRoute& route : resize_routes()) {
+    route = {.is_known = false};
+  }
   return set_parameters(program, parameters);
 }
 
 Status BoundProgram::set_parameters(const CompiledProgram& program, ByteView parameters) {
   program_ = &program;
   encoded_parameters_ = parameters;
-  parameters_.resize(program.parameter_count);
-  Decoder decoder(parameters);
-  std::size_t count = 0;
-  for (ValueView excess; !decoder.get_remainder().empty(); ++count) {
-    decoder.read_into(count < parameters_.size() ? parameters_[count] : excess);
+  is_evaluator_bound_ = false;
+  if (parameters_.size() < program.parameter_count) [[unlikely]] {
+    parameters_.resize(program.parameter_count);
   }
-  if (!decoder.is_ok()) {
-    return make_error(ErrorCode::kInvalidArgument, "parameter {} is malformed", count - 1);
+  if (!decode_values(parameters, {parameters_.data(), program.parameter_count})) [[unlikely]] {
+    return describe_parameter_error(parameters, program.parameter_count);
   }
-  if (count != parameters_.size()) {
-    return make_error(ErrorCode::kInvalidArgument, "the request has {} parameters; expected {}",
-                      count, parameters_.size());
-  }
-  evaluator_.reset(&program.expressions, parameters_);
   return {};
 }
 
 Result<IndexKey> BoundProgram::get_index_key(std::uint32_t operation_index) {
-  const CompiledOperation& operation = program_->operations[operation_index];
-  const ByteView key = encode_routing_key(operation);
-  if (evaluator_.has_failed()) {
+  key_.clear();
+  const ByteView key = append_parameter_key(program_->route_plans[operation_index], key_)
+                           ? key_.get_view()
+                           : encode_routing_key(operation_index);
+  if (has_key_error()) {
     return get_operation_error(operation_index);
   }
-  return IndexKey{operation.unique_key->index->id, key};
+  return IndexKey{program_->operations[operation_index].unique_key->index->id, key};
 }
 
 Status BoundProgram::route_operations(ByteView hints, const Topology& topology) {
-  if (program_->is_scan) {
-    return {ErrorCode::kInvalidArgument, "a scan cannot be executed as a transaction"};
-  }
-  if (program_->omits_computed_defaults) [[unlikely]] {
-    return {ErrorCode::kInvalidArgument, "an insert has no value for a computed default"};
+  if (program_->is_scan || program_->omits_computed_defaults) [[unlikely]] {
+    return describe_unroutable_program(*program_);
   }
   Decoder hint_decoder(hints);
-  routes_.resize(program_->operations.size());
+  const std::span<OperationRoute> routes = resize_routes();
   retained_keys_.clear();
-  for (std::size_t index = 0; index < routes_.size(); ++index) {
-    const CompiledOperation& operation = program_->operations[index];
-    OperationRoute& route = routes_[index];
-    route.hint.reset();
-    if (operation.has_hint) {
-      hint_decoder.read_into(route.hint);
+  bool has_one_key = true;
+  for (std::size_t index = 0; index < routes.size(); ++index) {
+    const RoutePlan& plan = program_->route_plans[index];
+    OperationRoute& route = routes[index];
+    route = {
+        .is_write = plan.is_write, .is_reference = plan.is_reference, .is_known = plan.is_known};
+    if (plan.has_hint && hint_decoder.read<bool>()) {
+      route.key_hash = program_->operations[index].table->hash_key(
+          route.hint.emplace(hint_decoder.read<ByteView>()));
+    } else if (plan.is_known && !hash_routing_key(index)) [[unlikely]] {
+      if (!program_->is_dependent) {
+        return get_operation_error(index);
+      }
+      evaluator_.clear_error();  // The operation may be skipped.
+      route.is_known = false;
     }
-    TESSDB_RETURN_IF_ERROR(route_operation(index, topology));
+    route.partition = topology.get_partition(route.key_hash);
+    has_one_key &= route.is_known && !route.is_reference && route.key_hash == routes[0].key_hash;
   }
-  if (!hint_decoder.is_complete()) {
+  if (!hint_decoder.is_complete()) [[unlikely]] {
     return make_error(ErrorCode::kInvalidArgument,
                       "the unique key hints are malformed; expected {}",
                       program_->unique_key_operations.size());
   }
-  is_dependent_ = program_->is_dependent || exports_results();
-  home_ = choose_home(topology);
-  collect_partitions(topology);
+  is_dependent_ = program_->is_dependent || (!has_one_key && exports_results());
+  home_ = has_one_key ? routes[0].partition : choose_home(topology);
+  partitions_.resize(1);
+  partitions_[0] = home_;
+  if (!has_one_key) {
+    collect_partitions(topology);
+  }
   return {};
 }
 
@@ -85,36 +170,10 @@ bool BoundProgram::move_reference_reads(PartitionId home) {
   }
   home_ = home;
   partitions_.assign(1, home);
-  for (OperationRoute& route : routes_) {
+  for (OperationRoute& route : std::span(routes_).first(route_count_)) {
     route.partition = home;
   }
   return true;
-}
-
-Status BoundProgram::route_operation(std::size_t operation_index, const Topology& topology) {
-  const CompiledOperation& operation = program_->operations[operation_index];
-  OperationRoute& route = routes_[operation_index];
-  route.is_known =
-      !operation.has_derived_key && operation.has_table() && !operation.spans_partitions;
-  route.is_write = operation.is_write();
-  route.is_reference = operation.table->schema.is_reference;
-  key_.clear();
-  route.key_hash = !route.is_known ? 0
-                   : route.hint    ? operation.table->hash_key(*route.hint)
-                                : operation.table->hash_routing_key(encode_routing_key(operation));
-  route.partition = topology.get_partition(route.key_hash);
-  if (evaluator_.has_failed()) [[unlikely]] {
-    if (!program_->is_dependent) {
-      return get_operation_error(operation_index);
-    }
-    evaluator_.clear_error();  // The operation may be skipped.
-    route.is_known = false;
-  }
-  if (operation_index < kRetainedKeyCount) {
-    retained_keys_.append(key_.get_view());
-    key_offsets_[operation_index + 1] = retained_keys_.size();
-  }
-  return {};
 }
 
 PartitionId BoundProgram::choose_home(const Topology& topology) const {
@@ -122,14 +181,19 @@ PartitionId BoundProgram::choose_home(const Topology& topology) const {
   if (home_route.is_known) [[likely]] {
     return home_route.partition;
   }
+  const std::span<const OperationRoute> routes = get_routes();
   const auto first = std::ranges::find_if(
-      routes_, [](const OperationRoute& route) { return route.is_known && !route.is_reference; });
-  return first != routes_.end() ? first->partition
-                                : topology.get_partition(hash_partition_key(encoded_parameters_));
+      routes, [](const OperationRoute& route) { return route.is_known && !route.is_reference; });
+  return first != routes.end() ? first->partition
+                               : topology.get_partition(hash_partition_key(encoded_parameters_));
 }
 
 // A key with a null value is cut short. It matches no row, so any deterministic route is right.
-ByteView BoundProgram::encode_routing_key(const CompiledOperation& operation) {
+ByteView BoundProgram::encode_routing_key(std::size_t operation_index) {
+  if (!std::exchange(is_evaluator_bound_, true)) {
+    evaluator_.reset(&program_->expressions, get_parameters());
+  }
+  const CompiledOperation& operation = program_->operations[operation_index];
   const Table& table =
       operation.unique_key != nullptr ? *operation.unique_key->index : *operation.table;
   key_.clear();
@@ -146,7 +210,7 @@ Status BoundProgram::get_operation_error(std::size_t operation_index) const {
 // Compares keys instead of partitions, so that the choice does not depend on the cluster's size.
 bool BoundProgram::exports_results() const {
   const std::uint64_t home_hash = routes_[program_->home_operation].key_hash;
-  for (std::size_t index = 1; index < routes_.size(); ++index) {
+  for (std::size_t index = 1; index < route_count_; ++index) {
     const OperationRoute& route = routes_[index];
     if (route.key_hash == home_hash && !route.is_reference) {
       continue;
@@ -163,9 +227,7 @@ bool BoundProgram::exports_results() const {
 
 void BoundProgram::collect_partitions(const Topology& topology) {
   const PartitionId home = home_;
-  partitions_.clear();
-  partitions_.push_back(home);
-  for (OperationRoute& route : routes_) {
+  for (OperationRoute& route : std::span(routes_).first(route_count_)) {
     if (route.is_reference || !route.is_known) {
       route.partition = home;
     } else if (route.partition != home) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <optional>
 #include <span>
 #include <vector>
@@ -37,7 +39,7 @@ struct OperationRoute {
 // allocates nothing when it is reused. After an error, only bind and set_parameters may be called.
 class BoundProgram {
  public:
-  static constexpr std::size_t kRetainedKeyCount = 8;
+  static constexpr std::size_t kRetainedKeyCount = kSharedKeyCount;
 
   // set_parameters, then route_operations.
   Status bind(const CompiledProgram& program, ByteView parameters, ByteView hints,
@@ -61,15 +63,18 @@ class BoundProgram {
   bool move_reference_reads(PartitionId home);
 
   [[nodiscard]] const CompiledProgram& get_program() const { return *program_; }
-  [[nodiscard]] std::span<const ValueView> get_parameters() const { return parameters_; }
+  [[nodiscard]] std::span<const ValueView> get_parameters() const {
+    return {parameters_.data(), program_->parameter_count};
+  }
   // One route for each operation.
-  [[nodiscard]] std::span<const OperationRoute> get_routes() const { return routes_; }
+  [[nodiscard]] std::span<const OperationRoute> get_routes() const {
+    return {routes_.data(), route_count_};
+  }
   // Returns the hint of an operation, or else its encoded partition key or unique key.
   // Precondition: `operation_index` < kRetainedKeyCount.
   [[nodiscard]] ByteView get_routing_key(std::size_t operation_index) const {
-    return routes_[operation_index].hint.value_or(
-        ByteView(retained_keys_.data() + key_offsets_[operation_index],
-                 retained_keys_.data() + key_offsets_[operation_index + 1]));
+    const auto [offset, size] = key_locations_[operation_index];
+    return routes_[operation_index].hint.value_or(ByteView(retained_keys_.data() + offset, size));
   }
   // Returns the partition of the home operation or, if that is not known, of the first known one.
   [[nodiscard]] PartitionId get_home() const { return home_; }
@@ -81,9 +86,21 @@ class BoundProgram {
   [[nodiscard]] std::span<const PartitionId> get_partitions() const { return partitions_; }
 
  private:
-  ByteView encode_routing_key(const CompiledOperation& operation);
+  struct KeyLocation {
+    std::uint32_t offset = 0;  // In `retained_keys_`.
+    std::uint32_t size = 0;
+  };
+
+  std::span<OperationRoute> resize_routes();
+  ByteView encode_routing_key(std::size_t operation_index);
+  // Appends the routing key to `key`. Returns false unless it is a parameter of the right type.
+  bool append_parameter_key(const RoutePlan& plan, Buffer& key) const;
+  [[nodiscard]] bool has_key_error() const {
+    return is_evaluator_bound_ && evaluator_.has_failed();
+  }
   Status get_operation_error(std::size_t operation_index) const;
-  Status route_operation(std::size_t operation_index, const Topology& topology);
+  // Sets the key_hash of a route without a hint. Returns false after an error in `evaluator_`.
+  bool hash_routing_key(std::size_t operation_index);
   [[nodiscard]] bool exports_results() const;
   [[nodiscard]] PartitionId choose_home(const Topology& topology) const;
   void collect_partitions(const Topology& topology);
@@ -92,13 +109,16 @@ class BoundProgram {
   ByteView encoded_parameters_;
   PartitionId home_;
   bool is_dependent_ = false;
+  bool is_evaluator_bound_ = false;  // Most keys need no evaluation.
+  std::uint32_t route_count_ = 0;
+  // These two never shrink, so that programs of different sizes can alternate at no cost.
   std::vector<ValueView> parameters_;
   std::vector<OperationRoute> routes_;
-  std::vector<PartitionId> partitions_;
-  Evaluator evaluator_;
-  Buffer key_;
+  absl::InlinedVector<PartitionId, 8> partitions_;
   Buffer retained_keys_;
-  std::array<std::uint32_t, kRetainedKeyCount + 1> key_offsets_{};
+  std::array<KeyLocation, kRetainedKeyCount> key_locations_{};
+  Buffer key_;
+  Evaluator evaluator_;
 };
 
 }  // namespace tessdb

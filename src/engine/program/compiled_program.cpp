@@ -9,6 +9,7 @@
 #include "engine/program/conversion.h"
 #include "engine/program/index_key.h"
 #include "engine/program/key_encoding.h"
+#include "engine/program/key_plan.h"
 #include "engine/program/program_errors.h"
 #include "tessdb/limits.h"
 
@@ -646,6 +647,7 @@ Result<std::shared_ptr<const CompiledProgram>> compile_program(const Program& pr
   }
   extend_fetched_columns(compiled->operations);
   mark_final_accesses(*compiled);
+  plan_keys(*compiled);
   compiled->home_operation =
       program.home_operation.value_or(choose_home_operation(compiled->operations));
   compiled->has_fixed_home = program.home_operation || compiled->is_dependent ||

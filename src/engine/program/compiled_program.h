@@ -33,6 +33,8 @@ inline RowUse get_row_use(const Table& table, ColumnMask columns) {
                                                                       : RowUse::kLeadingColumns;
 }
 
+inline constexpr std::uint8_t kSharedKeyCount = 8;
+
 // An Operation with its names resolved.
 struct CompiledOperation {
   [[nodiscard]] bool is_write() const { return kind != OperationKind::kRead; }
@@ -48,6 +50,8 @@ struct CompiledOperation {
   OperationKind kind = OperationKind::kRead;
   KeyKind key_kind = KeyKind::kPrimary;
   RowUse row_use = RowUse::kLeadingColumns;
+  // Operations whose primary keys are the same parameters share an index below kSharedKeyCount.
+  std::uint8_t shared_key_index = kSharedKeyCount;
   bool returns_version = false;
   bool reads_version = false;
   bool conditions_read_new_row = false;
@@ -89,6 +93,20 @@ struct CompiledOperation {
   std::vector<std::uint32_t> dependencies;  // The operations whose results this one uses.
 };
 
+// What binding and prefetching need of an operation, in a compact form.
+struct RoutePlan {
+  TableId table;
+  // If the routing key is one parameter, its index and the key's type. Otherwise the type is null.
+  std::uint32_t parameter_index = 0;
+  ValueType key_type = ValueType::kNull;
+  std::optional<std::uint8_t> same_key_operation;  // An earlier one with that parameter and type.
+  std::optional<RowUse> row_use;  // Absent if there is no row, or if an earlier plan covers it.
+  bool is_known = false;          // These three are as in OperationRoute.
+  bool is_write = false;
+  bool is_reference = false;
+  bool has_hint = false;
+};
+
 // A Program that is valid for one schema version. Immutable and thread-safe.
 struct CompiledProgram {
   [[nodiscard]] SchemaVersion get_schema_version() const { return catalog.get_version(); }
@@ -98,6 +116,7 @@ struct CompiledProgram {
   Catalog catalog;
   ExpressionPool expressions;
   std::vector<CompiledOperation> operations;         // Not empty.
+  std::vector<RoutePlan> route_plans;                // Parallel to `operations`.
   std::vector<std::uint32_t> unique_key_operations;  // Each needs a hint, in this order.
   std::uint32_t home_operation = 0;
   std::uint32_t parameter_count = 0;

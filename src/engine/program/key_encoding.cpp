@@ -8,7 +8,6 @@
 namespace tessdb {
 namespace {
 
-constexpr std::uint64_t kSignBit = std::uint64_t{1} << 63;
 constexpr ByteView kStringTerminator("\x00\x01", 2);
 constexpr ByteView kEscapedZero("\x00\xFF", 2);
 
@@ -27,8 +26,8 @@ void append_string(Buffer& key, ByteView string) {
     key.append(kEscapedZero);
     string.remove_prefix(zero + 1);
   }
-  key.append(string);
-  key.append(kStringTerminator);
+  store_bytes(store_bytes(key.extend(string.size() + kStringTerminator.size()), string),
+              kStringTerminator);
 }
 
 void append_string_value(Buffer& key, ValueView value) {
@@ -43,15 +42,13 @@ void append_string_value(Buffer& key, ValueView value) {
 
 }  // namespace
 
-void append_key_value(Buffer& key, ValueView value) {
+void append_noninteger_key_value(Buffer& key, ValueView value) {
   if (is_string_type(value.get_type())) {
     append_string_value(key, value);
   } else if (value.get_type() == ValueType::kBool) {
     *key.extend(1) = static_cast<char>(value.get_bits());
   } else {
-    const std::uint64_t bits = value.get_type() == ValueType::kDouble
-                                   ? get_ordered_bits(value.get_double())
-                                   : value.get_bits() ^ kSignBit;
+    const std::uint64_t bits = get_ordered_bits(std::bit_cast<double>(value.get_bits()));
     store_unaligned(key.extend(sizeof(bits)), __builtin_bswap64(bits));
   }
 }

@@ -11,8 +11,20 @@
 
 namespace tessdb {
 
+inline constexpr std::uint64_t kSignBit = std::uint64_t{1} << 63;
+
+// Precondition: `value` is a bool, a double or a string.
+void append_noninteger_key_value(Buffer& key, ValueView value);
+
 // Precondition: `value` is not null.
-void append_key_value(Buffer& key, ValueView value);
+inline void append_key_value(Buffer& key, ValueView value) {
+  const ValueType type = value.get_type();
+  if (type == ValueType::kInt64 || type == ValueType::kTimestamp || type == ValueType::kDate) {
+    store_unaligned(key.extend(sizeof(kSignBit)), __builtin_bswap64(value.get_bits() ^ kSignBit));
+  } else {
+    append_noninteger_key_value(key, value);
+  }
+}
 
 // Returns the leading values of `key` that have `types`, or all of `key` if it is shorter.
 ByteView get_key_prefix(ByteView key, std::span<const ValueType> types);
