@@ -105,27 +105,26 @@ class ValueView {
   ValueView(std::nullopt_t /*null*/) {}
   template <std::integral T>
   ValueView(T number)
-      : type_(std::same_as<T, bool> ? ValueType::kBool : ValueType::kInt64),
-        bits_(static_cast<std::int64_t>(number)) {}
-  ValueView(double number)
-      : type_(ValueType::kDouble), bits_(std::bit_cast<std::int64_t>(number)) {}
-  ValueView(Timestamp time)
-      : type_(ValueType::kTimestamp), bits_(time.time_since_epoch().count()) {}
-  ValueView(Date date) : type_(ValueType::kDate), bits_(date.days_since_1970) {}
+      : ValueView(std::same_as<T, bool> ? ValueType::kBool : ValueType::kInt64,
+                  static_cast<std::int64_t>(number)) {}
+  ValueView(double number) : ValueView(ValueType::kDouble, std::bit_cast<std::int64_t>(number)) {}
+  ValueView(Timestamp time) : ValueView(ValueType::kTimestamp, time.time_since_epoch().count()) {}
+  ValueView(Date date) : ValueView(ValueType::kDate, date.days_since_1970) {}
   ValueView(std::string_view text) : ValueView(ValueType::kText, text) {}
   ValueView(const std::string& text) : ValueView(ValueType::kText, text) {}
   ValueView(const char* text) : ValueView(ValueType::kText, text) {}
   ValueView(Bytes bytes) : ValueView(ValueType::kBytes, bytes.data) {}
   // Precondition: is_string_type(type). A size above 4 GiB saturates, and fails every size limit.
   ValueView(ValueType type, std::string_view string)
-      : type_(type),
-        size_(string.size() > UINT32_MAX ? UINT32_MAX : static_cast<std::uint32_t>(string.size())),
+      : header_(static_cast<std::uint64_t>(type) |
+                std::uint64_t{string.size() > UINT32_MAX ? UINT32_MAX : string.size()} << 32),
         data_(string.data()) {}
   // The inverse of get_bits. Precondition: !is_string_type(type).
-  ValueView(ValueType type, std::int64_t bits) : type_(type), bits_(bits) {}
+  ValueView(ValueType type, std::int64_t bits)
+      : header_(static_cast<std::uint64_t>(type)), bits_(bits) {}
 
-  [[nodiscard]] ValueType get_type() const { return type_; }
-  [[nodiscard]] bool is_null() const { return type_ == ValueType::kNull; }
+  [[nodiscard]] ValueType get_type() const { return static_cast<ValueType>(header_); }
+  [[nodiscard]] bool is_null() const { return get_type() == ValueType::kNull; }
   [[nodiscard]] bool get_bool() const { return get_checked_bits(ValueType::kBool) != 0; }
   [[nodiscard]] std::int64_t get_int64() const { return get_checked_bits(ValueType::kInt64); }
   [[nodiscard]] double get_double() const {
@@ -137,27 +136,27 @@ class ValueView {
   [[nodiscard]] Date get_date() const { return {get_checked_bits(ValueType::kDate)}; }
   // Returns the contents of a text or bytes value, or the canonical text of a decimal or inet.
   [[nodiscard]] std::string_view get_string() const {
-    if (!is_string_type(type_)) {
+    if (!is_string_type(get_type())) {
       throw_type_error();
     }
-    return {data_, size_};
+    return {data_, get_string_size()};
   }
   // Returns the 64-bit representation; 0 for null. Precondition: !is_string_type(get_type()).
   [[nodiscard]] std::int64_t get_bits() const { return bits_; }
   // Returns the size of get_string(), or 0 unless is_string_type(get_type()).
-  [[nodiscard]] std::size_t get_string_size() const { return size_; }
+  [[nodiscard]] std::size_t get_string_size() const { return header_ >> 32; }
 
  private:
   [[noreturn]] static void throw_type_error();
   [[nodiscard]] std::int64_t get_checked_bits(ValueType expected_type) const {
-    if (type_ != expected_type) {
+    if (get_type() != expected_type) {
       throw_type_error();
     }
     return bits_;
   }
 
-  ValueType type_ = ValueType::kNull;
-  std::uint32_t size_ = 0;
+  // The type, and in the high half the size. Copying two fields that were just stored would stall.
+  std::uint64_t header_ = 0;
   union {
     std::int64_t bits_ = 0;
     const char* data_;

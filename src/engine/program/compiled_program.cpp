@@ -611,12 +611,9 @@ std::uint32_t choose_home_operation(const std::vector<CompiledOperation>& operat
 
 }  // namespace
 
-Status CompiledProgram::check_schema_version(const Catalog& current) const {
-  if (catalog.get_fingerprint() != current.get_fingerprint()) {
-    return make_error(ErrorCode::kSchemaChanged, "the program has schema version {}; expected {}",
-                      get_schema_version(), current.get_version());
-  }
-  return {};
+Status CompiledProgram::make_schema_error(const Catalog& current) const {
+  return make_error(ErrorCode::kSchemaChanged, "the program has schema version {}; expected {}",
+                    get_schema_version(), current.get_version());
 }
 
 Result<std::shared_ptr<const CompiledProgram>> compile_program(const Program& program,

@@ -19,8 +19,22 @@ struct CompiledAssignment {
 
 // A set of columns. Columns from 63 on share the last bit.
 using ColumnMask = std::uint64_t;
+inline constexpr std::size_t kDistinctColumnBitCount = 63;
 constexpr ColumnMask get_column_bit(std::size_t column_index) {
-  return ColumnMask{1} << std::min<std::size_t>(column_index, 63);
+  return ColumnMask{1} << std::min<std::size_t>(column_index, kDistinctColumnBitCount);
+}
+
+// Calls `visit` with the index of each of `columns` that is below `column_count`, in order.
+template <typename Visitor>
+void visit_columns(ColumnMask columns, std::size_t column_count, Visitor&& visit) {
+  for (std::size_t index = 0; columns != 0; ++index) {
+    index = std::max<std::size_t>(index, std::countr_zero(columns));
+    if (index >= column_count) {
+      return;
+    }
+    visit(index);
+    columns &= (columns - 1) | get_column_bit(kDistinctColumnBitCount);
+  }
 }
 
 // What an access will need of its row and of the table's index. It only guides prefetching.
@@ -111,7 +125,11 @@ struct RoutePlan {
 struct CompiledProgram {
   [[nodiscard]] SchemaVersion get_schema_version() const { return catalog.get_version(); }
   // Fails with kSchemaChanged unless the program was compiled for `current`.
-  Status check_schema_version(const Catalog& current) const;
+  Status check_schema_version(const Catalog& current) const {
+    return catalog.get_fingerprint() == current.get_fingerprint() ? Status()
+                                                                  : make_schema_error(current);
+  }
+  [[gnu::cold]] Status make_schema_error(const Catalog& current) const;
 
   Catalog catalog;
   ExpressionPool expressions;

@@ -15,23 +15,17 @@ bool is_true(ValueView value) { return value.get_bits() != 0; }
 
 }  // namespace
 
-void Evaluator::reset(const ExpressionPool* expressions, std::span<const ValueView> parameters) {
-  inputs_ = {expressions, parameters};
-  arena_.clear();
-  step_count_ = 0;
-  step_limit_ = kMaxEvaluationStepCount;
-  if (has_failed()) {
-    error_ = {};
-    has_work_limit_error_ = false;
-  }
-}
-
 ValueView Evaluator::convert_operand(ValueView value, ValueType type, std::string_view subject) {
   if (!is_assignable(value.get_type(), type)) {
     set_error(make_type_error(subject, value, type));
     return {};
   }
-  return has_failed() ? ValueView() : convert_value(value, type, arena_, error_);
+  if (has_failed()) {
+    return {};
+  }
+  const ValueView converted = convert_value(value, type, arena_, error_);
+  has_failed_ = !error_.is_ok();
+  return converted;
 }
 
 ValueView Evaluator::assign_to_column(ValueView value, const ColumnSchema& column) {
@@ -66,31 +60,27 @@ bool Evaluator::evaluate_key(std::span<const ExpressionId> values, std::span<con
   return !has_failed();
 }
 
-bool Evaluator::check_conditions(const CompiledOperation& operation) {
-  for (std::size_t index = 0; index < operation.conditions.size() && consume_steps(1); ++index) {
-    const CompiledCondition& condition = operation.conditions[index];
-    if (is_true(evaluate_as_type(condition.predicate, ValueType::kBool, "condition"))) {
-      continue;
-    }
-    switch (condition.action) {
-      case ConditionAction::kSkipTimeZoneChecks:  // The compiler removes it.
-      case ConditionAction::kSkip:
-        break;
-      case ConditionAction::kAbort:
-      case ConditionAction::kConflict:
-        set_error(make_error(
-            condition.action == ConditionAction::kAbort ? ErrorCode::kConditionFailed
-                                                        : ErrorCode::kConflict,
-            "condition {} is not true{}", index,
-            inputs_.row.is_present() || !operation.has_table() ? "" : "; the row does not exist"));
-        break;
-      case ConditionAction::kExceedLimit:
-        set_error({ErrorCode::kLimitExceeded, "for_each_row has more rows than max_row_count"});
-        break;
-    }
-    return false;
+void Evaluator::fail_condition(const CompiledOperation& operation, std::size_t index) {
+  const CompiledCondition& condition = operation.conditions[index];
+  if (has_failed()) {
+    return;
   }
-  return !has_failed();
+  switch (condition.action) {
+    case ConditionAction::kSkipTimeZoneChecks:  // The compiler removes it.
+    case ConditionAction::kSkip:
+      break;
+    case ConditionAction::kAbort:
+    case ConditionAction::kConflict:
+      set_error(make_error(
+          condition.action == ConditionAction::kAbort ? ErrorCode::kConditionFailed
+                                                      : ErrorCode::kConflict,
+          "condition {} is not true{}", index,
+          inputs_.row.is_present() || !operation.has_table() ? "" : "; the row does not exist"));
+      break;
+    case ConditionAction::kExceedLimit:
+      set_error({ErrorCode::kLimitExceeded, "for_each_row has more rows than max_row_count"});
+      break;
+  }
 }
 
 void Evaluator::append_returned_values(const CompiledOperation& operation, Buffer& output,
@@ -98,11 +88,15 @@ void Evaluator::append_returned_values(const CompiledOperation& operation, Buffe
   for (const ExpressionId root : operation.returned_values) {
     encode(output, evaluate_expression(root));
     if (output.size() > size_limit) {
-      set_work_limit_error(
-          make_error(ErrorCode::kLimitExceeded, "the results exceed {} bytes", kMaxResultsSize));
+      fail_results_size();
       return;
     }
   }
+}
+
+void Evaluator::fail_results_size() {
+  set_work_limit_error(
+      make_error(ErrorCode::kLimitExceeded, "the results exceed {} bytes", kMaxResultsSize));
 }
 
 void Evaluator::fail_step_limit() {
@@ -122,6 +116,7 @@ void Evaluator::set_work_limit_error(Status error) {
 void Evaluator::set_error(Status error) {
   if (!has_failed()) {
     error_ = std::move(error);
+    has_failed_ = !error_.is_ok();
   }
 }
 
@@ -130,6 +125,10 @@ ValueView Evaluator::evaluate_node(const CompiledNode& node) {
   switch (node.opcode) {
     case Opcode::kLiteral:
       return inputs_.expressions->get_literal(operands[0]);
+    case Opcode::kColumn:
+      return inputs_.row.get_column(operands[0]);
+    case Opcode::kResult:
+      return evaluate_result(node);
     case Opcode::kNewColumn:
       return inputs_.new_row.get_column(operands[0]);
     case Opcode::kRowExists:
@@ -146,21 +145,23 @@ ValueView Evaluator::evaluate_node(const CompiledNode& node) {
     default:
       break;
   }
-  const std::uint32_t cache_bit = cacheable_mask_ & 1U << node.cache_index;
-  if (cache_bit == 0) {
-    return evaluate_operator(node);
+  if ((cached_mask_ & 1U << node.cache_index) != 0) {
+    return cached_values_[node.cache_index];
   }
-  if ((cached_mask_ & cache_bit) == 0) {
-    cached_values_[node.cache_index] = evaluate_operator(node);
-    cached_mask_ |= cache_bit;
-  }
-  return cached_values_[node.cache_index];
+  return node.opcode >= Opcode::kAdd && node.opcode <= Opcode::kMaximum ? evaluate_arithmetic(node)
+                                                                        : evaluate_operator(node);
 }
 
-void Evaluator::fail_missing_result() {
-  if (!has_failed()) {
-    error_ = {ErrorCode::kAborted, "missing result"};  // Short enough not to allocate.
+// Also evaluates comparisons.
+ValueView Evaluator::evaluate_arithmetic(const CompiledNode& node) {
+  const ValueView left = evaluate_expression(node.operands[0]);
+  const ValueView right = evaluate_expression(node.operands[1]);
+  const ValueView result = apply_integer_operator(node.opcode, left, right);
+  if (result.is_null()) [[unlikely]] {
+    return cache_value(node, apply_operator(node.opcode, left, right));
   }
+  consume_steps(1);
+  return cache_value(node, result);
 }
 
 ValueView Evaluator::evaluate_operator(const CompiledNode& node) {
@@ -168,16 +169,19 @@ ValueView Evaluator::evaluate_operator(const CompiledNode& node) {
   if (node.opcode == Opcode::kIfElse) {
     const ValueView condition =
         evaluate_as_type(operands[0], ValueType::kBool, "if_else condition");
-    return consume_steps(1) ? evaluate_expression(operands[is_true(condition) ? 1 : 2])
-                            : ValueView();
+    return cache_value(node, consume_steps(1)
+                                 ? evaluate_expression(operands[is_true(condition) ? 1 : 2])
+                                 : ValueView());
   }
   const ValueView left = evaluate_expression(operands[0]);
   if (node.opcode == Opcode::kCoalesce) {
-    return consume_steps(1) && left.is_null() ? evaluate_expression(operands[1]) : left;
+    return cache_value(
+        node, consume_steps(1) && left.is_null() ? evaluate_expression(operands[1]) : left);
   }
   const bool is_unary = get_operand_count(node.opcode) == 1;
-  return apply_operator(node.opcode, left,
-                        is_unary ? ValueView() : evaluate_expression(operands[1]));
+  return cache_value(
+      node,
+      apply_operator(node.opcode, left, is_unary ? ValueView() : evaluate_expression(operands[1])));
 }
 
 ValueView Evaluator::evaluate_logical(const CompiledNode& node) {
@@ -214,7 +218,9 @@ ValueView Evaluator::apply_operator(Opcode opcode, ValueView left, ValueView rig
   if (!consume_steps(1 + (left.get_string_size() + right.get_string_size()) / kBytesPerStep)) {
     return {};
   }
-  return tessdb::apply_operator(opcode, left, right, arena_, error_);
+  const ValueView result = tessdb::apply_operator(opcode, left, right, arena_, error_);
+  has_failed_ = !error_.is_ok();
+  return result;
 }
 
 }  // namespace tessdb

@@ -12,8 +12,8 @@ namespace tessdb {
 // A stored row, a row that the transaction has written, or no row.
 struct RowImage {
   [[nodiscard]] bool is_present() const { return body != nullptr || values != nullptr; }
-  [[nodiscard]] ValueView get_column(std::size_t column_index) const {
-    if (values != nullptr) {
+  [[nodiscard, gnu::always_inline]] ValueView get_column(std::size_t column_index) const {
+    if (values != nullptr && (value_columns & get_column_bit(column_index)) != 0) {
       return values[column_index];
     }
     return body != nullptr ? layout->read_column(body, column_index) : ValueView();
@@ -22,19 +22,27 @@ struct RowImage {
   const RowLayout* layout = nullptr;
   const char* body = nullptr;
   const ValueView* values = nullptr;
+  ColumnMask value_columns =
+      ~ColumnMask{0};  // The valid elements of `values`. `body` has the others.
 };
 
 // What later operations can use of an operation's result.
 struct ResultValues {
   bool is_set = false;
+  std::uint16_t value_count = 0;  // Of each row.
   std::uint32_t row_count = 0;
-  std::uint32_t value_count = 0;  // Of each row.
   // Those of the first row or, if the operation has are_later_rows_used, of all rows in order.
   const ValueView* values = nullptr;
 };
 
 // What the leaves of an expression refer to.
 struct EvaluationInputs {
+  // Sets `row` and `new_row`.
+  [[gnu::always_inline]] void set_row(RowImage image) {
+    row = {image.layout, image.body, image.values, image.value_columns};
+    new_row = {image.layout, image.body, image.values, image.value_columns};
+  }
+
   const ExpressionPool* expressions = nullptr;
   std::span<const ValueView> parameters;
   std::span<const ResultValues> results;  // Indexed by operation.
@@ -48,7 +56,20 @@ struct EvaluationInputs {
 class Evaluator {
  public:
   // Clears the error, the step count and limit, the arena and the inputs.
-  void reset(const ExpressionPool* expressions, std::span<const ValueView> parameters);
+  void reset(const ExpressionPool* expressions, std::span<const ValueView> parameters) {
+    inputs_.expressions = expressions;
+    inputs_.parameters = parameters;
+    inputs_.results = {};
+    inputs_.set_row({});
+    inputs_.row_version = 0;
+    arena_.clear();
+    step_count_ = 0;
+    step_limit_ = kMaxEvaluationStepCount;
+    if (has_failed()) [[unlikely]] {
+      has_work_limit_error_ = false;
+      clear_error();
+    }
+  }
 
   [[nodiscard]] EvaluationInputs& get_inputs() { return inputs_; }
   [[nodiscard]] ScratchArena& get_arena() { return arena_; }
@@ -64,12 +85,6 @@ class Evaluator {
 
   ValueView evaluate_expression(ExpressionId root) {
     const CompiledNode& node = inputs_.expressions->get_nodes()[root];
-    if (node.opcode == Opcode::kColumn) {
-      return inputs_.row.get_column(node.operands[0]);
-    }
-    if (node.opcode == Opcode::kResult) {
-      return evaluate_result(node);
-    }
     return node.opcode == Opcode::kParameter ? inputs_.parameters[node.operands[0]]
                                              : evaluate_node(node);
   }
@@ -86,7 +101,18 @@ class Evaluator {
   bool evaluate_key(std::span<const ExpressionId> values, std::span<const ValueType> types,
                     Buffer& key, ValueView* decoded = nullptr);
   // Returns false if a condition skips the row or fails.
-  bool check_conditions(const CompiledOperation& operation);
+  bool check_conditions(const CompiledOperation& operation) {
+    for (const CompiledCondition& condition : operation.conditions) {
+      if (!consume_steps(1)) {
+        break;
+      }
+      if (evaluate_as_type(condition.predicate, ValueType::kBool, "condition").get_bits() == 0) {
+        fail_condition(operation, &condition - operation.conditions.data());
+        return false;
+      }
+    }
+    return !has_failed();
+  }
   // Appends the operation's returned values to `output`, whose size must stay within `size_limit`.
   void append_returned_values(const CompiledOperation& operation, Buffer& output,
                               std::size_t size_limit);
@@ -105,24 +131,31 @@ class Evaluator {
   [[gnu::cold]] void set_error(Status error);
   // For a limit on the work of the whole execution. Only `reset` clears such an error.
   [[gnu::cold]] void set_work_limit_error(Status error);
+  [[gnu::cold]] void fail_results_size();
+  // For a row or a result that the execution does not have. A prediction does that routinely.
+  void set_missing_input_error() { has_failed_ = true; }
   void clear_error() {
-    if (!has_work_limit_error_) {
+    has_failed_ = has_work_limit_error_;
+    if (!has_failed_ && !error_.is_ok()) [[unlikely]] {
       error_ = {};
     }
   }
   [[nodiscard]] bool has_work_limit_error() const { return has_work_limit_error_; }
-  [[nodiscard]] bool has_failed() const { return !error_.is_ok(); }
-  [[nodiscard]] const Status& get_error() const { return error_; }
+  [[nodiscard]] bool has_failed() const { return has_failed_; }
+  Status get_error() const {
+    return has_failed_ && error_.is_ok() ? Status(ErrorCode::kAborted, "missing result") : error_;
+  }
 
  private:
   [[gnu::cold]] void fail_step_limit();
-  ValueView convert_operand(ValueView value, ValueType type, std::string_view subject);
+  [[gnu::noinline]] void fail_condition(const CompiledOperation& operation, std::size_t index);
+  [[gnu::noinline]] ValueView convert_operand(ValueView value, ValueType type,
+                                              std::string_view subject);
   ValueView evaluate_node(const CompiledNode& node);
-  void fail_missing_result();
   const ResultValues& get_result(std::uint32_t operation_index) {
     const ResultValues& result = inputs_.results[operation_index];
     if (!result.is_set) {
-      fail_missing_result();
+      set_missing_input_error();
     }
     return result;
   }
@@ -133,20 +166,27 @@ class Evaluator {
                ? result.values[std::size_t{row_index} * result.value_count + value_index]
                : ValueView();
   }
-  ValueView evaluate_operator(const CompiledNode& node);
-  ValueView evaluate_logical(const CompiledNode& node);
-  ValueView evaluate_range_check(const CompiledNode& node);
-  ValueView apply_operator(Opcode opcode, ValueView left, ValueView right);
+  [[gnu::noinline]] ValueView evaluate_arithmetic(const CompiledNode& node);
+  [[gnu::noinline]] ValueView evaluate_operator(const CompiledNode& node);
+  ValueView cache_value(const CompiledNode& node, ValueView value) {
+    cached_mask_ |= cacheable_mask_ & 1U << node.cache_index;
+    cached_values_[node.cache_index] = value;
+    return value;
+  }
+  [[gnu::noinline]] ValueView evaluate_logical(const CompiledNode& node);
+  [[gnu::noinline]] ValueView evaluate_range_check(const CompiledNode& node);
+  [[gnu::noinline]] ValueView apply_operator(Opcode opcode, ValueView left, ValueView right);
 
   EvaluationInputs inputs_;
   ScratchArena arena_;
   std::size_t step_count_ = 0;
   std::size_t step_limit_ = kMaxEvaluationStepCount;
-  Status error_;
+  bool has_failed_ = false;
   bool has_work_limit_error_ = false;
   std::uint32_t cacheable_mask_ = 0;  // Both have a bit for each CompiledNode::cache_index.
   std::uint32_t cached_mask_ = 0;
-  std::array<ValueView, kCachedValueCount> cached_values_;
+  std::array<ValueView, kCachedValueCount + 1> cached_values_;  // The last one is never read.
+  Status error_;                                                // Not set for a missing input.
 };
 
 }  // namespace tessdb

@@ -252,8 +252,10 @@ ValueView apply_to_null(Opcode opcode, ValueView left, ValueView right) {
   return opcode == Opcode::kIsNull ? ValueView(true) : ValueView();
 }
 
-[[gnu::noinline]] ValueView apply_general_operator(Opcode opcode, ValueView left, ValueView right,
-                                                   ScratchArena& arena, Status& error) {
+}  // namespace
+
+ValueView apply_operator(Opcode opcode, ValueView left, ValueView right, ScratchArena& arena,
+                         Status& error) {
   if (left.is_null() || (right.is_null() && get_operand_count(opcode) == 2)) {
     return apply_to_null(opcode, left, right);
   }
@@ -332,8 +334,6 @@ ValueView apply_to_null(Opcode opcode, ValueView left, ValueView right) {
   fail_check(__FILE__, __LINE__, "opcode is an operator", to_string(opcode));
 }
 
-}  // namespace
-
 std::optional<int> compare_values(ValueView left, ValueView right) {
   if (left.get_type() != right.get_type()) {
     if (!is_number(left) || !is_number(right)) {
@@ -361,38 +361,6 @@ std::optional<int> compare_values(ValueView left, ValueView right) {
       break;
   }
   return compare_numbers(left.get_bits(), right.get_bits());
-}
-
-// Sums of integers are most of what transactions compute, so they skip the general dispatch.
-ValueView apply_operator(Opcode opcode, ValueView left, ValueView right, ScratchArena& arena,
-                         Status& error) {
-  if (left.get_type() == kInt64 && right.get_type() == kInt64) {
-    switch (opcode) {
-      case Opcode::kAdd:
-      case Opcode::kSubtract:
-      case Opcode::kMultiply:
-        return compute_integers(opcode, left.get_bits(), right.get_bits(), kInt64, error);
-      case Opcode::kMinimum:
-        return std::min(left.get_bits(), right.get_bits());
-      case Opcode::kMaximum:
-        return std::max(left.get_bits(), right.get_bits());
-      case Opcode::kEqual:
-        return left.get_bits() == right.get_bits();
-      case Opcode::kNotEqual:
-        return left.get_bits() != right.get_bits();
-      case Opcode::kLess:
-        return left.get_bits() < right.get_bits();
-      case Opcode::kLessOrEqual:
-        return left.get_bits() <= right.get_bits();
-      case Opcode::kGreater:
-        return left.get_bits() > right.get_bits();
-      case Opcode::kGreaterOrEqual:
-        return left.get_bits() >= right.get_bits();
-      default:
-        break;
-    }
-  }
-  return apply_general_operator(opcode, left, right, arena, error);
 }
 
 }  // namespace tessdb

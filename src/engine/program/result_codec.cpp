@@ -6,10 +6,6 @@
 namespace tessdb {
 namespace {
 
-constexpr std::uint8_t kSkippedFlag = 1;
-constexpr std::uint8_t kVersionFlag = 2;
-constexpr std::uint8_t kReturnFlag = 4;
-
 Decoder open_values(ByteView fingerprint) {
   Decoder decoder(fingerprint);
   decoder.read_varint();
@@ -18,23 +14,6 @@ Decoder open_values(ByteView fingerprint) {
 }
 
 }  // namespace
-
-ByteView ResultCodec::append_result(Buffer& output, const ResultHeader& header, ByteView values) {
-  encode_varint(output, header.operation_index);
-  encode(output, static_cast<std::uint8_t>((header.is_skipped ? kSkippedFlag : 0) |
-                                           (header.is_return ? kReturnFlag : 0) |
-                                           (header.version ? kVersionFlag : 0)));
-  if (header.version) {
-    encode(output, *header.version);
-  }
-  encode_varint(output, get_varint_size(header.row_count) + get_varint_size(header.value_count) +
-                            values.size());
-  const std::size_t fingerprint_offset = output.size();
-  encode_varint(output, header.row_count);
-  encode_varint(output, header.value_count);
-  output.append(values);
-  return output.get_view().substr(fingerprint_offset);
-}
 
 bool ResultCodec::parse_results(ByteView encoded, std::vector<OperationResult>& results) {
   Decoder decoder(encoded);

@@ -22,8 +22,31 @@ struct ResultHeader {
 
 class ResultCodec {
  public:
-  // Returns the fingerprint, which points into `output`.
-  static ByteView append_result(Buffer& output, const ResultHeader& header, ByteView values);
+  // Appends a result, and returns the address at which the caller stores its encoded values.
+  [[gnu::always_inline]] static char* begin_result(Buffer& output, const ResultHeader& header,
+                                                   std::size_t values_size) {
+    const std::size_t fingerprint_size = get_fingerprint_size(header, values_size);
+    char* end = output.extend(get_varint_size(header.operation_index) + 1 +
+                              (header.version ? sizeof(*header.version) : 0) +
+                              get_counted_size(fingerprint_size));
+    end = store_varint(end, header.operation_index);
+    *end++ = static_cast<char>((header.is_skipped ? kSkippedFlag : 0) |
+                               (header.is_return ? kReturnFlag : 0) |
+                               (header.version ? kVersionFlag : 0));
+    if (header.version) {
+      store_unaligned(end, *header.version);
+      end += sizeof(*header.version);
+    }
+    end = store_varint(end, fingerprint_size);
+    return store_varint(store_varint(end, header.row_count), header.value_count);
+  }
+  static void append_result(Buffer& output, const ResultHeader& header, ByteView values) {
+    store_bytes(begin_result(output, header, values.size()), values);
+  }
+  // A result ends with its fingerprint.
+  static std::size_t get_fingerprint_size(const ResultHeader& header, std::size_t values_size) {
+    return get_varint_size(header.row_count) + get_varint_size(header.value_count) + values_size;
+  }
 
   // Stores each result of `encoded` at its operation index, extending `results` if necessary.
   // Returns false if `encoded` is malformed.
@@ -35,6 +58,10 @@ class ResultCodec {
   static void read_values(const OperationResult& result, std::span<ValueView> values);
 
  private:
+  static constexpr std::uint8_t kSkippedFlag = 1;
+  static constexpr std::uint8_t kVersionFlag = 2;
+  static constexpr std::uint8_t kReturnFlag = 4;
+
   static bool parse_fingerprint(OperationResult& result);
 };
 

@@ -34,6 +34,14 @@ void RowLayout::add_column(ValueType type, Value default_value) {
   defaults_.push_back(std::move(default_value));
 }
 
+void RowLayout::set_required(std::size_t column_index) {
+  const Slot& slot = slots_[column_index];
+  if (required_flags_.empty() || required_flags_.back().first != slot.null_flags_offset) {
+    required_flags_.emplace_back(slot.null_flags_offset, 0);
+  }
+  required_flags_.back().second |= slot.null_flag;
+}
+
 ValueView RowLayout::read_absent_column(std::size_t column_index) const {
   return get_default(column_index);
 }

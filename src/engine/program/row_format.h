@@ -20,6 +20,8 @@ class RowLayout {
   using StringOffset = std::uint32_t;
 
   void add_column(ValueType type, Value default_value);
+  // Precondition: `column_index` is above those of the earlier calls.
+  void set_required(std::size_t column_index);
 
   [[nodiscard]] std::size_t get_column_count() const { return column_count_; }
   [[nodiscard]] ValueType get_type(std::size_t column_index) const {
@@ -37,6 +39,17 @@ class RowLayout {
 
   // Returns the default for a column that `body` does not store.
   [[nodiscard]] ValueView read_column(const char* body, std::size_t column_index) const;
+  // Returns true if `body` stores every column, and no required one is null.
+  [[nodiscard]] bool has_all_required_columns(const char* body) const {
+    if (get_stored_column_count(body) != column_count_) {
+      return false;
+    }
+    int null_flags = 0;
+    for (const auto& [offset, flags] : required_flags_) {
+      null_flags |= body[offset] & flags;
+    }
+    return null_flags == 0;
+  }
   // Reads the first values.size() columns.
   void read_columns(const char* body, std::span<ValueView> values) const;
 
@@ -77,6 +90,8 @@ class RowLayout {
   std::vector<Slot> slots_;
   std::vector<Value> defaults_;
   std::vector<Slot> string_slots_;
+  std::vector<std::pair<std::uint16_t, std::uint8_t>>
+      required_flags_;  // By the offset of their byte.
   std::uint16_t column_count_ = 0;
   std::optional<std::uint16_t> last_string_column_;
 };

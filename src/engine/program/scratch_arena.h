@@ -32,10 +32,10 @@ class ScratchArena {
   }
 
   void clear() {
-    if (!chunks_.empty()) {
-      chunks_.resize(1);
-      free_space_ = {chunks_.front().get(), kChunkSize};
+    if (chunks_.size() > 1) [[unlikely]] {
+      free_later_chunks();
     }
+    free_space_ = first_chunk_;
   }
 
  private:
@@ -44,9 +44,12 @@ class ScratchArena {
   [[gnu::noinline]] void add_chunk(std::size_t min_size) {
     const std::size_t size = std::max(min_size, kChunkSize);
     free_space_ = {chunks_.emplace_back(new char[size]).get(), size};
+    first_chunk_ = {chunks_.front().get(), kChunkSize};
   }
+  [[gnu::noinline]] void free_later_chunks() { chunks_.resize(1); }
 
   std::vector<std::unique_ptr<char[]>> chunks_;
+  std::span<char> first_chunk_;
   std::span<char> free_space_;
 };
 

@@ -162,6 +162,7 @@ Status build_required_columns(Table& table) {
   for (std::size_t index = 0; index < schema.columns.size(); ++index) {
     if (!schema.columns[index].is_nullable || required_columns.contains(index)) {
       table.required_columns.push_back(index);
+      table.layout.set_required(index);
     }
   }
   return {};

@@ -49,8 +49,8 @@ bool import_results(const CompiledProgram& program, ByteView encoded, ExecutionS
         result.has_row() ? program.operations[index].value_count : 0);
     ResultCodec::read_values(result, values);
     state.results[index] = {!result.get_fingerprint().data.empty(),
-                            static_cast<std::uint32_t>(result.get_row_count()),
-                            static_cast<std::uint32_t>(values.size()), values.data()};
+                            static_cast<std::uint16_t>(values.size()),
+                            static_cast<std::uint32_t>(result.get_row_count()), values.data()};
   }
   return true;
 }
@@ -124,18 +124,20 @@ void Executor::reset(const WorkAmount& budget) {
   output_.remote_writes.clear();
   output_.accesses = output_.missing_accesses = {};
   output_.home_partition.reset();
-  workspace_->is_dependent = false;
-  workspace_->writes.clear();
-  workspace_->evaluator.reset(nullptr, {});
-  workspace_->overlay.clear();
-  workspace_->written_keys.clear();
-  workspace_->examined_row_count = workspace_->range_page_count = 0;
-  workspace_->budget = budget;
-  workspace_->row_budget = budget.row_count;
-  workspace_->evaluator.lower_step_limit(budget.step_count);
+  Workspace& state = *workspace_;
+  state.is_dependent = false;
+  state.writes.clear();
+  state.evaluator.reset(nullptr, {});
+  state.overlay.clear();
+  state.written_keys.clear();
+  state.valid_key_mask = 0;
+  state.examined_row_count = state.range_page_count = 0;
+  state.budget = budget;
+  state.row_budget = budget.row_count;
+  state.evaluator.lower_step_limit(budget.step_count);
 }
 
-void Executor::record_used_work() {
+inline void Executor::record_used_work() {
   const ExecutionState& state = *workspace_;
   output_.exceeds_budget = state.evaluator.has_work_limit_error();
   WorkAmount& work = output_.used_work;
@@ -145,11 +147,18 @@ void Executor::record_used_work() {
   work.byte_count = output_.results.size() + output_.write_set.size();
 }
 
-Status Executor::start_program(const RowStore& store, const BoundProgram& program) {
+inline Status Executor::start_program(const RowStore& store, const BoundProgram& program) {
   const CompiledProgram& compiled = program.get_program();
   ExecutionState& state = *workspace_;
-  state.results.assign(compiled.operations.size(), {});
-  state.evaluator.get_inputs() = {&compiled.expressions, program.get_parameters(), state.results};
+  state.results =
+      state.evaluator.get_arena().allocate_array<ResultValues>(compiled.operations.size());
+  for (ResultValues& result : state.results) {
+    result = {};
+  }
+  EvaluationInputs& inputs = state.evaluator.get_inputs();
+  inputs.expressions = &compiled.expressions;
+  inputs.parameters = program.get_parameters();
+  inputs.results = state.results;
   return compiled.check_schema_version(store.get_catalog());
 }
 
@@ -204,17 +213,23 @@ Status Executor::execute_dependent(const BoundProgram* program, const DependentO
   if (!locator.reset(options.rows, state.evaluator.get_arena())) {
     return {ErrorCode::kCorruption, "the rows of a participant are malformed"};
   }
-  Status status = validate_read_set(store, options.read_set, state);
-  output_.validated_access_count = locator.get_accesses().size();
-  if (status.is_ok() && program != nullptr) {
-    status = run_dependent_operations(store, *program);
-  }
-  if (status.is_ok() && locator.get_missing_accesses().empty()) {
-    status = check_memory_limit(store, output_.memory_growth, options.memory_limit);
-  }
-  if (status.is_ok() && locator.get_missing_accesses().empty()) {
-    status = workspace_->writes.reserve_remote_growth(locator);
-  }
+  const auto run_steps = [&]() -> Status {
+    if (!options.read_set.empty()) {
+      const Status status = validate_read_set(store, options.read_set, state);
+      output_.validated_access_count = locator.get_accesses().size();
+      TESSDB_RETURN_IF_ERROR(status);
+    }
+    if (program != nullptr) {
+      TESSDB_RETURN_IF_ERROR(run_dependent_operations(store, *program));
+    }
+    if (!locator.get_missing_accesses().empty()) {
+      return {};
+    }
+    TESSDB_RETURN_IF_ERROR(check_memory_limit(store, output_.memory_growth, options.memory_limit));
+    return workspace_->writes.reserve_remote_growth(locator);
+  };
+  output_.validated_access_count = 0;
+  Status status = run_steps();
   output_.accesses = locator.get_accesses();
   record_used_work();
   output_.used_work.step_count += kStepsPerAccess * output_.accesses.size() +
@@ -264,7 +279,9 @@ Status Executor::run_dependent_operations(const RowStore& store, const BoundProg
           workspace_->writes.add_written_rows(compiled, state, output_)) {
     return fail_operation(compiled, *failed_index, state, output_);
   }
-  return workspace_->writes.add_index_entries(store, output_.index_changes, state, output_);
+  return output_.index_changes.empty()
+             ? Status()
+             : workspace_->writes.add_index_entries(store, output_.index_changes, state, output_);
 }
 
 Status Executor::fetch_rows(const RowStore& store, ByteView accesses, RowVersion partition_version,
@@ -282,7 +299,8 @@ Status Executor::fetch_rows(const RowStore& store, ByteView accesses, RowVersion
       free_bytes -= access.reserved_bytes;
       output_.memory_growth += access.reserved_bytes;
       access.read.version = *version;
-      add_read(output_, access.get_dependency());
+      output_.reads.push_back(access.get_dependency());
+      output_.read_version = std::max(output_.read_version, *version);
     }
   });
   output_.exceeds_budget = fetcher.exceeds_budget();

@@ -14,30 +14,14 @@ namespace {
 // A later page of a prefix has this many more rows for each that was skipped.
 constexpr std::size_t kPrefixGrowthFactor = 8;
 
-// It never reaches a client, and is short enough not to allocate.
-Status make_missing_rows_error() { return {ErrorCode::kAborted, "missing rows"}; }
-
-// Appends a result, whose values are in state.payload, and keeps it for later operations.
-ByteView add_result(const CompiledOperation& operation, const ResultHeader& header,
-                    ExecutionState& state, ExecutionOutput& output) {
-  const ByteView fingerprint =
-      ResultCodec::append_result(output.results, header, state.payload.get_view());
-  if (!operation.is_result_used) {
-    return fingerprint;
+// Appends the result in state.result, and keeps it for later operations. Returns its fingerprint.
+[[gnu::flatten]] ByteView add_result(const CompiledOperation& operation, const ResultHeader& header,
+                                     ExecutionState& state, ExecutionOutput& output) {
+  if (operation.is_result_used) {
+    state.results[header.operation_index] =
+        state.result.keep_values(operation, header.row_count, state.evaluator);
   }
-  const std::uint32_t used_row_count =
-      operation.are_later_rows_used ? header.row_count : std::min(header.row_count, 1U);
-  const std::size_t value_count = std::size_t{used_row_count} * header.value_count;
-  if (!operation.are_later_rows_used || state.evaluator.consume_steps(value_count)) {
-    ScratchArena& arena = state.evaluator.get_arena();
-    const std::span<ValueView> values = arena.allocate_array<ValueView>(value_count);
-    // Later rows may point to these values, so they need an address that does not change.
-    Decoder decoder(arena.copy_bytes(state.payload.get_view()));
-    std::ranges::generate(values, [&] { return decoder.read<ValueView>(); });
-    state.results[header.operation_index] = {true, header.row_count, header.value_count,
-                                             values.data()};
-  }
-  return fingerprint;
+  return state.result.append_result(header, output.results);
 }
 
 class OperationRunner {
@@ -57,13 +41,14 @@ class OperationRunner {
 
   std::uint32_t run_operation() {
     state_.key.clear();
-    state_.payload.clear();
-    inputs_.row = inputs_.new_row = {};
+    state_.result.clear();
+    inputs_.set_row({});
     inputs_.row_version = 0;
     if (operation_.guard == kNoExpression || check_guard()) [[likely]] {
       select_rows();
     } else if (operation_.key_kind == KeyKind::kAssignment) {
-      encode(state_.payload, evaluator_.evaluate_expression(operation_.key.front()));
+      encode(state_.result.get_encoded_values(),
+             evaluator_.evaluate_expression(operation_.key.front()));
       result_.row_count = 1;
     } else {
       result_.is_skipped = true;
@@ -118,7 +103,7 @@ class OperationRunner {
     }
   }
 
-  void run_list() {
+  [[gnu::noinline]] void run_list() {
     const ValueView value =
         evaluator_.evaluate_as_type(operation_.key.front(), ValueType::kBytes, "list");
     const ByteView list = value.is_null() ? ByteView() : value.get_string();
@@ -138,18 +123,34 @@ class OperationRunner {
           make_limit_error("size of the results", size, kMaxResultsSize));
     } else if (evaluator_.consume_steps(value_count)) {
       result_.row_count = row_count;
-      state_.payload.append(list);
+      state_.result.get_encoded_values().append(list);
     }
   }
 
-  void run_by_primary_key() {
-    if (operation_.can_insert()) {
-      key_values_ = evaluator_.get_arena().allocate_array<ValueView>(operation_.key.size()).data();
+  // Sets `key_`. Returns false after a null value or an error.
+  bool evaluate_primary_key() {
+    EvaluatedKey& key = state_.keys[operation_.shared_key_index];
+    key_ = &key;
+    static_assert(kSharedKeyCount == 8 * sizeof(state_.valid_key_mask));
+    const auto key_bit = static_cast<std::uint8_t>(1U << operation_.shared_key_index);
+    if ((state_.valid_key_mask & key_bit) != 0) {
+      return true;
     }
-    if (evaluator_.evaluate_key(operation_.key, table_.key_types, state_.key, key_values_)) {
-      const ByteView key = copy_key();
-      if (const std::optional<RowState> row = open_row(key, get_key_hash(key))) {
-        process_single_row(*row);
+    ValueView* values =
+        evaluator_.get_arena().allocate_array<ValueView>(operation_.key.size()).data();
+    if (!evaluator_.evaluate_key(operation_.key, table_.key_types, state_.key, values)) {
+      return false;
+    }
+    const ByteView encoding = copy_key();
+    key = {encoding, get_key_hash(encoding), values};
+    state_.valid_key_mask |= key_bit;
+    return true;
+  }
+
+  void run_by_primary_key() {
+    if (evaluate_primary_key()) {
+      if (RowState row; open_row(key_->encoding, key_->hash, row)) {
+        process_single_row(row);
       }
     } else if (evaluator_.has_failed()) {
       return;
@@ -160,7 +161,7 @@ class OperationRunner {
     }
   }
 
-  void run_by_unique_key() {
+  [[gnu::noinline]] void run_by_unique_key() {
     const UniqueKey& unique_key = *operation_.unique_key;
     const bool has_key =
         evaluator_.evaluate_key(operation_.key, unique_key.index->key_types, state_.key);
@@ -171,20 +172,18 @@ class OperationRunner {
       return process_single_row({&table_});
     }
     const ByteView index_key = copy_key();
-    std::optional<RowState> row;
-    if (route_.hint) {
-      row = open_row(evaluator_.get_arena().copy_bytes(*route_.hint), route_.key_hash);
-      if (row && !has_index_key(row->get_stored_image(), index_key)) {
-        row.reset();
-        report_stale_hint();
+    RowState row{&table_};
+    if (route_.hint &&
+        open_row(evaluator_.get_arena().copy_bytes(*route_.hint), route_.key_hash, row)) {
+      if (has_index_key(row.get_stored_image(), index_key)) {
+        return process_single_row(row);
       }
+      report_stale_hint();
     }
-    if (!row && !evaluator_.has_failed()) {
-      row = operation_.follows_key_change ? find_row_after_key_change(index_key)
-                                          : find_row_in_index(index_key);
-    }
-    if (row) {
-      process_single_row(*row);
+    if (!evaluator_.has_failed() &&
+        (operation_.follows_key_change ? find_row_after_key_change(index_key, row)
+                                       : find_row_in_index(index_key, row))) {
+      process_single_row(row);
     }
   }
 
@@ -194,13 +193,18 @@ class OperationRunner {
   }
 
   // The stored index describes the rows before the transaction.
-  std::optional<RowState> find_row_after_key_change(ByteView index_key) {
+  bool find_row_after_key_change(ByteView index_key, RowState& row) {
     if (const std::optional<ByteView> key = state_.written_keys.find_primary_key(
             state_.overlay, table_.id, *operation_.unique_key, index_key, evaluator_)) {
-      return open_row(*key, table_.hash_key(*key));
+      return open_row(*key, table_.hash_key(*key), row);
     }
-    const std::optional<RowState> row = find_row_in_index(index_key);
-    return row && !has_index_key(row->get_image(), index_key) ? RowState{&table_} : row;
+    if (!find_row_in_index(index_key, row)) {
+      return false;
+    }
+    if (!has_index_key(row.get_image(), index_key)) {
+      row = {&table_};
+    }
+    return true;
   }
 
   // A dependent execution can go on through the index; any other cannot reach the row's partition.
@@ -211,7 +215,8 @@ class OperationRunner {
     }
   }
 
-  std::optional<RowState> find_row_in_index(ByteView index_key) {
+  // Returns false after an error.
+  bool find_row_in_index(ByteView index_key, RowState& row) {
     const Table& index = *operation_.unique_key->index;
     const std::optional<RowSource> source = open_rows(*store_.find_table(index.id),
                                                       {.table = index.id,
@@ -219,25 +224,26 @@ class OperationRunner {
                                                        .columns = ~ColumnMask{0},
                                                        .key_hash = hash_partition_key(index_key),
                                                        .key = index_key},
-                                                      false, std::nullopt, state_, output_);
+                                                      false, nullptr, state_, output_);
     if (!source) {
-      return std::nullopt;
+      return false;
     }
     inputs_.row_version = source->get_version();
     const Row* entry = source->get_row();
     if (entry == nullptr) {
-      return RowState{&table_};
+      row = {&table_};
+      return true;
     }
     if (!state_.is_dependent) {
       report_stale_hint();
-      return std::nullopt;
+      return false;
     }
     const ByteView key = evaluator_.get_arena().copy_bytes(
         index.layout.read_column(entry->get_body().data(), 0).get_string());
-    return open_row(key, table_.hash_key(key));
+    return open_row(key, table_.hash_key(key), row);
   }
 
-  void run_by_prefix() {
+  [[gnu::noinline]] void run_by_prefix() {
     const bool has_prefix = evaluator_.evaluate_key(operation_.key, table_.key_types, state_.key);
     const ByteView prefix = copy_key();
     const std::int64_t row_limit = evaluate_row_limit();
@@ -248,7 +254,8 @@ class OperationRunner {
       return;
     }
     const auto open_page = [&] {
-      return open_source(prefix, get_key_hash(prefix), describe_range(range, row_limit),
+      const std::optional<RangeAccess> access = describe_range(range, row_limit);
+      return open_source(prefix, get_key_hash(prefix), access ? &*access : nullptr,
                          operation_.key.size() < table_.key_types.size());
     };
     std::optional<RowSource> page = has_prefix ? open_page() : std::nullopt;
@@ -275,7 +282,7 @@ class OperationRunner {
     return needs_more_rows;
   }
 
-  void run_by_range() {
+  [[gnu::noinline]] void run_by_range() {
     const std::int64_t row_limit = evaluate_row_limit();
     std::optional<KeyRange> bounds = evaluate_bounds(operation_, evaluator_, state_.key);
     if (!bounds || evaluator_.has_failed()) {
@@ -300,22 +307,23 @@ class OperationRunner {
               return !evaluator_.has_failed() && result_.row_count + missing_count < row_limit;
             });
     if (!is_complete || missing_count > 0) {
-      evaluator_.set_error(make_missing_rows_error());
+      evaluator_.set_missing_input_error();
     }
   }
 
   // A range takes no exclusive lock and lacks some columns, so a row that passes the conditions is
   // opened by itself. Returns false if it must be fetched.
   bool write_range_row(const RowState& row) {
-    inputs_.row = inputs_.new_row = row.get_image();
+    inputs_.set_row(row.get_image());
     if (!evaluator_.check_conditions(operation_)) {
       result_.is_skipped = true;
       return true;
     }
     const ByteView key = evaluator_.get_arena().copy_bytes(row.key);
-    const std::optional<RowState> opened = open_row(key, table_.hash_key(key));
-    opened ? process_row(*opened) : evaluator_.clear_error();
-    return opened.has_value();
+    RowState opened;
+    const bool is_open = open_row(key, table_.hash_key(key), opened);
+    is_open ? process_row(opened) : evaluator_.clear_error();
+    return is_open;
   }
 
   std::optional<RangeAccess> describe_range(const std::optional<KeyRange>& range,
@@ -349,8 +357,10 @@ class OperationRunner {
     return route_.is_known ? route_.key_hash : table_.hash_key(key);
   }
 
-  std::optional<RowSource> open_source(ByteView key, std::uint64_t key_hash,
-                                       const std::optional<RangeAccess>& range, bool is_prefix) {
+  [[gnu::always_inline]] std::optional<RowSource> open_source(ByteView key, std::uint64_t key_hash,
+                                                              const RangeAccess* range,
+                                                              bool is_prefix) {
+    opened_key_hash_ = key_hash;
     if (is_home_ && state_.is_dependent) {
       output_.home_partition = state_.locator.get_partition(table_, key_hash);
     }
@@ -364,10 +374,13 @@ class OperationRunner {
     return source;
   }
 
-  std::optional<RowState> open_row(ByteView key, std::uint64_t key_hash) {
-    const std::optional<RowSource> source = open_source(key, key_hash, std::nullopt, false);
-    return source ? std::optional(state_.overlay.find_row(table_, key, source->get_row()))
-                  : std::nullopt;
+  // Returns false if the row must be fetched.
+  bool open_row(ByteView key, std::uint64_t key_hash, RowState& row) {
+    const std::optional<RowSource> source = open_source(key, key_hash, nullptr, false);
+    if (source) {
+      row = state_.overlay.find_row(table_, key, source->get_row());
+    }
+    return source.has_value();
   }
 
   void check_version() {
@@ -382,7 +395,7 @@ class OperationRunner {
     // Such an execution only predicts the accesses of the next one.
     if (state_.is_dependent && !operation_.can_affect_accesses &&
         !state_.locator.get_missing_accesses().empty()) {
-      return evaluator_.set_error(make_missing_rows_error());
+      return evaluator_.set_missing_input_error();
     }
     check_version();
     process_row(row);
@@ -393,7 +406,7 @@ class OperationRunner {
   }
 
   void evaluate_row(const RowState& row) {
-    inputs_.row = inputs_.new_row = row.get_image();
+    inputs_.set_row(row.get_image());
     std::span<ValueView> proposed_row;
     if (operation_.conditions_read_new_row) {
       proposed_row = build_proposed_row();
@@ -406,34 +419,38 @@ class OperationRunner {
       return;
     }
     if (operation_.is_write()) {
-      const ValueView* values = build_new_row(proposed_row).data();
+      const ValueView* values = build_new_row(row, proposed_row).data();
       if (evaluator_.has_failed()) {
         return;
       }
-      state_.overlay.write_row(row, values, assigned_columns_, result_.operation_index);
-      inputs_.new_row = {.values = values};
+      state_.overlay.write_row(row, values, assigned_columns_, result_.operation_index,
+                               opened_key_hash_);
+      inputs_.new_row = {&table_.layout, values != nullptr ? inputs_.row.body : nullptr, values,
+                         row.assigned_columns | assigned_columns_};
     }
     add_result_row();
   }
 
   void add_result_row() {
     ++result_.row_count;
-    const std::size_t max_size = get_max_results_size();
-    evaluator_.append_returned_values(operation_, state_.payload,
-                                      max_size - std::min(output_.results.size(), max_size));
+    if (!operation_.returned_values.empty()) {
+      const std::size_t max_size = get_max_results_size();
+      state_.result.add_row(operation_, evaluator_,
+                            max_size - std::min(output_.results.size(), max_size));
+    }
   }
 
   [[nodiscard]] std::size_t get_max_results_size() const {
     return std::min<std::size_t>(state_.budget.byte_count, kMaxResultsSize);
   }
 
-  // Returns the row after the operation; empty if there is none.
-  std::span<ValueView> build_new_row(std::span<ValueView> proposed_row) {
+  // Returns the RowState::values after the operation; empty if there is no row.
+  std::span<ValueView> build_new_row(const RowState& row, std::span<ValueView> proposed_row) {
     if (operation_.kind == OperationKind::kErase) {
       return {};
     }
     if (!is_insertion_attempted()) {
-      return build_updated_row(operation_.assignments);
+      return build_updated_row(row, operation_.assignments);
     }
     if (proposed_row.empty()) {
       proposed_row = build_proposed_row();
@@ -446,7 +463,7 @@ class OperationRunner {
           {ErrorCode::kDuplicateKey, "a row with this primary key already exists"});
       return {};
     }
-    return build_updated_row(operation_.conflict_assignments);
+    return build_updated_row(row, operation_.conflict_assignments);
   }
 
   // An upsert without conflict assignments is a plain update of an existing row.
@@ -468,8 +485,8 @@ class OperationRunner {
     }
     for (std::size_t index = 0; index < table_.key_columns.size(); ++index) {
       values[table_.key_columns[index]] =
-          inputs_.row.is_present() ? key_values_[index]
-                                   : fit_to_column(key_values_[index], table_.key_columns[index]);
+          inputs_.row.is_present() ? key_->values[index]
+                                   : fit_to_column(key_->values[index], table_.key_columns[index]);
     }
     assign_columns(operation_.assignments, values);
     if (is_insertion_attempted()) {
@@ -479,25 +496,54 @@ class OperationRunner {
     return values;
   }
 
-  std::span<ValueView> build_updated_row(const std::vector<CompiledAssignment>& assignments) {
+  // The first update of a row usually needs no column besides the assigned ones.
+  std::span<ValueView> build_updated_row(const RowState& row,
+                                         const std::vector<CompiledAssignment>& assignments) {
     const std::span<ValueView> values = allocate_row();
     assigned_columns_ = 0;  // A proposed row is not written.
-    if (inputs_.row.values != nullptr) {
-      std::copy_n(inputs_.row.values, values.size(), values.begin());
-    } else {
-      table_.layout.read_columns(inputs_.row.body, values);
+    const bool is_sparse = row.values == nullptr && values.size() <= kDistinctColumnBitCount;
+    if (!is_sparse) {
+      copy_unassigned_columns(values);
     }
-    assign_columns(assignments, values);
+    const AssignedValues assigned = assign_columns(assignments, values);
+    if (is_sparse) {
+      if (!assigned.has_null && row.stored->body_size + assigned.string_size <= kMaxRowSize &&
+          table_.layout.has_all_required_columns(inputs_.row.body)) [[likely]] {
+        if (!table_.checks.empty()) {
+          evaluate_checks({&table_.layout, inputs_.row.body, values.data(), assigned_columns_});
+        }
+        return values;
+      }
+      copy_unassigned_columns(values);
+    }
     check_constraints(values);
     return values;
   }
 
-  void assign_columns(const std::vector<CompiledAssignment>& assignments,
-                      std::span<ValueView> values) {
-    for (const auto& [column_index, root] : assignments) {
-      values[column_index] = fit_to_column(evaluator_.evaluate_expression(root), column_index);
-      assigned_columns_ |= get_column_bit(column_index);
+  [[gnu::noinline]] void copy_unassigned_columns(std::span<ValueView> values) const {
+    for (std::size_t index = 0; index < values.size(); ++index) {
+      if ((assigned_columns_ & get_column_bit(index)) == 0) {
+        values[index] = inputs_.row.get_column(index);
+      }
     }
+  }
+
+  struct AssignedValues {
+    std::size_t string_size = 0;  // The sum.
+    bool has_null = false;
+  };
+
+  AssignedValues assign_columns(const std::vector<CompiledAssignment>& assignments,
+                                std::span<ValueView> values) {
+    AssignedValues assigned;
+    for (const auto& [column_index, root] : assignments) {
+      const ValueView value = fit_to_column(evaluator_.evaluate_expression(root), column_index);
+      values[column_index] = value;
+      assigned_columns_ |= get_column_bit(column_index);
+      assigned.string_size += value.get_string_size();
+      assigned.has_null |= value.is_null();
+    }
+    return assigned;
   }
 
   ValueView fit_to_column(ValueView value, std::uint16_t column_index) {
@@ -525,13 +571,13 @@ class OperationRunner {
       }
     }
     if (!table_.checks.empty()) {
-      evaluate_checks(values);
+      evaluate_checks({.values = values.data()});
     }
   }
 
-  void evaluate_checks(std::span<const ValueView> values) {
-    const EvaluationInputs operation_inputs = std::exchange(
-        inputs_, {.expressions = &table_.expressions, .row = {.values = values.data()}});
+  [[gnu::noinline]] void evaluate_checks(const RowImage& row) {
+    const EvaluationInputs operation_inputs =
+        std::exchange(inputs_, {.expressions = &table_.expressions, .row = row});
     for (std::size_t index = 0; index < table_.checks.size(); ++index) {
       if (operation_.skips_time_zone_checks &&
           depends_on_time_zone(table_.schema.checks[index].condition)) [[unlikely]] {
@@ -570,7 +616,8 @@ class OperationRunner {
   ResultHeader result_;
   std::uint32_t prefix_row_count_ = 0;  // Includes the skipped rows.
   ColumnMask assigned_columns_ = 0;
-  ValueView* key_values_ = nullptr;  // Of an insert or upsert.
+  std::uint64_t opened_key_hash_ = 0;
+  const EvaluatedKey* key_ = nullptr;  // Of an operation by primary key.
 };
 
 }  // namespace
@@ -579,29 +626,6 @@ std::uint32_t run_operation(const RowStore& store, const BoundProgram& program,
                             std::uint32_t operation_index, ExecutionState& state,
                             ExecutionOutput& output) {
   return OperationRunner(store, program, operation_index, state, output).run_operation();
-}
-
-std::optional<RowSource> open_rows(const TableStore& table, RowRead read, bool is_write,
-                                   const std::optional<RangeAccess>& range, ExecutionState& state,
-                                   ExecutionOutput& output, std::uint32_t moved_indexes) {
-  if (!state.is_dependent) [[likely]] {
-    const RowSource source(table, read);
-    read.version = source.get_version();
-    add_read(output, read);
-    return source;
-  }
-  const std::optional<RowSource> source = state.locator.open_rows(
-      table, {.partition = state.locator.get_partition(table.get_table(), read.key_hash),
-              .is_exclusive = is_write,
-              .is_reference = table.get_table().schema.is_reference,
-              .reserved_bytes = is_write ? kDefaultReservedBytes : 0,
-              .moved_indexes = moved_indexes,
-              .read = read,
-              .range = range});
-  if (!source) {
-    state.evaluator.set_error(make_missing_rows_error());
-  }
-  return source;
 }
 
 bool count_examined_row(ExecutionState& state) {
@@ -621,7 +645,7 @@ bool count_stored_row(ExecutionState& state) {
 
 void skip_operation(const CompiledOperation& operation, std::uint32_t operation_index,
                     ExecutionState& state, ExecutionOutput& output) {
-  state.payload.clear();
+  state.result.clear();
   add_result(operation, {operation_index, operation.value_count, 0, true}, state, output);
 }
 

@@ -7,35 +7,32 @@ constexpr std::size_t kLinearSearchLimit = 16;
 
 }  // namespace
 
-void Overlay::clear() {
-  rows_.clear();
-  write_log_.clear();
-  if (!sorted_index_.empty()) {
-    sorted_index_.clear();
-  }
-}
+void Overlay::clear_sorted_index() { sorted_index_.clear(); }
 
-RowState Overlay::find_row(const Table& table, ByteView key, const Row* stored) {
-  if (rows_.size() <= kLinearSearchLimit) {
-    for (const RowState& row : rows_) {
-      // A compiled program and each partition of a worker have their own Table objects.
-      if (row.table->id == table.id && row.key == key) {
-        return row;
-      }
-    }
-  } else {
+// A compiled program and each partition of a worker have their own Table objects.
+const RowState* Overlay::find_written_row(TableId table, ByteView key) {
+  if (rows_.size() > kLinearSearchLimit) [[unlikely]] {
     update_sorted_index();
-    if (const auto entry = sorted_index_.find({table.id, key}); entry != sorted_index_.end()) {
-      return rows_[entry->second];
+    const auto entry = sorted_index_.find({table, key});
+    return entry != sorted_index_.end() ? &rows_[entry->second] : nullptr;
+  }
+  for (const RowState& row : rows_) {
+    if (row.table->id == table && are_keys_equal(row.key, key)) {
+      return &row;
     }
   }
-  return {&table, key, stored};
+  return nullptr;
 }
 
 void Overlay::visit_range(const Table& table, const RowSource& source, const KeyRange& range,
                           absl::FunctionRef<bool(const RowState&)> visit) {
-  update_sorted_index();
   const TableId id = table.id;
+  if (rows_.size() <= kLinearSearchLimit &&
+      std::ranges::none_of(rows_, [&](const RowState& row) { return row.table->id == id; })) {
+    source.visit_range(range, [&](const Row& row) { return visit({&table, row.get_key(), &row}); });
+    return;
+  }
+  update_sorted_index();
   const auto merge_rows = [&](auto written, auto end) {
     const auto has_written_row = [&] {
       return written != end && written->first.first == id && range.contains(written->first.second);
@@ -67,17 +64,6 @@ void Overlay::visit_range(const Table& table, const RowSource& source, const Key
   } else {
     merge_rows(sorted_index_.lower_bound({id, range.lower}), sorted_index_.end());
   }
-}
-
-void Overlay::write_row(const RowState& row, const ValueView* values, ColumnMask assigned_columns,
-                        std::uint32_t operation_index) {
-  const auto index = std::min<std::uint32_t>(row.overlay_index, rows_.size());
-  RowState& written = index < rows_.size() ? rows_[index] : rows_.emplace_back(row);
-  written.values = values;
-  written.overlay_index = index;
-  written.operation_index = operation_index;
-  written.assigned_columns |= assigned_columns;
-  write_log_.push_back(index);
 }
 
 void Overlay::update_sorted_index() {

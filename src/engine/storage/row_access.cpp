@@ -5,14 +5,34 @@
 #include "engine/storage/row_locator.h"
 
 namespace tessdb {
+namespace {
+
+// A page of a range is identified by its bounds, because its size depends on the budget and on the
+// rows before it.
+auto get_access_key(const RowAccess& access) {
+  const RangeAccess range = access.range.value_or(RangeAccess());
+  const ByteView key =
+      access.read.is_range && access.range ? remove_row_limit(access.read.key) : access.read.key;
+  return std::tuple(key, access.read.is_prefix, access.range.has_value(), range.lower, range.upper,
+                    range.is_descending);
+}
+
+}  // namespace
+
+std::strong_ordering compare_access_keys(const RowAccess& left, const RowAccess& right) {
+  if (!left.range && !right.range && left.read.is_prefix == right.read.is_prefix) [[likely]] {
+    return left.read.key <=> right.read.key;
+  }
+  return get_access_key(left) <=> get_access_key(right);
+}
 
 void merge_accesses(std::vector<RowAccess>& accesses) {
   std::sort(accesses.begin(), accesses.end(), [](const RowAccess& left, const RowAccess& right) {
-    return get_access_key(left) < get_access_key(right);
+    return compare_accesses(left, right) < 0;
   });
   std::size_t count = 0;
   for (const RowAccess& access : accesses) {
-    if (count == 0 || get_access_key(accesses[count - 1]) != get_access_key(access)) {
+    if (count == 0 || compare_accesses(accesses[count - 1], access) != 0) {
       accesses[count++] = access;
       continue;
     }

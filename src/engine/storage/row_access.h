@@ -62,15 +62,19 @@ struct FetchedRow {
 // Returns the size of the strings after the last one of `columns` in `body`.
 std::uint32_t count_omitted_bytes(const RowLayout& layout, const char* body, ColumnMask columns);
 
-// Returns what two accesses have in common if they concern the same rows. A page of a range is
-// identified by its bounds, because its size depends on the budget and on the rows before it.
-inline auto get_access_key(const RowAccess& access) {
-  const RangeAccess range = access.range.value_or(RangeAccess());
-  const ByteView key =
-      access.read.is_range && access.range ? remove_row_limit(access.read.key) : access.read.key;
-  return std::tuple(access.partition, access.read.key_hash, access.read.table, key,
-                    access.read.is_prefix, access.range.has_value(), range.lower, range.upper,
-                    range.is_descending);
+// The part of compare_accesses for two accesses of one partition key in one table.
+std::strong_ordering compare_access_keys(const RowAccess& left, const RowAccess& right);
+
+// Orders accesses by partition first. They are equal if they concern the same rows.
+inline std::strong_ordering compare_accesses(const RowAccess& left, const RowAccess& right) {
+  if (left.partition != right.partition) {
+    return left.partition <=> right.partition;
+  }
+  if (left.read.key_hash != right.read.key_hash) {
+    return left.read.key_hash <=> right.read.key_hash;
+  }
+  return left.read.table != right.read.table ? left.read.table <=> right.read.table
+                                             : compare_access_keys(left, right);
 }
 
 // Sorts `accesses` by partition, and replaces those of the same rows with one that covers them.

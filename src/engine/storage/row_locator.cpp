@@ -20,9 +20,7 @@ const Row* copy_row(const FetchedRow& source, ScratchArena& arena) {
   const Row* row =
       new (memory.data()) Row{source.version, static_cast<std::uint32_t>(source.key.size()),
                               static_cast<std::uint32_t>(source.body.size() + source.omitted_size)};
-  // std::ranges::copy would copy single bytes.
-  std::copy_n(source.body.data(), source.body.size(),
-              std::copy_n(source.key.data(), source.key.size(), memory.data() + sizeof(Row)));
+  store_bytes(store_bytes(memory.data() + sizeof(Row), source.key), source.body);
   return row;
 }
 
@@ -41,43 +39,52 @@ bool RowLocator::reset(const Inputs& inputs, ScratchArena& arena) {
   entries_.clear();
   accesses_.clear();
   missing_accesses_.clear();
-  bool is_valid = true;
-  is_valid &= visit_encoded<FetchedRows>(inputs.fetched_rows, [&](const FetchedRows& fetched) {
-    is_valid &= add_entry(fetched, arena);
-  });
-  std::sort(entries_.begin(), entries_.end(), [](const Entry& left, const Entry& right) {
-    return get_access_key(left.fetched.access) < get_access_key(right.fetched.access);
-  });
-  return is_valid;
+  for (Decoder decoder(inputs.fetched_rows); !decoder.get_remainder().empty();) {
+    Entry& entry = entries_.emplace_back();
+    decoder.read_into(entry.fetched);
+    if (!decoder.is_ok() || !decode_rows(entry, arena)) {
+      return false;
+    }
+  }
+  if (entries_.size() > 1) {
+    std::ranges::sort(entries_, [](const Entry& left, const Entry& right) {
+      return compare_accesses(left.fetched.access, right.fetched.access) < 0;
+    });
+  }
+  return true;
 }
 
-bool RowLocator::add_entry(const FetchedRows& fetched, ScratchArena& arena) {
-  std::size_t row_count = 0;
-  if (!visit_encoded<FetchedRow>(fetched.rows, [&](const FetchedRow&) { ++row_count; })) {
-    return false;
-  }
-  const TableStore* table = inputs_.store->find_table(fetched.access.read.table);
-  const std::span<const Row*> rows = arena.allocate_array<const Row*>(row_count);
-  std::size_t valid_count = 0;
-  visit_encoded<FetchedRow>(fetched.rows, [&](const FetchedRow& row) {
-    if (table != nullptr &&
-        is_valid_row(table->get_table().layout, row, fetched.access.read.columns)) {
-      rows[valid_count++] = copy_row(row, arena);
+bool RowLocator::decode_rows(Entry& entry, ScratchArena& arena) const {
+  const RowRead& read = entry.fetched.access.read;
+  const TableStore* table = inputs_.store->find_table(read.table);
+  Decoder decoder(entry.fetched.rows);
+  for (std::size_t index = 0; !decoder.get_remainder().empty(); ++index) {
+    const auto row = decoder.read<FetchedRow>();
+    if (!decoder.is_ok() || table == nullptr ||
+        !is_valid_row(table->get_table().layout, row, read.columns)) {
+      return false;
     }
-  });
-  entries_.push_back({fetched, rows});
-  return valid_count == row_count;
+    if (index == 0) {
+      std::size_t row_count = 1;
+      visit_encoded<FetchedRow>(decoder.get_remainder(), [&](const FetchedRow&) { ++row_count; });
+      entry.rows = arena.allocate_array<const Row*>(row_count);
+    }
+    entry.rows[index] = copy_row(row, arena);
+  }
+  return true;
 }
 
 const RowLocator::Entry* RowLocator::find_entry(const RowAccess& access) const {
-  const auto key = get_access_key(access);
-  const auto get_key = [](const Entry& entry) { return get_access_key(entry.fetched.access); };
+  const auto compare_entry = [&](const Entry& entry) {
+    return compare_accesses(entry.fetched.access, access);
+  };
   const auto get_rank = [](const Entry& entry) {
     return entry.fetched.is_truncated ? entry.rows.size() : SIZE_MAX;
   };
   const Entry* best = nullptr;
-  for (auto entry = std::ranges::lower_bound(entries_, key, {}, get_key);
-       entry != entries_.end() && get_key(*entry) == key; ++entry) {
+  for (auto entry = std::ranges::partition_point(
+           entries_, [&](const Entry& each) { return compare_entry(each) < 0; });
+       entry != entries_.end() && compare_entry(*entry) == 0; ++entry) {
     const RowAccess& fetched = entry->fetched.access;
     if ((fetched.is_exclusive || !access.is_exclusive) &&
         (access.read.columns & ~fetched.read.columns) == 0 &&
@@ -89,26 +96,18 @@ const RowLocator::Entry* RowLocator::find_entry(const RowAccess& access) const {
   return best;
 }
 
-std::optional<RowSource> RowLocator::open_rows(const TableStore& table, const RowAccess& access,
-                                               std::size_t min_row_count) {
-  RowAccess& recorded = accesses_.emplace_back(access);
-  if (access.partition == inputs_.partition) {
-    const RowSource source(table, access.read);
-    recorded.partition_version = inputs_.partition_version;
-    recorded.read.version = source.get_version();
-    return source;
-  }
+const RowLocator::Entry* RowLocator::open_entry(RowAccess& access, std::size_t min_row_count) {
   const Entry* entry = find_entry(access);
   if (entry == nullptr || (entry->fetched.is_truncated && entry->rows.size() < min_row_count)) {
     missing_accesses_.push_back(access);
-    return std::nullopt;
+    return nullptr;
   }
   const RowAccess& fetched = entry->fetched.access;
-  recorded.partition_version = fetched.partition_version;
-  recorded.read.version = fetched.read.version;
-  recorded.read.key = fetched.read.key;  // That of a range includes its row limit.
-  recorded.range = fetched.range;
-  return RowSource(entry->fetched, entry->rows);
+  access.partition_version = fetched.partition_version;
+  access.read.version = fetched.read.version;
+  access.read.key = fetched.read.key;  // That of a range includes its row limit.
+  access.range = fetched.range;
+  return entry;
 }
 
 void RowLocator::require_lock(const RowAccess& access) {

@@ -71,7 +71,24 @@ class RowLocator {
   // includes truncated rows that are fewer than `min_row_count`.
   // Precondition: `access` is not a range of this partition.
   std::optional<RowSource> open_rows(const TableStore& table, const RowAccess& access,
-                                     std::size_t min_row_count = 1);
+                                     std::size_t min_row_count = 1) {
+    return open_recorded_rows(table, accesses_.emplace_back(access), min_row_count);
+  }
+  // Likewise in two steps, which spares a copy: the caller fills in the result of record_access.
+  RowAccess& record_access() { return accesses_.emplace_back(); }
+  [[gnu::always_inline]] std::optional<RowSource> open_recorded_rows(
+      const TableStore& table, RowAccess& access, std::size_t min_row_count = 1) {
+    if (access.partition == inputs_.partition) {
+      const RowSource source(table, access.read);
+      access.partition_version = inputs_.partition_version;
+      access.read.version = source.get_version();
+      return source;
+    }
+    if (const Entry* entry = open_entry(access, min_row_count)) {
+      return RowSource(entry->fetched, entry->rows);
+    }
+    return std::nullopt;
+  }
   // Likewise for an access of kLockOnlyTableId.
   void require_lock(const RowAccess& access);
   // Records an access that has its versions.
@@ -93,7 +110,10 @@ class RowLocator {
     std::span<const Row*> rows;
   };
 
-  bool add_entry(const FetchedRows& fetched, ScratchArena& arena);
+  // Sets entry.rows. Returns false if they are malformed.
+  bool decode_rows(Entry& entry, ScratchArena& arena) const;
+  // Completes `access` from its entry, or else records it as missing and returns nullptr.
+  const Entry* open_entry(RowAccess& access, std::size_t min_row_count);
   // Returns the most complete entry that covers `access`, or nullptr.
   [[nodiscard]] const Entry* find_entry(const RowAccess& access) const;
 

@@ -1,5 +1,6 @@
 #include "engine/storage/write_set_builder.h"
 
+#include <boost/container/static_vector.hpp>
 #include <tuple>
 
 #include "engine/program/program_errors.h"
@@ -19,39 +20,57 @@ std::int64_t append_put(const Table& table, ByteView key, std::span<const ValueV
     values = table.layout.omit_defaults(values);
     body_size = table.layout.compute_body_size(values);
   }
-  encode(write_set, WriteKind::kPut, table.id, key);
-  encode_varint(write_set, body_size);
-  table.layout.write_body(values, write_set.extend(body_size));
+  table.layout.write_body(values,
+                          begin_row_write(write_set, WriteKind::kPut, table.id, key, body_size));
   return get_logical_row_size(key.size(), body_size);
+}
+
+// Returns the size of `row` if it stores its first `column_count` columns.
+[[gnu::cold]] std::size_t compute_extended_body_size(const RowState& row,
+                                                     std::size_t column_count) {
+  std::vector<ValueView> values;
+  while (values.size() < column_count) {
+    values.push_back(row.get_image().get_column(values.size()));
+  }
+  return row.table->layout.compute_body_size(values);
 }
 
 // Encodes the assigned columns, except for unchanged ones among `known_columns`, whose stored
 // contents are available. Returns the row's new logical size.
-std::int64_t append_update(const RowState& row, ColumnMask known_columns,
-                           std::span<const ValueView> values, ExecutionState& state,
+std::int64_t append_update(const RowState& row, ColumnMask known_columns, ExecutionState& state,
                            Buffer& write_set) {
   const RowLayout& layout = row.table->layout;
   const char* body = row.stored->get_body().data();
-  std::size_t column_count = RowLayout::get_stored_column_count(body);
+  boost::container::static_vector<std::uint16_t, kMaxColumnCount> changed_columns;
+  std::size_t payload_size = 0;
+  std::size_t body_size = row.stored->body_size;
   bool is_resized = false;
-  state.payload.clear();
-  for (std::size_t index = 0; index < values.size(); ++index) {
-    if ((row.assigned_columns & get_column_bit(index)) == 0) {
-      continue;
+  visit_columns(row.assigned_columns, layout.get_column_count(), [&](std::size_t index) {
+    const ValueView value = row.values[index];
+    const ValueView stored = layout.read_column(body, index);
+    if ((known_columns & get_column_bit(index)) == 0 || value.get_type() != stored.get_type() ||
+        (is_string_type(value.get_type()) ? value != stored
+                                          : value.get_bits() != stored.get_bits())) {
+      changed_columns.push_back(index);
+      payload_size += sizeof(ColumnWrite::column_index) + get_encoded_size(value);
+      body_size += value.get_string_size() - stored.get_string_size();
+      is_resized |= value.get_string_size() != stored.get_string_size();
     }
-    if (const ValueView stored = layout.read_column(body, index);
-        (known_columns & get_column_bit(index)) == 0 || values[index] != stored) {
-      encode(state.payload, ColumnWrite{static_cast<std::uint8_t>(index), values[index]});
-      is_resized |=
-          index >= column_count || values[index].get_string_size() != stored.get_string_size();
-      column_count = std::max(column_count, index + 1);
-    }
+  });
+  char* payload =
+      begin_row_write(write_set, WriteKind::kUpdate, row.table->id, row.key, payload_size);
+  for (const std::uint16_t index : changed_columns) {
+    payload = store_column_write(payload, {static_cast<std::uint8_t>(index), row.values[index]});
+  }
+  if (!changed_columns.empty() &&
+      changed_columns.back() >= RowLayout::get_stored_column_count(body)) [[unlikely]] {
+    body_size = compute_extended_body_size(row, changed_columns.back() + 1);
+    is_resized = true;
   }
   if (is_resized) {
     state.evaluator.consume_steps(row.stored->body_size / kCopiedBytesPerStep);
   }
-  encode(write_set, RowWrite{WriteKind::kUpdate, row.table->id, row.key, state.payload.get_view()});
-  return get_logical_row_size(row.key.size(), layout.compute_body_size(values.first(column_count)));
+  return get_logical_row_size(row.key.size(), body_size);
 }
 
 // Adds the difference between the stored and the final state of `row` to the write set.
@@ -63,11 +82,11 @@ void add_write(const RowState& row, ColumnMask known_columns, ExecutionState& st
   if (row.values != nullptr) {
     const std::span values(row.values, row.table->layout.get_column_count());
     output.memory_growth += row.stored != nullptr
-                                ? append_update(row, known_columns, values, state, output.write_set)
+                                ? append_update(row, known_columns, state, output.write_set)
                                 : append_put(*row.table, row.key, values, output.write_set);
   } else if (row.stored != nullptr) {
     state.evaluator.consume_steps(row.stored->body_size / kCopiedBytesPerStep);
-    encode(output.write_set, RowWrite{WriteKind::kErase, row.table->id, row.key});
+    begin_row_write(output.write_set, WriteKind::kErase, row.table->id, row.key, 0);
   }
 }
 
@@ -128,7 +147,7 @@ void WriteSetBuilder::add_row(const RowState& row, ColumnMask fetched_columns,
     add_write(row, ~ColumnMask{0}, state, output);
   } else {
     const RowLocator::Inputs& inputs = state.locator.get_inputs();
-    const std::uint64_t key_hash = row.table->hash_key(row.key);
+    const std::uint64_t key_hash = row.key_hash;
     const PartitionId partition = state.locator.get_partition(*row.table, key_hash);
     add_write(row, partition == inputs.partition ? ~ColumnMask{0} : fetched_columns, state, output);
     const ByteView write = output.write_set.get_view().substr(offset);
@@ -217,14 +236,16 @@ Status WriteSetBuilder::change_index_entry(const RowStore& store,
     return make_error(ErrorCode::kSchemaChanged, "unique key {} does not exist", entry.index);
   }
   const ByteView key = state.evaluator.get_arena().copy_bytes(entry.key);
+  const std::uint64_t key_hash = entry.get_hash();
   const std::optional<RowSource> source =
-      open_rows(*index, {entry.index, false, false, ~ColumnMask{0}, entry.get_hash(), 0, key}, true,
-                std::nullopt, state, output);
+      open_rows(*index, {entry.index, false, false, ~ColumnMask{0}, key_hash, 0, key}, true,
+                nullptr, state, output);
   if (!source) {
     state.evaluator.clear_error();  // The other entries are fetched in the same round.
     return {};
   }
-  RowState row{&index->get_table(), key, source->get_row()};
+  RowState row{
+      .table = &index->get_table(), .key = key, .stored = source->get_row(), .key_hash = key_hash};
   ValueView primary_key = row.get_stored_image().get_column(0);
   for (const IndexChange& change : changes) {
     if (!change.is_insert) {
@@ -240,17 +261,15 @@ Status WriteSetBuilder::change_index_entry(const RowStore& store,
   row.values = primary_key.is_null() ? nullptr : &primary_key;
   row.assigned_columns = get_column_bit(0);
   add_row(row, ~ColumnMask{0}, state, output);
-  return state.evaluator.get_error();
+  return state.evaluator.has_failed() ? state.evaluator.get_error() : Status();
 }
 
-Status check_memory_limit(const RowStore& store, std::int64_t growth, std::uint64_t memory_limit) {
-  if (growth > 0 && store.get_used_bytes() + growth > memory_limit) {
-    return make_error(
-        ErrorCode::kOutOfMemory,
-        "the write adds {} bytes; the memory limit (transaction.memory_limit_bytes) leaves {}",
-        growth, memory_limit - std::min(memory_limit, store.get_used_bytes()));
-  }
-  return {};
+Status make_memory_limit_error(const RowStore& store, std::int64_t growth,
+                               std::uint64_t memory_limit) {
+  return make_error(
+      ErrorCode::kOutOfMemory,
+      "the write adds {} bytes; the memory limit (transaction.memory_limit_bytes) leaves {}",
+      growth, memory_limit - std::min(memory_limit, store.get_used_bytes()));
 }
 
 }  // namespace tessdb

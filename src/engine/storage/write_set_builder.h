@@ -37,6 +37,14 @@ class WriteSetBuilder {
   std::vector<RemoteGrowth> remote_growths_;  // Ordered by partition.
 };
 
-Status check_memory_limit(const RowStore& store, std::int64_t growth, std::uint64_t memory_limit);
+[[gnu::cold]] Status make_memory_limit_error(const RowStore& store, std::int64_t growth,
+                                             std::uint64_t memory_limit);
+
+inline Status check_memory_limit(const RowStore& store, std::int64_t growth,
+                                 std::uint64_t memory_limit) {
+  return growth > 0 && store.get_used_bytes() + growth > memory_limit
+             ? make_memory_limit_error(store, growth, memory_limit)
+             : Status();
+}
 
 }  // namespace tessdb
