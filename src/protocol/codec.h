@@ -106,7 +106,7 @@ class Decoder {
   // Calls `read_fields` with a copy of this decoder, which the compiler can keep in registers. The
   // copy has no memory limit.
   template <typename Reader>
-  [[gnu::always_inline]] void read_through_copy(Reader&& read_fields) {
+  void read_through_copy(Reader&& read_fields) {
     Decoder copy(remainder_);
     read_fields(copy);
     remainder_ = copy.remainder_;
@@ -436,7 +436,7 @@ struct Codec<std::optional<T>> {
   static void read(Decoder& input, std::optional<T>& value) {
     value.reset();
     if (input.read<bool>()) {
-      input.read_into(value.emplace(T{}));
+      input.read_into(value.emplace());
     }
   }
 };

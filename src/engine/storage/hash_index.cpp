@@ -29,7 +29,7 @@ std::uint64_t decode_position(const std::string& position) {
 }  // namespace
 
 template <typename Predicate>
-HashIndex::Entry& HashIndex::Segment::probe_entries(std::uint64_t hash, Predicate is_match) {
+[[gnu::always_inline]] inline HashIndex::Entry& HashIndex::Segment::probe_entries(std::uint64_t hash, Predicate is_match) {
   std::size_t index = hash % kSegmentCapacity;
   while (entries[index].row != nullptr && !is_match(entries[index])) {
     index = get_next_index(index);

@@ -12,7 +12,7 @@ namespace tessdb {
 class RowSource {
  public:
   // Looks up `read`, which is not a range, in a table of this partition.
-  RowSource(const TableStore& table, const RowRead& read)
+  [[gnu::always_inline]] RowSource(const TableStore& table, const RowRead& read)
       : table_(&table),
         row_(read.is_prefix ? nullptr : table.find_row(read.key)),
         version_(row_ != nullptr ? row_->version : table.get_stripe_version(read.key_hash)) {}
