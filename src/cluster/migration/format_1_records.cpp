@@ -72,7 +72,7 @@ Result<std::string> upgrade_payload(const LogRecord& record) {
   if (record.type == kResolveType) {
     TESSDB_ASSIGN_OR_RETURN(stored, decode_stored<ResolveRecord>("resolution", record.payload));
     return encode_to_string(
-        tessdb::ResolveRecord{.id = stored.id, .commit_epoch = stored.commit_epoch});
+        ResolveByIdRecord{.id = stored.id, .commit_epoch = stored.commit_epoch});
   }
   if (record.type == kDecisionType) {
     TESSDB_ASSIGN_OR_RETURN(stored, decode_stored<DecisionRecord>("decision", record.payload));

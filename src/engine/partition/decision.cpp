@@ -6,12 +6,12 @@
 namespace tessdb {
 namespace {
 
-RemoteEffects get_remote_effects(const DecisionView& decision) {
+RemoteEffects get_remote_effects(const Decision& decision) {
   return Decoder(decision.remote_effects).read<RemoteEffects>();
 }
 
 template <typename Visitor>
-void visit_remote_writes(const DecisionView& decision, PartitionId participant, Visitor&& visit) {
+void visit_remote_writes(const Decision& decision, PartitionId participant, Visitor&& visit) {
   visit_encoded<RemoteWrite>(get_remote_effects(decision).writes, [&](const RemoteWrite& write) {
     if (write.partition.value_or(participant) == participant) {
       visit(write);
@@ -21,19 +21,38 @@ void visit_remote_writes(const DecisionView& decision, PartitionId participant, 
 
 }  // namespace
 
-void append_remote_writes(const DecisionView& decision, PartitionId participant,
-                          Buffer& write_set) {
-  visit_remote_writes(decision, participant,
-                      [&](const RemoteWrite& write) { write_set.append(write.write_set); });
+std::optional<std::size_t> find_prepare_index(const Decision& decision,
+                                              const PrepareLocation& prepare) {
+  std::size_t index = 0;
+  for (const PrepareLocation committed : decision.prepares) {
+    if (committed == prepare) {
+      return index;
+    }
+    index += committed.partition == prepare.partition ? 1 : 0;
+  }
+  return std::nullopt;
 }
 
-std::optional<OutcomeRecord> find_initiator_outcome(const DecisionView& decision) {
+ByteView select_remote_writes(const Decision& decision, PartitionId participant, Buffer& storage) {
+  storage.clear();
+  ByteView last_write_set;
+  visit_remote_writes(decision, participant, [&](const RemoteWrite& write) {
+    storage.append(std::exchange(last_write_set, write.write_set));
+  });
+  if (storage.empty()) {
+    return last_write_set;
+  }
+  storage.append(last_write_set);
+  return storage.get_view();
+}
+
+std::optional<OutcomeRecord> find_initiator_outcome(const Decision& decision) {
   return decode<OutcomeRecord>(get_remote_effects(decision).initiator_outcome.bytes);
 }
 
-DecisionView select_effects(const Decision& decision, const AttemptId& attempt,
-                            PartitionId participant, Buffer& storage) {
-  DecisionView view = decision.get_view();
+Decision select_effects(const Decision& decision, const AttemptId& attempt, PartitionId participant,
+                        Buffer& storage) {
+  Decision view = decision;
   if (view.remote_effects.empty() || view.prepares.size() == 1) {
     return view;
   }

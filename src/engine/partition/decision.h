@@ -1,43 +1,45 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-#include <string>
+#include <absl/container/btree_map.h>
 
 #include "engine/partition/state_records.h"
 
 namespace tessdb {
 
-// A Decision that does not own its effects. The two have the same encoding.
-struct DecisionView {
+// A commit that some participant may not have logged yet. The views are those of DecisionRecord.
+struct Decision {
   Epoch commit_epoch;
   PrepareLocations prepares;
   ByteView remote_effects;
 };
 
-// A commit that some participant may not have logged yet.
-struct Decision {
-  [[nodiscard]] DecisionView get_view() const { return {commit_epoch, prepares, remote_effects}; }
+using DecisionMap = absl::btree_map<AttemptId, Decision>;
 
-  Epoch commit_epoch;
-  PrepareLocations prepares;
-  std::string remote_effects;  // As in DecisionRecord.
+// What a partition keeps of a DecisionRecord until it is forgotten.
+struct OpenDecision {
+  AttemptId attempt;
+  Decision decision;
 };
 
-// The decisions of a partition. The order differs between replicas.
-using DecisionTable = boost::unordered_flat_map<AttemptId, Decision>;
+// The rest of an EpochCloseRecord. With it, the log from that record on tells which attempts have
+// committed, and in which epochs, to a reader that has no state.
+struct EpochCloseDetails {
+  Epoch partition_epoch;
+  // Those that some participant has not acknowledged. Large ones are not repeated in every epoch.
+  std::optional<DecisionMap> undelivered_decisions;
+  TrailingBytes decision_lsns{};  // The encoded LSN of each. Release 0.2.0 wrote none.
+};
 
-// `epoch` is the partition's when it applies `record`.
-inline Decision make_decision(const DecisionRecord& record, Epoch epoch) {
-  return {epoch, record.prepares, std::string(record.remote_effects)};
-}
-
-// Appends the write set that `decision` carries to `participant`.
-void append_remote_writes(const DecisionView& decision, PartitionId participant, Buffer& write_set);
+// Returns the index of `prepare` among the prepares of its partition that `decision` commits.
+std::optional<std::size_t> find_prepare_index(const Decision& decision,
+                                              const PrepareLocation& prepare);
+// Returns the write set that `decision` carries to `participant`. It may point into `storage`.
+ByteView select_remote_writes(const Decision& decision, PartitionId participant, Buffer& storage);
 // The result points into `decision`.
-std::optional<OutcomeRecord> find_initiator_outcome(const DecisionView& decision);
+std::optional<OutcomeRecord> find_initiator_outcome(const Decision& decision);
 // Returns `decision` without the effects that concern only other participants. The result may point
 // into `storage`.
-DecisionView select_effects(const Decision& decision, const AttemptId& attempt,
-                            PartitionId participant, Buffer& storage);
+Decision select_effects(const Decision& decision, const AttemptId& attempt, PartitionId participant,
+                        Buffer& storage);
 
 }  // namespace tessdb

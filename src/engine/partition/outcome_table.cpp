@@ -73,7 +73,10 @@ bool OutcomeTable::add_outcome(const OutcomeRecord& record, Epoch epoch) {
                                       : small_reply_limit_bytes_;
   const std::size_t session_limit = std::min(reply_limit_bytes_ / kSessionShareDivisor,
                                              limit_bytes - std::min(limit_bytes, other_bytes));
-  replies.add_reply({identity.sequence, epoch, record.reply.bytes});
+  if (!record.reply.bytes.empty()) {
+    replies.add_reply({identity.sequence, epoch, record.reply.bytes});
+  }
+  session.acknowledged_below = std::max(session.acknowledged_below, identity.acknowledged_below);
   const std::size_t peak_bytes = replies.get_byte_count();
   replies.free_replies_while([&](const RetainedReply& reply) {
     return reply.sequence < identity.acknowledged_below || replies.get_byte_count() > session_limit;

@@ -35,6 +35,12 @@ class OutcomeTable {
   [[nodiscard]] std::optional<RetainedReply> find_reply(const SessionId& id,
                                                         std::uint32_t sequence) const;
 
+  // Returns true if the client has acknowledged the reply of `identity`, or its session has no
+  // retained reply. Precondition: the ID has an outcome.
+  [[nodiscard]] bool is_reply_acknowledged(const WriteIdentity& identity) const {
+    const ActiveSession* session = find_active_session(identity.session);
+    return session == nullptr || identity.sequence < session->acknowledged_below;
+  }
   [[nodiscard]] std::size_t get_session_count() const { return archive_.get_session_count(); }
   [[nodiscard]] std::size_t get_active_session_count() const { return active_sessions_.size(); }
   [[nodiscard]] std::size_t get_archive_bytes() const { return archive_.get_allocated_bytes(); }
@@ -76,6 +82,7 @@ class OutcomeTable {
   struct ActiveSession {
     SequenceOutcomes outcomes;
     RetainedReplies replies;
+    std::uint32_t acknowledged_below = 0;
   };
 
   [[nodiscard]] const ActiveSession* find_active_session(const SessionId& id) const;

@@ -122,22 +122,18 @@ std::uint64_t PartitionState::estimate_snapshot_bytes() const {
 }
 
 void PartitionState::write_header(Buffer& output, bool is_for_digest) const {
-  SnapshotHeader header{epoch_,
-                        closed_epoch_,
-                        outcomes_.get_expiry_epoch(),
-                        get_catalog(),
-                        {},
-                        {decisions_.begin(), decisions_.end()}};
-  prepares_.visit_prepares([&](const Prepare& prepare) {
-    header.prepares.push_back({prepare.position, prepare.vote_epoch, prepare.get_payload()});
+  SnapshotHeader header{epoch_, closed_epoch_, outcomes_.get_expiry_epoch(), get_catalog()};
+  prepares_.visit_open_records([&](Lsn lsn, const OpenRecordQueue::Entry& entry) {
+    header.prepares.push_back(
+        {{entry.attributes.term, lsn}, entry.attributes.epoch, prepares_.get_contents(entry)});
   });
+  std::tie(header.decisions, header.decision_lsns) = collect_decisions();
   if (is_for_digest) {
+    header.decision_lsns.clear();
     for (auto& [attempt, decision] : header.decisions) {
-      decision.remote_effects.clear();
+      decision.remote_effects = {};
     }
   }
-  // The header is part of the digest, which must be equal on all replicas.
-  std::ranges::sort(header.prepares, {}, &StoredPrepare::position);
   encode(output, header);
 }
 
@@ -152,13 +148,26 @@ Status PartitionState::install_header(ByteView encoded) {
   closed_epoch_ = header->closed_epoch;
   outcomes_.set_expiry_epoch(header->expiry_epoch);
   store_.set_catalog(std::move(header->catalog));
-  decisions_.insert(header->decisions.begin(), header->decisions.end());
   for (const StoredPrepare& stored : header->prepares) {
-    const auto prepare = Prepare::parse_record(stored.payload, stored.position, stored.vote_epoch);
-    if (!prepare || !prepares_.add_prepare(prepare)) {
+    irrevocable_lsn_ = stored.position.lsn;
+    const std::optional<PrepareView> prepare = decode<PrepareView>(stored.payload);
+    if (!prepare || !add_prepare(*prepare, stored.payload, stored.position, stored.vote_epoch)) {
       return make_error(ErrorCode::kCorruption, "snapshot has an invalid prepare of LSN {}",
                         stored.position.lsn);
     }
+  }
+  // Without LSNs, any distinct numbers below the later records serve.
+  std::map<Lsn, OpenDecision> decisions;
+  for (std::size_t index = 0; const auto& [attempt, decision] : header->decisions) {
+    const Lsn lsn = index < header->decision_lsns.size() ? header->decision_lsns[index] : index + 1;
+    if (lsn == 0 || !decisions.emplace(lsn, OpenDecision{attempt, decision}).second) {
+      return make_error(ErrorCode::kCorruption, "snapshot has an invalid decision of LSN {}", lsn);
+    }
+    ++index;
+  }
+  for (const auto& [lsn, open] : decisions) {
+    decisions_.add_record(lsn, {open.decision.commit_epoch}, open);
+    irrevocable_lsn_ = std::max(irrevocable_lsn_, lsn);
   }
   return {};
 }

@@ -1,34 +1,42 @@
 #include "engine/partition/partition_state.h"
 
 #include <boost/container/static_vector.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "common/errors.h"
+#include "engine/partition/record_dispatch.h"
 #include "engine/storage/row_prefetcher.h"
 #include "protocol/view.h"
 
 namespace tessdb {
 namespace {
 
-// Returns the write set that `record` is likely to apply.
-ByteView peek_write_set(const LogRecord& record, const PrepareTable& prepares) {
-  Decoder decoder(record.payload);
-  if (record.type == OutcomeRecord::kType) [[likely]] {
-    return decoder.read<OutcomeRecord>().effects.write_set;
-  }
-  if (record.type == DecisionRecord::kType) {
-    const auto decision = decoder.read<DecisionRecord>();
-    return decision.outcome ? decision.outcome->effects.write_set : decision.write_set;
-  }
-  if (record.type != ResolveRecord::kType) {
-    return {};
-  }
-  const auto resolve = decoder.read<ResolveRecord>();
-  if (!resolve.write_set.empty()) {
-    return resolve.write_set;
-  }
-  const Prepare* prepare = prepares.find_prepare(resolve.id);
-  return prepare == nullptr ? ByteView() : prepare->record.effects.write_set;
+// These return the write set that a record carries and applies.
+ByteView get_write_set(const OutcomeRecord& record) { return record.effects.write_set; }
+ByteView get_write_set(const ResolveRecord& record) { return record.write_set; }
+ByteView get_write_set(const DecisionRecord& record) {
+  return record.outcome ? get_write_set(*record.outcome) : record.write_set;
 }
+ByteView get_write_set(const auto& /*record*/) { return {}; }
+
+// Another replica's disk may lack a forgotten decision, so this one must forget it too.
+template <typename Payload>
+constexpr bool kAppliesInLostEpoch =
+    std::is_same_v<Payload, EpochAdvanceRecord> || std::is_same_v<Payload, ForgetDecisionsRecord> ||
+    std::is_same_v<Payload, ForgetAttemptsRecord>;
+
+Status make_invalid_record_error(const LogRecord& record) {
+  return make_error(ErrorCode::kCorruption, "invalid record of type {} at LSN {}",
+                    static_cast<int>(record.type), record.position.lsn);
+}
+
+struct DecodedRecord {
+  DecodedRecord(const LogRecord& log_record, const auto& decoded_payload)
+      : record(log_record), payload(decoded_payload) {}
+
+  LogRecord record;
+  StateRecord payload;
+};
 
 }  // namespace
 
@@ -45,41 +53,64 @@ void PartitionState::add_undo_action(Action&& undo) {
   }
 }
 
-template <typename Record>
-bool PartitionState::apply_payload(ByteView payload) {
-  const std::optional<Record> record = decode<Record>(payload);
-  return record && apply_change(*record);
+template <typename Payload>
+bool PartitionState::apply_payload(const LogRecord& record, const Payload& payload,
+                                   bool is_revocable) {
+  position_ = record.position;
+  payload_ = record.payload;
+  is_revocable_ = is_revocable;
+  if (!is_revocable) {
+    irrevocable_lsn_ = std::max(irrevocable_lsn_, position_.lsn);
+  }
+  return apply_change(payload);
 }
 
 void PartitionState::apply_record(const LogRecord& record, bool is_revocable) {
-  const bool is_applied = dispatch_record(record, is_revocable);
-  TESSDB_CHECK(is_applied, "invalid record of type {} at LSN {}", static_cast<int>(record.type),
-               record.position.lsn);
+  const bool is_applied = dispatch_record(
+      record, [&](const auto& payload) { return apply_payload(record, payload, is_revocable); });
+  TESSDB_CHECK(is_applied, "{}", make_invalid_record_error(record));
 }
 
 void PartitionState::apply_records(ByteView records, bool is_revocable) {
   constexpr std::size_t kWindowSize = 32;
   constexpr std::size_t kMaxPrefetchedWriteSetSize = 8 * kKiB;
-  prepares_.drop_lock_index();
   RowPrefetcher prefetcher;
   while (!records.empty()) {
-    boost::container::static_vector<LogRecord, kWindowSize> window;
+    boost::container::static_vector<DecodedRecord, kWindowSize> window;
     while (!records.empty() && window.size() < kWindowSize) {
       const std::optional<LogRecord> record = consume_log_record(records);
       TESSDB_CHECK(record.has_value(), "incomplete record of {} bytes", records.size());
-      window.push_back(*record);
-      const ByteView write_set = peek_write_set(*record, prepares_);
-      prefetcher.add_writes(store_, write_set.substr(0, kMaxPrefetchedWriteSetSize));
+      const bool is_decoded = dispatch_record(*record, [&](const auto& payload) {
+        window.emplace_back(*record, payload);
+        if (const ByteView write_set = get_write_set(payload); !write_set.empty()) {
+          prefetcher.add_writes(store_, write_set.substr(0, kMaxPrefetchedWriteSetSize));
+        }
+        return true;
+      });
+      TESSDB_CHECK(is_decoded, "{}", make_invalid_record_error(*record));
     }
     prefetcher.prefetch_all();
-    for (const LogRecord& record : window) {
-      apply_record(record, is_revocable);
+    for (const DecodedRecord& decoded : window) {
+      const bool is_applied = std::visit(
+          [&](const auto& payload) { return apply_payload(decoded.record, payload, is_revocable); },
+          decoded.payload);
+      TESSDB_CHECK(is_applied, "{}", make_invalid_record_error(decoded.record));
     }
   }
 }
 
 void PartitionState::confirm_records(Lsn commit_lsn) {
   undo_log_.discard_entries(commit_lsn);
+  // The release is one call late, so that the records before a close record of this call can still
+  // be trimmed.
+  for (; !restore_points_.empty() && restore_points_.front() <= confirmed_lsn_;
+       restore_points_.pop_front()) {
+    released_restore_point_ = restore_points_.front();
+  }
+  prepares_.release_records(confirmed_lsn_);
+  decisions_.release_records(confirmed_lsn_);
+  confirmed_lsn_ = commit_lsn;
+  irrevocable_lsn_ = std::max(irrevocable_lsn_, commit_lsn);
   if (unconfirmed_removal_lsn_ != 0 && unconfirmed_removal_lsn_ <= commit_lsn) {
     unconfirmed_removal_lsn_ = 0;
     store_.release_dropped_tables();
@@ -88,7 +119,11 @@ void PartitionState::confirm_records(Lsn commit_lsn) {
 
 void PartitionState::revoke_records() {
   digest_.reset();
-  undo_log_.revert_entries({store_, outcomes_, prepares_, decisions_});
+  undo_log_.revert_entries({store_, outcomes_});
+  prepares_.revoke_records(irrevocable_lsn_);
+  decisions_.revoke_records(irrevocable_lsn_);
+  std::erase_if(restore_points_, [&](Lsn lsn) { return lsn > irrevocable_lsn_; });
+  set_prepare_table_enabled(is_prepare_table_enabled_);
   unconfirmed_removal_lsn_ = 0;
   store_.release_dropped_tables();
 }
@@ -96,23 +131,21 @@ void PartitionState::revoke_records() {
 Status PartitionState::replay_record(const LogRecord& record,
                                      const std::vector<Epoch>& restart_epochs) {
   const bool is_in_lost_epoch = is_epoch_lost(restart_epochs, epoch_);
-  bool is_valid = true;
-  if (!is_in_lost_epoch || record.type == RecordType::kEpochAdvance) {
-    is_valid = record.type == kDigestRecordType || dispatch_record(record, false);
-  } else if (record.type == ResolveRecord::kType) {
-    // A prepare of a surviving epoch may be resolved, and even commit, after that epoch.
-    std::optional<ResolveRecord> resolve = decode<ResolveRecord>(record.payload);
-    is_valid = resolve.has_value();
-    if (resolve && prepares_.find_prepare(resolve->id) != nullptr) {
-      if (resolve->commit_epoch && is_epoch_lost(restart_epochs, *resolve->commit_epoch)) {
-        resolve->commit_epoch.reset();
+  const bool is_valid = dispatch_record(record, [&]<typename Payload>(Payload& payload) {
+    if constexpr (requires { payload.commit_epoch; }) {
+      // A prepare of a surviving epoch may be resolved, and even commit, after that epoch.
+      if (is_in_lost_epoch && payload.commit_epoch &&
+          is_epoch_lost(restart_epochs, *payload.commit_epoch)) {
+        payload.commit_epoch.reset();
       }
-      is_valid = dispatch_record({record.type, record.position, encode_to_string(*resolve)}, false);
+    } else if (std::is_same_v<Payload, DigestRecord> ||
+               (is_in_lost_epoch && !kAppliesInLostEpoch<Payload>)) {
+      return true;
     }
-  }
-  return is_valid ? Status()
-                  : make_error(ErrorCode::kCorruption, "invalid record of type {} at LSN {}",
-                               static_cast<int>(record.type), record.position.lsn);
+    return apply_payload(record, payload, false);
+  });
+  confirm_records(record.position.lsn);
+  return is_valid ? Status() : make_invalid_record_error(record);
 }
 
 void PartitionState::clear() {
@@ -120,8 +153,11 @@ void PartitionState::clear() {
   undo_log_ = UndoLog();
   unconfirmed_removal_lsn_ = 0;
   store_.clear();
-  prepares_ = PrepareTable();
-  decisions_.clear();
+  irrevocable_lsn_ = confirmed_lsn_ = released_restore_point_ = 0;
+  restore_points_.clear();
+  prepares_ = {};
+  decisions_ = {};
+  prepare_table_ = {};
   sealed_logs_ = {};
   outcomes_ = OutcomeTable(retained_result_bytes_);
   epoch_ = closed_epoch_ = Epoch();
@@ -147,42 +183,50 @@ std::optional<StateDigest> PartitionState::get_digest(Lsn lsn) const {
   return has_digest(lsn) && !digest_->cursor ? std::optional(digest_->digest) : std::nullopt;
 }
 
-bool PartitionState::dispatch_record(const LogRecord& record, bool is_revocable) {
-  position_ = record.position;
-  is_revocable_ = is_revocable;
-  const RecordType type = record.type;
-  if (type == OutcomeRecord::kType) [[likely]] {
-    return apply_payload<OutcomeRecord>(record.payload);
+PrepareView PartitionState::decode_prepare(const OpenRecordQueue::Entry& entry) const {
+  return Decoder(prepares_.get_contents(entry)).read<PrepareView>();
+}
+
+PrepareView PartitionState::get_prepare_record(const Prepare& prepare) const {
+  return decode_prepare(prepares_.get_entry(prepare.position.lsn));
+}
+
+Decision PartitionState::get_decision(Lsn lsn) const {
+  return Decoder(decisions_.get_contents(decisions_.get_entry(lsn))).read<OpenDecision>().decision;
+}
+
+std::pair<DecisionMap, std::vector<Lsn>> PartitionState::collect_decisions() const {
+  std::vector<std::pair<OpenDecision, Lsn>> sorted;
+  decisions_.visit_open_records([&](Lsn lsn, const OpenRecordQueue::Entry& entry) {
+    sorted.emplace_back(Decoder(decisions_.get_contents(entry)).read<OpenDecision>(), lsn);
+  });
+  std::ranges::sort(sorted, {}, [](const auto& element) { return element.first.attempt; });
+  std::pair<DecisionMap, std::vector<Lsn>> result;
+  for (const auto& [open, lsn] : sorted) {
+    result.first.emplace_hint(result.first.end(), open.attempt, open.decision);
+    result.second.push_back(lsn);
   }
-  if (type == PrepareRecord::kType) {
-    return apply_prepare(record.payload);
+  return result;
+}
+
+void PartitionState::set_prepare_table_enabled(bool is_enabled) {
+  is_prepare_table_enabled_ = is_enabled;
+  prepare_table_ = {};
+  if (is_enabled) {
+    prepares_.visit_open_records([&](Lsn lsn, const OpenRecordQueue::Entry& entry) {
+      const bool is_unique =
+          prepare_table_.add_prepare(decode_prepare(entry), {entry.attributes.term, lsn});
+      TESSDB_CHECK(is_unique, "the prepare at LSN {} repeats an earlier one", lsn);
+    });
   }
-  if (type == ResolveRecord::kType) {
-    return apply_payload<ResolveRecord>(record.payload);
-  }
-  if (type == DecisionRecord::kType) {
-    return apply_payload<DecisionRecord>(record.payload);
-  }
-  if (type == ForgetDecisionsRecord::kType) {
-    return apply_payload<ForgetDecisionsRecord>(record.payload);
-  }
-  if (type == ExpireOutcomesRecord::kType) {
-    return apply_payload<ExpireOutcomesRecord>(record.payload);
-  }
-  if (type == RecordType::kEpochAdvance || type == RecordType::kEpochClose) {
-    return apply_epoch(record.payload, type == RecordType::kEpochAdvance ? epoch_ : closed_epoch_);
-  }
-  if (type == SealedPieceRecord::kType) {
-    return apply_payload<SealedPieceRecord>(record.payload);
-  }
-  if (type == DropSealedLogRecord::kType) {
-    return apply_payload<DropSealedLogRecord>(record.payload);
-  }
-  if (type == kDigestRecordType) {
-    start_digest();
-    return true;
-  }
-  return type == RecordType::kTermStart;
+}
+
+std::size_t PartitionState::count_locked_keys() const {
+  std::size_t key_count = 0;
+  prepares_.visit_open_records([&](Lsn /*lsn*/, const OpenRecordQueue::Entry& entry) {
+    key_count += decode_prepare(entry).locks.size();
+  });
+  return key_count;
 }
 
 bool PartitionState::apply_change(const OutcomeRecord& record) {
@@ -199,60 +243,81 @@ bool PartitionState::apply_outcome(const OutcomeRecord& record, Epoch commit_epo
   return apply_effects(record.effects, commit_epoch);
 }
 
-bool PartitionState::apply_prepare(ByteView payload) {
-  const auto prepare = Prepare::parse_record(payload, position_, epoch_);
-  if (!prepare || !prepares_.add_prepare(prepare)) {
-    return false;
-  }
-  if (is_revocable_) {
-    undo_log_.add_prepare(position_.lsn, prepare->record.id);
-  }
-  return true;
+bool PartitionState::add_prepare(const PrepareView& record, ByteView payload, LogPosition position,
+                                 Epoch vote_epoch) {
+  return (!is_prepare_table_enabled_ || prepare_table_.add_prepare(record, position)) &&
+         prepares_.add_record(
+             position.lsn,
+             {vote_epoch, record.reserved_bytes, position.term, !record.effects.is_empty()},
+             TrailingBytes{payload});
 }
 
 bool PartitionState::apply_change(const ResolveRecord& record) {
-  PreparePointer removed = prepares_.remove_prepare(record.id);
-  const Prepare* prepare = removed.get();
-  if (prepare == nullptr) {
-    return false;
-  }
-  if (is_revocable_) {
-    undo_log_.add_resolution(position_.lsn, std::move(removed));
+  Effects prepared_effects;
+  if (const auto* entry = prepares_.end_record(record.prepare_lsn, position_.lsn)) {
+    if (is_prepare_table_enabled_) {
+      prepare_table_.remove_prepare(Decoder(prepares_.get_contents(*entry)).read<PrepareId>());
+    }
+    if (entry->attributes.has_effects) {
+      prepared_effects = decode_prepare(*entry).effects;
+    }
   }
   return !record.commit_epoch ||
-         (apply_effects(prepare->record.effects, *record.commit_epoch) &&
+         (apply_effects(prepared_effects, *record.commit_epoch) &&
           apply_effects({record.write_set}, *record.commit_epoch) &&
           (!record.outcome || apply_outcome(*record.outcome, *record.commit_epoch)));
 }
 
+bool PartitionState::apply_change(const ResolveByIdRecord& record) {
+  const std::string prefix = encode_to_string(record.id);
+  ResolveRecord resolve{0, record.commit_epoch, record.write_set, record.outcome};
+  prepares_.visit_open_records([&](Lsn lsn, const OpenRecordQueue::Entry& entry) {
+    if (prepares_.get_contents(entry).starts_with(prefix)) {
+      resolve.prepare_lsn = lsn;
+    }
+  });
+  return apply_change(resolve);
+}
+
 bool PartitionState::apply_change(const DecisionRecord& record) {
-  if (!decisions_.emplace(record.attempt, make_decision(record, epoch_)).second) {
-    return false;
-  }
-  if (is_revocable_) {
-    undo_log_.add_decision(position_.lsn, record.attempt);
-  }
-  return apply_effects({record.write_set}, epoch_) &&
+  return decisions_.add_record(
+             position_.lsn, {epoch_},
+             OpenDecision{record.attempt, {epoch_, record.prepares, record.remote_effects}}) &&
+         apply_effects({record.write_set}, epoch_) &&
          (!record.outcome || apply_change(*record.outcome));
 }
 
 bool PartitionState::apply_change(const ForgetDecisionsRecord& record) {
-  if (!is_revocable_) {
-    for (const AttemptId& attempt : record.attempts) {
-      decisions_.erase(attempt);
-    }
-    return true;
+  for (const Lsn lsn : record.decision_lsns) {
+    decisions_.end_record(lsn, position_.lsn);
   }
-  std::vector<std::pair<AttemptId, Decision>> removed;
-  removed.reserve(record.attempts.size());
-  for (const AttemptId& attempt : record.attempts) {
-    if (const auto decision = decisions_.find(attempt); decision != decisions_.end()) {
-      removed.emplace_back(attempt, std::move(decision->second));
-      decisions_.erase(decision);
-    }
+  return true;
+}
+
+bool PartitionState::apply_change(const ForgetAttemptsRecord& record) {
+  boost::unordered_flat_set<AttemptId> attempts;
+  for (const AttemptId attempt : record.attempts) {
+    attempts.insert(attempt);
   }
-  add_undo_action(
-      [this, removed = std::move(removed)] { decisions_.insert(removed.begin(), removed.end()); });
+  decisions_.visit_open_records([&](Lsn lsn, const OpenRecordQueue::Entry& entry) {
+    if (attempts.contains(Decoder(decisions_.get_contents(entry)).read<AttemptId>())) {
+      decisions_.end_record(lsn, position_.lsn);
+    }
+  });
+  return true;
+}
+
+bool PartitionState::apply_change(const WriteRecord& record) {
+  return apply_effects({record.write_set.bytes}, epoch_);
+}
+
+bool PartitionState::apply_change(const EpochCloseRecord& record) {
+  restore_points_.push_back(position_.lsn);
+  return set_epoch(closed_epoch_, record.closed_epoch);
+}
+
+bool PartitionState::apply_change(const TermStartRecord& /*record*/) {
+  restore_points_.push_back(position_.lsn);
   return true;
 }
 
@@ -281,14 +346,10 @@ bool PartitionState::apply_change(const DropSealedLogRecord& record) {
   return true;
 }
 
-bool PartitionState::apply_epoch(ByteView payload, Epoch& field) {
-  Decoder decoder(payload);
-  const auto epoch = decoder.read<Epoch>();
-  if (decoder.is_ok()) {
-    add_undo_action([&field, previous = field] { field = previous; });
-    field = epoch;
-  }
-  return decoder.is_ok();
+bool PartitionState::set_epoch(Epoch& field, Epoch epoch) {
+  add_undo_action([&field, previous = field] { field = previous; });
+  field = epoch;
+  return true;
 }
 
 bool PartitionState::apply_effects(const Effects& effects, Epoch commit_epoch) {
@@ -333,7 +394,7 @@ bool PartitionState::apply_catalog_change(ByteView encoded_change) {
   return true;
 }
 
-void PartitionState::start_digest() {
+bool PartitionState::apply_change(const DigestRecord& /*record*/) {
   Buffer metadata;
   write_header(metadata, true);
   outcomes_.write_summary(metadata);
@@ -341,6 +402,7 @@ void PartitionState::start_digest() {
   digest_ = DigestJob{position_.lsn,
                       {.metadata_hash = hash_partition_key(metadata.get_view())},
                       std::make_unique<DigestCursor>(store_)};
+  return true;
 }
 
 }  // namespace tessdb

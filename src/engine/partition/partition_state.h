@@ -1,10 +1,9 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <optional>
 
 #include "engine/partition/decision.h"
+#include "engine/partition/open_record_queue.h"
 #include "engine/partition/outcome_table.h"
 #include "engine/partition/prepare_table.h"
 #include "engine/partition/replicated_state.h"
@@ -14,18 +13,6 @@
 #include "engine/storage/row_store.h"
 
 namespace tessdb {
-
-using DecisionMap = absl::btree_map<AttemptId, Decision>;
-
-// Only `closed_epoch` changes the state. With the other fields, the log from this record on tells
-// which attempts have committed, and in which epochs, to a reader that has no state.
-struct EpochCloseRecord {
-  static constexpr RecordType kType = RecordType::kEpochClose;
-  Epoch closed_epoch;
-  Epoch partition_epoch;
-  // Those that some participant has not acknowledged. Large ones are not repeated in every epoch.
-  std::optional<DecisionMap> undelivered_decisions;
-};
 
 // Sees each write set before it is applied.
 class WriteObserver {
@@ -62,10 +49,29 @@ class PartitionState final : public ReplicatedState {
   [[nodiscard]] Epoch get_closed_epoch() const { return closed_epoch_; }
   [[nodiscard]] const RowStore& get_store() const { return store_; }
   [[nodiscard]] const Catalog& get_catalog() const { return store_.get_catalog(); }
-  [[nodiscard]] const PrepareTable& get_prepare_table() const { return prepares_; }
-  [[nodiscard]] const DecisionTable& get_decisions() const { return decisions_; }
+  // The contents are PrepareViews and OpenDecisions.
+  [[nodiscard]] const OpenRecordQueue& get_open_prepares() const { return prepares_; }
+  [[nodiscard]] const OpenRecordQueue& get_open_decisions() const { return decisions_; }
   [[nodiscard]] const OutcomeTable& get_outcomes() const { return outcomes_; }
   [[nodiscard]] const SealedLogTable& get_sealed_logs() const { return sealed_logs_; }
+
+  // The results of the next three functions are valid until the state changes.
+  [[nodiscard]] PrepareView get_prepare_record(const Prepare& prepare) const;
+  // Precondition: the decision at `lsn` is open.
+  [[nodiscard]] Decision get_decision(Lsn lsn) const;
+  // Returns the open decisions, and their LSNs in the same order.
+  [[nodiscard]] std::pair<DecisionMap, std::vector<Lsn>> collect_decisions() const;
+
+  // Returns true if the record of `queue` at `lsn` is open at no position where a restore can end.
+  [[nodiscard]] bool is_obsolete(const OpenRecordQueue& queue, Lsn lsn) const {
+    return lsn > released_restore_point_ && !queue.contains_record(lsn);
+  }
+
+  // Only a primary looks up prepares and locks, so the table is empty unless it is enabled.
+  void set_prepare_table_enabled(bool is_enabled);
+  [[nodiscard]] const PrepareTable& get_prepare_table() const { return prepare_table_; }
+  // A key counts once for each of its holders. Takes time linear in the number of prepares.
+  [[nodiscard]] std::size_t count_locked_keys() const;
 
   // Needs no record, because retained replies are a cache.
   void free_acknowledged_replies(const SessionId& session, std::uint32_t acknowledged_below) {
@@ -107,19 +113,29 @@ class PartitionState final : public ReplicatedState {
   };
 
   // These return false if the record is malformed or contradicts the state.
-  bool dispatch_record(const LogRecord& record, bool is_revocable);
-  template <typename Record>
-  bool apply_payload(ByteView payload);
+  template <typename Payload>
+  bool apply_payload(const LogRecord& record, const Payload& payload, bool is_revocable);
   bool apply_change(const OutcomeRecord& record);
+  bool apply_change(const PrepareView& record) {
+    return add_prepare(record, payload_, position_, epoch_);
+  }
   bool apply_change(const ResolveRecord& record);
+  bool apply_change(const ResolveByIdRecord& record);
   bool apply_change(const DecisionRecord& record);
   bool apply_change(const ForgetDecisionsRecord& record);
+  bool apply_change(const ForgetAttemptsRecord& record);
+  bool apply_change(const WriteRecord& record);
+  bool apply_change(const EpochAdvanceRecord& record) { return set_epoch(epoch_, record.epoch); }
+  bool apply_change(const EpochCloseRecord& record);
   bool apply_change(const ExpireOutcomesRecord& record);
+  bool apply_change(const TermStartRecord& record);
+  bool apply_change(const DigestRecord& record);
   bool apply_change(const SealedPieceRecord& record);
   bool apply_change(const DropSealedLogRecord& record);
   bool apply_outcome(const OutcomeRecord& record, Epoch commit_epoch);
-  bool apply_prepare(ByteView payload);
-  bool apply_epoch(ByteView payload, Epoch& field);
+  bool add_prepare(const PrepareView& record, ByteView payload, LogPosition position,
+                   Epoch vote_epoch);
+  bool set_epoch(Epoch& field, Epoch epoch);
   bool apply_effects(const Effects& effects, Epoch commit_epoch);
   bool apply_write_set(ByteView write_set, Epoch commit_epoch);
   bool apply_catalog_change(ByteView encoded_change);
@@ -127,16 +143,18 @@ class PartitionState final : public ReplicatedState {
   // Keeps `undo` if the current record is revocable.
   template <typename Action>
   void add_undo_action(Action&& undo);
-  void start_digest();
+  [[nodiscard]] PrepareView decode_prepare(const OpenRecordQueue::Entry& entry) const;
   // Appends the part of a snapshot that is captured atomically.
-  // A digest omits the remote effects of decisions, which a disk need not keep once delivered.
+  // A digest omits the remote effects and LSNs of decisions, which files of release 0.2.0 lack.
   void write_header(Buffer& output, bool is_for_digest) const;
   Status install_header(ByteView encoded);
 
   std::size_t retained_result_bytes_;
   RowStore store_;
-  PrepareTable prepares_;
-  DecisionTable decisions_;
+  OpenRecordQueue prepares_;
+  OpenRecordQueue decisions_;
+  PrepareTable prepare_table_;
+  bool is_prepare_table_enabled_ = false;
   OutcomeTable outcomes_;
   SealedLogTable sealed_logs_;
   Epoch epoch_;
@@ -144,9 +162,15 @@ class PartitionState final : public ReplicatedState {
 
   // The record that is being applied.
   LogPosition position_;
+  ByteView payload_;
   bool is_revocable_ = false;
 
   UndoLog undo_log_;
+  Lsn irrevocable_lsn_ = 0;  // The last record that is confirmed, or was not revocable.
+  Lsn confirmed_lsn_ = 0;    // The argument of the last confirm_records.
+  // Close and term start records: the last one up to which records are released, and later ones.
+  Lsn released_restore_point_ = 0;
+  std::deque<Lsn> restore_points_;
   // The last unconfirmed record that drops a table or expires sessions, or 0. Their memory is kept
   // until it is confirmed.
   Lsn unconfirmed_removal_lsn_ = 0;

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include <random>
-#include <set>
 
 #include "engine/storage/executor.h"
 
@@ -19,10 +18,17 @@ struct OwnedRecord {
 };
 
 StateDigest compute_digest(PartitionState& state) {
-  state.apply_record({kDigestRecordType, {}, {}}, false);
+  state.apply_record({DigestRecord::kType, {}, {}}, false);
   while (state.run_background_step(kKiB)) {
   }
   return state.get_digest(0).value();
+}
+
+// Returns the digest, and what it omits.
+auto describe_state(PartitionState& state) {
+  return std::tuple(compute_digest(state), encode_to_string(state.collect_decisions()),
+                    state.get_open_prepares().size(),
+                    state.get_open_prepares().get_reserved_bytes());
 }
 
 // Appends valid records to `state`, revocably, and keeps them.
@@ -51,33 +57,31 @@ class LogBuilder {
   void commit_write(std::int64_t key) {
     append_record(OutcomeRecord{allocate_identity(), true, {make_write_set(key)}, {"reply"}});
   }
-  PrepareId prepare_write(std::int64_t key) {
-    const PrepareId id{{.transaction_number = records.size()}};
-    append_record(PrepareRecord{
-        id, {}, {{static_cast<std::uint64_t>(key), true}}, 10, {make_write_set(key)}});
-    return id;
+  // Returns the LSN of the prepare.
+  Lsn prepare_write(std::int64_t key, bool has_effects = true) {
+    append_record(PrepareRecord{{{.transaction_number = records.size()}},
+                                {},
+                                {{static_cast<std::uint64_t>(key), true}},
+                                10,
+                                {has_effects ? make_write_set(key) : ByteView()}});
+    return records.size();
   }
 
   void append_random_record() {
     const auto key = static_cast<std::int64_t>(random() % 300);
-    std::set<PrepareId> prepares;
-    state.get_prepare_table().visit_prepares(
-        [&](const Prepare& prepare) { prepares.insert(prepare.record.id); });
     const unsigned choice = random() % 100;
     if (choice < 10) {
-      prepare_write(key);
-    } else if (choice < 20 && !prepares.empty()) {
-      append_record(ResolveRecord{*prepares.begin(),
-                                  choice < 17 ? std::optional(state.get_epoch()) : std::nullopt});
+      prepare_write(key, choice < 3);
+    } else if (choice < 20 && !state.get_open_prepares().empty()) {
+      append_record(ResolveRecord{draw_open_lsn(state.get_open_prepares()),
+                                  choice < 17 ? std::optional(state.get_epoch()) : std::nullopt,
+                                  make_write_set(key),
+                                  OutcomeRecord{allocate_identity(), true, {}, {"reply"}}});
     } else if (choice < 26) {
-      append_record(
-          DecisionRecord{{.transaction_number = records.size()},
-                         {{{1}, {}}},
-                         {},
-                         {},
-                         OutcomeRecord{allocate_identity(), true, {make_write_set(key)}}});
-    } else if (choice < 30 && !state.get_decisions().empty()) {
-      append_record(ForgetDecisionsRecord{{state.get_decisions().begin()->first}});
+      append_decision(key, choice < 23);
+    } else if (choice < 31 && !state.get_open_decisions().empty()) {
+      append_record(ForgetDecisionsRecord{
+          EncodedArray<Lsn>(encode_to_string(draw_open_lsn(state.get_open_decisions())))});
     } else if (choice < 35) {
       advance_epoch();
     } else if (choice < 37) {
@@ -105,7 +109,27 @@ class LogBuilder {
  private:
   // Each epoch has its own session, whose sequences have gaps.
   WriteIdentity allocate_identity() const {
-    return {{state.get_epoch(), 7}, static_cast<std::uint32_t>(records.size() ^ 3)};
+    const auto count = static_cast<std::uint32_t>(records.size());
+    return {{state.get_epoch(), 7}, count ^ 3, count / 8 * 8};
+  }
+
+  Lsn draw_open_lsn(const OpenRecordQueue& queue) {
+    std::vector<Lsn> lsns;
+    queue.visit_open_records([&](Lsn lsn, const auto& /*entry*/) { lsns.push_back(lsn); });
+    return lsns[random() % lsns.size()];
+  }
+
+  void append_decision(std::int64_t key, bool is_handoff) {
+    const std::string prepares = encode_to_string(PrepareLocation{{1}});
+    const std::string remote_effects(random() % 3000, static_cast<char>(key));
+    DecisionRecord record{
+        {.transaction_number = records.size()}, PrepareLocations(prepares), remote_effects};
+    if (is_handoff) {
+      record.write_set = make_write_set(key);
+    } else {
+      record.outcome = {allocate_identity(), true, {make_write_set(key)}, {"reply"}};
+    }
+    append_record(record);
   }
 
   void change_catalog(const CatalogChange& change) {
@@ -167,23 +191,84 @@ struct RandomLogTest : ::testing::TestWithParam<int>, LogBuilder {
 };
 
 TEST_P(RandomLogTest, RevocationRestoresTheConfirmedState) {
-  const StateDigest expected = compute_digest(state);
+  const auto expected = describe_state(state);
   const Lsn commit_lsn = records.size();
   append_random_records(200);
   state.confirm_records(commit_lsn);
-  ASSERT_NE(compute_digest(state), expected);
+  ASSERT_NE(describe_state(state), expected);
   state.revoke_records();
-  EXPECT_EQ(compute_digest(state), expected);
+  EXPECT_EQ(describe_state(state), expected);
 }
 
 TEST_P(RandomLogTest, FuzzyCheckpointAndLogRestoreTheState) {
   restore_replica(false);
-  EXPECT_EQ(compute_digest(replica), compute_digest(state));
+  EXPECT_EQ(describe_state(replica), describe_state(state));
 }
 
 TEST_P(RandomLogTest, CopyInterleavedWithTheLogRestoresTheState) {
   restore_replica(true);
-  EXPECT_EQ(compute_digest(replica), compute_digest(state));
+  EXPECT_EQ(describe_state(replica), describe_state(state));
+}
+
+TEST_P(RandomLogTest, TrimmedLogRestoresTheStateAtEachCloseAndTermStartAndAfterACatchUp) {
+  PartitionState backup(3, kMiB);
+  Buffer unwritten_records;
+  Buffer storage;
+  std::size_t trimmed_count = 0;
+  std::size_t applied_count = 0;
+  const auto apply_new_records = [&] {
+    for (; applied_count < records.size(); ++applied_count) {
+      backup.apply_record(records[applied_count].get_view(), false);
+      append_log_record(unwritten_records, records[applied_count].get_view());
+    }
+  };
+  for (int close_count = 0; close_count < 10; ++close_count) {
+    for (int batch_count = 0; batch_count < 10; ++batch_count) {
+      append_random_records(10);
+      apply_new_records();
+      backup.confirm_records(applied_count);
+    }
+    close_count % 2 == 0 ? append_record(EpochCloseRecord{{1, 1}, {"details"}})
+                         : append_record(TermStartRecord());
+    const Lsn close_lsn = records.size();
+    const auto expected = describe_state(state);
+    append_random_records(30);  // These are committed together with the close record.
+    apply_new_records();
+    backup.confirm_records(applied_count);
+    if (close_count % 3 == 0) {
+      backup.confirm_records(applied_count);  // The entry is written late.
+    }
+    ByteView trimmed = backup.trim_disk_records(unwritten_records.get_view(), storage);
+    while (const std::optional<LogRecord> record = consume_log_record(trimmed)) {
+      ASSERT_TRUE(replica.replay_record(*record, {}).is_ok());
+      trimmed_count += record->type == WriteRecord::kType ? 1 : 0;
+      if (record->position.lsn == close_lsn) {
+        ASSERT_EQ(describe_state(replica), expected);
+      }
+    }
+    unwritten_records.clear();
+  }
+  EXPECT_EQ(describe_state(replica), describe_state(state));
+  EXPECT_GT(trimmed_count, 0);
+}
+
+TEST(PartitionStateTest, DiskKeepsOnlyTheRepliesThatAreNotAcknowledged) {
+  constexpr SessionId kSession{{1, 1}, 7};
+  Buffer records;
+  for (const std::uint32_t sequence : {0, 1}) {
+    const OutcomeRecord outcome{{kSession, sequence, sequence}, true, {}, {"reply"}};
+    append_log_record(records,
+                      {OutcomeRecord::kType, {{1}, sequence + 1}, encode_to_string(outcome)});
+  }
+  PartitionState state(1, kMiB);
+  state.apply_records(records.get_view(), false);
+  Buffer storage;
+  PartitionState restored(2, kMiB);
+  restored.apply_records(state.trim_disk_records(records.get_view(), storage), false);
+  const OutcomeTable& outcomes = restored.get_outcomes();
+  EXPECT_EQ(outcomes.find_session(kSession)->count_outcomes(), 2);
+  EXPECT_FALSE(outcomes.find_reply(kSession, 0));
+  EXPECT_EQ(outcomes.find_reply(kSession, 1).value().reply, "reply");
 }
 
 // The counts exceed one-byte varints, inlined vectors, B-tree nodes and hash index segments.
@@ -197,7 +282,7 @@ TEST(PartitionStateTest, LargeStateSurvivesEncodingAndVerificationDetectsTruncat
     log.prepare_write(key);
     log.append_record(
         DecisionRecord{{.transaction_number = log.records.size()},
-                       PrepareLocations(key),
+                       PrepareLocations(std::string(key * PrepareLocations::kElementSize, '\0')),
                        {},
                        {},
                        OutcomeRecord{{{{1, 1}, static_cast<std::uint64_t>(key)}, 70'000}, true}});
@@ -222,7 +307,7 @@ TEST(PartitionStateTest, DigestIgnoresWritesAfterItsRecord) {
     log.commit_write(key);
   }
   const StateDigest expected = compute_digest(log.state);
-  log.append_payload(kDigestRecordType, {});
+  log.append_payload(DigestRecord::kType, {});
   const Lsn digest_lsn = log.records.size();
   while (log.state.run_background_step(100)) {
     log.commit_write(static_cast<std::int64_t>(log.random() % 600));
@@ -235,9 +320,12 @@ TEST(PartitionStateTest, ReplayKeepsExactlyTheSurvivingEpochs) {
   LogBuilder log;
   log.varies_writes = false;
   log.commit_write(1);
-  const PrepareId surviving = log.prepare_write(2);
-  const PrepareId lost = log.prepare_write(3);
+  const Lsn surviving = log.prepare_write(2);
+  const Lsn lost = log.prepare_write(3);
+  log.append_record(DecisionRecord());
+  const std::string decision_lsn = encode_to_string(Lsn{log.records.size()});
   log.advance_epoch();
+  log.append_record(ForgetDecisionsRecord{EncodedArray<Lsn>(decision_lsn)});
   log.commit_write(4);
   log.prepare_write(5);
   log.append_record(ResolveRecord{log.prepare_write(6), Epoch{1, 2}});
@@ -252,7 +340,8 @@ TEST(PartitionStateTest, ReplayKeepsExactlyTheSurvivingEpochs) {
     ASSERT_TRUE(restored.replay_record(record.get_view(), {Epoch{1, 1}}).is_ok());
   }
   EXPECT_EQ(restored.get_store().get_row_count(), 3);
-  EXPECT_TRUE(restored.get_prepare_table().empty());
+  EXPECT_TRUE(restored.get_open_prepares().empty());
+  EXPECT_TRUE(restored.get_open_decisions().empty());
   EXPECT_EQ(restored.get_outcomes().find_session({{1, 2}, 7}), nullptr);
   EXPECT_NE(restored.get_outcomes().find_session({{2, 1}, 7}), nullptr);
 }

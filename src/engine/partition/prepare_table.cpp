@@ -1,115 +1,85 @@
 #include "engine/partition/prepare_table.h"
 
+#include "common/errors.h"
 #include "common/hash_table.h"
 
 namespace tessdb {
 namespace {
 
-std::uint32_t get_step_index(const PreparePointer& prepare) {
-  return prepare->record.id.step_index;
+// Returns the first link from `first` on that is null or has at least `step_index`.
+std::unique_ptr<Prepare>& find_link(std::unique_ptr<Prepare>& first, std::uint32_t step_index) {
+  std::unique_ptr<Prepare>* link = &first;
+  while (*link != nullptr && (*link)->id.step_index < step_index) {
+    link = &(*link)->next;
+  }
+  return *link;
 }
 
 }  // namespace
 
-PreparePointer Prepare::parse_record(ByteView payload, LogPosition position, Epoch vote_epoch) {
-  boost::intrusive_ptr<Prepare> prepare(new Prepare(payload));
-  prepare->position = position;
-  prepare->vote_epoch = vote_epoch;
-  Decoder decoder(prepare->get_payload());
-  decoder.read_into(prepare->record);
-  if (!prepare->record.ranges.empty()) {
-    prepare->ranges = RangeSet(prepare->record.ranges);
-  }
-  return decoder.is_complete() ? std::move(prepare) : nullptr;
-}
-
-bool PrepareTable::add_prepare(const PreparePointer& prepare) {
-  const PrepareRecord& record = prepare->record;
-  auto& prepares = prepares_[record.id.attempt];
-  const auto* next = std::ranges::lower_bound(prepares, record.id.step_index, {}, get_step_index);
-  if (next != prepares.end() && (*next)->record.id == record.id) {
+bool PrepareTable::add_prepare(const PrepareView& record, LogPosition position) {
+  std::unique_ptr<Prepare>& link = find_link(prepares_[record.id.attempt], record.id.step_index);
+  if (link != nullptr && link->id == record.id) {
     return false;
   }
-  prepares.insert(next, prepare);
-  ++prepare_count_;
-  lock_count_ += record.locks.size();
-  if (has_lock_index_) {
-    index_locks(*prepare);
+  std::unique_ptr<Prepare> prepare = pool_.acquire_object();
+  prepare->id = record.id;
+  prepare->position = position;
+  prepare->age = record.age;
+  prepare->locks.clear();
+  for (const Lock lock : record.locks) {
+    prepare->locks.push_back(lock);
+    holders_by_key_[lock.key_hash].push_back({prepare.get(), lock.is_exclusive});
   }
   if (!record.ranges.empty()) {
+    prepare->ranges = std::make_unique<PreparedRanges>(record.ranges);
     range_holders_.push_back(prepare.get());
   }
-  catalog_change_count_ += record.effects.catalog_change.empty() ? 0 : 1;
-  reserved_bytes_ += record.reserved_bytes;
+  prepare->changes_catalog = !record.effects.catalog_change.empty();
+  catalog_change_count_ += prepare->changes_catalog ? 1 : 0;
+  prepare->next = std::move(link);
+  link = std::move(prepare);
   return true;
 }
 
-PreparePointer PrepareTable::remove_prepare(const PrepareId& id) {
+void PrepareTable::remove_prepare(const PrepareId& id) {
   const auto found = prepares_.find(id.attempt);
-  if (found == prepares_.end()) {
-    return nullptr;
-  }
-  auto& prepares = found->second;
-  auto* position = std::ranges::find(prepares, id.step_index, get_step_index);
-  if (position == prepares.end()) {
-    return nullptr;
-  }
-  PreparePointer removed = std::move(*position);
-  if (prepares.size() == 1) {
+  TESSDB_CHECK(found != prepares_.end());
+  std::unique_ptr<Prepare>& link = find_link(found->second, id.step_index);
+  TESSDB_CHECK(link != nullptr && link->id.step_index == id.step_index);
+  std::unique_ptr<Prepare> prepare = std::move(link);
+  link = std::move(prepare->next);
+  if (found->second == nullptr) {
     prepares_.erase(found);
-  } else {
-    prepares.erase(position);
+    shrink_if_sparse(prepares_);
   }
-  --prepare_count_;
-  const Prepare* prepare = removed.get();
-  lock_count_ -= prepare->record.locks.size();
-  if (has_lock_index_) {
-    unindex_locks(*prepare);
+  unindex_locks(*prepare);
+  if (prepare->ranges != nullptr) {
+    prepare->ranges.reset();
+    std::erase(range_holders_, prepare.get());
   }
-  shrink_if_sparse(prepares_);
-  if (!prepare->record.ranges.empty()) {
-    std::erase(range_holders_, prepare);
-  }
-  catalog_change_count_ -= prepare->record.effects.catalog_change.empty() ? 0 : 1;
-  reserved_bytes_ -= prepare->record.reserved_bytes;
-  return removed;
-}
-
-void PrepareTable::drop_lock_index() {
-  if (std::exchange(has_lock_index_, false)) {
-    holders_by_key_ = {};
-  }
-}
-
-void PrepareTable::build_lock_index() const {
-  has_lock_index_ = true;
-  visit_prepares([&](const Prepare& prepare) { index_locks(prepare); });
-}
-
-void PrepareTable::index_locks(const Prepare& prepare) const {
-  for (const Lock& lock : prepare.record.locks) {
-    holders_by_key_[lock.key_hash].push_back({&prepare, lock.is_exclusive});
-  }
+  catalog_change_count_ -= prepare->changes_catalog ? 1 : 0;
+  pool_.release_object(std::move(prepare));
 }
 
 void PrepareTable::unindex_locks(const Prepare& prepare) {
-  for (const Lock& lock : prepare.record.locks) {
+  for (const Lock& lock : prepare.locks) {
     const auto entry = holders_by_key_.find(lock.key_hash);
-    auto& holders = entry->second;
-    holders.erase(std::find_if(holders.begin(), holders.end(), [&](const LockHolder& holder) {
-      return holder.prepare == &prepare;
-    }));
-    if (holders.empty()) {
+    if (auto& holders = entry->second; holders.size() == 1) [[likely]] {
       holders_by_key_.erase(entry);
+    } else {
+      holders.erase(std::ranges::find(holders, &prepare, &LockHolder::prepare));
     }
   }
   shrink_if_sparse(holders_by_key_);
 }
 
 const Prepare* PrepareTable::find_prepare(const PrepareId& id) const {
-  const std::span<const PreparePointer> prepares = get_prepares(id.attempt);
-  const auto prepare = std::ranges::find(prepares, id.step_index, get_step_index);
-  return prepare == prepares.end() ? nullptr : prepare->get();
+  const Prepare* prepare = find_first_prepare(id.attempt);
+  while (prepare != nullptr && prepare->id.step_index != id.step_index) {
+    prepare = prepare->next.get();
+  }
+  return prepare;
 }
 
 }  // namespace tessdb

@@ -23,6 +23,7 @@ struct SnapshotHeader {
   Catalog catalog;
   std::vector<StoredPrepare> prepares;
   DecisionMap decisions;
+  std::vector<Lsn> decision_lsns{};  // In the order of `decisions`. Release 0.2.0 wrote none.
 };
 
 }  // namespace tessdb

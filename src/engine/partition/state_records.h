@@ -6,9 +6,9 @@
 #include <absl/container/inlined_vector.h>
 
 #include <optional>
-#include <vector>
 
 #include "protocol/client_messages.h"
+#include "protocol/encoded_array.h"
 #include "protocol/seal.h"
 
 namespace tessdb {
@@ -68,6 +68,8 @@ using LockList = absl::InlinedVector<Lock, 2>;
 
 // What a committed transaction changes in one partition.
 struct Effects {
+  [[nodiscard]] bool is_empty() const { return write_set.empty() && catalog_change.empty(); }
+
   ByteView write_set;
   ByteView catalog_change;  // An encoded CatalogChange, or empty.
 };
@@ -82,23 +84,38 @@ struct OutcomeRecord {
 };
 
 // The locks and pending effects of a participant.
-struct PrepareRecord {
+template <typename Locks>
+struct BasicPrepareRecord {
   static constexpr RecordType kType = make_state_record_type(1);
   PrepareId id;
   TransactionAge age;
-  LockList locks;  // At most one for each key.
+  Locks locks;  // At most one for each key.
   std::uint64_t reserved_bytes = 0;
   Effects effects;
   ByteView ranges;       // Encoded RowReads of the ranges that must not change.
   ByteView open_writes;  // Encoded OpenWrites.
 };
 
-// Ends a prepare and releases its locks.
+using PrepareRecord = BasicPrepareRecord<LockList>;
+using PrepareView = BasicPrepareRecord<EncodedArray<Lock>>;  // It has the same encoding.
+
+// Ends a prepare and releases its locks. A replica that was restored from its disk lacks the
+// prepare if that had no effects.
 struct ResolveRecord {
-  static constexpr RecordType kType = make_state_record_type(2);
-  PrepareId id;
+  static constexpr RecordType kType = make_state_record_type(7);
+  Lsn prepare_lsn = 0;
   std::optional<Epoch> commit_epoch;  // Absent for an abort.
   // What the decision has carried to this partition. Both apply only with a commit.
+  ByteView write_set;
+  std::optional<OutcomeRecord> outcome;
+};
+
+// The ResolveRecord of file formats 1 and 2. Only the state can translate the ID, so it is not
+// converted as it is read.
+struct ResolveByIdRecord {
+  static constexpr RecordType kType = make_state_record_type(2);
+  PrepareId id;
+  std::optional<Epoch> commit_epoch;
   ByteView write_set;
   std::optional<OutcomeRecord> outcome;
 };
@@ -110,7 +127,7 @@ struct PrepareLocation {
   friend constexpr auto operator<=>(const PrepareLocation&, const PrepareLocation&) = default;
 };
 
-using PrepareLocations = absl::InlinedVector<PrepareLocation, 2>;
+using PrepareLocations = EncodedArray<PrepareLocation>;
 
 // What the decision of a dependent transaction carries to its participants.
 struct RemoteEffects {
@@ -129,10 +146,22 @@ struct DecisionRecord {
   std::optional<OutcomeRecord> outcome;
 };
 
-// Removes decisions that every participant has acknowledged.
+// Removes decisions that every participant has acknowledged. A restored replica may lack them.
 struct ForgetDecisionsRecord {
+  static constexpr RecordType kType = make_state_record_type(8);
+  EncodedArray<Lsn> decision_lsns;
+};
+
+// Likewise for the decisions of earlier generations, whose LSNs a checkpoint may lack.
+struct ForgetAttemptsRecord {
   static constexpr RecordType kType = make_state_record_type(4);
-  std::vector<AttemptId> attempts;
+  EncodedArray<AttemptId> attempts;
+};
+
+// Only on disk: what remains of a resolved prepare, or of the forgotten decision of a handoff.
+struct WriteRecord {
+  static constexpr RecordType kType = make_state_record_type(9);
+  TrailingBytes write_set;
 };
 
 struct ExpireOutcomesRecord {
@@ -155,7 +184,24 @@ struct DropSealedLogRecord {
   SealedLogId log;
 };
 
-// Has no payload. Makes each replica compute the digest of its state at this record.
-inline constexpr RecordType kDigestRecordType = make_state_record_type(6);
+// Makes each replica compute the digest of its state at this record.
+struct DigestRecord {
+  static constexpr RecordType kType = make_state_record_type(6);
+};
+
+struct TermStartRecord {
+  static constexpr RecordType kType = RecordType::kTermStart;
+};
+
+struct EpochAdvanceRecord {
+  static constexpr RecordType kType = RecordType::kEpochAdvance;
+  Epoch epoch;
+};
+
+struct EpochCloseRecord {
+  static constexpr RecordType kType = RecordType::kEpochClose;
+  Epoch closed_epoch;
+  TrailingBytes details{};  // An encoded EpochCloseDetails, except on disk.
+};
 
 }  // namespace tessdb

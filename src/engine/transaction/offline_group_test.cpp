@@ -57,6 +57,9 @@ struct OfflineGroupTest : ::testing::Test, AccountCluster {
   static std::pair<RecordType, std::string> make_record(const Record& record) {
     return {Record::kType, encode_to_string(record)};
   }
+  static auto make_close_record(Epoch closed_epoch, const EpochCloseDetails& details) {
+    return make_record(EpochCloseRecord{closed_epoch, {encode_to_string(details)}});
+  }
 };
 
 TEST_F(OfflineGroupTest, RefusesOnlyTransactionsThatNeedTheGroup) {
@@ -86,12 +89,11 @@ TEST_F(OfflineGroupTest, RefusesAHandoffWhoseDeciderNeedsTheGroup) {
 TEST_F(OfflineGroupTest, SealCommitsItsDecisionsAndAbortsOtherPrepares) {
   hold_messages<Resolution>();
   send_program(make_transfer(ids[0], ids[2], 30));
-  const DecisionTable& table = get_state({0}).get_decisions();
-  const DecisionMap decisions(table.begin(), table.end());
+  const std::string decisions = encode_to_string(get_state({0}).collect_decisions().first);
   send_program(make_transfer(ids[0], ids[3], 40));
   install_seal(kGroup, make_seal(SealState::kSealing));
   EXPECT_EQ(count_prepares(), 2);
-  install_seal(kGroup, make_seal(SealState::kSealed, decisions));
+  install_seal(kGroup, make_seal(SealState::kSealed, decode<DecisionMap>(decisions).value()));
   EXPECT_EQ(count_prepares(), 0);
   EXPECT_THAT(get_values(send_program(make_read({ids[2], ids[3]}))), ElementsAre(130, 100));
 }
@@ -109,10 +111,10 @@ TEST_F(OfflineGroupTest, HomeKeepsADecisionUntilTheParticipantsReturnIsDurable) 
   EXPECT_EQ(find_code(send_program(make_transfer(ids[2], ids[0], 30))), ErrorCode::kOk);
   run_for(1s);
   EXPECT_EQ(count_prepares(), 0);
-  EXPECT_EQ(get_state({2}).get_decisions().size(), 1);
+  EXPECT_EQ(get_state({2}).get_open_decisions().size(), 1);
   install_seal(kGroup, std::nullopt);
   run_for(1s);
-  EXPECT_THAT(get_state({2}).get_decisions(), IsEmpty());
+  EXPECT_THAT(get_state({2}).get_open_decisions(), IsEmpty());
 }
 
 TEST(OutageTest, PausesTheRetentionOfOutcomes) {
@@ -133,15 +135,18 @@ TEST_F(OfflineGroupTest, HolderCopiesBackToTheWatermarkAndFindsTheDecisions) {
   };
   announce_epoch(6, 4);
   install_seal(kGroup, make_seal(SealState::kSealing));
-  answer_holder(20, {make_record(EpochCloseRecord{{1, 5}, {1, 7}, std::nullopt}),
-                     make_record(DecisionRecord{make_attempt(2)}),
-                     {RecordType::kEpochAdvance, encode_to_string(Epoch{1, 8})},
-                     make_record(DecisionRecord{make_attempt(3)}),
-                     make_record(ForgetDecisionsRecord{{make_attempt(2)}})});
-  EXPECT_THAT(list_held_messages<SealedLogReport>(), IsEmpty());
   answer_holder(
-      19,
-      {make_record(EpochCloseRecord{{1, 4}, {1, 5}, DecisionMap{{make_attempt(1), {{1, 3}}}}})});
+      20,
+      {make_close_record({1, 5}, {{1, 7}, std::nullopt}),
+       make_record(DecisionRecord{make_attempt(2)}),
+       {RecordType::kEpochAdvance, encode_to_string(Epoch{1, 8})},
+       make_record(DecisionRecord{make_attempt(3)}),
+       make_record(ForgetDecisionsRecord{EncodedArray<Lsn>(encode_to_string(Lsn{11}, Lsn{22}))})});
+  EXPECT_THAT(list_held_messages<SealedLogReport>(), IsEmpty());
+  answer_holder(19, {make_close_record({1, 4}, {{1, 5},
+                                                DecisionMap{{make_attempt(0), {{1, 3}}},
+                                                            {make_attempt(1), {{1, 3}}}},
+                                                {encode_to_string(Lsn{11}, Lsn{10})}})});
 
   const PartitionSeal copy = list_held_messages<SealedLogReport>().at(0).seal;
   EXPECT_EQ(copy.base.lsn, 19);

@@ -109,8 +109,8 @@ void OutcomeService::finish_delegated_write(const WriteIdentity& identity,
 
 void OutcomeService::append_decision(const Commit& commit, ByteView write_set,
                                      const OutcomeRecord& outcome) {
-  DecisionRecord decision{.attempt = commit.attempt, .write_set = write_set};
-  decision.prepares.assign(commit.prepares.begin(), commit.prepares.end());
+  DecisionRecord decision{
+      .attempt = commit.attempt, .prepares = commit.prepares, .write_set = write_set};
   remote_effects_.clear();
   if (find_initiator(commit.attempt)) {
     encode(remote_effects_, RemoteEffects{commit.remote_writes}, outcome);
@@ -121,7 +121,7 @@ void OutcomeService::append_decision(const Commit& commit, ByteView write_set,
     }
   }
   decision.remote_effects = remote_effects_.get_view();
-  primary_.append_record(decision);
+  decisions_.commit_attempt(decision);
   primary_.environment.metrics.multi_partition_commits.add(outcome.is_committed ? 1 : 0);
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "engine/transaction/primary_partition.h"
+#include "engine/transaction/coordinator/decision_service.h"
 
 namespace tessdb {
 
@@ -14,7 +14,7 @@ struct ReplyContent {
 // The prepares that an outcome commits.
 struct Commit {
   AttemptId attempt;
-  std::span<const PrepareLocation> prepares;
+  PrepareLocations prepares;
   ByteView remote_writes;
 };
 
@@ -25,7 +25,8 @@ std::uint64_t hash_identity(const WriteIdentity& identity);
 // and answers clients, all under the reply rule.
 class OutcomeService {
  public:
-  explicit OutcomeService(PrimaryPartition& primary) : primary_(primary) {}
+  OutcomeService(PrimaryPartition& primary, DecisionService& decisions)
+      : primary_(primary), decisions_(decisions) {}
 
   // Returns true if the write may execute now, after advancing to `last_seen_epoch`. Otherwise
   // answers `requesters` with the ID's earlier outcome or with a refusal.
@@ -73,6 +74,7 @@ class OutcomeService {
                            std::optional<Barrier> barrier = {});
 
   PrimaryPartition& primary_;
+  DecisionService& decisions_;
   Buffer reply_body_;
   Buffer remote_effects_;
 };

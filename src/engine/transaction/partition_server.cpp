@@ -131,7 +131,7 @@ void PartitionServer::answer_status_request(const CommitStatusRequest& request) 
     }
   }
   for (const AttemptId& attempt : request.decisions) {
-    if (primary_.state.get_prepare_table().get_prepares(attempt).empty()) {
+    if (primary_.state.get_prepare_table().find_first_prepare(attempt) == nullptr) {
       participant_.acknowledge_decision(attempt);
     }
   }

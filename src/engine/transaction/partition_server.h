@@ -68,8 +68,8 @@ class PartitionServer {
 
   PrimaryPartition primary_;
   EpochLogger epoch_logger_{primary_};
-  OutcomeService outcomes_{primary_};
   DecisionService decisions_{primary_};
+  OutcomeService outcomes_{primary_, decisions_};
   HandoffRegistry handoffs_{primary_};
   Coordinator coordinator_{{primary_, outcomes_, decisions_, handoffs_}};
   Participant participant_{primary_};

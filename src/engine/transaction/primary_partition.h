@@ -15,7 +15,12 @@ struct PrimaryPartition {
         state(partition_state),
         log(primary_log),
         replies(environment, log),
-        waiters(state.get_prepare_table(), environment.settings.max_lock_waiters) {}
+        waiters(state.get_prepare_table(), environment.settings.max_lock_waiters) {
+    state.set_prepare_table_enabled(true);
+  }
+  PrimaryPartition(const PrimaryPartition&) = delete;
+  PrimaryPartition& operator=(const PrimaryPartition&) = delete;
+  ~PrimaryPartition() { state.set_prepare_table_enabled(false); }
 
   // Appends `record` to the log, which applies it to `state`.
   template <typename Record>
@@ -28,7 +33,7 @@ struct PrimaryPartition {
   // Does nothing if the partition has reached `epoch`.
   void advance_epoch(Epoch epoch) {
     if (epoch > state.get_epoch()) [[unlikely]] {
-      log.append_record(RecordType::kEpochAdvance, encode_to_string(epoch));
+      append_record(EpochAdvanceRecord{epoch});
     }
   }
 

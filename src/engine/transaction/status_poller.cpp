@@ -143,7 +143,7 @@ void StatusPoller::check_prepares(Duration min_age) {
     last_lsn = std::max(last_lsn, prepare.position.lsn);
     LogMark& mark = *std::ranges::lower_bound(marks_, prepare.position.lsn, {}, &LogMark::last_lsn);
     mark.has_prepares = true;
-    const AttemptId& attempt = prepare.record.id.attempt;
+    const AttemptId& attempt = prepare.id.attempt;
     const bool is_blocking =
         environment_.now - mark.time >= min_age / 2 && primary_.waiters.is_blocking(attempt);
     // The request of another participant does not stay behind the handoff.

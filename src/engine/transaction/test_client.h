@@ -202,7 +202,7 @@ struct AccountCluster : TestCluster, TestClient {
   std::size_t count_prepares() {
     std::size_t count = 0;
     for (PartitionId partition; partition.value < ids.size(); ++partition.value) {
-      count += get_state(partition).get_prepare_table().size();
+      count += get_state(partition).get_open_prepares().size();
     }
     return count;
   }

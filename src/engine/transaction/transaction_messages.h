@@ -127,7 +127,7 @@ struct Resolution {
   static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 2);
   PartitionId partition;
   AttemptId attempt;
-  std::optional<DecisionView> decision;
+  std::optional<Decision> decision;
   std::optional<DeciderRefusal> refusal{};
 };
 

@@ -507,13 +507,12 @@ void TransactionService::update_gauges() {
             environment_->memory_limit_bytes);
   set_gauge("rows", "Rows and unique-key entries",
             sum_states([](auto& state) { return state.get_store().get_row_count(); }));
-  set_gauge(
-      "locked_keys", "Keys that prepared transactions have locked",
-      sum_states([](auto& state) { return state.get_prepare_table().get_locked_key_count(); }));
+  set_gauge("locked_keys", "Keys that prepared transactions have locked",
+            sum_states([](auto& state) { return state.count_locked_keys(); }));
   set_gauge("prepared_transactions", "Unresolved prepares",
-            sum_states([](auto& state) { return state.get_prepare_table().size(); }));
+            sum_states([](auto& state) { return state.get_open_prepares().size(); }));
   set_gauge("decisions", "Commit decisions that wait for a participant's acknowledgement",
-            sum_states([](auto& state) { return state.get_decisions().size(); }));
+            sum_states([](auto& state) { return state.get_open_decisions().size(); }));
   set_gauge("sessions", "Client sessions whose outcomes are retained, counted for each partition",
             sum_states([](auto& state) { return state.get_outcomes().get_session_count(); }));
   set_gauge("archived_outcome_bytes", "Memory for the outcomes of idle and closed sessions",

@@ -12,7 +12,7 @@ struct TwoPhaseCommitTest : ::testing::Test, AccountCluster {
     run_for(600ms);
     EXPECT_EQ(count_prepares(), 0);
     for (PartitionId partition; partition.value < ids.size(); ++partition.value) {
-      EXPECT_TRUE(get_state(partition).get_decisions().empty());
+      EXPECT_TRUE(get_state(partition).get_open_decisions().empty());
     }
   }
 
@@ -298,7 +298,7 @@ TEST_F(TwoPhaseCommitTest, RecoversFromTheSilentLossOfAnyMessageAndOfItsStatus) 
       run_for(600ms);
       EXPECT_THAT(get_values(transfer), ElementsAre(100 - ++commit_count));
       EXPECT_EQ(count_prepares(), 0);
-      EXPECT_TRUE(get_state({0}).get_decisions().empty());
+      EXPECT_TRUE(get_state({0}).get_open_decisions().empty());
     }
   }
   EXPECT_EQ(read_balances()[2], 100 + commit_count);

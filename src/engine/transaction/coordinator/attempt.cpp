@@ -115,7 +115,7 @@ bool Attempt::record_vote(const Vote& vote) {
   }
 
   if (takes_locks(step->kind)) {
-    totals_.prepares.push_back({step->partition, vote.position});
+    encode(totals_.prepares, PrepareLocation{step->partition, vote.position});
   }
   if (vote.failure.precedes(totals_.failure)) {
     totals_.failure = vote.failure;

@@ -26,7 +26,7 @@ class Attempt {
     Buffer results;
     Buffer read_set;
     Buffer index_changes;
-    PrepareLocations prepares;
+    Buffer prepares;  // The elements of PrepareLocations.
     WorkAmount used_work;
   };
 

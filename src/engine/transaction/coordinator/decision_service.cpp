@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/hash_table.h"
+
 namespace tessdb {
 namespace {
 
@@ -12,40 +14,50 @@ constexpr std::uint32_t kImmediateCommitsAfterContention = 32;
 }  // namespace
 
 DecisionService::DecisionService(PrimaryPartition& primary) : primary_(primary) {
-  for (const auto& entry : primary_.state.get_decisions()) {
+  const OpenRecordQueue& decisions = primary_.state.get_open_decisions();
+  decisions.visit_open_records([&](Lsn lsn, const OpenRecordQueue::Entry& entry) {
     primary_.environment.count_event("takeover_decisions_total",
                                      "Decisions that a new primary found in its log");
-    send_decision(entry.first, add_delivery(entry.first));
-  }
+    const auto open = Decoder(decisions.get_contents(entry)).read<OpenDecision>();
+    send_decision(open, add_delivery(open, lsn));
+  });
 }
 
-void DecisionService::start_delivery(const AttemptId& attempt) {
-  Delivery& delivery = add_delivery(attempt);
+void DecisionService::commit_attempt(const DecisionRecord& record) {
+  const OpenDecision open{record.attempt,
+                          {primary_.state.get_epoch(), record.prepares, record.remote_effects}};
+  Delivery& delivery = add_delivery(open, primary_.append_record(record).lsn);
   Urgency urgency = Urgency::kPaced;
   if (immediate_commit_count_ > 0) {
     --immediate_commit_count_;
   } else if (deliveries_.size() >= primary_.environment.settings.deferred_commit_threshold &&
-             delivery.participants.size() == 1 && !find_initiator(attempt)) {
+             delivery.participants.size() == 1 && !find_initiator(record.attempt)) {
     urgency = Urgency::kDeferred;
   }
-  send_decision(attempt, delivery, urgency);
+  send_decision(open, delivery, urgency);
 }
 
 void DecisionService::handle_contention() {
   immediate_commit_count_ = kImmediateCommitsAfterContention;
 }
 
-DecisionService::Delivery& DecisionService::add_delivery(const AttemptId& attempt) {
-  Delivery& delivery = deliveries_[attempt];
-  auto& participants = delivery.participants;
-  const Decision& decision = primary_.state.get_decisions().at(attempt);
-  delivery.effect_size = decision.remote_effects.size();
+DecisionService::Delivery& DecisionService::add_delivery(const OpenDecision& open, Lsn lsn) {
+  const auto [entry, is_new] = deliveries_.try_emplace(open.attempt);
+  TESSDB_CHECK(is_new, "the decision at LSN {} repeats an earlier one", lsn);
+  Delivery& delivery = entry->second;
+  delivery.lsn = lsn;
+  delivery.is_of_earlier_generation =
+      open.decision.commit_epoch.generation < primary_.state.get_epoch().generation;
+  delivery.effect_size = open.decision.remote_effects.size();
   effect_bytes_ += delivery.effect_size;
-  for (const PrepareLocation& prepare : decision.prepares) {
+  auto& participants = delivery.participants;
+  for (const PrepareLocation prepare : open.decision.prepares) {
     participants.push_back(prepare.partition);
   }
-  std::sort(participants.begin(), participants.end());
-  participants.erase(std::unique(participants.begin(), participants.end()), participants.end());
+  if (participants.size() > 1) {
+    std::sort(participants.begin(), participants.end());
+    participants.erase(std::unique(participants.begin(), participants.end()), participants.end());
+  }
   return delivery;
 }
 
@@ -55,14 +67,22 @@ void DecisionService::handle_acknowledgement(const CommitAcknowledgement& acknow
     return;
   }
   auto& participants = delivery->second.participants;
-  participants.erase(
-      std::remove(participants.begin(), participants.end(), acknowledgement.participant),
-      participants.end());
-  if (participants.empty()) {
-    effect_bytes_ -= delivery->second.effect_size;
-    deliveries_.erase(delivery);
-    acknowledged_.attempts.push_back(acknowledgement.attempt);
+  const auto* participant = std::ranges::find(participants, acknowledgement.participant);
+  if (participant == participants.end()) {
+    return;
   }
+  if (participants.size() > 1) {
+    participants.erase(participant);
+    return;
+  }
+  if (delivery->second.is_of_earlier_generation) [[unlikely]] {
+    encode(acknowledged_attempts_, acknowledgement.attempt);
+  } else {
+    encode(acknowledged_lsns_, delivery->second.lsn);
+  }
+  effect_bytes_ -= delivery->second.effect_size;
+  deliveries_.erase(delivery);
+  shrink_if_sparse(deliveries_);
 }
 
 void DecisionService::answer_participant(const AttemptId& attempt, PartitionId participant) {
@@ -76,9 +96,9 @@ void DecisionService::answer_participant(const AttemptId& attempt, PartitionId p
     return;  // The first send has not left yet.
   }
   Resolution resolution{participant, attempt};
-  const DecisionTable& decisions = primary_.state.get_decisions();
-  if (const auto decision = decisions.find(attempt); decision != decisions.end()) {
-    resolution.decision = select_effects(decision->second, attempt, participant, selected_effects_);
+  if (delivery != deliveries_.end()) {
+    resolution.decision = select_effects(primary_.state.get_decision(delivery->second.lsn), attempt,
+                                         participant, selected_effects_);
     primary_.environment.count_event("requested_commits_total",
                                      "Commits sent because a participant asked");
   } else {
@@ -93,33 +113,36 @@ void DecisionService::answer_participant(const AttemptId& attempt, PartitionId p
   }
 }
 
-DecisionMap DecisionService::collect_undelivered_decisions() const {
-  DecisionMap decisions;
-  for (const auto& [attempt, delivery] : deliveries_) {
-    decisions.emplace(attempt, primary_.state.get_decisions().at(attempt));
+void DecisionService::forget_acknowledged_decisions() {
+  next_forget_time_ = primary_.environment.now + kForgetInterval;
+  if (!acknowledged_lsns_.empty()) {
+    primary_.append_record(ForgetDecisionsRecord{EncodedArray<Lsn>(acknowledged_lsns_.get_view())});
+    acknowledged_lsns_.clear();
   }
-  return decisions;
+  if (!acknowledged_attempts_.empty()) {
+    primary_.append_record(
+        ForgetAttemptsRecord{EncodedArray<AttemptId>(acknowledged_attempts_.get_view())});
+    acknowledged_attempts_ = {};
+  }
 }
 
 TimePoint DecisionService::poll() {
-  if (acknowledged_.attempts.empty()) {
+  if (acknowledged_lsns_.empty() && acknowledged_attempts_.empty()) {
     return kNever;
   }
-  const TimePoint now = primary_.environment.now;
-  if (now < next_forget_time_ && acknowledged_.attempts.size() < kForgetBatchSize) {
+  if (primary_.environment.now < next_forget_time_ &&
+      acknowledged_lsns_.size() < kForgetBatchSize * sizeof(Lsn)) {
     return next_forget_time_;
   }
-  next_forget_time_ = now + kForgetInterval;
-  primary_.append_record(acknowledged_);
-  acknowledged_.attempts.clear();
+  forget_acknowledged_decisions();
   return kNever;
 }
 
-void DecisionService::send_decision(const AttemptId& attempt, Delivery& delivery, Urgency urgency) {
+void DecisionService::send_decision(const OpenDecision& open, Delivery& delivery, Urgency urgency) {
   delivery.is_deferred = urgency == Urgency::kDeferred;
   delivery.send_time = primary_.environment.now;
   delivery.barrier = primary_.log.request_barrier();
-  const Decision& decision = primary_.state.get_decisions().at(attempt);
+  const auto& [attempt, decision] = open;
   for (const PartitionId participant : delivery.participants) {
     if (primary_.environment.is_offline(participant)) {
       continue;

@@ -15,9 +15,9 @@ class DecisionService {
  public:
   explicit DecisionService(PrimaryPartition& primary);
 
-  // A busy home defers the commit until its next packet to the participant, unless its locks are
-  // contended or it must answer the client. Precondition: the state has a decision for `attempt`.
-  void start_delivery(const AttemptId& attempt);
+  // Logs `record` and sends it. A busy home defers the commit until its next packet to the
+  // participant, unless its locks are contended or it must answer the client.
+  void commit_attempt(const DecisionRecord& record);
   // Reports that a transaction waits for a lock of one of this home's attempts.
   void handle_contention();
   // Returns true if a decision with `remote_write_size` bytes may be logged. Undelivered decisions
@@ -29,8 +29,8 @@ class DecisionService {
   // Precondition: this primary is not running `attempt`.
   void answer_participant(const AttemptId& attempt, PartitionId participant);
 
-  // Returns the decisions that some participant has not acknowledged.
-  [[nodiscard]] DecisionMap collect_undelivered_decisions() const;
+  // Leaves open only the decisions that some participant has not acknowledged.
+  void forget_acknowledged_decisions();
 
   [[nodiscard]] bool has_deliveries() const { return !deliveries_.empty(); }
   // Calls visit(participant, attempt, send_time) for each missing acknowledgement.
@@ -48,19 +48,23 @@ class DecisionService {
  private:
   struct Delivery {
     absl::InlinedVector<PartitionId, 4> participants;  // Those yet to acknowledge.
-    std::size_t effect_size = 0;
+    Lsn lsn = 0;
     TimePoint send_time;
     Barrier barrier = 0;  // Of the first send.
+    std::uint32_t effect_size = 0;
     bool is_deferred = false;
+    bool is_of_earlier_generation = false;
   };
 
-  Delivery& add_delivery(const AttemptId& attempt);
-  void send_decision(const AttemptId& attempt, Delivery& delivery,
+  Delivery& add_delivery(const OpenDecision& open, Lsn lsn);
+  void send_decision(const OpenDecision& open, Delivery& delivery,
                      Urgency urgency = Urgency::kPaced);
 
   PrimaryPartition& primary_;
   boost::unordered_flat_map<AttemptId, Delivery> deliveries_;
-  ForgetDecisionsRecord acknowledged_;
+  // The elements of the next ForgetDecisionsRecord and ForgetAttemptsRecord.
+  Buffer acknowledged_lsns_;
+  Buffer acknowledged_attempts_;
   std::size_t effect_bytes_ = 0;  // The sum of Delivery::effect_size.
   Buffer selected_effects_;
   TimePoint next_forget_time_;

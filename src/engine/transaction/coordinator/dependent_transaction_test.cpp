@@ -25,7 +25,7 @@ struct DependentTransactionTest : ::testing::Test, AccountCluster {
     run_for(600ms);
     EXPECT_EQ(count_prepares(), 0);
     for (PartitionId partition; partition.value < ids.size(); ++partition.value) {
-      EXPECT_TRUE(get_state(partition).get_decisions().empty());
+      EXPECT_TRUE(get_state(partition).get_open_decisions().empty());
     }
   }
 

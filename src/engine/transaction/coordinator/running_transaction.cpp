@@ -308,13 +308,13 @@ void RunningTransaction::finish_write(const Effects& home_effects, ByteView remo
     return retry_attempt();
   }
   const Attempt::Totals& totals = get_attempt().get_totals();
-  const std::span<const PrepareLocation> committed_prepares(
-      totals.prepares.data(), totals.failure.is_set() ? 0 : totals.prepares.size());
+  const PrepareLocations committed_prepares(totals.failure.is_set() ? ByteView()
+                                                                    : totals.prepares.get_view());
   primary_.advance_epoch(totals.epoch);
   outcomes_.finish_write(get_requesters(), get_fields().identity.value(), totals.get_result(),
                          home_effects, {get_attempt().get_id(), committed_prepares, remote_writes});
   if (!committed_prepares.empty()) {
-    deliver_decision();
+    attempt_.reset();
   }
   finish_transaction();
 }
@@ -327,14 +327,9 @@ void RunningTransaction::finish_delegated_write(ByteView write_set, ByteView rem
   primary_.advance_epoch(totals.epoch);
   outcomes_.finish_delegated_write(
       request_.get_delegated_identity().value(), totals.get_result(), write_set,
-      {get_attempt().get_id(), {totals.prepares.data(), totals.prepares.size()}, remote_writes});
-  deliver_decision();
-  finish_transaction();
-}
-
-void RunningTransaction::deliver_decision() {
-  decisions_.start_delivery(get_attempt().get_id());
+      {get_attempt().get_id(), PrepareLocations(totals.prepares.get_view()), remote_writes});
   attempt_.reset();
+  finish_transaction();
 }
 
 void RunningTransaction::finish_with_decided_reply(Epoch epoch, ByteView reply_body) {

@@ -157,8 +157,6 @@ class RunningTransaction {
   bool refuse_if_offline();
   void refuse_for_full_queue();
   void abandon_stalled_attempt();
-  // Hands the attempt, whose decision is logged, to DecisionService.
-  void deliver_decision();
   // Finishes the transaction if OutcomeService has answered it. Returns `is_admitted`.
   bool finish_unless(bool is_admitted);
   void finish_transaction();

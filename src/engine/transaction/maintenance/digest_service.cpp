@@ -19,7 +19,7 @@ void DigestService::add_request(const Requester& requester) {
     return;
   }
   if (requesters_.empty()) {
-    position_ = primary_.log.append_record(kDigestRecordType, {});
+    position_ = primary_.log.append_record(DigestRecord::kType, {});
     digests_.clear();
     next_query_time_ = primary_.environment.now;
   }

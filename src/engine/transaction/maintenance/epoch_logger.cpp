@@ -48,38 +48,39 @@ void EpochLogger::advance_to_announced_epoch() {
   }
 }
 
-void EpochLogger::close_epochs(const DecisionService& decisions) {
-  const PrepareTable& prepares = primary_.state.get_prepare_table();
+void EpochLogger::close_epochs(DecisionService& decisions) {
   const auto can_close_before = [&](Epoch epoch) {
     return epoch > first_epoch_ &&
            Epoch{epoch.generation, epoch.number - 1} > primary_.state.get_closed_epoch();
   };
   Epoch first_open_epoch = primary_.state.get_epoch();
-  if (!can_close_before(first_open_epoch) ||
-      (blocking_prepare_ && prepares.find_prepare(*blocking_prepare_) != nullptr)) {
+  if (!can_close_before(first_open_epoch)) {
     return;
   }
-  blocking_prepare_.reset();
-  prepares.visit_prepares([&](const Prepare& prepare) {
-    if (prepare.vote_epoch < first_open_epoch) {
-      first_open_epoch = prepare.vote_epoch;
-      blocking_prepare_ = prepare.record.id;
-    }
-  });
+  if (const auto* oldest_prepare = primary_.state.get_open_prepares().find_first_open_record()) {
+    first_open_epoch = oldest_prepare->attributes.epoch;
+  }
   if (can_close_before(first_open_epoch)) {
-    append_close_record({first_open_epoch.generation, first_open_epoch.number - 1}, decisions);
+    decisions.forget_acknowledged_decisions();
+    append_close_record({first_open_epoch.generation, first_open_epoch.number - 1});
   }
 }
 
 // New witnesses may hold no earlier close record, so the first one of a term always has decisions.
-void EpochLogger::append_close_record(Epoch closed_epoch, const DecisionService& decisions) {
-  EpochCloseRecord record{closed_epoch, primary_.state.get_epoch()};
+void EpochLogger::append_close_record(Epoch closed_epoch) {
+  EpochCloseDetails details{primary_.state.get_epoch()};
   const std::pair position(primary_.log.get_term(), closed_epoch.number);
   const bool repeats_decisions = position >= next_repetition_;
+  std::vector<Lsn> decision_lsns;
   if (repeats_decisions) {
-    record.undelivered_decisions = decisions.collect_undelivered_decisions();
+    std::tie(details.undelivered_decisions, decision_lsns) = primary_.state.collect_decisions();
   }
-  primary_.append_record(record);
+  Buffer encoded_details;
+  encode(encoded_details, details);
+  for (const Lsn lsn : decision_lsns) {
+    encode(encoded_details, lsn);
+  }
+  primary_.append_record(EpochCloseRecord{closed_epoch, {encoded_details.get_view()}});
   if (repeats_decisions) {
     next_repetition_ = {position.first,
                         position.second + primary_.record_buffer.size() / kDecisionBytesPerEpoch};

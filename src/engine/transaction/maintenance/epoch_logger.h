@@ -16,15 +16,14 @@ class EpochLogger {
 
   void advance_to_announced_epoch();
   // Closes the highest epoch that the partition has passed and that no unresolved prepare voted.
-  void close_epochs(const DecisionService& decisions);
+  void close_epochs(DecisionService& decisions);
 
  private:
-  void append_close_record(Epoch closed_epoch, const DecisionService& decisions);
+  void append_close_record(Epoch closed_epoch);
   void expire_outcomes();
 
   PrimaryPartition& primary_;
   Epoch first_epoch_;  // This primary logs nothing in an earlier epoch, and closes none.
-  std::optional<PrepareId> blocking_prepare_;  // The one with the lowest vote, at the last search.
   Epoch next_expiry_check_;
   // The term and epoch number from which a close record repeats the undelivered decisions.
   std::pair<Term, std::uint64_t> next_repetition_;

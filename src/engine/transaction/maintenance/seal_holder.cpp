@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/errors.h"
+#include "engine/partition/record_dispatch.h"
 
 namespace tessdb {
 namespace {
@@ -12,31 +13,41 @@ constexpr int kMaxUnansweredCount = 4;
 
 // What the records from a close record on tell about the partition at their end.
 struct LogEnd {
-  void apply_record(const LogRecord& record) {
-    if (record.type == EpochCloseRecord::kType) {
-      EpochCloseRecord close = decode<EpochCloseRecord>(record.payload).value();
-      first_closed_epoch = first_closed_epoch.value_or(close.closed_epoch);
-      epoch = close.partition_epoch;
-      if (close.undelivered_decisions) {
-        decisions = std::move(*close.undelivered_decisions);
-        has_all_decisions = true;
-      }
-    } else if (record.type == RecordType::kEpochAdvance) {
-      epoch = decode<Epoch>(record.payload).value();
-    } else if (record.type == DecisionRecord::kType) {
-      const DecisionRecord decision = decode<DecisionRecord>(record.payload).value();
-      decisions.emplace(decision.attempt, make_decision(decision, epoch));
-    } else if (record.type == ForgetDecisionsRecord::kType) {
-      const ForgetDecisionsRecord forgotten = decode<ForgetDecisionsRecord>(record.payload).value();
-      for (const AttemptId& attempt : forgotten.attempts) {
-        decisions.erase(attempt);
+  void apply_record(const EpochCloseRecord& record, Lsn /*lsn*/) {
+    auto details = decode<EpochCloseDetails>(record.details.bytes).value();
+    first_closed_epoch = first_closed_epoch.value_or(record.closed_epoch);
+    epoch = details.partition_epoch;
+    if (details.undelivered_decisions) {
+      decisions = std::move(*details.undelivered_decisions);
+      has_all_decisions = true;
+      for (Decoder lsns(details.decision_lsns.bytes); const auto& [attempt, decision] : decisions) {
+        attempts_by_lsn[lsns.read<Lsn>()] = attempt;
       }
     }
   }
+  void apply_record(const EpochAdvanceRecord& record, Lsn /*lsn*/) { epoch = record.epoch; }
+  void apply_record(const DecisionRecord& record, Lsn lsn) {
+    decisions.emplace(record.attempt, Decision{epoch, record.prepares, record.remote_effects});
+    attempts_by_lsn[lsn] = record.attempt;
+  }
+  void apply_record(const ForgetDecisionsRecord& record, Lsn /*lsn*/) {
+    for (const Lsn lsn : record.decision_lsns) {
+      if (const auto entry = attempts_by_lsn.extract(lsn)) {
+        decisions.erase(entry.mapped());
+      }
+    }
+  }
+  void apply_record(const ForgetAttemptsRecord& record, Lsn /*lsn*/) {
+    for (const AttemptId attempt : record.attempts) {
+      decisions.erase(attempt);
+    }
+  }
+  void apply_record(const auto& /*record*/, Lsn /*lsn*/) {}
 
   std::optional<Epoch> first_closed_epoch;
   Epoch epoch;
   DecisionMap decisions;
+  std::map<Lsn, AttemptId> attempts_by_lsn;
   bool has_all_decisions = false;
 };
 
@@ -45,7 +56,11 @@ LogEnd read_log_end(std::span<const SealedPieceRecord> pieces) {
   for (const SealedPieceRecord& piece : pieces) {
     ByteView records = piece.records.bytes;
     while (const std::optional<LogRecord> record = consume_log_record(records)) {
-      end.apply_record(*record);
+      const bool is_valid = dispatch_record(*record, [&](const auto& payload) {
+        end.apply_record(payload, record->position.lsn);
+        return true;
+      });
+      TESSDB_CHECK(is_valid, "a sealed log has an invalid record at LSN {}", record->position.lsn);
     }
   }
   return end;

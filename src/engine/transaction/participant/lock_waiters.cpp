@@ -101,15 +101,15 @@ void LockWaiters::remove_waiter(const AttemptId& attempt) {
 }
 
 void LockWaiters::release_locks(const Prepare& prepare) {
-  blocking_attempts_.erase(prepare.record.id.attempt);
+  blocking_attempts_.erase(prepare.id.attempt);
   if (queues_.empty()) {
     return;
   }
-  for (const Lock& lock : prepare.record.locks) {
+  for (const Lock& lock : prepare.locks) {
     // While several attempts share the lock, every waiter would only wait again.
     const std::span<const LockHolder> holders = prepares_.get_holders(lock.key_hash);
     if (std::ranges::all_of(holders, [&](const LockHolder& holder) {
-          return holder.prepare->record.id.attempt == holders.front().prepare->record.id.attempt;
+          return holder.prepare->id.attempt == holders.front().prepare->id.attempt;
         })) {
       wake_queue(lock.key_hash);
     }
@@ -139,13 +139,13 @@ bool LockWaiters::can_keep_waiting(const QueuedWaiter& queued) {
   const std::span<const LockHolder> holders = prepares_.get_holders(queued.key_hash);
   return queued.waiter.excludes_others && !queued.is_evicted && !holders.empty() &&
          holders.front().is_exclusive &&
-         holders.front().prepare->record.id.attempt != queued.waiter.attempt &&
+         holders.front().prepare->id.attempt != queued.waiter.attempt &&
          (mark_blocking_attempts(queued.key_hash, queued.waiter) || !queued.waiter.holds_locks);
 }
 
 bool LockWaiters::mark_blocking_attempts(std::uint64_t key_hash, const LockWaiter& waiter) {
   bool is_oldest = key_hash != kCatalogKey || !is_reserved(kCatalogLocks, waiter.age);
-  const auto mark_attempt = [&](const PrepareRecord& holder) {
+  const auto mark_attempt = [&](const Prepare& holder) {
     if (holder.id.attempt != waiter.attempt) {
       if (blocking_attempts_.insert(holder.id.attempt).second) {
         new_blocking_attempts_.push_back(holder.id.attempt);
@@ -155,10 +155,10 @@ bool LockWaiters::mark_blocking_attempts(std::uint64_t key_hash, const LockWaite
   };
   if (key_hash != kCatalogKey) {
     for (const LockHolder& holder : prepares_.get_holders(key_hash)) {
-      mark_attempt(holder.prepare->record);
+      mark_attempt(*holder.prepare);
     }
   } else if (is_oldest || prepares_.is_catalog_locked()) {
-    prepares_.visit_prepares([&](const Prepare& prepare) { mark_attempt(prepare.record); });
+    prepares_.visit_prepares(mark_attempt);
   }
   return is_oldest;
 }

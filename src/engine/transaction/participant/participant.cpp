@@ -80,9 +80,8 @@ void Participant::handle_step(const StepRequest& step) {
 void Participant::handle_resolution(const Resolution& resolution) {
   primary_.waiters.remove_waiter(resolution.attempt);
   const PrepareTable& table = primary_.state.get_prepare_table();
-  for (std::size_t count = table.get_prepares(resolution.attempt).size(); count > 0; --count) {
-    const PreparePointer prepare = table.get_prepares(resolution.attempt).front();
-    resolve_prepare(*prepare, resolution.decision);
+  for (const Prepare* next = table.find_first_prepare(resolution.attempt); next != nullptr;) {
+    resolve_prepare(*std::exchange(next, next->next.get()), resolution.decision);
   }
   if (resolution.decision) {
     acknowledge_decision(resolution.attempt);
@@ -104,7 +103,7 @@ void Participant::resolve_from_seals(absl::FunctionRef<void(const Resolution&)> 
   const View& view = primary_.environment.view;
   std::map<PartitionId, std::vector<AttemptId>> attempts_by_home;
   primary_.state.get_prepare_table().visit_prepares([&](const Prepare& prepare) {
-    const AttemptId& attempt = prepare.record.id.attempt;
+    const AttemptId& attempt = prepare.id.attempt;
     const GroupView& group = view.get_group(attempt.home);
     if (group.is_sealed() && attempt.term < group.seal.value().term) {
       attempts_by_home[attempt.home].push_back(attempt);
@@ -118,8 +117,8 @@ void Participant::resolve_from_seals(absl::FunctionRef<void(const Resolution&)> 
       primary_.environment.count_event(
           is_committed ? "sealed_commits_total" : "sealed_aborts_total",
           "Prepares that the seal of their offline home resolved");
-      resolve({primary_.id, attempt,
-               is_committed ? std::optional(decision->second.get_view()) : std::nullopt});
+      resolve(
+          {primary_.id, attempt, is_committed ? std::optional(decision->second) : std::nullopt});
     }
   }
 }
@@ -285,21 +284,17 @@ void Participant::wait_for_key(const StepRequest& step, std::uint64_t key_hash,
   }
 }
 
-void Participant::resolve_prepare(const Prepare& prepare,
-                                  const std::optional<DecisionView>& decision) {
-  ResolveRecord record{prepare.record.id};
-  if (decision &&
-      std::find(decision->prepares.begin(), decision->prepares.end(),
-                PrepareLocation{primary_.id, prepare.position}) != decision->prepares.end()) {
+void Participant::resolve_prepare(const Prepare& prepare, const std::optional<Decision>& decision) {
+  ResolveRecord record{prepare.position.lsn};
+  const std::optional<std::size_t> index =
+      decision ? find_prepare_index(*decision, {primary_.id, prepare.position}) : std::nullopt;
+  if (decision && index) {
     primary_.advance_epoch(decision->commit_epoch);
     record.commit_epoch = decision->commit_epoch;
     // This prepare is resolved first, so all of the attempt's locks are still held.
-    if (std::ranges::find(decision->prepares, primary_.id, &PrepareLocation::partition)->position ==
-        prepare.position) {
-      remote_writes_.clear();
-      append_remote_writes(*decision, primary_.id, remote_writes_);
-      record.write_set = remote_writes_.get_view();
-      if (find_initiator(record.id.attempt) == primary_.id) {
+    if (index == 0) {
+      record.write_set = select_remote_writes(*decision, primary_.id, remote_writes_);
+      if (find_initiator(prepare.id.attempt) == primary_.id) {
         record.outcome = find_initiator_outcome(*decision);
         TESSDB_CHECK(record.outcome.has_value(), "the decision of a handoff has no outcome");
       }

@@ -38,7 +38,7 @@ class Participant {
   void wait_for_key(const StepRequest& step, std::uint64_t key_hash, bool excludes_others,
                     ByteView ranges = {}, const LockList& locks = {});
 
-  void resolve_prepare(const Prepare& prepare, const std::optional<DecisionView>& decision);
+  void resolve_prepare(const Prepare& prepare, const std::optional<Decision>& decision);
 
   PrimaryPartition& primary_;
   BoundProgram program_;

@@ -9,10 +9,12 @@ void RangeConflictFinder::add_range(const RowRead& read) { encode(ranges_, read)
 void RangeConflictFinder::check_prepared_writes() {
   const RangeSet ranges(ranges_.get_view());
   prepares_.visit_prepares([&](const Prepare& prepare) {
-    const PrepareRecord& record = prepare.record;
-    const auto lock = std::ranges::find_if(record.locks, &Lock::is_exclusive);
-    if (!blocked_key_ && record.id.attempt != attempt_ && lock != record.locks.end() &&
-        ranges.find_changed_range(store_, record.effects.write_set, record.open_writes,
+    const auto lock = std::ranges::find_if(prepare.locks, &Lock::is_exclusive);
+    if (blocked_key_ || prepare.id.attempt == attempt_ || lock == prepare.locks.end()) {
+      return;
+    }
+    const PrepareView record = state_.get_prepare_record(prepare);
+    if (ranges.find_changed_range(state_.get_store(), record.effects.write_set, record.open_writes,
                                   step_budget_)) {
       blocked_key_ = lock->key_hash;
     }
@@ -24,9 +26,9 @@ void RangeConflictFinder::check_prepared_ranges(ByteView write_set, ByteView ope
     return;
   }
   for (const Prepare* prepare : prepares_.get_range_holders()) {
-    if (!blocked_key_ && prepare->record.id.attempt != attempt_) {
-      blocked_key_ =
-          prepare->ranges.find_changed_range(store_, write_set, open_writes, step_budget_);
+    if (!blocked_key_ && prepare->id.attempt != attempt_) {
+      blocked_key_ = prepare->ranges->set.find_changed_range(state_.get_store(), write_set,
+                                                             open_writes, step_budget_);
     }
   }
 }
@@ -35,8 +37,8 @@ bool RangeConflictFinder::overtakes_range_waiter(const PrepareRecord& record,
                                                  LockWaiters& waiters) {
   return std::ranges::any_of(waiters.list_range_waiters(), [&](const RangeWaiter& waiter) {
     return waiter.age < record.age &&
-           waiter.ranges->find_changed_range(store_, record.effects.write_set, record.open_writes,
-                                             step_budget_);
+           waiter.ranges->find_changed_range(state_.get_store(), record.effects.write_set,
+                                             record.open_writes, step_budget_);
   });
 }
 

@@ -16,7 +16,7 @@ class RangeConflictFinder {
  public:
   // It ignores the prepares of `attempt`.
   explicit RangeConflictFinder(const PartitionState& state, const AttemptId& attempt = {})
-      : store_(state.get_store()), prepares_(state.get_prepare_table()), attempt_(attempt) {}
+      : state_(state), prepares_(state.get_prepare_table()), attempt_(attempt) {}
 
   // Compares `read`, if it is a range, with the prepared writes.
   void check_read(const RowRead& read) {
@@ -55,7 +55,7 @@ class RangeConflictFinder {
   void check_prepared_writes();
   void check_prepared_ranges(ByteView write_set, ByteView open_writes);
 
-  const RowStore& store_;
+  const PartitionState& state_;
   const PrepareTable& prepares_;
   AttemptId attempt_;
   Buffer ranges_;  // Encoded RowReads.

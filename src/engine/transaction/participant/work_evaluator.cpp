@@ -10,14 +10,14 @@ namespace {
 // Finds the first key with a prepared write that may change one of the given reads.
 class PendingWriteFinder {
  public:
-  explicit PendingWriteFinder(const PrepareTable& prepares) : prepares_(prepares) {}
+  explicit PendingWriteFinder(const PartitionState& state) : state_(state) {}
 
   void check_read(const RowRead& read) {
-    for (const LockHolder& holder : prepares_.get_holders(read.key_hash)) {
-      const ByteView write_set = holder.prepare->record.effects.write_set;
+    for (const LockHolder& holder : state_.get_prepare_table().get_holders(read.key_hash)) {
       if (changed_key_ || !holder.is_exclusive) {
         continue;
       }
+      const ByteView write_set = state_.get_prepare_record(*holder.prepare).effects.write_set;
       compared_bytes_ += write_set.size();
       // The writes of a dependent transaction arrive only with its decision.
       if (write_set.empty() || compared_bytes_ > kMaxComparedBytes ||
@@ -32,7 +32,7 @@ class PendingWriteFinder {
   // Each read is compared with a whole write set. Beyond this much work, it waits regardless.
   static constexpr std::size_t kMaxComparedBytes = 4 * kMiB;
 
-  const PrepareTable& prepares_;
+  const PartitionState& state_;
   std::size_t compared_bytes_ = 0;
   std::optional<std::uint64_t> changed_key_;
 };
@@ -50,8 +50,7 @@ void append_read_set_entry(const RowAccess& access, Buffer& output) {
 
 bool is_lock_blocked(const PrepareTable& prepares, Lock lock, const AttemptId& attempt) {
   for (const LockHolder& holder : prepares.get_holders(lock.key_hash)) {
-    if ((lock.is_exclusive || holder.is_exclusive) &&
-        holder.prepare->record.id.attempt != attempt) {
+    if ((lock.is_exclusive || holder.is_exclusive) && holder.prepare->id.attempt != attempt) {
       return true;
     }
   }
@@ -122,7 +121,7 @@ std::optional<std::uint64_t> WorkEvaluator::evaluate_unless_blocked(const Partit
     range_finder.check_writes(get_output().write_set.get_view());
     return range_finder.find_blocked_key();
   }
-  PendingWriteFinder finder(prepares);
+  PendingWriteFinder finder(state);
   const auto check_read = [&](const RowRead& read) {
     finder.check_read(read);
     range_finder.check_read(read);
@@ -146,7 +145,7 @@ std::optional<Lock> WorkEvaluator::evaluate_dependent(const PartitionState& stat
     return std::nullopt;
   }
   const PrepareTable& prepares = state.get_prepare_table();
-  PendingWriteFinder finder(prepares);
+  PendingWriteFinder finder(state);
   RangeConflictFinder range_finder(state);
   for (const RowAccess& access : get_output().accesses) {
     if (access.partition != work.partition) {
