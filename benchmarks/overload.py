@@ -1,7 +1,9 @@
 """Measure what a cluster completes while it is offered several times its capacity.
 
-The capacity is the highest completed rate while the offered rate rises in steps. For each factor,
-one generator then offers half of the capacity, the multiple, and half of the capacity again.
+The peak is the highest completed rate while the offered rate rises in short steps. Checkpoints and
+row expiry start later, so each trial first measures the capacity: the rate that completes while the
+peak is offered for as long as an overload lasts. One generator then offers half of the capacity,
+the multiple, and half of the capacity again.
 Prints each trial and then, as one JSON line, the worst value of each figure for each factor.
 """
 
@@ -24,6 +26,8 @@ STEP_FACTOR = 1.12
 NORMAL_SECONDS = 3  # Before and after an overload.
 NORMAL_LATENCY_FACTOR = 2  # A median up to this multiple of the one before the overload is normal.
 MAX_DRAINED_P99_MS = 50
+# A generator that sent a longer backlog of its own would continue the overload after its end.
+MAX_SEND_DELAY_MS = 100
 
 
 def run_phases(cluster: Cluster, options: argparse.Namespace,
@@ -31,6 +35,7 @@ def run_phases(cluster: Cluster, options: argparse.Namespace,
     """Offer each (rate, seconds) in turn. Return the report, and the intervals of each phase."""
     path = cluster.directory / "intervals.jsonl"
     arguments: list[object] = ["--workload", options.workload, "--warm-up", 0,
+                               "--max-send-delay-ms", MAX_SEND_DELAY_MS,
                                "--interval-ms", INTERVAL_SECONDS * 1000, "--interval-file", path]
     bounds = [0.0]
     for rate, seconds in phases:
@@ -58,7 +63,7 @@ def compute_recovery_ms(intervals: list[Json], quantile: str, max_latency_ms: fl
         default=0)
 
 
-def measure_capacity(cluster: Cluster, options: argparse.Namespace) -> int:
+def measure_peak(cluster: Cluster, options: argparse.Namespace) -> int:
     rates = [options.rate * STEP_FACTOR ** index for index in range(STEP_COUNT)]
     _, steps = run_phases(cluster, options, [(rate, STEP_SECONDS) for rate in rates])
     for rate, intervals in zip(rates, steps):
@@ -67,9 +72,15 @@ def measure_capacity(cluster: Cluster, options: argparse.Namespace) -> int:
     return max(map(compute_rate, steps))
 
 
-def run_trial(cluster: Cluster, options: argparse.Namespace, capacity: int, factor: float) -> Json:
+def measure_capacity(cluster: Cluster, options: argparse.Namespace, peak: int) -> int:
+    _, (_, intervals) = run_phases(cluster, options, [(peak / 2, 1), (peak, options.duration)])
+    return compute_rate(intervals)
+
+
+def run_trial(cluster: Cluster, options: argparse.Namespace, peak: int, factor: float) -> Json:
     cluster.wait_until_healthy()
     view_count = len(read_view_changes(cluster))
+    capacity = options.capacity or measure_capacity(cluster, options, peak)
     psutil.cpu_times_percent()
     normal_phase = (capacity / 2, NORMAL_SECONDS)
     report, (before, during, after) = run_phases(
@@ -78,7 +89,9 @@ def run_trial(cluster: Cluster, options: argparse.Namespace, capacity: int, fact
     normal_latency = NORMAL_LATENCY_FACTOR * compute_median_latency(before)
     overloaded_count = report["failure_counts"].get("overloaded", 0)
     figures = {
+        "sent_rate": round(capacity * factor - report["dropped_count"] / options.duration),
         "completed_rate": compute_rate(during),
+        "relative_completed_rate": round(compute_rate(during) / capacity, 3),
         "overloaded_count": overloaded_count,
         "unknown_count": report["unknown_count"],
         "unsent_count": report["dropped_count"],
@@ -89,7 +102,8 @@ def run_trial(cluster: Cluster, options: argparse.Namespace, capacity: int, fact
         "time_to_normal_ms": compute_recovery_ms(after, "p50", normal_latency),
         "time_to_drain_ms": compute_recovery_ms(after, "p99", MAX_DRAINED_P99_MS),
         "cpu_steal_percent": psutil.cpu_times_percent().steal}
-    print(f"{factor} x {capacity} tx/s: {figures['completed_rate'] / capacity:.0%} completed;",
+    print(f"{factor} x {capacity} tx/s: {figures['completed_rate'] / capacity:.0%} completed,",
+          f"{figures['completed_rate'] / peak:.0%} of the peak;",
           ", ".join(f"{key} {value}" for key, value in figures.items()))
     return {"figures": figures, "views": views, "intervals": before + during + after,
             "report": report}
@@ -100,8 +114,8 @@ def parse_options() -> argparse.Namespace:
     common.add_cluster_options(parser)
     parser.set_defaults(workload="charging")
     parser.add_argument("--rate", type=int, default=400_000 * min(common.CORE_COUNT, 32) // 32,
-                        help="first rate of the search for the capacity, which may be twice that")
-    parser.add_argument("--capacity", type=int, help="transactions per second; skips the search")
+                        help="first rate of the search for the peak, which may be twice that")
+    parser.add_argument("--capacity", type=int, help="transactions per second, if known")
     parser.add_argument("--factor", type=float, nargs="+", default=[2, 4],
                         help="offered multiples of the capacity")
     parser.add_argument("--duration", type=int, default=10, help="seconds of each overload")
@@ -112,11 +126,11 @@ def parse_options() -> argparse.Namespace:
 def main() -> None:
     options = parse_options()
     with common.open_loaded_cluster(options) as cluster:
-        capacity = options.capacity or measure_capacity(cluster, options)
-        trials = {factor: [run_trial(cluster, options, capacity, factor)
+        peak = options.capacity or measure_peak(cluster, options)
+        trials = {factor: [run_trial(cluster, options, peak, factor)
                            for _ in range(options.trials)] for factor in options.factor}
         worst = {factor: fault_figures.find_worst_figures(each) for factor, each in trials.items()}
-        common.write_results(options, {"capacity": capacity, "worst": worst, "trials": trials})
+        common.write_results(options, {"peak": peak, "worst": worst, "trials": trials})
     print(json.dumps(worst))
 
 

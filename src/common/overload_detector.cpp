@@ -10,7 +10,7 @@ constexpr Duration kDelayPeriod = 500ms;
 constexpr int kMinGrowingPeriodCount = 4;
 constexpr Duration kMinOverloadDelay = 500ms;
 constexpr Duration kMaxServiceGap = 100ms;   // A longer one is a pause, which does not count.
-constexpr Duration kOverloadLinger = 500ms;  // From the last refusal to the end of an overload.
+constexpr Duration kOverloadLinger = 500ms;  // The longest gap in the refusals of an overload.
 
 }  // namespace
 
@@ -33,7 +33,7 @@ bool OverloadDetector::should_refuse(QueueHistory& queue, Duration delay, TimePo
     queue.period_service_time = {};
   }
   if (queue.growing_period_count >= kMinGrowingPeriodCount && delay >= kMinOverloadDelay) {
-    overload_end_ = kNever;
+    overload_end_ = now + kOverloadLinger;
     queue.growing_period_count = 0;
   }
   return should_refuse_arrival(queue, now);
@@ -43,7 +43,11 @@ bool OverloadDetector::should_refuse_arrival(const QueueHistory& queue, TimePoin
   if (now >= std::min(overload_end_, queue.last_service_time + kOverloadLinger)) {
     return false;
   }
-  overload_end_ = now + kOverloadLinger;
+  // The overload ends unless refusals cover half of the time. If each one renewed it, occasional
+  // pauses would be refused forever instead of served.
+  const Duration covered_time =
+      std::min(now - std::exchange(last_refusal_time_, now), kMaxServiceGap);
+  overload_end_ = std::min(overload_end_ + 2 * covered_time, now + kOverloadLinger);
   return true;
 }
 

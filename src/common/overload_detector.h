@@ -33,6 +33,7 @@ class OverloadDetector {
 
  private:
   TimePoint overload_end_ = TimePoint::min();
+  TimePoint last_refusal_time_;
 };
 
 }  // namespace tessdb

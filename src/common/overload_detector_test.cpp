@@ -50,5 +50,15 @@ TEST_F(OverloadDetectorTest, GrowingDelayIsCutToTheTargetUntilTheOverloadEnds) {
   EXPECT_EQ(serve_queue(1s, 1s, 0ms), 0);
 }
 
+TEST_F(OverloadDetectorTest, PausesDoNotProlongAnOverload) {
+  EXPECT_GT(serve_queue(3s, 0s, 1500ms), 0);
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_EQ(serve_queue(300ms, 0ms, 0ms), 0);
+    now_ += 100ms;
+    const int refusal_count = serve_queue(50ms, 100ms, 0ms);
+    EXPECT_TRUE(index < 2 || refusal_count == 0) << index;
+  }
+}
+
 }  // namespace
 }  // namespace tessdb

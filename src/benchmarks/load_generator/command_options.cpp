@@ -42,6 +42,8 @@ void add_load_options(CLI::App& command, LoadOptions& options) {
                       "Unix time at which the warm-up starts; 0 starts at once");
   add_duration_option(command, "--timeout-ms", options.timeout, 1ms, 1,
                       "Deadline of each transaction, from its scheduled send time");
+  add_duration_option(command, "--max-send-delay-ms", options.max_send_delay, 1ms, 1,
+                      "Lag of the generator from which an arrival is not sent and is an error");
   command
       .add_option_function<int>(
           "--batch-us", [&options](int count) { options.batch_interval = count * 1us; },

@@ -94,7 +94,8 @@ class ArrivalLoop {
   bool start_or_drop_transaction(TimePoint arrival_time, TimePoint now) {
     const Duration age = now - arrival_time;
     // The second half of the timeout is left to the database.
-    if (age >= options_.timeout / 2 || driver_.get_pending_count() >= kMaxPendingCount) {
+    if (age >= std::min(options_.timeout / 2, options_.max_send_delay) ||
+        driver_.get_pending_count() >= kMaxPendingCount) {
       recorder_.record_dropped_transaction(age, Verdict::kError);
       return false;
     }

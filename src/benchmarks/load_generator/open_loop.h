@@ -22,6 +22,8 @@ struct LoadOptions {
   Duration duration = 10s;
   Duration warm_up = 1s;
   Duration timeout = 5s;  // Counts from the scheduled send time.
+  // An arrival is dropped once the generator is this late for it, or half of the timeout.
+  Duration max_send_delay = 1h;
   // Each thread sends one batch in this interval. The wait for a batch is part of the latency.
   std::optional<Duration> batch_interval{};
   // Makes a thread that is behind its schedule still read replies.
