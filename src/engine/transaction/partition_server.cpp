@@ -13,9 +13,8 @@ void decline_message(WorkerEnvironment& environment, const Message& message) {
                                 [&](const StepRequest& step) { decline_step(environment, step); });
   dispatch_message<Handoff>(message, [&](const Handoff& handoff) {
     if (!handoff.steps.empty()) {
-      const SentStep& initiator = handoff.steps.front();
-      transport.send(initiator.receiver,
-                     DiscardNotice{initiator.partition, handoff.vote.id.attempt.home});
+      const SentStep initiator = *handoff.steps.begin();
+      transport.send(initiator.receiver, DiscardNotice{initiator.partition, handoff.attempt.home});
     }
   });
   dispatch_message<CommitStatusRequest>(message, [&](const CommitStatusRequest& request) {
@@ -83,7 +82,7 @@ void PartitionServer::handle_notification(const Message& message) {
     dispatch_message<StepRequest>(message,
                                   [&](const auto& step) { participant_.handle_step(step); });
     dispatch_message<Handoff>(message, [&](const Handoff& handoff) {
-      handoff.vote.id.attempt.term > primary_.log.get_term()
+      handoff.attempt.term > primary_.log.get_term()
           ? decline_message(primary_.environment, message)
           : coordinator_.handle_handoff(handoff);
     });

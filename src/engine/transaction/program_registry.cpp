@@ -19,7 +19,7 @@ InternedProgram& ProgramRegistry::intern_program(ByteView encoded) {
       return *found->second;
     }
   }
-  auto program = std::make_shared<InternedProgram>();
+  ProgramPointer program(new InternedProgram());
   program->encoded = encoded;
   program->key = random_() | 1;
   if (!is_cacheable) {
@@ -47,7 +47,7 @@ void ProgramRegistry::register_program(Endpoint client, const RegisterProgram& r
   ProgramList& programs = registrations_[client];
   programs.resize(std::max<std::size_t>(programs.size(), id + 1));
   retired_programs_.push_back(std::move(programs[id]));
-  programs[id] = intern_program(registration.program.bytes).shared_from_this();
+  programs[id] = &intern_program(registration.program.bytes);
 }
 
 InternedProgram* ProgramRegistry::find_program(Endpoint client, const ExecuteRequest& request) {

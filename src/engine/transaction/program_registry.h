@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <random>
@@ -11,15 +13,19 @@
 
 namespace tessdb {
 
-struct InternedProgram : std::enable_shared_from_this<InternedProgram> {
+// An atomic count would wait for the stores of the preceding log append, which miss the cache.
+struct InternedProgram
+    : boost::intrusive_ref_counter<InternedProgram, boost::thread_unsafe_counter> {
   std::string encoded;
   std::uint64_t key = 0;  // Random and not 0, so it identifies the program among all workers.
   std::shared_ptr<const CompiledProgram> compiled;  // Null until the first use.
   std::uint64_t invalidation_count = 0;             // The cache's, when `compiled` was set.
 };
 
+using ProgramPointer = boost::intrusive_ptr<InternedProgram>;
+
 // The programs of one worker. Equal programs are compiled once, whichever connection sends them.
-// A returned InternedProgram is valid until release_programs; shared_from_this extends that.
+// A returned InternedProgram is valid until release_programs; a ProgramPointer extends that.
 class ProgramRegistry {
  public:
   explicit ProgramRegistry(std::uint64_t random_seed) : random_(random_seed) {}
@@ -44,13 +50,12 @@ class ProgramRegistry {
   void release_programs() { retired_programs_.clear(); }
 
  private:
-  using ProgramList = std::vector<std::shared_ptr<InternedProgram>>;
+  using ProgramList = std::vector<ProgramPointer>;
 
   Status recompile(InternedProgram& program, const Catalog& catalog) const;
 
   // The keys point into the values.
-  boost::unordered_flat_map<ByteView, std::shared_ptr<InternedProgram>, std::hash<ByteView>>
-      programs_;
+  boost::unordered_flat_map<ByteView, ProgramPointer, std::hash<ByteView>> programs_;
   boost::unordered_flat_map<Endpoint, ProgramList> registrations_;  // Indexed by ProgramId.
   ProgramList retired_programs_;
   std::mt19937_64 random_;

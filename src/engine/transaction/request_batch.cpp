@@ -55,6 +55,7 @@ void RequestBatch::bind_request(BoundRequest& bound, RowPrefetcher& prefetcher) 
         can_plan(program, primary_.id) ? TransactionKind::kPlanned : TransactionKind::kDependent;
     bound.is_local = program.get_partitions().size() == 1 &&
                      program.get_partitions()[0] == primary_.id &&
+                     !program.get_program().can_change_unique_keys &&
                      (!program.is_dependent() || are_all_routes_known(program));
     primary_.environment.key_sampler.record_request(program);
     prefetcher.add_program(primary_.state.get_store(), program, primary_.id);
@@ -71,8 +72,11 @@ void RequestBatch::execute_request(const BoundRequest& bound) {
   }
   if (check_backlog(queued) && !(bound.is_local && !must_wait &&
                                  execute_local_request(queued, bound.program, request_class))) {
-    coordinator_.start_transaction(&queued.requester, {queued.payload, *queued.program}, bound.kind,
-                                   request_class);
+    const BoundProgram* binding =
+        bound.kind != TransactionKind::kUnknown ? &bound.program : nullptr;
+    coordinator_.start_transaction(&queued.requester,
+                                   {queued.payload, queued.request, *queued.program, binding},
+                                   bound.kind, request_class);
   }
 }
 
@@ -83,7 +87,6 @@ bool RequestBatch::bind_simple_request(const QueuedRequest& queued, BoundProgram
   return is_simple && request.schema_version == catalog.get_version() &&
          !primary_.state.get_prepare_table().is_catalog_locked() &&
          primary_.environment.programs.compile(*queued.program, catalog).is_ok() &&
-         !queued.program->compiled->can_change_unique_keys &&
          bind_execute_request(request, *queued.program->compiled, primary_.environment.topology,
                               program)
              .is_ok();

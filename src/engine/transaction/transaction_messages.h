@@ -95,17 +95,20 @@ struct SentStep {
 // A row that the receiver will probably access, and may prefetch.
 struct PredictedRow {
   TableId table;
-  std::string key;
+  ByteView key;
 };
 
-// Initiator to decider, under the reply rule: decide the attempt of `vote`. The initiator has sent
-// a kPrepare for each of `steps`, whose votes go to the decider.
+// Initiator to decider, under the reply rule: decide `attempt`. The initiator has prepared the
+// first of `steps`, and has sent a kPrepare for each other one, whose vote goes to the decider.
 struct Handoff {
   static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 7);
-  Vote vote;  // Of the initiator, for the first step.
+  AttemptId attempt;
   TransactionAge age;
-  std::uint32_t earlier_attempt_count = 0;
-  absl::InlinedVector<SentStep, 2> steps;
+  // The next three fields are the initiator's vote.
+  Epoch vote_epoch;
+  LogPosition prepare_position;
+  ByteView fetched_rows;
+  EncodedArray<SentStep> steps;
   // Unless the request has its program inline. The decider may know the key already; if it does
   // not, it aborts the attempt, and every later one has `program`.
   std::uint64_t program_key = 0;

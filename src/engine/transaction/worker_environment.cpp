@@ -1,6 +1,7 @@
 #include "engine/transaction/worker_environment.h"
 
 #include "common/errors.h"
+#include "engine/transaction/coordinator/attempt.h"
 
 namespace tessdb {
 
@@ -12,6 +13,8 @@ WorkerEnvironment::WorkerEnvironment(const ActorContext& actor_context)
       random(context.random_seed),
       serving_status(make_error(ErrorCode::kUnavailable, "node {} has not joined a cluster yet",
                                 context.self.node)) {}
+
+WorkerEnvironment::~WorkerEnvironment() = default;
 
 std::optional<Timestamp> WorkerEnvironment::get_cluster_time() const {
   if (!cluster_time_offset) {

@@ -5,6 +5,7 @@
 #include <random>
 #include <span>
 
+#include "common/object_pool.h"
 #include "engine/transaction/admission_control.h"
 #include "engine/transaction/coordinator/access_batch.h"
 #include "engine/transaction/coordinator/committed_versions.h"
@@ -17,6 +18,8 @@
 #include "protocol/local_messages.h"
 
 namespace tessdb {
+
+class Attempt;
 
 // The sender of one request: a client, or a worker that forwards for one.
 struct Requester {
@@ -40,6 +43,7 @@ inline bool is_below_limit(std::size_t size, std::size_t limit, const ExecuteReq
 // What the transaction components of one worker share.
 struct WorkerEnvironment {
   explicit WorkerEnvironment(const ActorContext& actor_context);
+  ~WorkerEnvironment();
 
   // Precondition: has_view().
   [[nodiscard]] Endpoint get_primary_endpoint(PartitionId partition) const {
@@ -79,10 +83,13 @@ struct WorkerEnvironment {
   Buffer record_buffer;  // The last log record that a partition encoded.
   ProgramRegistry programs;
   WorkEvaluator evaluator;
+  ObjectPool<Attempt> attempt_pool;
   std::mt19937_64 random;
   // Scratch space of dependent transactions.
   BoundProgram bound_program;
   AccessBatch access_batch;
+  Buffer predicted_key;
+  Buffer sent_steps;
 
   TimePoint now;        // Of the current call into the service.
   View view;            // Its number is 0 before the first InstallView.

@@ -6,20 +6,39 @@
 
 namespace tessdb {
 
+void Attempt::clear() {
+  constexpr std::size_t kMaxKeptSize = 4 * kKiB;
+  steps_.clear();
+  if (steps_.capacity() * sizeof(Step) > kMaxKeptSize) [[unlikely]] {
+    steps_.shrink_to_fit();
+  }
+  pending_vote_count_ = unchanged_vote_count_ = 0;
+  has_locking_steps_ = has_changed_reads_ = false;
+  if (totals_.failure.is_set()) {
+    totals_.failure.status = {};
+  }
+  totals_.failure.operation_index = kNoOperationIndex;
+  totals_.epoch = {};
+  totals_.used_work = {};
+  for (Buffer* buffer :
+       {&totals_.results, &totals_.read_set, &totals_.index_changes, &totals_.prepares}) {
+    buffer->clear_and_shrink(kMaxKeptSize);
+  }
+}
+
 void Attempt::add_pending_vote() {
   ++pending_vote_count_;
-  send_time_ = primary_.environment.now;
+  send_time_ = environment_.now;
 }
 
 void Attempt::send_step(StepRequest request) {
-  WorkerEnvironment& environment = primary_.environment;
   request.id = {id_, static_cast<std::uint32_t>(steps_.size())};
-  request.coordinator = environment.context.self;
-  Step step{request.partition, request.kind, environment.get_primary_endpoint(request.partition),
-            environment.get_term(request.partition),
-            environment.admission.acquire_permit(request.partition)};
-  if (!environment.is_offline(step.partition)) [[likely]] {
-    environment.context.transport.send(step.receiver, request);
+  request.coordinator = environment_.context.self;
+  Step step{request.partition, request.kind, environment_.get_primary_endpoint(request.partition),
+            environment_.get_term(request.partition),
+            environment_.admission.acquire_permit(request.partition)};
+  if (!environment_.is_offline(step.partition)) [[likely]] {
+    environment_.context.transport.send(step.receiver, request);
   }
   if (request.kind == StepKind::kRead && request.accesses.empty()) {
     request.kind = StepKind::kValidate;
@@ -33,8 +52,8 @@ void Attempt::send_step(StepRequest request) {
 }
 
 void Attempt::expect_vote(const SentStep& step) {
-  steps_.push_back({step.partition, StepKind::kPrepare, step.receiver,
-                    primary_.environment.get_term(step.partition)});
+  steps_.push_back(
+      {step.partition, StepKind::kPrepare, step.receiver, environment_.get_term(step.partition)});
   has_locking_steps_ = true;
   add_pending_vote();
 }
@@ -53,24 +72,23 @@ void Attempt::send_validations(absl::FunctionRef<void(StepRequest&)> describe_st
   for (Step& step : steps_) {
     if (step.kind == StepKind::kRead) {
       step.kind = StepKind::kValidate;
-      step.receiver = primary_.environment.get_primary_endpoint(step.partition);
-      step.term = primary_.environment.get_term(step.partition);
+      step.receiver = environment_.get_primary_endpoint(step.partition);
+      step.term = environment_.get_term(step.partition);
       step.is_pending = true;
       add_pending_vote();
       if (step.validation->index_changes.empty()) {
         describe_step(step.validation->request);
       }
-      primary_.environment.context.transport.send(step.receiver, step.validation->request);
+      environment_.context.transport.send(step.receiver, step.validation->request);
     }
   }
 }
 
 void Attempt::send_aborts(const std::optional<DeciderRefusal>& refusal) {
-  const WorkerEnvironment& environment = primary_.environment;
   for (const Step& step : steps_) {
-    if ((takes_locks(step.kind) || step.is_pending) && !environment.is_offline(step.partition)) {
-      environment.context.transport.send(environment.get_primary_endpoint(step.partition),
-                                         Resolution{step.partition, id_, std::nullopt, refusal});
+    if ((takes_locks(step.kind) || step.is_pending) && !environment_.is_offline(step.partition)) {
+      environment_.context.transport.send(environment_.get_primary_endpoint(step.partition),
+                                          Resolution{step.partition, id_, std::nullopt, refusal});
     }
   }
 }
@@ -88,8 +106,7 @@ bool Attempt::record_vote(const Vote& vote) {
   if (step == nullptr) {
     return false;
   }
-  primary_.environment.committed_versions.record_version(step->partition,
-                                                         make_row_version(vote.position));
+  environment_.committed_versions.record_version(step->partition, make_row_version(vote.position));
   if (vote.step_kind == StepKind::kProbe && vote.kind == VoteKind::kEvaluated) {
     // A confirmation counts only for its own evaluation. A backup relays it, so it can overtake
     // that evaluation's rows.
@@ -104,8 +121,7 @@ bool Attempt::record_vote(const Vote& vote) {
   step->is_pending = false;
   --pending_vote_count_;
   if (vote.kind != VoteKind::kRetry) {
-    primary_.environment.admission.record_answer(std::move(step->permit), send_time_,
-                                                 primary_.environment.now);
+    environment_.admission.record_answer(std::move(step->permit), send_time_, environment_.now);
   }
   has_changed_reads_ |= step->kind == StepKind::kValidate && step->fingerprint != vote.fingerprint;
   step->fingerprint = vote.fingerprint;
@@ -161,19 +177,18 @@ std::vector<PartitionId> Attempt::list_pending_partitions() const {
 
 std::optional<PartitionId> Attempt::find_offline_partition() const {
   const auto step = std::ranges::find_if(steps_, [&](const Step& candidate) {
-    return candidate.is_pending && primary_.environment.is_offline(candidate.partition);
+    return candidate.is_pending && environment_.is_offline(candidate.partition);
   });
   return step == steps_.end() ? std::nullopt : std::optional(step->partition);
 }
 
 bool Attempt::has_lost_step(std::optional<Endpoint> failed_peer) const {
-  const WorkerEnvironment& environment = primary_.environment;
   return std::any_of(steps_.begin(), steps_.end(), [&](const Step& step) {
-    const GroupView& group = environment.view.get_group(step.partition);
+    const GroupView& group = environment_.view.get_group(step.partition);
     // The primary's backup may send the vote.
     return step.is_pending &&
            (step.term != group.term ||
-            step.receiver != environment.get_primary_endpoint(step.partition) ||
+            step.receiver != environment_.get_primary_endpoint(step.partition) ||
             (failed_peer && find_member(group.live, failed_peer->node) != nullptr));
   });
 }

@@ -30,7 +30,11 @@ class Attempt {
     WorkAmount used_work;
   };
 
-  Attempt(PrimaryPartition& primary, const AttemptId& id) : primary_(primary), id_(id) {}
+  explicit Attempt(WorkerEnvironment& environment) : environment_(environment) {}
+
+  void set_id(const AttemptId& id) { id_ = id; }
+  // Returns to the initial state, but keeps small buffers for the next attempt.
+  void clear();
 
   // Fills in the step's ID and coordinator, and sends it to the primary of its partition.
   void send_step(StepRequest request);
@@ -95,9 +99,9 @@ class Attempt {
 
   void add_pending_vote();
 
-  PrimaryPartition& primary_;
+  WorkerEnvironment& environment_;
   AttemptId id_;
-  absl::InlinedVector<Step, 2> steps_;
+  std::vector<Step> steps_;
   TimePoint send_time_;
   std::uint32_t pending_vote_count_ = 0;
   std::uint32_t unchanged_vote_count_ = 0;

@@ -49,6 +49,7 @@ std::unique_ptr<RunningTransaction> create_transaction(const HomeServices& home,
     }
     return std::make_unique<DependentRead>(home, number, std::move(request));
   }
+  request.retain_payload();  // The plan keeps views of it.
   if (is_write) {
     return std::make_unique<PlannedWrite>(home, number, std::move(request));
   }
@@ -179,6 +180,7 @@ void Coordinator::add_transaction(std::uint64_t number,
   if (transaction->is_finished()) {
     return;
   }
+  transaction->retain_request();
   const TransactionRequest& request = transaction->get_request();
   if (const auto& identity = request.get_fields().identity) {
     numbers_by_id_.emplace(get_id(*identity), number);
@@ -199,15 +201,14 @@ void Coordinator::handle_handoff(const Handoff& handoff) {
   prefetcher.add_row(home_.primary.state.get_store(), handoff.predicted_row.table,
                      handoff.predicted_row.key);
   prefetcher.prefetch_index_entries();
-  const AttemptId& attempt = handoff.vote.id.attempt;
+  const AttemptId& attempt = handoff.attempt;
   const std::optional<PartitionId> initiator = find_initiator(attempt);
   const std::optional<ExecuteRequest> request = decode<ExecuteRequest>(handoff.request.bytes);
-  const auto is_valid_step = [&](const SentStep& step) {
-    return step.partition.value < environment.topology.get_partition_count();
-  };
-  if (!initiator || !request || !request->identity || handoff.steps.empty() ||
-      handoff.steps.front().partition != initiator ||
-      !std::ranges::all_of(handoff.steps, is_valid_step)) {
+  bool are_steps_valid = !handoff.steps.empty() && (*handoff.steps.begin()).partition == initiator;
+  for (const SentStep step : handoff.steps) {
+    are_steps_valid &= step.partition.value < environment.topology.get_partition_count();
+  }
+  if (!are_steps_valid || !request || !request->identity) {
     return;  // The initiator will ask.
   }
   InternedProgram* program = home_.handoffs.find_program(handoff, *request);
@@ -216,12 +217,12 @@ void Coordinator::handle_handoff(const Handoff& handoff) {
                            environment.serving_status.is_ok();
   home_.handoffs.close_attempt(attempt);
   if (!is_admitted) {
-    for (const SentStep& step : handoff.steps) {
+    for (const SentStep step : handoff.steps) {
       handle_overdue_prepare({attempt}, step.partition);
     }
     return;
   }
-  TransactionRequest stored_request(handoff.request.bytes, *program);
+  TransactionRequest stored_request(handoff.request.bytes, *request, *program);
   stored_request.delegate_identity();
   const std::uint64_t number = create_number();
   auto transaction =
@@ -232,7 +233,11 @@ void Coordinator::handle_handoff(const Handoff& handoff) {
       transaction->handle_vote(vote);
     }
   };
-  handle_vote(handoff.vote);
+  handle_vote({.id = {attempt},
+               .step_kind = StepKind::kPrepare,
+               .epoch = handoff.vote_epoch,
+               .position = handoff.prepare_position,
+               .results = handoff.fetched_rows});
   if (handoff.steps.size() > 1) {
     visit_encoded<Vote>(home_.handoffs.take_early_votes(attempt).get_view(), handle_vote);
     transaction->handle_route_change(std::nullopt);  // The initiator may have another view.

@@ -4,7 +4,7 @@ namespace tessdb {
 
 DelegatedWrite::DelegatedWrite(const HomeServices& home, std::uint64_t number,
                                const Handoff& handoff, TransactionRequest&& request)
-    : DependentTransaction(home, number, std::move(request)), attempt_id_(handoff.vote.id.attempt) {
+    : DependentTransaction(home, number, std::move(request)), attempt_id_(handoff.attempt) {
   adopt_attempt(handoff);
 }
 

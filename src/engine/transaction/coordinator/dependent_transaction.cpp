@@ -101,6 +101,10 @@ WorkAmount DependentTransaction::compute_fetch_budget(std::size_t partition_coun
 
 Status DependentTransaction::bind_program(LocalWork& work) {
   TESSDB_RETURN_IF_ERROR(check_read_set(get_fields().read_set, environment_.topology));
+  work.program = get_request().get_binding();
+  if (work.program != nullptr) {
+    return {};
+  }
   InternedProgram& program = get_request().get_program();
   if (program.encoded.empty()) {
     return {};

@@ -9,12 +9,18 @@ namespace {
 
 // A handoff copies the request and the home's rows into one message.
 constexpr std::size_t kMaxHandoffSize = 4 * kMiB;
-PredictedRow predict_row(std::span<const RowAccess> accesses, PartitionId partition) {
+// The result points into `key_storage`.
+PredictedRow predict_row(std::span<const RowAccess> accesses, PartitionId partition,
+                         Buffer& key_storage) {
   const auto access = std::ranges::find_if(accesses, [&](const RowAccess& each) {
     return each.partition == partition && !each.is_reference && !each.read.is_prefix;
   });
-  return access != accesses.end() ? PredictedRow{access->read.table, std::string(access->read.key)}
-                                  : PredictedRow();
+  if (access == accesses.end()) {
+    return {};
+  }
+  key_storage.clear();
+  key_storage.append(access->read.key);
+  return {access->read.table, key_storage.get_view()};
 }
 
 }  // namespace
@@ -142,7 +148,8 @@ bool DependentWrite::hand_off(PartitionId decider) {
     retry_attempt();
     return true;
   }
-  const PredictedRow predicted_row = predict_row(evaluator.get_output().accesses, decider);
+  const PredictedRow predicted_row =
+      predict_row(evaluator.get_output().accesses, decider, environment_.predicted_key);
   evaluator.evaluate(primary_.state, work);
   if (evaluator.get_failure().is_set() || evaluator.exceeds_budget() ||
       evaluator.get_output().results.size() + get_request().get_payload().size() >
@@ -170,37 +177,39 @@ void DependentWrite::send_handoff(const AttemptId& attempt,
                                   std::span<const AccessBatch::Part> parts,
                                   const PredictedRow& predicted_row, LogPosition prepare_position) {
   const Endpoint decider = environment_.get_primary_endpoint(attempt.home);
-  Handoff handoff{.vote = {.id = {attempt},
-                           .step_kind = StepKind::kPrepare,
-                           .epoch = primary_.state.get_epoch(),
-                           .position = prepare_position,
-                           .results = environment_.evaluator.get_output().results.get_view()},
+  Handoff handoff{.attempt = attempt,
                   .age = get_age(),
-                  .earlier_attempt_count = get_retry_count(),
-                  .steps = {{primary_.id, environment_.context.self}},
+                  .vote_epoch = primary_.state.get_epoch(),
+                  .prepare_position = prepare_position,
+                  .fetched_rows = environment_.evaluator.get_output().results.get_view(),
                   .predicted_row = predicted_row,
                   .request = {get_request().get_payload()}};
   if (get_fields().inline_program.empty()) {
     const InternedProgram& program = get_request().get_program();
     handoff.program_key = program.key;
-    if (handoffs_.record_program(attempt, program.key) || handoff.earlier_attempt_count > 0) {
+    if (handoffs_.record_program(attempt, program.key) || get_retry_count() > 0) {
       handoff.program = program.encoded;
     }
   }
+  Buffer& sent_steps = environment_.sent_steps;
+  sent_steps.clear();
+  encode(sent_steps, SentStep{primary_.id, environment_.context.self});
+  std::uint32_t step_index = 0;
   for (const AccessBatch::Part& part : parts) {
     if (part.partition == primary_.id) {
       continue;
     }
     StepRequest step = build_step(part.partition, StepKind::kPrepare, parts.size() + 1);
-    step.id = {attempt, static_cast<std::uint32_t>(handoff.steps.size())};
+    step.id = {attempt, ++step_index};
     step.coordinator = decider;
     step.budget = compute_share(step.budget, parts.size());
     step.returns_read_set = false;
     step.accesses = part.accesses;
     const Endpoint receiver = environment_.get_primary_endpoint(part.partition);
     environment_.context.transport.send(receiver, step);
-    handoff.steps.push_back({part.partition, receiver});
+    encode(sent_steps, SentStep{part.partition, receiver});
   }
+  handoff.steps = EncodedArray<SentStep>(sent_steps.get_view());
   primary_.replies.queue_message(decider, handoff);
 }
 

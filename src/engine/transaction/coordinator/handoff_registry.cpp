@@ -52,7 +52,7 @@ InternedProgram* HandoffRegistry::find_program(const Handoff& handoff,
     programs_by_key_.clear();
   }
   InternedProgram& program = programs.intern_program(handoff.program);
-  programs_by_key_[handoff.program_key] = program.shared_from_this();
+  programs_by_key_[handoff.program_key] = &program;
   return &program;
 }
 

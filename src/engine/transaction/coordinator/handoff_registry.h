@@ -58,7 +58,7 @@ class HandoffRegistry {
   const Term first_term_;
   boost::unordered_flat_map<AttemptId, std::uint64_t> numbers_;
   std::vector<Peer> peers_;  // Indexed by PartitionId.
-  boost::unordered_flat_map<std::uint64_t, std::shared_ptr<InternedProgram>> programs_by_key_;
+  boost::unordered_flat_map<std::uint64_t, ProgramPointer> programs_by_key_;
   // Losing a vote only restarts its attempt, so the older map is discarded at each rotation.
   VoteMap early_votes_;
   VoteMap older_early_votes_;

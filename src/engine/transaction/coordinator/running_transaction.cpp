@@ -75,11 +75,20 @@ void RunningTransaction::handle_timer() {
 }
 
 void RunningTransaction::start_attempt() {
-  TESSDB_CHECK(!attempt_);
-  attempt_.emplace(primary_,
-                   AttemptId{primary_.id, primary_.log.get_term(), number_, attempt_count_++});
+  create_attempt({primary_.id, primary_.log.get_term(), number_, attempt_count_++});
   phase_ = Phase::kCreated;
   advance_attempt();
+}
+
+void RunningTransaction::create_attempt(const AttemptId& id) {
+  TESSDB_CHECK(!attempt_);
+  attempt_ = environment_.attempt_pool.acquire_object(environment_);
+  attempt_->set_id(id);
+}
+
+void RunningTransaction::destroy_attempt() {
+  attempt_->clear();
+  environment_.attempt_pool.release_object(std::move(attempt_));
 }
 
 bool RunningTransaction::wait_unless_admitted(PartitionId partition) {
@@ -227,8 +236,8 @@ void RunningTransaction::refuse_stale_hint(const Failure& failure) {
 
 void RunningTransaction::adopt_attempt(const Handoff& handoff) {
   age_ = handoff.age;
-  attempt_.emplace(primary_, handoff.vote.id.attempt);
-  for (const SentStep& step : handoff.steps) {
+  create_attempt(handoff.attempt);
+  for (const SentStep step : handoff.steps) {
     get_attempt().expect_vote(step);
   }
   phase_ = Phase::kRunning;
@@ -247,6 +256,13 @@ bool RunningTransaction::run_phase() {
       if (!admit_at_home() || !begin_attempt()) {
         return false;
       }
+      if (stalled_partitions_.empty()) [[likely]] {
+        phase_ = Phase::kRunning;
+        is_admitted_at_home_ = true;
+        const bool continues = run_stage();
+        is_admitted_at_home_ = false;
+        return continues;
+      }
       phase_ = Phase::kProbesSent;
       for (const PartitionId partition : stalled_partitions_) {
         get_attempt().send_step({.partition = partition, .kind = StepKind::kProbe});
@@ -263,9 +279,12 @@ bool RunningTransaction::run_phase() {
 }
 
 bool RunningTransaction::admit_at_home() {
+  if (is_admitted_at_home_) {
+    return true;
+  }
   const ExecuteRequest& request = get_fields();
-  if (request.identity && !finish_unless(outcomes_.admit_write(get_requesters(), *request.identity,
-                                                               request.last_seen_epoch))) {
+  if (request.identity && !finish_unless_admitted(outcomes_.admit_write(
+                              get_requesters(), *request.identity, request.last_seen_epoch))) {
     return false;
   }
   const PrepareTable& prepares = primary_.state.get_prepare_table();
@@ -278,7 +297,7 @@ bool RunningTransaction::admit_at_home() {
 }
 
 bool RunningTransaction::admit_schema_version() {
-  return finish_unless(
+  return finish_unless_admitted(
       outcomes_.admit_schema_version(get_requesters(), get_fields().schema_version));
 }
 
@@ -314,7 +333,7 @@ void RunningTransaction::finish_write(const Effects& home_effects, ByteView remo
   outcomes_.finish_write(get_requesters(), get_fields().identity.value(), totals.get_result(),
                          home_effects, {get_attempt().get_id(), committed_prepares, remote_writes});
   if (!committed_prepares.empty()) {
-    attempt_.reset();
+    destroy_attempt();
   }
   finish_transaction();
 }
@@ -328,7 +347,7 @@ void RunningTransaction::finish_delegated_write(ByteView write_set, ByteView rem
   outcomes_.finish_delegated_write(
       request_.get_delegated_identity().value(), totals.get_result(), write_set,
       {get_attempt().get_id(), PrepareLocations(totals.prepares.get_view()), remote_writes});
-  attempt_.reset();
+  destroy_attempt();
   finish_transaction();
 }
 
@@ -411,14 +430,14 @@ void RunningTransaction::abort_attempt(const std::optional<DeciderRefusal>& refu
   if (attempt_) {
     primary_.waiters.remove_waiter(get_attempt().get_id());
     get_attempt().send_aborts(refusal);
-    attempt_.reset();
+    destroy_attempt();
     has_waited_ = false;
     ticket_.reset();
     reservation_ = {};
   }
 }
 
-bool RunningTransaction::finish_unless(bool is_admitted) {
+bool RunningTransaction::finish_unless_admitted(bool is_admitted) {
   if (!is_admitted) {
     finish_transaction();
   }

@@ -31,6 +31,8 @@ class RunningTransaction {
   // Adds a send of this transaction. Returns false if there are too many.
   bool add_requester(const Requester& requester);
   void extend_deadline(std::uint32_t timeout_milliseconds);
+  // Precedes the end of the poll in which the request arrived.
+  void retain_request() { request_.retain_payload(); }
   // Precedes the first attempt.
   void set_request_class(RequestClass request_class) { request_class_ = request_class; }
 
@@ -135,7 +137,7 @@ class RunningTransaction {
   [[nodiscard]] const TransactionAge& get_age() const { return age_; }
   [[nodiscard]] const ExecuteRequest& get_fields() const { return request_.get_fields(); }
   [[nodiscard]] Attempt& get_attempt() const {
-    TESSDB_CHECK(attempt_.has_value());
+    TESSDB_CHECK(attempt_ != nullptr);
     return *attempt_;
   }
 
@@ -147,6 +149,8 @@ class RunningTransaction {
   enum class Phase : std::uint8_t { kCreated, kProbesSent, kRunning };
 
   void start_attempt();
+  void create_attempt(const AttemptId& id);
+  void destroy_attempt();
   bool wait_unless_admitted(PartitionId partition);
   void wait_in_large_request_queue(bool is_retry);
   void refuse_large_request();
@@ -158,7 +162,7 @@ class RunningTransaction {
   void refuse_for_full_queue();
   void abandon_stalled_attempt();
   // Finishes the transaction if OutcomeService has answered it. Returns `is_admitted`.
-  bool finish_unless(bool is_admitted);
+  bool finish_unless_admitted(bool is_admitted);
   void finish_transaction();
   [[nodiscard]] Requesters get_requesters() const {
     return {requesters_.data(), requesters_.size()};
@@ -168,7 +172,7 @@ class RunningTransaction {
   DecisionService& decisions_;
   const std::uint64_t number_;
   TransactionAge age_;
-  const TransactionRequest request_;
+  TransactionRequest request_;
   absl::InlinedVector<Requester, 1> requesters_;
   const TimePoint start_time_ = environment_.now;
   TimePoint deadline_ = TimePoint::min();
@@ -179,8 +183,9 @@ class RunningTransaction {
   std::uint32_t admission_wait_count_ = 0;
   std::vector<PartitionId> stalled_partitions_;  // The next attempt probes them before it locks.
 
-  mutable std::optional<Attempt> attempt_;  // Empty between attempts.
+  std::unique_ptr<Attempt> attempt_;  // Null between attempts.
   Phase phase_ = Phase::kCreated;
+  bool is_admitted_at_home_ = false;  // Set during a stage that directly follows the check.
 
   AdmissionWaiter admission_waiter_;
   bool has_waited_ = false;               // Before this attempt, which therefore waits no more.

@@ -85,8 +85,9 @@ void RowExpirer::erase_rows(const Table& table, std::size_t row_count,
   environment.context.metrics
       .get_counter("expired_rows_total", "Expired rows whose deletion was started")
       .add(row_count);
+  const std::string payload = encode_to_string(request);
   coordinator_.start_transaction(
-      nullptr, {encode_to_string(request),
+      nullptr, {payload, Decoder(payload).read<ExecuteRequest>(),
                 environment.programs.intern_program(get_program(table, padded_count))});
 }
 
