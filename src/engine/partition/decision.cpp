@@ -1,25 +1,6 @@
 #include "engine/partition/decision.h"
 
-#include "engine/storage/write_set.h"
-#include "protocol/encoded_sequence.h"
-
 namespace tessdb {
-namespace {
-
-RemoteEffects get_remote_effects(const Decision& decision) {
-  return Decoder(decision.remote_effects).read<RemoteEffects>();
-}
-
-template <typename Visitor>
-void visit_remote_writes(const Decision& decision, PartitionId participant, Visitor&& visit) {
-  visit_encoded<RemoteWrite>(get_remote_effects(decision).writes, [&](const RemoteWrite& write) {
-    if (write.partition.value_or(participant) == participant) {
-      visit(write);
-    }
-  });
-}
-
-}  // namespace
 
 std::optional<std::size_t> find_prepare_index(const Decision& decision,
                                               const PrepareLocation& prepare) {

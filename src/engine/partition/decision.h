@@ -3,6 +3,8 @@
 #include <absl/container/btree_map.h>
 
 #include "engine/partition/state_records.h"
+#include "engine/storage/write_set.h"
+#include "protocol/encoded_sequence.h"
 
 namespace tessdb {
 
@@ -29,6 +31,20 @@ struct EpochCloseDetails {
   std::optional<DecisionMap> undelivered_decisions;
   TrailingBytes decision_lsns{};  // The encoded LSN of each. Release 0.2.0 wrote none.
 };
+
+inline RemoteEffects get_remote_effects(const Decision& decision) {
+  return Decoder(decision.remote_effects).read<RemoteEffects>();
+}
+
+// Calls `visit` with each RemoteWrite that `decision` carries to `participant`.
+template <typename Visitor>
+void visit_remote_writes(const Decision& decision, PartitionId participant, Visitor&& visit) {
+  visit_encoded<RemoteWrite>(get_remote_effects(decision).writes, [&](const RemoteWrite& write) {
+    if (write.partition.value_or(participant) == participant) {
+      visit(write);
+    }
+  });
+}
 
 // Returns the index of `prepare` among the prepares of its partition that `decision` commits.
 std::optional<std::size_t> find_prepare_index(const Decision& decision,

@@ -3,20 +3,31 @@
 #include <spdlog/spdlog.h>
 
 #include "common/errors.h"
+#include "common/prefetch.h"
 #include "engine/storage/row_prefetcher.h"
 
 namespace tessdb {
+namespace {
+
+// The rows of a larger message would leave the cache before they are used.
+constexpr std::size_t kMaxPrefetchedMessageSize = 4 * kKiB;
+
+}  // namespace
+
+void decline_handoff(WorkerEnvironment& environment, const Handoff& handoff) {
+  if (!handoff.steps.empty()) {
+    const SentStep initiator = *handoff.steps.begin();
+    environment.context.transport.send(initiator.receiver,
+                                       DiscardNotice{initiator.partition, handoff.attempt.home});
+  }
+}
 
 void decline_message(WorkerEnvironment& environment, const Message& message) {
   Transport& transport = environment.context.transport;
   dispatch_message<StepRequest>(message,
                                 [&](const StepRequest& step) { decline_step(environment, step); });
-  dispatch_message<Handoff>(message, [&](const Handoff& handoff) {
-    if (!handoff.steps.empty()) {
-      const SentStep initiator = *handoff.steps.begin();
-      transport.send(initiator.receiver, DiscardNotice{initiator.partition, handoff.attempt.home});
-    }
-  });
+  dispatch_message<Handoff>(message,
+                            [&](const Handoff& handoff) { decline_handoff(environment, handoff); });
   dispatch_message<CommitStatusRequest>(message, [&](const CommitStatusRequest& request) {
     transport.send(request.sender_endpoint, DiscardNotice{request.sender, request.partition});
   });
@@ -28,15 +39,55 @@ PartitionServer::PartitionServer(WorkerEnvironment& environment, PartitionId par
   resolve_from_seals();
 }
 
+void PartitionServer::prefetch_for(const StepRequest& step, RowPrefetcher& prefetcher) const {
+  prefetcher.add_accesses(primary_.state.get_store(),
+                          step.accesses.substr(0, kMaxPrefetchedMessageSize));
+}
+
+void PartitionServer::prefetch_for(const Vote& vote, RowPrefetcher& /*prefetcher*/) const {
+  coordinator_.prefetch_transaction(vote.id.attempt);
+}
+
+void PartitionServer::prefetch_for(const Handoff& handoff, RowPrefetcher& prefetcher) const {
+  prefetcher.add_row(primary_.state.get_store(), handoff.predicted_row.table,
+                     handoff.predicted_row.key);
+}
+
+void PartitionServer::prefetch_for(const Resolution& resolution, RowPrefetcher& prefetcher) const {
+  coordinator_.prefetch_transaction(resolution.attempt);
+  if (const Prepare* prepare =
+          primary_.state.get_prepare_table().find_first_prepare(resolution.attempt)) {
+    prefetch_memory(prepare, sizeof(Prepare));
+  }
+  if (resolution.decision &&
+      resolution.decision->remote_effects.size() <= kMaxPrefetchedMessageSize) {
+    visit_remote_writes(*resolution.decision, primary_.id, [&](const RemoteWrite& write) {
+      prefetcher.add_writes(primary_.state.get_store(), write.write_set);
+    });
+  }
+}
+
+void PartitionServer::handle_message(const StepRequest& step) {
+  is_backlogged() ? decline_step(primary_.environment, step) : participant_.handle_step(step);
+}
+
+void PartitionServer::handle_message(const Handoff& handoff) {
+  if (is_backlogged() || handoff.attempt.term > primary_.log.get_term()) [[unlikely]] {
+    decline_handoff(primary_.environment, handoff);
+  } else {
+    coordinator_.handle_handoff(handoff);
+  }
+}
+
 // The initiator of a handoff must learn the decision: a retry could report a commit as a failure.
-void PartitionServer::handle_resolution(const Resolution& resolution) {
+void PartitionServer::handle_message(const Resolution& resolution) {
   participant_.handle_resolution(resolution);
   coordinator_.handle_resolution(resolution);
 }
 
 void PartitionServer::resolve_from_seals() {
   participant_.resolve_from_seals(
-      [&](const Resolution& resolution) { handle_resolution(resolution); });
+      [&](const Resolution& resolution) { handle_message(resolution); });
 }
 
 bool PartitionServer::handle_request(const Requester& requester, const Message& message) {
@@ -73,34 +124,23 @@ bool PartitionServer::handle_request(const Requester& requester, const Message& 
 }
 
 void PartitionServer::handle_notification(const Message& message) {
-  // Requests must not fill the queue of a stalled primary.
-  const bool is_backlogged =
-      primary_.replies.get_backlog_bytes() >= 2 * primary_.environment.settings.pending_reply_bytes;
-  if (is_backlogged) [[unlikely]] {
+  if (dispatch_message<CommitAcknowledgement>(message, [&](const auto& acknowledgement) {
+        decisions_.handle_acknowledgement(acknowledgement);
+      })) [[likely]] {
+    return;
+  }
+  if (is_backlogged()) {
     decline_message(primary_.environment, message);
   } else {
-    dispatch_message<StepRequest>(message,
-                                  [&](const auto& step) { participant_.handle_step(step); });
-    dispatch_message<Handoff>(message, [&](const Handoff& handoff) {
-      handoff.attempt.term > primary_.log.get_term()
-          ? decline_message(primary_.environment, message)
-          : coordinator_.handle_handoff(handoff);
-    });
     dispatch_message<ResolutionRequest>(
         message, [&](const auto& request) { coordinator_.handle_resolution_request(request); });
     dispatch_message<CommitStatusRequest>(
         message, [&](const auto& request) { answer_status_request(request); });
   }
-  dispatch_message<Vote>(message, [&](const auto& vote) { coordinator_.handle_vote(vote); });
   dispatch_message<CommitStatusReply>(
       message, [&](const auto& reply) { status_poller_.handle_reply(reply); });
   dispatch_message<DiscardNotice>(
       message, [&](const auto& notice) { status_poller_.handle_message_loss(notice.sender); });
-  dispatch_message<Resolution>(message,
-                               [&](const auto& resolution) { handle_resolution(resolution); });
-  dispatch_message<CommitAcknowledgement>(message, [&](const auto& acknowledgement) {
-    decisions_.handle_acknowledgement(acknowledgement);
-  });
   dispatch_message<ReplicaDigestReply>(
       message, [&](const auto& reply) { digests_.handle_reply(message.sender.node, reply); });
   dispatch_message<CloseScan>(message,
@@ -180,6 +220,9 @@ TimePoint PartitionServer::poll() {
 }
 
 void PartitionServer::answer_hint_requests() {
+  if (hint_requests_.empty()) {
+    return;
+  }
   const RowStore& store = primary_.state.get_store();
   RowPrefetcher prefetcher;
   for (const auto& [sender, request] : hint_requests_) {
@@ -229,6 +272,9 @@ TimePoint PartitionServer::poll_coordinator() {
 }
 
 void PartitionServer::resume_woken_waiters() {
+  if (!primary_.waiters.has_woken_waiters()) [[likely]] {
+    return;
+  }
   while (const std::optional<LockWaiter> waiter = primary_.waiters.pop_woken_waiter()) {
     if (const std::optional<StepRequest> step = decode<StepRequest>(waiter->step)) {
       participant_.handle_step(*step);

@@ -15,6 +15,7 @@ namespace tessdb {
 // Tells the sender of a StepRequest, Handoff or CommitStatusRequest that this worker does not
 // handle it.
 void decline_message(WorkerEnvironment& environment, const Message& message);
+void decline_handoff(WorkerEnvironment& environment, const Handoff& handoff);
 
 // Everything that a worker does as the primary of one partition. None of it outlives the role: a
 // successor rebuilds what it needs from the partition's state.
@@ -28,8 +29,19 @@ class PartitionServer {
   RequestBatch& get_batch() { return batch_; }
   // Handles a client request other than ExecuteRequest. Returns false if it is malformed.
   bool handle_request(const Requester& requester, const Message& message);
-  // Handles a message that has no reply to a client.
+  // Handles a message that has no reply to a client, except for those of a StepWindow.
   void handle_notification(const Message& message);
+
+  // For StepWindow, which calls resume_woken_waiters after each handle_message.
+  void prefetch_for(const StepRequest& step, RowPrefetcher& prefetcher) const;
+  void prefetch_for(const Vote& vote, RowPrefetcher& prefetcher) const;
+  void prefetch_for(const Handoff& handoff, RowPrefetcher& prefetcher) const;
+  void prefetch_for(const Resolution& resolution, RowPrefetcher& prefetcher) const;
+  void handle_message(const StepRequest& step);
+  void handle_message(const Vote& vote) { coordinator_.handle_vote(vote); }
+  void handle_message(const Handoff& handoff);
+  void handle_message(const Resolution& resolution);
+  void resume_woken_waiters();
 
   void handle_view_change();
   void handle_epoch_update() { epoch_logger_.advance_to_announced_epoch(); }
@@ -56,7 +68,11 @@ class PartitionServer {
   }
 
  private:
-  void handle_resolution(const Resolution& resolution);
+  // Requests must not fill the queue of a stalled primary.
+  [[nodiscard]] bool is_backlogged() const {
+    return primary_.replies.get_backlog_bytes() >=
+           2 * primary_.environment.settings.pending_reply_bytes;
+  }
   void answer_status_request(const CommitStatusRequest& request);
   void resolve_from_seals();
   void answer_hint_requests();
@@ -64,7 +80,6 @@ class PartitionServer {
                            std::string_view user);
   void answer_catalog_requests();
   TimePoint poll_coordinator();
-  void resume_woken_waiters();
 
   PrimaryPartition primary_;
   EpochLogger epoch_logger_{primary_};

@@ -6,6 +6,7 @@
 #include "engine/storage/row_memory.h"
 #include "engine/transaction/partition_server.h"
 #include "engine/transaction/request_forwarder.h"
+#include "engine/transaction/step_window.h"
 #include "engine/transaction/worker_memory.h"
 #include "protocol/clock_messages.h"
 
@@ -70,6 +71,7 @@ TransactionService::TransactionService(const ActorContext& context)
     : environment_(std::make_unique<WorkerEnvironment>(context)),
       forwarder_(std::make_unique<RequestForwarder>(*environment_)),
       window_(std::make_unique<RequestWindow>()),
+      step_window_(std::make_unique<StepWindow>()),
       row_memory_(std::make_shared<RowMemory>()) {}
 
 TransactionService::~TransactionService() = default;
@@ -131,6 +133,7 @@ void TransactionService::handle_message(const Message& message, TimePoint now) {
 void TransactionService::handle_link_failure(Endpoint peer, LinkFailure /*failure*/,
                                              std::string_view /*reason*/, TimePoint now) {
   environment_->now = now;
+  step_window_->handle_messages();
   if (peer.is_client()) {
     environment_->programs.remove_client(peer);
   } else {
@@ -141,6 +144,7 @@ void TransactionService::handle_link_failure(Endpoint peer, LinkFailure /*failur
 
 TimePoint TransactionService::poll(TimePoint now) {
   environment_->now = now;
+  step_window_->handle_messages();
   TimePoint wake_time = manage_memory() ? now : kNever;
   wake_time = std::min(wake_time, forwarder_->poll());
   environment_->admission.resume_waiters(now, [&](const AdmissionWaiter& waiter, bool is_admitted) {
@@ -285,6 +289,7 @@ void TransactionService::start_primary(PartitionId partition, PrimaryLog& log, T
 void TransactionService::stop_primary(PartitionId partition, TimePoint now) {
   environment_->now = now;
   if (const std::unique_ptr<PartitionServer> server = std::move(find_replica(partition)->server)) {
+    step_window_->remove_server(*server, *environment_);
     std::erase(servers_, server.get());
     std::erase(batches_, &server->get_batch());
     server->refuse_all(
@@ -419,6 +424,14 @@ void TransactionService::handle_notification(const Message& message) {
     decline_message(*environment_, message);
     return;
   }
+  if (replica->server && step_window_->add_message(*replica->server, message)) [[likely]] {
+    replica->request_count +=
+        message.type == StepRequest::kType || message.type == Handoff::kType ? 1 : 0;
+    return;
+  }
+  if (message.type != CommitAcknowledgement::kType) {
+    step_window_->handle_messages();
+  }
   dispatch_message<ReplicaDigestRequest>(message, [&](const ReplicaDigestRequest& request) {
     if (const std::optional<StateDigest> digest = replica->state.get_digest(request.lsn)) {
       environment_->context.transport.send(
@@ -431,8 +444,6 @@ void TransactionService::handle_notification(const Message& message) {
     }
   });
   if (replica->server) {
-    replica->request_count +=
-        message.type == StepRequest::kType || message.type == Handoff::kType ? 1 : 0;
     replica->server->handle_notification(message);
   } else {
     decline_message(*environment_, message);
@@ -440,6 +451,7 @@ void TransactionService::handle_notification(const Message& message) {
 }
 
 void TransactionService::handle_local_message(const Message& message) {
+  step_window_->handle_messages();
   dispatch_message<InstallView>(message,
                                 [&](const InstallView& install) { install_view(install.view); });
   dispatch_message<EpochUpdate>(message, [&](const EpochUpdate& update) {

@@ -15,6 +15,7 @@ class RequestBatch;
 class RequestForwarder;
 class RequestWindow;
 class RowMemory;
+class StepWindow;
 struct Requester;
 struct RequestHeader;
 struct View;
@@ -81,6 +82,8 @@ class TransactionService final : public Actor, public PrimaryObserver {
   std::unique_ptr<WorkerEnvironment> environment_;
   std::unique_ptr<RequestForwarder> forwarder_;
   std::unique_ptr<RequestWindow> window_;
+  // It is emptied before any other event that its messages must precede.
+  std::unique_ptr<StepWindow> step_window_;
   std::shared_ptr<RowMemory> row_memory_;
   std::uint64_t used_bytes_ = 0;   // Of all replicas, as it counts toward the memory limit.
   std::size_t replica_count_ = 1;  // The live nodes of the group.

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/errors.h"
-#include "engine/storage/row_prefetcher.h"
+#include "common/prefetch.h"
 #include "engine/transaction/coordinator/delegated_write.h"
 #include "engine/transaction/coordinator/dependent_read.h"
 #include "engine/transaction/coordinator/dependent_write.h"
@@ -196,11 +196,6 @@ void Coordinator::add_transaction(std::uint64_t number,
 
 void Coordinator::handle_handoff(const Handoff& handoff) {
   WorkerEnvironment& environment = home_.primary.environment;
-  // The row's two cache misses overlap with the set-up of the transaction.
-  RowPrefetcher prefetcher;
-  prefetcher.add_row(home_.primary.state.get_store(), handoff.predicted_row.table,
-                     handoff.predicted_row.key);
-  prefetcher.prefetch_index_entries();
   const AttemptId& attempt = handoff.attempt;
   const std::optional<PartitionId> initiator = find_initiator(attempt);
   const std::optional<ExecuteRequest> request = decode<ExecuteRequest>(handoff.request.bytes);
@@ -227,7 +222,6 @@ void Coordinator::handle_handoff(const Handoff& handoff) {
   const std::uint64_t number = create_number();
   auto transaction =
       std::make_unique<DelegatedWrite>(home_, number, handoff, std::move(stored_request));
-  prefetcher.prefetch_all();
   const auto handle_vote = [&](const Vote& vote) {
     if (transaction->is_running(attempt)) {
       transaction->handle_vote(vote);
@@ -357,14 +351,25 @@ TimePoint Coordinator::poll() {
                   timers_.empty() ? kNever : timers_.begin()->first);
 }
 
-std::optional<std::uint64_t> Coordinator::find_running(const AttemptId& attempt) const {
+const RunningTransaction* Coordinator::find_transaction(const AttemptId& attempt) const {
   const std::optional<std::uint64_t> number =
       find_initiator(attempt) ? home_.handoffs.find_number(attempt) : attempt.transaction_number;
-  if (!number || *number % kMaxEntryCount >= entries_.size()) {
-    return std::nullopt;
+  return number && *number % kMaxEntryCount < entries_.size()
+             ? entries_[*number % kMaxEntryCount].transaction.get()
+             : nullptr;
+}
+
+std::optional<std::uint64_t> Coordinator::find_running(const AttemptId& attempt) const {
+  const RunningTransaction* transaction = find_transaction(attempt);
+  return transaction != nullptr && transaction->is_running(attempt)
+             ? std::optional(transaction->get_number())
+             : std::nullopt;
+}
+
+void Coordinator::prefetch_transaction(const AttemptId& attempt) const {
+  if (const RunningTransaction* transaction = find_transaction(attempt)) {
+    prefetch_memory(transaction, sizeof(DependentWrite));
   }
-  const Entry& entry = entries_[*number % kMaxEntryCount];
-  return entry.transaction && entry.transaction->is_running(attempt) ? number : std::nullopt;
 }
 
 bool Coordinator::has_capacity(const ExecuteRequest& request, const Load& load) const {

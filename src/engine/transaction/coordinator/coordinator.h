@@ -38,6 +38,9 @@ class Coordinator {
   void handle_route_change(std::optional<Endpoint> failed_peer);
   // Aborts all attempts. None of them has an outcome, so their sends did not execute.
   void refuse_all(RefusalReason reason, const Status& status);
+  // Starts loading the transaction that runs `attempt` or has handed it off.
+  void prefetch_transaction(const AttemptId& attempt) const;
+
   // Runs the timers that are due. Returns the time of the next one.
   TimePoint poll();
 
@@ -78,6 +81,9 @@ class Coordinator {
   [[nodiscard]] TransactionId get_id(const WriteIdentity& identity) const {
     return {identity.session, home_.primary.id, identity.sequence};
   }
+  // Returns the transaction in the entry that `attempt` names, which may be a later one, or
+  // nullptr.
+  [[nodiscard]] const RunningTransaction* find_transaction(const AttemptId& attempt) const;
   // Returns the number of the transaction that runs `attempt` here.
   [[nodiscard]] std::optional<std::uint64_t> find_running(const AttemptId& attempt) const;
   // Returns an unused transaction number, whose low bits are the index of a free entry.
