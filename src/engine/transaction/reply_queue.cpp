@@ -4,39 +4,27 @@
 
 namespace tessdb {
 
-inline ReplyQueue::Entry ReplyQueue::consume_entry(ByteView& entries) {
-  Entry entry{load_unaligned<EntryHeader>(entries.data())};
-  entries.remove_prefix(sizeof(EntryHeader));
-  entry.frame = {entries.data(), kFrameHeaderSize + peek_payload_size(entries)};
-  const std::optional<Frame> frame = consume_frame(entries);
-  if (frame && get_family(frame->type) == MessageFamily::kClient) {
-    entry.request_id = load_unaligned<RequestId>(frame->payload.data());
-  }
-  return entry;
-}
-
-void ReplyQueue::relay_entry(std::size_t offset) {
-  Buffer& tail = entries_.get_tail();
-  auto header = load_unaligned<EntryHeader>(tail.data() + offset);
-  header.relay = log_.relay_frame(header.receiver, tail.get_view().substr(offset + sizeof(header)));
-  store_unaligned(tail.data() + offset, header);
-}
-
 void ReplyQueue::release_confirmed_messages() {
   const Barrier confirmed_barrier = log_.get_confirmed_barrier();
-  ByteView remainder = entries_.get_view();
-  while (!remainder.empty() && load_unaligned<Barrier>(remainder.data()) <= confirmed_barrier) {
-    const Entry entry = consume_entry(remainder);
-    if (entry.header.relay != kNoRelay && entry.header.relay == log_.get_relay()) {
-      continue;
+  const RelayId relay = log_.get_relay();
+  ByteView headers = headers_.get_view();
+  std::size_t frame_offset = 0;
+  for (; !headers.empty() && load_unaligned<Barrier>(headers.data()) <= confirmed_barrier;
+       headers.remove_prefix(sizeof(EntryHeader))) {
+    const auto header = load_unaligned<EntryHeader>(headers.data());
+    if (header.relay == kNoRelay || header.relay != relay) {
+      environment_.context.transport.get_send_buffer(header.receiver, header.urgency)
+          .append({frames_.get_view().data() + frame_offset, header.frame_size});
     }
-    environment_.context.transport.get_send_buffer(entry.header.receiver, entry.header.urgency)
-        .append(entry.frame);
-    if (entry.request_id) {
-      environment_.metrics.record_latency(environment_.now - entry.header.arrival_time);
+    if (header.is_client_reply) {
+      environment_.metrics.record_latency(environment_.now - header.arrival_time);
     }
+    frame_offset += header.frame_size;
   }
-  entries_.pop_front(entries_.size() - remainder.size());
+  if (frame_offset > 0) {
+    headers_.pop_front(headers_.size() - headers.size());
+    frames_.pop_front(frame_offset);
+  }
   if (large_entry_barrier_ <= confirmed_barrier) {
     large_entry_size_ = 0;
   }
@@ -44,15 +32,21 @@ void ReplyQueue::release_confirmed_messages() {
 }
 
 void ReplyQueue::interrupt_requests(const Status& status) {
-  const ByteQueue entries = std::exchange(entries_, {});
+  const ByteQueue headers = std::exchange(headers_, {});
+  const ByteQueue frames = std::exchange(frames_, {});
   large_entry_size_ = 0;
-  for (ByteView remainder = entries.get_view(); !remainder.empty();) {
-    const char* start = remainder.data();
-    if (const Entry entry = consume_entry(remainder); entry.request_id) {
-      environment_.refuse_request({entry.header.receiver, *entry.request_id},
-                                  RefusalReason::kInterrupted, status);
+  Decoder remaining_frames(frames.get_view());
+  for (std::size_t offset = 0; offset < headers.size(); offset += sizeof(EntryHeader)) {
+    const ByteView header_bytes = headers.get_view().substr(offset, sizeof(EntryHeader));
+    const auto header = load_unaligned<EntryHeader>(header_bytes.data());
+    const ByteView frame = remaining_frames.read_bytes(header.frame_size);
+    if (header.is_client_reply) {
+      environment_.refuse_request(
+          {header.receiver, load_unaligned<RequestId>(frame.data() + kFrameHeaderSize)},
+          RefusalReason::kInterrupted, status);
     } else {
-      entries_.get_tail().append({start, remainder.data()});
+      headers_.get_tail().append(header_bytes);
+      frames_.get_tail().append(frame);
     }
   }
   for (const DurableReply& reply : durable_replies_) {

@@ -40,11 +40,8 @@ class ReplyQueue {
   // For a message to another actor. It may arrive twice, or before an earlier one.
   template <typename M>
   void queue_message(Endpoint receiver, const M& message, Urgency urgency = Urgency::kPaced) {
-    const std::size_t offset = entries_.get_tail().size();
-    add_entry({log_.request_barrier(), receiver, environment_.now, urgency}, message);
-    if (urgency != Urgency::kDeferred && receiver.lane != kControlLane) {
-      relay_entry(offset);
-    }
+    add_entry({log_.request_barrier(), receiver, environment_.now, urgency}, message,
+              urgency != Urgency::kDeferred && receiver.lane != kControlLane);
   }
 
   // Like queue_message, but the primary sends it itself, behind its earlier frames to `receiver`.
@@ -57,10 +54,10 @@ class ReplyQueue {
   // Refuses each request whose reply is queued, with kInterrupted. Other messages stay.
   void interrupt_requests(const Status& status);
 
-  [[nodiscard]] std::size_t get_queued_bytes() const { return entries_.size(); }
+  [[nodiscard]] std::size_t get_queued_bytes() const { return headers_.size() + frames_.size(); }
   // Omits one large message, so that it cannot exclude the small ones.
   [[nodiscard]] std::size_t get_backlog_bytes() const {
-    return entries_.size() - large_entry_size_;
+    return get_queued_bytes() - large_entry_size_;
   }
 
  private:
@@ -69,13 +66,9 @@ class ReplyQueue {
     Endpoint receiver;
     TimePoint arrival_time;
     Urgency urgency = Urgency::kPaced;
+    bool is_client_reply = false;
+    std::uint32_t frame_size = 0;
     RelayId relay = kNoRelay;
-  };
-
-  struct Entry {
-    EntryHeader header;
-    ByteView frame;
-    std::optional<RequestId> request_id;  // Set for a reply to a client request.
   };
 
   struct DurableReply {
@@ -86,27 +79,31 @@ class ReplyQueue {
   };
 
   template <typename M>
-  void add_entry(const EntryHeader& header, const M& message) {
-    store_unaligned(entries_.get_tail().extend(sizeof(header)), header);
-    const std::size_t offset = entries_.get_tail().size();
-    append_frame(entries_.get_tail(), message);
-    if (const std::size_t size = entries_.get_tail().size() - offset;
-        size > kMaxSmallMessageSize && size > large_entry_size_) [[unlikely]] {
-      large_entry_size_ = size;
+  void add_entry(EntryHeader header, const M& message, bool may_relay = false) {
+    Buffer& tail = frames_.get_tail();
+    const std::size_t offset = tail.size();
+    append_frame(tail, message);
+    header.is_client_reply = get_family(M::kType) == MessageFamily::kClient;
+    header.frame_size = tail.size() - offset;
+    if (may_relay) {
+      header.relay = log_.relay_frame(header.receiver, {tail.data() + offset, header.frame_size});
+    }
+    store_unaligned(headers_.get_tail().extend(sizeof(header)), header);
+    if (header.frame_size > kMaxSmallMessageSize && header.frame_size > large_entry_size_)
+        [[unlikely]] {
+      large_entry_size_ = header.frame_size;
       large_entry_barrier_ = header.barrier;
     }
   }
-  // Offers the last entry, which starts at `offset` of the tail, to the follower.
-  void relay_entry(std::size_t offset);
-  // Removes the first entry from `entries`.
-  static Entry consume_entry(ByteView& entries);
   void add_durable_entry(DurableReply entry);
   void release_durable_replies(Barrier confirmed_barrier);
 
   WorkerEnvironment& environment_;
   PrimaryLog& log_;
-  ByteQueue entries_;                 // Each is an EntryHeader and a frame.
-  std::size_t large_entry_size_ = 0;  // Of a frame in `entries_`, or 0.
+  // The frames are apart, so that discarding a relayed one reads none of its cache lines.
+  ByteQueue headers_;
+  ByteQueue frames_;
+  std::size_t large_entry_size_ = 0;  // Of one of `frames_`, or 0.
   Barrier large_entry_barrier_ = 0;
   std::deque<DurableReply> durable_replies_;
   std::size_t durable_reply_bytes_ = 0;
