@@ -33,9 +33,8 @@ commit. A term for each suspended process covers both cases.
 | New witnesses catch up before they acknowledge | Not built: the group stalls for the transfer of up to 2 GiB. |
 | They acknowledge at once, and copy older records backward | Built. The log is always contiguous, each piece is verified by the position that it ends at, and the primary's memory is one more source. |
 
-The first records come from the primary's stream, from the durable epoch on, and commits wait for them:
-about 160 ms of log. Backfilling these too would shorten the stall, but a group would then be uncovered
-after its first commit, which the planner would have to know.
+At first the primary's stream started at the durable epoch, and commits waited for those records.
+[witness_start.md](witness_start.md) describes why they are now backfilled too.
 
 ## Splits
 

@@ -4,14 +4,16 @@
  *
  * The witnesses alternate between two groups: nodes 0 and 1, and nodes 2 and 3. Any of them may
  * restart and be admitted again; each group loses one node at a time, and the next only after the
- * former witnesses are released. The absent replica has crashed, and its disk holds the log up to
- * the durable epoch. The primary may trim everything that is durable.
+ * former witnesses are released. A witness learns that a record is committed with the next one. The
+ * primary keeps only the record that precedes the suspension.
  *
- * The property (P1): once a record has been committed with witnesses, those that the view lists can
- * extend that disk to the last committed record.
+ * The properties (P1): the witnesses that the view lists can always extend the absent replica's
+ * memory to the last committed record. After their backfill they can extend its disk too.
  *
- * Each variant removes one rule and must violate the property.
- * variant STARTS_AT_COMMIT_LSN: a witness starts its log at the commit LSN, not the durable one.
+ * Each variant removes one rule and must violate a property.
+ * variant STARTS_AT_COMMIT_LSN: later witnesses start after a record that the former ones do not
+ *   know to be committed.
+ * variant NO_FIRST_BACKFILL: the first witnesses do not backfill from the primary.
  * variant DROPS_FORMER_WITNESSES: a replacement releases the former witnesses at once.
  * variant ONE_BACKFILL_RELEASES: the backfill of one witness releases the former witnesses.
  * variant IGNORES_SILENT_HOLDER: a backfill ends when any holder has no older record.
@@ -20,7 +22,7 @@
  */
 
 #define WITNESS_COUNT 4
-#define MAX_LSN 4
+#define MAX_LSN 5
 #define MAX_REPLACEMENT_COUNT 2
 
 #define bit_of(node) (1 << (node))
@@ -30,7 +32,6 @@
 
 /* The replica was live for LSN 1, which is not durable. Its disk is empty. */
 byte commit_lsn = 1;
-byte durable_lsn;
 
 byte witnesses = 3;
 byte former_witnesses;
@@ -57,7 +58,7 @@ byte node, other, reached_lsn;
 #ifdef STARTS_AT_COMMIT_LSN
 #define start_lsn commit_lsn
 #else
-#define start_lsn durable_lsn
+#define start_lsn (commit_lsn > 1 -> commit_lsn - 1 : 1)
 #endif
 
 #ifdef ONE_BACKFILL_RELEASES
@@ -95,16 +96,17 @@ inline discard_log(holder) {
 inline commit_record() {
   for (other : 0 .. WITNESS_COUNT - 1) {
     if
-    :: is_in(witnesses, other) && (!is_in(has_log, other) || tail[other] < start_lsn) ->
+    :: is_in(witnesses, other) && (!is_in(has_log, other) || tail[other] < commit_lsn) ->
 #ifdef RESTART_KEEPS_BACKFILL
-      needs_backfill = needs_backfill |
-                       (former_witnesses && !is_in(has_log, other) -> bit_of(other) : 0);
-#else
+      needs_backfill = needs_backfill | (!is_in(has_log, other) -> bit_of(other) : 0);
+#elif defined(NO_FIRST_BACKFILL)
       needs_backfill = needs_backfill | (former_witnesses -> bit_of(other) : 0);
+#else
+      needs_backfill = needs_backfill | bit_of(other);
 #endif
 #ifndef GAP_DISCARDS_LOG
       earlier_base[other] = (is_in(needs_backfill, other) -> base[other] : 0);
-      earlier_tail[other] = (is_in(needs_backfill, other) -> tail[other] : 0);
+      earlier_tail[other] = (is_in(needs_backfill & has_log, other) -> tail[other] - 1 : 0);
 #endif
       has_log = has_log | bit_of(other);
       base[other] = start_lsn;
@@ -129,10 +131,10 @@ inline replace_witnesses() {
   }
 }
 
-/* `node` asks the holder `other` for the records up to its base. */
+/* `node` asks the primary and the holder `other` for the records up to its base. */
 inline backfill_log() {
   if
-  :: holds_record(other, base[node]) ->
+  :: base[node] == 1 || holds_record(other, base[node]) ->
     base[node]--;
     exhausted_holders[node] = 0
   :: else ->
@@ -158,11 +160,12 @@ inline release_former_witnesses() {
 #define extends_disk(holder) (is_in(holders, holder) && holds_record(holder, reached_lsn + 1))
 
 inline check_promotion() {
+  reached_lsn = (has_term_started && !(witnesses & needs_backfill) -> 0 : 1);
   do
   :: extends_disk(0) || extends_disk(1) || extends_disk(2) || extends_disk(3) -> reached_lsn++
   :: else -> break
   od;
-  assert(commit_lsn == 1 || reached_lsn == commit_lsn)
+  assert(reached_lsn == commit_lsn)
 }
 
 active proctype run_views() {
@@ -172,7 +175,6 @@ active proctype run_views() {
       select(other : 0 .. WITNESS_COUNT - 1);
       if
       :: commit_lsn < MAX_LSN && !(witnesses & stopped) -> commit_record()
-      :: commit_lsn > 1 && durable_lsn < commit_lsn -> durable_lsn++
       :: replacement_count < MAX_REPLACEMENT_COUNT && !((witnesses | stopped) & group_of(node)) ->
         replace_witnesses()
       :: is_in(witnesses & needs_backfill, node) && is_in(holders, other) -> backfill_log()

@@ -42,8 +42,6 @@ class ControlDurability final : public Actor {
   }
   // Returns the last update sent to the workers. `durable` is at least the last restart epoch.
   [[nodiscard]] const EpochUpdate& get_epochs() const { return worker_update_; }
-  // Returns the age of the oldest epoch that is not known to be durable.
-  [[nodiscard]] Duration get_durable_lag() const { return lag_meter_.get_lag(); }
   [[nodiscard]] StopPhase get_stop_phase() const {
     return is_exiting_ ? StopPhase::kExiting : known_.stop_phase;
   }

@@ -12,8 +12,8 @@ constexpr std::size_t kMaxPendingEpochCount = 1024;
 }  // namespace
 
 DurableLagMeter::DurableLagMeter(MetricRegistry& metrics)
-    : lag_gauge_(metrics.get_gauge("durable_epoch_lag_milliseconds",
-                                   "Age of the oldest epoch that is not reported durable")),
+    : lag_(metrics.get_gauge("durable_epoch_lag_milliseconds",
+                             "Age of the oldest epoch that is not reported durable")),
       delay_sum_(metrics.get_counter("durable_delay_milliseconds_sum", kDelayHelp)) {
   for (std::size_t index = 0; index < delay_buckets_.size(); ++index) {
     const std::string bound =
@@ -38,8 +38,7 @@ void DurableLagMeter::record_epochs(Epoch announced, Epoch durable, TimePoint no
                                   pending_epochs_.size() < kMaxPendingEpochCount)) {
     pending_epochs_.push_back({announced, now});
   }
-  lag_ = now - pending_epochs_.front().time;
-  lag_gauge_.set(lag_ / 1ms);
+  lag_.set((now - pending_epochs_.front().time) / 1ms);
 }
 
 }  // namespace tessdb

@@ -16,7 +16,6 @@ class DurableLagMeter {
   explicit DurableLagMeter(MetricRegistry& metrics);
 
   void record_epochs(Epoch announced, Epoch durable, TimePoint now);
-  [[nodiscard]] Duration get_lag() const { return lag_; }
 
  private:
   static constexpr std::array kBucketBoundsMs{100, 130, 170, 200, 300, 500, 1000, 5000};
@@ -27,8 +26,7 @@ class DurableLagMeter {
   };
 
   std::deque<OpenedEpoch> pending_epochs_;
-  Duration lag_{};
-  Metric& lag_gauge_;
+  Metric& lag_;
   Metric& delay_sum_;
   std::array<Metric*, kBucketBoundsMs.size() + 1> delay_buckets_{};
 };

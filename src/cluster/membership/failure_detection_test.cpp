@@ -92,21 +92,11 @@ TEST(FlapDamperTest, DoublesTheDelayUntilTheNodeIsStable) {
   const NodeId node{2};
   TimePoint now = kStart;
   for (const Duration expected : {0ms, 100ms, 200ms, 400ms, 500ms}) {
-    EXPECT_EQ(damper.record_removal(node, 0ms, now += 1s), expected);
+    EXPECT_EQ(damper.record_removal(node, now += 1s), expected);
     EXPECT_EQ(damper.get_readmission_time(node), now + expected);
     damper.record_admission(node, now += 5s);
   }
-  EXPECT_EQ(damper.record_removal(node, 0ms, now + 3s), 0ms);
-}
-
-TEST(FlapDamperTest, DelayOfAFlappingNodeGrowsWithTheWitnessBacklog) {
-  const MembershipSettings settings;
-  FlapDamper damper(settings);
-  const NodeId node{2};
-  EXPECT_EQ(damper.record_removal(node, 300ms, kStart), 0ms);
-  EXPECT_EQ(damper.record_removal(node, 500ms, kStart + 1s), 2s);
-  EXPECT_EQ(damper.record_removal(node, 300ms, kStart + 4s), 4s);
-  EXPECT_EQ(damper.record_removal(node, 60s, kStart + 9s), settings.max_readmission_delay);
+  EXPECT_EQ(damper.record_removal(node, now + 3s), 0ms);
 }
 
 // The table of node 1 in a cluster of two nodes.

@@ -10,15 +10,13 @@ void FlapDamper::record_admission(NodeId node, TimePoint now) {
   }
 }
 
-Duration FlapDamper::record_removal(NodeId node, Duration witness_backlog, TimePoint now) {
-  constexpr int kDelayPerBacklog = 4;
+Duration FlapDamper::record_removal(NodeId node, TimePoint now) {
   const auto [iterator, is_first] = histories_.try_emplace(node);
   History& history = iterator->second;
   if (is_first || now - history.stable_since >= settings_.flap_window + history.delay) {
     history.delay = {};
   } else {
-    history.delay = std::min(std::max({2 * history.delay, kDelayPerBacklog * witness_backlog,
-                                       kControlHeartbeatInterval}),
+    history.delay = std::min(std::max(2 * history.delay, kControlHeartbeatInterval),
                              settings_.max_readmission_delay);
   }
   history.readmission_time = history.stable_since = now + history.delay;

@@ -16,9 +16,7 @@ class FlapDamper {
 
   void record_admission(NodeId node, TimePoint now);
   // Records that `node` left the ack set, or stalled commits as a learner. Returns its delay.
-  // Commits now wait until new witnesses have the last `witness_backlog` of the log, which
-  // lengthens the next backlog. So a flapping node waits for a multiple of it.
-  Duration record_removal(NodeId node, Duration witness_backlog, TimePoint now);
+  Duration record_removal(NodeId node, TimePoint now);
   // Returns the time before which `node` must not be admitted.
   [[nodiscard]] TimePoint get_readmission_time(NodeId node) const;
 

@@ -23,8 +23,7 @@ void LocalReplica::record_view(const std::optional<View>& previous, const View& 
         is_same_generation && find_member(previous->get_group(self_.node).live, node) != nullptr;
     const bool is_live = find_member(group.live, node) != nullptr;
     if (was_live && !is_live) {
-      const bool had_witnesses = !previous->get_group(self_.node).witnesses.empty();
-      record_removal(node, had_witnesses ? Duration{} : durability_.get_durable_lag(), now);
+      record_removal(node, now);
     } else if (is_live && !was_live) {
       flap_damper_.record_admission(node, now);
     }
@@ -113,9 +112,8 @@ void LocalReplica::fill_status(NodeStatus& status, TimePoint now) const {
   status.durable_epoch = durability_.get_epochs().durable;
 }
 
-void LocalReplica::record_removal(NodeId node, Duration witness_backlog, TimePoint now) {
-  if (const Duration delay = flap_damper_.record_removal(node, witness_backlog, now);
-      delay > Duration{}) {
+void LocalReplica::record_removal(NodeId node, TimePoint now) {
+  if (const Duration delay = flap_damper_.record_removal(node, now); delay > Duration{}) {
     spdlog::warn("node {} flaps; delaying its readmission by {} ms", node, delay / 1ms);
     context_.metrics
         .get_counter("delayed_readmissions_total", "Readmissions delayed because a node flaps")
@@ -136,7 +134,7 @@ void LocalReplica::record_replication(const GroupView& group, WorkerReport& repl
       std::exchange(stalled_learner_term_, group.term) != group.term) {
     for (const NodeId node : group_peers_) {
       if (find_member(group.live, node) == nullptr) {
-        record_removal(node, Duration{}, now);
+        record_removal(node, now);
       }
     }
   }

@@ -42,7 +42,7 @@ class LocalReplica {
     std::uint64_t total_bytes = 0;
   };
 
-  void record_removal(NodeId node, Duration witness_backlog, TimePoint now);
+  void record_removal(NodeId node, TimePoint now);
   void record_replication(const GroupView& group, WorkerReport& replication, TimePoint now);
   TimePoint hold_learners(const View& view, NodeReport& report, TimePoint now);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <string>
 #include <vector>
@@ -16,6 +17,11 @@ struct LogSummary {
 
   [[nodiscard]] LogPosition get_tail() const {
     return term_ends.empty() ? commit : term_ends.back();
+  }
+  [[nodiscard]] bool contains_uncommitted(LogPosition position) const {
+    return position.lsn > commit.lsn && std::ranges::any_of(term_ends, [&](LogPosition end) {
+             return end.term == position.term && end.lsn >= position.lsn;
+           });
   }
 };
 

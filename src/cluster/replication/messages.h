@@ -117,6 +117,7 @@ struct BackfillResponse {
   // The requester's log starts no later than a log for which no older record was available.
   bool has_oldest_record = false;
   LogPiece piece;
+  bool is_last = false;  // Every replica has synced the records before `piece`.
 };
 
 // Has no effect. Sending it reveals a connection that the receiver has closed.

@@ -81,7 +81,7 @@ void OutboundStream::send_batch(Barrier barrier, TimePoint now) {
   if (sent_.lsn == tail_lsn) {
     sent_.barrier = barrier;
   }
-  sent_commit_lsn_ = log_.get_commit_lsn();
+  sent_.commit_lsn = sent_commit_lsn_ = log_.get_commit_lsn();
   const ByteView relayed_frames = sent_.lsn == tail_lsn ? relayed_frames_.get_view() : ByteView();
   context_.send(
       follower_.node,

@@ -35,6 +35,8 @@ class OutboundStream {
   [[nodiscard]] Lsn get_sent_lsn() const { return sent_.lsn; }
   [[nodiscard]] Lsn get_acked_lsn() const { return acked_.lsn; }
   [[nodiscard]] Barrier get_acked_barrier() const { return acked_.barrier; }
+  // Returns an LSN that the follower knows to be committed.
+  [[nodiscard]] Lsn get_acked_commit_lsn() const { return acked_.commit_lsn; }
   [[nodiscard]] bool is_copying() const { return cursor_ != nullptr; }
   // Returns true if requiring this follower's acknowledgements would cost about one round trip.
   [[nodiscard]] bool is_nearly_current(TimePoint now) const;
@@ -51,6 +53,7 @@ class OutboundStream {
   // The totals of the stream up to and including one message.
   struct Progress {
     Lsn lsn = 0;
+    Lsn commit_lsn = 0;  // Of the last batch.
     Barrier barrier = 0;
     std::uint64_t byte_count = 0;
     TimePoint time;

@@ -12,6 +12,7 @@ void PartitionReplica::install_view(TimePoint now) {
     // it sees of a generation cannot have been a learner, so it is one of the initial replicas.
     clear_role(now);
     fetched_state_ = LogState::kCurrent;
+    common_durable_lsn_ = 0;
     const bool is_listed = contains_member(get_group().get_replicas(), context_.get_self());
     is_restore_deferred_ = is_backup();
     log_.start_restore(context_.view, is_restore_deferred_ ? RestoreTarget::kDeferredRestartEpoch
@@ -24,6 +25,19 @@ void PartitionReplica::install_view(TimePoint now) {
   } else if (is_new_term) {
     clear_role(now);
   }
+}
+
+void PartitionReplica::record_durable_epoch(Epoch durable) {
+  log_.record_durable_epoch(durable);
+  if (log_.is_complete() && !has_absent_replica()) {
+    common_durable_lsn_ = log_.get_durable_lsn();
+    has_stopped_peer_ = false;
+  }
+}
+
+bool PartitionReplica::has_absent_replica() const {
+  const Topology& topology = context_.view.topology;
+  return get_group().live.size() < topology.list_members(topology.get_group(partition_)).size();
 }
 
 bool PartitionReplica::is_backup() const {
@@ -79,8 +93,7 @@ void PartitionReplica::assign_role(TimePoint now) {
     return;
   }
   catch_up_lsn_.reset();
-  if (group.live.size() <
-      context_.view.topology.list_members(context_.view.topology.get_group(partition_)).size()) {
+  if (has_absent_replica()) {
     catch_up_lsn_ = log_.get_buffer().get_base().lsn;
   }
   const Member primary = context_.get_primary(partition_);
@@ -134,12 +147,8 @@ void PartitionReplica::handle_message(Member sender, const Message& message, Tim
     dispatch_message<StreamRequest>(message, [&](const StreamRequest& request) {
       primary_->handle_stream_request(sender, request, now);
     });
-    dispatch_message<BackfillRequest>(message, [&](const BackfillRequest& request) {
-      LogPiece piece = log_.get_buffer().copy_piece(request.base.lsn, ReadDirection::kBackward,
-                                                    context_.settings.copy_piece_bytes);
-      context_.send(sender.node,
-                    BackfillResponse{partition_, request.base, false, std::move(piece)});
-    });
+    dispatch_message<BackfillRequest>(
+        message, [&](const BackfillRequest& request) { answer_backfill_request(sender, request); });
     return;
   }
   if (follower_) {
@@ -161,6 +170,27 @@ void PartitionReplica::handle_message(Member sender, const Message& message, Tim
       handle_fetch_response(sender, response, now);
     });
   }
+}
+
+void PartitionReplica::answer_backfill_request(Member sender,
+                                               const BackfillRequest& request) const {
+  const LogBuffer& buffer = log_.get_buffer();
+  BackfillResponse response{partition_, request.base};
+  Lsn base_lsn = request.base.lsn;
+  if (const Lsn min_lsn = std::max(common_durable_lsn_, buffer.get_base().lsn);
+      base_lsn > min_lsn && buffer.contains(request.base)) {
+    const std::size_t missing_bytes =
+        buffer.count_bytes_after(min_lsn) - buffer.count_bytes_after(base_lsn);
+    // Commits queue behind the pieces. These are urgent only if a replica has lost its memory.
+    const std::size_t piece_bytes =
+        has_stopped_peer_ ? context_.settings.copy_piece_bytes
+                          : context_.get_partition_share(context_.settings.copy_piece_bytes);
+    response.piece =
+        buffer.copy_piece(base_lsn, ReadDirection::kBackward, std::min(missing_bytes, piece_bytes));
+    base_lsn = response.piece.base.lsn;
+  }
+  response.is_last = base_lsn <= common_durable_lsn_;
+  context_.send(sender.node, response);
 }
 
 void PartitionReplica::answer_fetch_request(Member sender, const FetchRequest& request) {
@@ -240,7 +270,11 @@ LogState PartitionReplica::get_log_state() const {
   return !is_live() && log_.lacks_committed_records() ? LogState::kBehind : LogState::kCurrent;
 }
 
-void PartitionReplica::handle_link_failure(NodeId node, TimePoint now) {
+void PartitionReplica::handle_link_failure(NodeId node, LinkFailure failure, TimePoint now) {
+  if (failure == LinkFailure::kRefused && log_.is_complete() &&
+      find_member(get_group().get_replicas(), node) != nullptr) {
+    has_stopped_peer_ = true;
+  }
   if (primary_) {
     primary_->handle_link_failure(node, now);
   }
@@ -264,7 +298,8 @@ TimePoint PartitionReplica::poll(TimePoint now) {
                    follower_ ? follower_->poll(now) : kNever});
 }
 
-// Witnesses start their log at the durable LSN, so that it extends the disk of a crashed replica.
+// Witnesses backfill their log to the durable LSN, so that it extends the disk of a crashed
+// replica.
 Lsn PartitionReplica::get_last_trimmable_lsn() const {
   const Lsn tail_lsn = log_.get_buffer().get_tail().lsn;
   return log_.is_complete() && is_live()

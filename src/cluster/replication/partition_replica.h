@@ -21,8 +21,8 @@ class PartitionReplica {
   // Acts on the context's view, which has just changed.
   void install_view(TimePoint now);
   void handle_message(Member sender, const Message& message, TimePoint now);
-  void handle_link_failure(NodeId node, TimePoint now);
-  void record_durable_epoch(Epoch durable) { log_.record_durable_epoch(durable); }
+  void handle_link_failure(NodeId node, LinkFailure failure, TimePoint now);
+  void record_durable_epoch(Epoch durable);
   TimePoint poll(TimePoint now);
   // Stops being a primary, follower or fetcher.
   void clear_role(TimePoint now);
@@ -55,6 +55,7 @@ class PartitionReplica {
   [[nodiscard]] bool is_live() const {
     return contains_member(get_group().live, context_.get_self());
   }
+  [[nodiscard]] bool has_absent_replica() const;
   [[nodiscard]] bool has_stream() const { return follower_ && follower_->has_stream(); }
   [[nodiscard]] bool is_at_seal() const;
   [[nodiscard]] LogState get_log_state() const;
@@ -63,6 +64,7 @@ class PartitionReplica {
   void poll_restore(TimePoint now);
   void follow_during_restore();
   void assign_role(TimePoint now);
+  void answer_backfill_request(Member sender, const BackfillRequest& request) const;
   // Gives the log of a former live node to another replica during a promotion.
   void answer_fetch_request(Member sender, const FetchRequest& request);
   void handle_fetch_response(Member sender, const FetchResponse& response, TimePoint now);
@@ -81,6 +83,9 @@ class PartitionReplica {
   Term primary_since_;  // The term in which `primary_` started.
   // The log after this LSN is kept for an absent replica, up to its share of catch_up_log_bytes.
   std::optional<Lsn> catch_up_lsn_;
+  // The durable LSN when all replicas were last live. Their disks need no backfill up to it.
+  Lsn common_durable_lsn_ = 0;
+  bool has_stopped_peer_ = false;  // A replica has refused a connection since then.
 
   std::optional<Primary> primary_;
   std::optional<Follower> follower_;

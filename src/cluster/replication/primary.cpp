@@ -20,10 +20,10 @@ void Primary::start_term() {
   end_relay();
   const GroupView& group = context_.view.get_group(partition_);
   const bool has_same_witness_log = group.witness_term == group_.witness_term;
-  group_ = group;
   if (!has_same_witness_log) {
-    witness_start_lsn_ = log_.get_durable_lsn();
+    witness_start_lsn_ = find_witness_start_lsn(group);
   }
+  group_ = group;
   // Other streams continue, so a copy survives the view change and a suspended node is a learner.
   std::erase_if(streams_, [&](const auto& stream) {
     const Member follower = stream->get_follower();
@@ -107,6 +107,21 @@ bool Primary::is_group_peer(NodeId node) const {
   return topology.is_member(node) &&
          (topology.get_group(node) == topology.get_group(partition_) ||
           topology.get_group(node) == topology.get_target_group(partition_));
+}
+
+Lsn Primary::find_witness_start_lsn(const GroupView& next_group) const {
+  // A replica that was live until now has acknowledged every committed record.
+  if (next_group.witness_term == next_group.term && next_group.former_witnesses.empty()) {
+    return log_.get_commit_lsn();
+  }
+  // A former witness that returns after a gap keeps only what it knows to be committed.
+  Lsn known_commit_lsn = group_.witnesses.empty() ? 0 : log_.get_commit_lsn();
+  for (const Member witness : group_.witnesses) {
+    const OutboundStream* stream = find_stream(witness);
+    known_commit_lsn =
+        std::min(known_commit_lsn, stream == nullptr ? 0 : stream->get_acked_commit_lsn());
+  }
+  return std::max({known_commit_lsn, witness_start_lsn_, log_.get_durable_lsn()});
 }
 
 std::optional<Lsn> Primary::find_start_lsn(Member follower, const StreamRequest& request) const {

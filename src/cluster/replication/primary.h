@@ -63,6 +63,9 @@ class Primary final : public PrimaryLog {
            contains_member(group_.live, required_followers_.front());
   }
   [[nodiscard]] bool is_group_peer(NodeId node) const;
+  // Returns where the streams of the witnesses of `next_group` start, which replaces `group_`.
+  // Commits wait until they have the records after it; they backfill the older ones.
+  [[nodiscard]] Lsn find_witness_start_lsn(const GroupView& next_group) const;
   [[nodiscard]] std::optional<Lsn> find_start_lsn(Member follower,
                                                   const StreamRequest& request) const;
   void reject_stream(Member follower, StreamId stream) const;

@@ -160,10 +160,10 @@ void ReplicationService::add_witnesses_to_report(WorkerReport& report) const {
   }
 }
 
-void ReplicationService::handle_link_failure(Endpoint peer, LinkFailure /*failure*/,
+void ReplicationService::handle_link_failure(Endpoint peer, LinkFailure failure,
                                              std::string_view /*reason*/, TimePoint now) {
   for (const auto& replica : replicas_) {
-    replica->handle_link_failure(peer.node, now);
+    replica->handle_link_failure(peer.node, failure, now);
   }
 }
 

@@ -58,9 +58,7 @@ void Witness::update_role() {
   } else {
     follower_.emplace(context_, partition_, log_.get_recent_log());
   }
-  if (group.former_witnesses.empty()) {
-    backfill_.reset();
-  } else if (is_new_set && backfill_) {
+  if (is_new_set && backfill_) {
     backfill_ = Backfill{};
   }
 }
@@ -78,7 +76,7 @@ void Witness::handle_message(Member sender, const Message& message, TimePoint no
     dispatch_message<StreamStart>(
         message, [&](const StreamStart& start) { log_.prepare_start(start.start); });
     follower_->handle_message(sender, message, now);
-    if (log_.handle_restart() && !get_group().former_witnesses.empty()) {
+    if (log_.handle_restart()) {
       backfill_ = Backfill{};
     }
   }
@@ -89,8 +87,9 @@ void Witness::handle_message(Member sender, const Message& message, TimePoint no
       message, [&](const WitnessTailRequest& request) { answer_holder(sender, request); });
   dispatch_message<BackfillRequest>(
       message, [&](const BackfillRequest& request) { answer_backfill_request(sender, request); });
-  dispatch_message<BackfillResponse>(
-      message, [&](BackfillResponse& response) { handle_backfill_response(sender, response); });
+  dispatch_message<BackfillResponse>(message, [&](BackfillResponse& response) {
+    handle_backfill_response(sender, response, now);
+  });
 }
 
 TimePoint Witness::poll(bool is_memory_full, TimePoint now) {
@@ -143,10 +142,15 @@ bool Witness::has_all_commits() const {
   return false;
 }
 
+bool Witness::awaits_first_backfill() const {
+  return backfill_ && !backfill_->is_primary_exhausted && get_group().former_witnesses.empty();
+}
+
+// After a seal, a replica that cannot reach it cannot start a cluster recovery either.
 void Witness::answer_holder(Member sender, const WitnessTailRequest& request) {
   const std::optional<Seal>& seal = get_group().seal;
   if (!seal || seal->term != request.log.seal_term || log_.get_tail().term >= seal->term ||
-      (seal->state == SealState::kSealing && !has_all_commits())) {
+      (seal->state == SealState::kSealing && (!has_all_commits() || awaits_first_backfill()))) {
     return;
   }
   const Lsn last_lsn = request.last_lsn.value_or(log_.get_tail().lsn);
@@ -167,22 +171,36 @@ void Witness::answer_backfill_request(Member sender, const BackfillRequest& requ
       });
 }
 
-void Witness::handle_backfill_response(Member sender, BackfillResponse& response) {
+void Witness::handle_backfill_response(Member sender, BackfillResponse& response, TimePoint now) {
   if (!follower_ || !backfill_ || response.requester_base != log_.get_base()) {
     return;
   }
-  if (log_.prepend_piece(std::move(response.piece))) {
+  const bool is_extended = log_.prepend_piece(std::move(response.piece));
+  if (is_extended) {
     context_.count_event("replication_backfilled_pieces_total",
                          "Log pieces that a new witness copied from another holder");
-    backfill_ = Backfill{.source = sender};
+  }
+  if (response.is_last) {
+    backfill_.reset();
     return;
   }
+  if (is_extended) {
+    backfill_ = Backfill{.response_delay = measure_backfill_delay(now), .source = sender};
+    return;
+  }
+  backfill_->is_primary_exhausted |= contains_member(get_group().live, sender);
   backfill_->exhausted_holders.push_back(sender);
   backfill_->has_reached_oldest_record |= response.has_oldest_record;
   if (backfill_->source == sender) {
     backfill_->source.reset();
-    backfill_->request_time = TimePoint::min();
+    backfill_->request_time = now;
+    backfill_->first_request_time.reset();
   }
+}
+
+Duration Witness::measure_backfill_delay(TimePoint now) const {
+  return std::min(now - backfill_.value().first_request_time.value_or(now),
+                  4 * context_.settings.retransmit_interval);
 }
 
 TimePoint Witness::poll_backfill(TimePoint now) {
@@ -192,7 +210,7 @@ TimePoint Witness::poll_backfill(TimePoint now) {
   if (now < backfill_->request_time) {
     return backfill_->request_time;
   }
-  // A replica may still have the records of a witness that is lost.
+  // The primary has the records from before the first witnesses, and may have those of a lost one.
   std::vector<Member> holders = get_group().list_log_holders();
   holders.push_back(context_.get_primary(partition_));
   std::erase_if(holders, [&](Member holder) {
@@ -200,7 +218,7 @@ TimePoint Witness::poll_backfill(TimePoint now) {
            contains_member(backfill_->exhausted_holders, holder);
   });
   const LogArchive& archive = log_.get_archive();
-  const bool has_waited = backfill_->request_time != TimePoint::min();
+  const bool has_waited = backfill_->first_request_time.has_value();
   if (holders.empty() || (backfill_->has_reached_oldest_record && has_waited) ||
       archive.has_dropped_piece()) {
     backfill_.reset();
@@ -212,11 +230,16 @@ TimePoint Witness::poll_backfill(TimePoint now) {
   }
   if (backfill_->source && !has_waited) {
     holders = {*backfill_->source};
+  } else if (!has_waited && holders.size() > 1 && !get_group().former_witnesses.empty()) {
+    std::erase(holders, context_.get_primary(partition_));  // It has the highest load.
   }
   for (const Member holder : holders) {
     context_.send_unless_backlogged(holder.node, BackfillRequest{partition_, log_.get_base()});
   }
-  backfill_->request_time = now + context_.settings.retransmit_interval;
+  backfill_->first_request_time = backfill_->first_request_time.value_or(now);
+  // A repetition on a congested link would add another copy of the piece to its queue.
+  backfill_->request_time = now + context_.settings.retransmit_interval +
+                            2 * std::max(backfill_->response_delay, measure_backfill_delay(now));
   return backfill_->request_time;
 }
 

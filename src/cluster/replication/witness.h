@@ -10,7 +10,7 @@ namespace tessdb {
 
 // Stores the log of another group's partition, without applying it, while the view lists this node
 // as a current or former witness. A new witness acknowledges the primary's stream at once, and
-// meanwhile copies the older records from the other holders of the log: the backfill.
+// meanwhile copies the older records from the primary and the other holders: the backfill.
 class Witness {
  public:
   // Precondition: the context's view lists this node as a log holder of `partition`.
@@ -30,19 +30,26 @@ class Witness {
 
  private:
   struct Backfill {
-    TimePoint request_time = TimePoint::min();
+    TimePoint request_time = TimePoint::min();    // Of the next request or repetition.
+    std::optional<TimePoint> first_request_time;  // For the next piece.
+    Duration response_delay{};                    // Of the last piece.
     std::optional<Member> source;  // Sent the last piece, and alone is asked for the next one.
     std::vector<Member> exhausted_holders;
     bool has_reached_oldest_record = false;
+    bool is_primary_exhausted = false;
   };
 
   [[nodiscard]] const GroupView& get_group() const { return context_.view.get_group(partition_); }
   void update_role();
   void send_fetched_pieces(Member requester, FetchRequest request, Lsn after_lsn);
   [[nodiscard]] bool has_all_commits() const;
+  // Returns true if an absent replica's disk may lack records that only its peers have.
+  [[nodiscard]] bool awaits_first_backfill() const;
   void answer_holder(Member sender, const WitnessTailRequest& request);
   void answer_backfill_request(Member sender, const BackfillRequest& request);
-  void handle_backfill_response(Member sender, BackfillResponse& response);
+  void handle_backfill_response(Member sender, BackfillResponse& response, TimePoint now);
+  // Returns for how long the next piece has been requested, up to a limit.
+  [[nodiscard]] Duration measure_backfill_delay(TimePoint now) const;
   TimePoint poll_backfill(TimePoint now);
 
   ReplicationContext& context_;

@@ -63,7 +63,14 @@ bool WitnessLog::prepend_piece(LogPiece piece) {
 }
 
 Lsn WitnessLog::find_common_lsn(const LogSummary& summary) const {
-  return recent_log_.get_buffer().find_common_prefix(summary).value_or(summary.commit.lsn);
+  Lsn archived_lsn = summary.commit.lsn;
+  // A suspended replica may not have learned that the base of its witnesses is committed.
+  for (const LogArchive& archive : archives_) {
+    if (summary.contains_uncommitted(archive.get_base())) {
+      archived_lsn = std::max(archived_lsn, archive.get_base().lsn);
+    }
+  }
+  return recent_log_.get_buffer().find_common_prefix(summary).value_or(archived_lsn);
 }
 
 void WitnessLog::read_piece(Lsn lsn, ReadDirection direction, NodeId reader,

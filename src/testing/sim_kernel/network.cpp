@@ -164,7 +164,10 @@ void Network::enqueue_packet(Socket& socket, ByteView frames, bool is_held) {
   if (is_lossy && random_.draw_bool(conditions_.loss_probability)) {
     latency += random_.draw_duration(conditions_.retransmission_delay);
   }
-  socket.packets.push_back({scheduler_.get_time() + latency, std::string(frames), is_held});
+  socket.transmission_end_time =
+      std::max(socket.transmission_end_time, scheduler_.get_time()) +
+      (is_local ? Duration{} : conditions_.transmission_time_per_byte * std::ssize(frames));
+  socket.packets.push_back({socket.transmission_end_time + latency, std::string(frames), is_held});
   socket.packet_bytes += frames.size();
   schedule_delivery(socket);
 }

@@ -32,6 +32,7 @@ struct NetworkConditions {
   // A connection fails when a partition has blocked one of its packets for this long.
   DurationRange retransmission_timeout{500ms, 5s};
   std::size_t socket_buffer_bytes = 256 * kKiB;
+  Duration transmission_time_per_byte{};  // Limits the rate of each connection between hosts.
 };
 
 // A frame with the hosts and lanes of both ends; a client appears with its host.
@@ -128,6 +129,7 @@ class Network {
     bool is_scheduled = false;
     std::list<Packet> packets;
     std::size_t packet_bytes = 0;
+    TimePoint transmission_end_time;  // Of the last packet.
     Duration blocked_duration{};
     Duration timeout{};
   };

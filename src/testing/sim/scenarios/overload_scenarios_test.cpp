@@ -172,6 +172,22 @@ TEST_F(OverloadScenarioTest, PausesInTurnCauseNoError) {
                                 {{1}, {3}, {5}, {2}, {4}, {6}, {1}, {3}, {5}, {2}});
 }
 
+// Each pause delays the durable epoch, so the next witnesses have more log to backfill.
+TEST_F(OverloadScenarioTest, PausesInTurnCauseNoErrorWithLimitedBandwidth) {
+  simulation_.get_network().get_conditions().transmission_time_per_byte = 60ns;
+  expect_no_error_during_pauses(kCapacity / 2, {{1}, {3}, {5}, {2}, {4}, {6}, {1}, {3}, {5}, {2}});
+}
+
+TEST_F(OverloadScenarioTest, CommitsDoNotWaitForTheLogSinceTheDurableEpoch) {
+  constexpr double kRate = kCapacity / 6;
+  simulation_.get_network().get_conditions().transmission_time_per_byte = 200ns;
+  offer_load(kRate, 500ms);
+  simulation_.get_disk({2}).get_conditions().stalled_until = simulation_.get_time() + 750ms;
+  offer_load(kRate, 700ms);
+  simulation_.pause_process({3}, 300ms);
+  EXPECT_LE(offer_load(kRate, 1s).max_latency / 1ms, 250);
+}
+
 TEST_F(OverloadScenarioTest, FlappingNodesOnASlowNetworkCauseNoError) {
   slow_down_network();
   for (const NodeId node : {NodeId{1}, NodeId{3}}) {

@@ -37,6 +37,15 @@ class WitnessLogScenarioTest : public ScenarioTest {
     });
   }
 
+  void wait_for_promotion() {
+    wait_until("the promotion",
+               [&] { return is_live(kA) && !get_view().get_group(kA).is_promoting; });
+  }
+
+  void lose_backfill_requests() {
+    intercept_frames<BackfillRequest>(FrameAction::kBreak, [](const auto&...) { return true; });
+  }
+
   void wait_for_overflow() {
     wait_until("an overflow", [&] { return get_counter("witness_log_overflows_total") > 0; });
   }
@@ -69,10 +78,66 @@ TEST_P(WitnessLogScenarioTest, OnlyTheFirstPieceOfAWindowNamesTheTailOfTheReques
   });
   crash_nodes(cluster_->list_peers(kA));
   resume_nodes({kA});
-  wait_until("the promotion",
-             [&] { return is_live(kA) && !get_view().get_group(kA).is_promoting; });
+  wait_for_promotion();
   EXPECT_GT(continued_count, 0);
   EXPECT_EQ(gap_count, 0);
+}
+
+TEST_P(WitnessLogScenarioTest, SuspendedNodeThatMissedTheLastCommitLsnNeedsNoBackfill) {
+  start_cluster();
+  lose_backfill_requests();
+  StreamHeader last_write;
+  count_deliveries<LogBatch>([&](const FrameEvent& event, const LogBatch& batch) {
+    if (event.receiver.node == kA && !batch.records.bytes.empty()) {
+      last_write = batch.header;
+    }
+    return true;
+  });
+  bool is_paused = false;
+  count_deliveries<StreamAck>([&](const FrameEvent& event, const StreamAck& ack) {
+    if (event.sender.node == kA && ack.header.stream == last_write.stream &&
+        ack.header.sequence == last_write.sequence && !std::exchange(is_paused, true)) {
+      get_network().partition_hosts({kA}, peers_);
+      pause_nodes({kA});
+    }
+    return true;
+  });
+  wait_until_removed({kA});
+  ASSERT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
+  run_for(2s);
+  ASSERT_GT(count_witness_files(first_side_[1]), 0);
+  expect_promotion_without_loss();
+  wait_for_promotion();
+  EXPECT_EQ(get_counter("replication_backfilled_pieces_total"), 0);
+}
+
+TEST_P(WitnessLogScenarioTest, BackfillExtendsTheStalledDiskOfACrashedNode) {
+  start_cluster();
+  stall_disks({kA}, 1s);
+  ASSERT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
+  run_for(500ms);
+  cut_power({kA});
+  run_for(1s);
+  Call write = commit_write();
+  crash_nodes(peers_);
+  start_nodes({kA});
+  wait_for_promotion();
+  run_for(10ms);  // The client learns the view.
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+  expect_transfer_count(1);
+  EXPECT_EQ(get_view().get_generation(), 1);
+}
+
+TEST_P(WitnessLogScenarioTest, GroupThatStopsBeforeItsBackfillIsNotSealedBeyondItsLastDisk) {
+  start_cluster();
+  lose_backfill_requests();
+  stall_disks({kA}, 200ms);
+  run_for(150ms);
+  cut_power({kA});
+  run_for(1s);
+  crash_nodes(peers_);
+  run_for(1s);
+  EXPECT_FALSE(get_view().get_group(kA).is_sealed());
 }
 
 TEST_P(WitnessLogScenarioTest, RestartedWitnessRemovesItsFiles) {
