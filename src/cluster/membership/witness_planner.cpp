@@ -167,7 +167,8 @@ class WitnessPlanner {
   // replicas are about to return too, so their logs are not copied.
   [[nodiscard]] bool is_improvement(const Members& safe) const {
     const auto is_returning = [&](Member voter) {
-      return !contains_member(group_.live, voter) && facts_.find_report(voter) != nullptr;
+      const NodeReport* report = facts_.find_report(voter);
+      return !contains_member(group_.live, voter) && report != nullptr && !report->yields_to_peer;
     };
     const auto is_settled = [&](Member witness) {
       return facts_.find_report(witness)->has_complete_disk;
