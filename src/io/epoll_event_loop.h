@@ -29,6 +29,7 @@ class EpollEventLoop final : public EventLoop {
   MetricRegistry& get_metrics() { return context_.metrics; }
   // Thread-safe.
   [[nodiscard]] std::int64_t get_iteration_count() const { return iteration_count_.get(); }
+  [[nodiscard]] Duration get_busy_time() const { return Duration(busy_nanoseconds_.get()); }
   // Sends the queued frames for at most `timeout`, and discards all input. Ends the use of the
   // loop.
   void send_remaining_frames(Duration timeout);

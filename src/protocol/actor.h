@@ -137,6 +137,8 @@ class Actor {
 struct ThreadProgress {
   Duration cpu_time{};
   std::int64_t iteration_count = 0;  // Of the event loop.
+  Duration busy_time{};              // The length of all iterations.
+  Duration descheduled_time{};       // Grows by at most the part of `busy_time` without a core.
 };
 
 // Requests from an actor to the process that hosts it. Thread-safe.

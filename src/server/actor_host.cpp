@@ -188,7 +188,9 @@ std::optional<ThreadProgress> ActorHost::get_thread_progress(Lane lane) const {
   if (!cpu_time) {
     return std::nullopt;
   }
-  return ThreadProgress{*cpu_time, loops_.at(lane)->get_iteration_count()};
+  const Duration busy_time = loops_.at(lane)->get_busy_time();
+  return ThreadProgress{*cpu_time, loops_.at(lane)->get_iteration_count(), busy_time,
+                        busy_time - *cpu_time};
 }
 
 Duration ActorHost::get_unix_time(TimePoint /*now*/) const {

@@ -40,7 +40,11 @@ void Controller::handle_message(const Message& message, TimePoint now) {
     });
   } else if (message.type == LoadReport::kType) {
     dispatch_message<LoadReport>(message, [&](LoadReport& report) {
-      load_monitor_.handle_report(membership_.get_view(), message.sender, std::move(report));
+      load_monitor_.handle_report(membership_.get_view(), message.sender, std::move(report), now);
+    });
+  } else if (message.type == CpuReport::kType) {
+    dispatch_message<CpuReport>(message, [&](const CpuReport& report) {
+      load_monitor_.handle_cpu_report(message.sender.node, report);
     });
   } else if (message.type == WorkerProgressQuery::kType) {
     dispatch_message<WorkerProgressQuery>(message, [&](const WorkerProgressQuery& query) {

@@ -1,16 +1,19 @@
 #include "cluster/node/load_monitor.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <cmath>
 
 namespace tessdb {
 
 LoadMonitor::LoadMonitor(const ActorContext& context)
-    : context_(context), worker_reports_(context.get_worker_count()) {}
+    : context_(context),
+      worker_reports_(context.get_worker_count()),
+      worker_progress_(context.get_worker_count()) {}
 
-void LoadMonitor::handle_report(const std::optional<View>& view, Endpoint sender,
-                                LoadReport report) {
+void LoadMonitor::handle_report(const std::optional<View>& view, Endpoint sender, LoadReport report,
+                                TimePoint now) {
   if (sender.lane == kControlLane) {
     if (view && leader_) {
       leader_->record_report(*view, sender.node, report);
@@ -28,6 +31,57 @@ void LoadMonitor::handle_report(const std::optional<View>& view, Endpoint sender
     load.tables.clear();
     load.keys.clear();
     context_.transport.send(get_control_endpoint(view->leader), load, Urgency::kDeferred);
+    send_cpu_report(*view, now);
+  }
+}
+
+void LoadMonitor::handle_cpu_report(NodeId sender, const CpuReport& report) {
+  descheduled_shares_[sender] = report.descheduled_share;
+  if (leader_) {
+    leader_->record_shortage(sender, report.shortage);
+  }
+}
+
+CpuUsage LoadMonitor::measure_cpu_usage(TimePoint now) {
+  const auto elapsed = 1.0 * std::max(now - std::exchange(progress_time_, now),
+                                      context_.config.placement.load_interval);
+  CpuUsage usage;
+  for (std::uint32_t index = 0; index < worker_progress_.size(); ++index) {
+    const ThreadProgress current = context_.process.get_thread_progress(kFirstWorkerLane + index)
+                                       .value_or(worker_progress_[index]);
+    const ThreadProgress previous = std::exchange(worker_progress_[index], current);
+    if (const double share = (current.descheduled_time - previous.descheduled_time) / elapsed;
+        share > usage.descheduled_share) {
+      usage = {(current.busy_time - previous.busy_time) / elapsed, share};
+    }
+  }
+  return usage;
+}
+
+void LoadMonitor::send_cpu_report(const View& view, TimePoint now) {
+  const CpuUsage usage = measure_cpu_usage(now);
+  std::vector<NodeId> receivers = view.topology.list_peers(context_.self.node);
+  double lowest_share = usage.descheduled_share;
+  for (const NodeId peer : receivers) {
+    lowest_share = std::min(lowest_share, descheduled_shares_[peer]);
+  }
+  const CpuShortage previous_shortage = shortage_detector_.get_shortage();
+  shortage_detector_.record_interval(usage, lowest_share);
+  const CpuReport report{usage.descheduled_share, shortage_detector_.get_shortage()};
+  if (report.shortage > previous_shortage) {
+    spdlog::warn(
+        "giving up primaries: a worker waits for a core {:.0f}% of the time, and a peer's {:.0f}%",
+        100 * usage.descheduled_share, 100 * lowest_share);
+  }
+  context_.metrics
+      .get_gauge("cpu_shortage",
+                 "1 or 2 while the node gives up half or all of its primaries for lack of CPU time")
+      .set(static_cast<int>(report.shortage));
+  if (std::ranges::count(receivers, view.leader) == 0) {
+    receivers.push_back(view.leader);
+  }
+  for (const NodeId receiver : receivers) {
+    context_.transport.send(get_control_endpoint(receiver), report, Urgency::kDeferred);
   }
 }
 

@@ -1,6 +1,7 @@
 #include "cluster/placement/balancer.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <map>
 
@@ -35,11 +36,16 @@ class Balancer {
         count_move(id);
       }
     }
+    for (const auto& [node, shortage] : load.cpu_shortages) {
+      add_shortage(node, shortage);
+    }
   }
 
   std::vector<PlacementChange> plan_changes() && {
-    empty_retiring_groups();
-    while (move_for_memory()) {
+    if (load_.are_sizes_steady) {
+      empty_retiring_groups();
+      while (move_for_memory()) {
+      }
     }
     spread_primaries();
     std::vector<PlacementChange> changes;
@@ -96,6 +102,21 @@ class Balancer {
     primary_counts_[get_worker(partition)] += sign;
     get_group(partition).bytes += sign * get_bytes(partition);
     get_group(partition).weight += sign * get_weight(partition);
+  }
+
+  // Counts so many additional primaries that an even spread takes the right share from `node`.
+  void add_shortage(NodeId node, CpuShortage shortage) {
+    if (!topology_.is_member(node) || get_group(node).members.size() < 2) {
+      return;
+    }
+    const std::uint32_t worker_count = topology_.get_worker_count(node);
+    const double partitions_per_worker =
+        1.0 * topology_.list_partitions(topology_.get_group(node)).size() / worker_count;
+    const double count = partitions_per_worker * static_cast<int>(shortage) / 2 /
+                         (get_group(node).members.size() - 1);
+    for (std::uint32_t index = 0; index < worker_count; ++index) {
+      primary_counts_[{node, index}] += static_cast<int>(std::ceil(count));
+    }
   }
 
   void count_move(PartitionId partition) {

@@ -2,8 +2,10 @@
 
 // Decides where partitions and their primaries belong. docs/placement.md has the rules.
 
+#include <map>
 #include <vector>
 
+#include "cluster/placement/cpu_shortage.h"
 #include "common/settings/placement.h"
 #include "protocol/placement_messages.h"
 
@@ -13,6 +15,8 @@ namespace tessdb {
 struct ClusterLoad {
   std::vector<PartitionLoad> partitions;     // Indexed by PartitionId.
   std::vector<std::uint64_t> memory_limits;  // Indexed by NodeId; 0 if unknown.
+  std::map<NodeId, CpuShortage> cpu_shortages;
+  bool are_sizes_steady = true;  // Otherwise no partition moves.
 };
 
 // Counts for each partition, so that small databases are spread by partition count.
@@ -21,8 +25,8 @@ inline constexpr double kBasePartitionBytes = 16 * kMiB;
 inline constexpr double kMaxMemoryShare = 0.85;
 
 // Returns the next changes toward a placement in which retiring groups have nothing, and memory and
-// primaries are even. Only `complete_groups` are changed. Applying the results repeatedly to the
-// same load ends with an empty one.
+// primaries are even, except for CPU shortages. Only `complete_groups` are changed. Applying the
+// results repeatedly to the same load ends with an empty one.
 std::vector<PlacementChange> plan_placement_changes(const Topology& topology,
                                                     const ClusterLoad& load,
                                                     const std::vector<GroupId>& complete_groups,

@@ -76,18 +76,21 @@ const std::vector<PlacementChange>& PlacementLeader::plan_changes(const View& vi
     next_plan_time_ = now + settings_.load_interval;
   }
   changes_.clear();
-  if (samples_.empty() || std::ranges::any_of(samples_, &std::deque<PartitionLoad>::empty) ||
-      !are_sizes_steady(samples_)) {
+  if (samples_.empty() || std::ranges::any_of(samples_, &std::deque<PartitionLoad>::empty)) {
     return changes_;
   }
-  ClusterLoad load{.memory_limits = memory_limits_};
+  ClusterLoad load{.memory_limits = memory_limits_,
+                   .cpu_shortages = cpu_shortages_,
+                   .are_sizes_steady = are_sizes_steady(samples_)};
   load.memory_limits.resize(view.topology.nodes.size());
   for (const std::deque<PartitionLoad>& samples : samples_) {
     load.partitions.push_back(samples.back());
   }
   std::vector<GroupId> complete_groups = view.topology.list_groups();
+  const auto has_reported = [&](Member member) { return cpu_shortages_.contains(member.node); };
   std::erase_if(complete_groups, [&](GroupId group) {
-    return !is_group_complete(view, group) || now < backoffs_[group].retry_time;
+    return !is_group_complete(view, group) || now < backoffs_[group].retry_time ||
+           !std::ranges::all_of(view.groups[group.value].live, has_reported);
   });
   changes_ = plan_placement_changes(view.topology, load, complete_groups, settings_);
   return changes_;

@@ -15,6 +15,7 @@ class PlacementLeader {
 
   // Ignores partitions of which `sender` is not the primary in `view`.
   void record_report(const View& view, NodeId sender, const LoadReport& report);
+  void record_shortage(NodeId sender, CpuShortage shortage) { cpu_shortages_[sender] = shortage; }
 
   // Returns the changes for the successor of `view`. They change only with the view and once in
   // each load_interval. There are none until every partition has been reported.
@@ -33,6 +34,7 @@ class PlacementLeader {
   std::vector<std::deque<PartitionLoad>> samples_;  // Indexed by PartitionId; oldest first.
   std::vector<std::uint64_t> memory_limits_;        // Indexed by NodeId.
   std::vector<PartitionPlacement> placements_;      // Of `planned_view_`.
+  std::map<NodeId, CpuShortage> cpu_shortages_;
   std::map<GroupId, MoveBackoff> backoffs_;
   ViewNumber planned_view_;
   TimePoint next_plan_time_ = TimePoint::min();

@@ -58,6 +58,23 @@ TEST(BalancerTest, UnevenRequestRatesChangeNothing) {
   EXPECT_TRUE(plan_placement_changes(topology, load, topology.list_groups(), {}).empty());
 }
 
+TEST(BalancerTest, NodeWithACpuShortageGivesUpPrimariesUntilItEnds) {
+  constexpr NodeId kNode{1};
+  for (const std::uint16_t replica_count : {2, 3}) {
+    Topology topology = Topology::make_uniform({2, replica_count, 1, 2});
+    ClusterLoad load = make_load(topology);
+    for (const auto& [shortage, expected_count] : {std::pair(CpuShortage::kModerate, 1),
+                                                   {CpuShortage::kSevere, 0},
+                                                   {CpuShortage::kNone, 2}}) {
+      load.cpu_shortages[kNode] = shortage;
+      EXPECT_EQ(balance_cluster(topology, load), 0);
+      EXPECT_EQ(
+          std::ranges::count(topology.partitions, kNode, &PartitionPlacement::preferred_primary),
+          expected_count);
+    }
+  }
+}
+
 TEST(BalancerTest, ChangesNothingInIncompleteGroups) {
   const Topology topology = make_cluster(3);
   ClusterLoad load = make_load(topology);

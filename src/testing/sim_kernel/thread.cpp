@@ -58,12 +58,17 @@ std::optional<ThreadProgress> Thread::get_progress() const {
   if (now < paused_until_ && pause_kind_ == PauseKind::kStopped) {
     return std::nullopt;
   }
-  return pause_kind_ == PauseKind::kComputing
-             ? ThreadProgress{std::min(now, paused_until_).time_since_epoch()}
-             : ThreadProgress{};
+  return ThreadProgress{.cpu_time = pause_kind_ == PauseKind::kComputing
+                                        ? std::min(now, paused_until_).time_since_epoch()
+                                        : Duration{},
+                        .busy_time = total_service_time_ + descheduled_time_,
+                        .descheduled_time = descheduled_time_};
 }
 
 void Thread::pause_until(TimePoint time, PauseKind kind) {
+  if (kind == PauseKind::kDescheduled) {
+    descheduled_time_ += time - environment_.scheduler.get_time();
+  }
   pause_kind_ = kind;
   paused_until_ = time;
   wake_up();
@@ -171,6 +176,7 @@ Duration Thread::select_events() {
     }
   }
   inbox_.clear();
+  total_service_time_ += duration;
   return duration;
 }
 

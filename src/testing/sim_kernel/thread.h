@@ -116,6 +116,8 @@ class Thread final : public Transport, public SocketOwner {
   std::vector<TimePoint> scheduled_times_;  // Of this thread's events, in descending order.
   TimePoint paused_until_;
   PauseKind pause_kind_ = PauseKind::kStopped;
+  Duration descheduled_time_{};
+  Duration total_service_time_{};
   TimePoint blocked_until_;
   boost::context::fiber fiber_;
   boost::context::fiber scheduler_fiber_;

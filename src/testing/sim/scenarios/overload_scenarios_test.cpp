@@ -188,6 +188,23 @@ TEST_F(OverloadScenarioTest, CommitsDoNotWaitForTheLogSinceTheDurableEpoch) {
   EXPECT_LE(offer_load(kRate, 1s).max_latency / 1ms, 250);
 }
 
+TEST_F(OverloadScenarioTest, NodeThatLosesCpuTimeGivesUpItsPrimariesAndStaysLive) {
+  constexpr NodeId kNode{3};
+  constexpr double kRate = 0.55 * kCapacity;
+  const auto count_primaries = [&] {
+    return std::ranges::count(cluster_.get_monitor().get_view().get_group(kNode).primaries, kNode);
+  };
+  for (Duration elapsed{}; elapsed < 6s; elapsed += 5ms) {
+    simulation_.pause_thread(get_worker_endpoint(kNode, 0), 2ms, PauseKind::kDescheduled);
+    EXPECT_TRUE(offer_load(kRate, 5ms).error_counts.empty());
+    ASSERT_TRUE(cluster_.get_monitor().is_live(kNode));
+  }
+  EXPECT_EQ(count_primaries(), 0);
+  simulation_.pause_process(cluster_.get_monitor().get_view().leader, 300ms);
+  EXPECT_FALSE(cluster_.run_until([&] { return count_primaries() > 0; }, 5s));
+  EXPECT_TRUE(cluster_.run_until([&] { return count_primaries() == 2; }, 20s));
+}
+
 TEST_F(OverloadScenarioTest, FlappingNodesOnASlowNetworkCauseNoError) {
   slow_down_network();
   for (const NodeId node : {NodeId{1}, NodeId{3}}) {
