@@ -69,6 +69,7 @@ class LogBuffer {
   [[nodiscard]] LogPiece copy_piece(Lsn lsn, ReadDirection direction,
                                     std::size_t target_bytes) const;
 
+  [[nodiscard]] std::size_t get_chunk_count() const { return chunks_.size(); }
   [[nodiscard]] LogPosition get_base() const { return base_; }
   [[nodiscard]] LogPosition get_tail() const { return term_ends_.back(); }
   // These three require an LSN between the base and the tail.

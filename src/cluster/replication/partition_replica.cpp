@@ -284,9 +284,24 @@ TimePoint PartitionReplica::poll(TimePoint now) {
   if (is_restoring()) {
     poll_restore(now);
   }
-  trim_log();
+  if (!is_steady_ || log_.get_buffer().get_chunk_count() != trimmed_chunk_count_) {
+    trim_log();
+    trimmed_chunk_count_ = log_.get_buffer().get_chunk_count();
+  }
+  const TimePoint deadline = poll_role(now);
+  is_steady_ = primary_ ? is_steady_ || primary_->is_steady()
+                        : is_current_follower() && (is_steady_ || has_term_started());
+  return deadline;
+}
+
+bool PartitionReplica::has_term_started() const {
+  return is_live() && log_.is_complete() &&
+         log_.get_buffer().get_position(log_.get_commit_lsn()).term >= term_;
+}
+
+TimePoint PartitionReplica::poll_role(TimePoint now) {
   if (primary_) {
-    return primary_->poll(now);
+    return primary_->poll(is_steady_, now);
   }
   if (has_stream()) {
     return follower_->poll(now);
@@ -322,8 +337,7 @@ void PartitionReplica::trim_log() {
 
 void PartitionReplica::add_to_report(WorkerReport& report) const {
   const bool is_listed = is_live();
-  report.is_started &= is_listed && log_.is_complete() &&
-                       log_.get_buffer().get_position(log_.get_commit_lsn()).term >= term_;
+  report.is_started &= has_term_started();
   report.is_at_seal &= is_at_seal();
   report.start_epoch = std::max(report.start_epoch, log_.get_state().get_epoch());
   report.has_lost_data |= is_listed && !log_.is_complete() && !is_restoring();

@@ -24,6 +24,11 @@ class PartitionReplica {
   void handle_link_failure(NodeId node, LinkFailure failure, TimePoint now);
   void record_durable_epoch(Epoch durable);
   TimePoint poll(TimePoint now);
+  // A steady replica is a live primary or backup that only exchanges records. Its part of the
+  // WorkerReport is constant, and it needs a poll only after a message, an append or a timeout.
+  [[nodiscard]] bool is_steady() const { return is_steady_; }
+  // Call it before any event other than a batch, a probe or an acknowledgement.
+  void end_steady_state() { is_steady_ = false; }
   // Stops being a primary, follower or fetcher.
   void clear_role(TimePoint now);
 
@@ -72,6 +77,8 @@ class PartitionReplica {
   void stop_fetcher();
   void start_primary(TimePoint now);
   void trim_log();
+  TimePoint poll_role(TimePoint now);
+  [[nodiscard]] bool has_term_started() const;
 
   ReplicationContext& context_;
   PartitionId partition_;
@@ -79,6 +86,8 @@ class PartitionReplica {
   ReplicaLog log_;
   std::uint32_t generation_ = 0;
   bool is_restore_deferred_ = false;
+  bool is_steady_ = false;
+  std::size_t trimmed_chunk_count_ = 0;  // Of the log, after the last trim_log.
   Term term_;
   Term primary_since_;  // The term in which `primary_` started.
   // The log after this LSN is kept for an absent replica, up to its share of catch_up_log_bytes.

@@ -47,6 +47,7 @@ void Primary::start_term() {
 LogPosition Primary::append_record(RecordType type, ByteView payload) {
   constexpr std::size_t kMaxSmallRecordSize = 64 * kKiB;
   const LogPosition position = log_.append_and_apply(type, group_.term, payload);
+  context_.request_poll(partition_);
   if (payload.size() > kMaxSmallRecordSize && payload.size() > get_large_record_size())
       [[unlikely]] {
     large_record_lsn_ = position.lsn;
@@ -57,6 +58,7 @@ LogPosition Primary::append_record(RecordType type, ByteView payload) {
 
 Barrier Primary::request_barrier() {
   is_barrier_requested_ = true;
+  context_.request_poll(partition_);
   return issued_barrier_ + 1;
 }
 
@@ -270,9 +272,10 @@ void Primary::handle_link_failure(NodeId node, TimePoint now) {
       stream->handle_link_failure(now);
     }
   }
+  context_.request_poll(partition_);
 }
 
-TimePoint Primary::poll(TimePoint now) {
+TimePoint Primary::poll(bool is_steady, TimePoint now) {
   if (std::exchange(is_barrier_requested_, false)) {
     ++issued_barrier_;
     if (sampled_barrier_ == 0) {
@@ -283,6 +286,13 @@ TimePoint Primary::poll(TimePoint now) {
   }
   // Without followers the batch commits here, and its results are released by the next poll.
   TimePoint deadline = required_followers_.empty() && advance_commit(now) ? now : kNever;
+  if (is_steady) [[likely]] {
+    for (const auto& stream : streams_) {
+      deadline =
+          std::min(deadline, stream->send_batches(issued_barrier_, /*is_required=*/true, now));
+    }
+    return deadline;
+  }
   remove_stale_streams(now);
   copy_deadline_ = kNever;
   for (const auto& stream : streams_) {
@@ -328,6 +338,13 @@ bool Primary::advance_commit(TimePoint now) {
     sampled_barrier_ = 0;
   }
   return true;
+}
+
+bool Primary::is_steady() const {
+  return log_.get_commit_lsn() >= term_start_lsn_ && required_learners_.empty() &&
+         std::ranges::all_of(
+             streams_, [&](const auto& stream) { return is_required(stream->get_follower()); }) &&
+         !is_switch_planned();
 }
 
 Lsn Primary::get_trim_limit(bool is_required_only) const {

@@ -22,8 +22,11 @@ class Primary final : public PrimaryLog {
   void handle_stream_request(Member sender, const StreamRequest& request, TimePoint now);
   void handle_stream_ack(Member sender, const StreamAck& ack, TimePoint now);
   void handle_link_failure(NodeId node, TimePoint now);
-  TimePoint poll(TimePoint now);
+  // `is_steady` may be true only if is_steady() is.
+  TimePoint poll(bool is_steady, TimePoint now);
 
+  // Returns true if the term has started, and there is neither a learner nor a planned switch.
+  [[nodiscard]] bool is_steady() const;
   // Returns the last LSN that no stream, or no stream of a required follower, needs any more.
   [[nodiscard]] Lsn get_trim_limit(bool is_required_only) const;
   void add_to_report(WorkerReport& report) const;

@@ -24,10 +24,12 @@ struct ReplicationContext {
   std::uint64_t last_witness_piece = 0;
   std::uint64_t partition_bytes = 0;  // The size of the worker's largest partition.
   std::size_t node_partition_count = 1;
+  std::vector<TimePoint> poll_times;  // When each replica must be polled, indexed by PartitionId.
   CopyPacer copy_pacer{settings, actor.get_worker_count()};
   Metric& witness_overflow_counter = actor.metrics.get_counter(
       "witness_log_overflows_total", "Times that a witness dropped the oldest records of a log");
 
+  void request_poll(PartitionId partition) { poll_times[partition.value] = TimePoint::min(); }
   [[nodiscard]] Member get_self() const { return {actor.self.node, actor.incarnation}; }
   [[nodiscard]] Member get_primary(PartitionId partition) const {
     return *find_member(view.get_group(partition).live, view.get_primary(partition));

@@ -26,15 +26,32 @@ void ReplicationService::add_partition(PartitionId partition, ReplicatedState& s
   replica_by_partition_.resize(
       std::max<std::size_t>(replica_by_partition_.size(), partition.value + 1));
   replica_by_partition_[partition.value] = replicas_.back().get();
+  partitions_.push_back(partition);
+  context_.poll_times.resize(replica_by_partition_.size());
+  end_steady_state();
 }
 
 void ReplicationService::remove_partition(PartitionId partition, TimePoint now) {
+  end_steady_state();
+  std::erase(partitions_, partition);
   PartitionReplica* replica = std::exchange(replica_by_partition_[partition.value], nullptr);
   replica->clear_role(now);
   std::erase_if(replicas_, [&](const auto& other) { return other.get() == replica; });
 }
 
+void ReplicationService::end_steady_state() {
+  is_steady_ = false;
+  for (const auto& replica : replicas_) {
+    replica->end_steady_state();
+    context_.request_poll(replica->get_partition());
+  }
+}
+
 void ReplicationService::handle_message(const Message& message, TimePoint now) {
+  if (message.type != LogBatch::kType && message.type != StreamAck::kType &&
+      message.type != StreamProbe::kType && message.type != CopyPiece::kType) [[unlikely]] {
+    end_steady_state();
+  }
   if (get_family(message.type) == MessageFamily::kReplication ||
       message.sender == Endpoint{context_.actor.self.node, kWitnessStoreLane}) {
     route_message(message, now);
@@ -56,6 +73,7 @@ void ReplicationService::route_message(const Message& message, TimePoint now) {
   if (partition.value < replica_by_partition_.size() &&
       replica_by_partition_[partition.value] != nullptr) {
     replica_by_partition_[partition.value]->handle_message(sender, message, now);
+    context_.request_poll(partition);
     return;
   }
   if (const auto witness = witnesses_.find(partition); witness != witnesses_.end()) {
@@ -171,19 +189,39 @@ TimePoint ReplicationService::poll(TimePoint now) {
   if (!has_view()) {
     return kNever;
   }
-  context_.is_admissible = !context_.is_held(context_.actor.self.node) &&
-                           std::all_of(replicas_.begin(), replicas_.end(), [](const auto& replica) {
-                             return replica->is_current_follower() || replica->is_incoming();
-                           });
-  TimePoint deadline = kNever;
-  for (const auto& replica : replicas_) {
-    deadline = std::min(deadline, replica->poll(now));
+  const bool was_steady = is_steady_;
+  if (!was_steady) {
+    context_.is_admissible =
+        !context_.is_held(context_.actor.self.node) &&
+        std::all_of(replicas_.begin(), replicas_.end(), [](const auto& replica) {
+          return replica->is_current_follower() || replica->is_incoming();
+        });
+  }
+  TimePoint deadline = poll_replicas(now);
+  if (was_steady && is_steady_ && witnesses_.empty()) [[likely]] {
+    return deadline;
   }
   if (resume_deferred_restore()) {
     deadline = now;
   }
   deadline = std::min(deadline, poll_witnesses(now));
   send_report(now);
+  return deadline;
+}
+
+TimePoint ReplicationService::poll_replicas(TimePoint now) {
+  TimePoint deadline = kNever;
+  is_steady_ = true;
+  for (const PartitionId partition : partitions_) {
+    TimePoint poll_time = context_.poll_times[partition.value];
+    if (poll_time <= now) {
+      PartitionReplica& replica = *replica_by_partition_[partition.value];
+      poll_time = replica.poll(now);
+      context_.poll_times[partition.value] = replica.is_steady() ? poll_time : TimePoint::min();
+      is_steady_ &= replica.is_steady();
+    }
+    deadline = std::min(deadline, poll_time);
+  }
   return deadline;
 }
 

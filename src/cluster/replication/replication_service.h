@@ -28,7 +28,7 @@ class ReplicationService final : public Actor {
 
   // Returns true while any partition is being restored from disk.
   [[nodiscard]] bool is_restoring() const {
-    return std::ranges::any_of(replicas_, &PartitionReplica::is_restoring);
+    return !is_steady_ && std::ranges::any_of(replicas_, &PartitionReplica::is_restoring);
   }
 
   void handle_message(const Message& message, TimePoint now) override;
@@ -46,6 +46,9 @@ class ReplicationService final : public Actor {
 
  private:
   [[nodiscard]] bool has_view() const { return !context_.view.groups.empty(); }
+  void end_steady_state();
+  // Polls the replicas that need it.
+  TimePoint poll_replicas(TimePoint now);
   void install_view(View view, TimePoint now);
   void probe_links();
   void add_witnesses(GroupId group);
@@ -66,6 +69,9 @@ class ReplicationService final : public Actor {
   ReplicationContext context_;
   PrimaryObserver* observer_ = nullptr;
   std::vector<std::unique_ptr<PartitionReplica>> replicas_;
+  std::vector<PartitionId>
+      partitions_;          // Of `replicas_`, whose memory an idle one leaves untouched.
+  bool is_steady_ = false;  // All replicas are.
   std::vector<PartitionReplica*> replica_by_partition_;
   std::map<PartitionId, Witness> witnesses_;
   std::vector<GroupId>
