@@ -20,6 +20,7 @@ bool Follower::can_continue() const {
 }
 
 void Follower::open_stream() {
+  set_defers_commits(false);
   header_.stream = ++context_.last_stream;
   header_.sequence = 0;
   request_term_ = context_.view.get_group(header_.partition).term;
@@ -70,7 +71,7 @@ void Follower::handle_message(Member sender, const Message& message, TimePoint n
         context_.actor.transport.get_send_buffer(relayed.receiver, Urgency::kPaced)
             .append(relayed.frame);
       });
-      log_.advance_commit(batch.commit_lsn);
+      handle_commit_lsn(batch.commit_lsn);
     }
   });
   dispatch_message<CopyPiece>(message, [&](const CopyPiece& piece) {
@@ -121,8 +122,46 @@ void Follower::handle_probe(const StreamProbe& probe, TimePoint now) {
     retransmit_time_ = TimePoint::min();
   } else if (accept_header(probe.header, 0, now)) {
     needs_ack_ |= probe.needs_ack;
-    log_.advance_commit(probe.commit_lsn);
+    handle_commit_lsn(probe.commit_lsn);
   }
+}
+
+void Follower::set_defers_commits(bool defers_commits) {
+  defers_commits_ = defers_commits;
+  if (!defers_commits) {
+    apply_deferred_commit();
+  }
+}
+
+void Follower::handle_commit_lsn(Lsn commit_lsn) {
+  if (!defers_commits_ || commit_lsn > log_.get_tail().lsn) {
+    log_.advance_commit(commit_lsn);
+    deferred_commit_lsn_ = 0;
+  } else if (commit_lsn > log_.get_commit_lsn()) {
+    deferred_commit_lsn_ = std::max(deferred_commit_lsn_, commit_lsn);
+  }
+}
+
+void Follower::apply_deferred_commit() {
+  if (deferred_commit_lsn_ != 0) {
+    log_.advance_commit(std::exchange(deferred_commit_lsn_, 0));
+  }
+}
+
+TimePoint Follower::poll_deferred_commit(TimePoint now) {
+  constexpr Lsn kMaxDeferredRecordCount = 48;
+  constexpr std::uint64_t kMaxDeferredBytes = 32 * kKiB;
+  if (deferred_commit_lsn_ == 0) {
+    return kNever;
+  }
+  const Lsn commit_lsn = log_.get_commit_lsn();
+  if (now < next_commit_time_ && deferred_commit_lsn_ - commit_lsn < kMaxDeferredRecordCount &&
+      log_.get_buffer().count_bytes_after(commit_lsn) < kMaxDeferredBytes) {
+    return next_commit_time_;
+  }
+  next_commit_time_ = now + kCommitInterval;
+  apply_deferred_commit();
+  return kNever;
 }
 
 TimePoint Follower::poll(TimePoint now) {
@@ -163,7 +202,7 @@ TimePoint Follower::poll(TimePoint now) {
     context_.send(primary_.node,
                   StreamAck{header_, is_admissible, copy_ ? copy_->get_bytes_per_second(now) : 0});
   }
-  return retransmit_time_;
+  return std::min(retransmit_time_, poll_deferred_commit(now));
 }
 
 void Follower::add_to_report(WorkerReport& report) const {

@@ -21,6 +21,9 @@ class Follower {
   void open_stream();
   // See StreamRequest::accepts_copy.
   void set_accepts_copy(bool accepts_copy);
+  // While set, committed records are applied a few milliseconds late, as if the commit LSN had been
+  // delayed. Applying many at once overlaps their cache misses.
+  void set_defers_commits(bool defers_commits);
   TimePoint poll(TimePoint now);
 
   // Returns false if the context's view deposes the primary of this stream.
@@ -38,6 +41,10 @@ class Follower {
   // a new stream if it reveals a gap.
   bool accept_header(const StreamHeader& header, std::uint64_t distance, TimePoint now);
   void handle_start(const StreamStart& start);
+  void handle_commit_lsn(Lsn commit_lsn);
+  void apply_deferred_commit();
+  // Returns the time of the next call.
+  TimePoint poll_deferred_commit(TimePoint now);
   void handle_probe(const StreamProbe& probe, TimePoint now);
 
   ReplicationContext& context_;
@@ -48,6 +55,9 @@ class Follower {
   bool accepts_copy_ = true;
   bool needs_ack_ = false;
   bool was_admissible_ = false;
+  bool defers_commits_ = false;
+  Lsn deferred_commit_lsn_ = 0;  // 0 if there is none.
+  TimePoint next_commit_time_;
   TimePoint retransmit_time_;
   std::optional<CopyPacer::Registration> copy_;  // Set while the stream delivers a copy.
   std::uint64_t copied_bytes_ = 0;

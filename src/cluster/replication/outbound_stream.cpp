@@ -95,7 +95,12 @@ void OutboundStream::send_batch(Barrier barrier, TimePoint now) {
 TimePoint OutboundStream::send_probe(TimePoint now) {
   const Lsn commit_lsn = log_.get_commit_lsn();
   if (in_flight_.empty()) {
-    if (std::exchange(sent_commit_lsn_, commit_lsn) < commit_lsn) {
+    if (sent_commit_lsn_ < commit_lsn) {
+      if (now < commit_probe_time_) {
+        return commit_probe_time_;  // A batch is likely to carry the LSN first.
+      }
+      commit_probe_time_ = now + kCommitInterval;
+      sent_commit_lsn_ = commit_lsn;
       context_.send(follower_.node, StreamProbe{header_, commit_lsn, false}, Urgency::kDeferred);
     }
     return kNever;

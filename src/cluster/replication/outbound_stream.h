@@ -88,6 +88,7 @@ class OutboundStream {
   Lsn sent_commit_lsn_ = 0;
   std::uint64_t backlog_bytes_;  // The records that send_batches last left unsent to a learner.
   TimePoint probe_time_;
+  TimePoint commit_probe_time_;
   Duration ack_delay_{};
   bool is_admissible_ = false;
 };

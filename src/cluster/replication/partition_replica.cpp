@@ -289,9 +289,15 @@ TimePoint PartitionReplica::poll(TimePoint now) {
     trimmed_chunk_count_ = log_.get_buffer().get_chunk_count();
   }
   const TimePoint deadline = poll_role(now);
-  is_steady_ = primary_ ? is_steady_ || primary_->is_steady()
-                        : is_current_follower() && (is_steady_ || has_term_started());
+  set_steady(primary_ ? is_steady_ || primary_->is_steady()
+                      : is_current_follower() && (is_steady_ || has_term_started()));
   return deadline;
+}
+
+void PartitionReplica::set_steady(bool is_steady) {
+  if (std::exchange(is_steady_, is_steady) != is_steady && follower_) {
+    follower_->set_defers_commits(is_steady);
+  }
 }
 
 bool PartitionReplica::has_term_started() const {

@@ -28,7 +28,7 @@ class PartitionReplica {
   // WorkerReport is constant, and it needs a poll only after a message, an append or a timeout.
   [[nodiscard]] bool is_steady() const { return is_steady_; }
   // Call it before any event other than a batch, a probe or an acknowledgement.
-  void end_steady_state() { is_steady_ = false; }
+  void end_steady_state() { set_steady(false); }
   // Stops being a primary, follower or fetcher.
   void clear_role(TimePoint now);
 
@@ -77,6 +77,7 @@ class PartitionReplica {
   void stop_fetcher();
   void start_primary(TimePoint now);
   void trim_log();
+  void set_steady(bool is_steady);
   TimePoint poll_role(TimePoint now);
   [[nodiscard]] bool has_term_started() const;
 

@@ -12,6 +12,10 @@ namespace tessdb {
 // Receives the time that a member of the ack set took to acknowledge a batch.
 using AckDelayObserver = std::function<void(NodeId node, Duration delay, TimePoint now)>;
 
+// The shortest time between two probes that carry only a commit LSN, and the longest for which a
+// backup collects committed records before it applies them. No reply waits for either.
+inline constexpr Duration kCommitInterval = 4ms;
+
 // What the partition replicas of one worker share.
 struct ReplicationContext {
   ActorContext actor;
