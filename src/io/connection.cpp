@@ -39,7 +39,7 @@ Status Connection::start_tls(std::unique_ptr<TlsSession> session) {
 }
 
 bool Connection::assembles_frames_in_arena() const {
-  return !tls_ && partial_frame_.size() <= kMaxCopiedFrameSize;
+  return partial_frame_.size() <= kMaxCopiedFrameSize;
 }
 
 void Connection::start_read(SocketBatch& batch, InputArena& arena, std::size_t quota) {
@@ -65,11 +65,12 @@ Result<ByteView> Connection::finish_read(InputArena& arena, std::size_t max_payl
                       : make_system_error("read from", "the connection");
   }
   last_read_size_ = result;
-  const ByteView input(read_prefix_.data(), read_prefix_.size() + result);
-  const bool is_in_arena = assembles_frames_in_arena();
+  ByteView input(read_prefix_.data(), read_prefix_.size() + result);
   if (tls_) {
-    TESSDB_RETURN_IF_ERROR(tls_->decrypt(input, partial_frame_, send_queue_.get_tail()));
-  } else if (!is_in_arena) {
+    TESSDB_RETURN_IF_ERROR(decrypt_input(input, arena));
+  }
+  const bool is_in_arena = assembles_frames_in_arena();
+  if (!is_in_arena) {
     partial_frame_.append(input);
   }
 
@@ -85,6 +86,21 @@ Result<ByteView> Connection::finish_read(InputArena& arena, std::size_t max_payl
   partial_frame_ = Buffer();
   partial_frame_.append(remainder);
   return frames;
+}
+
+Status Connection::decrypt_input(ByteView& input, InputArena& arena) {
+  Buffer& plaintext = arena.get_scratch_buffer();
+  TESSDB_RETURN_IF_ERROR(
+      tls_->decrypt(input.substr(read_prefix_.size()), plaintext, send_queue_.get_tail()));
+  const std::size_t size = read_prefix_.size() + plaintext.size();
+  char* start = read_prefix_.data();
+  if (size > input.size()) {  // An earlier read had a part of the first TLS record.
+    start = arena.allocate_bytes(size);
+    std::ranges::copy(read_prefix_, start);
+  }
+  std::ranges::copy(plaintext.get_view(), start + read_prefix_.size());
+  input = {start, size};
+  return {};
 }
 
 Status Connection::start_write(SocketBatch& batch) {

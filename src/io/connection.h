@@ -76,6 +76,8 @@ class Connection {
 
  private:
   [[nodiscard]] bool assembles_frames_in_arena() const;
+  // Replaces the ciphertext that follows `read_prefix_` in `input`.
+  Status decrypt_input(ByteView& input, InputArena& arena);
 
   FileDescriptor socket_;
   Poller& poller_;
@@ -84,7 +86,7 @@ class Connection {
   std::uint32_t polled_events_ = 0;
   std::unique_ptr<TlsSession> tls_;
   Buffer partial_frame_;
-  ByteView read_prefix_;  // The copy of `partial_frame_` that the current read extends.
+  std::span<char> read_prefix_;  // The copy of `partial_frame_` that the current read extends.
   int read_result_ = -EAGAIN;
   std::size_t last_read_size_ = 0;
   std::uint64_t read_sequence_ = 0;

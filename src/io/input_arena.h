@@ -21,6 +21,12 @@ class InputArena {
     return block_.extend(size);
   }
 
+  // Returns an empty buffer that is valid until the next call.
+  Buffer& get_scratch_buffer() {
+    scratch_.clear();
+    return scratch_;
+  }
+
   // Keeps the bytes of `buffer` valid until clear.
   void retain_buffer(Buffer buffer) { retained_.push_back(std::move(buffer)); }
 
@@ -35,6 +41,7 @@ class InputArena {
   static constexpr std::size_t kPadding = kKiB;
 
   Buffer block_;
+  Buffer scratch_;
   std::vector<Buffer> retained_;
 };
 
