@@ -1,5 +1,6 @@
 #include "cluster/durability/chunk_file.h"
 
+#define XXH_INLINE_ALL
 #include <xxhash.h>
 
 #include <array>

@@ -28,11 +28,9 @@ class DiskChannel {
     context_.transport.send(checkpoint_lane_, message, urgency);
   }
 
-  void send_entry(const AppendEntry& request) {
+  void send_entry(const AppendEntry& request, Urgency urgency) {
     backlog_bytes_ += request.entry.records.bytes.size();
-    const bool is_urgent =
-        request.attributes.needs_compression || request.entry.closed_epoch != Epoch{};
-    send_to_log_lane(request, is_urgent ? Urgency::kImmediate : Urgency::kDeferred);
+    send_to_log_lane(request, urgency);
   }
   void send_piece(ByteView piece, Urgency urgency) {
     backlog_bytes_ += piece.size();

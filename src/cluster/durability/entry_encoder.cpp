@@ -7,6 +7,7 @@ namespace tessdb {
 // The close of an epoch makes a worker encode the buffered records of all its partitions at once.
 void EntryEncoder::set_partition_count(std::size_t partition_count) {
   constexpr std::size_t kFullEntryCount = 4;
+  partition_count_ = partition_count;
   entry_bytes_ = settings_.log_entry_bytes * kFullEntryCount /
                  std::clamp(partition_count, kFullEntryCount, 4 * kFullEntryCount);
 }
@@ -22,6 +23,17 @@ void EntryEncoder::encode_records(ByteView records, const ReplicatedState* state
     request.entry = compress_entry(request.entry, compressed_records_);
     request.attributes.needs_compression = false;
   }
+}
+
+bool EntryEncoder::record_entry(const AppendEntry& request) {
+  const Epoch epoch = request.entry.closed_epoch;
+  if (epoch > closed_epoch_) {
+    closed_epoch_ = epoch;
+    closed_partition_count_ = 0;
+  }
+  const bool may_complete_epoch =
+      epoch != Epoch{} && (epoch < closed_epoch_ || ++closed_partition_count_ >= partition_count_);
+  return may_complete_epoch || request.attributes.needs_compression;
 }
 
 }  // namespace tessdb

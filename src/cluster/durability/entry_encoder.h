@@ -22,10 +22,17 @@ class EntryEncoder {
   // it is null. Beyond worker_compression_bytes, they are left for the log thread to compress.
   void encode_records(ByteView records, const ReplicatedState* state, AppendEntry& request);
 
+  // Returns true if the log thread has work as soon as it receives `request`. It syncs an epoch
+  // only when all partitions have closed it.
+  bool record_entry(const AppendEntry& request);
+
  private:
   const DurabilitySettings& settings_;
   std::size_t entry_bytes_ = settings_.log_entry_bytes;
   std::size_t compressed_bytes_ = 0;  // Since reset_budget.
+  std::size_t partition_count_ = 0;
+  Epoch closed_epoch_;                      // The highest of any entry.
+  std::size_t closed_partition_count_ = 0;  // Of those that have closed `closed_epoch_`.
   Buffer trimmed_records_;
   Buffer compressed_records_;
 };

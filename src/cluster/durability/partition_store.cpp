@@ -107,7 +107,8 @@ void PartitionStore::send_held_records() {
   if (!held_records_.empty()) {
     encoder_.encode_records(held_records_.get_view(), is_ahead_of_restore_ ? nullptr : &state_,
                             held_entry_);
-    channel_.send_entry(held_entry_);
+    channel_.send_entry(
+        held_entry_, encoder_.record_entry(held_entry_) ? Urgency::kImmediate : Urgency::kDeferred);
     held_records_.clear();
   }
 }
