@@ -194,8 +194,18 @@ void PartitionReplica::answer_backfill_request(Member sender,
 }
 
 void PartitionReplica::answer_fetch_request(Member sender, const FetchRequest& request) {
-  if (!log_.is_complete() || request.term != get_group().term ||
-      log_.get_tail().term > request.term) {
+  const GroupView& group = get_group();
+  if (request.term != group.term || log_.get_tail().term > request.term) {
+    return;
+  }
+  if (!log_.is_complete()) {
+    // A node that was promoted has either never served this partition, or is copying it from a
+    // later primary. The first set is the last one that is known to have served.
+    if (!is_restoring() && !group.former_live_sets.empty() &&
+        !contains_member(group.former_live_sets.front(), context_.get_self())) {
+      context_.send(sender.node, FetchResponse{partition_, request.term, request.log.get_tail(),
+                                               request.log.commit.lsn});
+    }
     return;
   }
   FetchResponse response = make_fetch_response(request, log_);
@@ -346,7 +356,9 @@ void PartitionReplica::add_to_report(WorkerReport& report) const {
   report.is_started &= has_term_started();
   report.is_at_seal &= is_at_seal();
   report.start_epoch = std::max(report.start_epoch, log_.get_state().get_epoch());
-  report.has_lost_data |= is_listed && !log_.is_complete() && !is_restoring();
+  // A promoted node reports an unusable log instead, and stays listed for its other partitions.
+  report.has_lost_data |=
+      is_listed && !get_group().is_promoting && !log_.is_complete() && !is_restoring();
   report.log_state = std::max(report.log_state, get_log_state());
   if (primary_) {
     primary_->add_to_report(report);

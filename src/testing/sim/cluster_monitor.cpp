@@ -67,9 +67,12 @@ void ClusterMonitor::observe_frame(const FrameEvent& event) {
     if (report->has_lost_data) {
       failed_restores_.insert(member);
     }
-    if (report->log_state == LogState::kUnusable &&
-        !get_view().get_group(member.node).is_promoting) {
-      unusable_replicas_.insert(member);
+    if (report->log_state == LogState::kUnusable) {
+      if (!get_view().get_group(member.node).is_promoting) {
+        unusable_replicas_.insert(member);
+      } else if (is_live(member.node) && replicas_.contains(member)) {
+        failed_restores_.insert(member);
+      }
     }
     for (const GroupId group : report->overflowed_groups) {
       if (!get_view().groups[group.value].list_witness_sets().empty() &&
@@ -127,7 +130,8 @@ void ClusterMonitor::record_view_change(const View& previous, const View& view) 
     }
     // A process that is admitted again has its rows again.
     std::erase_if(failed_restores_, [&](Member member) {
-      return is_recovery || find_member(previous, member.node) == nullptr;
+      return is_recovery || (find_member(previous, member.node) == nullptr &&
+                             find_member(view, member.node) != nullptr);
     });
   }
   if (is_recovery) {

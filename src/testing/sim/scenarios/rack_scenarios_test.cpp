@@ -1,5 +1,6 @@
 // The rack of A has one node of each group. While it is absent, the arbitrator keeps the log.
 
+#include "cluster/membership/messages.h"
 #include "cluster/replication/messages.h"
 #include "testing/sim/scenarios/scenario_fixture.h"
 
@@ -108,6 +109,45 @@ TEST_P(RackScenarioTest, CrashOfTheArbitratorStopsServiceUntilTheRackReturns) {
   run_for(2s);
   EXPECT_FALSE(get_monitor().is_serving(kB));
   resume_nodes(first_side_);
+  expect_service_without_loss(write);
+}
+
+TEST_P(RackScenarioTest, FormerPrimaryReplacesANodeThatStartedACopyBeforeItsPromotionWasChosen) {
+  options_.shape.group_count = 1;
+  ReplicationSettings& settings = options_.config.replication;
+  settings.min_witness_log_bytes = settings.retained_log_bytes = 1 * kKiB;
+  settings.catch_up_log_bytes = 4 * kKiB;
+  start_cluster();
+  isolate_nodes({kA});
+  run_for(12s);
+  Call write = commit_write();
+  bool is_proposed = false;
+  intercept_frames<FetchResponse>(FrameAction::kBreak,
+                                  [&](const auto&, const auto&) { return !is_proposed; });
+  intercept_frames<VoteRequest>(
+      FrameAction::kDeliver, [&](const auto&, const VoteRequest& request) {
+        return is_proposed |= request.proposal && request.proposal->view.groups[0].is_promoting;
+      });
+  const auto stall_voter_stores = [&](Duration duration) {
+    for (const NodeId node : cluster_->list_group({0})) {
+      get_simulation().pause_thread({node, kVoterStoreLane}, duration);
+    }
+  };
+  get_network().heal_partitions();
+  wait_until("the vote of A", [&] { return !get_view().absent_voters.empty(); });
+  pause_nodes(peers_);
+  wait_until("the proposal", [&] { return is_proposed; });
+  resume_nodes(peers_);
+  stall_voter_stores(kIndefinitely);
+  get_simulation().pause_thread({kArbitratorId, kVoterStoreLane}, kIndefinitely);
+  intercept_frames<CopyPiece>(FrameAction::kHold, match_receiver(kA));
+  wait_for_increment("replication_copies_total");
+  crash_nodes({kArbitratorId});
+  start_nodes({kArbitratorId});
+  stall_voter_stores({});
+  wait_until("the promotion", [&] { return is_live(kA); });
+  run_for(10ms);
+  release_frames();
   expect_service_without_loss(write);
 }
 
