@@ -177,6 +177,12 @@ TEST_F(DataDirectoryTest, ReadsTheEntriesOfAFullSegmentOnlyIfItsIndexIsDamaged) 
   EXPECT_THAT(directory_->get_damage(), IsEmpty());
 }
 
+TEST_F(DataDirectoryTest, SyncsTheIndexOfAFullSegment) {
+  ASSERT_TRUE(complete_epochs(8).is_ok());
+  const std::string name = format_segment_name(2);
+  EXPECT_TRUE(disk_.get_durable_image().at(name) == disk_.get_image().at(name));
+}
+
 TEST_F(DataDirectoryTest, KeepsTheWatermarkIfAnyOneBlockIsDamaged) {
   for (std::uint64_t block = 0; block < 4; ++block) {
     ASSERT_TRUE(complete_epochs(2).is_ok());

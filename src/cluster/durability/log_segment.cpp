@@ -32,7 +32,7 @@ Result<std::vector<EntryLocation>> SegmentWriter::write_batch(std::span<const By
 
 Status SegmentWriter::write_index() {
   chunks_.append_chunk(encode_file_header(index_), /*is_padded=*/true);
-  return chunks_.write_blocks();
+  return sync_chunks();
 }
 
 Status SegmentWriter::sync_chunks() {

@@ -27,7 +27,7 @@ class SegmentWriter {
   // Writes `payloads` in parts of about `write_bytes`, syncs them, and returns their locations.
   Result<std::vector<EntryLocation>> write_batch(std::span<const ByteView> payloads,
                                                  std::size_t write_bytes);
-  // Writes the index at get_end(). No batch may follow.
+  // Writes and syncs the index at get_end(). No batch may follow.
   Status write_index();
 
   [[nodiscard]] LogOffset get_end() const { return {segment_, chunks_.get_end_offset()}; }
