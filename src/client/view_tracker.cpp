@@ -142,6 +142,7 @@ void ViewTracker::subscribe(Source& source) {
                           SubscribeRequest{view_ ? view_->number : ViewNumber{}, includes_epochs_,
                                            context_.now.time_since_epoch()});
   source.state = std::max(source.state, State::kConnecting);
+  source.request_time = context_.now;
   if (!std::exchange(source.awaits_reply, true)) {
     source.event_time = context_.now;
   }
@@ -179,6 +180,11 @@ void ViewTracker::check_subscriptions() {
   const Duration interval =
       std::exchange(needs_verification_, false) ? context_.options.probe_delay : kKeepaliveInterval;
   for (Source& source : sources_) {
+    // Only a write reveals that the node lost its power after it had received the request.
+    if (source.state == State::kConnecting &&
+        context_.now - source.request_time >= kReconnectTimeout) {
+      subscribe(source);
+    }
     if (!source.is_subscribed()) {
       continue;
     }

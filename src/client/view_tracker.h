@@ -44,7 +44,8 @@ class ViewTracker {
     NodeId node;
     State state = State::kDisconnected;
     bool awaits_reply = false;
-    TimePoint event_time{};  // Of the oldest unanswered request, or else of the last reply.
+    TimePoint event_time{};    // Of the oldest unanswered request, or else of the last reply.
+    TimePoint request_time{};  // Of the last request.
     TimePoint retry_time = TimePoint::min();
     Status failure{};  // The last link failure, unless the node has answered since.
   };

@@ -24,5 +24,16 @@ TEST_P(ScenarioTest, LongSessionWithUnusedIdsSurvivesACopyAndAPowerLoss) {
   EXPECT_EQ(get_counter("damaged_files_total"), 0);
 }
 
+TEST_P(ScenarioTest, ClientConnectsAgainIfItsFirstRequestsWereLostInAPowerLoss) {
+  start_cluster();
+  pause_nodes(cluster_->list_processes());
+  start_read();
+  run_for(4s);
+  power_cycle_cluster();
+  run_for(2s);
+  Call write = commit_write();
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+}
+
 }  // namespace
 }  // namespace tessdb::sim
