@@ -26,6 +26,12 @@ TimePoint LossDetector::record_run(TimePoint now) {
 
 void LossDetector::record_reply(NodeId peer, TimePoint probe_time, TimePoint now) {
   Path& path = paths_[peer];
+  // After an outage, a replaced connection may still deliver a probe that a later one has
+  // overtaken.
+  if (probe_time < path.answered_probe_time) {
+    return;
+  }
+  path.answered_probe_time = probe_time;
   path.shortest_round_trip = std::min(path.shortest_round_trip, now - probe_time);
   const Duration delay = now - probe_time - path.shortest_round_trip;
   if (delay < kControlHeartbeatInterval * 3 / 4) {

@@ -35,6 +35,7 @@ class LossDetector {
  private:
   struct Path {
     Duration shortest_round_trip = Duration::max();
+    TimePoint answered_probe_time = TimePoint::min();
     TimePoint timely_reply_time = TimePoint::min();
     TimePoint late_reply_time = TimePoint::min();
   };
