@@ -10,6 +10,15 @@ bool has_arbitrator_log_overflowed(const ClusterFacts& facts, GroupId group) {
          std::ranges::count(report->replication.overflowed_groups, group) > 0;
 }
 
+// A proposer that reaches `node` would make it a voter again.
+bool is_unreachable_for_all_proposers(const ClusterFacts& facts, NodeId node) {
+  return facts.get_node(node).is_refusing ||
+         std::ranges::all_of(facts.get_processes(), [&](Member process) {
+           const NodeReport& report = *facts.find_report(process);
+           return !report.is_proposer || has_suspicion(report, node, Fault::kUnreachable);
+         });
+}
+
 // A node whose port refuses connections may run behind a firewall, so it votes too.
 std::optional<Member> choose_absent_voter(const ClusterFacts& facts, NodeId node) {
   const View& view = facts.get_view();
@@ -20,7 +29,8 @@ std::optional<Member> choose_absent_voter(const ClusterFacts& facts, NodeId node
   const GroupView& group = view.get_group(node);
   if (facts.get_recovery_evidence().declared_stopped[node.value] ||
       (find_member(group.live, node) == nullptr &&
-       has_arbitrator_log_overflowed(facts, view.topology.get_group(node)))) {
+       has_arbitrator_log_overflowed(facts, view.topology.get_group(node)) &&
+       is_unreachable_for_all_proposers(facts, node))) {
     return std::nullopt;
   }
   if (const Member* voter = find_voter(view, node)) {

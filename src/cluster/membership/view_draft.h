@@ -20,6 +20,9 @@ class ViewDraft {
   // Only a process that the current or the next view lists can be connected.
   [[nodiscard]] const NodeHealth& get_health(Member member) const;
   [[nodiscard]] bool is_connected(Member member) const { return get_health(member).is_connected; }
+  [[nodiscard]] bool may_be_running(Member member) const {
+    return get_health(member).fault != Fault::kStopped;
+  }
   // Returns true if `member` is connected, no node suspects it, and it does not intend to leave.
   [[nodiscard]] bool is_healthy(Member member) const;
   [[nodiscard]] bool has_connected(const std::vector<Member>& members) const;

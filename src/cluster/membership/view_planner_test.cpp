@@ -142,6 +142,29 @@ TEST(ViewPlannerTest, NoGroupReturnsToADrainingArbitrator) {
   EXPECT_EQ(facts.change_view(), "1 s2 w3 | 3 s4 w1");
 }
 
+TEST(ViewPlannerTest, KeepsSilentWitnessesIfOnlyAPartOfAnotherGroupAnswers) {
+  TestFacts facts(3, 2);
+  facts.silence_node(2, 1, Fault::kSilent);
+  ASSERT_EQ(facts.change_view(), "1 s2 w3 w4 | 3 4 | 5 6");
+  facts.restart_node(3);
+  for (const std::uint16_t node : {0, 4, 6}) {
+    facts.set_answering(node, false);
+  }
+  EXPECT_EQ(facts.change_view(), "1 s2 w4 | 3 4 | 5 6");
+}
+
+TEST(ViewPlannerTest, AbsentNodeVotesAfterAnOverflowWhileAnotherProposerReachesIt) {
+  TestFacts facts(1, 2);
+  facts.silence_node(2, 1, Fault::kSilent);
+  ASSERT_EQ(facts.change_view(), "1 s2 w0");
+  facts.get_report(0).is_proposer = true;
+  facts.get_replication(0).overflowed_groups = {GroupId{0}};
+  EXPECT_EQ(facts.change_view(), "unchanged");
+  facts.report_suspicion(0, 2, Fault::kUnreachable);
+  EXPECT_EQ(facts.change_view(), "1 s2 w0");
+  EXPECT_THAT(facts.get_view().absent_voters, ElementsAre());
+}
+
 TEST(ViewPlannerTest, KeepsAFailedArbitratorForNodesThatRefuseConnections) {
   TestFacts facts(2, 2);
   facts.silence_node(2, 1, Fault::kStopped);

@@ -87,6 +87,28 @@ class WitnessPlanner {
     });
   }
 
+  // Returns true if `members` has a replica of `group` that may run with its memory, and each other
+  // such replica that could take over.
+  [[nodiscard]] bool includes_running_replicas(const Members& members,
+                                               const GroupView& group) const {
+    Members running = list_group_voters(next_, group);
+    std::erase_if(running, [&](Member voter) {
+      return !contains_member(group.get_replicas(), voter) || !draft_.may_be_running(voter) ||
+             facts_.find_log_state(voter) == LogState::kUnusable;
+    });
+    return !running.empty() && contains_members(members, running);
+  }
+
+  // Returns true if the ack set is lost only with the arbitrator, or with all nodes of some group.
+  [[nodiscard]] bool is_ack_set_safe_with(const Members& witnesses) const {
+    return includes_running_replicas(group_.live, group_) ||
+           std::ranges::any_of(witnesses, [&](Member witness) {
+             return witness.node == kArbitratorId
+                        ? !is_arbitrator_resigning(draft_)
+                        : includes_running_replicas(witnesses, next_.get_group(witness.node));
+           });
+  }
+
   // Returns true if a record of the current term is committed in every partition.
   [[nodiscard]] bool has_term_started() const {
     return std::ranges::any_of(previous_.live, [&](Member member) {
@@ -109,37 +131,57 @@ class WitnessPlanner {
     if (!remaining.empty() && !has_primary) {
       return are_safe(remaining) || group_.is_offline() ? remaining : add_safe_witnesses(remaining);
     }
+    const std::vector<Members> candidates = list_candidates(remaining, has_primary);
+    const auto best = std::ranges::find_if(
+        candidates, std::bind_front(&WitnessPlanner::is_ack_set_safe_with, this));
+    return best != candidates.end() ? *best : candidates.front();
+  }
+
+  // Returns the acceptable witnesses, best first. `remaining` are the current ones that are live.
+  [[nodiscard]] std::vector<Members> list_candidates(const Members& remaining,
+                                                     bool has_primary) const {
     const bool has_fault =
         remaining != group_.witnesses || std::ranges::any_of(remaining, [&](Member witness) {
           return draft_.get_health(witness).fault != Fault::kNone ||
                  next_.topology.nodes[witness.node.value].stage != NodeStage::kActive;
         });
-    const bool is_resigning =
-        group_.is_witnessed_by_arbitrator() && is_arbitrator_resigning(draft_);
-    if (Members safe = find_safe_witnesses(); !safe.empty()) {
-      return has_fault || is_resigning || !are_safe(remaining) || is_improvement(safe) ? safe
-                                                                                       : remaining;
-    }
-    Members connected = find_best_witnesses(&ViewDraft::is_connected);
-    if (are_safe(connected) && (is_resigning || !are_safe(remaining))) {
-      return connected;
-    }
     // Commits wait for faulty witnesses as long as an absent replica may need their log.
     // A short silence of the arbitrator is not worth its log in any case.
-    const bool must_wait =
-        !is_resigning && (has_promotable_replica(group_) ||
-                          (group_.is_witnessed_by_arbitrator() &&
-                           draft_.get_health(next_.arbitrator).fault < Fault::kUnreachable));
-    if (!are_safe(remaining) && must_wait && is_arbitrator_witness(facts_.get_view()) &&
-        !is_arbitrator_resigning(draft_)) {
-      return {next_.arbitrator};
+    const bool must_wait = has_promotable_replica(group_) ||
+                           (group_.is_witnessed_by_arbitrator() &&
+                            draft_.get_health(next_.arbitrator).fault < Fault::kUnreachable);
+    const bool can_stay = !(group_.is_witnessed_by_arbitrator() && is_arbitrator_resigning(draft_));
+    const Members safe = find_safe_witnesses();
+    const Members connected = find_best_witnesses(&ViewDraft::is_connected);
+
+    std::vector<Members> candidates;
+    const auto add_candidate = [&](const Members& members, bool is_acceptable = true) {
+      if (is_acceptable && !members.empty()) {
+        candidates.push_back(members);
+      }
+    };
+    add_candidate(remaining, can_stay && are_safe(remaining) &&
+                                 (safe.empty() ? !has_fault || must_wait
+                                               : !has_fault && !is_improvement(safe)));
+    add_candidate(safe);
+    add_candidate(connected, are_safe(connected));
+    // As a new witness, an unreachable arbitrator would become necessary for a quorum.
+    add_candidate({next_.arbitrator}, must_wait && is_arbitrator_witness(facts_.get_view()) &&
+                                          !is_arbitrator_resigning(draft_));
+    add_candidate(remaining,
+                  can_stay && (!has_fault || (must_wait && draft_.has_connected(remaining))));
+    add_candidate(find_best_witnesses(&ViewDraft::is_healthy));
+    add_candidate(connected, remaining.empty());
+    if ((group_.witnesses.empty() && group_.suspended.empty()) ||
+        (has_one_unsealed_group(next_) && has_primary && !group_.is_promoting &&
+         !group_.is_offline())) {
+      candidates.emplace_back();
+    } else {
+      add_candidate(remaining);
+      add_candidate(find_best_witnesses(&ViewDraft::may_be_running));
     }
-    if (!remaining.empty() && !is_resigning &&
-        (!has_fault || (must_wait && (are_safe(remaining) || draft_.has_connected(remaining))))) {
-      return remaining;
-    }
-    return are_safe(connected) ? connected
-                               : choose_unsafe_witnesses(std::move(remaining), has_primary);
+    add_candidate({next_.arbitrator}, candidates.empty());
+    return candidates;
   }
 
   [[nodiscard]] Members add_safe_witnesses(const Members& witnesses) const {
@@ -177,20 +219,6 @@ class WitnessPlanner {
            (contains_members(group_.witnesses, safe) ||
             (group_.is_witnessed_by_arbitrator() && std::ranges::all_of(safe, is_settled) &&
              std::ranges::none_of(list_group_voters(next_, group_), is_returning)));
-  }
-
-  [[nodiscard]] Members choose_unsafe_witnesses(Members remaining, bool has_primary) const {
-    Members best = find_best_witnesses(&ViewDraft::is_healthy);
-    if (best.empty() && remaining.empty()) {
-      best = find_best_witnesses(&ViewDraft::is_connected);
-    }
-    const bool needs_no_witness = (group_.witnesses.empty() && group_.suspended.empty()) ||
-                                  (has_one_unsealed_group(next_) && has_primary &&
-                                   !group_.is_promoting && !group_.is_offline());
-    if (!best.empty() || needs_no_witness) {
-      return best;
-    }
-    return remaining.empty() ? Members{next_.arbitrator} : std::move(remaining);
   }
 
   [[nodiscard]] std::size_t count_other_witnessed_groups(const Members& witnesses) const {
@@ -233,7 +261,7 @@ class WitnessPlanner {
     const auto get_rank = [&](const std::vector<Member>& members) {
       const GroupView& group = next_.get_group(members.front().node);
       return std::tuple(
-          are_safe(members), members == group.live && !has_promotable_replica(group),
+          are_safe(members), includes_running_replicas(members, group),
           std::ranges::any_of(members,
                               [&](Member member) { return is_in_other_failure_domain(member); }),
           std::ranges::find_first_of(members, holders) != members.end(),

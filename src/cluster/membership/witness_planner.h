@@ -17,9 +17,9 @@ bool can_have_witnesses(const ViewDraft& draft, GroupId group_id);
 // live, releases those that are unnecessary, and sets the absent voters. Call it after all changes
 // of the live nodes.
 //
-// The witnesses are a whole group if possible, and otherwise the arbitrator. The live nodes of an
-// incomplete group take its place only if it resigns, or if it fails while no absent replica needs
-// its log.
+// The witnesses are a whole group if possible, and otherwise the arbitrator. If it resigns, or
+// fails while no absent replica needs its log, they are all running nodes of a group, and only
+// without such a group the live nodes of any.
 void plan_witnesses(ViewDraft& draft);
 
 }  // namespace tessdb
