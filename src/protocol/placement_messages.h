@@ -57,7 +57,8 @@ struct PlacementReport {
   Term term;
   // One of those copies has waited too long for its view. It may delay durable epochs.
   bool has_stalled_copy = false;
-  bool has_synced_removal = false;  // The report's view has a removed node, and is on disk.
+  // The report's view is on disk, and has a removed node or only one live node.
+  bool has_synced_view = false;
 
   friend bool operator==(const PlacementReport&, const PlacementReport&) = default;
 };

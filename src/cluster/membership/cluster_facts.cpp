@@ -124,6 +124,16 @@ bool ClusterFacts::has_unfinished_round() const {
   });
 }
 
+bool ClusterFacts::has_synced_view(NodeId node) const {
+  const NodeReport* report = get_node(node).report;
+  return report != nullptr && report->view == view_.number && report->placement.has_synced_view;
+}
+
+bool ClusterFacts::is_known_to_every_recovery(NodeId node) const {
+  return view_.live_since[node.value] != kNeverLive || !is_single_node_cluster(view_) ||
+         has_synced_view(kArbitratorId);
+}
+
 Member ClusterFacts::get_arbitrator() const {
   const NodeFacts& node = get_node(kArbitratorId);
   return node.is_replaced && node.report != nullptr ? Member{kArbitratorId, node.incarnation}

@@ -52,6 +52,11 @@ class ClusterFacts {
   [[nodiscard]] std::vector<NodeId> list_possible_survivors(GroupId group_id) const;
   // Returns true if a vote or a fence in the current view awaits the next view.
   [[nodiscard]] bool has_unfinished_round() const;
+  // Returns PlacementReport::has_synced_view of `node` for the current view.
+  [[nodiscard]] bool has_synced_view(NodeId node) const;
+  // Returns false if `node` is new, and only the disk of the single live node may list it. After a
+  // rollback of that disk, a recovery round would not ask `node` for the views that it knows.
+  [[nodiscard]] bool is_known_to_every_recovery(NodeId node) const;
   // Returns the running arbitrator, or the view's if none answered.
   [[nodiscard]] Member get_arbitrator() const;
 

@@ -24,6 +24,11 @@ MembershipService::MembershipService(const ActorContext& context, ControlDurabil
 }
 
 void MembershipService::handle_message(const Message& message, TimePoint now) {
+  // The sender may be a node that this process does not know yet.
+  if (is_ready_) {
+    dispatch_message<ChosenView>(
+        message, [&](ChosenView& chosen) { handle_chosen_view(std::move(chosen.proposal), now); });
+  }
   if (message.sender.node != context_.self.node && !is_peer(message.sender)) {
     return;
   }
@@ -40,7 +45,9 @@ void MembershipService::handle_message(const Message& message, TimePoint now) {
     handle_provisional_view(std::move(provisional.view));
   });
   if (is_ready_ && is_peer(message.sender)) {
-    handle_peer_message(message, now);
+    dispatch_message<Heartbeat>(message, [&](Heartbeat& heartbeat) {
+      handle_heartbeat({message.sender.node, message.incarnation}, heartbeat, now);
+    });
   }
 }
 
@@ -137,14 +144,6 @@ NodeStatus MembershipService::get_status(TimePoint now) const {
 bool MembershipService::is_peer(Endpoint endpoint) const {
   return endpoint.lane == kControlLane && endpoint.node != context_.self.node &&
          endpoint.node.value < peers_.get_peers().size();
-}
-
-void MembershipService::handle_peer_message(const Message& message, TimePoint now) {
-  dispatch_message<Heartbeat>(message, [&](Heartbeat& heartbeat) {
-    handle_heartbeat({message.sender.node, message.incarnation}, heartbeat, now);
-  });
-  dispatch_message<ChosenView>(
-      message, [&](ChosenView& chosen) { handle_chosen_view(std::move(chosen.proposal), now); });
 }
 
 void MembershipService::handle_heartbeat(Member sender, Heartbeat& heartbeat, TimePoint now) {
@@ -306,9 +305,10 @@ TimePoint MembershipService::update_report(TimePoint now) {
     if (intent_.placement_view == report.view) {
       report.placement.changes = intent_.placement_changes;
     }
-    report.placement.has_synced_removal =
+    report.placement.has_synced_view =
         acceptor_.has_synced_latest_view() &&
-        std::ranges::count(get_topology().nodes, NodeStage::kRemoved, &NodePlacement::stage) > 0;
+        (is_single_node_cluster(*get_view()) ||
+         std::ranges::count(get_topology().nodes, NodeStage::kRemoved, &NodePlacement::stage) > 0);
   }
   if (get_view() && replica_) {
     report.yields_to_peer =

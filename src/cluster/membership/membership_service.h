@@ -56,7 +56,6 @@ class MembershipService final : public Actor {
 
  private:
   [[nodiscard]] bool is_peer(Endpoint endpoint) const;
-  void handle_peer_message(const Message& message, TimePoint now);
   void handle_heartbeat(Member sender, Heartbeat& heartbeat, TimePoint now);
   void handle_chosen_view(Proposal chosen, TimePoint now);
   void handle_provisional_view(View view);

@@ -159,7 +159,8 @@ class PlacementPlanner {
       const std::vector<NodeId> nodes = topology_.list_active_members(id);
       const auto is_ready = [&](NodeId node) {
         const NodeReport* report = find_current_report(node);
-        return report != nullptr && !report->has_bad_disk && !report->is_draining;
+        return report != nullptr && !report->has_bad_disk && !report->is_draining &&
+               facts_.is_known_to_every_recovery(node);
       };
       if (!view_.is_vacant(id) || nodes.empty() || !std::ranges::all_of(nodes, is_ready)) {
         continue;
@@ -251,8 +252,7 @@ class PlacementPlanner {
       return topology_.nodes[node.value].stage != NodeStage::kRemoved;
     });
     const auto has_synced_removal = [&](Member voter) {
-      const NodeReport* report = find_current_report(voter.node);
-      return report != nullptr && report->placement.has_synced_removal;
+      return facts_.has_synced_view(voter.node);
     };
     if (nodes.empty() || !std::ranges::all_of(list_voters(view_), has_synced_removal)) {
       return;

@@ -47,7 +47,8 @@ bool ViewDraft::has_connected(const std::vector<Member>& members) const {
 
 bool ViewDraft::is_admissible(Member process) const {
   const NodeReport* report = facts_.find_report(process);
-  if (report == nullptr || report->has_bad_disk || report->is_draining) {
+  if (report == nullptr || report->has_bad_disk || report->is_draining ||
+      !facts_.is_known_to_every_recovery(process.node)) {
     return false;
   }
   return std::ranges::none_of(list_live_nodes(facts_.get_view()), [&](Member voter) {

@@ -102,6 +102,34 @@ TEST_P(PlacementScenarioTest, NewGroupOfOneGroupClusterLosesPowerDuringItsFirstC
   EXPECT_EQ(get_counter("write_refusal_periods_total"), 0);
 }
 
+TEST_P(PlacementScenarioTest, ArbitratorThatKnowsNoCurrentNodeRejoins) {
+  options_.shape.group_count = 1;
+  start_cluster();
+  const DiskImage old_image = get_disk(kArbitratorId).get_durable_image();
+  change_nodes({1}, GetParam(), cluster_->list_group({0}));
+  wait_until("the retirement", [&] { return cluster_->is_retired(kA); });
+  wait_until_healthy();
+  crash_nodes({kArbitratorId});
+  get_disk(kArbitratorId).set_image(old_image);
+  start_nodes({kArbitratorId});
+  wait_until("the admission", [&] { return is_live(kArbitratorId); });
+  expect_durable_commit();
+}
+
+TEST_P(PlacementScenarioTest, SingleVoterStartsNoNodeThatOnlyItsDiskLists) {
+  options_.shape.group_count = 1;
+  start_cluster();
+  serve_from(kB);
+  cluster_->get_operator().send_command(kArbitratorId, DrainCommand{true});
+  wait_until("the exit", [&] { return !get_simulation().is_running(kArbitratorId); });
+  const Nodes nodes = add_group();
+  run_for(2s);
+  ASSERT_TRUE(get_view().topology.is_member(nodes.front()));
+  EXPECT_FALSE(is_live(nodes.front()));
+  start_nodes({kArbitratorId});
+  wait_until("the start of the group", [&] { return is_live(nodes.front()); });
+}
+
 TEST_P(PlacementScenarioTest, NewGroupRestartsDuringItsFirstCopy) {
   start_cluster();
   const Nodes nodes = add_group_and_wait_for_copy();
