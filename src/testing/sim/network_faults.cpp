@@ -134,7 +134,7 @@ bool FaultInjector::split_network_until_refusal(NodeId /*target*/) {
   auto sides = draw_sides();
   ++partition_number_;
   // A joining or retiring node on neither side would connect them.
-  for (const NodeId node : cluster_.list_processes()) {
+  for (const NodeId node : simulation_.get_config().topology.list_processes()) {
     if (node != kArbitratorId &&
         std::ranges::count(sides[0], node) + std::ranges::count(sides[1], node) == 0) {
       sides[0].push_back(node);

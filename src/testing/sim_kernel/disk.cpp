@@ -216,7 +216,9 @@ void Disk::DirectoryChange::apply_to(Directory& directory) const {
   directory.erase(removed_name);
   if (!added_name.empty()) {
     // If an earlier rename was lost, the inode still has an older name.
-    std::erase_if(directory, [this](const auto& entry) { return entry.second == inode; });
+    if (!removed_name.empty()) {
+      std::erase_if(directory, [this](const auto& entry) { return entry.second == inode; });
+    }
     directory[added_name] = inode;
   }
 }
