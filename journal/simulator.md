@@ -153,22 +153,27 @@ They led to these fixes:
 12971bd itself made witnesses alternate in about one of 2,000 seeds, and 8e621db repairs that. `choose_witnesses` now has
 too many cases. A ranking of all candidate sets, with a test that planning reaches a fixed point, should replace them.
 
-### Open failures
+### The failures of 8e621db and its predecessors
 
-A seed reproduces only on its commit. "From the trace" means that no experiment has confirmed the cause.
+A seed reproduces only on its commit. Each fix of the product has a scripted test that fails without it.
 
-| Seed and commit | Failure | Cause |
-|---|---|---|
-| 430169359, 12971bd | P1: a cluster recovery although a suspended primary has every commit | A delayed view promotes a node that has started a copy meanwhile, and the only witness has restarted. `list_possible_survivors` requires the promoted node to have its rows, where a running process may suffice |
-| 440048951, 8e621db; 430184518, 12971bd | The same message | Not diagnosed. The promoted node had restarted, so the monitor may be wrong |
-| 440018877 and 440033749, 8e621db | P1: an ack set has no whole group and no arbitrator | From the trace: the arbitrator was not usable and not yet a witness, and the planner took part of a group instead of waiting |
-| 440079826, 8e621db | P5: both sides serve 3 s after a split | From the trace: the arbitrator adds the absent voters that it reaches and the leader removes them, forever |
-| 440164303, 8e621db | Two views have one number | From the trace: the arbitrator is drained by force, and the disk of the only data voter is rolled back to before it added a group |
-| 440009956, 440105720 and 440149460, 8e621db | A write is refused, or the cluster does not become healthy | Not diagnosed |
-| 420106380, 8781fec | An arbitrator that missed about 70 views does not rejoin, and two nodes never retire | Not diagnosed |
-| 420123151 and 420053472, 8781fec | Errors of the simulator | A node that joins during a split connects its sides; the only current disk of a group is damaged |
+| Seed and commit | Failure | Cause | Change |
+|---|---|---|---|
+| 430169359, 12971bd | P1: a cluster recovery although a suspended primary has every commit | A delayed view promoted a node that had started a copy meanwhile, and the only witness had restarted. That node then counted as having lost commits | It stays listed, and answers that it adds nothing to the partitions that it lacks |
+| 440018877 and 440033749, 8e621db | P1: an ack set has no whole group and no arbitrator | The arbitrator was late or cut off, and the planner took the part of a group that had answered | The candidates are one ordered list, and the first that includes all running nodes of some group wins. Making the silent arbitrator a witness was rejected: it would become necessary for a quorum |
+| 440164303, 8e621db | Two views have one number | The arbitrator was drained, the only data voter added a group, and its disk was rolled back to before that | A single voter starts no new node until the arbitrator has synced a view with it |
+| 420106380, 8781fec | An arbitrator never rejoins | Every node of its old view had retired, and it ignored the probes of unknown nodes | The leader sends its view to unreachable processes |
+| 420053472, 8781fec | No disk restores a group | I had taken this for an error of the simulator. A power loss dropped the unsynced index of a segment, so the next start scanned it, found a damaged block that nothing needed, and discarded every partition | The index is synced |
+| 430005120, 12971bd | A client never connects | Every node received its first request and lost its power. The client waited on those connections | It repeats the request each second |
+| 440079826, 8e621db; 420123151, 8781fec | P5: both sides serve | I had blamed absent voters that alternated. They did, but nodes that joined during the split connected its sides | The simulator splits those too. A voter is dropped only if no proposer reaches it |
+| 440048951, 8e621db; 430184518, 12971bd | P1: a needless recovery | The monitor forgot that a node's restore had failed | It remembers that until the node is listed again |
+| 440127164, 8e621db | Ten minutes of CPU time | The simulated disk scanned its directory for each new file | It does so only for renames |
+| 440009956, 440105720 and 440149460, 8e621db | A write is refused, or rejoins take over 20 s | Transactions over 24 to 48 partitions and their retries saturated a witness at 20 to 40 µs for each frame | None of its own. It did not recur after the fix of the starvation, but the rate was only 1 in 70,000 |
 
 In five more seeds a write of all keys starved; [starvation.md](starvation.md) has the causes.
+
+The leader's extra message changed the timing of a scripted split, after which a node diagnosed packet loss. A replaced connection had delivered
+probes that later ones had overtaken. My first guess, that evidence of earlier splits had added up, was wrong.
 
 ### Real processes
 

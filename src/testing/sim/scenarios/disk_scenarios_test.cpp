@@ -272,24 +272,40 @@ TEST_P(DiskScenarioTest, RecoveryWaitsForANodeThatStillReadsItsDisk) {
   EXPECT_TRUE(is_live(kB));
 }
 
-TEST_P(DiskScenarioTest, ArbitratorHasTheWatermarkThatAFailedNodeHasLost) {
-  options_.shape.group_count = 1;
-  start_cluster();
-  crash_nodes({kB});
-  wait_until_removed({kB});
-  start_nodes({kB});
-  wait_until("the admission", [&] { return is_live(kB); });
-  // B becomes the last replica before its watermark covers the admission.
-  get_simulation().pause_thread({kB, kLogLane}, kIndefinitely);
-  run_for(20ms);  // B learns that it is a voter.
-  crash_nodes(cluster_->list_peers(kB));
-  wait_until_removed(cluster_->list_peers(kB));
-  run_for(20ms);  // B syncs that view to its voter state.
-  crash_nodes({kB, kArbitratorId});
-  restart_with_empty_disk(kA);
-  start_nodes(cluster_->list_processes());
-  run_for(3s);
+class LostWatermarkScenarioTest : public DiskScenarioTest {
+ protected:
+  // Restarts `nodes`, which include the last replica B, and erases the disk of A.
+  void restart_after_admission(const Nodes& nodes) {
+    options_.shape.group_count = 1;
+    start_cluster();
+    crash_nodes({kB});
+    wait_until_removed({kB});
+    start_nodes({kB});
+    wait_until("the admission", [&] { return is_live(kB); });
+    // B becomes the last replica before its watermark covers the admission.
+    get_simulation().pause_thread({kB, kLogLane}, kIndefinitely);
+    run_for(20ms);  // B learns that it is a voter.
+    crash_nodes(cluster_->list_peers(kB));
+    wait_until_removed(cluster_->list_peers(kB));
+    run_for(20ms);  // B syncs that view to its voter state.
+    crash_nodes(nodes);
+    restart_with_empty_disk(kA);
+    start_nodes(cluster_->list_processes());
+    run_for(3s);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Replicas, LostWatermarkScenarioTest, testing::Values(2, 3),
+                         testing::PrintToStringParamName());
+
+TEST_P(LostWatermarkScenarioTest, ArbitratorHasTheWatermarkThatAFailedNodeHasLost) {
+  restart_after_admission({kB, kArbitratorId});
   EXPECT_EQ(get_view().get_generation(), 2);
+}
+
+TEST_P(LostWatermarkScenarioTest, ArbitratorThatKeepsItsLogAvoidsTheRecovery) {
+  restart_after_admission({kB});
+  EXPECT_TRUE(get_monitor().is_serving(kB));
+  EXPECT_EQ(get_view().get_generation(), 1);
 }
 
 }  // namespace
