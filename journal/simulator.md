@@ -150,8 +150,7 @@ They led to these fixes:
 | A learner's window could be smaller than the writes of one round trip | 8f5d74b |
 | A lost piece of a fetched window made a replica unusable; witnesses or promotions alternated forever; witnesses of the same rack replaced a silent arbitrator | 944f5ad, 8781fec, 12971bd, 8e621db |
 
-12971bd itself made witnesses alternate in about one of 2,000 seeds, and 8e621db repairs that. `choose_witnesses` now has
-too many cases. A ranking of all candidate sets, with a test that planning reaches a fixed point, should replace them.
+12971bd itself made witnesses alternate in about one of 2,000 seeds, and 8e621db repairs that.
 
 ### The failures of 8e621db and its predecessors
 

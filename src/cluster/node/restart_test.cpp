@@ -157,6 +157,20 @@ TEST_P(RestartTest, DeclarationAcceptsTheRollbackOfTheOnlyLiveNode) {
   EXPECT_TRUE(cluster.wait_until_serving({1, 2}, 1s));
 }
 
+TEST_P(RestartTest, ArbitratorLogRepairsTheRollbackOfTheOnlyLiveNode) {
+  TestCluster cluster(1, 2, GetParam());
+  cluster.form_cluster();
+  cluster.crash_nodes({2});
+  cluster.run_for(300ms);
+  const sim::DiskImage old_image = cluster.get_disk(1).get_image();
+  cluster.run_for(1s);
+  cluster.crash_nodes({1});
+  cluster.get_disk(1).set_image(old_image);
+  cluster.start_nodes({1, 2});
+  ASSERT_TRUE(cluster.wait_until_serving({1, 2}, 3s));
+  EXPECT_EQ(cluster.get_view(1).get_generation(), 1);
+}
+
 TEST_P(RestartTest, OnlyLiveNodeNeedsTheArbitratorForDurableEpochs) {
   TestCluster cluster(1, 2, GetParam());
   cluster.form_cluster();

@@ -166,15 +166,19 @@ TEST_P(WitnessLogScenarioTest, AnotherWitnessReplacesOneWithUnreadableFiles) {
   start_cluster();
   commit_transfer_without_a();
   run_for(1s);
+  // The promotion must not end before a read has failed.
+  const Endpoint intact_store{first_side_[1], kWitnessStoreLane};
   for (const NodeId witness : cluster_->list_peers(first_side_[1])) {
     Disk& disk = get_disk(witness);
-    disk.set_observer([&disk](DiskOperation operation, const std::string& name) {
-      if (operation == DiskOperation::kRead && name.starts_with("witness.")) {
-        disk.get_conditions().is_failing = true;
-      }
-    });
+    disk.set_observer(
+        [this, &disk, intact_store](DiskOperation operation, const std::string& name) {
+          if (operation == DiskOperation::kRead && name.starts_with("witness.")) {
+            disk.get_conditions().is_failing = true;
+            get_simulation().pause_thread(intact_store, {});
+          }
+        });
   }
-  stall_disks({first_side_[1]}, 30ms);  // Otherwise the promotion can end before a read fails.
+  get_simulation().pause_thread(intact_store, kIndefinitely);
   expect_promotion_without_loss();
   EXPECT_GT(get_counter("witness_log_overflows_total"), 0);
 }
