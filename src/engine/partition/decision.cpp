@@ -39,7 +39,7 @@ Decision select_effects(const Decision& decision, const AttemptId& attempt, Part
   }
   storage.clear();
   visit_remote_writes(view, participant, [&](const RemoteWrite& write) { encode(storage, write); });
-  const TrailingBytes outcome = find_initiator(attempt) == participant
+  const TrailingBytes outcome = attempt.initiator == participant
                                     ? get_remote_effects(view).initiator_outcome
                                     : TrailingBytes();
   // The effects follow the selected writes, which must not move meanwhile.

@@ -17,12 +17,15 @@ constexpr RecordType make_state_record_type(std::uint8_t number) {
   return static_cast<RecordType>(static_cast<std::uint8_t>(RecordType::kFirstStateRecord) + number);
 }
 
-// One run of a transaction by the primary of `home` in `term`. Never reused.
+// One run of a transaction, which the primary of `decider` decides in `term`. Never reused.
 struct AttemptId {
-  PartitionId home;
-  Term term;
+  PartitionId decider;
+  Term term;  // For a handoff, as far as the initiator knows.
+  // For a handoff, it is the version of the initiator's last log position.
   std::uint64_t transaction_number = 0;
-  std::uint32_t attempt_index = 0;
+  std::uint32_t attempt_index = 0;  // Below 2^31, and 0 for a handoff.
+  // The home of the transaction's ID, if it has handed the attempt off. Otherwise `decider` is.
+  std::optional<PartitionId> initiator{};
 
   friend constexpr auto operator<=>(const AttemptId&, const AttemptId&) = default;
   friend constexpr std::size_t hash_value(const AttemptId& id) {
@@ -30,16 +33,45 @@ struct AttemptId {
   }
 };
 
-// An attempt that the home of the transaction's ID, its initiator, hands to another partition has
-// that decider as `home`, with the term that the initiator knows. Its number is the version of the
-// initiator's last log position, and its index holds the initiator.
-inline constexpr std::uint32_t kHandoffFlag = 1U << 31;
+struct EncodedAttemptId {
+  PartitionId decider;
+  Term term;
+  std::uint64_t transaction_number = 0;
+  std::uint32_t index_or_initiator = 0;  // The initiator has the highest bit set.
+};
 
-constexpr std::optional<PartitionId> find_initiator(const AttemptId& attempt) {
-  return (attempt.attempt_index & kHandoffFlag) != 0
-             ? std::optional(PartitionId{static_cast<std::uint16_t>(attempt.attempt_index)})
-             : std::nullopt;
-}
+template <>
+struct Codec<AttemptId> {
+  using Fields = EncodedAttemptId;
+  static constexpr std::uint32_t kHandoffFlag = 1U << 31;
+
+  static constexpr std::size_t get_fixed_size() { return Codec<Fields>::get_fixed_size(); }
+  static void store(char* bytes, const AttemptId& id) {
+    Codec<Fields>::store(bytes,
+                         {id.decider, id.term, id.transaction_number,
+                          id.initiator ? kHandoffFlag | id.initiator->value : id.attempt_index});
+  }
+  static bool load(const char* bytes, AttemptId& id) {
+    Fields fields;
+    Codec<Fields>::load(bytes, fields);
+    id = {fields.decider, fields.term, fields.transaction_number};
+    if ((fields.index_or_initiator & kHandoffFlag) != 0) {
+      id.initiator = PartitionId{static_cast<std::uint16_t>(fields.index_or_initiator)};
+    } else {
+      id.attempt_index = fields.index_or_initiator;
+    }
+    return true;
+  }
+  static void write(Buffer& output, const AttemptId& id) {
+    store(output.extend(get_fixed_size()), id);
+  }
+  static void read(Decoder& input, AttemptId& id) {
+    id = {};
+    if (const ByteView bytes = input.read_bytes(get_fixed_size()); !bytes.empty()) {
+      load(bytes.data(), id);
+    }
+  }
+};
 
 // An attempt may prepare several times in one partition.
 struct PrepareId {

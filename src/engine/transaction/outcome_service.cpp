@@ -112,7 +112,7 @@ void OutcomeService::append_decision(const Commit& commit, ByteView write_set,
   DecisionRecord decision{
       .attempt = commit.attempt, .prepares = commit.prepares, .write_set = write_set};
   remote_effects_.clear();
-  if (find_initiator(commit.attempt)) {
+  if (commit.attempt.initiator) {
     encode(remote_effects_, RemoteEffects{commit.remote_writes}, outcome);
   } else {
     decision.outcome = outcome;

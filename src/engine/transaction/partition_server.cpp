@@ -18,7 +18,7 @@ void decline_handoff(WorkerEnvironment& environment, const Handoff& handoff) {
   if (!handoff.steps.empty()) {
     const SentStep initiator = *handoff.steps.begin();
     environment.context.transport.send(initiator.receiver,
-                                       DiscardNotice{initiator.partition, handoff.attempt.home});
+                                       DiscardNotice{initiator.partition, handoff.attempt.decider});
   }
 }
 
@@ -164,8 +164,7 @@ void PartitionServer::answer_status_request(const CommitStatusRequest& request) 
   }
   for (const OverduePrepare& prepare : request.prepares) {
     coordinator_.handle_overdue_prepare(prepare, request.sender);
-    if (find_initiator(prepare.attempt) == request.sender &&
-        coordinator_.is_running(prepare.attempt)) {
+    if (prepare.attempt.initiator == request.sender && coordinator_.is_running(prepare.attempt)) {
       reply.waiting_attempts.push_back(prepare.attempt);
     }
   }

@@ -93,8 +93,8 @@ TimePoint StatusPoller::poll() {
 // The home may have deferred the commit.
 void StatusPoller::request_blocking_resolutions() {
   for (const AttemptId& attempt : primary_.waiters.take_new_blocking_attempts()) {
-    if (primary_.waiters.is_blocking(attempt) && !environment_.is_offline(attempt.home)) {
-      environment_.context.transport.send(environment_.get_primary_endpoint(attempt.home),
+    if (primary_.waiters.is_blocking(attempt) && !environment_.is_offline(attempt.decider)) {
+      environment_.context.transport.send(environment_.get_primary_endpoint(attempt.decider),
                                           ResolutionRequest{attempt, primary_.id});
     }
   }
@@ -147,10 +147,10 @@ void StatusPoller::check_prepares(Duration min_age) {
     const bool is_blocking =
         environment_.now - mark.time >= min_age / 2 && primary_.waiters.is_blocking(attempt);
     // The request of another participant does not stay behind the handoff.
-    const bool may_overtake = find_initiator(attempt).value_or(primary_.id) != primary_.id;
+    const bool may_overtake = attempt.initiator.value_or(primary_.id) != primary_.id;
     if (CommitStatusRequest* request =
-            find_request(attempt.home, mark.time, may_overtake ? kMaxStatusDelay : min_age,
-                         is_blocking || mark.time <= peers_[attempt.home.value].loss_time)) {
+            find_request(attempt.decider, mark.time, may_overtake ? kMaxStatusDelay : min_age,
+                         is_blocking || mark.time <= peers_[attempt.decider.value].loss_time)) {
       request->prepares.push_back({attempt, is_blocking});
     }
   });

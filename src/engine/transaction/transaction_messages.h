@@ -28,6 +28,7 @@ enum class StepKind : std::uint8_t {
   kProbe,        // Votes under the reply rule, which shows that the partition is not stalled.
   kRead,         // Evaluates without locks. It votes at once, unless the vote is kUnchanged.
   kValidate,     // Repeats a kRead and votes, without results, under the reply rule.
+  kConfirm,      // Never sent: the second vote of a kRead that has `confirms_read`.
   kLockForRead,  // Prepares with shared locks and no effects.
   kPrepare,
 };
@@ -45,7 +46,7 @@ struct StepRequest {
   TransactionAge age;
   bool holds_locks = false;  // The attempt has other locking steps, so waiting could deadlock.
   bool returns_read_set = false;
-  bool confirms_read = false;  // A kRead votes a second time, as a kProbe under the reply rule.
+  bool confirms_read = false;  // A kRead votes a second time, under the reply rule.
   SchemaVersion schema_version;
   // For kRead, if the home has read first: a version that `partition` had committed before that.
   std::optional<RowVersion> committed_version;

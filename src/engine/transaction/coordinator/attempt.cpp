@@ -61,7 +61,7 @@ void Attempt::expect_vote(const SentStep& step) {
 void Attempt::require_read_confirmations(std::size_t step_count) {
   for (Step& step : std::span(steps_).last(std::min(step_count, steps_.size()))) {
     if (step.kind == StepKind::kRead && step.confirmed_fingerprint != step.fingerprint) {
-      step.kind = StepKind::kProbe;
+      step.kind = StepKind::kConfirm;
       step.is_pending = true;
       add_pending_vote();
     }
@@ -107,7 +107,7 @@ bool Attempt::record_vote(const Vote& vote) {
     return false;
   }
   environment_.committed_versions.record_version(step->partition, make_row_version(vote.position));
-  if (vote.step_kind == StepKind::kProbe && vote.kind == VoteKind::kEvaluated) {
+  if (vote.step_kind == StepKind::kConfirm && vote.kind == VoteKind::kEvaluated) {
     // A confirmation counts only for its own evaluation. A backup relays it, so it can overtake
     // that evaluation's rows.
     step->confirmed_fingerprint = vote.fingerprint;

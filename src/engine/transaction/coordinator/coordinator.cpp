@@ -197,7 +197,7 @@ void Coordinator::add_transaction(std::uint64_t number,
 void Coordinator::handle_handoff(const Handoff& handoff) {
   WorkerEnvironment& environment = home_.primary.environment;
   const AttemptId& attempt = handoff.attempt;
-  const std::optional<PartitionId> initiator = find_initiator(attempt);
+  const std::optional<PartitionId> initiator = attempt.initiator;
   const std::optional<ExecuteRequest> request = decode<ExecuteRequest>(handoff.request.bytes);
   bool are_steps_valid = !handoff.steps.empty() && (*handoff.steps.begin()).partition == initiator;
   for (const SentStep step : handoff.steps) {
@@ -243,7 +243,7 @@ void Coordinator::handle_handoff(const Handoff& handoff) {
 }
 
 void Coordinator::handle_resolution(const Resolution& resolution) {
-  if (find_initiator(resolution.attempt) != home_.primary.id) {
+  if (resolution.attempt.initiator != home_.primary.id) {
     return;
   }
   if (const std::optional<std::uint64_t> number = home_.handoffs.find_number(resolution.attempt)) {
@@ -259,7 +259,7 @@ void Coordinator::handle_vote(const Vote& vote) {
   if (const std::optional<std::uint64_t> number = find_running(attempt)) {
     update_transaction(*number,
                        [&](RunningTransaction& transaction) { transaction.handle_vote(vote); });
-  } else if (find_initiator(attempt) && home_.handoffs.is_open(attempt)) {
+  } else if (attempt.initiator && home_.handoffs.is_open(attempt)) {
     home_.handoffs.add_early_vote(vote);
   }
 }
@@ -275,7 +275,7 @@ void Coordinator::handle_resolution_request(const ResolutionRequest& request) {
   const AttemptId& attempt = request.attempt;
   home_.decisions.handle_contention();
   // The request can overtake the Handoff.
-  if (!find_running(attempt) && !(find_initiator(attempt) && home_.handoffs.is_open(attempt))) {
+  if (!find_running(attempt) && !(attempt.initiator && home_.handoffs.is_open(attempt))) {
     home_.decisions.answer_participant(attempt, request.participant);
   }
 }
@@ -288,7 +288,7 @@ void Coordinator::handle_overdue_prepare(const OverduePrepare& prepare, Partitio
     }
     return;
   }
-  if (const std::optional<PartitionId> initiator = find_initiator(attempt);
+  if (const std::optional<PartitionId> initiator = attempt.initiator;
       initiator && home_.handoffs.is_open(attempt)) {
     // An initiator that still has its prepare asks by itself, behind its Handoff.
     const WorkerEnvironment& environment = home_.primary.environment;
@@ -305,7 +305,7 @@ void Coordinator::handle_overdue_prepare(const OverduePrepare& prepare, Partitio
 
 void Coordinator::release_permits(const AttemptId& attempt, PartitionId partition) {
   if (const std::optional<std::uint64_t> number =
-          find_initiator(attempt) ? home_.handoffs.find_number(attempt) : find_running(attempt)) {
+          attempt.initiator ? home_.handoffs.find_number(attempt) : find_running(attempt)) {
     update_transaction(
         *number, [&](RunningTransaction& transaction) { transaction.release_permits(partition); });
   }
@@ -353,7 +353,7 @@ TimePoint Coordinator::poll() {
 
 const RunningTransaction* Coordinator::find_transaction(const AttemptId& attempt) const {
   const std::optional<std::uint64_t> number =
-      find_initiator(attempt) ? home_.handoffs.find_number(attempt) : attempt.transaction_number;
+      attempt.initiator ? home_.handoffs.find_number(attempt) : attempt.transaction_number;
   return number && *number % kMaxEntryCount < entries_.size()
              ? entries_[*number % kMaxEntryCount].transaction.get()
              : nullptr;

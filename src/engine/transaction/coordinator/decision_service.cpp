@@ -31,7 +31,7 @@ void DecisionService::commit_attempt(const DecisionRecord& record) {
   if (immediate_commit_count_ > 0) {
     --immediate_commit_count_;
   } else if (deliveries_.size() >= primary_.environment.settings.deferred_commit_threshold &&
-             delivery.participants.size() == 1 && !find_initiator(record.attempt)) {
+             delivery.participants.size() == 1 && !record.attempt.initiator) {
     urgency = Urgency::kDeferred;
   }
   send_decision(open, delivery, urgency);

@@ -176,7 +176,7 @@ bool DependentWrite::hand_off(PartitionId decider) {
 void DependentWrite::send_handoff(const AttemptId& attempt,
                                   std::span<const AccessBatch::Part> parts,
                                   const PredictedRow& predicted_row, LogPosition prepare_position) {
-  const Endpoint decider = environment_.get_primary_endpoint(attempt.home);
+  const Endpoint decider = environment_.get_primary_endpoint(attempt.decider);
   Handoff handoff{.attempt = attempt,
                   .age = get_age(),
                   .vote_epoch = primary_.state.get_epoch(),

@@ -14,18 +14,18 @@ std::optional<std::uint64_t> HandoffRegistry::find_number(const AttemptId& attem
 }
 
 bool HandoffRegistry::is_open(const AttemptId& attempt) const {
-  const std::size_t initiator = find_initiator(attempt).value().value;
+  const std::size_t initiator = attempt.initiator.value().value;
   return attempt.term >= first_term_ && initiator < peers_.size() &&
          attempt.transaction_number > peers_[initiator].closed_number;
 }
 
 void HandoffRegistry::close_attempt(const AttemptId& attempt) {
-  std::uint64_t& closed_number = peers_.at(find_initiator(attempt).value().value).closed_number;
+  std::uint64_t& closed_number = peers_.at(attempt.initiator.value().value).closed_number;
   closed_number = std::max(closed_number, attempt.transaction_number);
 }
 
 bool HandoffRegistry::record_program(const AttemptId& attempt, std::uint64_t program_key) {
-  Peer& peer = peers_[attempt.home.value];
+  Peer& peer = peers_[attempt.decider.value];
   if (std::exchange(peer.program_term, attempt.term) != attempt.term ||
       peer.program_keys.size() > kMaxSentProgramCount) {
     peer.program_keys.clear();

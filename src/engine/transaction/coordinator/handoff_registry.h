@@ -9,7 +9,7 @@ namespace tessdb {
 // `position` is the initiator's last one, in its current term.
 constexpr AttemptId make_handoff_attempt(PartitionId decider, Term decider_term,
                                          PartitionId initiator, LogPosition position) {
-  return {decider, decider_term, make_row_version(position), kHandoffFlag | initiator.value};
+  return {decider, decider_term, make_row_version(position), 0, initiator};
 }
 
 // What one primary knows about the attempts that it has handed off or received. A received attempt

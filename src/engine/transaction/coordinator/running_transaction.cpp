@@ -168,6 +168,7 @@ void RunningTransaction::handle_vote(const Vote& vote) {
   }
   // Workers install a view at different times, so a vote may come from another generation.
   const bool is_other_generation = vote.step_kind != StepKind::kProbe &&
+                                   vote.step_kind != StepKind::kConfirm &&
                                    vote.epoch.generation != primary_.state.get_epoch().generation;
   if (vote.kind == VoteKind::kOverloaded) {
     refuse_for_full_queue();

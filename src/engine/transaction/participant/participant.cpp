@@ -53,7 +53,7 @@ void Participant::handle_step(const StepRequest& step) {
                                      "Ignored requests for a prepare that exists");
     return;
   }
-  if (primary_.environment.is_offline(step.id.attempt.home)) {
+  if (primary_.environment.is_offline(step.id.attempt.decider)) {
     return decline_step(primary_.environment, step);
   }
   if (step.kind == StepKind::kProbe) {
@@ -91,9 +91,9 @@ void Participant::handle_resolution(const Resolution& resolution) {
 // Until its return is durable, a recovery can take this group back to its seal, where the prepare
 // needs the decision again. The home keeps asking.
 void Participant::acknowledge_decision(const AttemptId& attempt) {
-  if (!primary_.environment.is_offline(attempt.home) &&
+  if (!primary_.environment.is_offline(attempt.decider) &&
       !primary_.environment.view.get_group(primary_.id).seal) {
-    primary_.replies.queue_message(primary_.environment.get_primary_endpoint(attempt.home),
+    primary_.replies.queue_message(primary_.environment.get_primary_endpoint(attempt.decider),
                                    CommitAcknowledgement{attempt, primary_.id}, Urgency::kDeferred);
   }
 }
@@ -104,9 +104,9 @@ void Participant::resolve_from_seals(absl::FunctionRef<void(const Resolution&)> 
   std::map<PartitionId, std::vector<AttemptId>> attempts_by_home;
   primary_.state.get_prepare_table().visit_prepares([&](const Prepare& prepare) {
     const AttemptId& attempt = prepare.id.attempt;
-    const GroupView& group = view.get_group(attempt.home);
+    const GroupView& group = view.get_group(attempt.decider);
     if (group.is_sealed() && attempt.term < group.seal.value().term) {
-      attempts_by_home[attempt.home].push_back(attempt);
+      attempts_by_home[attempt.decider].push_back(attempt);
     }
   });
   for (const auto& [home, attempts] : attempts_by_home) {
@@ -197,7 +197,7 @@ void Participant::run_read(const StepRequest& step, const LocalWork& work) {
       if (step.confirms_read) {
         primary_.replies.queue_message(step.coordinator,
                                        Vote{.id = step.id,
-                                            .step_kind = StepKind::kProbe,
+                                            .step_kind = StepKind::kConfirm,
                                             .position = primary_.state.get_last_position(),
                                             .fingerprint = vote.fingerprint});
       }
@@ -294,7 +294,7 @@ void Participant::resolve_prepare(const Prepare& prepare, const std::optional<De
     // This prepare is resolved first, so all of the attempt's locks are still held.
     if (index == 0) {
       record.write_set = select_remote_writes(*decision, primary_.id, remote_writes_);
-      if (find_initiator(prepare.id.attempt) == primary_.id) {
+      if (prepare.id.attempt.initiator == primary_.id) {
         record.outcome = find_initiator_outcome(*decision);
         TESSDB_CHECK(record.outcome.has_value(), "the decision of a handoff has no outcome");
       }
