@@ -43,6 +43,20 @@ struct LargeRequestTest : ::testing::Test, AccountCluster {
   }
 };
 
+TEST_F(LargeRequestTest, ReadOfKnownKeysMayExamineMoreThanADependentOneCanFetch) {
+  Program program;
+  for (const std::int64_t owner : {ids[1], ids[2], ids[3]}) {
+    insert_files(owner, 50);
+    program.read("file", by_prefix({owner})).returning({if_else(column("data") > "a", 1, 0)});
+  }
+  hold_messages<Resolution>();
+  const RequestId read = send_program(program);
+  run_for(100ms);
+  EXPECT_EQ(to_string(get_answer(read).status), "ok");
+  EXPECT_EQ(count_prepares(), 2);
+  release_held_frames();
+}
+
 // Two participants fill a round of steps and fail, so the third one receives no step.
 TEST_F(LargeRequestTest, ExceededLimitIsReportedIfTheHomeUsesAResultOfALaterRound) {
   Program program;

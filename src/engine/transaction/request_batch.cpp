@@ -52,7 +52,7 @@ void RequestBatch::bind_request(BoundRequest& bound, RowPrefetcher& prefetcher) 
   bound.is_local = false;
   if (bind_simple_request(*bound.queued, bound.program)) {
     bound.kind =
-        can_plan(program, primary_.id) ? TransactionKind::kPlanned : TransactionKind::kDependent;
+        can_plan(program, primary_.id) ? TransactionKind::kPlannable : TransactionKind::kDependent;
     bound.is_local = program.get_partitions().size() == 1 &&
                      program.get_partitions()[0] == primary_.id &&
                      !program.get_program().can_change_unique_keys &&

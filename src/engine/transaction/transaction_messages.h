@@ -27,7 +27,7 @@ struct Failure {
 enum class StepKind : std::uint8_t {
   kProbe,        // Votes under the reply rule, which shows that the partition is not stalled.
   kRead,         // Evaluates without locks. It votes at once, unless the vote is kUnchanged.
-  kValidate,     // Repeats a kRead and votes, without results, under the reply rule.
+  kValidate,     // Validates a read set, and votes under the reply rule.
   kConfirm,      // Never sent: the second vote of a kRead that has `confirms_read`.
   kLockForRead,  // Prepares with shared locks and no effects.
   kPrepare,
@@ -79,7 +79,7 @@ struct Vote {
   // Of the partition's last record, which is the prepare record of a locking step. Zero unless the
   // vote follows the reply rule.
   LogPosition position;
-  std::uint64_t fingerprint = 0;  // Equal for kRead and kValidate if nothing read was written.
+  std::uint64_t fingerprint = 0;  // Equal in both votes of one evaluation of a kRead.
   Failure failure;
   ByteView index_changes;
   ByteView read_set;

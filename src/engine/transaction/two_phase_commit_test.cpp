@@ -16,6 +16,11 @@ struct TwoPhaseCommitTest : ::testing::Test, AccountCluster {
     }
   }
 
+  void learn_committed_versions() {
+    read_balances();
+    run_for(1ms);  // A read uses a snapshot of them.
+  }
+
   void drop_held_frames() {
     held_frames.clear();
     should_hold = nullptr;
@@ -169,7 +174,7 @@ TEST_F(TwoPhaseCommitTest, OvertakenReadFallsBackToLocks) {
 }
 
 TEST_F(TwoPhaseCommitTest, ReadOfUnchangedRemoteRowsTakesOneRoundWhileTheHomeRowChanges) {
-  read_balances();
+  learn_committed_versions();
   hold_messages<StepRequest>();
   const RequestId read = send_program(make_read({ids[0], ids[2], ids[3]}));
   send_program(make_debit(ids[0], 10));
@@ -183,7 +188,7 @@ TEST_F(TwoPhaseCommitTest, ReadOfUnchangedRemoteRowsTakesOneRoundWhileTheHomeRow
 }
 
 TEST_F(TwoPhaseCommitTest, HomeIsReadAgainIfARemoteRowIsNewerThanItsFirstRead) {
-  read_balances();
+  learn_committed_versions();
   hold_messages<StepRequest>();
   const RequestId read = send_program(make_read({ids[0], ids[2], ids[3]}));
   should_hold = nullptr;
@@ -195,7 +200,7 @@ TEST_F(TwoPhaseCommitTest, HomeIsReadAgainIfARemoteRowIsNewerThanItsFirstRead) {
 }
 
 TEST_F(TwoPhaseCommitTest, OneRoundReadWaitsForTheReplicasOfBothPartitions) {
-  read_balances();
+  learn_committed_versions();
   for (const PartitionId stalled : {PartitionId{0}, PartitionId{2}}) {
     stalled_partitions = {stalled};
     const RequestId read = send_program(make_read({ids[0], ids[2]}));

@@ -83,14 +83,15 @@ TEST_F(UniqueKeyTest, SwapsValuesBetweenPartitions) {
   EXPECT_THAT(find_owners(second), ElementsAre(ids[0]));
 }
 
-TEST_F(UniqueKeyTest, RefusesStaleHints) {
+TEST_F(UniqueKeyTest, FollowsAnEntryThatTheHintLacksAndRefusesAHintOfAnotherRow) {
   const std::string phone = allocate_phone({2});
-  for (const std::string& new_phone : {phone, allocate_phone({3})}) {
+  const auto look_up_after_assignment = [&](const std::string& new_phone) {
     const std::string hint = fetch_hint(phone);
     send_program(make_assignment(ids[0], new_phone));
-    EXPECT_EQ(find_refusal(send_request(build_request(make_lookup(phone), {}, hint))),
-              RefusalReason::kStaleHint);
-  }
+    return send_request(build_request(make_lookup(phone), {}, hint));
+  };
+  EXPECT_THAT(get_values(look_up_after_assignment(phone)), ElementsAre(ids[0]));
+  EXPECT_EQ(find_refusal(look_up_after_assignment(allocate_phone({3}))), RefusalReason::kStaleHint);
   EXPECT_THAT(find_owners(phone), ElementsAre());
 }
 

@@ -12,8 +12,8 @@ void Attempt::clear() {
   if (steps_.capacity() * sizeof(Step) > kMaxKeptSize) [[unlikely]] {
     steps_.shrink_to_fit();
   }
-  pending_vote_count_ = unchanged_vote_count_ = 0;
-  has_locking_steps_ = has_changed_reads_ = false;
+  pending_vote_count_ = 0;
+  has_locking_steps_ = false;
   if (totals_.failure.is_set()) {
     totals_.failure.status = {};
   }
@@ -40,12 +40,6 @@ void Attempt::send_step(StepRequest request) {
   if (!environment_.is_offline(step.partition)) [[likely]] {
     environment_.context.transport.send(step.receiver, request);
   }
-  if (request.kind == StepKind::kRead && request.accesses.empty()) {
-    request.kind = StepKind::kValidate;
-    step.validation =
-        std::make_unique<Validation>(Validation{request, std::string(request.index_changes)});
-    step.validation->request.index_changes = step.validation->index_changes;
-  }
   has_locking_steps_ |= takes_locks(step.kind);
   add_pending_vote();
   steps_.push_back(std::move(step));
@@ -64,22 +58,6 @@ void Attempt::require_read_confirmations(std::size_t step_count) {
       step.kind = StepKind::kConfirm;
       step.is_pending = true;
       add_pending_vote();
-    }
-  }
-}
-
-void Attempt::send_validations(absl::FunctionRef<void(StepRequest&)> describe_step) {
-  for (Step& step : steps_) {
-    if (step.kind == StepKind::kRead) {
-      step.kind = StepKind::kValidate;
-      step.receiver = environment_.get_primary_endpoint(step.partition);
-      step.term = environment_.get_term(step.partition);
-      step.is_pending = true;
-      add_pending_vote();
-      if (step.validation->index_changes.empty()) {
-        describe_step(step.validation->request);
-      }
-      environment_.context.transport.send(step.receiver, step.validation->request);
     }
   }
 }
@@ -123,11 +101,9 @@ bool Attempt::record_vote(const Vote& vote) {
   if (vote.kind != VoteKind::kRetry) {
     environment_.admission.record_answer(std::move(step->permit), send_time_, environment_.now);
   }
-  has_changed_reads_ |= step->kind == StepKind::kValidate && step->fingerprint != vote.fingerprint;
   step->fingerprint = vote.fingerprint;
   if (vote.kind == VoteKind::kUnchanged) {
     step->confirmed_fingerprint = vote.fingerprint;
-    ++unchanged_vote_count_;
   }
 
   if (takes_locks(step->kind)) {

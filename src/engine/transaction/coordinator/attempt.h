@@ -1,9 +1,8 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
-#include <memory>
+#include <vector>
 
 #include "engine/transaction/outcome_service.h"
 
@@ -43,9 +42,6 @@ class Attempt {
   // Makes the attempt wait for the second votes of its last `step_count` steps, of which each kRead
   // has `confirms_read`.
   void require_read_confirmations(std::size_t step_count);
-  // Sends each kRead step again as kValidate. The attempt does not store the operations and the
-  // read set of a step, so `describe_step` fills them in again.
-  void send_validations(absl::FunctionRef<void(StepRequest&)> describe_step);
   // Makes every participant release the attempt's locks and drop its waiting steps. It needs no
   // barrier, because only this coordinator could have committed the attempt.
   void send_aborts(const std::optional<DeciderRefusal>& refusal);
@@ -59,12 +55,6 @@ class Attempt {
   [[nodiscard]] Totals& get_totals() { return totals_; }
   [[nodiscard]] bool has_pending_votes() const { return pending_vote_count_ > 0; }
   [[nodiscard]] bool has_locking_steps() const { return has_locking_steps_; }
-  // Returns true if a kValidate step found that its rows were written after the kRead.
-  [[nodiscard]] bool has_changed_reads() const { return has_changed_reads_; }
-  // Returns true if each step has voted kUnchanged.
-  [[nodiscard]] bool are_all_reads_unchanged() const {
-    return unchanged_vote_count_ == steps_.size();
-  }
   // Returns the time of the last round of steps, or kNever if no vote is pending.
   [[nodiscard]] TimePoint get_send_time() const {
     return has_pending_votes() ? send_time_ : kNever;
@@ -80,11 +70,6 @@ class Attempt {
   [[nodiscard]] bool has_lost_step(std::optional<Endpoint> failed_peer) const;
 
  private:
-  struct Validation {
-    StepRequest request;
-    std::string index_changes;
-  };
-
   struct Step {
     PartitionId partition;
     StepKind kind{};
@@ -94,7 +79,6 @@ class Attempt {
     bool is_pending = true;
     std::uint64_t fingerprint = 0;
     std::optional<std::uint64_t> confirmed_fingerprint;  // Of a kRead.
-    std::unique_ptr<Validation> validation;              // For a kRead without accesses.
   };
 
   void add_pending_vote();
@@ -104,9 +88,7 @@ class Attempt {
   std::vector<Step> steps_;
   TimePoint send_time_;
   std::uint32_t pending_vote_count_ = 0;
-  std::uint32_t unchanged_vote_count_ = 0;
   bool has_locking_steps_ = false;
-  bool has_changed_reads_ = false;
   Totals totals_;
 };
 

@@ -7,8 +7,7 @@
 #include "engine/transaction/coordinator/delegated_write.h"
 #include "engine/transaction/coordinator/dependent_read.h"
 #include "engine/transaction/coordinator/dependent_write.h"
-#include "engine/transaction/coordinator/planned_read.h"
-#include "engine/transaction/coordinator/planned_write.h"
+#include "engine/transaction/coordinator/planned_transaction.h"
 #include "engine/transaction/coordinator/schema_change.h"
 
 namespace tessdb {
@@ -23,14 +22,28 @@ TransactionKind classify_request(PrimaryPartition& primary, const TransactionReq
   WorkerEnvironment& environment = primary.environment;
   InternedProgram& program = request.get_program();
   const Catalog& catalog = primary.state.get_catalog();
-  const bool is_planned = program.encoded.empty() ||
-                          (request.get_fields().schema_version == catalog.get_version() &&
-                           environment.programs.compile(program, catalog).is_ok() &&
-                           bind_execute_request(request.get_fields(), *program.compiled,
-                                                environment.topology, environment.bound_program)
-                               .is_ok() &&
-                           can_plan(environment.bound_program, primary.id));
-  return is_planned ? TransactionKind::kPlanned : TransactionKind::kDependent;
+  const bool is_plannable = program.encoded.empty() ||
+                            (request.get_fields().schema_version == catalog.get_version() &&
+                             environment.programs.compile(program, catalog).is_ok() &&
+                             bind_execute_request(request.get_fields(), *program.compiled,
+                                                  environment.topology, environment.bound_program)
+                                 .is_ok() &&
+                             can_plan(environment.bound_program, primary.id));
+  return is_plannable ? TransactionKind::kPlannable : TransactionKind::kDependent;
+}
+
+// Returns true if a plannable request starts as a planned transaction. A dependent one would copy
+// the rows of a write to the home and log their changes twice, and would execute all of a large
+// write twice on one worker.
+bool prefers_plan(const TransactionRequest& request, PartitionId home) {
+  constexpr std::size_t kMaxDependentWriteSize = 4 * kKiB;
+  if (!request.get_fields().identity) {
+    return request.get_fields().mode == ExecuteMode::kDryRun &&
+           request.get_payload().size() > kMaxSmallMessageSize;
+  }
+  const BoundProgram* binding = request.get_binding();
+  return binding == nullptr || binding->get_partitions().size() > 1 ||
+         binding->get_home() != home || request.get_payload().size() > kMaxDependentWriteSize;
 }
 
 std::unique_ptr<RunningTransaction> create_transaction(const HomeServices& home,
@@ -41,19 +54,15 @@ std::unique_ptr<RunningTransaction> create_transaction(const HomeServices& home,
     return std::make_unique<SchemaChange>(home, number, std::move(request));
   }
   const bool is_write = request.get_fields().identity.has_value();
-  if ((is_write && request.get_fields().decider) ||
-      (kind == TransactionKind::kUnknown ? classify_request(home.primary, request) : kind) ==
-          TransactionKind::kDependent) {
-    if (is_write) {
-      return std::make_unique<DependentWrite>(home, number, std::move(request));
-    }
-    return std::make_unique<DependentRead>(home, number, std::move(request));
+  if (kind == TransactionKind::kPlannable && !(is_write && request.get_fields().decider) &&
+      prefers_plan(request, home.primary.id)) {
+    request.retain_payload();  // The plan keeps views of it.
+    return std::make_unique<PlannedTransaction>(home, number, std::move(request));
   }
-  request.retain_payload();  // The plan keeps views of it.
   if (is_write) {
-    return std::make_unique<PlannedWrite>(home, number, std::move(request));
+    return std::make_unique<DependentWrite>(home, number, std::move(request));
   }
-  return std::make_unique<PlannedRead>(home, number, std::move(request));
+  return std::make_unique<DependentRead>(home, number, std::move(request));
 }
 
 }  // namespace
@@ -73,8 +82,12 @@ template <typename Update>
 void Coordinator::update_transaction(std::uint64_t number, Update&& update) {
   Entry& entry = entries_[number % kMaxEntryCount];
   TESSDB_CHECK(entry.transaction && entry.transaction->get_number() == number);
-  RunningTransaction& transaction = *entry.transaction;
-  update(transaction);
+  update(*entry.transaction);
+  if (entry.transaction->needs_plan()) [[unlikely]] {
+    entry.transaction = std::make_unique<PlannedTransaction>(home_, *entry.transaction);
+    entry.transaction->handle_timer();
+  }
+  const RunningTransaction& transaction = *entry.transaction;
   if (!transaction.is_finished()) {
     return record_times(entry);
   }
@@ -158,13 +171,16 @@ void Coordinator::start_transaction(const Requester* requester, TransactionReque
     refuse_as_overloaded(requester);
     return;
   }
+  if (kind == TransactionKind::kUnknown && !stored_request.changes_catalog()) {
+    kind = classify_request(home_.primary, stored_request);
+  }
   const std::uint64_t number = create_number();
   std::unique_ptr<RunningTransaction> transaction =
       create_transaction(home_, number, std::move(stored_request), kind);
   if (requester != nullptr) {
     transaction->add_requester(*requester);
   }
-  transaction->set_request_class(request_class);
+  transaction->set_classification(kind, request_class);
   transaction->handle_timer();
   // The waiters for a stalled worker leave capacity for the transactions that do not need it.
   const std::size_t max_count = home_.primary.environment.settings.max_running_transactions;

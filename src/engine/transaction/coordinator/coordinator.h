@@ -9,8 +9,6 @@
 
 namespace tessdb {
 
-enum class TransactionKind : std::uint8_t { kUnknown, kPlanned, kDependent };
-
 // Owns the running transactions of one home and routes events to them.
 class Coordinator {
  public:

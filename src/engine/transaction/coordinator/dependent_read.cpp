@@ -8,11 +8,12 @@ namespace {
 // Locks delay the writers of a hot row, so they are the last resort of a small read. A larger one
 // would most probably fail again.
 constexpr std::uint32_t kMaxFailedValidationCount = 3;
+constexpr PartitionId kNoPartition{UINT16_MAX};
 
 }  // namespace
 
 bool DependentRead::begin_attempt() {
-  is_validating_ = false;
+  is_validating_ = has_home_copies_ = false;
   last_partition_.reset();
   start_versions_.reset();
   return DependentTransaction::begin_attempt();
@@ -23,14 +24,18 @@ bool DependentRead::run_stage() {
     finish_validation();
     return false;
   }
-  if (!execute_program()) {
+  const bool uses_home_copies = std::exchange(has_home_copies_, false);
+  if (uses_home_copies && !execute_program(kNoPartition)) {
+    return false;
+  }
+  if (!(uses_home_copies && are_all_rows_older_than_start()) && !execute_program()) {
     return false;
   }
   if (lacks_rows()) {
     return fetch_missing_rows();
   }
   Failure& failure = get_attempt().get_totals().failure;
-  if (!failure.is_set() && are_all_rows_older_than_start()) {
+  if (are_all_rows_older_than_start()) {
     environment_.metrics.one_round_reads.add();
     get_attempt().require_read_confirmations(SIZE_MAX);
   } else {
@@ -58,33 +63,59 @@ void DependentRead::extend_step(StepRequest& step) const {
 
 bool DependentRead::fetch_missing_rows() {
   last_round_version_ = make_row_version(primary_.state.get_last_position());
-  if (!start_versions_ && !takes_locks()) {
+  const bool is_first_round = !start_versions_ && !takes_locks();
+  if (is_first_round) {
     start_versions_ = environment_.committed_versions.get_snapshot(environment_.now);
     start_version_ = last_round_version_;
     read_barrier_ = primary_.log.request_barrier();
   }
   const std::span<const RowAccess> missing = environment_.evaluator.get_output().missing_accesses;
   sends_committed_versions_ =
-      start_versions_ && std::ranges::any_of(missing, [&](const RowAccess& access) {
-        return access.read.is_range && access.partition != missing.front().partition;
-      });
+      start_versions_ &&
+      (is_plannable() || std::ranges::any_of(missing, [&](const RowAccess& access) {
+         return access.read.is_range && access.partition != missing.front().partition;
+       }));
   const auto parts =
       fetch_rows(missing, takes_locks() ? StepKind::kLockForRead : StepKind::kRead, !takes_locks());
   last_partition_.reset();
   if (parts && parts->size() == 1 && get_attempt().count_steps(parts->front().partition) == 1) {
     last_partition_ = parts->front().partition;
   }
+  if (parts && is_first_round && is_plannable() && get_fields().mode == ExecuteMode::kRead &&
+      get_request_class() <= RequestClass::kSmall) {
+    copy_home_rows();
+  }
   return parts.has_value();
 }
 
+void DependentRead::copy_home_rows() {
+  WorkEvaluator& evaluator = environment_.evaluator;
+  const std::span<const AccessBatch::Part> parts = environment_.access_batch.split_accesses(
+      evaluator.get_output().accesses,
+      [&](const RowAccess& access) { return access.partition == primary_.id; });
+  if (parts.empty()) {
+    return;
+  }
+  // The copies count toward the budget, and must leave most of it to the other partitions.
+  evaluator.evaluate(
+      primary_.state,
+      {.partition = primary_.id, .accesses = parts.front().accesses, .budget = get_budget() / 8});
+  has_home_copies_ = !evaluator.get_failure().is_set() && !evaluator.exceeds_budget();
+  if (has_home_copies_) {
+    get_attempt().get_totals().results.append(evaluator.get_output().results.get_view());
+  }
+}
+
 bool DependentRead::are_all_rows_older_than_start() const {
-  return start_versions_ &&
+  // A row of a reference table is never taken from a copy, and then has kNoPartition.
+  return start_versions_ && !lacks_rows() && !get_attempt().get_totals().failure.is_set() &&
          std::ranges::all_of(
              environment_.evaluator.get_output().accesses, [&](const RowAccess& access) {
-               return access.read.version <=
-                      (access.partition == primary_.id
-                           ? start_version_
-                           : CommittedVersions::get_version(*start_versions_, access.partition));
+               return access.partition != kNoPartition &&
+                      access.read.version <= (access.partition == primary_.id
+                                                  ? start_version_
+                                                  : CommittedVersions::get_version(
+                                                        *start_versions_, access.partition));
              });
 }
 

@@ -4,9 +4,10 @@
 
 namespace tessdb {
 
-// A read-only dependent transaction or dry run. It fetches without locks, and is serialized at the
+// A read-only transaction or dry run. It fetches without locks, and is serialized at the
 // first of these points that applies:
-// - Its first execution, if every row's version was committed before. Nothing is validated.
+// - Its first execution, if every row's version was committed before. Nothing is validated. A
+//   read of known keys has copied the home's rows, so they may change at any rate.
 // - Its last round, if that went to one partition and the home's rows are older. The rows of that
 //   partition are not validated, so they may change at any rate.
 // - Its last execution. All remote rows are validated.
@@ -24,13 +25,18 @@ class DependentRead final : public DependentTransaction {
   [[nodiscard]] bool takes_locks() const;
   // Returns false if the attempt has ended to wait for admission.
   bool fetch_missing_rows();
+  // Adds those of the last execution to the fetched rows, if they fit the budget.
+  void copy_home_rows();
+  // Returns false unless the last execution is complete.
   [[nodiscard]] bool are_all_rows_older_than_start() const;
   void send_validations();
   void finish_validation();
 
   std::uint32_t failed_validation_count_ = 0;
   bool is_validating_ = false;
-  // A range asks every partition, so each votes only once if its rows are old enough.
+  bool has_home_copies_ = false;
+  // Each partition then votes only once if its rows are old enough, but under the reply rule. That
+  // suits a range, which asks every partition, and a round that is known to be the last.
   bool sends_committed_versions_ = false;
   // At the first execution, for the other partitions and for the home.
   std::shared_ptr<const CommittedVersions::Snapshot> start_versions_;

@@ -10,7 +10,19 @@ bool DependentTransaction::begin_attempt() {
   return admit_schema_version();
 }
 
-bool DependentTransaction::execute_program() {
+// The limits of the largest class apply to a whole dependent transaction, but to each partition of
+// a planned one. That would lock the remote rows of a read, so it is a read's last resort.
+bool DependentTransaction::raise_budget() {
+  const bool has_unlocked_reads = !is_write() && round_count_ > 0;
+  if (is_plannable() &&
+      get_request_class() >= (has_unlocked_reads ? RequestClass::kLarge : RequestClass::kMedium)) {
+    request_plan();
+    return true;
+  }
+  return RunningTransaction::raise_budget();
+}
+
+bool DependentTransaction::execute_program(PartitionId local_partition) {
   if (!admit_at_home()) {
     return false;
   }
@@ -20,9 +32,9 @@ bool DependentTransaction::execute_program() {
   }
   Attempt::Totals& totals = get_attempt().get_totals();
   if (totals.failure.is_set()) {
-    return true;
+    return accept_failure();
   }
-  LocalWork work{primary_.id, nullptr, get_fields().read_set, totals.results.get_view()};
+  LocalWork work{local_partition, nullptr, get_fields().read_set, totals.results.get_view()};
   work.budget = get_budget() - WorkAmount{totals.used_work.step_count, totals.used_work.row_count};
   if (const Status status = bind_program(work); !status.is_ok()) {
     refuse(RefusalReason::kInvalid, status);
@@ -51,8 +63,17 @@ bool DependentTransaction::execute_program() {
   } else if (lacks_rows() && round_count_ >= kMaxFetchRoundCount) {
     totals.failure = {make_limit_error("number of rounds that fetch rows from other partitions",
                                        round_count_ + 1, kMaxFetchRoundCount)};
+    return accept_failure();
   }
   return true;
+}
+
+bool DependentTransaction::accept_failure() {
+  if (is_plannable() &&
+      get_attempt().get_totals().failure.status.get_code() == ErrorCode::kLimitExceeded) {
+    request_plan();
+  }
+  return !needs_plan();
 }
 
 WorkAmount DependentTransaction::get_remaining_budget() const {

@@ -14,11 +14,14 @@ class DependentTransaction : public RunningTransaction {
 
  protected:
   bool begin_attempt() override;
+  bool raise_budget() override;
 
   // Executes the program on the fetched rows, which are the results in the attempt's totals.
   // Returns false if the attempt has ended or waits. Otherwise the evaluator holds the output,
   // unless the totals have a failure.
-  bool execute_program();
+  bool execute_program() { return execute_program(primary_.id); }
+  // Only the rows of `local_partition` come from the store.
+  bool execute_program(PartitionId local_partition);
   // Returns true if the last execution must be repeated with more rows.
   [[nodiscard]] bool lacks_rows() const;
   // Sends one round of steps. Returns their partitions' parts, valid until the next execution.
@@ -39,6 +42,8 @@ class DependentTransaction : public RunningTransaction {
  private:
   // Binds the environment's scratch program, unless the request has no program.
   Status bind_program(LocalWork& work);
+  // Returns false if the totals have exceeded a limit on fetches, and a plan is requested instead.
+  bool accept_failure();
   // Returns what the attempt's executions and fetches have left. Its bytes are for fetched rows.
   [[nodiscard]] WorkAmount get_remaining_budget() const;
   // Returns true if the last execution has exceeded the budget, or left none for its missing rows.

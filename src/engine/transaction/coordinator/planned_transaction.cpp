@@ -63,12 +63,6 @@ bool PlannedTransaction::raise_budget() {
   return true;
 }
 
-LocalWork PlannedTransaction::get_home_work() const {
-  LocalWork work = plan_.get_local_work();
-  work.budget = get_budget();
-  return work;
-}
-
 std::size_t PlannedTransaction::get_round_size() const {
   return has_uneven_work_ ? kUnevenParallelStepCount : get_max_parallel_step_count();
 }
@@ -80,13 +74,6 @@ WorkAmount PlannedTransaction::compute_participant_budget() const {
   return get_request_class() == RequestClass::kLarge
              ? WorkAmount{kMaxBudget.step_count, kMaxBudget.row_count, share.byte_count}
              : share;
-}
-
-void PlannedTransaction::append_home_output(Buffer& results, Buffer& read_set) const {
-  results.append(environment_.evaluator.get_output().results.get_view());
-  if ((get_fields().flags & kReturnReadSetFlag) != 0) {
-    environment_.evaluator.write_read_set(primary_.id, read_set);
-  }
 }
 
 bool PlannedTransaction::send_next_operations() {
@@ -104,7 +91,6 @@ bool PlannedTransaction::send_next_operations() {
     StepRequest step = build_step(remaining[count], get_step_kind(), max_count);
     step.budget = compute_participant_budget();
     plan_.describe_step(step);
-    extend_step(step);
     get_attempt().send_step(step);
     sent_bytes += step.program.size() + step.parameters.size() + step.read_set.size();
   }
@@ -121,7 +107,8 @@ void PlannedTransaction::run_home() {
     return;
   }
   Attempt::Totals& totals = get_attempt().get_totals();
-  LocalWork work = get_home_work();
+  LocalWork work = plan_.get_local_work();
+  work.budget = get_budget();
   work.imported_results = totals.results.get_view();
   if (!evaluate_home(work)) {
     return;
@@ -142,8 +129,13 @@ void PlannedTransaction::run_home() {
           : home_failure.is_set()) {
     totals.failure = home_failure;
   }
-  append_home_output(totals.results, totals.read_set);
-  decide_outcome();
+  const ExecutionOutput& output = environment_.evaluator.get_output();
+  totals.results.append(output.results.get_view());
+  if ((get_fields().flags & kReturnReadSetFlag) != 0) {
+    environment_.evaluator.write_read_set(primary_.id, totals.read_set);
+  }
+  get_fields().identity ? finish_write({output.write_set.get_view()})
+                        : finish_read(primary_.log.request_barrier());
 }
 
 bool PlannedTransaction::evaluate_home(const LocalWork& work) {

@@ -6,31 +6,23 @@
 
 namespace tessdb {
 
-// A transaction whose partitions follow from its request. Each participant evaluates its own
-// operations, then the index changes are sent, and the home evaluates its operations last.
-class PlannedTransaction : public RunningTransaction {
+// A write in several partitions that follow from its request, or a large request of that kind. Each
+// participant locks and evaluates its own operations, then the index changes are sent, and the home
+// evaluates its operations last. So no row is copied, and the limits apply to each partition.
+class PlannedTransaction final : public RunningTransaction {
  public:
   using RunningTransaction::RunningTransaction;
 
- protected:
+ private:
   bool begin_attempt() override;
   bool run_stage() override;
   bool raise_budget() override;
 
-  [[nodiscard]] virtual StepKind get_step_kind() const = 0;
-  // Adds to a step with operations before it is sent.
-  virtual void extend_step(StepRequest& /*step*/) const {}
-  // The attempt's totals describe the whole transaction, and the evaluator holds the home's work.
-  virtual void decide_outcome() = 0;
-
-  // Appends what the evaluator holds.
-  void append_home_output(Buffer& results, Buffer& read_set) const;
-  [[nodiscard]] const TransactionPlan& get_plan() const { return plan_; }
-  [[nodiscard]] LocalWork get_home_work() const;
+  [[nodiscard]] StepKind get_step_kind() const {
+    return get_fields().identity ? StepKind::kPrepare : StepKind::kLockForRead;
+  }
   // Returns how many participants get their operations at a time. A split request may reach more.
   [[nodiscard]] std::size_t get_round_size() const;
-
- private:
   // Returns false if all operations were sent before.
   bool send_next_operations();
   [[nodiscard]] WorkAmount compute_participant_budget() const;

@@ -47,6 +47,14 @@ RunningTransaction::RunningTransaction(const HomeServices& home, std::uint64_t n
   extend_deadline(get_fields().header.timeout_milliseconds);
 }
 
+RunningTransaction::RunningTransaction(const HomeServices& home, RunningTransaction& predecessor)
+    : RunningTransaction(home, predecessor.number_, std::move(predecessor.request_)) {
+  age_ = predecessor.age_;
+  requesters_ = predecessor.requesters_;
+  deadline_ = predecessor.deadline_;
+  request_class_ = predecessor.request_class_;
+}
+
 bool RunningTransaction::add_requester(const Requester& requester) {
   if (requesters_.size() == kMaxRequesterCount) {
     return false;
@@ -121,6 +129,12 @@ bool RunningTransaction::raise_budget() {
       request_class_ == RequestClass::kMedium ? RequestClass::kLarge : RequestClass::kMedium;
   wait_in_large_request_queue(false);
   return true;
+}
+
+void RunningTransaction::request_plan() {
+  abort_attempt();
+  request_class_ = RequestClass::kLarge;
+  needs_plan_ = true;
 }
 
 void RunningTransaction::wait_in_large_request_queue(bool is_retry) {

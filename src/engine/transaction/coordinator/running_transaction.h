@@ -18,12 +18,21 @@ struct HomeServices {
   HandoffRegistry& handoffs;
 };
 
+enum class TransactionKind : std::uint8_t {
+  kUnknown,
+  kPlannable,  // Its partitions follow from its request, so either protocol can run it.
+  kDependent,
+};
+
 // A transaction that cannot finish at once, because it has other participants or waits for a lock.
 // This class starts and retries attempts until the requesters are answered. A subclass
 // defines what an attempt does.
 class RunningTransaction {
  public:
   RunningTransaction(const HomeServices& home, std::uint64_t number, TransactionRequest&& request);
+  // Takes over the request, the requesters, the age and the deadline of `predecessor`, which has no
+  // attempt and has retained its request. handle_timer starts the next attempt.
+  RunningTransaction(const HomeServices& home, RunningTransaction& predecessor);
   RunningTransaction(const RunningTransaction&) = delete;
   RunningTransaction& operator=(const RunningTransaction&) = delete;
   virtual ~RunningTransaction() = default;
@@ -34,7 +43,10 @@ class RunningTransaction {
   // Precedes the end of the poll in which the request arrived.
   void retain_request() { request_.retain_payload(); }
   // Precedes the first attempt.
-  void set_request_class(RequestClass request_class) { request_class_ = request_class; }
+  void set_classification(TransactionKind kind, RequestClass request_class) {
+    kind_ = kind;
+    request_class_ = request_class;
+  }
 
   // Starts the first attempt, and handles the expiry of get_wake_time.
   void handle_timer();
@@ -59,6 +71,8 @@ class RunningTransaction {
   [[nodiscard]] const TransactionRequest& get_request() const { return request_; }
   [[nodiscard]] std::uint64_t get_number() const { return number_; }
   [[nodiscard]] bool is_finished() const { return is_finished_; }
+  // Returns true if a PlannedTransaction must take over.
+  [[nodiscard]] bool needs_plan() const { return needs_plan_; }
   [[nodiscard]] bool is_running(const AttemptId& attempt) const {
     return attempt_ && attempt_->get_id() == attempt;
   }
@@ -84,6 +98,9 @@ class RunningTransaction {
   // Ends the attempt, which has exceeded its budget, so that the next one has a larger one. Returns
   // false, without a change, if there is none.
   virtual bool raise_budget();
+  // Ends the attempt, and requests a PlannedTransaction of the largest class.
+  void request_plan();
+  [[nodiscard]] bool is_plannable() const { return kind_ == TransactionKind::kPlannable; }
   [[nodiscard]] RequestClass get_request_class() const { return request_class_; }
   [[nodiscard]] WorkAmount get_budget() const {
     return compute_budget(request_class_, request_.get_payload().size());
@@ -178,6 +195,8 @@ class RunningTransaction {
   TimePoint deadline_ = TimePoint::min();
   TimePoint wake_time_ = kNever;  // The end of a backoff, or of the wait for admission.
   bool is_finished_ = false;
+  bool needs_plan_ = false;
+  TransactionKind kind_ = TransactionKind::kUnknown;
 
   std::uint32_t attempt_count_ = 0;
   std::uint32_t admission_wait_count_ = 0;

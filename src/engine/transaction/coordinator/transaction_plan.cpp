@@ -39,12 +39,6 @@ Status TransactionPlan::bind_request(const PrimaryPartition& home) {
   return {};
 }
 
-bool TransactionPlan::can_read_home_first() const {
-  return !request_.identity && !participants_.empty() &&
-         (!compiled_program_ ||
-          (!compiled_program_->can_change_unique_keys && !imports_results(bound_program_)));
-}
-
 LocalWork TransactionPlan::get_local_work() const {
   return {home_, has_operations(home_) ? &bound_program_ : nullptr, request_.read_set};
 }

@@ -23,10 +23,6 @@ class TransactionPlan {
     return {participants_.data(), participants_.size()};
   }
 
-  // Returns true if the transaction only reads, has other participants, and the home's work needs
-  // nothing from them.
-  [[nodiscard]] bool can_read_home_first() const;
-
   // Returns the operations and validations that the coordinator evaluates itself.
   [[nodiscard]] LocalWork get_local_work() const;
   // Makes describe_step omit what only other partitions evaluate, until the next bind_request.
