@@ -43,4 +43,21 @@ Result<ByteView> decompress_records(const LogEntry& entry, Buffer& storage) {
   return storage.get_view();
 }
 
+ByteView restore_lsns(ByteView records, Lsn first_lsn, Buffer& storage) {
+  if (records.data() != storage.data()) {
+    storage.clear();
+    storage.append(records);
+  }
+  ByteView remainder = storage.get_view();
+  for (Lsn lsn = first_lsn; const std::optional<LogRecord> record = consume_log_record(remainder);
+       ++lsn) {
+    if (record->position.lsn == 0) {
+      // The LSN is the last field of the header.
+      store_unaligned(storage.data() + (record->payload.data() - storage.data()) - sizeof(Lsn),
+                      lsn);
+    }
+  }
+  return storage.get_view();
+}
+
 }  // namespace tessdb

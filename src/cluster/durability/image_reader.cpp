@@ -70,7 +70,7 @@ Result<ByteView> ImageReader::read_entry(LogExtent& extent) {
     return ByteView();
   }
   TESSDB_ASSIGN_OR_RETURN(records, decompress_records(located.entry, records_));
-  return select_records(records, extent.last_lsn);
+  return select_records(restore_lsns(records, located.entry.first_lsn, records_), extent.last_lsn);
 }
 
 Result<ByteView> ImageReader::select_records(ByteView records, Lsn last_lsn) {

@@ -29,7 +29,7 @@ class RecordTrimmer {
         state_.is_obsolete(state_.get_open_prepares(), record_.position.lsn)) {
       append_payload(WriteRecord());
     } else {
-      append_log_record(output_, record_);
+      copy_record();
     }
   }
 
@@ -42,7 +42,7 @@ class RecordTrimmer {
 
   void trim_payload(DecisionRecord& decision) {
     if (!state_.is_obsolete(state_.get_open_decisions(), record_.position.lsn)) {
-      append_log_record(output_, record_);
+      copy_record();
     } else if (decision.outcome) {
       TESSDB_CHECK(decision.write_set.empty());
       trim_payload(*decision.outcome);
@@ -56,9 +56,13 @@ class RecordTrimmer {
     append_payload(EpochCloseRecord{close.closed_epoch});
   }
 
-  void trim_payload(auto& /*other*/) { append_log_record(output_, record_); }
+  void trim_payload(auto& /*other*/) { copy_record(); }
 
  private:
+  void copy_record() {
+    append_log_record(output_, {record_.type, {record_.position.term}, record_.payload});
+  }
+
   void trim_reply(OutcomeRecord& outcome) const {
     if (state_.get_outcomes().is_reply_acknowledged(outcome.identity)) {
       outcome.identity.acknowledged_below = 0;
@@ -69,7 +73,7 @@ class RecordTrimmer {
   template <typename Payload>
   void append_payload(const Payload& payload) {
     const std::size_t offset = output_.size();
-    append_log_record(output_, {Payload::kType, record_.position});
+    append_log_record(output_, {Payload::kType, {record_.position.term}});
     encode(output_, payload);
     store_unaligned(output_.data() + offset,
                     static_cast<std::uint32_t>(output_.size() - offset - kRecordHeaderSize));

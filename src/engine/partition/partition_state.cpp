@@ -101,14 +101,16 @@ void PartitionState::apply_records(ByteView records, bool is_revocable) {
 
 void PartitionState::confirm_records(Lsn commit_lsn) {
   undo_log_.discard_entries(commit_lsn);
-  // The release is one call late, so that the records before a close record of this call can still
-  // be trimmed.
   for (; !restore_points_.empty() && restore_points_.front() <= confirmed_lsn_;
        restore_points_.pop_front()) {
     released_restore_point_ = restore_points_.front();
   }
-  prepares_.release_records(confirmed_lsn_);
-  decisions_.release_records(confirmed_lsn_);
+  // The release passes a restore point only in the next call, so that the records before it can
+  // still be trimmed.
+  const Lsn released_lsn =
+      restore_points_.empty() ? commit_lsn : std::min(commit_lsn, restore_points_.front() - 1);
+  prepares_.release_records(released_lsn);
+  decisions_.release_records(released_lsn);
   confirmed_lsn_ = commit_lsn;
   irrevocable_lsn_ = std::max(irrevocable_lsn_, commit_lsn);
   if (unconfirmed_removal_lsn_ != 0 && unconfirmed_removal_lsn_ <= commit_lsn) {

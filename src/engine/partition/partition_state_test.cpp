@@ -215,6 +215,7 @@ TEST_P(RandomLogTest, TrimmedLogRestoresTheStateAtEachCloseAndTermStartAndAfterA
   Buffer unwritten_records;
   Buffer storage;
   std::size_t trimmed_count = 0;
+  std::size_t replayed_count = 0;
   std::size_t applied_count = 0;
   const auto apply_new_records = [&] {
     for (; applied_count < records.size(); ++applied_count) {
@@ -239,7 +240,8 @@ TEST_P(RandomLogTest, TrimmedLogRestoresTheStateAtEachCloseAndTermStartAndAfterA
       backup.confirm_records(applied_count);  // The entry is written late.
     }
     ByteView trimmed = backup.trim_disk_records(unwritten_records.get_view(), storage);
-    while (const std::optional<LogRecord> record = consume_log_record(trimmed)) {
+    while (std::optional<LogRecord> record = consume_log_record(trimmed)) {
+      record->position.lsn = ++replayed_count;
       ASSERT_TRUE(replica.replay_record(*record, {}).is_ok());
       trimmed_count += record->type == WriteRecord::kType ? 1 : 0;
       if (record->position.lsn == close_lsn) {

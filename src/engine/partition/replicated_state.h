@@ -48,7 +48,8 @@ class ReplicatedState {
                                const std::vector<Epoch>& restart_epochs) = 0;
 
   // Returns `records`, which are applied and committed, without content that no restore needs any
-  // more. The result may point into `storage`.
+  // more. An LSN may be replaced by 0, which compresses better. The result may point into
+  // `storage`.
   [[nodiscard]] virtual ByteView trim_disk_records(ByteView records, Buffer& /*storage*/) const {
     return records;
   }
