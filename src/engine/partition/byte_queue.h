@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/buffer.h"
+#include "common/prefetch.h"
 
 namespace tessdb {
 
@@ -13,6 +14,11 @@ class ByteQueue {
   [[nodiscard]] ByteView get_view() const { return {buffer_.data() + head_, size()}; }
   [[nodiscard]] std::size_t size() const { return buffer_.size() - head_; }
   [[nodiscard]] bool empty() const { return size() == 0; }
+
+  // Starts loading the memory to which the next `size` bytes will be appended.
+  void prefetch_tail(std::size_t size) const {
+    prefetch_memory(buffer_.data() + buffer_.size(), size);
+  }
 
   // Precondition: `count` <= size().
   void pop_front(std::size_t count) {

@@ -31,14 +31,14 @@ const OpenRecordQueue::Entry* OpenRecordQueue::end_record(Lsn lsn, Lsn end_lsn) 
   }
   Entry& entry = entries_[index];
   entry.end_lsn = end_lsn;
+  last_end_lsn_ = std::max(last_end_lsn_, end_lsn);
   --open_count_;
   reserved_bytes_ -= entry.attributes.reserved_bytes;
   return &entry;
 }
 
-void OpenRecordQueue::release_records(Lsn end_lsn) {
-  released_lsn_ = end_lsn;
-  while (head_ < entries_.size() && entries_[head_].end_lsn <= end_lsn) {
+void OpenRecordQueue::free_released_records() {
+  while (head_ < entries_.size() && entries_[head_].end_lsn <= released_lsn_) {
     ++head_;
   }
   const std::size_t released_size =

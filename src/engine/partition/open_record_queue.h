@@ -3,6 +3,7 @@
 #include <limits>
 #include <vector>
 
+#include "common/prefetch.h"
 #include "protocol/log_record.h"
 
 namespace tessdb {
@@ -37,10 +38,14 @@ class OpenRecordQueue {
     if (lsn <= (lsns_.empty() ? 0 : lsns_.back())) [[unlikely]] {
       return false;
     }
-    const std::size_t offset = contents_.size();
-    encode(contents_, contents);
     lsns_.push_back(lsn);
-    entries_.push_back({attributes, kNotEnded, offset, contents_.size() - offset});
+    Entry& entry = entries_.emplace_back();
+    entry.attributes = attributes;
+    entry.offset = contents_.size();
+    encode(contents_, contents);
+    entry.size = contents_.size() - entry.offset;
+    // The next record will probably have a similar size.
+    prefetch_memory(contents_.data() + contents_.size(), std::min(entry.size, kKiB));
     ++open_count_;
     reserved_bytes_ += attributes.reserved_bytes;
     return true;
@@ -48,7 +53,11 @@ class OpenRecordQueue {
   // Returns the entry, or nullptr if no record at `lsn` was open.
   const Entry* end_record(Lsn lsn, Lsn end_lsn);
   // Frees the records that ended at or before `end_lsn`, in amortized constant time for each.
-  void release_records(Lsn end_lsn);
+  void release_records(Lsn end_lsn) {
+    if (std::exchange(released_lsn_, end_lsn) < last_end_lsn_) {
+      free_released_records();
+    }
+  }
   // Undoes the additions and the ends after `lsn`.
   void revoke_records(Lsn lsn);
 
@@ -81,6 +90,7 @@ class OpenRecordQueue {
  private:
   // Returns entries_.size() if no entry from `head_` on has `lsn`.
   [[nodiscard]] std::size_t find_index(Lsn lsn) const;
+  void free_released_records();
   void compact_records();
 
   std::vector<Lsn> lsns_;  // Of `entries_`. A search reads only this array.
@@ -90,6 +100,7 @@ class OpenRecordQueue {
   std::size_t open_count_ = 0;
   std::uint64_t reserved_bytes_ = 0;
   Lsn released_lsn_ = 0;
+  Lsn last_end_lsn_ = 0;            // At least that of each ended entry.
   std::size_t compacted_size_ = 0;  // Of `contents_`, after the last compaction.
 };
 

@@ -109,16 +109,14 @@ void OutcomeTable::free_replies_before(Epoch epoch) {
 }
 
 bool OutcomeTable::free_expired_sessions() {
-  for (std::size_t count = 0; count < kPagesFreedPerStep; ++count) {
+  for (std::size_t count = 0; may_have_expired_sessions_ && count < kPagesFreedPerStep; ++count) {
     const std::vector<SessionId> ids = archive_.erase_first_page_before(expiry_epoch_);
-    if (ids.empty()) {
-      return false;
-    }
+    may_have_expired_sessions_ = !ids.empty();
     for (const SessionId& id : ids) {
       erase_active_session(id);
     }
   }
-  return true;
+  return may_have_expired_sessions_;
 }
 
 std::optional<SessionId> OutcomeTable::write_sessions(SessionId first, std::size_t target_bytes,
@@ -154,6 +152,7 @@ Status OutcomeTable::verify_sessions(ByteView encoded) {
 
 Status OutcomeTable::install_sessions(ByteView encoded) {
   TESSDB_RETURN_IF_ERROR(verify_sessions(encoded));
+  may_have_expired_sessions_ = true;
   visit_encoded<StoredSession>(encoded, [&](const StoredSession& stored) {
     erase_active_session(stored.id);
     archive_.put_value(stored.id, stored.outcomes);

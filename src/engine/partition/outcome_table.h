@@ -63,7 +63,10 @@ class OutcomeTable {
 
   [[nodiscard]] Epoch get_expiry_epoch() const { return expiry_epoch_; }
   // Expired sessions stay in memory, so setting the previous epoch undoes the call.
-  void set_expiry_epoch(Epoch epoch) { expiry_epoch_ = epoch; }
+  void set_expiry_epoch(Epoch epoch) {
+    expiry_epoch_ = epoch;
+    may_have_expired_sessions_ = true;
+  }
   // Frees a bounded number of expired sessions. Returns true if more may remain.
   bool free_expired_sessions();
 
@@ -99,6 +102,7 @@ class OutcomeTable {
   std::size_t large_reply_limit_bytes_ = reply_limit_bytes_;
   std::size_t reply_bytes_ = 0;
   Epoch expiry_epoch_;
+  bool may_have_expired_sessions_ = false;
   // Has every session. The value of an active one is empty.
   SessionArchive archive_;
   boost::unordered_flat_map<SessionId, std::unique_ptr<ActiveSession>> active_sessions_;

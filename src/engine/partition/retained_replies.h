@@ -23,7 +23,10 @@ class RetainedReplies {
   // Precondition: `encoded` is a sequence of RetainedReply values.
   explicit RetainedReplies(ByteView encoded) { replies_.get_tail().append(encoded); }
 
-  void add_reply(const RetainedReply& reply) { encode(replies_.get_tail(), reply); }
+  void add_reply(const RetainedReply& reply) {
+    encode(replies_.get_tail(), reply);
+    replies_.prefetch_tail(kPrefetchedSize);
+  }
   // Returns the latest reply of `sequence`, in amortized constant time. The result is valid until
   // this object changes.
   [[nodiscard]] std::optional<RetainedReply> find_reply(std::uint32_t sequence) const;
@@ -43,6 +46,8 @@ class RetainedReplies {
   }
 
  private:
+  static constexpr std::size_t kPrefetchedSize = 128;
+
   // Exists only after a resend. Offsets count from the oldest reply when the index was created.
   struct ReplyIndex {
     std::size_t initial_bytes = 0;  // The index is dropped once these are freed.

@@ -61,11 +61,16 @@ class ReplyQueue {
   }
 
  private:
-  struct EntryHeader {
+  static constexpr std::size_t kPrefetchedSize = 512;
+
+  struct Destination {
     Barrier barrier = 0;
     Endpoint receiver;
     TimePoint arrival_time;
     Urgency urgency = Urgency::kPaced;
+  };
+
+  struct EntryHeader : Destination {
     bool is_client_reply = false;
     std::uint32_t frame_size = 0;
     RelayId relay = kNoRelay;
@@ -79,16 +84,22 @@ class ReplyQueue {
   };
 
   template <typename M>
-  void add_entry(EntryHeader header, const M& message, bool may_relay = false) {
+  void add_entry(const Destination& destination, const M& message, bool may_relay = false) {
+    // Reading a struct whose fields were just written would wait for all earlier stores.
+    EntryHeader& header = *new (headers_.get_tail().extend(sizeof(EntryHeader))) EntryHeader;
+    header.barrier = destination.barrier;
+    header.receiver = destination.receiver;
+    header.arrival_time = destination.arrival_time;
+    header.urgency = destination.urgency;
+    header.is_client_reply = get_family(M::kType) == MessageFamily::kClient;
     Buffer& tail = frames_.get_tail();
     const std::size_t offset = tail.size();
     append_frame(tail, message);
-    header.is_client_reply = get_family(M::kType) == MessageFamily::kClient;
     header.frame_size = tail.size() - offset;
+    frames_.prefetch_tail(kPrefetchedSize);
     if (may_relay) {
       header.relay = log_.relay_frame(header.receiver, {tail.data() + offset, header.frame_size});
     }
-    store_unaligned(headers_.get_tail().extend(sizeof(header)), header);
     if (header.frame_size > kMaxSmallMessageSize && header.frame_size > large_entry_size_)
         [[unlikely]] {
       large_entry_size_ = header.frame_size;
