@@ -48,9 +48,9 @@ tessdb_add_mutant(unconfirmed_read
   EXPECTED "P[34]: a read")
 
 tessdb_add_mutant(unvalidated_read
-  SOURCE engine/transaction/participant/participant.cpp
-  ORIGINAL "evaluator.get_output().read_version > *step.committed_version"
-  REPLACEMENT "false"
+  SOURCE engine/transaction/coordinator/dependent_read.cpp
+  ORIGINAL "CommittedVersions::get_version(*start_versions_, access.partition)"
+  REPLACEMENT "UINT64_MAX"
   FAULTS pause
   EXPECTED "serializability")
 

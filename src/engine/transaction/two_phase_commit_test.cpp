@@ -199,6 +199,28 @@ TEST_F(TwoPhaseCommitTest, HomeIsReadAgainIfARemoteRowIsNewerThanItsFirstRead) {
   EXPECT_EQ(sum_counter("failed_read_validations_total"), 0);
 }
 
+TEST_F(TwoPhaseCommitTest, ReadDoesNotCombineCopiedHomeRowsWithANewerReferenceRow) {
+  send_schema_change(CreateTable{{.name = "rate",
+                                  .columns = {{"id"}, {"price"}},
+                                  .primary_key = {"id"},
+                                  .is_reference = true}});
+  const auto debit_and_set_price = [&](std::int64_t price) {
+    Program program = make_debit(ids[0], 10);
+    program.upsert("rate", {1}).set("price", price);
+    EXPECT_EQ(find_code(send_program(program)), ErrorCode::kOk);
+  };
+  debit_and_set_price(5);
+  learn_committed_versions();
+  hold_messages<StepRequest>();
+  Program program = make_read({ids[0], ids[2]});
+  program.read("rate", {1}).returning_columns({"price"});
+  const RequestId read = send_program(program);
+  should_hold = nullptr;
+  debit_and_set_price(6);
+  release_held_frames();
+  EXPECT_THAT(get_values(read), ElementsAre(80, 100, 6));
+}
+
 TEST_F(TwoPhaseCommitTest, OneRoundReadWaitsForTheReplicasOfBothPartitions) {
   learn_committed_versions();
   for (const PartitionId stalled : {PartitionId{0}, PartitionId{2}}) {
