@@ -16,6 +16,15 @@ set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_VISIBILITY_INLINES_HIDDEN ON)
 add_compile_options(-fno-semantic-interposition)
 
+# GCC's default clears and copies a struct of about 100 bytes with a `rep` instruction, whose start-up
+# costs a multi-partition transaction 4% of its time (journal/handoff_cost.md).
+option(TESSDB_TUNE_GCC "Use tuning options of GCC that clang-tidy does not accept" ON)
+if(TESSDB_TUNE_GCC AND CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64"
+   AND CMAKE_BUILD_TYPE STREQUAL "Release")
+  add_compile_options(-mmemset-strategy=vector_loop:256:noalign,libcall:-1:noalign
+                      -mmemcpy-strategy=vector_loop:256:noalign,libcall:-1:noalign)
+endif()
+
 option(TESSDB_BUILD_TESTS "Build the unit tests and microbenchmarks" ON)
 option(TESSDB_BUILD_FUZZERS "Build the libFuzzer targets (requires clang)" OFF)
 
