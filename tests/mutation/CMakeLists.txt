@@ -49,8 +49,8 @@ tessdb_add_mutant(unconfirmed_read
 
 tessdb_add_mutant(unvalidated_read
   SOURCE engine/transaction/coordinator/dependent_read.cpp
-  ORIGINAL "CommittedVersions::get_version(*start_versions_, access.partition)"
-  REPLACEMENT "UINT64_MAX"
+  ORIGINAL "access.read.version <= committed_version"
+  REPLACEMENT "true"
   FAULTS pause
   EXPECTED "serializability")
 
@@ -98,7 +98,7 @@ tessdb_add_mutant(unlocked_id
 
 tessdb_add_mutant(unlocked_range
   SOURCE engine/transaction/participant/range_conflicts.cpp
-  ORIGINAL "prepare->record.id.attempt != attempt_"
+  ORIGINAL "prepare->id.attempt != attempt_"
   REPLACEMENT "false"
   FAULTS pause
   EXPECTED "ranges")

@@ -107,16 +107,17 @@ void DependentRead::copy_home_rows() {
 }
 
 bool DependentRead::are_all_rows_older_than_start() const {
-  // A row of a reference table is never taken from a copy, and then has kNoPartition.
+  const auto is_older = [&](const RowAccess& access) {
+    if (access.partition == primary_.id) {
+      return access.read.version <= start_version_;
+    }
+    const RowVersion committed_version =
+        CommittedVersions::get_version(*start_versions_, access.partition);
+    // A row of a reference table is never taken from a copy, and then has kNoPartition.
+    return access.partition != kNoPartition && access.read.version <= committed_version;
+  };
   return start_versions_ && !lacks_rows() && !get_attempt().get_totals().failure.is_set() &&
-         std::ranges::all_of(
-             environment_.evaluator.get_output().accesses, [&](const RowAccess& access) {
-               return access.partition != kNoPartition &&
-                      access.read.version <= (access.partition == primary_.id
-                                                  ? start_version_
-                                                  : CommittedVersions::get_version(
-                                                        *start_versions_, access.partition));
-             });
+         std::ranges::all_of(environment_.evaluator.get_output().accesses, is_older);
 }
 
 void DependentRead::send_validations() {
