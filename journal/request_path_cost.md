@@ -128,4 +128,4 @@ reply includes the results that only later operations used.
 - Six partitions for each worker cost 24% more than one (`telco`, `--groups 6`), and 2,000 instructions. They have more replication
   frames, and each iteration polls every partition: its log trimming, its report and its membership checks.
 - A handoff still executes twice, logs three records and allocates five times. A primary decodes each record that it has just encoded,
-  and a backup decodes it twice.
+  and a backup decodes it twice. [handoff_cost.md](handoff_cost.md) continues from here.
