@@ -193,6 +193,17 @@ TEST_F(NetworkTest, SleepingLoopDeliversDeferredFramesToItself) {
   EXPECT_LT(node.get_metric("loop_iterations_total"), 10);
 }
 
+TEST_F(NetworkTest, LargeDeferredLocalFramesKeepTheirOrder) {
+  TestProcess& node = start_node(kFirst);
+  std::vector<std::string> expected;
+  for (const std::size_t size : {20 * kKiB, std::size_t{1}, 30 * kKiB, 40 * kKiB}) {
+    node.send_text(kFirst, expected.emplace_back(size, 'x'), Urgency::kDeferred);
+  }
+  node.send_text(kFirst, expected.emplace_back("immediate"));
+  ASSERT_TRUE(run_until([&] { return node.texts.size() == expected.size(); }));
+  EXPECT_TRUE(node.texts == expected);
+}
+
 TEST_F(NetworkTest, LoopSleepsUntilTheDeadlineOfTheActor) {
   TestProcess& client = start_client();
   client.deadline = read_clock() + 1500us;

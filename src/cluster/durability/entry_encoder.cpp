@@ -5,15 +5,20 @@
 namespace tessdb {
 
 // The close of an epoch makes a worker encode the buffered records of all its partitions at once.
+// Smaller entries than these would end before most of their records can be trimmed.
 void EntryEncoder::set_partition_count(std::size_t partition_count) {
   constexpr std::size_t kFullEntryCount = 4;
   partition_count_ = partition_count;
   entry_bytes_ = settings_.log_entry_bytes * kFullEntryCount /
-                 std::clamp(partition_count, kFullEntryCount, 4 * kFullEntryCount);
+                 std::clamp(partition_count, kFullEntryCount, 2 * kFullEntryCount);
 }
 
-void EntryEncoder::encode_records(ByteView records, const ReplicatedState* state,
+void EntryEncoder::encode_records(const SharedRecords& shared_records, const ReplicatedState* state,
                                   AppendEntry& request) {
+  for (Buffer* buffer : {&concatenated_records_, &trimmed_records_}) {
+    buffer->clear_and_shrink(4 * settings_.log_entry_bytes);
+  }
+  ByteView records = shared_records.concatenate_records(concatenated_records_);
   if (state != nullptr) {
     records = state->trim_disk_records(records, trimmed_records_);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/durability/disk_messages.h"
+#include "cluster/durability/shared_records.h"
 #include "engine/partition/replicated_state.h"
 
 namespace tessdb {
@@ -20,7 +21,8 @@ class EntryEncoder {
   void reset_budget() { compressed_bytes_ = 0; }
   // Sets the records of `request`, which are valid until the next call. `state` trims them unless
   // it is null. Beyond worker_compression_bytes, they are left for the log thread to compress.
-  void encode_records(ByteView records, const ReplicatedState* state, AppendEntry& request);
+  void encode_records(const SharedRecords& shared_records, const ReplicatedState* state,
+                      AppendEntry& request);
 
   // Returns true if the log thread has work as soon as it receives `request`. It syncs an epoch
   // only when all partitions have closed it.
@@ -33,6 +35,7 @@ class EntryEncoder {
   std::size_t partition_count_ = 0;
   Epoch closed_epoch_;                      // The highest of any entry.
   std::size_t closed_partition_count_ = 0;  // Of those that have closed `closed_epoch_`.
+  Buffer concatenated_records_;
   Buffer trimmed_records_;
   Buffer compressed_records_;
 };

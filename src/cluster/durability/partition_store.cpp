@@ -62,8 +62,9 @@ void PartitionStore::continue_image(ImageId image, LogPosition position) {
   committed_ = position;
 }
 
-void PartitionStore::append_committed(ByteView records, LogPosition last) {
-  buffered_records_.append(records);
+void PartitionStore::append_committed(const std::shared_ptr<Buffer>& storage, ByteView records,
+                                      LogPosition last) {
+  buffered_records_.append_records(storage, records);
   while (const std::optional<LogRecord> record = consume_log_record(records)) {
     TESSDB_CHECK(record->position.lsn == committed_.lsn + 1, "LSN {} follows LSN {}",
                  record->position.lsn, committed_.lsn);
@@ -105,8 +106,7 @@ void PartitionStore::hold_buffered_records() {
 
 void PartitionStore::send_held_records() {
   if (!held_records_.empty()) {
-    encoder_.encode_records(held_records_.get_view(), is_ahead_of_restore_ ? nullptr : &state_,
-                            held_entry_);
+    encoder_.encode_records(held_records_, is_ahead_of_restore_ ? nullptr : &state_, held_entry_);
     channel_.send_entry(
         held_entry_, encoder_.record_entry(held_entry_) ? Urgency::kImmediate : Urgency::kDeferred);
     held_records_.clear();
@@ -116,9 +116,6 @@ void PartitionStore::send_held_records() {
 void PartitionStore::send_buffered_records() {
   hold_buffered_records();
   send_held_records();
-  for (Buffer* records : {&buffered_records_, &held_records_}) {
-    records->clear_and_shrink(2 * channel_.get_settings().log_entry_bytes);
-  }
 }
 
 // The records after the gap start a new image, for which the log lane requests a checkpoint.

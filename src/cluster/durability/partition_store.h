@@ -20,7 +20,8 @@ class PartitionStore final : public ReplicaStore {
     return restorer_.get_continued_image().has_value();
   }
   void continue_log(LogPosition position) override;
-  void append_committed(ByteView records, LogPosition last) override;
+  void append_committed(const std::shared_ptr<Buffer>& storage, ByteView records,
+                        LogPosition last) override;
   void set_applied_position(LogPosition position) override { applied_ = position; }
   void handle_revocation() override;
   void start_copy(const View& view, LogPosition start) override;
@@ -65,10 +66,10 @@ class PartitionStore final : public ReplicaStore {
   LogPosition applied_;
   LogPosition committed_;
   AppendEntry next_entry_;  // Describes buffered_records_.
-  Buffer buffered_records_;
+  SharedRecords buffered_records_;
   // A full entry waits for the next one, so that more of it can be trimmed.
   AppendEntry held_entry_;
-  Buffer held_records_;
+  SharedRecords held_records_;
 };
 
 }  // namespace tessdb

@@ -89,8 +89,8 @@ class TestWorker final : public Actor {
       store->set_applied_position(position);
       append_log_record(uncommitted_records, {type, position, payload});
       if (!holds_commits) {
-        store->append_committed(uncommitted_records.get_view(), position);
-        uncommitted_records.clear();
+        const auto records = std::make_shared<Buffer>(std::exchange(uncommitted_records, {}));
+        store->append_committed(records, records->get_view(), position);
       }
     }
     void write_row(int key, ByteView value) {

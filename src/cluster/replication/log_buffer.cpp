@@ -29,17 +29,17 @@ void LogBuffer::append(const LogRecord& record) {
                "record {}:{} follows tail {}:{}", record.position.term, record.position.lsn,
                tail.term, tail.lsn);
   const std::size_t size = kRecordHeaderSize + record.payload.size();
-  if (chunks_.empty() || chunks_.back().bytes.size() + size > chunks_.back().bytes.capacity()) {
+  if (chunks_.empty() || chunks_.back().bytes->size() + size > chunks_.back().bytes->capacity()) {
     add_chunk(size);
   }
   Chunk& chunk = chunks_.back();
   // A chunk is reused long after it has left the processor's cache.
-  if (const std::size_t offset = chunk.bytes.size() + std::max(size, kPrefetchDistance);
-      offset + kPrefetchDistance <= chunk.bytes.capacity()) {
-    prefetch_memory(chunk.bytes.data() + offset, std::min(size, kPrefetchDistance));
+  if (const std::size_t offset = chunk.bytes->size() + std::max(size, kPrefetchDistance);
+      offset + kPrefetchDistance <= chunk.bytes->capacity()) {
+    prefetch_memory(chunk.bytes->data() + offset, std::min(size, kPrefetchDistance));
   }
-  append_log_record(chunk.bytes, record);
-  chunk.record_ends.push_back(chunk.bytes.size());
+  append_log_record(*chunk.bytes, record);
+  chunk.record_ends.push_back(chunk.bytes->size());
   end_offset_ += size;
   if (record.position.term == tail.term) {
     term_ends_.back() = record.position;
@@ -62,8 +62,11 @@ void LogBuffer::add_chunk(std::size_t record_size) {
   Chunk& chunk = chunks_.emplace_back(std::exchange(spare_chunk_, {}));
   chunk.first_lsn = get_tail().lsn + 1;
   chunk.start_offset = end_offset_;
-  chunk.bytes.clear();
-  chunk.bytes.reserve(std::max(capacity, record_size));
+  if (chunk.bytes.use_count() != 1) {
+    chunk.bytes = std::make_shared<Buffer>();
+  }
+  chunk.bytes->clear();
+  chunk.bytes->reserve(std::max(capacity, record_size));
   chunk.record_ends.clear();
 }
 
@@ -76,7 +79,7 @@ void LogBuffer::truncate_after(Lsn lsn) {
   if (!chunks_.empty()) {
     Chunk& chunk = chunks_.back();
     chunk.record_ends.resize(lsn + 1 - chunk.first_lsn);
-    chunk.bytes.truncate(chunk.record_ends.back());
+    chunk.bytes->truncate(chunk.record_ends.back());
   }
   std::erase_if(term_ends_, [&](LogPosition end) { return end.term >= tail.term; });
   term_ends_.push_back(tail);
@@ -91,7 +94,7 @@ void LogBuffer::trim(std::size_t retained_bytes, Lsn max_lsn) {
     }
     base_ = get_position(chunk.get_last_lsn());
     std::erase_if(term_ends_, [&](LogPosition end) { return end.lsn < base_.lsn; });
-    if (chunk.bytes.capacity() <= kMaxChunkBytes) {
+    if (chunk.bytes->capacity() <= kMaxChunkBytes) {
       spare_chunk_ = std::move(chunk);
     }
     chunks_.pop_front();
@@ -115,7 +118,7 @@ RecordRange LogBuffer::read(Lsn after_lsn, Lsn last_lsn, std::size_t max_bytes) 
   const auto limit = first + (std::min(last_lsn, chunk.get_last_lsn()) - after_lsn);
   const auto end = std::partition_point(
       first + 1, limit, [&](std::uint32_t record_end) { return record_end - offset <= max_bytes; });
-  return {chunk.bytes.get_view().substr(offset, *std::prev(end) - offset),
+  return {chunk.bytes->get_view().substr(offset, *std::prev(end) - offset),
           after_lsn + (end - first)};
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -62,6 +63,12 @@ class LogBuffer {
   // Precondition: base <= `after_lsn` < `last_lsn` <= tail.
   [[nodiscard]] RecordRange read(Lsn after_lsn, Lsn last_lsn, std::size_t max_bytes) const;
 
+  // While a copy of the result exists, the bytes that read returns from the record `lsn` on stay
+  // valid, unless truncate_after removes them.
+  [[nodiscard]] const std::shared_ptr<Buffer>& get_storage(Lsn lsn) const {
+    return find_chunk(lsn).bytes;
+  }
+
   // Like read, but copies across chunks until it has about `target_bytes`.
   [[nodiscard]] LogPiece copy_records(Lsn after_lsn, Lsn last_lsn, std::size_t target_bytes) const;
   // Returns about `target_bytes` of records that start (kForward) or end (kBackward) with `lsn`, or
@@ -89,7 +96,7 @@ class LogBuffer {
   struct Chunk {
     Lsn first_lsn = 0;
     std::uint64_t start_offset = 0;
-    Buffer bytes;
+    std::shared_ptr<Buffer> bytes;
     std::vector<std::uint32_t> record_ends;
 
     [[nodiscard]] Lsn get_last_lsn() const { return first_lsn + record_ends.size() - 1; }

@@ -179,8 +179,9 @@ void ReplicaLog::commit_records(Lsn last_lsn) {
   }
   while (commit_lsn_ < last_lsn) {
     const RecordRange range = buffer_.read(commit_lsn_, last_lsn, kUnlimitedBytes);
+    const std::shared_ptr<Buffer>& storage = buffer_.get_storage(commit_lsn_ + 1);
     commit_lsn_ = range.last_lsn;
-    store_->append_committed(range.bytes, buffer_.get_position(commit_lsn_));
+    store_->append_committed(storage, range.bytes, buffer_.get_position(commit_lsn_));
   }
 }
 

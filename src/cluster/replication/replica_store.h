@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "protocol/log_record.h"
@@ -37,8 +38,10 @@ class ReplicaStore {
   virtual void continue_log(LogPosition position) = 0;
 
   // Receives each committed record once, in LSN order; after it was applied, unless a restore still
-  // runs. `records` holds whole records and ends at `last`.
-  virtual void append_committed(ByteView records, LogPosition last) = 0;
+  // runs. `records` holds whole records and ends at `last`. It lies in `storage`, where it does not
+  // change while the store shares that.
+  virtual void append_committed(const std::shared_ptr<Buffer>& storage, ByteView records,
+                                LogPosition last) = 0;
   // Reports the last record that the state includes, before the store is next polled. On a primary
   // it is ahead of append_committed, and a piece read now is usable only once it is committed.
   virtual void set_applied_position(LogPosition position) = 0;

@@ -59,7 +59,7 @@ class FakePartition final : public ReplicatedState, public ReplicaStore {
   void resume_restore() override {}
   [[nodiscard]] bool can_continue_log() const override { return false; }
   void continue_log(LogPosition) override {}
-  void append_committed(ByteView, LogPosition) override {}
+  void append_committed(const std::shared_ptr<Buffer>&, ByteView, LogPosition) override {}
   void set_applied_position(LogPosition) override {}
   void handle_revocation() override {}
   void start_copy(const View&, LogPosition) override {
@@ -219,6 +219,20 @@ TEST_F(ReplicationServiceTest, ConfirmsOnlyAfterTheBackupAcknowledges) {
   EXPECT_TRUE(wait_for_barrier(kNodeA, barrier));
   EXPECT_EQ(get_partition(kNodeB).rows[1], 10);
   EXPECT_TRUE(get_report(kNodeB).is_started);
+}
+
+TEST_F(ReplicationServiceTest, BackupAppliesFrequentCommitsTogetherAndTheLastWithoutFurtherWrites) {
+  constexpr int kRowCount = 200;
+  std::set<std::size_t> applied_counts;
+  for (int key = 0; key < kRowCount; ++key) {
+    write_row(kNodeA, key, key);
+    run_for(kCommitInterval / 10);
+    applied_counts.insert(get_partition(kNodeB).rows.size());
+  }
+  EXPECT_GT(applied_counts.size(), kRowCount / 20);
+  EXPECT_LT(applied_counts.size(), kRowCount / 8);
+  run_for(20ms);
+  EXPECT_EQ(get_partition(kNodeB).rows.size(), kRowCount);
 }
 
 TEST_F(ReplicationServiceTest, DeposedPrimaryConfirmsNothingAndRevokes) {
