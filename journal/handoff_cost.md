@@ -55,7 +55,8 @@ workers. It has three alternating runs of `transaction_benchmark --workload char
 | Microbenchmark, 4 nodes | 462 |
 | 24 nodes with 2 and with 12 partitions for each worker, 30,000 subscribers | 524, 384 |
 | Four real nodes on a busy machine at 60,000 tx/s | 496 |
-| The same at 160,000 tx/s, with a fifth of the requests late | 608 |
+| The same at 160,000 tx/s: with a p99 of 2.3 ms, with a fifth of the requests late, and with a median of 53 ms | 492, 608, 796 |
+| The same with `log_entry_bytes` of 256 KiB. Both runs were overloaded, so they show nothing about that setting | 654, 892 |
 
 A record that is still open when its entry is written stays whole, so the volume grows with the latency.
 
