@@ -16,7 +16,7 @@ using Task = std::function<void(ClientComponents&)>;
 // Returns the home of an execution, as far as the cached catalog and hints determine it.
 Result<PartitionId> predict_home(ClientComponents& client, const PreparedTransaction& transaction,
                                  ByteView parameters) {
-  const std::shared_ptr<CachedProgram> program = client.programs.find_or_add(transaction);
+  const LocalPointer<CachedProgram> program = client.programs.find_or_add(transaction);
   TESSDB_RETURN_IF_ERROR(program->compile(client.catalog));
   if (!program->compiled) {
     return client.router.choose_online_partition();

@@ -52,6 +52,7 @@ TimePoint CallScheduler::get_next_batch_time() const {
 void CallScheduler::run_batch() {
   last_batch_time_ = client_.context.now;
   client_.read_confirmer.start_batch();
+  client_.hint_prefetcher.prefetch_all();
   running_batch_.swap(queued_calls_);
   for (std::size_t index = 0; index < running_batch_.size(); ++index) {
     if (index + Request::kPrefetchDistance < running_batch_.size()) {

@@ -40,10 +40,10 @@ struct ClientComponents {
   ScanManager scans{context, router, dispatcher, catalog};
   ProgramCache programs;
   std::shared_ptr<HintCache> hint_cache;
+  HintPrefetcher hint_prefetcher{*hint_cache};
   HomeSelector home_selector;
   // Scratch space that all calls share, so that it stays in the processor's cache.
   BoundProgram bound_program;
-  Buffer argument_buffer;
   std::optional<ReadTicket> read_ticket;
   TransactionResult reply_result;
   HintResolverPool hint_resolvers{dispatcher, *hint_cache};

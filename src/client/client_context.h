@@ -1,6 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/smart_ptr/local_shared_ptr.hpp>
+#include <boost/smart_ptr/make_local_shared.hpp>
 #include <random>
 
 #include "common/backoff.h"
@@ -8,6 +10,10 @@
 #include "tessdb/client_options.h"
 
 namespace tessdb {
+
+// Shares an object within one client. An atomic count would wait for all earlier stores.
+template <typename T>
+using LocalPointer = boost::local_shared_ptr<T>;
 
 inline constexpr Duration kMaxTimeout = 24h * 365;
 

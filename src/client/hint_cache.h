@@ -8,6 +8,7 @@
 #include <string>
 
 #include "common/buffer.h"
+#include "common/prefetch.h"
 
 namespace tessdb {
 
@@ -32,7 +33,7 @@ class HintCache {
   // An empty `primary_key` removes the entry.
   void store_hint(std::uint64_t key_hash, ByteView primary_key);
   // Starts loading the entry into the processor's cache.
-  void prefetch_hint(std::uint64_t key_hash) const { __builtin_prefetch(get_bucket(key_hash)); }
+  void prefetch_hint(std::uint64_t key_hash) const { prefetch_memory(get_bucket(key_hash), 1); }
 
  private:
   // A bucket is one cache line of four slots.

@@ -13,12 +13,22 @@ std::uint64_t compute_cache_hash(TableId index, std::uint64_t key_hash) {
 
 }  // namespace
 
-void prefetch_first_hint(const HintCache& cache, BoundProgram& program) {
+void HintPrefetcher::add_first_key(BoundProgram& program) {
+  if (key_hashes_.size() == key_hashes_.capacity()) {
+    prefetch_all();
+  }
   const Result<IndexKey> key =
       program.get_index_key(program.get_program().unique_key_operations.front());
   if (key.is_ok()) {
-    cache.prefetch_hint(compute_cache_hash(key->index, key->get_hash()));
+    key_hashes_.push_back(compute_cache_hash(key->index, key->get_hash()));
   }
+}
+
+void HintPrefetcher::prefetch_all() {
+  for (const std::uint64_t key_hash : key_hashes_) {
+    cache_.prefetch_hint(key_hash);
+  }
+  key_hashes_.clear();
 }
 
 class HintResolver::Lookup final : public Request {

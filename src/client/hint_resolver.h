@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <memory>
 #include <vector>
 
@@ -9,8 +10,19 @@
 
 namespace tessdb {
 
-// Precondition: `program` has its parameters and an operation by unique key.
-void prefetch_first_hint(const HintCache& cache, BoundProgram& program);
+// Loads the cache entries of several calls together, so that their TLB misses overlap.
+class HintPrefetcher {
+ public:
+  explicit HintPrefetcher(const HintCache& cache) : cache_(cache) {}
+
+  // Precondition: `program` has its parameters and an operation by unique key.
+  void add_first_key(BoundProgram& program);
+  void prefetch_all();
+
+ private:
+  const HintCache& cache_;
+  boost::container::static_vector<std::uint64_t, 32> key_hashes_;
+};
 
 // Obtains the hints of one transaction's operations by unique key, from the cache or from the index
 // partitions. It allocates nothing when it is reused.

@@ -21,7 +21,7 @@ Status CachedProgram::recompile(const CatalogCache& catalog) {
   return {};
 }
 
-std::shared_ptr<CachedProgram> ProgramCache::find_or_add(const PreparedTransaction& transaction) {
+LocalPointer<CachedProgram> ProgramCache::find_or_add(const PreparedTransaction& transaction) {
   const ByteView encoding = transaction.get_encoding();
   const auto entry = program_by_hash_.find(transaction.get_hash());
   const bool has_entry = entry != program_by_hash_.end();
@@ -36,7 +36,7 @@ std::shared_ptr<CachedProgram> ProgramCache::find_or_add(const PreparedTransacti
       return entry->second;
     }
   }
-  auto program = std::make_shared<CachedProgram>(CachedProgram{transaction});
+  auto program = boost::make_local_shared<CachedProgram>(CachedProgram{transaction});
   if (has_entry) {
     return program;  // A hash collision stays uncached.
   }

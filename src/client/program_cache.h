@@ -34,14 +34,14 @@ class ProgramCache {
   static constexpr std::size_t kMaxProgramCount = 1024;
   static constexpr std::size_t kMaxEncodedSize = 16 * kMiB;
 
-  std::shared_ptr<CachedProgram> find_or_add(const PreparedTransaction& transaction);
+  LocalPointer<CachedProgram> find_or_add(const PreparedTransaction& transaction);
 
   // Returns the ID with which a request on `link` refers to `program`, after appending a
   // RegisterProgram frame to `output` if the connection needs one.
   static ProgramId register_program(const CachedProgram& program, WorkerLink& link, Buffer& output);
 
  private:
-  boost::unordered_flat_map<std::uint64_t, std::shared_ptr<CachedProgram>> program_by_hash_;
+  boost::unordered_flat_map<std::uint64_t, LocalPointer<CachedProgram>> program_by_hash_;
   std::deque<std::uint64_t> insertion_order_;
   std::size_t encoded_size_ = 0;
   std::uint32_t last_registration_number_ = 0;

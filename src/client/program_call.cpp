@@ -41,7 +41,7 @@ void ProgramCall::initialize(const AsyncClient::Submission& submission, ByteView
                              TransactionCallback&& callback) {
   const TransactionOptions& options = submission.options;
   is_dry_run_ = options.is_dry_run || submission.is_optimistic_read;
-  reset(std::move(callback), is_dry_run_ ? std::nullopt : options.id);
+  reset(std::move(callback), options.id && !is_dry_run_ ? &*options.id : nullptr);
   program_ = client_.programs.find_or_add(submission.transaction);
   timeout_ = options.timeout;
   is_schema_version_fixed_ = options.schema_version.has_value();
@@ -56,13 +56,8 @@ void ProgramCall::initialize(const AsyncClient::Submission& submission, ByteView
   has_requested_hints_ = false;
   has_stale_hint_ = false;
 
-  Buffer& encoded = client_.argument_buffer;
-  encoded.clear();
-  encoded.append(submission.read_set);
-  read_set_size_ = encoded.size();
-  encoded.append(encoded_parameters);
-  append_parameters(encoded, submission.parameters);
-  store_arguments(encoded);
+  read_set_size_ = submission.read_set.size();
+  store_arguments(submission.read_set, encoded_parameters, submission.parameters);
   prefetch_hint();
 }
 
@@ -71,17 +66,23 @@ void ProgramCall::prefetch_hint() {
   const CompiledProgram* compiled = program_->compiled.get();
   if (compiled != nullptr && compiled->unique_key_operations.size() == 1 &&
       client_.bound_program.set_parameters(*compiled, arguments_.substr(read_set_size_)).is_ok()) {
-    prefetch_first_hint(*client_.hint_cache, client_.bound_program);
+    client_.hint_prefetcher.add_first_key(client_.bound_program);
   }
 }
 
-void ProgramCall::store_arguments(Buffer& encoded) {
-  if (encoded.size() <= small_arguments_.size()) {
-    arguments_ = {small_arguments_.data(),
-                  encoded.get_view().copy(small_arguments_.data(), encoded.size())};
-  } else {
-    std::swap(large_arguments_, encoded);
-    arguments_ = large_arguments_.get_view();
+void ProgramCall::store_arguments(ByteView read_set, ByteView encoded_parameters,
+                                  Parameters parameters) {
+  std::size_t size = read_set.size() + encoded_parameters.size();
+  for (std::size_t index = 0; index < parameters.size(); ++index) {
+    size += get_encoded_size(parameters[index]);
+  }
+  large_arguments_.clear();
+  char* output =
+      size <= small_arguments_.size() ? small_arguments_.data() : large_arguments_.extend(size);
+  arguments_ = {output, size};
+  output = store_bytes(store_bytes(output, read_set), encoded_parameters);
+  for (std::size_t index = 0; index < parameters.size(); ++index) {
+    output = store_encoded_value(output, parameters[index]);
   }
 }
 
@@ -147,11 +148,9 @@ void ProgramCall::generate_defaults() {
                                             if (!values.is_ok()) {
                                               return abandon(values.get_status());
                                             }
-                                            Buffer encoded;
-                                            encoded.append(arguments_);
-                                            append_parameters(encoded, *values);
-                                            target.size += encoded.size() - arguments_.size();
-                                            store_arguments(encoded);
+                                            const std::string arguments(arguments_);
+                                            store_arguments({}, arguments, *values);
+                                            target.size += arguments_.size() - arguments.size();
                                             prepare_and_submit();
                                           });
 }

@@ -46,16 +46,17 @@ class ProgramCall final : public TransactionCall,
   Result<bool> collect_hints(bool has_requested_hints);
   void choose_home();
   void prefetch_hint();
-  void store_arguments(Buffer& encoded);
+  // Sets `arguments_` to the concatenation. Precondition: no part points into it.
+  void store_arguments(ByteView read_set, ByteView encoded_parameters, Parameters parameters);
 
   // What generate_defaults has replaced.
   struct OriginalRequest {
-    std::shared_ptr<CachedProgram> program;
+    LocalPointer<CachedProgram> program;
     std::size_t arguments_size = 0;
     std::uint32_t catalog_revision = 0;
   };
 
-  std::shared_ptr<CachedProgram> program_;
+  LocalPointer<CachedProgram> program_;
   std::unique_ptr<OriginalRequest> original_;
   Duration timeout_{};
   std::uint32_t catalog_revision_ = 0;  // With which the call was last bound.

@@ -67,16 +67,16 @@ bool WriteSession::has_new_acknowledgement(PartitionId home) const {
   return homes_[home.value].acknowledged_below < homes_[home.value].releasable_below;
 }
 
-const std::shared_ptr<WriteSession>& SessionManager::get_open_session(SessionKind kind) {
-  std::shared_ptr<WriteSession>& session = open_sessions_[static_cast<std::size_t>(kind)];
+const LocalPointer<WriteSession>& SessionManager::get_open_session(SessionKind kind) {
+  LocalPointer<WriteSession>& session = open_sessions_[static_cast<std::size_t>(kind)];
   if (!session || session->is_closed() ||
       session->get_id().opening_epoch.generation < context_.latest_epoch.generation ||
       context_.now - session->get_opening_time() >= kSessionLifetime) [[unlikely]] {
-    session = std::make_shared<WriteSession>(SessionId{context_.latest_epoch, context_.random()},
-                                             context_.now, router_.get_partition_count(),
-                                             kind == SessionKind::kApplication);
-    std::erase_if(sessions_, [this](const std::shared_ptr<WriteSession>& old_session) {
-      return old_session.use_count() == 1 &&
+    session = boost::make_local_shared<WriteSession>(
+        SessionId{context_.latest_epoch, context_.random()}, context_.now,
+        router_.get_partition_count(), kind == SessionKind::kApplication);
+    std::erase_if(sessions_, [this](const LocalPointer<WriteSession>& old_session) {
+      return old_session.local_use_count() == 1 &&
              context_.now - old_session->get_opening_time() >= 2 * kSessionLifetime;
     });
     sessions_.push_back(session);
@@ -84,7 +84,7 @@ const std::shared_ptr<WriteSession>& SessionManager::get_open_session(SessionKin
   return session;
 }
 
-std::shared_ptr<WriteSession> SessionManager::find_session(const SessionId& id) const {
+LocalPointer<WriteSession> SessionManager::find_session(const SessionId& id) const {
   const auto session = std::ranges::find(sessions_, id, &WriteSession::get_id);
   return session != sessions_.end() ? *session : nullptr;
 }
@@ -97,7 +97,7 @@ void SessionManager::finish_transaction(WriteSession& session, const Transaction
 TimePoint SessionManager::poll() {
   if (context_.now >= next_poll_time_ || context_.is_closing()) {
     next_poll_time_ = kNever;
-    for (const std::shared_ptr<WriteSession>& session : sessions_) {
+    for (const LocalPointer<WriteSession>& session : sessions_) {
       // A client that is destroyed has not crashed, so it holds nothing back.
       for (int count = context_.is_closing() ? 2 : 1; count > 0; --count) {
         session->advance_acknowledgement_delay();

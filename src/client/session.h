@@ -75,9 +75,9 @@ class SessionManager {
       : context_(context), router_(router) {}
 
   // Precondition: the view and an epoch are known.
-  const std::shared_ptr<WriteSession>& get_open_session(SessionKind kind);
+  const LocalPointer<WriteSession>& get_open_session(SessionKind kind);
   // Returns null for a session of another client, or one that was rotated long ago.
-  [[nodiscard]] std::shared_ptr<WriteSession> find_session(const SessionId& id) const;
+  [[nodiscard]] LocalPointer<WriteSession> find_session(const SessionId& id) const;
   void finish_transaction(WriteSession& session, const TransactionId& id);
 
   TimePoint poll();
@@ -87,8 +87,8 @@ class SessionManager {
 
   ClientContext& context_;
   const Router& router_;
-  std::vector<std::shared_ptr<WriteSession>> sessions_;
-  std::array<std::shared_ptr<WriteSession>, 2> open_sessions_;  // Indexed by SessionKind.
+  std::vector<LocalPointer<WriteSession>> sessions_;
+  std::array<LocalPointer<WriteSession>, 2> open_sessions_;  // Indexed by SessionKind.
   TimePoint next_poll_time_ = kNever;
 };
 

@@ -5,11 +5,13 @@
 
 namespace tessdb {
 
-void TransactionCall::reset(TransactionCallback&& callback,
-                            const std::optional<TransactionId>& id) {
+void TransactionCall::reset(TransactionCallback&& callback, const TransactionId* id) {
   callback_.swap(callback);
-  id_ = id;
-  is_id_adopted_ = id.has_value();
+  id_.reset();
+  is_id_adopted_ = id != nullptr;
+  if (is_id_adopted_) {
+    id_ = *id;
+  }
   target = {};
   has_open_send = false;
   abandon_cause_.reset();

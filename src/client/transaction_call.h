@@ -27,7 +27,7 @@ class TransactionCall : public Request {
   // Called after the callback. It may destroy or reuse the call.
   virtual void release() = 0;
 
-  void reset(TransactionCallback&& callback, const std::optional<TransactionId>& id = {});
+  void reset(TransactionCallback&& callback, const TransactionId* id = nullptr);
   // An ID makes the call a write, and sets its target to the ID's home.
   void create_id(PartitionId home);
   // Starts to use the ID that was passed to reset, if any.
@@ -52,7 +52,7 @@ class TransactionCall : public Request {
   bool is_id_adopted_ = false;
   TransactionCallback callback_;
   std::optional<TransactionId> id_;
-  std::shared_ptr<WriteSession> session_;  // Null unless this call is the first use of its ID.
+  LocalPointer<WriteSession> session_;     // Null unless this call is the first use of its ID.
   std::unique_ptr<Status> abandon_cause_;  // Set while the outcome is requested.
 };
 

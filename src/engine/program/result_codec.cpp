@@ -15,24 +15,25 @@ Decoder open_values(ByteView fingerprint) {
 
 }  // namespace
 
-bool ResultCodec::parse_results(ByteView encoded, std::vector<OperationResult>& results) {
+[[gnu::flatten]] bool ResultCodec::parse_results(ByteView encoded,
+                                                 std::vector<OperationResult>& results) {
   Decoder decoder(encoded);
   while (!decoder.get_remainder().empty()) {
     const std::uint64_t operation_index = decoder.read_varint();
     const auto flags = decoder.read<std::uint8_t>();
-    OperationResult result;
+    if (operation_index >= kMaxOperationCount) {
+      return false;
+    }
+    while (results.size() <= operation_index) {
+      results.emplace_back();
+    }
+    OperationResult& result = results[operation_index];
     result.is_skipped_ = (flags & kSkippedFlag) != 0;
     result.is_return_ = (flags & kReturnFlag) != 0;
     result.version_ = (flags & kVersionFlag) != 0 ? decoder.read<std::int64_t>() : 0;
     result.fingerprint_ = decoder.read<ByteView>();
-    if (operation_index >= kMaxOperationCount || !parse_fingerprint(result)) {
+    if (!parse_fingerprint(result)) {
       return false;
-    }
-    if (operation_index >= results.size()) {
-      results.resize(operation_index);
-      results.push_back(result);
-    } else {
-      results[operation_index] = result;
     }
   }
   return true;
@@ -52,7 +53,7 @@ Buffer ResultCodec::renumber_results(ByteView encoded, std::span<const std::uint
   return output;
 }
 
-[[gnu::flatten]] bool ResultCodec::parse_fingerprint(OperationResult& result) {
+bool ResultCodec::parse_fingerprint(OperationResult& result) {
   Decoder decoder(result.fingerprint_);
   const std::uint64_t row_count = decoder.read_varint();
   const std::uint64_t value_count = decoder.read_varint();
