@@ -123,8 +123,11 @@ class WorkloadDriver : public Driver {
     if (*verdict == Verdict::kUnknownOutcome) {
       record_unknown_outcome(request, result);
     }
-    completions_[completion_count_++] = {
-        request.scheduled_time, static_cast<std::uint8_t>(request.type), *verdict, request.groups};
+    Completion& completion = completions_[completion_count_++];
+    completion.scheduled_time = request.scheduled_time;
+    completion.type_index = static_cast<std::uint8_t>(request.type);
+    completion.verdict = *verdict;
+    completion.groups = request.groups;
     if (completion_count_ == kMaxCompletionCount) {
       record_completions();
     }

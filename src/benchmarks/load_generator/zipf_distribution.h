@@ -22,7 +22,9 @@ class ZipfDistribution {
 
   double rank_count_;
   double exponent_;
-  bool is_harmonic_;  // The exponent is 1, so the antiderivative is the logarithm.
+  bool is_harmonic_;   // The exponent is 1, so the antiderivative is the logarithm.
+  int integer_power_;  // 1 / (1 - exponent) if that is a small integer, which needs no std::pow, or
+                       // 0.
   double lowest_integral_;
   double highest_integral_;
   double squeeze_distance_;  // A sample this close to its rank is accepted without a test.

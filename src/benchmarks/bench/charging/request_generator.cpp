@@ -15,6 +15,7 @@ constexpr TransactionMix<TransactionType> kMix = {{kStartSession, 18},
                                                   {kRouteForwardedCall, 10}};
 constexpr std::int32_t kMaxUnitCount = 100;
 constexpr std::uint64_t kUpdatesPerRepetition = 50;
+constexpr std::size_t kSessionBatchSize = 16;
 
 }  // namespace
 
@@ -57,13 +58,19 @@ Request RequestGenerator::draw_request(TimePoint scheduled_time, Random& random,
   return request;
 }
 
-// The index is drawn one call ahead, so that the session is in the cache by then.
+// The indexes are drawn in batches, so that the cache misses of their sessions overlap.
 Session RequestGenerator::take_idle_session(Random& random) {
-  Session& element = idle_sessions_[std::min(next_session_index_, idle_sessions_.size() - 1)];
-  const Session session = std::exchange(element, idle_sessions_.back());
+  if (next_session_indexes_.empty() || next_session_indexes_.back() >= idle_sessions_.size()) {
+    next_session_indexes_.resize(kSessionBatchSize);
+    for (std::size_t& index : next_session_indexes_) {
+      index = random.generate_below(idle_sessions_.size());
+      prefetch_memory(&idle_sessions_[index], sizeof(Session));
+    }
+  }
+  const Session session =
+      std::exchange(idle_sessions_[next_session_indexes_.back()], idle_sessions_.back());
   idle_sessions_.pop_back();
-  next_session_index_ = random.generate_below(idle_sessions_.size());
-  prefetch_memory(idle_sessions_.data() + next_session_index_, sizeof(Session));
+  next_session_indexes_.pop_back();
   return session;
 }
 

@@ -31,7 +31,7 @@ class RequestGenerator {
   Population population_;
   ZipfDistribution ranks_;
   std::vector<Session> idle_sessions_;
-  std::size_t next_session_index_ = 0;
+  std::vector<std::size_t> next_session_indexes_;
   std::int64_t missing_session_count_ = 0;
   // Does not depend on the seed, so that equally seeded runs insert distinct rows.
   Random key_random_{static_cast<std::uint64_t>(generate_unique_number())};
