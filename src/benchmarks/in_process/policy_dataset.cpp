@@ -14,14 +14,52 @@ enum class TransactionType : std::uint8_t {
   kConsumeBundles,
   kReplaceState,
   kLeaseAddress,
-  kReleaseAddress
+  kReleaseAddress,
+  kRecordEvent,  // This one and the next are not part of the mix.
+  kUpdateCounters
 };
 using enum TransactionType;
 
 constexpr std::string_view kTransactionNames[] = {
-    "guarded_debit", "consume_bundles", "replace_state", "lease_address", "release_address"};
+    "guarded_debit",   "consume_bundles", "replace_state",  "lease_address",
+    "release_address", "record_event",    "update_counters"};
+constexpr std::size_t kMixTypeCount = 5;
+constexpr int kCounterCount = 70;
 constexpr std::int64_t kBundleCount = 3;
 constexpr std::size_t kStateSize = 1000;
+
+// Appends to a history with a long text key, and erases its old rows. Row 0 has the total.
+void add_event_operations(Program& program, const Expression& id, const Expression& value) {
+  const Expression name = concatenate("sip:+4915550000", cast_to_text(id));
+  const Expression total = program.upsert("event", {name, 0})
+                               .set("amount", coalesce(column("amount"), 0) + value)
+                               .get_column("amount");
+  program.insert("event", {name, total}).set("amount", value).set("expires_at", Timestamp::max());
+  program.erase("event", by_prefix({name})).start_after({0}).end_before({total - 50});
+  program.evaluate({total});
+}
+
+// Changes an indexed column, a checked one and the size of a string in a wide row.
+void add_counter_operation(Program& program, const Expression& id, const Expression& value) {
+  const Expression total = coalesce(column("counter_0"), 0) + value;
+  OperationBuilder upsert = program.upsert("counters", {id}).set("label", cast_to_text(total));
+  for (int index = 0; index < kCounterCount; index += 17) {
+    upsert.set(fmt::format("counter_{}", index), total + index);
+  }
+  upsert.returning_columns({"counter_0"});
+}
+
+TableSchema make_counters_schema() {
+  TableSchema schema{.name = "counters",
+                     .columns = {{"id"}, {"label", ValueType::kText}},
+                     .primary_key = {"id"},
+                     .checks = {{"positive", column("counter_17") > 0}}};
+  schema.indexes = {{"by_total", {"counter_0"}}};
+  for (int index = 0; index < kCounterCount; ++index) {
+    schema.columns.push_back({fmt::format("counter_{}", index)});
+  }
+  return schema;
+}
 
 // The parameters are an ID and a value. The last operation returns the answer.
 Program make_program(TransactionType type) {
@@ -58,6 +96,12 @@ Program make_program(TransactionType type) {
           .abort_unless(column("address") == value)
           .returning_columns({"address"});
       break;
+    case kRecordEvent:
+      add_event_operations(program, id, value);
+      break;
+    case kUpdateCounters:
+      add_counter_operation(program, id, value);
+      break;
   }
   return program;
 }
@@ -86,11 +130,11 @@ class PolicyDriver final : public WorkloadDriver<Request> {
   }
 
   void start_transaction(TimePoint scheduled_time) override {
-    Request request{scheduled_time,
-                    get_only_type().value_or(static_cast<TransactionType>(
-                        context_.random.generate_below(std::size(kTransactionNames))))};
-    const ValueView value = request.type >= kLeaseAddress ? complete_lease_request(request)
-                                                          : complete_subscriber_request(request);
+    Request request{scheduled_time, get_only_type().value_or(static_cast<TransactionType>(
+                                        context_.random.generate_below(kMixTypeCount)))};
+    const ValueView value = request.type == kLeaseAddress || request.type == kReleaseAddress
+                                ? complete_lease_request(request)
+                                : complete_subscriber_request(request);
     execute(request, programs_[static_cast<int>(request.type)], {request.id, value});
   }
 
@@ -142,7 +186,7 @@ class PolicyDriver final : public WorkloadDriver<Request> {
   std::vector<std::int64_t> idle_leases_;
   std::int64_t next_lease_id_ = 0;
   // The last answer for each subscriber and type.
-  std::vector<std::array<std::int64_t, static_cast<int>(kLeaseAddress)>> totals_;
+  std::vector<std::array<std::int64_t, std::size(kTransactionNames)>> totals_;
   std::string state_ = std::string(kStateSize, '\0');
 };
 
@@ -177,7 +221,16 @@ class PolicyDataset final : public Dataset {
             {.name = "lease",
              .columns = {{"id"}, {"address"}},
              .primary_key = {"id"},
-             .unique_keys = {{"address", {"address"}}}}};
+             .unique_keys = {{"address", {"address"}}}},
+            {.name = "event",
+             .columns = {{"name", ValueType::kText},
+                         {"position"},
+                         {"amount"},
+                         {"expires_at", ValueType::kTimestamp}},
+             .primary_key = {"name", "position"},
+             .partition_key = {"name"},
+             .expiry_column = "expires_at"},
+            make_counters_schema()};
   }
 
   void insert_subscriber(std::uint32_t subscriber_index, Random& random,
