@@ -9,7 +9,7 @@ namespace {
 constexpr std::size_t kSplitThreshold = 208;
 constexpr std::size_t kMergeThreshold = 96;  // For two sibling segments together.
 constexpr std::size_t kVisitedRowBytes = 96;
-constexpr std::size_t kVisitPrefetchDistance = 12;
+constexpr std::size_t kVisitPrefetchDistance = 24;
 
 std::size_t get_next_index(std::size_t index) { return (index + 1) % HashIndex::kSegmentCapacity; }
 
@@ -29,7 +29,8 @@ std::uint64_t decode_position(const std::string& position) {
 }  // namespace
 
 template <typename Predicate>
-[[gnu::always_inline]] inline HashIndex::Entry& HashIndex::Segment::probe_entries(std::uint64_t hash, Predicate is_match) {
+[[gnu::always_inline]] inline HashIndex::Entry& HashIndex::Segment::probe_entries(
+    std::uint64_t hash, Predicate is_match) {
   std::size_t index = hash % kSegmentCapacity;
   while (entries[index].row != nullptr && !is_match(entries[index])) {
     index = get_next_index(index);
@@ -60,6 +61,40 @@ void HashIndex::Segment::remove_entry(Entry& entry) {
   }
   entries[gap] = {};
   --entry_count;
+}
+
+// The hashes are uniform, so a counting sort by their first distinct bits leaves few out of order.
+// A comparison sort would take longer than the cache misses of the rows.
+void HashIndex::Segment::list_sorted_entries(std::uint64_t min_hash, SortedEntries& sorted) const {
+  constexpr unsigned kBucketBits = 9;
+  constexpr std::size_t kBucketCount = 1 << kBucketBits;
+  // Empty and visited entries go to one further bucket, which avoids an unpredictable branch.
+  const auto get_bucket = [&](const Entry& entry) {
+    const std::size_t is_excluded = static_cast<std::size_t>(entry.row == nullptr) |
+                                    static_cast<std::size_t>(entry.hash < min_hash);
+    return std::max<std::size_t>(entry.hash << depth >> (64 - kBucketBits),
+                                 is_excluded * kBucketCount);
+  };
+  std::array<std::uint16_t, kBucketCount + 1> offsets{};
+  for (const Entry& entry : entries) {
+    ++offsets[get_bucket(entry)];
+  }
+  std::uint16_t total = 0;
+  for (std::uint16_t& offset : offsets) {
+    total += std::exchange(offset, total);
+  }
+  const std::size_t count = offsets.back();
+  sorted.resize(kSegmentCapacity);
+  for (const Entry& entry : entries) {
+    sorted[offsets[get_bucket(entry)]++] = entry;
+  }
+  sorted.resize(count);
+  for (std::size_t end = 1; end < count; ++end) {
+    for (std::size_t index = end; index > 0 && sorted[index].hash < sorted[index - 1].hash;
+         --index) {
+      std::swap(sorted[index], sorted[index - 1]);
+    }
+  }
 }
 
 HashIndex::~HashIndex() {
@@ -137,16 +172,10 @@ const Row* HashIndex::find_candidate(const Probe& probe) {
 void HashIndex::visit_rows(TableCursor& cursor, RowVisitor visit) const {
   cursor.is_finished |= directory_.empty();
   std::uint64_t next_hash = decode_position(cursor.next_position);
-  std::vector<Entry> entries;
+  SortedEntries entries;
   for (bool is_stopped = false; !is_stopped && !cursor.is_finished;) {
     const Segment& segment = get_segment(next_hash);
-    entries.clear();
-    entries.reserve(segment.entry_count);
-    std::copy_if(
-        segment.entries.begin(), segment.entries.end(), std::back_inserter(entries),
-        [&](const Entry& entry) { return entry.row != nullptr && entry.hash >= next_hash; });
-    std::sort(entries.begin(), entries.end(),
-              [](const Entry& left, const Entry& right) { return left.hash < right.hash; });
+    segment.list_sorted_entries(next_hash, entries);
     const auto prefetch_row = [&](std::size_t index) {
       if (index < entries.size()) {
         prefetch_memory(entries[index].row, kVisitedRowBytes);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <boost/container/static_vector.hpp>
 #include <vector>
 
 #include "common/prefetch.h"
@@ -52,6 +53,8 @@ class HashIndex final : public RowIndex, private BlockOwner {
     Row* row = nullptr;
   };
 
+  using SortedEntries = boost::container::static_vector<Entry, kSegmentCapacity>;
+
   struct Segment {
     // Returns the first entry of the probe sequence of `hash` that is empty or satisfies
     // `is_match`.
@@ -60,6 +63,8 @@ class HashIndex final : public RowIndex, private BlockOwner {
     Entry& find_entry(std::uint64_t hash, ByteView key);
     void insert_entry(Entry entry);
     void remove_entry(Entry& entry);
+    // Replaces `sorted` with the entries from `min_hash` on, ordered by hash.
+    void list_sorted_entries(std::uint64_t min_hash, SortedEntries& sorted) const;
 
     std::uint64_t sample_hash = 0;  // Any hash that belongs to this segment.
     unsigned depth = 0;  // The number of high bits that all hashes of this segment share.

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <random>
 
+#include "engine/storage/row_cursors.h"
 #include "engine/storage/row_prefetcher.h"
 #include "engine/storage/test_database.h"
 
@@ -92,6 +93,8 @@ class TelcoPartition {
       commit_request(index);
     }
   }
+
+  [[nodiscard]] const RowStore& get_store() const { return store_; }
 
  private:
   const Topology topology_ = Topology::make_uniform({.replica_count = 1});
@@ -220,6 +223,18 @@ BENCHMARK(measure_subscriber_memory)
     ->Arg(416'667)
     ->Iterations(1)
     ->Unit(benchmark::kMillisecond);
+
+// Checkpoints, scans and row expiry visit rows in the same way.
+void measure_digest(benchmark::State& state) {
+  const TelcoPartition partition(83'333);
+  while (state.KeepRunning()) {
+    DigestCursor cursor(partition.get_store());
+    while (cursor.digest_rows(64 * kKiB)) {
+    }
+    benchmark::DoNotOptimize(cursor.get_digest());
+  }
+}
+BENCHMARK(measure_digest)->Unit(benchmark::kMillisecond)->Iterations(10);
 
 void measure_prefix_read(benchmark::State& state) {
   TelcoPartition partition(0);
