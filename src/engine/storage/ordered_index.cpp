@@ -66,10 +66,40 @@ void link_nodes(TreeNode& left, TreeNode* right) {
   }
 }
 
-bool is_row_below(const TreeNode& leaf, std::size_t index, const SearchKey& key) {
-  const __uint128_t abbreviation = leaf.keys[index].get_number();
-  return abbreviation != key.abbreviation ? abbreviation < key.abbreviation
-                                          : leaf.rows[index]->get_key() < key.key;
+// `key` need not be within the bounds of `leaf`.
+bool is_row_below(const TreeNode& leaf, std::size_t index, ByteView key) {
+  const __uint128_t stored = leaf.keys[index].get_number();
+  const __uint128_t other = AbbreviatedKey(key).get_number();
+  return leaf.prefix_size == 0 && stored != other ? stored < other
+                                                  : leaf.rows[index]->get_key() < key;
+}
+
+std::size_t count_common_bytes(const Row& left, const Row& right) {
+  return std::ranges::mismatch(left.get_key(), right.get_key()).in1 - left.get_key().begin();
+}
+
+// Whole words keep the result stable, because each change reads all keys of the child.
+std::size_t compute_prefix_size(const InnerTreeNode& parent, std::size_t child_index) {
+  if (child_index == 0 || child_index + 1 == parent.count) {
+    return parent.prefix_size;
+  }
+  const std::size_t size =
+      count_common_bytes(*parent.separators[child_index], *parent.separators[child_index + 1]);
+  return std::min<std::size_t>(size, UINT16_MAX) / 8 * 8;
+}
+
+// For a child whose bounds have changed. With `has_mixed_keys`, some abbreviations are another
+// node's.
+void update_prefix(const InnerTreeNode& parent, std::size_t child_index, bool has_mixed_keys) {
+  TreeNode& node = *parent.children[child_index];
+  const std::size_t size = compute_prefix_size(parent, child_index);
+  if (std::exchange(node.prefix_size, size) == size && !has_mixed_keys) {
+    return;
+  }
+  const auto& rows = node.is_leaf ? node.rows : as_inner_node(node).separators;
+  for (std::size_t index = node.is_leaf ? 0 : 1; index < node.count; ++index) {
+    node.keys[index] = node.abbreviate_key(rows[index]->get_key());
+  }
 }
 
 }  // namespace
@@ -80,16 +110,21 @@ OrderedIndex::~OrderedIndex() {
   }
 }
 
-inline TreeNode& OrderedIndex::find_leaf(const SearchKey& key) const {
-  if (last_leaf_ != nullptr && last_leaf_->keys[0].get_number() < key.abbreviation &&
-      key.abbreviation < last_leaf_->keys[last_leaf_->count - 1].get_number()) {
-    return *last_leaf_;
+inline TreeNode& OrderedIndex::find_leaf(ByteView key) const {
+  if (last_leaf_ != nullptr && key.starts_with(last_prefix_.get_view())) {
+    const __uint128_t abbreviation = last_leaf_->abbreviate_key(key).get_number();
+    if (last_leaf_->keys[0].get_number() < abbreviation &&
+        abbreviation < last_leaf_->keys[last_leaf_->count - 1].get_number()) {
+      return *last_leaf_;
+    }
   }
   TreeNode* node = root_;
   while (!node->is_leaf) {
     node = node->children[as_inner_node(*node).find_child_index(key)];
     prefetch_memory(node, sizeof(TreeNode));
   }
+  last_prefix_.clear();
+  last_prefix_.append(key.substr(0, node->prefix_size));
   return *(last_leaf_ = node);
 }
 
@@ -97,17 +132,16 @@ inline TreeNode& OrderedIndex::find_leaf(const SearchKey& key) const {
   if (root_ == nullptr) {
     return nullptr;
   }
-  const SearchKey search_key(key);
-  const TreeNode& leaf = find_leaf(search_key);
-  const std::size_t index = leaf.find_lower_bound(search_key);
-  return leaf.has_key_at(index, search_key) ? leaf.rows[index] : nullptr;
+  const TreeNode& leaf = find_leaf(key);
+  const std::size_t index = leaf.find_lower_bound(key);
+  return leaf.has_key_at(index, key) ? leaf.rows[index] : nullptr;
 }
 
 Row* OrderedIndex::put_row(Row* row) {
   if (root_ == nullptr) {
     root_ = create_node(true);
   }
-  const SearchKey key(row->get_key());
+  const ByteView key = row->get_key();
   TreeNode* leaf = &find_leaf(key);
   std::size_t index = leaf->find_lower_bound(key);
   if (leaf->has_key_at(index, key)) {
@@ -118,7 +152,7 @@ Row* OrderedIndex::put_row(Row* row) {
     index = leaf->find_lower_bound(key);
   }
   insert_entry(*leaf, index);
-  leaf->keys[index] = AbbreviatedKey(key.key);
+  leaf->keys[index] = leaf->abbreviate_key(key);
   leaf->rows[index] = row;
   return nullptr;
 }
@@ -127,17 +161,15 @@ Row* OrderedIndex::remove_row(ByteView key) {
   if (root_ == nullptr) {
     return nullptr;
   }
-  const SearchKey search_key(key);
-  TreeNode& leaf = find_leaf(search_key);
-  const std::size_t index = leaf.find_lower_bound(search_key);
-  if (!leaf.has_key_at(index, search_key)) {
+  TreeNode& leaf = find_leaf(key);
+  const std::size_t index = leaf.find_lower_bound(key);
+  if (!leaf.has_key_at(index, key)) {
     return nullptr;
   }
   Row* row = leaf.rows[index];
   remove_entry(leaf, index);
   if (leaf.count < kMinNodeEntryCount && !root_->is_leaf) {
-    last_leaf_ = nullptr;
-    rebalance_path(as_inner_node(*root_), search_key);
+    rebalance_path(as_inner_node(*root_), key);
     if (root_->count == 1) {
       allocator_.deallocate(std::exchange(root_, root_->children[0]));
     }
@@ -145,7 +177,7 @@ Row* OrderedIndex::remove_row(ByteView key) {
   return row;
 }
 
-TreeNode& OrderedIndex::split_path(const SearchKey& key) {
+TreeNode& OrderedIndex::split_path(ByteView key) {
   if (root_->count == TreeNode::kCapacity) {
     TreeNode* child = std::exchange(root_, create_node(false));
     root_->count = 1;
@@ -164,12 +196,13 @@ TreeNode& OrderedIndex::split_path(const SearchKey& key) {
   return *node;
 }
 
-void OrderedIndex::split_child(InnerTreeNode& parent, std::size_t index, const SearchKey& key) {
+void OrderedIndex::split_child(InnerTreeNode& parent, std::size_t index, ByteView key) {
   TreeNode& left = *parent.children[index];
   TreeNode* right = create_node(left.is_leaf);
   // Ascending keys would leave every node half empty. An inner node needs two children.
   const bool is_appending =
-      left.next == nullptr && left.keys.back().get_number() < key.abbreviation;
+      left.next == nullptr && left.keys.back().get_number() < left.abbreviate_key(key).get_number();
+  right->prefix_size = left.prefix_size;
   link_nodes(*right, left.next);
   link_nodes(left, right);
   insert_entry(parent, index + 1);
@@ -178,7 +211,7 @@ void OrderedIndex::split_child(InnerTreeNode& parent, std::size_t index, const S
   move_entries(parent, index + 1, is_appending ? left.count - 2 : left.count / 2);
 }
 
-void OrderedIndex::rebalance_path(InnerTreeNode& parent, const SearchKey& key) {
+void OrderedIndex::rebalance_path(InnerTreeNode& parent, ByteView key) {
   const std::size_t child_index = parent.find_child_index(key);
   TreeNode& child = *parent.children[child_index];
   if (!child.is_leaf) {
@@ -195,28 +228,32 @@ void OrderedIndex::rebalance_path(InnerTreeNode& parent, const SearchKey& key) {
 void OrderedIndex::move_entries(InnerTreeNode& parent, std::size_t index, std::size_t left_count) {
   TreeNode& left = *parent.children[index - 1];
   TreeNode& right = *parent.children[index];
-  AbbreviatedKey& bound = parent.keys[index];
   Row*& separator = parent.separators[index];
+  last_leaf_ = nullptr;
   if (right.is_leaf) {
     destroy_separator(separator);
   } else {
-    right.keys[0] = bound;
     as_inner_node(right).separators[0] = separator;
   }
+  const bool has_mixed_keys = !right.is_leaf || left.prefix_size != right.prefix_size;
   redistribute_entries(left, right, left_count);
   if (right.count == 0) {
     link_nodes(left, right.next);
     allocator_.deallocate(&right);
     remove_entry(parent, index);
-  } else if (right.is_leaf) {
-    bound = right.keys[0];
-    separator = bound.get_number() == left.keys[left.count - 1].get_number()
-                    ? create_separator(right.rows[0]->get_key())
-                    : nullptr;
+    return update_prefix(parent, index - 1, has_mixed_keys);
+  }
+  if (right.is_leaf) {
+    const Row& first = *right.rows[0];
+    separator = create_separator(
+        first.get_key().substr(0, count_common_bytes(*left.rows[left.count - 1], first) + 1));
   } else {
-    bound = std::exchange(right.keys[0], AbbreviatedKey(ByteView()));
+    right.keys[0] = AbbreviatedKey(ByteView());
     separator = std::exchange(as_inner_node(right).separators[0], nullptr);
   }
+  parent.keys[index] = parent.abbreviate_key(separator->get_key());
+  update_prefix(parent, index - 1, has_mixed_keys);
+  update_prefix(parent, index, has_mixed_keys);
 }
 
 TreeNode* OrderedIndex::create_node(bool is_leaf) {
@@ -255,19 +292,17 @@ bool OrderedIndex::advance_probe(Probe& probe) {
   if (node.is_leaf) {
     return false;
   }
-  const __uint128_t prefix = probe.prefix.get_number();
-  const std::size_t index = node.count_lower_keys(prefix);
-  const bool is_bound = index < node.count && node.keys[index].get_number() == prefix;
-  probe.node = node.children[is_bound ? index : index - 1];
+  probe.node =
+      node.children[static_cast<const InnerTreeNode&>(node).find_child_index(probe.prefix)];
   return true;
 }
 
 std::span<Row* const> OrderedIndex::list_candidates(const Probe& probe, std::size_t max_count) {
   const TreeNode& leaf = *probe.node;
-  const __uint128_t lowest = probe.prefix.get_number();
-  const __uint128_t highest = probe.prefix_size < AbbreviatedKey::kSize
-                                  ? lowest | ~__uint128_t{0} >> 8 * probe.prefix_size
-                                  : lowest;
+  const __uint128_t lowest = leaf.abbreviate_key(probe.prefix).get_number();
+  const std::size_t known_size = probe.prefix.size() - leaf.prefix_size;
+  const __uint128_t highest =
+      known_size < AbbreviatedKey::kSize ? lowest | ~__uint128_t{0} >> 8 * known_size : lowest;
   const std::size_t first = leaf.count_lower_keys(lowest);
   const std::size_t max_end = std::min<std::size_t>(first + max_count, leaf.count);
   std::size_t end = first;
@@ -293,18 +328,15 @@ bool OrderedIndex::visit_range(const KeyRange& range, RowVisitor visit) const {
   if (root_ == nullptr) {
     return true;
   }
-  const SearchKey lower(range.lower);
-  const SearchKey upper(range.upper);
-  return range.is_descending ? visit_descending(lower, upper, visit)
-                             : visit_ascending(lower, upper, visit);
+  return range.is_descending ? visit_descending(range.lower, range.upper, visit)
+                             : visit_ascending(range.lower, range.upper, visit);
 }
 
-bool OrderedIndex::visit_ascending(const SearchKey& lower, const SearchKey& upper,
-                                   RowVisitor visit) const {
+bool OrderedIndex::visit_ascending(ByteView lower, ByteView upper, RowVisitor visit) const {
   const TreeNode* leaf = &find_leaf(lower);
   for (std::size_t index = leaf->find_lower_bound(lower); leaf != nullptr; index = 0) {
     for (; index < leaf->count; ++index) {
-      if (!upper.key.empty() && !is_row_below(*leaf, index, upper)) {
+      if (!upper.empty() && !is_row_below(*leaf, index, upper)) {
         return true;
       }
       if (!visit(*leaf->rows[index])) {
@@ -316,14 +348,13 @@ bool OrderedIndex::visit_ascending(const SearchKey& lower, const SearchKey& uppe
   return true;
 }
 
-bool OrderedIndex::visit_descending(const SearchKey& lower, const SearchKey& upper,
-                                    RowVisitor visit) const {
-  const TreeNode* leaf = upper.key.empty() ? root_ : &find_leaf(upper);
+bool OrderedIndex::visit_descending(ByteView lower, ByteView upper, RowVisitor visit) const {
+  const TreeNode* leaf = upper.empty() ? root_ : &find_leaf(upper);
   while (!leaf->is_leaf) {
     leaf = leaf->children[leaf->count - 1];
   }
-  for (std::size_t end = upper.key.empty() ? SIZE_MAX : leaf->find_lower_bound(upper);
-       leaf != nullptr; end = SIZE_MAX) {
+  for (std::size_t end = upper.empty() ? SIZE_MAX : leaf->find_lower_bound(upper); leaf != nullptr;
+       end = SIZE_MAX) {
     for (std::size_t index = std::min<std::size_t>(end, leaf->count); index-- > 0;) {
       if (is_row_below(*leaf, index, lower)) {
         return true;

@@ -29,8 +29,7 @@ class OrderedIndex final : public RowIndex {
   // A lookup in progress. It is valid until the next insertion or removal.
   struct Probe {
     const TreeNode* node;
-    AbbreviatedKey prefix;
-    std::size_t prefix_size;
+    ByteView prefix;
   };
 
   explicit OrderedIndex(RowAllocator& allocator) : allocator_(allocator) {}
@@ -47,9 +46,7 @@ class OrderedIndex final : public RowIndex {
   bool visit_range(const KeyRange& range, RowVisitor visit) const;
 
   // Precondition: the index is not empty.
-  [[nodiscard]] Probe make_probe(ByteView prefix) const {
-    return {root_, AbbreviatedKey(prefix), prefix.size()};
-  }
+  [[nodiscard]] Probe make_probe(ByteView prefix) const { return {root_, prefix}; }
   // Moves `probe` down one level without reading the child. Returns false if it is at a leaf.
   static bool advance_probe(Probe& probe);
   static void prefetch_node(const Probe& probe) { prefetch_memory(probe.node, sizeof(TreeNode)); }
@@ -58,14 +55,14 @@ class OrderedIndex final : public RowIndex {
 
  private:
   // These require a root. An empty `upper` is no bound.
-  bool visit_ascending(const SearchKey& lower, const SearchKey& upper, RowVisitor visit) const;
-  bool visit_descending(const SearchKey& lower, const SearchKey& upper, RowVisitor visit) const;
-  [[nodiscard]] TreeNode& find_leaf(const SearchKey& key) const;
+  bool visit_ascending(ByteView lower, ByteView upper, RowVisitor visit) const;
+  bool visit_descending(ByteView lower, ByteView upper, RowVisitor visit) const;
+  [[nodiscard]] TreeNode& find_leaf(ByteView key) const;
   // Splits each full node on the path of `key`, and returns the leaf.
-  TreeNode& split_path(const SearchKey& key);
-  void split_child(InnerTreeNode& parent, std::size_t index, const SearchKey& key);
+  TreeNode& split_path(ByteView key);
+  void split_child(InnerTreeNode& parent, std::size_t index, ByteView key);
   // Refills or merges the sparse nodes on the path of `key`, from the leaf up.
-  void rebalance_path(InnerTreeNode& parent, const SearchKey& key);
+  void rebalance_path(InnerTreeNode& parent, ByteView key);
   // Moves entries between the children at `index` - 1 and `index`, until the first has
   // `left_count`. The second is removed if it becomes empty.
   void move_entries(InnerTreeNode& parent, std::size_t index, std::size_t left_count);
@@ -79,6 +76,7 @@ class OrderedIndex final : public RowIndex {
   TreeNode* root_ = nullptr;
   // A transaction usually returns to the same leaf, to read or write a row or its neighbors.
   mutable TreeNode* last_leaf_ = nullptr;
+  mutable Buffer last_prefix_;  // The bytes that the keys of `last_leaf_` share.
 };
 
 }  // namespace tessdb

@@ -18,6 +18,10 @@ class OrderedIndexTest : public testing::TestWithParam<std::size_t> {
     for (auto count = random_() % 10 == 0 ? random_() % 8 : 8; count > 0; --count) {
       key += kAlphabet[random_() % kAlphabet.size()];
     }
+    // Sibling nodes then share prefixes of different sizes.
+    for (std::size_t index = GetParam() + 3; GetParam() > 30 && index-- > GetParam();) {
+      key.insert(std::min(index, key.size()), 9, '\0');
+    }
     return key;
   }
 
@@ -115,22 +119,19 @@ TEST_P(OrderedIndexTest, QueueOfAscendingKeysReusesItsMemory) {
   EXPECT_LE(allocator_.get_chunk_bytes(), 256 * kKiB);
 }
 
-TEST_P(OrderedIndexTest, ProbeEndsAtRowsWithItsAbbreviation) {
+TEST_P(OrderedIndexTest, ProbeEndsAtItsRow) {
   resize_index(3000);
   for (const auto& [key, row] : model_) {
     OrderedIndex::Probe probe = index_.make_probe(key);
     while (OrderedIndex::advance_probe(probe)) {
     }
-    const std::span<Row* const> candidates = OrderedIndex::list_candidates(probe, 1);
-    if (key.size() == 8 && GetParam() == 0 && key.back() != '\0') {
-      ASSERT_EQ(std::vector(candidates.begin(), candidates.end()), std::vector{row.get()});
-    } else if (key.size() >= AbbreviatedKey::kSize && !candidates.empty()) {
-      ASSERT_EQ(AbbreviatedKey(candidates[0]->get_key()).get_number(), probe.prefix.get_number());
-    }
+    ASSERT_EQ(
+        std::ranges::count(OrderedIndex::list_candidates(probe, TreeNode::kCapacity), row.get()),
+        1);
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(PrefixSizes, OrderedIndexTest, testing::Values(0, 6, 11, 30));
+INSTANTIATE_TEST_SUITE_P(PrefixSizes, OrderedIndexTest, testing::Values(0, 6, 11, 15, 30, 31));
 
 }  // namespace
 }  // namespace tessdb

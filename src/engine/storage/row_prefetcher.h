@@ -10,7 +10,7 @@ namespace tessdb {
 
 // Overlaps the cache misses of a batch of lookups. Each stage computes all its addresses first,
 // because a prefetch that misses the TLB overlaps only with the instructions that follow closely.
-// See journal/execution_cost.md. The store must not change between add_* and prefetch_all.
+// See journal/execution_cost.md. Neither the store nor a key may change before prefetch_all.
 class RowPrefetcher {
  public:
   // The add functions accept malformed input and unknown tables. In an ordered table, `key` may be

@@ -8,7 +8,8 @@
 
 namespace tessdb {
 
-// The first 16 bytes of a key, padded with zeros. They decide most comparisons without a row.
+// The first 16 bytes of a key or of its remainder, padded with zeros. They decide most comparisons
+// without a row.
 struct AbbreviatedKey {
   static constexpr std::size_t kSize = 16;
 
@@ -35,16 +36,15 @@ struct AbbreviatedKey {
   std::uint64_t low = UINT64_MAX;
 };
 
-struct SearchKey {
-  explicit SearchKey(ByteView key) : abbreviation(AbbreviatedKey(key).get_number()), key(key) {}
-
-  __uint128_t abbreviation;
-  ByteView key;
-};
-
 // A leaf, or the part of an inner node that a search usually reads.
 struct TreeNode {
   static constexpr std::size_t kCapacity = 32;
+
+  // Precondition: `key` is within the bounds of this node.
+  [[nodiscard]] AbbreviatedKey abbreviate_key(ByteView key) const {
+    key.remove_prefix(prefix_size);
+    return AbbreviatedKey(key);
+  }
 
   // Returns the number of keys whose abbreviation is lower. It has no data-dependent branch.
   [[nodiscard]] std::size_t count_lower_keys(__uint128_t abbreviation) const {
@@ -60,8 +60,9 @@ struct TreeNode {
   // Like count_lower_keys, plus the leading keys with the same abbreviation whose elements of
   // `key_rows` satisfy `is_counted`.
   template <typename Predicate>
-  [[nodiscard]] std::size_t count_keys(__uint128_t abbreviation, Row* const* key_rows,
+  [[nodiscard]] std::size_t count_keys(ByteView key, Row* const* key_rows,
                                        Predicate is_counted) const {
+    const __uint128_t abbreviation = abbreviate_key(key).get_number();
     const std::size_t first = count_lower_keys(abbreviation);
     std::size_t end = first;
     while (end < count && keys[end].get_number() == abbreviation) {
@@ -71,17 +72,19 @@ struct TreeNode {
   }
 
   // Returns the index of the first row of a leaf whose key is at least `key`, or `count`.
-  [[nodiscard]] std::size_t find_lower_bound(const SearchKey& key) const {
-    return count_keys(key.abbreviation, rows.data(), [&](const Row* row) {
-      return !are_keys_equal(row->get_key(), key.key) && row->get_key() < key.key;
+  [[nodiscard]] std::size_t find_lower_bound(ByteView key) const {
+    return count_keys(key, rows.data(), [&](const Row* row) {
+      return !are_keys_equal(row->get_key(), key) && row->get_key() < key;
     });
   }
-  [[nodiscard]] bool has_key_at(std::size_t index, const SearchKey& key) const {
-    return index < count && keys[index].get_number() == key.abbreviation &&
-           are_keys_equal(rows[index]->get_key(), key.key);
+  [[nodiscard]] bool has_key_at(std::size_t index, ByteView key) const {
+    return index < count && keys[index].get_number() == abbreviate_key(key).get_number() &&
+           are_keys_equal(rows[index]->get_key(), key);
   }
 
   std::uint32_t count = 0;
+  // All keys within the bounds of the node share this many bytes, which abbreviations omit.
+  std::uint16_t prefix_size = 0;
   bool is_leaf = true;
   TreeNode* previous = nullptr;  // These two link the nodes of a level in key order.
   TreeNode* next = nullptr;
@@ -95,14 +98,14 @@ struct TreeNode {
 // keys[i] and separators[i] are the lower bound of children[i]. That of the first child is the
 // empty key.
 struct InnerTreeNode : TreeNode {
-  [[nodiscard]] std::size_t find_child_index(const SearchKey& key) const {
+  [[nodiscard]] std::size_t find_child_index(ByteView key) const {
     const auto is_at_most_key = [&](const Row* separator) {
-      return separator == nullptr || separator->get_key() <= key.key;
+      return separator == nullptr || separator->get_key() <= key;
     };
-    return count_keys(key.abbreviation, separators.data(), is_at_most_key) - 1;
+    return count_keys(key, separators.data(), is_at_most_key) - 1;
   }
 
-  // Rows without a body, which the node owns. Null stands for the lowest key with the abbreviation.
+  // Rows without a body, which the node owns. Only the first one is null.
   std::array<Row*, kCapacity> separators{};
 };
 
