@@ -7,7 +7,6 @@
 #include <fstream>
 #include <random>
 
-#include "engine/storage/row_cursors.h"
 #include "engine/storage/row_prefetcher.h"
 #include "engine/storage/test_database.h"
 
@@ -224,17 +223,23 @@ BENCHMARK(measure_subscriber_memory)
     ->Iterations(1)
     ->Unit(benchmark::kMillisecond);
 
-// Checkpoints, scans and row expiry visit rows in the same way.
-void measure_digest(benchmark::State& state) {
+// Checkpoints, scans and row expiry visit rows in such steps.
+void measure_row_visit(benchmark::State& state) {
+  constexpr int kRowsPerStep = 256;
   const TelcoPartition partition(83'333);
-  while (state.KeepRunning()) {
-    DigestCursor cursor(partition.get_store());
-    while (cursor.digest_rows(64 * kKiB)) {
+  const RowIndex& index = partition.get_store().find_next_table({})->get_index();
+  for (TableCursor cursor; state.KeepRunningBatch(kRowsPerStep);) {
+    int row_count = 0;
+    index.visit_rows(cursor, [&](const Row& row) {
+      benchmark::DoNotOptimize(row.version + 1);
+      return ++row_count < kRowsPerStep;
+    });
+    if (cursor.is_finished) {
+      cursor = {};
     }
-    benchmark::DoNotOptimize(cursor.get_digest());
   }
 }
-BENCHMARK(measure_digest)->Unit(benchmark::kMillisecond)->Iterations(10);
+BENCHMARK(measure_row_visit)->Iterations(2'000'000);
 
 void measure_prefix_read(benchmark::State& state) {
   TelcoPartition partition(0);
