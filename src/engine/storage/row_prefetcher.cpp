@@ -1,6 +1,6 @@
 #include "engine/storage/row_prefetcher.h"
 
-#include "engine/storage/row_access.h"
+#include "engine/storage/executor.h"
 #include "engine/storage/table_store.h"
 #include "protocol/encoded_sequence.h"
 
@@ -70,6 +70,13 @@ void RowPrefetcher::add_accesses(const RowStore& store, ByteView accesses) {
         table != nullptr && !read.is_range) {
       add_row(*table, read.key, get_row_use(table->get_table(), read.columns));
     }
+  });
+}
+
+void RowPrefetcher::add_index_changes(const RowStore& store, ByteView changes) {
+  visit_encoded<IndexChange>(changes, [&](const IndexChange& change) {
+    add_row(store, change.entry.index, change.entry.key,
+            change.is_insert ? RowUse::kInsert : RowUse::kErase);
   });
 }
 

@@ -21,6 +21,8 @@ class RowPrefetcher {
   void add_writes(const RowStore& store, ByteView write_set);
   // `accesses` are encoded RowAccesses.
   void add_accesses(const RowStore& store, ByteView accesses);
+  // `changes` are encoded IndexChanges.
+  void add_index_changes(const RowStore& store, ByteView changes);
   // Adds the rows of the first few operations, if they are in `partition`.
   void add_program(const RowStore& store, const BoundProgram& program, PartitionId partition);
 

@@ -42,6 +42,8 @@ PartitionServer::PartitionServer(WorkerEnvironment& environment, PartitionId par
 void PartitionServer::prefetch_for(const StepRequest& step, RowPrefetcher& prefetcher) const {
   prefetcher.add_accesses(primary_.state.get_store(),
                           step.accesses.substr(0, kMaxPrefetchedMessageSize));
+  prefetcher.add_index_changes(primary_.state.get_store(),
+                               step.index_changes.substr(0, kMaxPrefetchedMessageSize));
 }
 
 void PartitionServer::prefetch_for(const Vote& vote, RowPrefetcher& /*prefetcher*/) const {
