@@ -84,3 +84,10 @@ wake-ups a second. Half of that thread's samples are in TCP transmission, mostly
 The guess that wake-ups dominate was wrong: the cost is the packets. No variant reaches the goal, and each slows a
 failover, so none was kept. A tree for probes and epoch announcements would spread the packets, but adds a hop and another
 node that can fail to each of them. It was not built.
+
+## Polling again
+
+Latency outranks idle CPU time, so a worker again polls whenever its waits are short, unless `batch_interval` is set. In single runs of
+24 nodes at 250,000 `telco` tx/s ([method](log_thread.md#method)), sleeping had a p50 of 1.02 ms and a worst p99 of 2.66 ms on 11.5 cores.
+Polling had 0.47 to 0.56 ms and 1.37 to 1.62 ms in nine runs with various other settings, on 24 cores. The target of 1.2 ms is missed. For
+`charging`, whose workers hardly sleep at that rate, the p50 went from 1.04 and 1.37 ms to 0.94.

@@ -52,3 +52,23 @@ intervals showed most stalls *before* each admission. The code had two causes:
   A learner is now admissible only if no stream has reported a commit LSN above its tail.
 
 Both changes were measured together; docs/performance_durability.md has the result.
+
+## The cost of more partitions
+
+Six partitions for each worker should cost 3% more than one. The guess was that frames and the polling of idle partitions cause the
+difference. **It was wrong, and the target is missed**, so the default is unchanged. The times are from `transaction_benchmark --groups 3`,
+with eight variants at once on each of four CPUs, relative to two partitions before. That overstates cache misses.
+
+| Each row includes the previous | `telco`: 1, 2, 6 partitions | `charging`: 1, 2, 6 partitions |
+|---|---|---|
+| Before | 0.79, 1, 1.63 | 0.78, 1, 1.43 |
+| Only replicas with work are polled; trimming and the report wait for an event | 0.79, not run, 1.59 | 0.81, not run, 1.42 |
+| A backup applies up to 48 records or 4 ms together; fewer commit probes | 0.74, 0.92, 1.36 | 0.78, 0.95, 1.31 |
+
+On six real nodes with six partitions at 150,000 `charging` tx/s, the workers' user time was 20.3, 20.4, 20.9 µs, then 20.2, 19.9, 19.8,
+then 19.7, 18.5, 20.6. A later build needed 13.6 to 15.4 µs with one partition, 14.7 to 17.6 with two and 18.1 to 19.1 with six. On 24 nodes,
+six instead of two partitions cost `telco` nothing measurable and `charging` a fifth, in one run each.
+
+Callgrind counts only 11% more instructions for `telco`, spread over 70 functions. The profile of real nodes grows where each partition has
+its own memory: sessions' outcomes, prepares, the log's tail and table layouts. The streams' own functions are a small part of the
+difference, so one stream for each pair of workers was not built. The partitions of a worker would have to share that state.

@@ -32,3 +32,17 @@ Four nodes and a generator on five 4-core virtual machines with a round trip of 
 
 The network's variation hides any difference, so the defaults stay. Near saturation the flush policy does matter on that
 network: see [scaling.md](scaling.md).
+
+## Links that take turns
+
+The guess was that an iteration's 30 writes delay every step of a transaction, and that writing to a few links between reads would halve
+the latency. 711382c built that. Worst p99 in ms on 24 nodes ([method](log_thread.md#method)), with and without pinned background threads:
+
+| Paced links in an iteration | `charging`, 500,000 tx/s | 650,000 | `telco`, 2.6 million |
+|---|---|---|---|
+| **All** | 5.1, 5.1, 4.6, 4.2 | 7.8, 9.9, 9.7, 6.0 | 5.0, 4.4 |
+| 8 | 4.3, 4.2, 5.2, 4.5 | 6.5, 9.7, 10.4, 10.6 | 4.4, 4.8 |
+| 4 | 4.6 | 7.7 | |
+
+Shorter iterations have smaller batches: at 650,000 tx/s the user time rose from 17.0-18.6 to 18.5-19.3 µs, which took back the gain. The
+commit "Write to all paced links in each iteration again" removed it.
