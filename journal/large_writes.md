@@ -62,3 +62,23 @@ The 128 MiB for a large request are an estimate, not a counter. A share of 512 M
 their limits and a largest request on each of two workers at once. The home compiles the whole request in one step.
 An `UPDATE` of three unique columns in 32,000 rows exceeds the limit on fetched rows. With the small share its refusal took
 9.2 s instead of 3.1 s, and `charging` waited up to 3.5 s in that run, without an error.
+
+## Requests at the limits
+
+Four clients repeat each request beside `charging` at 2,000 tx/s, with a share of 512 MiB (`tests/client/large_request_test.cpp`).
+Single runs on a busy machine; the changes were measured together.
+
+| Request | Before | Cause and change | After |
+|---|---|---|---|
+| 200 MB of writes in all partitions; 5 MB in a reference table | Retried for 60 s; `charging` waited 3 s | Its own prepares filled the log, so its later ones were refused. `PrepareBudget` | A limit error; 0.6 s |
+| 4,000 rows with 16 unique keys of 4 KB | 1,317 MiB, 708 errors | No budget counted the changed keys | A limit error; 280 MiB |
+| Tables with a check of 131,000 nodes | 635 MiB, 24 errors | Each partition decoded its own copy, and the client one for each partition | 224 MiB, no error, but waits of 2.9 s |
+| Small schema changes | A median of 49 ms | The next change overtook the resend. It now waits for the refused request's age | 1.2 ms |
+| Long executions in all partitions | Waits of 2.8 s | Each partition had the whole step limit at once; now a share, or two at a time | 1.7 s |
+
+Still open:
+
+- `UPDATE ... WHERE code < 7000` on rows of 2 KB took a node to 533 MiB with 137 errors. Leaving large votes and decisions out of
+  the reply backlog gave 512 MiB and none. With `dirty_decay_ms:0` the peak is 355 MiB, so the excess is freed memory that the allocator
+  retains. That run had 54 errors from `uncommitted_log_bytes`, which then ignored only one large record.
+- An index build that reaches the memory limit makes other clients' inserts fail until it is dropped.

@@ -138,6 +138,19 @@ It now also counts unread requests. The interval of such a machine then rose to 
 Still open: a machine that loses 20 to 40% of its CPU time stays live and limits the cluster. And refusals continued for 3 s after an overload; whether a slow machine
 or the detector's own state sustained them is unknown.
 
+## Capacity, recovery and disks
+
+Six nodes seemed to complete only 83 to 85% at four times their capacity. But that capacity was the best 2 s of a fresh cluster: later, offered
+90% of it, they completed 86%. The benchmark now measures the capacity before each trial. That changes the method and gains nothing;
+against the old peak, the runs in the manual have 87 to 102%.
+
+Refusals for 3 s after an overload had two causes. A generator without enough CPU time sent its own backlog for 2.5 s. And each refusal renewed
+the detector's state, so a pause every 450 ms sustained it forever; only a unit test has shown that one.
+
+On 24 nodes with one disk, the durable lag grew to 7 s in six of six runs, views excluded disks, and the cluster refused all writes.
+Admission does not see the disks. Whether the device or the CPU time of the log threads was the limit was not measured.
+Pausing client input for up to 95% of the time as the lag grows was tried and not kept: with slow simulated disks the lag fell only from 4.2 to 2.6 s.
+
 ## CPU time
 
 Six nodes, alternating runs, µs of user and system time for each transaction. The later build includes other changes.

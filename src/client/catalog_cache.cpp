@@ -11,17 +11,20 @@ void CatalogCache::fetch_catalog(TargetPartition partition, StatusCallback callb
 }
 
 Status CatalogCache::install_catalog(const CatalogReply& reply) {
+  context_.observe_epoch(reply.epoch);
+  // After a schema change, every partition sends the same catalog.
+  if (revision_ != 0 &&
+      std::pair(reply.epoch.generation, peek_catalog_version(reply.catalog.bytes)) <=
+          std::pair(generation_, catalog_.get_version())) {
+    return {};
+  }
   std::optional<Catalog> catalog = decode<Catalog>(reply.catalog.bytes);
   if (!catalog) {
     return {ErrorCode::kCorruption, "the server sent a malformed catalog"};
   }
-  context_.observe_epoch(reply.epoch);
-  if (revision_ == 0 || std::pair(reply.epoch.generation, catalog->get_version()) >
-                            std::pair(generation_, catalog_.get_version())) {
-    catalog_ = std::move(*catalog);
-    generation_ = reply.epoch.generation;
-    ++revision_;
-  }
+  catalog_ = std::move(*catalog);
+  generation_ = reply.epoch.generation;
+  ++revision_;
   return {};
 }
 

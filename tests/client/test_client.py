@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+from harness.bench import BackgroundLoad, load_workload
 from harness.programs import BUILD_DIRECTORY, IS_SANITIZED, read_peak_resident_bytes, run_program
 
 # A change of primary aborts a scan, so a busy machine must not cause one. A sanitized worker also
@@ -26,7 +27,7 @@ def run_cluster_tests(cluster, test_filter):
 def test_library(start_cluster, node_count, replica_count, worker_count):
     cluster = start_cluster(node_count=node_count, replica_count=replica_count,
                             worker_count=worker_count, settings=LONG_TIMEOUTS)
-    run_cluster_tests(cluster, "-MemoryLimitTest.*:ServerLimitTest.*:PipelinedRequestTest.*")
+    run_cluster_tests(cluster, "-MemoryLimitTest.*:ServerLimitTest.*:*RequestTest.*")
 
 
 def test_largest_transactions_with_default_timeouts(cluster):
@@ -51,12 +52,16 @@ def test_server_limits(start_cluster):
     run_cluster_tests(cluster, "ServerLimitTest.*")
 
 
-def check_pipelined_requests(cluster, name, max_resident_bytes):
-    run_cluster_tests(cluster, f"PipelinedRequestTest.{name}")
+def read_peak_node_bytes(cluster):
     peak_bytes = max(read_peak_resident_bytes(cluster.get_pid(node_id))
                      for node_id in cluster.node_ids)
     print(f"peak resident memory: {peak_bytes >> 20} MiB")
-    assert IS_SANITIZED or peak_bytes < max_resident_bytes
+    return peak_bytes
+
+
+def check_pipelined_requests(cluster, name, max_resident_bytes):
+    run_cluster_tests(cluster, f"PipelinedRequestTest.{name}")
+    assert IS_SANITIZED or read_peak_node_bytes(cluster) < max_resident_bytes
 
 
 @pytest.mark.parametrize("name", ["PrefixReads", "UnreadReplies", "RangeReads",
@@ -80,3 +85,24 @@ def test_update_session_example(cluster):
     result = run_program([BUILD_DIRECTORY / "update_session", cluster.config_path])
     assert result.stdout == ("update 1: granted 60\nupdate 1: granted 60\n"
                              "update 2: granted 50\nupdate 3: granted 0\n")
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="sanitizers need memory of their own")
+@pytest.mark.parametrize("name", [
+    "WritesInAllPartitions", "DisjointWritesOf16MiB", "ReferenceWrites",
+    "LongReadsInAllPartitions", "LongWritesInAllPartitions", "LargestPrograms",
+    "DistinctPrograms", "LongUniqueKeys", "LargeReadSets", "SmallSchemaChanges",
+    "LargeSchemaChanges"])
+def test_large_requests_beside_charging(start_small_cluster, name):
+    share_bytes = 512 * 2**20
+    cluster = start_small_cluster(share_bytes)
+    load_workload(cluster, 5000, "charging")
+    load = BackgroundLoad(cluster, 2000, "--workload", "charging")
+    try:
+        run_cluster_tests(cluster, f"LargeRequestTest.{name}")
+    finally:
+        peak_bytes = read_peak_node_bytes(cluster)
+        report = load.stop()
+        print(f"errors: {report['error_count']}; latency in ms: {report['latency_ms']}")
+    assert report["error_count"] == 0, report["failure_examples"]
+    assert peak_bytes < share_bytes

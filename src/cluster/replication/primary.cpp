@@ -48,10 +48,10 @@ LogPosition Primary::append_record(RecordType type, ByteView payload) {
   constexpr std::size_t kMaxSmallRecordSize = 64 * kKiB;
   const LogPosition position = log_.append_and_apply(type, group_.term, payload);
   context_.request_poll(partition_);
-  if (payload.size() > kMaxSmallRecordSize && payload.size() > get_large_record_size())
-      [[unlikely]] {
-    large_record_lsn_ = position.lsn;
-    large_record_size_ = payload.size();
+  if (payload.size() > kMaxSmallRecordSize) [[unlikely]] {
+    large_record_sizes_.erase(large_record_sizes_.begin(),
+                              large_record_sizes_.upper_bound(log_.get_commit_lsn()));
+    large_record_sizes_[position.lsn] = payload.size();
   }
   return position;
 }
@@ -87,10 +87,18 @@ void Primary::end_relay() {
   }
 }
 
+std::size_t Primary::count_ignored_bytes() const {
+  std::size_t byte_count = 0;
+  for (const auto& [lsn, size] : large_record_sizes_) {
+    byte_count += lsn > log_.get_commit_lsn() ? size : 0;
+  }
+  return std::min<std::size_t>(byte_count, kMaxNodePayloadSize);
+}
+
 bool Primary::is_congested() const {
   const std::size_t byte_count = count_uncommitted_bytes();
   const std::size_t limit_bytes = context_.settings.uncommitted_log_bytes;
-  return byte_count > limit_bytes && byte_count > limit_bytes + get_large_record_size();
+  return byte_count > limit_bytes && byte_count > limit_bytes + count_ignored_bytes();
 }
 
 bool Primary::has_backlog() const {

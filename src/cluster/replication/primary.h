@@ -53,10 +53,8 @@ class Primary final : public PrimaryLog {
   [[nodiscard]] std::size_t count_uncommitted_bytes() const {
     return log_.get_buffer().count_bytes_after(log_.get_commit_lsn());
   }
-  // Returns the size of the uncommitted record that is_congested ignores, or 0.
-  [[nodiscard]] std::size_t get_large_record_size() const {
-    return large_record_lsn_ > log_.get_commit_lsn() ? large_record_size_ : 0;
-  }
+  // Returns the size of the large uncommitted records, which is_congested ignores.
+  [[nodiscard]] std::size_t count_ignored_bytes() const;
   [[nodiscard]] OutboundStream* find_stream(Member follower) const;
   [[nodiscard]] bool is_required(Member follower) const {
     return contains_member(required_followers_, follower);
@@ -91,8 +89,7 @@ class Primary final : public PrimaryLog {
   GroupView group_;
   Lsn term_start_lsn_ = 0;
   Lsn witness_start_lsn_ = 0;
-  Lsn large_record_lsn_ = 0;
-  std::size_t large_record_size_ = 0;
+  std::map<Lsn, std::size_t> large_record_sizes_;
 
   std::vector<std::unique_ptr<OutboundStream>> streams_;
   std::map<Member, StreamId> last_started_streams_;  // In this term.

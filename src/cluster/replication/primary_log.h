@@ -44,7 +44,8 @@ class PrimaryLog {
   }
 
   // Returns true if new writes must wait or be refused. Decisions and epoch records may continue.
-  // One large record does not count, so that it cannot exclude the small ones.
+  // Large records do not count up to the size of one frame, so that they cannot exclude the small
+  // ones.
   [[nodiscard]] virtual bool is_congested() const = 0;
   // Returns true if large writes must wait.
   [[nodiscard]] virtual bool has_backlog() const { return is_congested(); }

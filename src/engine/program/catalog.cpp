@@ -11,6 +11,12 @@
 namespace tessdb {
 namespace {
 
+// The first field of StoredCatalog.
+struct CatalogPrefix {
+  static constexpr bool kIsExtensible = true;
+  SchemaVersion version;
+};
+
 // Returns true if all IDs of `table` are new and below `next_table_id`.
 bool reserve_table_ids(const Table& table, TableId next_table_id, std::set<TableId>& used_ids) {
   const auto reserve_id = [&](TableId id) {
@@ -99,6 +105,10 @@ void Catalog::update_fingerprint() {
   fingerprint_ = version_.value == 0 ? 0 : std::hash<std::string>()(encode_to_string(*this));
 }
 
+SchemaVersion peek_catalog_version(ByteView encoded) {
+  return Decoder(encoded).read<CatalogPrefix>().version;
+}
+
 void Codec<Catalog>::write(Buffer& output, const Catalog& catalog) {
   StoredCatalog stored{catalog.version_, catalog.next_table_id_};
   for (const auto& [name, table] : catalog.get_tables()) {
@@ -112,7 +122,7 @@ void Codec<Catalog>::read(Decoder& input, Catalog& catalog) {
   Catalog::TableMap tables;
   std::set<TableId> used_ids;
   for (auto& [ids, schema] : stored.tables) {
-    const auto table = build_table(ids, std::move(schema));
+    const auto table = intern_table(ids, std::move(schema));
     if (!table.is_ok() || !reserve_table_ids(**table, stored.next_table_id, used_ids) ||
         !tables.emplace((*table)->schema.name, *table).second) {
       input.set_failed();

@@ -23,6 +23,9 @@ struct StoredCatalog {
   std::vector<std::pair<TableIds, TableSchema>> tables;
 };
 
+// Returns the version of an encoded Catalog, without decoding its tables.
+SchemaVersion peek_catalog_version(ByteView encoded);
+
 Status make_unknown_table_error(std::string_view name);
 
 // The tables at one schema version. Immutable, thread-safe and cheap to copy (one shared_ptr).

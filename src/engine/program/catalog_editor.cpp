@@ -157,7 +157,7 @@ class CatalogEditor {
   }
 
   Status store_table() {
-    TESSDB_ASSIGN_OR_RETURN(table, build_table(ids_, std::move(schema_)));
+    TESSDB_ASSIGN_OR_RETURN(table, intern_table(ids_, std::move(schema_)));
     tables_[table->schema.name] = table;
     return {};
   }

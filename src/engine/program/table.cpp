@@ -4,6 +4,7 @@
 
 #include "common/errors.h"
 #include "engine/program/catalog.h"
+#include "engine/program/codecs.h"
 #include "engine/program/column_type.h"
 #include "engine/program/conversion.h"
 #include "engine/program/program_errors.h"
@@ -313,6 +314,20 @@ Result<std::shared_ptr<const Table>> build_table(TableIds ids, TableSchema schem
   TESSDB_RETURN_IF_ERROR(build_checks(*table));
   TESSDB_RETURN_IF_ERROR(build_expiry(*table));
   return std::shared_ptr<const Table>(std::move(table));
+}
+
+Result<std::shared_ptr<const Table>> intern_table(TableIds ids, TableSchema schema) {
+  thread_local std::map<std::string, std::weak_ptr<const Table>> tables;
+  std::string key = encode_to_string(ids, schema);
+  if (const auto found = tables.find(key); found != tables.end()) {
+    if (std::shared_ptr<const Table> table = found->second.lock()) {
+      return table;
+    }
+  }
+  std::erase_if(tables, [](const auto& entry) { return entry.second.expired(); });
+  TESSDB_ASSIGN_OR_RETURN(table, build_table(std::move(ids), std::move(schema)));
+  tables.emplace(std::move(key), table);
+  return table;
 }
 
 }  // namespace tessdb

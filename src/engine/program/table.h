@@ -97,5 +97,8 @@ bool has_sequence(const ColumnSchema& column);
 
 // Validates `schema`. IDs that `ids` lacks are 0.
 Result<std::shared_ptr<const Table>> build_table(TableIds ids, TableSchema schema);
+// Like build_table, but returns an equal table of this thread if one is still in use. Each
+// partition has its own catalog, and a decoded schema is about ten times as large as its encoding.
+Result<std::shared_ptr<const Table>> intern_table(TableIds ids, TableSchema schema);
 
 }  // namespace tessdb

@@ -90,7 +90,9 @@ void add_write(const RowState& row, ColumnMask known_columns, ExecutionState& st
   }
 }
 
-void add_index_changes(const RowState& row, ExecutionState& state, ExecutionOutput& output) {
+// Adds the size of the changes to `byte_count`.
+void add_index_changes(const RowState& row, ExecutionState& state, ExecutionOutput& output,
+                       std::size_t& byte_count) {
   ScratchArena& arena = state.evaluator.get_arena();
   const RowImage old_image = row.get_stored_image();
   const RowImage new_image = row.get_image();
@@ -111,7 +113,12 @@ void add_index_changes(const RowState& row, ExecutionState& state, ExecutionOutp
             make_limit_error("unique key size", state.key.size(), kMaxKeySize));
         return;
       }
-      // The steps bound the memory of the index changes.
+      byte_count += state.key.size() + row.key.size();
+      if (byte_count > state.budget.byte_count) {
+        state.evaluator.set_work_limit_error(
+            make_limit_error("size of the changed unique keys", byte_count, kMaxWriteSetSize));
+        return;
+      }
       state.evaluator.consume_steps((state.key.size() + row.key.size()) / 4);
       output.index_changes.push_back(
           {{unique_key.index->id, arena.copy_bytes(state.key.get_view())},
@@ -127,10 +134,11 @@ void add_index_changes(const RowState& row, ExecutionState& state, ExecutionOutp
 std::optional<std::uint32_t> WriteSetBuilder::add_written_rows(const CompiledProgram& program,
                                                                ExecutionState& state,
                                                                ExecutionOutput& output) {
+  std::size_t index_change_bytes = 0;
   for (const RowState& row : state.overlay.get_written_rows()) {
     add_row(row, program.operations[row.operation_index].fetched_columns, state, output);
     if (program.can_change_unique_keys) {
-      add_index_changes(row, state, output);
+      add_index_changes(row, state, output, index_change_bytes);
     }
     if (state.evaluator.has_failed()) {
       return row.operation_index;

@@ -28,13 +28,28 @@ void ReplyQueue::release_confirmed_messages() {
   if (large_entry_barrier_ <= confirmed_barrier) {
     large_entry_size_ = 0;
   }
+  for (; large_message_bytes_ > 0 && large_messages_.front().first <= confirmed_barrier;
+       large_messages_.pop_front()) {
+    large_message_bytes_ -= large_messages_.front().second;
+  }
   release_durable_replies(confirmed_barrier);
+}
+
+void ReplyQueue::record_large_entry(const EntryHeader& header) {
+  if (!header.is_client_reply) {
+    large_messages_.emplace_back(header.barrier, header.frame_size);
+    large_message_bytes_ += header.frame_size;
+  } else if (header.frame_size > large_entry_size_) {
+    large_entry_size_ = header.frame_size;
+    large_entry_barrier_ = header.barrier;
+  }
 }
 
 void ReplyQueue::interrupt_requests(const Status& status) {
   const ByteQueue headers = std::exchange(headers_, {});
   const ByteQueue frames = std::exchange(frames_, {});
-  large_entry_size_ = 0;
+  large_entry_size_ = large_message_bytes_ = 0;
+  large_messages_.clear();
   Decoder remaining_frames(frames.get_view());
   for (std::size_t offset = 0; offset < headers.size(); offset += sizeof(EntryHeader)) {
     const ByteView header_bytes = headers.get_view().substr(offset, sizeof(EntryHeader));

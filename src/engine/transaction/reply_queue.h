@@ -55,9 +55,11 @@ class ReplyQueue {
   void interrupt_requests(const Status& status);
 
   [[nodiscard]] std::size_t get_queued_bytes() const { return headers_.size() + frames_.size(); }
-  // Omits one large message, so that it cannot exclude the small ones.
+  // Omits one large reply, and the large votes and decisions of about one large request, so that
+  // they cannot exclude the small ones.
   [[nodiscard]] std::size_t get_backlog_bytes() const {
-    return get_queued_bytes() - large_entry_size_;
+    return get_queued_bytes() - large_entry_size_ -
+           std::min(large_message_bytes_, kMaxWriteSetSize);
   }
 
  private:
@@ -100,12 +102,11 @@ class ReplyQueue {
     if (may_relay) {
       header.relay = log_.relay_frame(header.receiver, {tail.data() + offset, header.frame_size});
     }
-    if (header.frame_size > kMaxSmallMessageSize && header.frame_size > large_entry_size_)
-        [[unlikely]] {
-      large_entry_size_ = header.frame_size;
-      large_entry_barrier_ = header.barrier;
+    if (header.frame_size > kMaxSmallMessageSize) [[unlikely]] {
+      record_large_entry(header);
     }
   }
+  void record_large_entry(const EntryHeader& header);
   void add_durable_entry(DurableReply entry);
   void release_durable_replies(Barrier confirmed_barrier);
 
@@ -116,6 +117,8 @@ class ReplyQueue {
   ByteQueue frames_;
   std::size_t large_entry_size_ = 0;  // Of one of `frames_`, or 0.
   Barrier large_entry_barrier_ = 0;
+  std::deque<std::pair<Barrier, std::size_t>> large_messages_;  // To workers, with their sizes.
+  std::size_t large_message_bytes_ = 0;
   std::deque<DurableReply> durable_replies_;
   std::size_t durable_reply_bytes_ = 0;
 };

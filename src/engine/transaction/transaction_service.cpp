@@ -290,6 +290,7 @@ void TransactionService::stop_primary(PartitionId partition, TimePoint now) {
   environment_->now = now;
   if (const std::unique_ptr<PartitionServer> server = std::move(find_replica(partition)->server)) {
     step_window_->remove_server(*server, *environment_);
+    environment_->prepare_budget.remove_partition(partition);
     std::erase(servers_, server.get());
     std::erase(batches_, &server->get_batch());
     server->refuse_all(
@@ -490,6 +491,9 @@ void TransactionService::install_view(const View& view) {
   environment_->stored_partition_count = std::max<std::uint32_t>(own_count, 1);
   environment_->memory_limit_bytes = (node_bytes != 0 ? node_bytes : INT64_MAX / 2) /
                                      std::max<std::size_t>(partitions.size(), 1) * own_count;
+  // The worker also logs for the primaries on the other replicas, and for small transactions.
+  environment_->prepare_budget.set_limit(context.config.replication.catch_up_log_bytes / 4 * 3 /
+                                         replica_count_);
   environment_->admission.install_view(view);
   forwarder_->handle_view_change();
   visit_servers(std::mem_fn(&PartitionServer::handle_view_change));

@@ -11,6 +11,7 @@
 #include "engine/transaction/coordinator/committed_versions.h"
 #include "engine/transaction/large_request_queue.h"
 #include "engine/transaction/maintenance/key_sampler.h"
+#include "engine/transaction/participant/prepare_budget.h"
 #include "engine/transaction/participant/work_evaluator.h"
 #include "engine/transaction/program_registry.h"
 #include "engine/transaction/transaction_metrics.h"
@@ -102,6 +103,9 @@ struct WorkerEnvironment {
   std::size_t large_request_bytes = 0;
   // Returns true if much of the worker's log is not durable.
   std::function<bool()> has_log_backlog = [] { return false; };
+  PrepareBudget prepare_budget;
+  // Until then, requests that a catalog change has refused may return before the next one.
+  TimePoint next_catalog_change_time;
   CommittedVersions committed_versions;
   EpochUpdate epochs;
   std::uint64_t memory_limit_bytes = 0;      // This worker's share of the node's limit.

@@ -115,13 +115,25 @@ bool Attempt::record_vote(const Vote& vote) {
   totals_.epoch = std::max(totals_.epoch, vote.epoch);
   totals_.used_work += vote.used_work;
   totals_.read_set.append(vote.read_set);
-  totals_.index_changes.append(vote.index_changes);
+  if (!vote.index_changes.empty()) [[unlikely]] {
+    add_index_changes(vote.index_changes);
+  }
   if (totals_.results.size() + vote.results.size() <= kMaxResultsSize) {
     totals_.results.append(vote.results);
   } else {
     totals_.failure = {make_total_size_error()};
   }
   return true;
+}
+
+void Attempt::add_index_changes(ByteView changes) {
+  const std::size_t size = totals_.index_changes.size() + changes.size();
+  const std::size_t max_size = std::max(kMaxWriteSetSize, environment_.prepare_budget.get_limit());
+  if (size <= max_size) {
+    totals_.index_changes.append(changes);
+  } else {
+    totals_.failure = {make_limit_error("size of the changed unique keys", size, max_size)};
+  }
 }
 
 bool Attempt::is_pending(const PendingStep& step) const {

@@ -82,6 +82,7 @@ class Attempt {
   };
 
   void add_pending_vote();
+  void add_index_changes(ByteView changes);
 
   WorkerEnvironment& environment_;
   AttemptId id_;

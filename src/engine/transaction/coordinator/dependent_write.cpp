@@ -23,6 +23,19 @@ PredictedRow predict_row(std::span<const RowAccess> accesses, PartitionId partit
   return {access->read.table, key_storage.get_view()};
 }
 
+// Each partition logs the writes of reference tables. Unlike those of a planned transaction, they
+// are in no prepare.
+Status check_reference_writes(const WorkerEnvironment& environment, ByteView remote_writes) {
+  std::size_t byte_count = 0;
+  visit_encoded<RemoteWrite>(remote_writes, [&](const RemoteWrite& write) {
+    byte_count += write.partition ? 0 : write.write_set.size();
+  });
+  const std::size_t replica_count =
+      environment.view.get_group(environment.context.self.node).live.size();
+  return environment.prepare_budget.check_size(byte_count * environment.stored_partition_count /
+                                               std::max<std::size_t>(replica_count, 1));
+}
+
 }  // namespace
 
 DependentWrite::~DependentWrite() { end_delegation(); }
@@ -80,6 +93,10 @@ bool DependentWrite::run_stage() {
     return fetch_rows(output.missing_accesses, StepKind::kPrepare).has_value();
   }
   store_outcome();
+  if (output.remote_writes.size() > kMaxSmallMessageSize && !totals.failure.is_set()) [[unlikely]] {
+    get_attempt().get_totals().failure.status =
+        check_reference_writes(environment_, output.remote_writes.get_view());
+  }
   finish_write({output.write_set.get_view()}, output.remote_writes.get_view());
   return false;
 }

@@ -68,12 +68,7 @@ std::size_t PlannedTransaction::get_round_size() const {
 }
 
 WorkAmount PlannedTransaction::compute_participant_budget() const {
-  const WorkAmount share =
-      compute_share(get_budget(), has_uneven_work_ ? 1 : plan_.get_participants().size());
-  // The limits on steps and rows apply to each partition.
-  return get_request_class() == RequestClass::kLarge
-             ? WorkAmount{kMaxBudget.step_count, kMaxBudget.row_count, share.byte_count}
-             : share;
+  return compute_share(get_budget(), has_uneven_work_ ? 1 : plan_.get_participants().size());
 }
 
 bool PlannedTransaction::send_next_operations() {

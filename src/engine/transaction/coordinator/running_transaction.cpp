@@ -12,6 +12,7 @@ constexpr int kAgePerBackoff = 4;
 constexpr Duration kMaxAgeBackoff = 250ms;
 // A catalog change needs all locks, so it would otherwise lose to every transaction in flight.
 constexpr Duration kInitialCatalogChangeAge = 250ms;
+constexpr Duration kMaxCatalogChangePause = 1s;
 
 // The votes of a larger request take longer without any stall.
 Duration scale_stall_timeout(Duration base, RequestClass request_class) {
@@ -312,6 +313,13 @@ bool RunningTransaction::admit_at_home() {
 }
 
 bool RunningTransaction::admit_schema_version() {
+  // The pause doubles with each refusal, until it suffices to fetch the catalog and to resend.
+  if (get_fields().schema_version < primary_.state.get_catalog().get_version()) [[unlikely]] {
+    const Duration age = environment_.now - start_time_ + get_fields().flags.age_milliseconds * 1ms;
+    environment_.next_catalog_change_time =
+        std::max(environment_.next_catalog_change_time,
+                 environment_.now + std::min(age, kMaxCatalogChangePause));
+  }
   return finish_unless_admitted(
       outcomes_.admit_schema_version(get_requesters(), get_fields().schema_version));
 }

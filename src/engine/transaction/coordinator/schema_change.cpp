@@ -29,6 +29,10 @@ Status check_change_rows(ByteView encoded_change, const RowStore& store) {
 }
 
 bool SchemaChange::begin_attempt() {
+  if (environment_.now < environment_.next_catalog_change_time) {
+    retry_attempt();
+    return false;
+  }
   const ByteView payload = get_request().get_payload();
   const std::optional<CatalogChange> change = decode<CatalogChange>(payload);
   if (!change) {

@@ -65,6 +65,9 @@ void Participant::handle_step(const StepRequest& step) {
                                                      .step_kind = step.kind,
                                                      .kind = VoteKind::kNotServing,
                                                      .failure = {refusal}});
+  } else if (!step.catalog_change.empty() &&
+             primary_.environment.now < primary_.environment.next_catalog_change_time) {
+    decline_step(primary_.environment, step);
   } else if (must_wait_for_catalog(step)) {
     wait_for_key(step, kCatalogKey, takes_locks(step.kind));
   } else if (could_fill_queues(step) || !bind_step(step, work)) {
@@ -79,6 +82,7 @@ void Participant::handle_step(const StepRequest& step) {
 
 void Participant::handle_resolution(const Resolution& resolution) {
   primary_.waiters.remove_waiter(resolution.attempt);
+  primary_.environment.prepare_budget.remove_attempt(primary_.id, resolution.attempt);
   const PrepareTable& table = primary_.state.get_prepare_table();
   for (const Prepare* next = table.find_first_prepare(resolution.attempt); next != nullptr;) {
     resolve_prepare(*std::exchange(next, next->next.get()), resolution.decision);
@@ -221,6 +225,18 @@ void Participant::run_prepare(const StepRequest& step, const LocalWork& work) {
   if (!step.catalog_change.empty() && !vote.failure.is_set()) {
     vote.failure.status = check_change_rows(step.catalog_change, primary_.state.get_store());
   }
+  PrepareBudget& budget = primary_.environment.prepare_budget;
+  const std::size_t byte_count =
+      primary_.environment.evaluator.get_output().write_set.size() + step.catalog_change.size();
+  std::optional<PrepareBudget::Entry> large_prepare;
+  if (byte_count > kMaxSmallMessageSize && step.kind == StepKind::kPrepare &&
+      !vote.failure.is_set()) [[unlikely]] {
+    large_prepare = {primary_.id, step.id.attempt, step.age, byte_count};
+    vote.failure.status = budget.check_attempt(*large_prepare);
+    if (!vote.failure.is_set() && !budget.has_capacity(*large_prepare)) {
+      return decline_step(primary_.environment, step);
+    }
+  }
   // A step with a failure holds its locks too, so the abort is serialized like any other outcome.
   if (vote.kind == VoteKind::kEvaluated) {
     const ExecutionOutput& output = primary_.environment.evaluator.get_output();
@@ -237,6 +253,9 @@ void Participant::run_prepare(const StepRequest& step, const LocalWork& work) {
       return decline_step(primary_.environment, step);
     }
     vote.position = primary_.append_record(record);
+    if (large_prepare && !vote.failure.is_set()) {
+      budget.add_entry(*large_prepare);
+    }
   }
   primary_.replies.queue_message(step.coordinator, vote);
 }
