@@ -8,7 +8,9 @@
 namespace tessdb {
 
 // The format of all files in a data directory.
-inline constexpr std::uint32_t kFileFormatVersion = 2;
+inline constexpr std::uint32_t kFileFormatVersion = 3;
+// Data of this version and later ones is valid in the current format.
+inline constexpr std::uint32_t kMinCompatibleFormatVersion = 2;
 
 enum class StoredData : std::uint8_t { kSnapshotPiece, kLogRecords, kVoterRecord };
 

@@ -96,7 +96,7 @@ Result<ByteView> ImageReader::select_records(ByteView records, Lsn last_lsn) {
 
 Result<ByteView> ImageReader::upgrade_data(StoredData kind, std::uint32_t format_version,
                                            ByteView bytes) {
-  if (format_version == kFileFormatVersion) {
+  if (format_version >= kMinCompatibleFormatVersion) {
     return bytes;
   }
   TESSDB_ASSIGN_OR_RETURN(upgraded, upgrader_(kind, format_version, bytes));

@@ -49,7 +49,7 @@ Result<VoterRecord> decode_voter_file(ByteView contents, FormatUpgrader upgrader
   }
   TESSDB_RETURN_IF_ERROR(check_format_version("the voter state", header.version));
   TESSDB_ASSIGN_OR_RETURN(current_body,
-                          header.version == kFileFormatVersion
+                          header.version >= kMinCompatibleFormatVersion
                               ? std::string(body)
                               : upgrader(StoredData::kVoterRecord, header.version, body));
   std::optional<VoterRecord> record = decode<VoterRecord>(current_body);

@@ -7,7 +7,8 @@
 
 namespace tessdb {
 
-// The FormatUpgrader of the server. Precondition: `format_version` is below kFileFormatVersion.
+// The FormatUpgrader of the server. Precondition: `format_version` is below
+// kMinCompatibleFormatVersion.
 Result<std::string> upgrade_format(StoredData kind, std::uint32_t format_version, ByteView bytes);
 
 }  // namespace tessdb
