@@ -54,9 +54,7 @@ Result<std::unique_ptr<EpollEventLoop>> EpollEventLoop::create(EventLoopOptions 
 
 void EpollEventLoop::run_once(Actor& actor, Duration max_wait) {
   links_.set_actor(actor);
-  if (!is_worker_) {
-    links_.flush();  // A client also queues frames between iterations.
-  }
+  links_.flush();
   const std::span<const epoll_event> events = wait_for_events(max_wait);
   const TimePoint start_time = context_.now = read_clock();
   links_.revalidate_peers();
@@ -69,9 +67,7 @@ void EpollEventLoop::run_once(Actor& actor, Duration max_wait) {
   }
   links_.run_timers();
   actor_deadline_ = actor.poll(context_.now);
-  // Writing to every link at once would delay each step of each transaction by all those writes.
-  // See journal/server_flush_policy.md.
-  links_.flush(is_worker_ ? context_.settings.flushes_per_iteration : SIZE_MAX);
+  links_.flush();
   links_.release_closed_links();
   context_.arena.clear();
   local_batches_.clear();

@@ -88,31 +88,6 @@ TEST_F(PacedLinkTest, PacedFramesWaitForAnImmediateFrameOrAFullBatch) {
   EXPECT_TRUE(run_until([&] { return server.texts.size() == 3; }));
 }
 
-TEST_F(PacedLinkTest, LinksOfAWorkerTakeTurnsAndImmediateFramesDoNotWait) {
-  config.network.flushes_per_iteration = 2;
-  config.network.max_flush_interval = 0ns;
-  are_nodes_workers = true;
-  TestProcess& server = start_node(kFirst);
-  std::vector<Endpoint> clients(6);
-  std::ranges::generate(clients, [&] { return deliver_message(start_client(), kFirst, server); });
-  const auto run_iteration = [&] {
-    server.loop->run_once(server, 1h);
-    std::vector<bool> has_queued_frames;
-    for (const Endpoint client : clients) {
-      has_queued_frames.push_back(server.loop->get_queued_bytes(client) > 0);
-    }
-    return has_queued_frames;
-  };
-  for (const Endpoint client : clients) {
-    server.send_text(client, "paced", Urgency::kPaced);
-  }
-  server.send_text(clients[3], "immediate");
-  EXPECT_THAT(run_iteration(), testing::ElementsAre(false, false, true, false, true, true));
-  server.send_text(clients[0], "paced", Urgency::kPaced);
-  EXPECT_THAT(run_iteration(), testing::ElementsAre(true, false, false, false, false, true));
-  EXPECT_THAT(run_iteration(), testing::Each(false));
-}
-
 TEST_F(PacedLinkTest, MaxFlushIntervalBoundsTheAnnouncedInterval) {
   TestProcess& server = start_node(kFirst);
   start_paced_client(server, 1h).send_text(kFirst, "paced", Urgency::kPaced);

@@ -262,28 +262,19 @@ TimePoint LinkTable::get_paced_flush_time(const Link& link) const {
   return link.last_flush_time + std::max(link.announced_flush_interval, link.peer_flush_interval);
 }
 
-void LinkTable::schedule_paced_links(std::size_t paced_count) {
-  constexpr std::size_t kMaxTurnCount = 8;
-  paced_count = std::max(paced_count, paced_links_.size() / kMaxTurnCount);
-  const std::size_t immediate_count = immediate_links_.size();
-  auto next = paced_links_.begin();
-  while (next != paced_links_.end() && immediate_links_.size() - immediate_count < paced_count) {
-    Link& link = **next++;
-    link.has_paced_frames = false;
-    const std::size_t queued_bytes = count_queued_bytes(link);
-    if (queued_bytes == 0) {
-      continue;  // The frames have left with an immediate one.
-    }
-    const TimePoint flush_time = get_paced_flush_time(link);
-    if (queued_bytes >= kFullBatchSize) {
-      schedule_flush(link);
+void LinkTable::schedule_paced_links() {
+  for (Link* link : paced_links_) {
+    link->has_paced_frames = false;
+    const TimePoint flush_time = get_paced_flush_time(*link);
+    if (count_queued_bytes(*link) >= kFullBatchSize) {
+      schedule_flush(*link);
     } else if (flush_time <= context_.now) {
-      schedule_paced_flush(link);
+      schedule_paced_flush(*link);
     } else {
-      defer_flush(link, flush_time);
+      defer_flush(*link, flush_time);
     }
   }
-  paced_links_.erase(paced_links_.begin(), next);
+  paced_links_.clear();
 }
 
 void LinkTable::schedule_paced_flush(Link& link) {
@@ -293,8 +284,8 @@ void LinkTable::schedule_paced_flush(Link& link) {
   schedule_flush(link);
 }
 
-void LinkTable::flush(std::size_t paced_count) {
-  schedule_paced_links(paced_count);
+void LinkTable::flush() {
+  schedule_paced_links();
   for (const auto step : {&LinkTable::start_flush, &LinkTable::finish_flush}) {
     for (Link* link : immediate_links_) {
       if (const Status status = link->is_closed ? Status() : (this->*step)(*link);

@@ -16,7 +16,7 @@ struct Link {
   Endpoint endpoint;
   bool is_closed = false;
   bool has_immediate_frames = false;
-  bool has_paced_frames = false;  // The link waits for its turn in LinkTable::flush.
+  bool has_paced_frames = false;  // Since the last flush of the table.
   bool has_deferred_frames = false;
   bool is_in_deferred_list = false;
   bool has_recent_input = false;  // Since the last delivery check.
@@ -58,9 +58,7 @@ class LinkTable final : private Connector::Observer {
   void revalidate_peers();
   // Runs the timers and reports link failures. Call before Actor::poll.
   void run_timers();
-  // Writes to all links with immediate frames. Those with paced frames take turns, `paced_count` or
-  // an eighth of them in each call.
-  void flush(std::size_t paced_count = SIZE_MAX);
+  void flush();
   // Frees closed links. Call after Actor::poll, because delivered messages refer to them.
   void release_closed_links();
   [[nodiscard]] TimePoint get_next_deadline() const;
@@ -85,7 +83,7 @@ class LinkTable final : private Connector::Observer {
   void schedule_flush(Link& link);
   void defer_flush(Link& link, TimePoint deadline);
   [[nodiscard]] TimePoint get_paced_flush_time(const Link& link) const;
-  void schedule_paced_links(std::size_t paced_count);
+  void schedule_paced_links();
   void schedule_paced_flush(Link& link);
   bool accept_pacing_request(Link& link, const Frame& frame) const;
   Status start_flush(Link& link);

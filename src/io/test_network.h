@@ -87,8 +87,7 @@ class NetworkTest : public testing::Test, protected TestCredentials {
                                              config.network,
                                              authenticator,
                                              {{kControlLane, *Mailbox::create()}},
-                                             *open_listener(listen_address),
-                                             are_nodes_workers}));
+                                             *open_listener(listen_address)}));
     process.authenticator = authenticator;
     return process;
   }
@@ -130,8 +129,6 @@ class NetworkTest : public testing::Test, protected TestCredentials {
     EXPECT_THAT(process.failures[0].reason, testing::HasSubstr(reason));
     process.failures.erase(process.failures.begin());
   }
-
-  bool are_nodes_workers = false;
 
  private:
   TestProcess& add_process(std::unique_ptr<EventLoop> loop) {

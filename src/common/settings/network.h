@@ -19,7 +19,6 @@ struct NetworkSettings {
   Duration deferred_flush_delay = 10ms;
   Duration max_flush_interval = 50ms;
   std::uint32_t min_flush_rate = 1000;
-  std::uint32_t flushes_per_iteration = 4;
   Duration busy_poll_duration = 300us;
   // 100us saves half of the CPU time at 10,000 tx/s for each worker. It is off because it adds
   // latency, and clients that wait for each answer lose up to 40% of their throughput. Use it where
@@ -52,8 +51,6 @@ struct NetworkSettings {
           ZeroAllowed::kYes);
     visit("min_flush_rate", min_flush_rate,
           "Writes per second below which a worker paces no further");
-    visit("flushes_per_iteration", flushes_per_iteration,
-          "Connections with requests or replies that a worker writes to before it reads again");
     visit("busy_poll_duration", busy_poll_duration,
           "Longest time for which a busy worker polls for input; 0 disables polling",
           ZeroAllowed::kYes);
