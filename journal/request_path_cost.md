@@ -48,8 +48,7 @@ types below about a fifth are noise there.
 | `lease_address` | 7.47 | 7.15 | 0.71 | 0.54 | 9.20 | 5.29 | 723 | 213 |
 | `release_address` | 7.92 | 8.30 | 0.72 | 0.77 | 9.20 | 5.29 | 689 | 198 |
 
-A node in the cluster needs about twice the microbenchmark's time for `charging`. The cause was not isolated. It shares its core with
-another thread, the kernel runs for half of the time and evicts its code and data, and it writes checkpoints.
+A node in the cluster needs about twice the microbenchmark's time for `charging`. [log_thread.md](log_thread.md) has the likely causes.
 
 ## Roofline
 
@@ -88,7 +87,7 @@ instructions, which were 59,800 at first. Both are for the `charging` mix unless
 | The tables of decisions shrink after a burst | 0 | -0.2% | No |
 | Prefetch the buffer of a log entry | 0 | +1.0% | No |
 | Route a parameter once for all operations that it keys | 0 | +0.3%; `consume_bundles` +0.1% | No |
-| jemalloc with `thp:always` | | -5.7%, including first touches | No; its memory use and its stalls are not measured |
+| jemalloc with `thp:always` | | -5.7%, including first touches | No; [a cluster gains nothing](log_thread.md) |
 
 ## Disk bytes
 
@@ -125,7 +124,7 @@ reply includes the results that only later operations used.
 ## What remains
 
 - In the cluster, LZ4 and `memmove` each take about 9% of the user time. No other function exceeds 4%.
-- Six partitions for each worker cost 24% more than one (`telco`, `--groups 6`), and 2,000 instructions. They have more replication
-  frames, and each iteration polls every partition: its log trimming, its report and its membership checks.
+- Six partitions for each worker cost 24% more than one (`telco`, `--groups 6`), and 2,000 instructions. See
+  [replication_streams.md](replication_streams.md#the-cost-of-more-partitions).
 - A handoff still executes twice, logs three records and allocates five times. A primary decodes each record that it has just encoded,
   and a backup decodes it twice. [handoff_cost.md](handoff_cost.md) continues from here.
