@@ -9,3 +9,7 @@ elseif(TESSDB_PROFILE STREQUAL "use")
                       -Wno-missing-profile -Wno-coverage-mismatch)
   add_link_options(-fprofile-use -fprofile-partial-training)
 endif()
+# Inline `rep` instructions and vectorized struct copies are slower. See journal/execution_cost.md.
+if(TESSDB_PROFILE AND CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  add_compile_options(-mstringop-strategy=libcall -fno-tree-slp-vectorize -fno-plt)
+endif()
