@@ -44,6 +44,8 @@ step is 2,200 B for each row, but the first is 2,580 B. The store's huge pages g
 every step. The excess is load buffers, much of it freed but kept by glibc: with
 `MALLOC_MMAP_THRESHOLD_=262144` the first two figures were 220 and 409 MB, or 2,275 B for each row.
 
+[execution_cost.md](execution_cost.md) describes the B+ tree that replaced it.
+
 ## Wrong guess
 
 Expiry first produced a write set directly, which ruled out unique keys on tables with an expiry column.
