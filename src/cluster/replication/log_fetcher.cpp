@@ -16,6 +16,8 @@ constexpr std::uint32_t kMaxReplicaRoundCount = 2;
 // fail.
 constexpr Duration kMaxPromotionDuration = 1s;
 constexpr Duration kBacklogSampleInterval = 5s;
+// The log of a former witness does not grow, so any progress shrinks the backlog that it reports.
+constexpr Lsn kMaxCatchUpSampleCount = 4;
 
 // A witness sends the pieces of a window that it has in memory within one turn of its event loop.
 std::uint64_t get_window_bytes(const ReplicationSettings& settings) {
@@ -131,7 +133,9 @@ bool LogFetcher::is_exhausted(Member witness) const {
 
 void LogFetcher::record_progress(Lsn remaining_record_count, TimePoint now) {
   if (!backlog_sample_ || now >= backlog_sample_->first + kBacklogSampleInterval) {
-    is_falling_behind_ = backlog_sample_ && remaining_record_count > backlog_sample_->second;
+    is_falling_behind_ = backlog_sample_ && remaining_record_count > backlog_sample_->second -
+                                                                         backlog_sample_->second /
+                                                                             kMaxCatchUpSampleCount;
     backlog_sample_ = {now, remaining_record_count};
   }
   if (remaining_record_count == 0) {

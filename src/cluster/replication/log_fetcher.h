@@ -30,7 +30,7 @@ class LogFetcher {
   // witnesses that prove this have installed that term, so they acknowledge no earlier primary.
   [[nodiscard]] bool has_all_commits() const;
   [[nodiscard]] LogState get_state() const { return state_; }
-  // Returns true if the log has grown faster than the witnesses have delivered it.
+  // Returns true if, at its recent rate, the backlog would not be gone within 20 s.
   [[nodiscard]] bool is_falling_behind() const { return is_falling_behind_; }
 
  private:
