@@ -393,6 +393,17 @@ TEST_F(SuspensionTest, PromotionFromAnIncompleteGroupAddsTheArbitrator) {
   EXPECT_EQ(facts_.change_view(), "1 s2 w0 | 4 s3 w0");
 }
 
+TEST_F(SuspensionTest, PromotionKeepsARestartedArbitratorThatHasNotAnswered) {
+  facts_.silence_node(2, 1, Fault::kUnreachable);
+  facts_.silence_node(3, 1, Fault::kUnreachable);
+  facts_.report_log_state(4, LogState::kCurrent);
+  ASSERT_EQ(facts_.change_view(), "1 s2 w0 | 4 s3 w0 w1");
+  facts_.restart_node(0);
+  facts_.set_answering(0, false);
+  facts_.set_answering(4, false);
+  EXPECT_EQ(facts_.change_view(), "unchanged");
+}
+
 TEST_F(SuspensionTest, PromotesARestartedNodeAfterItsRestore) {
   facts_.restart_node(3);
   facts_.report_log_state(3, LogState::kRestoring);

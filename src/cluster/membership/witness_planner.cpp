@@ -79,11 +79,16 @@ class WitnessPlanner {
     });
   }
 
+  // During a promotion, no primary serves the stream that may still extend an unusable log.
+  [[nodiscard]] bool needs_copy(Member replica) const {
+    return facts_.find_log_state(replica) == LogState::kUnusable &&
+           !facts_.get_view().get_group(replica.node).is_promoting;
+  }
+
   // Returns true if an absent replica may run, and may be able to take over from the witnesses.
   [[nodiscard]] bool has_promotable_replica(const GroupView& group) const {
     return std::ranges::any_of(list_group_voters(next_, group), [&](Member voter) {
-      return !contains_member(group.live, voter) &&
-             facts_.find_log_state(voter) != LogState::kUnusable;
+      return !contains_member(group.live, voter) && !needs_copy(voter);
     });
   }
 
@@ -94,7 +99,7 @@ class WitnessPlanner {
     Members running = list_group_voters(next_, group);
     std::erase_if(running, [&](Member voter) {
       return !contains_member(group.get_replicas(), voter) || !draft_.may_be_running(voter) ||
-             facts_.find_log_state(voter) == LogState::kUnusable;
+             needs_copy(voter);
     });
     return !running.empty() && contains_members(members, running);
   }
@@ -128,13 +133,19 @@ class WitnessPlanner {
     const bool has_primary = std::ranges::any_of(group_.live, [&](Member member) {
       return contains_member(previous_.live, member) && draft_.is_connected(member);
     });
-    if (!remaining.empty() && !has_primary) {
-      return are_safe(remaining) || group_.is_offline() ? remaining : add_safe_witnesses(remaining);
-    }
     const std::vector<Members> candidates = list_candidates(remaining, has_primary);
     const auto best = std::ranges::find_if(
         candidates, std::bind_front(&WitnessPlanner::is_ack_set_safe_with, this));
-    return best != candidates.end() ? *best : candidates.front();
+    if (remaining.empty() || has_primary) {
+      return best != candidates.end() ? *best : candidates.front();
+    }
+    if (are_safe(remaining) || group_.is_offline() || best == candidates.end() ||
+        (is_ack_set_safe_with(remaining) && find_safe_witnesses().empty())) {
+      return remaining;
+    }
+    Members witnesses;
+    std::ranges::set_union(remaining, *best, std::back_inserter(witnesses));
+    return witnesses;
   }
 
   // Returns the acceptable witnesses, best first. `remaining` are the current ones that are live.
@@ -182,12 +193,6 @@ class WitnessPlanner {
     }
     add_candidate({next_.arbitrator}, candidates.empty());
     return candidates;
-  }
-
-  [[nodiscard]] Members add_safe_witnesses(const Members& witnesses) const {
-    Members result;
-    std::ranges::set_union(witnesses, find_safe_witnesses(), std::back_inserter(result));
-    return result;
   }
 
   // Returns an empty set if there are none.
