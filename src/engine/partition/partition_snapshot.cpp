@@ -148,6 +148,8 @@ Status PartitionState::install_header(ByteView encoded) {
   closed_epoch_ = header->closed_epoch;
   outcomes_.set_expiry_epoch(header->expiry_epoch);
   store_.set_catalog(std::move(header->catalog));
+  // Release 0.1.0 wrote them in the order of their IDs.
+  std::ranges::sort(header->prepares, {}, &StoredPrepare::position);
   for (const StoredPrepare& stored : header->prepares) {
     irrevocable_lsn_ = stored.position.lsn;
     const std::optional<PrepareView> prepare = decode<PrepareView>(stored.payload);

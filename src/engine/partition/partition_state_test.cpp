@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "engine/partition/snapshot_format.h"
 #include "engine/storage/executor.h"
 
 namespace tessdb {
@@ -299,6 +300,21 @@ TEST(PartitionStateTest, LargeStateSurvivesEncodingAndVerificationDetectsTruncat
     }
     EXPECT_EQ(compute_digest(replica), compute_digest(log.state));
   }
+}
+
+TEST(PartitionStateTest, InstallsAHeaderWhosePreparesAreNotInLogOrder) {
+  LogBuilder log;
+  for (const std::int64_t key : {1, 2, 3}) {
+    log.prepare_write(key);
+  }
+  Buffer piece;
+  ASSERT_TRUE(log.state.start_snapshot()->read_piece(piece, kMiB));
+  auto header = Decoder(piece.get_view().substr(sizeof(PieceKind))).read<SnapshotHeader>();
+  std::ranges::reverse(header.prepares);
+  PartitionState replica(2, kMiB);
+  ASSERT_EQ(to_string(replica.install_piece(encode_to_string(PieceKind::kHeader, header))), "ok");
+  replica.revoke_records();
+  EXPECT_EQ(replica.get_open_prepares().size(), 3);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomLogTest, ::testing::Range(0, 20));
