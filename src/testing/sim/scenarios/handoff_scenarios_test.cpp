@@ -42,6 +42,7 @@ TEST_P(ScenarioTest, HandoffsStallBrieflyWhenAnyOfTheirNodesFails) {
 TEST_P(ScenarioTest, NoStepIsLostWhenLinksOvertakeEachOther) {
   start_cluster();
   const std::int64_t lost_count = get_counter("lost_steps_total");
+  const std::int64_t abort_count = get_counter("requested_aborts_total");
   get_network().get_conditions().delay_probability = 0.2;
   get_network().get_conditions().delay = {100us, 1ms};
   for (int index = 0; index < 100; ++index) {
@@ -49,6 +50,7 @@ TEST_P(ScenarioTest, NoStepIsLostWhenLinksOvertakeEachOther) {
     commit_steps({{kind, key_}, {.kind = kind, .key = remote_key_, .has_derived_key = true}});
   }
   EXPECT_EQ(get_counter("lost_steps_total"), lost_count);
+  EXPECT_EQ(get_counter("requested_aborts_total"), abort_count);  // After a lost handoff.
 }
 
 }  // namespace
