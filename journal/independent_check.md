@@ -214,3 +214,37 @@ that [arbitrator_log.md](arbitrator_log.md) explains.
 
 The SQL differential test found one more defect on main, in an optimization that was never released: an upsert of a
 remote row stored a string that had not been fetched (29be1b4, fixed in c8b2bb8).
+
+## Check after the speed work, 2027-01-09
+
+Another such model read the riskiest product changes after eda4bcc: witnesses, promotion, trimmed disk records, the B+ tree,
+execution and reused attempts. It found one defect. Since 5951402, a checkpoint header had to list its prepares in log
+order, but 0.1.0 wrote them in the order of their IDs. Such a checkpoint was rejected as corrupt. 6bfe622 fixes that.
+
+Each command ran once on 6bfe622, on one busy machine and without sanitizers.
+
+| Command | Promises | Result |
+|---|---|---|
+| `benchmarks.random_faults --seed 880200 --count 24` | P1 to P6 | 24 clusters, 457,808 operations, no violation |
+| `benchmarks.rack_loss --seed 8803 --groups 1 2 3 --seconds 0.05 0.1 0.5 2 --sample 24` | P1 | 47,993 commits, none lost, no recovery |
+| `benchmarks.loaded_faults --seed 8801 --groups 3` | P1, P3 to P6 | 16 faults at 39,000 tx/s. No violation, exact ledgers, refusals within 1.1 s of a split |
+| `benchmarks.loaded_faults --seed 8802 --recoveries` | P2 to P6 | 28 faults, of which 12 killed all processes. No violation; the 137 lost commits were not durable |
+| Both differential tests with 12 seeds from 88000, `test_released_data.py`, `test_power_loss.py` | Answers, old formats, P2 | 53 passed |
+| A script that kills all processes of 0.2.0 at 30,000 tx/s, starts this build under the running 0.2.0 clients, and kills and restarts it | Compatibility, P2, P6 | 4 clusters, 2 with checkpoints. No violation, identical replicas |
+
+`loaded_faults` was written for this check. No run covers a kill of 0.1.0 under load, which would have shown the defect.
+
+| Changed test | Verdict |
+|---|---|
+| `AnotherWitnessReplacesOneWithUnreadableFiles` | As strict: the same assertions, and the read always fails first |
+| The monitor's failed restores (2790180) and the split (080b552) | As strict. An exemption still needs `failed_restores_total`, and a node on neither side had bridged the split |
+| The second attempt in `check_service_without_peers` (944f5ad) | **Weaker**: a slow promotion may exceed the 10 s. A lost commit or a permanent stall still fails |
+| The second attempt without load in `write_all_keys` (63cb371) | **Weaker** in the same way, only after refusals with `catch_up_log_bytes` below 1 MiB |
+| `RefusesAHandoffWhoseDeciderFindsAFullQueue` | As strict. An older transaction now evicts a waiter, which another test covers |
+| `NoStepIsLostWhenLinksOvertakeEachOther` | `lost_steps_total` does not count a lost handoff. The test now checks `requested_aborts_total` too |
+| The refusal limit in `SmallerSideWinsWithTheArbitrator` | Stricter: 1,100 ms from the split, instead of 700 ms after a wait of up to 600 ms |
+| The other tests changed after eda4bcc | They follow the design. `DelayOfAFlappingNodeGrowsWithTheWitnessBacklog` was removed with that delay |
+
+febbe0d leaves `bench run` unchanged by default, and a dropped arrival counts as an error. Its overload figures need context. The
+capacity is now measured while the peak is offered, which may already be an overload, so the share of the peak belongs beside the
+share of the capacity. `sent_rate` is the load that the cluster saw. Neither the share nor the recovery time is comparable with earlier runs.
