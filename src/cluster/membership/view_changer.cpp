@@ -179,11 +179,21 @@ int ViewChanger::get_rank(const ClusterFacts& facts) const {
     return std::pair(node != facts.get_view().leader, node);
   };
   const std::vector<Suspicion>& suspicions = peers_.get_self().report.suspicions;
-  return std::ranges::count_if(facts.get_processes(), [&](Member process) {
-    return get_order(process.node) < get_order(context_.self.node) &&
-           facts.find_report(process)->is_proposer &&
-           std::ranges::count(suspicions, process, &Suspicion::suspect) == 0;
-  });
+  const View& view = facts.get_view();
+  const Member* leader = find_member(view, view.leader);
+  const NodeReport* leader_report = facts.get_node(view.leader).report;
+  // A process that supervises since this view may not know yet that the leader proposes.
+  const bool awaits_leader_report =
+      leader != nullptr && view.leader != context_.self.node &&
+      std::ranges::count(suspicions, *leader, &Suspicion::suspect) == 0 &&
+      (leader_report == nullptr ||
+       (!leader_report->is_proposer && leader_report->view < view.number));
+  return (awaits_leader_report ? 1 : 0) +
+         std::ranges::count_if(facts.get_processes(), [&](Member process) {
+           return get_order(process.node) < get_order(context_.self.node) &&
+                  facts.find_report(process)->is_proposer &&
+                  std::ranges::count(suspicions, process, &Suspicion::suspect) == 0;
+         });
 }
 
 void ViewChanger::start_round(TimePoint now) {

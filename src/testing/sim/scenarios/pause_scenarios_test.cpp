@@ -1,3 +1,4 @@
+#include "cluster/membership/messages.h"
 #include "cluster/replication/messages.h"
 #include "testing/sim/scenarios/scenario_fixture.h"
 
@@ -261,6 +262,29 @@ TEST_P(ThreeReplicaScenarioTest, PromotedNodeHasTrimmedItsLogBeyondTheWitnesses)
   crash_nodes({kThirdReplica});
   resume_nodes({kB});
   EXPECT_EQ(commit_write().epoch.generation, 1);
+}
+
+// The first view makes the arbitrator a supervisor, and the new leader needs a second one at once.
+TEST_P(ScenarioTest, ArbitratorDoesNotCompeteWithANewLeader) {
+  options_.shape.group_count = 3;
+  start_cluster();
+  run_for(1s);
+  get_network().get_conditions().latency = {1ms, 1ms};
+  const int& request_count =
+      count_deliveries<VoteRequest>([](const FrameEvent& event, const VoteRequest&) {
+        return event.sender.node == kArbitratorId;
+      });
+  intercept_frames<Heartbeat>(FrameAction::kHold, [&](const FrameEvent& event, const Heartbeat&) {
+    return event.sender.node == kArbitratorId && event.receiver.node == kB &&
+           get_view().leader == kB;
+  });
+  crash_nodes({kA, first_side_[1]});
+  pause_nodes({first_side_[2]});
+  wait_until_removed({kA});
+  run_for(40ms);
+  release_frames();
+  run_for(50ms);
+  EXPECT_EQ(request_count, 0);
 }
 
 }  // namespace
