@@ -135,7 +135,7 @@ A first version counted the lag at every removal, and so held a node for 10 s af
 A machine with 19% steal time was saturated and caused refusals, but its flush interval stayed near zero. Paused client input shortens the iterations, which the pacer took for keeping up.
 It now also counts unread requests. The interval of such a machine then rose to 15 ms; the gain could not be told from the changes of the steal time.
 
-Still open: a machine that loses 20 to 40% of its CPU time stays live and limits the cluster. And refusals continued for 3 s after an overload; whether a slow machine
+[witness_start.md](witness_start.md) and [cpu_shortage.md](cpu_shortage.md) continue this. Refusals continued for 3 s after an overload; whether a slow machine
 or the detector's own state sustained them is unknown.
 
 ## Capacity, recovery and disks

@@ -45,3 +45,16 @@ durable lag in ms. The last column is the stall of one pause at 4,000 tx/s and 5
 The wrong guess was that a backfill costs nothing because no commit waits for it. Commits queue behind its pieces, and a piece that took
 over 50 ms was requested again. Idle time between large pieces left the queue as long; smaller pieces need no timer.
 The wait of a flapping node is removed.
+
+## Real processes
+
+On 24 machines, the errors of the ten-minute run fell from 4.4% to 0.92%, and the unknown outcomes from 20,400 to 2. Pauses in turn
+caused 6,200 errors instead of 310,000. The machines differed, and the later build also takes less CPU time, so this is not the change's own gain.
+Most remaining errors are refusals for a node that serves its group alone or has a high steal time.
+
+On loopback the change gains nothing measurable. With 24 nodes, twelve pauses in three alternating runs stalled `telco` at 1.5 million tx/s
+for 57 to 98 ms before and 54 to 86 ms after, and `charging` at 180,000 tx/s for 46 to 63 and 44 to 60 ms. In a trace of six nodes, commits resume 4 to 6 ms
+after the suspicion. The rest is the survivor's backlog.
+
+Without a fault, two runs of 35 s of `telco` at 1 million tx/s stalled 11 and 15 ms. Two of the three longest stalls coincided with a worker's wait of 5
+and 8 ms in the run queue. The longest had neither such a wait nor steal time; the generator's threads were not sampled.
