@@ -67,15 +67,21 @@ Status write_snapshot(Client& client, const std::vector<std::string>& table_name
   if (tables.empty()) {
     return {ErrorCode::kFailedPrecondition, "the cluster has no table"};
   }
-  TESSDB_ASSIGN_OR_RETURN(cursor, client.open_scan(build_table_queries(tables)));
+  // A dropped table fails these calls, so the schema is compared before their errors are returned.
+  Result<ScanCursor> opened = client.open_scan(build_table_queries(tables));
   // The first page proves that the epoch has ended, so the later schema includes all its changes.
-  Result<ScanPage> page = client.read_scan_page(cursor);
-  TESSDB_ASSIGN_OR_RETURN(sequences, read_sequences(client, tables));
+  Result<ScanPage> page =
+      opened.is_ok() ? client.read_scan_page(*opened) : Result<ScanPage>(opened.get_status());
+  const Result<std::vector<SequenceValue>> sequences =
+      opened.is_ok() ? read_sequences(client, tables)
+                     : Result<std::vector<SequenceValue>>(opened.get_status());
   TESSDB_ASSIGN_OR_RETURN(later_tables, select_tables(client, table_names));
   if (encode_to_string(later_tables) != encode_to_string(tables)) {
     return {ErrorCode::kSchemaChanged, "the schema changed while the snapshot was opened"};
   }
-  TESSDB_RETURN_IF_ERROR(writer.write_header(cursor.get_epoch(), tables, sequences));
+  TESSDB_RETURN_IF_ERROR(sequences.get_status());
+  ScanCursor& cursor = *opened;
+  TESSDB_RETURN_IF_ERROR(writer.write_header(cursor.get_epoch(), tables, *sequences));
   ProgressPrinter progress("writing the backup");
   for (std::vector<ValueView> values; page.is_ok(); page = client.read_scan_page(cursor)) {
     page->rows.read_values(values);
