@@ -65,12 +65,12 @@ void Participant::handle_step(const StepRequest& step) {
                                                      .step_kind = step.kind,
                                                      .kind = VoteKind::kNotServing,
                                                      .failure = {refusal}});
-  } else if (!step.catalog_change.empty() &&
-             primary_.environment.now < primary_.environment.next_catalog_change_time) {
-    decline_step(primary_.environment, step);
-  } else if (must_wait_for_catalog(step)) {
+  } else if (const bool is_too_early =
+                 !step.catalog_change.empty() &&
+                 primary_.environment.now < primary_.environment.next_catalog_change_time;
+             !is_too_early && must_wait_for_catalog(step)) {
     wait_for_key(step, kCatalogKey, takes_locks(step.kind));
-  } else if (could_fill_queues(step) || !bind_step(step, work)) {
+  } else if (is_too_early || could_fill_queues(step) || !bind_step(step, work)) {
     decline_step(primary_.environment, step);
   } else if (takes_locks(step.kind)) {
     run_prepare(step, work);
