@@ -1,5 +1,7 @@
 # The copy rate
 
+The default `copy_latency_budget` was not raised to the 600 µs tried below, because a 10 GB rejoin and the resizes were not timed with it.
+
 ## Problem
 
 Each copy watched only its own partition, on the sender, and never fell below 128 MB/s. A resize ran dozens at once. Any

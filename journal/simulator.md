@@ -138,7 +138,9 @@ of 200,000 seeds has passed since. No seed had a wrong answer in its history, bu
 |---|---|---|---|
 | 9dafb9a | 220,000 | 16 | 1 |
 | 8781fec | 201,600 from 420000000 | 11 | 0 |
-| 8e621db | 201,600 from 440000000 | 13 | At least one, from 440126000 to 440130199 |
+| 8e621db | 201,600 from 440000000 | 13 | 1 |
+| Builds between 131e9f0 and 4593814 | Over 300,000 | 5 | 0 |
+| 7414444 | 200,000 from 600000000 | 2 | 0 |
 
 They led to these fixes:
 
@@ -154,7 +156,7 @@ They led to these fixes:
 
 ### The failures of 8e621db and its predecessors
 
-A seed reproduces only on its commit. Each fix of the product has a scripted test that fails without it.
+A seed reproduces only on its commit. The first six fixes each have a scripted test that fails without it.
 
 | Seed and commit | Failure | Cause | Change |
 |---|---|---|---|
@@ -167,12 +169,25 @@ A seed reproduces only on its commit. Each fix of the product has a scripted tes
 | 440079826, 8e621db; 420123151, 8781fec | P5: both sides serve | I had blamed absent voters that alternated. They did, but nodes that joined during the split connected its sides | The simulator splits those too. A voter is dropped only if no proposer reaches it |
 | 440048951, 8e621db; 430184518, 12971bd | P1: a needless recovery | The monitor forgot that a node's restore had failed | It remembers that until the node is listed again |
 | 440127164, 8e621db | Ten minutes of CPU time | The simulated disk scanned its directory for each new file | It does so only for renames |
-| 440009956, 440105720 and 440149460, 8e621db | A write is refused, or rejoins take over 20 s | Transactions over 24 to 48 partitions and their retries saturated a witness at 20 to 40 µs for each frame | None of its own. It did not recur after the fix of the starvation, but the rate was only 1 in 70,000 |
+| 440009956, 440105720 and 440149460, 8e621db | A write is refused, or rejoins take over 20 s | Transactions over 24 to 48 partitions and their retries saturated a witness at 20 to 40 µs for each frame | A replica is copied if its backlog shrinks too slowly (d0a4c75). The saturation remains |
 
 In five more seeds a write of all keys starved; [starvation.md](starvation.md) has the causes.
 
 The leader's extra message changed the timing of a scripted split, after which a node diagnosed packet loss. A replaced connection had delivered
 probes that later ones had overtaken. My first guess, that evidence of earlier splits had added up, was wrong.
+
+7414444 closes two more ways to an unsafe ack set during a promotion: a replica that reported an unusable log, and a restarted
+arbitrator that had not answered yet.
+
+### Open failures
+
+The causes are read from the traces.
+
+| Seed and commit | Failure | Cause |
+|---|---|---|
+| 600166209, 7414444 | P1: an ack set has no whole group and no arbitrator | The only witness crashed after its peer was drained, while the arbitrator was cut off. No candidate included all running nodes of a group, and the planner took another one instead of waiting |
+| 600146441, 7414444 | No disk restores a group | A node counted as complete although a block of one checkpoint was unreadable, and its peer's disk restored nothing. Why no earlier restore found the block is not known |
+| About 1 in 100,000 | Moves take over 30 s | Transactions over 48 partitions saturate workers at 20 to 40 µs for each frame, so copies stall and are cancelled |
 
 ### Real processes
 
