@@ -198,3 +198,55 @@ These runs do not separate the effects of single changes.
 Earlier figures of 0.2.0, with six partitions for each worker and a `network.batch_interval` of 100 µs: the worst of ten stalls was
 119 ms for a rack's death and 140 ms at its return, and 70 and 48 ms for its pause. 60 s of `telco` at 2.2 million tx/s had 13 view
 changes by the balancer and a worst p99 of 9.98 ms.
+
+## 0.3.0 against 0.2.0, after the speed work
+
+d84e650 and 6bfe622 ran alternately, three times each, on one virtual machine with 32 AMD EPYC vCPUs: 24 nodes, 2 million
+subscribers, default settings, and the profile-guided build of `scripts/build.sh`. A cell lists the runs in order. `bench verify`
+passed after every run.
+
+```sh
+/usr/bin/python3 -m benchmarks.faults --scenario pause_rack:1 kill_all_but_one_per_group:1 --hold 15
+/usr/bin/python3 -m benchmarks.headline --workload charging --rate 500000 --duration 60 --runs 1
+/usr/bin/python3 -m benchmarks.headline --rate 2400000 --duration 60 --runs 1
+```
+
+| Measurement | Figure | d84e650 | 6bfe622 |
+|---|---|---|---|
+| A rack pauses; no errors, 0.0% steal time | Stall, ms | 57, 63, 59 | 53, 63, 50 |
+| | Median p99 during the outage, ms | 1.13, 1.02, 1.09 | 0.77, 0.74, 0.74 |
+| | Requests over 5 ms, % | 0.26, 0.26, 0.29 | 0.29, 0.34, 0.27 |
+| | Stall at the return, ms | 34, 38, 34 | 8, 8, 13 |
+| A rack is killed; no errors, 0.0% steal time | Stall, ms | 44, 47, 47 | 65, 53, 58 |
+| | Until the first view, ms | 34, 39, 37 | 39, 43, 43 |
+| | Median p99 during the outage, ms | 1.00, 0.98, 1.06 | 0.68, 0.69, 0.72 |
+| | Requests over 5 ms, % | 0.22, 0.23, 0.24 | 0.35, 0.28, 0.29 |
+| | Stall at the return, ms | 66, 29, 31 | 9, 9, 12 |
+| `charging`, 500,000 tx/s | Steal time, % | 0.0, 0.0, 0.1 | 0.0, 0.0, 0.0 |
+| | p50, ms | 3.18, 2.90, 274 | 1.06, 1.41, 1.37 |
+| | Worst p99, ms | 215, 53.0, 5,079 | 3.06, 3.79, 3.82 |
+| | Longest latency, ms | 5,003, 941, 5,347 | 17, 17, 24 |
+| | Errors | 1,578, 0, 10,775,990 | 0, 0, 0 |
+| | Nodes' CPU time for each transaction, µs | 47.4, 47.3, 68.6 | 49.0, 49.0, 49.0 |
+| | Disk writes, GB | 41.8, 41.0, 41.2 | 30.4, 30.3, 30.1 |
+| | Peak disk use, GB | 40.2, 39.7, 38.1 | 29.6, 29.7, 29.4 |
+| | Checkpoints | 74, 58, 73 | 48, 48, 48 |
+| | View changes | 3, 3, 40 | 0, 0, 0 |
+| `telco`, 2,400,000 tx/s; no errors | Steal time, % | 0.1, 0.1, 0.2 | 0.0, 0.0, 0.1 |
+| | p50, ms | 1.47, 1.54, 1.63 | 0.92, 1.07, 1.04 |
+| | Worst p99, ms | 6.43, 8.45, 10.4 | 2.51, 2.83, 2.82 |
+| | Longest latency, ms | 55, 235, 167 | 11, 12, 36 |
+| | Nodes' CPU time for each transaction, µs | 9.29, 9.29, 9.29 | 10.22, 10.23, 10.22 |
+| | Disk writes, GB | 33.8, 34.2, 33.5 | 29.8, 29.8, 30.0 |
+| | Peak disk use, GB | 32.8, 32.9, 32.6 | 28.9, 29.1, 29.3 |
+| | Checkpoints | 52, 54, 53 | 48, 48, 48 |
+| | View changes | 2, 3, 5 | 0, 0, 0 |
+
+In the last two measurements, the steal time and the disk figures are the machine's during the whole command, `bench load`
+included. The CPU time includes the ledger scans.
+
+Both commits meet the targets for a rack's loss, a stall of 150 ms and a p99 of 5 ms. Only 6bfe622 holds the two rates with a worst
+p99 of at most 5 ms. It is worse in two respects. A rack's death stalls requests 11 ms longer at the median, so more of them take
+over 5 ms. A transaction takes 3% more CPU time in `charging` and 10% more in `telco`; the workers now
+[poll](idle_polling.md#polling-again), so that figure is about 24 cores divided by the rate and no longer measures the work.
+These runs do not separate the effects of single changes, and include no higher rate.
