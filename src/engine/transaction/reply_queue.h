@@ -56,10 +56,10 @@ class ReplyQueue {
 
   [[nodiscard]] std::size_t get_queued_bytes() const { return headers_.size() + frames_.size(); }
   // Omits one large reply, and the large votes and decisions of about one large request, so that
-  // they cannot exclude the small ones.
+  // they cannot exclude the small ones. A write of a reference table has a copy for each partition.
   [[nodiscard]] std::size_t get_backlog_bytes() const {
     return get_queued_bytes() - large_entry_size_ -
-           std::min(large_message_bytes_, kMaxWriteSetSize);
+           std::min(large_message_bytes_, kMaxNodePayloadSize);
   }
 
  private:
