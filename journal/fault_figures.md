@@ -190,6 +190,7 @@ unequally so, which leaves two pairs to compare. `bench verify` passed after eve
 | | View changes | 3, 3, 6 | 0, 0, 0 |
 
 The steal time of the last two measurements includes the load and the verification, and their CPU time the ledger scans.
+Three runs of `charging` from that period with `--rate 300000 --duration 5 -- --no-ledger` had a worst p99 of 22.0, 4.19 and 2.80 ms.
 
 Without a fault the tail is shorter and the view stays, but a transaction takes 3 to 4% more CPU time. A rack's death stalls
 requests about 18 ms longer, as in the first measurement of [the arbitrator's log](arbitrator_log.md#cost), and its return less.
