@@ -10,6 +10,7 @@ BUILD_PACKAGES=(
   libbenchmark-dev
   libboost-context1.81-dev
   libboost1.81-dev
+  libc-ares-dev # For the client library of 0.2.0, which the upgrade tests build.
   libcli11-dev
   libfmt-dev
   libgmock-dev
