@@ -9,6 +9,23 @@
 
 namespace tessdb {
 
+// Holder to each current and former witness: asks where its log ends. Only a witness that has
+// installed the seal answers, so that end is final.
+struct WitnessEndRequest {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 34);
+  SealedLogId log;
+  PartitionId holder;
+  std::uint64_t number = 0;
+};
+
+struct WitnessEndResponse {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 34);
+  PartitionId holder;
+  SealedLogId log;
+  std::uint64_t request_number = 0;
+  LogPosition end;
+};
+
 // Holder to witness: asks for the records that end at `last_lsn`, or else at the witness's tail.
 // Only a witness that has installed the seal answers; while the group is being sealed, only one
 // that has every committed record.
