@@ -78,8 +78,14 @@ struct WorkerReport {
   // Progress of the copies that this worker receives. The total is an estimate.
   std::uint64_t copied_bytes = 0;
   std::uint64_t copy_total_bytes = 0;
-  // The groups of whose logs this worker, as a witness, has dropped the oldest records.
+  // The groups whose logs have exceeded the size limit of this witness.
   std::vector<GroupId> overflowed_groups;
+  // On a restarted arbitrator: the groups, with their terms, of which it has every record that the
+  // view's arbitrator acknowledged.
+  std::vector<std::pair<GroupId, Term>> restored_groups;
+  // These two hold in any term.
+  bool is_reading_witness_files = false;  // Those of earlier processes.
+  bool has_bad_witness_disk = false;      // A write has failed, or has taken disk_timeout.
 
   friend bool operator==(const WorkerReport&, const WorkerReport&) = default;
 };

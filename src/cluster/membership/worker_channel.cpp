@@ -41,7 +41,8 @@ WorkerReport WorkerChannel::merge_reports(Term term) const {
   WorkerReport merged{.term = term,
                       .is_started = true,
                       .is_at_seal = true,
-                      .backfilled_groups = workers_.front().report.backfilled_groups};
+                      .backfilled_groups = workers_.front().report.backfilled_groups,
+                      .restored_groups = workers_.front().report.restored_groups};
   for (const WorkerState& worker : workers_) {
     const WorkerReport& report = worker.report;
     merged.is_started &= report.term == term && report.is_started;
@@ -51,6 +52,11 @@ WorkerReport WorkerChannel::merge_reports(Term term) const {
     std::erase_if(merged.backfilled_groups, [&](const auto& entry) {
       return std::ranges::count(report.backfilled_groups, entry) == 0;
     });
+    std::erase_if(merged.restored_groups, [&](const auto& entry) {
+      return std::ranges::count(report.restored_groups, entry) == 0;
+    });
+    merged.is_reading_witness_files |= report.is_reading_witness_files;
+    merged.has_bad_witness_disk |= report.has_bad_witness_disk;
     std::ranges::copy(report.overflowed_groups, std::back_inserter(merged.overflowed_groups));
     if (report.term != term) {
       continue;
