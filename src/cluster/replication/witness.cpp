@@ -83,6 +83,12 @@ void Witness::handle_message(Member sender, const Message& message, TimePoint no
   dispatch_message<FetchRequest>(message, [&](const FetchRequest& request) {
     send_fetched_pieces(sender, request, log_.find_common_lsn(request.log));
   });
+  dispatch_message<WitnessEndRequest>(message, [&](const WitnessEndRequest& request) {
+    if (has_installed_seal(request.log) && !awaits_first_backfill()) {
+      context_.send(sender.node, WitnessEndResponse{request.holder, request.log, request.number,
+                                                    log_.get_tail()});
+    }
+  });
   dispatch_message<WitnessTailRequest>(
       message, [&](const WitnessTailRequest& request) { answer_holder(sender, request); });
   dispatch_message<BackfillRequest>(
@@ -146,11 +152,15 @@ bool Witness::awaits_first_backfill() const {
   return backfill_ && !backfill_->is_primary_exhausted && get_group().former_witnesses.empty();
 }
 
+bool Witness::has_installed_seal(const SealedLogId& log) const {
+  const std::optional<Seal>& seal = get_group().seal;
+  return seal && seal->term == log.seal_term && log_.get_tail().term < seal->term;
+}
+
 // After a seal, a replica that cannot reach it cannot start a cluster recovery either.
 void Witness::answer_holder(Member sender, const WitnessTailRequest& request) {
-  const std::optional<Seal>& seal = get_group().seal;
-  if (!seal || seal->term != request.log.seal_term || log_.get_tail().term >= seal->term ||
-      (seal->state == SealState::kSealing && (!has_all_commits() || awaits_first_backfill()))) {
+  if (!has_installed_seal(request.log) ||
+      (!request.last_lsn && (!has_all_commits() || awaits_first_backfill()))) {
     return;
   }
   const Lsn last_lsn = request.last_lsn.value_or(log_.get_tail().lsn);

@@ -45,6 +45,7 @@ class Witness {
   [[nodiscard]] bool has_all_commits() const;
   // Returns true if an absent replica's disk may lack records that only its peers have.
   [[nodiscard]] bool awaits_first_backfill() const;
+  [[nodiscard]] bool has_installed_seal(const SealedLogId& log) const;
   void answer_holder(Member sender, const WitnessTailRequest& request);
   void answer_backfill_request(Member sender, const BackfillRequest& request);
   void handle_backfill_response(Member sender, BackfillResponse& response, TimePoint now);
