@@ -294,6 +294,7 @@ TimePoint MembershipService::update_report(TimePoint now) {
                     .is_draining = intent_.is_draining,
                     .has_lossy_link = heartbeats_.has_lossy_link(now),
                     .declared_stopped = intent_.declared_stopped,
+                    .min_restart_epoch = intent_.min_restart_epoch,
                     .requested_version = intent_.requested_version};
   report.description = context_.config.topology.get_description(context_.self.node);
   TimePoint deadline = kNever;

@@ -10,6 +10,7 @@ struct OperatorIntent {
   bool is_draining = false;
   bool is_terminating = false;  // The process refuses requests, because it is about to exit.
   std::vector<Member> declared_stopped;
+  Epoch min_restart_epoch;
   ProtocolVersion requested_version;
   std::vector<NodePlacement> desired_nodes;
   // The balancer's, for the successor of `placement_view`.

@@ -56,6 +56,7 @@ struct NodeReport {
   // The arbitrator sets only the watermark.
   std::optional<DiskSummary> fenced_disk;
   std::vector<Member> declared_stopped;  // By a running command of the operator.
+  Epoch min_restart_epoch;  // That command permits no cluster recovery to an earlier epoch.
   VersionRange supported_versions = get_supported_versions();
   ProtocolVersion requested_version;  // By a running `cluster finalize`.
   // The copies that this node has completed as a holder, for groups that are being sealed.
