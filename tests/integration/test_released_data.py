@@ -2,7 +2,9 @@
 
 import concurrent.futures
 import json
+import re
 import shutil
+import time
 
 import psycopg
 import pytest
@@ -14,7 +16,7 @@ from harness.sql_servers import open_gateway
 from harness.waiting import wait_until
 
 FIXTURES = PROJECT_DIRECTORY / "tests/fixtures"
-NODE_COUNTS = {"0.1.0": 2, "0.2.0": 4}  # By release.
+NODE_COUNTS = {"0.1.0": 2, "0.2.0": 4, "0.3.0": 4}  # By release.
 
 
 def unpack_cluster(start_cluster, name, node_count, **options):
@@ -29,7 +31,7 @@ def start_from_archive(start_cluster, name, node_count=2, **options):
     cluster.start_nodes(*cluster.process_ids)
     cluster.wait_until_healthy()
     status = cluster.get_status()
-    assert status["active_version"] == status["arbitrator"]["max_version"] >= 3
+    assert status["active_version"] == status["arbitrator"]["max_version"] >= 4
     return cluster
 
 
@@ -151,9 +153,11 @@ def test_backup_restores(cluster, tmp_path, release):
         check_table_definitions(gateway, release)
 
 
-@pytest.mark.parametrize("name", ["0.2.0_crash", "0.2.0_rack_loss", "0.2.0_offline_group"])
-def test_crashed_cluster_recovers_the_same_rows_as_with_its_own_release(start_cluster, name):
-    cluster = start_from_archive(start_cluster, f"release_{name}", node_count=6)
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+@pytest.mark.parametrize("fault", ["crash", "rack_loss", "offline_group"])
+def test_crashed_cluster_recovers_the_same_rows_as_with_its_own_release(start_cluster, release,
+                                                                        fault):
+    cluster = start_from_archive(start_cluster, f"release_{release}_{fault}", node_count=6)
     with open_gateway(cluster) as gateway:
         check_rows(gateway, json.loads((cluster.directory / "expected.json").read_text()))
     assert cluster.sum_metric("prepared_transactions") == cluster.sum_metric("locked_keys") == 0
@@ -167,3 +171,29 @@ def test_node_that_has_not_joined_keeps_the_active_version_of_its_old_release(st
         cluster.start_nodes(1)
         assert wait_until(lambda: cluster.get_status()["active_version"]) == 2
         cluster.kill_nodes(1)
+
+
+def read_format_versions(directory):
+    """Return the format versions in the headers of the files of `directory`."""
+    header = re.compile(rb"(?:\ATVOT|tessdb-(?:watermark|log|checkpoint))(.)\0\0\0", re.DOTALL)
+    return {ord(version) for path in directory.iterdir()
+            for version in header.findall(path.read_bytes())}
+
+
+@pytest.mark.parametrize("release, format_version", [("0.2.0", 2), ("0.3.0", 3)])
+@pytest.mark.parametrize("node_id", [0, 1])
+def test_process_that_has_not_joined_keeps_the_format_of_its_old_release(
+        start_cluster, release, format_version, node_id):
+    cluster = unpack_cluster(start_cluster, f"release_{release}", node_count=4)
+    directory = cluster.get_data_directory(node_id)
+
+    def read_files(pattern):
+        return {path.name: path.read_bytes() for path in directory.glob(pattern)}
+
+    released_voter_files, released_users = read_files("voter.*"), read_files("cluster_users")
+    cluster.start_nodes(node_id)
+    wait_until(lambda: read_files("voter.*") != released_voter_files, "a new voter record")
+    time.sleep(1)
+    cluster.kill_nodes(node_id)
+    assert read_format_versions(directory) == {format_version}
+    assert read_files("cluster_users") == released_users

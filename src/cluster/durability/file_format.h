@@ -87,8 +87,9 @@ std::optional<CheckpointId> parse_checkpoint_name(std::string_view name);
 std::string format_partial_checkpoint_name(PartitionId partition);
 
 template <typename Header>
-std::string encode_file_header(const Header& header) {
-  return encode_to_string(Header::kMagic, kFileFormatVersion, header);
+std::string encode_file_header(const Header& header,
+                               std::uint32_t format_version = kFileFormatVersion) {
+  return encode_to_string(Header::kMagic, format_version, header);
 }
 
 // Returns kFailedPrecondition for an intact header of a later format version. Headers are the same

@@ -17,7 +17,9 @@ Result<std::optional<WatermarkRecord>> WatermarkFile::read_record() {
   }
   TESSDB_RETURN_IF_ERROR(reader.get_status());
   for (std::uint64_t block = 0; block < kSlotsPerFile * kCopiesPerSlot; ++block) {
-    const auto record = read_file_header<WatermarkRecord>(*reader, block * kDiskBlockSize);
+    std::uint32_t format_version = 0;
+    const auto record =
+        read_file_header<WatermarkRecord>(*reader, block * kDiskBlockSize, &format_version);
     if (record.get_code() == ErrorCode::kCorruption) {
       continue;
     }
@@ -25,6 +27,7 @@ Result<std::optional<WatermarkRecord>> WatermarkFile::read_record() {
     if (!newest || record->sequence > newest->sequence) {
       newest = *record;
       synced_sequence_ = record->sequence;
+      format_version_ = format_version;
     }
   }
   return newest;
@@ -35,7 +38,7 @@ Status WatermarkFile::write_record(WatermarkRecord record) {
     TESSDB_RETURN_IF_ERROR(open_for_writing());
   }
   record.sequence = synced_sequence_ + 1;
-  const std::string payload = encode_file_header(record);
+  const std::string payload = encode_file_header(record, format_version_);
   ChunkWriter writer(*file_, kFileId,
                      record.sequence % kSlotsPerFile * kCopiesPerSlot * kDiskBlockSize);
   for (std::uint64_t copy = 0; copy < kCopiesPerSlot; ++copy) {

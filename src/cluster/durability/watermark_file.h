@@ -21,6 +21,9 @@ class WatermarkFile {
   FileSystem& files_;
   std::unique_ptr<File> file_;
   std::uint64_t synced_sequence_ = 0;
+  // The record is the same in all versions. An existing file keeps its version, so that a node that
+  // cannot join its cluster can return to the previous release.
+  std::uint32_t format_version_ = kFileFormatVersion;
 };
 
 }  // namespace tessdb

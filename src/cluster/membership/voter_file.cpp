@@ -28,12 +28,23 @@ bool has_well_formed_views(const VoterState& state) {
          (!state.accepted || is_well_formed(state.accepted->proposal.view));
 }
 
+// Protocol version N came with format version N, and later releases only extend the record. So the
+// previous release reads the file until a view activates this one.
+std::uint32_t choose_format_version(const VoterState& state) {
+  const ProtocolVersion active_version =
+      std::max(state.chosen ? state.chosen->view.active_version : ProtocolVersion{},
+               state.accepted ? state.accepted->proposal.view.active_version : ProtocolVersion{});
+  return std::clamp<std::uint32_t>(active_version.value, kMinCompatibleFormatVersion,
+                                   kFileFormatVersion);
+}
+
 }  // namespace
 
 std::string encode_voter_file(const VoterRecord& record) {
   const std::string body = encode_to_string(record);
-  const VoterFileHeader header{kMagic, kFileFormatVersion, static_cast<std::uint32_t>(body.size()),
-                               compute_checksum(body, kFileFormatVersion)};
+  const std::uint32_t version = choose_format_version(record.state);
+  const VoterFileHeader header{kMagic, version, static_cast<std::uint32_t>(body.size()),
+                               compute_checksum(body, version)};
   std::string contents = encode_to_string(header) + body;
   contents.resize((contents.size() + kDiskBlockSize - 1) / kDiskBlockSize * kDiskBlockSize);
   return contents;
