@@ -10,8 +10,6 @@ namespace tessdb {
 namespace {
 
 constexpr Duration kCursorCheckInterval = 100ms;
-// Every partition holds all rows of a reference table, so only this one scans them.
-constexpr PartitionId kReferencePartition{0};
 
 struct EncodedQuery {
   std::string program;

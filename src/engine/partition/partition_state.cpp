@@ -377,11 +377,7 @@ bool PartitionState::apply_write_set(ByteView write_set, Epoch commit_epoch) {
 }
 
 bool PartitionState::apply_catalog_change(ByteView encoded_change) {
-  const std::optional<CatalogChange> change = decode<CatalogChange>(encoded_change);
-  if (!change) {
-    return false;
-  }
-  Result<Catalog> catalog = get_catalog().replay_change(*change);
+  Result<Catalog> catalog = get_catalog().replay_logged_change(encoded_change);
   if (!catalog.is_ok()) {
     return false;
   }

@@ -103,7 +103,7 @@ struct Effects {
   [[nodiscard]] bool is_empty() const { return write_set.empty() && catalog_change.empty(); }
 
   ByteView write_set;
-  ByteView catalog_change;  // An encoded CatalogChange, or empty.
+  ByteView catalog_change;  // From encode_logged_change, or empty.
 };
 
 // The outcome of a transaction at its home. It is the only record of a single-partition write.

@@ -6,6 +6,7 @@
 #include "common/errors.h"
 #include "engine/program/catalog_editor.h"
 #include "engine/program/computed_defaults.h"
+#include "engine/program/weak_cache.h"
 #include "tessdb/limits.h"
 
 namespace tessdb {
@@ -16,6 +17,16 @@ struct CatalogPrefix {
   static constexpr bool kIsExtensible = true;
   SchemaVersion version;
 };
+
+// A Table::encoding.
+struct EncodedTable {
+  ByteView bytes;
+};
+
+std::uint64_t count_skipped_numbers(std::uint32_t previous_generation, std::uint32_t generation) {
+  return std::uint64_t{kCatalogRecoveryMargin} *
+         (generation - std::min(generation, previous_generation));
+}
 
 // Returns true if all IDs of `table` are new and below `next_table_id`.
 bool reserve_table_ids(const Table& table, TableId next_table_id, std::set<TableId>& used_ids) {
@@ -40,7 +51,43 @@ Status check_new_defaults(const CatalogChange& change) {
   return addition != nullptr ? check_default(addition->column) : Status();
 }
 
+// Only its restore may change such a table, but anybody may drop it.
+Status check_restoring_tables(const CatalogChange& change, const Catalog& catalog) {
+  const auto check_table = [&](const std::string& name) {
+    const Result<const Table*> table = catalog.find_table(name);
+    return table.is_ok() && (*table)->schema.restore_id != 0
+               ? make_error(ErrorCode::kFailedPrecondition, "table '{}' is being restored", name)
+               : Status();
+  };
+  const auto check_change = [&]<typename Change>(const Change& alternative) {
+    if constexpr (std::is_same_v<Change, ReplaceTables>) {
+      for (const TableReplacement& replacement : alternative.replacements) {
+        if (!replacement.source.empty()) {
+          TESSDB_RETURN_IF_ERROR(check_table(replacement.table));
+          TESSDB_RETURN_IF_ERROR(check_table(replacement.source));
+        }
+      }
+    } else if constexpr (std::is_same_v<Change, AddColumn> || std::is_same_v<Change, DropIndex> ||
+                         std::is_same_v<Change, TruncateTable>) {
+      TESSDB_RETURN_IF_ERROR(check_table(alternative.table));
+    }
+    return Status();
+  };
+  return std::visit(check_change, change);
+}
+
 }  // namespace
+
+template <>
+struct Codec<EncodedTable> {
+  static void write(Buffer& output, EncodedTable table) { output.append(table.bytes); }
+  static void read(Decoder& input, EncodedTable& table) {
+    table.bytes = input.get_remainder();
+    input.read_bytes(input.read<std::uint32_t>());  // The extensible TableIds.
+    input.read_bytes(input.read<std::uint32_t>());  // The extensible TableSchema.
+    table.bytes.remove_suffix(input.get_remainder().size());
+  }
+};
 
 Status make_unknown_table_error(std::string_view name) {
   return make_error(ErrorCode::kUnknownTable, "table '{}' does not exist",
@@ -79,9 +126,19 @@ Result<const Table*> Catalog::resolve_table(std::string_view name) const {
   return make_unknown_table_error(name);
 }
 
-Result<Catalog> Catalog::apply_change(const CatalogChange& change) const {
-  TESSDB_ASSIGN_OR_RETURN(next, replay_change(change));
+Result<Catalog> Catalog::apply_change(const CatalogChange& change, std::uint32_t generation) const {
+  constexpr std::uint64_t kMaxNumber = UINT32_MAX - kCatalogRecoveryMargin;
+  if (const std::uint64_t number = std::max(version_.value, next_table_id_.value) +
+                                   count_skipped_numbers(generation_, generation);
+      number > kMaxNumber) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the next schema version or table ID is {}; expected at most {}; restore a "
+                      "backup into a new cluster",
+                      number, kMaxNumber);
+  }
+  TESSDB_ASSIGN_OR_RETURN(next, replay_change(change, generation));
   TESSDB_RETURN_IF_ERROR(check_new_defaults(change));
+  TESSDB_RETURN_IF_ERROR(check_restoring_tables(change, *this));
   if (const std::size_t size = encode_to_string(next).size();
       size > kMaxCatalogSize && size > encode_to_string(*this).size()) {
     return make_error(ErrorCode::kLimitExceeded,
@@ -91,18 +148,60 @@ Result<Catalog> Catalog::apply_change(const CatalogChange& change) const {
   return std::move(next);
 }
 
-Result<Catalog> Catalog::replay_change(const CatalogChange& change) const {
+Result<Catalog> Catalog::replay_change(const CatalogChange& change,
+                                       std::uint32_t generation) const {
   Catalog next = *this;
+  next.generation_ = std::max(generation_, generation);
+  const std::uint32_t skipped_count = count_skipped_numbers(generation_, generation);
+  next.version_.value += skipped_count + 1;
+  next.next_table_id_.value += skipped_count;
   TableMap tables = get_tables();
   TESSDB_RETURN_IF_ERROR(edit_tables(change, tables, next.next_table_id_));
-  ++next.version_.value;
   next.tables_ = std::make_shared<const TableMap>(std::move(tables));
   next.update_fingerprint();
   return next;
 }
 
+Result<Catalog> Catalog::replay_logged_change(ByteView logged_change) const {
+  const auto build_catalog = [&]() -> Result<std::shared_ptr<const Catalog>> {
+    Decoder decoder(logged_change);
+    const auto change = decoder.read<CatalogChange>();
+    // Release 0.3.0 logged no generation.
+    const std::uint32_t generation =
+        decoder.get_remainder().empty() ? 1 : decoder.read<std::uint32_t>();
+    if (!decoder.is_complete()) {
+      return Status(ErrorCode::kCorruption, "the logged schema change is malformed");
+    }
+    TESSDB_ASSIGN_OR_RETURN(built, replay_change(change, generation));
+    return std::make_shared<const Catalog>(std::move(built));
+  };
+  thread_local WeakCache<Catalog> catalogs;
+  TESSDB_ASSIGN_OR_RETURN(
+      shared, catalogs.find_or_build(encode_to_string(fingerprint_, logged_change), build_catalog));
+  Catalog next = *shared;
+  next.tables_ = {shared, shared->tables_.get()};  // Each copy keeps the cache entry alive.
+  return next;
+}
+
+// One change takes far fewer IDs than half of the margin.
+bool Catalog::must_be_durable_before(const Catalog& next) const {
+  constexpr std::uint32_t kInterval = kCatalogRecoveryMargin / 2;
+  static_assert(kMaxUniqueKeyCount + kMaxIndexCount + 2 < kInterval / 2);
+  return next.version_.value % kInterval < version_.value % kInterval ||
+         next.next_table_id_.value % kInterval < next_table_id_.value % kInterval;
+}
+
 void Catalog::update_fingerprint() {
-  fingerprint_ = version_.value == 0 ? 0 : std::hash<std::string>()(encode_to_string(*this));
+  Buffer hashed;
+  encode(hashed, version_, next_table_id_, generation_);
+  for (const auto& [name, table] : get_tables()) {
+    encode(hashed, table->encoding_hash);
+  }
+  fingerprint_ = version_.value == 0 ? 0 : std::hash<ByteView>()(hashed.get_view());
+}
+
+std::string encode_logged_change(ByteView encoded_change, std::uint32_t generation) {
+  return encode_to_string(TrailingBytes{encoded_change}, generation);
 }
 
 SchemaVersion peek_catalog_version(ByteView encoded) {
@@ -110,19 +209,20 @@ SchemaVersion peek_catalog_version(ByteView encoded) {
 }
 
 void Codec<Catalog>::write(Buffer& output, const Catalog& catalog) {
-  StoredCatalog stored{catalog.version_, catalog.next_table_id_};
+  BasicStoredCatalog<EncodedTable> stored{
+      catalog.version_, catalog.next_table_id_, {}, catalog.generation_};
   for (const auto& [name, table] : catalog.get_tables()) {
-    stored.tables.emplace_back(table->list_ids(), table->schema);
+    stored.tables.push_back({table->encoding});
   }
   encode(output, stored);
 }
 
 void Codec<Catalog>::read(Decoder& input, Catalog& catalog) {
-  auto stored = input.read<StoredCatalog>();
+  const auto stored = input.read<BasicStoredCatalog<EncodedTable>>();
   Catalog::TableMap tables;
   std::set<TableId> used_ids;
-  for (auto& [ids, schema] : stored.tables) {
-    const auto table = intern_table(ids, std::move(schema));
+  for (const EncodedTable encoded : stored.tables) {
+    const auto table = intern_encoded_table(encoded.bytes);
     if (!table.is_ok() || !reserve_table_ids(**table, stored.next_table_id, used_ids) ||
         !tables.emplace((*table)->schema.name, *table).second) {
       input.set_failed();
@@ -131,6 +231,7 @@ void Codec<Catalog>::read(Decoder& input, Catalog& catalog) {
   }
   catalog.version_ = stored.version;
   catalog.next_table_id_ = stored.next_table_id;
+  catalog.generation_ = stored.generation;
   catalog.tables_ = std::make_shared<const Catalog::TableMap>(std::move(tables));
   catalog.update_fingerprint();
 }

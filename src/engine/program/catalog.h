@@ -16,12 +16,23 @@ inline constexpr std::string_view kSequencesSuffix = ".$sequences";
 inline constexpr std::string_view kRestoringSuffix = ".$restoring";
 
 // The encoding of a Catalog.
-struct StoredCatalog {
+template <typename TableEntry>
+struct BasicStoredCatalog {
   static constexpr bool kIsExtensible = true;
   SchemaVersion version;
   TableId next_table_id;
-  std::vector<std::pair<TableIds, TableSchema>> tables;
+  std::vector<TableEntry> tables;
+  std::uint32_t generation = 1;  // Of the last change. Release 0.3.0 wrote none.
 };
+using StoredCatalog = BasicStoredCatalog<std::pair<TableIds, TableSchema>>;
+
+// A cluster recovery undoes the changes that are not durable, but clients may have seen them. So a
+// change skips this many schema versions and table IDs for each recovery since the previous change,
+// and fewer are ever issued ahead of a durable catalog.
+inline constexpr std::uint32_t kCatalogRecoveryMargin = 4096;
+
+// Returns the form of an encoded CatalogChange in the log, if it is made in `generation`.
+std::string encode_logged_change(ByteView encoded_change, std::uint32_t generation);
 
 // Returns the version of an encoded Catalog, without decoding its tables.
 SchemaVersion peek_catalog_version(ByteView encoded);
@@ -46,10 +57,19 @@ class Catalog {
   // Like find_table, for the name in an operation.
   [[nodiscard]] Result<const Table*> resolve_table(std::string_view name) const;
 
-  // Returns the catalog of the next version, or the reason why `change` is invalid. Deterministic.
-  [[nodiscard]] Result<Catalog> apply_change(const CatalogChange& change) const;
+  // Returns the catalog of the next version, or the reason why `change` is invalid. `generation` is
+  // that of the current epoch. Deterministic.
+  [[nodiscard]] Result<Catalog> apply_change(const CatalogChange& change,
+                                             std::uint32_t generation = 1) const;
   // Like apply_change, for a committed change. It omits the checks that an earlier version lacked.
-  [[nodiscard]] Result<Catalog> replay_change(const CatalogChange& change) const;
+  [[nodiscard]] Result<Catalog> replay_change(const CatalogChange& change,
+                                              std::uint32_t generation = 1) const;
+  // Like replay_change, for the output of encode_logged_change. While the result is in use, an
+  // equal call on this thread returns it again, so a worker builds one catalog for all its
+  // partitions.
+  [[nodiscard]] Result<Catalog> replay_logged_change(ByteView logged_change) const;
+  // Returns true if this catalog must be durable before the change to `next` commits.
+  [[nodiscard]] bool must_be_durable_before(const Catalog& next) const;
 
  private:
   friend struct Codec<Catalog>;
@@ -59,6 +79,7 @@ class Catalog {
   SchemaVersion version_;
   std::uint64_t fingerprint_ = 0;
   TableId next_table_id_{1};
+  std::uint32_t generation_ = 1;
   std::shared_ptr<const TableMap> tables_;
 };
 

@@ -527,8 +527,11 @@ Status add_operation(const Operation& source, CompiledProgram& program,
                                       (!unique_key.is_ready && operation.is_write());
   }
   program.omits_computed_defaults |= omits_computed_default(source, *table);
-  program.is_dependent |= operation.has_derived_key || operation.guard != kNoExpression ||
-                          !operation.has_table() || operation.key_kind == KeyKind::kRange;
+  program.reads_reference_version |=
+      operation.reads_version && operation.has_table() && table->schema.is_reference;
+  program.is_dependent |= program.reads_reference_version || operation.has_derived_key ||
+                          operation.guard != kNoExpression || !operation.has_table() ||
+                          operation.key_kind == KeyKind::kRange;
   program.is_read_only &= !operation.is_write();
   program.is_scan |= operation.key_kind == KeyKind::kScan;
   program.writes_reference_table |= operation.is_write() && table->schema.is_reference;

@@ -145,6 +145,7 @@ struct CompiledProgram {
   bool is_read_only = true;
   bool is_scan = false;
   bool writes_reference_table = false;
+  bool reads_reference_version = false;  // Then it is dependent, and uses kReferencePartition.
   bool omits_computed_defaults = false;  // It cannot execute before assign_computed_defaults.
   bool can_change_unique_keys = false;   // If false, no execution outputs an IndexChange.
 };

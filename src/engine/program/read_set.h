@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "common/ids.h"
 #include "engine/program/compiled_program.h"
 
@@ -8,6 +10,15 @@ namespace tessdb {
 // Increases with each record of a partition, also across failover and recovery, because a new term
 // outweighs any discarded log suffix. 0 precedes all writes.
 using RowVersion = std::uint64_t;
+
+// Returns the version that a program sees. Each table and partition key has its own offset, so the
+// log position of another partition, or of a table that was replaced, gives another result.
+inline std::uint64_t compute_visible_version(TableId table, std::uint64_t key_hash,
+                                             RowVersion version) {
+  const std::array<std::uint64_t, 2> fields = {table.value, key_hash};
+  return version +
+         (hash_partition_key({reinterpret_cast<const char*>(fields.data()), sizeof(fields)}) >> 2);
+}
 
 // A row, an absent row or a prefix on which the output of an execution depends.
 struct RowRead {

@@ -8,6 +8,7 @@
 #include "engine/program/column_type.h"
 #include "engine/program/conversion.h"
 #include "engine/program/program_errors.h"
+#include "engine/program/weak_cache.h"
 #include "tessdb/limits.h"
 
 namespace tessdb {
@@ -246,6 +247,11 @@ Status build_expiry(Table& table) {
   return {};
 }
 
+WeakCache<Table>& get_table_cache() {
+  thread_local WeakCache<Table> tables;
+  return tables;
+}
+
 }  // namespace
 
 std::optional<std::uint16_t> Table::find_column(std::string_view name) const {
@@ -313,21 +319,25 @@ Result<std::shared_ptr<const Table>> build_table(TableIds ids, TableSchema schem
   TESSDB_RETURN_IF_ERROR(build_sequences(*table, ids));
   TESSDB_RETURN_IF_ERROR(build_checks(*table));
   TESSDB_RETURN_IF_ERROR(build_expiry(*table));
+  table->encoding = encode_to_string(table->list_ids(), table->schema);
+  table->encoding_hash = std::hash<std::string>()(table->encoding);
   return std::shared_ptr<const Table>(std::move(table));
 }
 
 Result<std::shared_ptr<const Table>> intern_table(TableIds ids, TableSchema schema) {
-  thread_local std::map<std::string, std::weak_ptr<const Table>> tables;
-  std::string key = encode_to_string(ids, schema);
-  if (const auto found = tables.find(key); found != tables.end()) {
-    if (std::shared_ptr<const Table> table = found->second.lock()) {
-      return table;
+  return get_table_cache().find_or_build(encode_to_string(ids, schema), [&] {
+    return build_table(std::move(ids), std::move(schema));
+  });
+}
+
+Result<std::shared_ptr<const Table>> intern_encoded_table(ByteView encoding) {
+  return get_table_cache().find_or_build(encoding, [&]() -> Result<std::shared_ptr<const Table>> {
+    auto decoded = decode<std::pair<TableIds, TableSchema>>(encoding);
+    if (!decoded) {
+      return Status(ErrorCode::kCorruption, "the encoded table is malformed");
     }
-  }
-  std::erase_if(tables, [](const auto& entry) { return entry.second.expired(); });
-  TESSDB_ASSIGN_OR_RETURN(table, build_table(std::move(ids), std::move(schema)));
-  tables.emplace(std::move(key), table);
-  return table;
+    return build_table(std::move(decoded->first), std::move(decoded->second));
+  });
 }
 
 }  // namespace tessdb

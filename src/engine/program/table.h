@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/buffer.h"
 #include "common/ids.h"
 #include "common/topology.h"
 #include "engine/program/compiled_expression.h"
@@ -53,6 +54,10 @@ inline constexpr std::string_view kSequenceValueColumn = "last_value";
 inline constexpr std::string_view kSequenceDurableValueColumn = "durable_value";
 inline constexpr std::string_view kSequenceGenerationColumn = "generation";
 
+// Every partition has all rows of a reference table, with its own versions. Scans, and programs
+// that use those versions, read this one.
+inline constexpr PartitionId kReferencePartition{0};
+
 // A validated TableSchema with its names resolved. Immutable. A ColumnId is the column's index.
 struct Table {
   [[nodiscard]] std::optional<std::uint16_t> find_column(std::string_view name) const;
@@ -91,6 +96,8 @@ struct Table {
   std::vector<std::uint16_t> required_columns;  // Those that cannot be null.
   // The columns whose values need fit_value. None while the table is being restored.
   std::bitset<kMaxColumnCount> fitted_columns;
+  std::string encoding;  // Of list_ids() and `schema`. Empty for a hidden table.
+  std::uint64_t encoding_hash = 0;
 };
 
 bool has_sequence(const ColumnSchema& column);
@@ -100,5 +107,7 @@ Result<std::shared_ptr<const Table>> build_table(TableIds ids, TableSchema schem
 // Like build_table, but returns an equal table of this thread if one is still in use. Each
 // partition has its own catalog, and a decoded schema is about ten times as large as its encoding.
 Result<std::shared_ptr<const Table>> intern_table(TableIds ids, TableSchema schema);
+// Likewise for an untrusted Table::encoding, which it decodes only if the table is new.
+Result<std::shared_ptr<const Table>> intern_encoded_table(ByteView encoding);
 
 }  // namespace tessdb

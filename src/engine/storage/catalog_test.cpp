@@ -58,5 +58,39 @@ TEST(CatalogTest, ProgramOfAnUndoneCatalogDoesNotExecute) {
   EXPECT_EQ(database.commit_compiled(**compiled, {}).get_code(), kSchemaChanged);
 }
 
+TEST(CatalogTest, PartitionsOfAWorkerShareTheResultOfAChange) {
+  const std::string change =
+      encode_logged_change(encode_to_string(CatalogChange(CreateTable{make_account_schema()})), 1);
+  const Catalog first = *Catalog().replay_logged_change(change);
+  const Catalog second = *Catalog().replay_logged_change(change);
+  EXPECT_EQ(&first.get_tables(), &second.get_tables());
+  EXPECT_EQ(first.replay_logged_change(change).get_code(), kAlreadyExists);
+}
+
+TEST(CatalogTest, ChangeWithoutAGenerationReplaysWithConsecutiveNumbers) {
+  const Catalog catalog = *Catalog().replay_logged_change(
+      encode_to_string(CatalogChange(CreateTable{make_tariff_schema()})));
+  EXPECT_EQ(catalog.get_version().value, 1);
+  EXPECT_EQ(catalog.get_next_table_id().value, 2);
+}
+
+TEST(CatalogTest, NumbersOfLostChangesAreNotReused) {
+  const TruncateTable change{"account"};
+  const Catalog durable = decode<Catalog>(encode_to_string(*Catalog().apply_change(
+                                              CreateTable{make_account_schema()}, 2)))
+                              .value();
+  Catalog lost = durable;
+  for (std::uint32_t generation = 2; generation < 5; ++generation) {
+    Catalog next = *durable.apply_change(change, generation);
+    EXPECT_GT(next.get_version(), lost.get_version());
+    EXPECT_GE((*next.find_table("account"))->id, lost.get_next_table_id());
+    do {
+      lost = std::exchange(next, *next.apply_change(change, generation));
+    } while (!lost.must_be_durable_before(next));
+  }
+  EXPECT_EQ(durable.apply_change(change, UINT32_MAX / kCatalogRecoveryMargin + 2).get_code(),
+            kLimitExceeded);
+}
+
 }  // namespace
 }  // namespace tessdb

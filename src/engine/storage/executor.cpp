@@ -245,6 +245,9 @@ Status Executor::run_dependent_operations(const RowStore& store, const BoundProg
   TESSDB_RETURN_IF_ERROR(start_program(store, program));
   const CompiledProgram& compiled = program.get_program();
   ExecutionState& state = *workspace_;
+  if (compiled.reads_reference_version) [[unlikely]] {
+    state.locator.set_reference_partition(kReferencePartition);
+  }
   const auto lacks_rows = [&] { return !state.locator.get_missing_accesses().empty(); };
   std::uint32_t skipped_count = 0;
   bool is_speculative = false;  // The missing rows may show that some operations do not run.

@@ -344,5 +344,44 @@ TEST(RowReadTest, DependsOnlyOnTheColumnsThatWereRead) {
   }
 }
 
+TEST_P(ExecutorTest, EachRowOfAPrefixHasItsOwnVersion) {
+  std::string expected;
+  for (int number = 0; number < 3; ++number) {
+    program_.insert("session", {1, number});
+    ASSERT_EQ(commit_program(), kOk);
+    expected += std::to_string(read_version("session", {1, number})) + ";";
+  }
+  const std::int64_t prefix_version = read_version("session", by_prefix({1}));
+  program_.read("session", by_prefix({1})).returning({row_version()});
+  EXPECT_EQ(query_rows(), expected);
+  program_.read("session", by_prefix({1})).limit_rows(1).returning_version();
+  ASSERT_EQ(commit_program(), kOk);
+  EXPECT_EQ(database_.results[0].get_version(), prefix_version);
+  const std::int64_t middle_version = read_version("session", {1, 1});
+  program_.erase("session", by_prefix({1}))
+      .skip_unless(row_version() > middle_version)
+      .returning_columns({"number"});
+  EXPECT_EQ(query_rows(), "2;");
+}
+
+TEST_P(ExecutorTest, VersionByUniqueKeyIdentifiesTheRow) {
+  // One transaction has inserted both accounts, so they have the same log position.
+  const std::int64_t version = read_version("account", by_unique_key("phone", {"+1"}));
+  EXPECT_EQ(read_version("account", {1}), version);
+  program_.read("account", by_unique_key("phone", {"+2"})).expect_version(version);
+  EXPECT_EQ(commit_program(), kConflict);
+}
+
+TEST_P(ExecutorTest, VersionsDoNotRepeatAfterTruncation) {
+  for (const KeySelector& key : {KeySelector{5, 1}, by_prefix({5})}) {
+    const std::int64_t version = read_version("session", key);
+    program_.insert("session", {5, 1});
+    ASSERT_EQ(commit_program(), kOk);
+    ASSERT_TRUE(database_.change_catalog(TruncateTable{"session"}).is_ok());
+    program_.read("session", key).expect_version(version);
+    EXPECT_EQ(commit_program(), kConflict);
+  }
+}
+
 }  // namespace
 }  // namespace tessdb

@@ -218,17 +218,18 @@ class OperationRunner {
   // Returns false after an error.
   bool find_row_in_index(ByteView index_key, RowState& row) {
     const Table& index = *operation_.unique_key->index;
+    const std::uint64_t key_hash = hash_partition_key(index_key);
     const std::optional<RowSource> source = open_rows(*store_.find_table(index.id),
                                                       {.table = index.id,
                                                        .reads_version = operation_.reads_version,
                                                        .columns = ~ColumnMask{0},
-                                                       .key_hash = hash_partition_key(index_key),
+                                                       .key_hash = key_hash,
                                                        .key = index_key},
                                                       false, nullptr, state_, output_);
     if (!source) {
       return false;
     }
-    inputs_.row_version = source->get_version();
+    set_version(index.id, key_hash, source->get_version());
     const Row* entry = source->get_row();
     if (entry == nullptr) {
       row = {&table_};
@@ -275,10 +276,14 @@ class OperationRunner {
       ++prefix_row_count_;
       if (count_examined_row(state_) && (is_fetched || count_stored_row(state_)) &&
           row.get_image().is_present()) {
+        // A row that was absent at the start of the transaction had the version of its prefix.
+        set_version(table_.id, opened_key_hash_,
+                    row.stored != nullptr ? row.stored->version : page.get_version());
         process_row(row);
       }
       return needs_more_rows = !evaluator_.has_failed() && result_.row_count < row_limit;
     });
+    set_version(table_.id, opened_key_hash_, page.get_version());
     return needs_more_rows;
   }
 
@@ -370,8 +375,14 @@ class OperationRunner {
         open_rows(*store_.find_table(table_.id),
                   {table_.id, is_prefix, operation_.reads_version, columns, key_hash, 0, key},
                   operation_.is_write(), range, state_, output_, operation_.moved_indexes);
-    inputs_.row_version = source ? source->get_version() : 0;
+    set_version(table_.id, key_hash, source ? source->get_version() : 0);
     return source;
+  }
+
+  void set_version(TableId table, std::uint64_t key_hash, RowVersion version) {
+    if (operation_.reads_version) [[unlikely]] {
+      inputs_.row_version = compute_visible_version(table, key_hash, version);
+    }
   }
 
   // Returns false if the row must be fetched.

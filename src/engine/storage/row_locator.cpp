@@ -36,6 +36,7 @@ bool RowSource::visit_range(const KeyRange& range, RowVisitor visit) const {
 
 bool RowLocator::reset(const Inputs& inputs, ScratchArena& arena) {
   inputs_ = inputs;
+  reference_partition_ = inputs.partition;
   entries_.clear();
   accesses_.clear();
   missing_accesses_.clear();

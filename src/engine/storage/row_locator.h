@@ -62,9 +62,12 @@ class RowLocator {
   // Returns false if the fetched rows are malformed.
   bool reset(const Inputs& inputs, ScratchArena& arena);
 
+  // Selects the copy of the reference tables. After `reset`, it is the local one.
+  void set_reference_partition(PartitionId partition) { reference_partition_ = partition; }
+
   [[nodiscard]] const Inputs& get_inputs() const { return inputs_; }
   [[nodiscard]] PartitionId get_partition(const Table& table, std::uint64_t key_hash) const {
-    return table.schema.is_reference ? inputs_.partition
+    return table.schema.is_reference ? reference_partition_
                                      : inputs_.topology->get_partition(key_hash);
   }
   // Records `access` with its versions. Returns std::nullopt if its rows must be fetched, which
@@ -118,6 +121,7 @@ class RowLocator {
   [[nodiscard]] const Entry* find_entry(const RowAccess& access) const;
 
   Inputs inputs_;
+  PartitionId reference_partition_;
   std::vector<Entry> entries_;  // Ordered by get_access_key.
   std::vector<RowAccess> accesses_;
   std::vector<RowAccess> missing_accesses_;

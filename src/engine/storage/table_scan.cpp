@@ -100,7 +100,7 @@ class TableScanImpl final : public TableScan {
       examined_bytes_ += kBytesPerExaminedRow;
       if (before_images_.empty() ||
           !before_images_.contains(make_image_key(table, row.get_key()))) {
-        examine_row(table, row.get_body(), row.version);
+        examine_row(table, row.get_key(), row.get_body(), row.version);
       }
       return has_capacity();
     });
@@ -116,17 +116,20 @@ class TableScanImpl final : public TableScan {
       image_bytes_ -= size;
       examined_bytes_ += size;
       if (!image.body.empty()) {
-        examine_row(table, image.body, image.version);
+        examine_row(table, entry.key().second, image.body, image.version);
       }
     }
   }
 
   // Uses the store's layout, because a row may have columns that were added after compilation.
-  void examine_row(const TableStore& table, ByteView body, RowVersion version) {
+  void examine_row(const TableStore& table, ByteView key, ByteView body, RowVersion version) {
     evaluator_.reset(&program_->expressions, bound_program_.get_parameters());
     EvaluationInputs& inputs = evaluator_.get_inputs();
     inputs.row = inputs.new_row = {&table.get_table().layout, body.data()};
-    inputs.row_version = version;
+    if (operation_.reads_version) {
+      inputs.row_version =
+          compute_visible_version(table.get_id(), table.get_table().hash_key(key), version);
+    }
     if (evaluator_.check_conditions(operation_)) {
       evaluator_.append_returned_values(operation_, values_, kMaxResultsSize);
       ++page_.row_count;

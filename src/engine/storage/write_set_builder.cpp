@@ -163,7 +163,7 @@ void WriteSetBuilder::add_row(const RowState& row, ColumnMask fetched_columns,
     if (row.table->schema.is_reference) {
       encode(output.remote_writes, RemoteWrite{std::nullopt, write});
       for (PartitionId other; other.value < inputs.topology->get_partition_count(); ++other.value) {
-        add_remote_growth({other, key_hash, other == partition ? 0 : growth});
+        add_remote_growth({other, key_hash, other == inputs.partition ? 0 : growth});
       }
     } else if (partition != inputs.partition) {
       encode(output.remote_writes, RemoteWrite{partition, write});

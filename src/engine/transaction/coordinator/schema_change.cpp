@@ -4,12 +4,19 @@
 
 namespace tessdb {
 
-Status check_change_rows(ByteView encoded_change, const RowStore& store) {
-  const std::optional<CatalogChange> change = decode<CatalogChange>(encoded_change);
-  if (!change || !std::holds_alternative<ReplaceTables>(*change)) {
+Status check_change_rows(ByteView logged_change, const RowStore& store) {
+  // Every partition calls this, so it must not decode a large change of another kind.
+  Decoder decoder(logged_change);
+  if (decoder.read<std::uint8_t>() != CatalogChange(ReplaceTables()).index()) {
     return {};
   }
-  const auto& [replacements, unchanged_since] = std::get<ReplaceTables>(*change);
+  const auto [replacements, unchanged_since] = decoder.read<ReplaceTables>();
+  if (unchanged_since && *unchanged_since > store.get_catalog().get_version()) {
+    return make_error(
+        ErrorCode::kConflict,
+        "unchanged_since is {}, a schema version that a cluster recovery has discarded",
+        *unchanged_since);
+  }
   for (const TableReplacement& replacement : replacements) {
     const Result<const Table*> table = store.get_catalog().find_table(replacement.table);
     if (!table.is_ok()) {
@@ -33,6 +40,26 @@ bool SchemaChange::begin_attempt() {
     retry_attempt();
     return false;
   }
+  if (schema_version_ != primary_.state.get_catalog().get_version() && !validate_change()) {
+    return false;
+  }
+  if (environment_.epochs.durable < required_durable_epoch_) {
+    retry_attempt();
+    return false;
+  }
+  get_attempt().get_totals().failure.status = validation_status_;
+  unsent_partitions_.clear();
+  const std::uint32_t partition_count = environment_.topology.get_partition_count();
+  for (PartitionId partition; validation_status_.is_ok() && partition.value < partition_count;
+       ++partition.value) {
+    if (partition != primary_.id) {
+      unsent_partitions_.push_back(partition);
+    }
+  }
+  return true;
+}
+
+bool SchemaChange::validate_change() {
   const ByteView payload = get_request().get_payload();
   const std::optional<CatalogChange> change = decode<CatalogChange>(payload);
   if (!change) {
@@ -43,16 +70,11 @@ bool SchemaChange::begin_attempt() {
   }
   const Catalog& catalog = primary_.state.get_catalog();
   schema_version_ = catalog.get_version();
-  Failure& failure = get_attempt().get_totals().failure;
-  failure.status = catalog.apply_change(*change).get_status();
-  unsent_partitions_.clear();
-  const std::uint32_t partition_count = environment_.topology.get_partition_count();
-  for (PartitionId partition; !failure.is_set() && partition.value < partition_count;
-       ++partition.value) {
-    if (partition != primary_.id) {
-      unsent_partitions_.push_back(partition);
-    }
-  }
+  const Epoch epoch = primary_.state.get_epoch();
+  const Result<Catalog> next = catalog.apply_change(*change, epoch.generation);
+  validation_status_ = next.get_status();
+  required_durable_epoch_ = next.is_ok() && catalog.must_be_durable_before(*next) ? epoch : Epoch();
+  logged_change_ = encode_logged_change(payload, epoch.generation);
   return true;
 }
 
@@ -64,11 +86,11 @@ bool SchemaChange::run_stage() {
   if (!admit_at_home()) {
     return false;
   }
-  if (has_schema_version(schema_version_)) {
+  if (has_schema_version(schema_version_.value())) {
     if (Failure& failure = get_attempt().get_totals().failure; !failure.is_set()) {
-      failure.status = check_change_rows(get_request().get_payload(), primary_.state.get_store());
+      failure.status = check_change_rows(logged_change_, primary_.state.get_store());
     }
-    finish_write({.catalog_change = get_request().get_payload()});
+    finish_write({.catalog_change = logged_change_});
   } else {
     retry_attempt();
   }
@@ -79,8 +101,8 @@ void SchemaChange::send_next_prepares() {
   const std::size_t count = std::min(unsent_partitions_.size(), get_max_parallel_step_count());
   for (const PartitionId partition : std::span(unsent_partitions_).first(count)) {
     StepRequest step = build_step(partition, StepKind::kPrepare, count);
-    step.schema_version = schema_version_;
-    step.catalog_change = get_request().get_payload();
+    step.schema_version = schema_version_.value();
+    step.catalog_change = logged_change_;
     get_attempt().send_step(step);
   }
   unsent_partitions_.erase(unsent_partitions_.begin(), unsent_partitions_.begin() + count);

@@ -117,5 +117,58 @@ TEST_F(SchemaChangeTest, ReferenceTableIsWrittenEverywhereAndReadLocally) {
   EXPECT_THAT(read_balances(), ElementsAre(91, 91, 91, 91));
 }
 
+TEST_F(SchemaChangeTest, ReferenceRowHasOneVersionInAllPartitions) {
+  send_schema_change(CreateTable{{.name = "tariff",
+                                  .columns = {{"id"}, {"price"}},
+                                  .primary_key = {"id"},
+                                  .is_reference = true}});
+  for (std::size_t count = 1; count < ids.size(); ++count) {
+    for (const std::int64_t id : std::span(ids).first(count)) {
+      send_program(make_debit(id, 0));  // The logs get different lengths.
+    }
+  }
+  Program insert, read, update;
+  insert.insert("tariff", {1}).set("price", 9);
+  send_program(insert);
+  read.read("tariff", {1}).returning({row_version()});
+  const std::int64_t version = get_values(send_program(read)).at(0);
+  for (const std::int64_t id : ids) {
+    Program debit = make_debit(id, 0);
+    debit.read("tariff", {1}).expect_version(version);
+    EXPECT_EQ(find_code(send_program(debit)), ErrorCode::kOk);
+  }
+  update.update("tariff", {1}).skip_unless(row_version() == version).set("price", 20);
+  EXPECT_EQ(find_code(send_program(update)), ErrorCode::kOk);
+  for (const std::int64_t id : ids) {
+    Program local_read = make_read({id});
+    local_read.read("tariff", {1}).returning_columns({"price"});
+    EXPECT_THAT(get_values(send_program(local_read)), ElementsAre(100, 20));
+  }
+}
+
+TEST_F(SchemaChangeTest, ChangeSkipsTheNumbersOfEachRecovery) {
+  broadcast_message(EpochUpdate{{3, 1}});
+  for (PartitionId partition; partition.value < ids.size(); ++partition.value) {
+    get_log(partition).append_record(EpochAdvanceRecord::kType,
+                                     encode_to_string(EpochAdvanceRecord{{3, 1}}));
+  }
+  session.opening_epoch = {3, 1};
+  EXPECT_EQ(find_code(send_schema_change(TruncateTable{"account"})), ErrorCode::kOk);
+  EXPECT_THAT(list_versions(), ::testing::Each(2 * kCatalogRecoveryMargin + 2));
+  EXPECT_GT((*get_state({2}).get_catalog().find_table("account"))->id.value,
+            2 * kCatalogRecoveryMargin);
+}
+
+TEST_F(SchemaChangeTest, ChangesStayWithinTheMarginOfADurableCatalog) {
+  RequestId change = 0;
+  do {
+    change = send_schema_change(TruncateTable{"account"});
+    ASSERT_LT(get_state({0}).get_catalog().get_next_table_id().value, kCatalogRecoveryMargin);
+  } while (find_code(change) == ErrorCode::kOk);
+  announce_epoch(2, 1);
+  run_for(5ms);
+  EXPECT_EQ(find_code(change), ErrorCode::kOk);
+}
+
 }  // namespace
 }  // namespace tessdb::transaction_testing
