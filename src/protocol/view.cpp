@@ -133,6 +133,33 @@ bool is_arbitrator_witness(const View& view) {
   return std::ranges::any_of(view.groups, &GroupView::is_witnessed_by_arbitrator);
 }
 
+bool can_be_survivor(const View& view, NodeId node) {
+  return view.live_since[node.value] != kNeverLive &&
+         find_member(view.drained_processes, node) == nullptr &&
+         std::ranges::count(view.lost_nodes, node) == 0;
+}
+
+bool is_ack_set_safe(const View& view, const std::vector<Member>& ack_set) {
+  const auto is_covered = [&](NodeId node) {
+    return find_member(ack_set, node) != nullptr || !can_be_survivor(view, node);
+  };
+  return std::ranges::any_of(ack_set, [&](Member member) {
+    return member.node == kArbitratorId ||
+           std::ranges::all_of(view.topology.list_peers(member.node), is_covered);
+  });
+}
+
+bool are_ack_sets_safe(const View& view) {
+  return std::ranges::all_of(view.groups, [&](const GroupView& group) {
+    return !group.has_ack_set() || group.is_offline() || is_ack_set_safe(view, group.get_ack_set());
+  });
+}
+
+bool is_arbitrator_irreplaceable(const View& view) {
+  const std::vector<Member> nodes = list_live_nodes(view);
+  return is_arbitrator_witness(view) && (nodes.size() == 1 || !is_ack_set_safe(view, nodes));
+}
+
 std::vector<GroupId> list_offline_groups(const View& view) {
   std::vector<GroupId> groups;
   for (GroupId group; group.value < view.groups.size(); ++group.value) {

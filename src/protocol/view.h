@@ -122,6 +122,9 @@ struct View {
   std::vector<Member> absent_voters;
   // The processes that have left their groups in order to exit, and have no successor yet.
   std::vector<Member> drained_processes;
+  // Absent nodes, in ascending order, that need not be able to take over: those that were declared
+  // stopped, and those that need a copy or were drained while an ack set relies on that.
+  std::vector<NodeId> lost_nodes;
 
   friend bool operator==(const View&, const View&) = default;
 
@@ -153,6 +156,20 @@ std::vector<Member> list_live_nodes(const View& view);
 
 // Returns true if the arbitrator is a witness of any group.
 bool is_arbitrator_witness(const View& view);
+
+// Returns true if the member `node` may be the only node of its group that survives, however it has
+// failed. That excludes only a node that is drained, lost, or has never been live.
+bool can_be_survivor(const View& view, NodeId node);
+
+// Returns true if a member of `ack_set` survives the loss of all but one node in each group: it has
+// the arbitrator, or every node of some group that can be a survivor.
+bool is_ack_set_safe(const View& view, const std::vector<Member>& ack_set);
+
+// Returns true if that holds for every group that can commit. Every planned view satisfies it.
+bool are_ack_sets_safe(const View& view);
+
+// Returns true if the arbitrator is a witness, and commits must wait while it does not run.
+bool is_arbitrator_irreplaceable(const View& view);
 
 std::vector<GroupId> list_offline_groups(const View& view);
 
