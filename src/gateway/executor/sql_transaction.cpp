@@ -115,6 +115,20 @@ std::optional<Epoch> SqlTransaction::commit_and_restart() {
   return std::exchange(commit_epoch_, std::nullopt);
 }
 
+void SqlTransaction::confirm_tables() {
+  if (has_unconfirmed_tables()) {
+    cluster_.confirm_schema(task_);
+    check_unconfirmed_tables();
+    unconfirmed_tables_ = {};
+  }
+}
+
+void SqlTransaction::check_unconfirmed_tables() const {
+  for (const SqlTablePointer& table : unconfirmed_tables_) {
+    cluster_.schema.check_current(*table);
+  }
+}
+
 void SqlTransaction::discard_statement() {
   steps_.remove_steps(statement_begin_);
   query_begin_ = statement_begin_;
@@ -263,6 +277,7 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
     for (const SqlTable* table : request.tables) {
       cluster_.schema.check_current(*table);
     }
+    check_unconfirmed_tables();
     options.timeout = task_.get_remaining_time();
     options.schema_version = cluster_.schema.get_version();
     // Cancelling a commit would only turn its outcome into an unknown one.
@@ -277,6 +292,9 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
       id_ = result.has_results() ? id_ : result.get_id();
     }
     if (result.get_code() != ErrorCode::kSchemaChanged) {
+      if (result.is_ok() || result.get_failed_operation()) {
+        unconfirmed_tables_ = {};
+      }
       return result;
     }
     cluster_.refresh_schema(task_);

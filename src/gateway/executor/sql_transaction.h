@@ -53,6 +53,16 @@ class SqlTransaction {
     statement_begin_ = query_begin_ = steps_.size();
     can_outlive_error_ = can_outlive_error;
   }
+  // Names the tables of the running plan. They are unconfirmed until the cluster has answered a
+  // request under the schema version of their definitions. `tables` must stay valid until then, or
+  // until the next call.
+  void set_unconfirmed_tables(std::span<const SqlTablePointer> tables) {
+    unconfirmed_tables_ = tables;
+  }
+  [[nodiscard]] bool has_unconfirmed_tables() const { return !unconfirmed_tables_.empty(); }
+  // Sends a request if a table is unconfirmed. Throws 40001 if one has changed.
+  void confirm_tables();
+
   // Ends a WITH query. The statement's other queries must not depend on its writes.
   void finish_query() { query_begin_ = steps_.size(); }
   // Forgets the steps of the current statement, whose results the client must not have received.
@@ -86,6 +96,7 @@ class SqlTransaction {
   Evaluation submit_steps(Selection selection, Mode mode, TransactionOptions options = {});
   TransactionResult submit_request(Request request, Mode mode, TransactionOptions options);
   void check_result(const Evaluation& evaluation) const;
+  void check_unconfirmed_tables() const;
 
   // step_rollback.cpp
   // Replaces the steps from `first_index` on by the reads that explain `failure`, and throws it.
@@ -106,6 +117,7 @@ class SqlTransaction {
   ReadSnapshot snapshot_;            // A state in which all observations hold.
   std::size_t statement_begin_ = 0;  // Indexes of steps.
   std::size_t query_begin_ = 0;
+  std::span<const SqlTablePointer> unconfirmed_tables_;
   RowLockSet row_locks_;
   std::optional<TransactionId> id_;
   std::optional<Epoch> commit_epoch_;

@@ -100,8 +100,7 @@ void TableExecutor::scan_snapshot() {
     }
   });
   queries[0].parameters.resize(parameter_count);
-  cluster.refresh_schema(context_.task);
-  cluster.schema.check_current(*plan_.target.table);
+  context_.transaction.confirm_tables();
   const auto cursor =
       cluster.call_client<ScanCursor>(context_.task, &AsyncClient::open_scan_async, queries);
   ScanPage page;

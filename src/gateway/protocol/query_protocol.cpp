@@ -140,10 +140,14 @@ void QueryProtocol::handle_parse(WireReader reader) {
     if (!type) {
       throw_unsupported(fmt::format("a parameter of the type with OID {}", oid));
     }
-    statement->parameter_types.push_back(*type);
+    statement->declared_types.push_back(*type);
   }
   reader.expect_end();
   session_.prepare_statement(*statement);
+  // The request that executes an unnamed statement also confirms it, which saves a round trip.
+  if (!name.empty() || stream_.peek_message().type != frontend::kBind) {
+    session_.confirm_statement(*statement);
+  }
   statements_.emplace(name, std::move(statement));
   append_empty_message(output_, backend::kParseComplete);
 }
@@ -154,13 +158,11 @@ void QueryProtocol::handle_bind(ByteView payload) {
   Portal portal{get_statement(reader.read_string())};
   session_.check_not_failed(*portal.statement);
   portal.savepoint_number = session_.get_last_savepoint_number();
-  portal.parameters =
-      read_parameters(reader, portal.statement->parameter_types, session_.get_format_context());
-  portal.result_formats = read_formats(reader);
-  portal.byte_count = payload.size() + portal.parameters.size() * sizeof(Value);
-  reader.expect_end();
-  if (portal.statement->columns) {
-    check_format_count(portal.result_formats, portal.statement->columns->size());
+  const ByteView arguments = reader.get_remainder();
+  const FormatContext context = session_.get_format_context();
+  if (portal.statement->is_confirmed || !bind_tentatively(portal, arguments, context)) {
+    session_.confirm_statement(*portal.statement);
+    bind_arguments(portal, arguments, context);
   }
   if (!name.empty()) {
     if (portals_.contains(name)) {
@@ -176,11 +178,47 @@ void QueryProtocol::handle_bind(ByteView payload) {
   append_empty_message(output_, backend::kBindComplete);
 }
 
+void QueryProtocol::bind_arguments(Portal& portal, ByteView arguments,
+                                   const FormatContext& context) {
+  WireReader reader(arguments);
+  portal.parameters = read_parameters(reader, portal.statement->parameter_types, context);
+  portal.result_formats = read_formats(reader);
+  portal.byte_count = arguments.size() + portal.parameters.size() * sizeof(Value);
+  reader.expect_end();
+  if (portal.statement->columns) {
+    check_format_count(portal.result_formats, portal.statement->columns->size());
+  }
+}
+
+bool QueryProtocol::bind_tentatively(Portal& portal, ByteView arguments,
+                                     const FormatContext& context) {
+  try {
+    bind_arguments(portal, arguments, context);
+  } catch (const SqlError&) {
+    return false;
+  }
+  portal.tentative_binding = {std::string(arguments), context, portal.statement->parameter_types};
+  portal.byte_count += arguments.size();
+  return true;
+}
+
+const std::vector<Value>& QueryProtocol::update_parameters() {
+  Portal& portal = *running_portal_;
+  if (std::optional<TentativeBinding>& binding = portal.tentative_binding;
+      binding && binding->parameter_types != portal.statement->parameter_types) {
+    binding->parameter_types.clear();  // An error may leave the values of either types.
+    bind_arguments(portal, binding->arguments, binding->context);
+    binding->parameter_types = portal.statement->parameter_types;
+  }
+  return portal.parameters;
+}
+
 void QueryProtocol::handle_describe(WireReader reader) {
   const auto [is_statement, name] = read_target(reader);
   if (is_statement) {
     Portal portal{get_statement(name)};
     check_describable(*portal.statement);
+    session_.confirm_statement(*portal.statement);
     {
       WireMessage message(output_, backend::kParameterDescription);
       message.add_integer<std::uint16_t>(portal.statement->parameter_types.size());
@@ -197,6 +235,9 @@ void QueryProtocol::handle_describe(WireReader reader) {
                             WireReader(next.payload).read_string() == name &&
                             portal.statement->columns && !portal.has_started;
   if (!portal.owes_description) {
+    if (portal.statement->columns) {
+      session_.confirm_statement(*portal.statement);
+    }
     send_description(portal);
   }
 }

@@ -18,10 +18,18 @@ class QueryProtocol final : private StatementChannel {
   [[noreturn]] void serve_messages();
 
  private:
+  // The Bind of a statement that was not confirmed.
+  struct TentativeBinding {
+    std::string arguments;  // The message after its names.
+    FormatContext context;
+    std::vector<SqlType> parameter_types;
+  };
+
   struct Portal {
     std::shared_ptr<SqlStatement> statement;
     std::vector<Value> parameters{};
     std::vector<bool> result_formats{};
+    std::optional<TentativeBinding> tentative_binding{};
     // A Describe that precedes an Execute is answered with the first row, so that it can reflect
     // a schema change which the execution discovers.
     bool owes_description = false;
@@ -39,6 +47,9 @@ class QueryProtocol final : private StatementChannel {
   void handle_query(WireReader reader);
   void handle_parse(WireReader reader);
   void handle_bind(ByteView payload);
+  static void bind_arguments(Portal& portal, ByteView arguments, const FormatContext& context);
+  // Returns false if the arguments do not fit the statement's tentative types.
+  static bool bind_tentatively(Portal& portal, ByteView arguments, const FormatContext& context);
   void handle_describe(WireReader reader);
   void handle_execute(WireReader reader);
   void handle_close(WireReader reader);
@@ -54,6 +65,7 @@ class QueryProtocol final : private StatementChannel {
   void send_description(Portal& portal);
   void send_copy_response(char type, std::size_t column_count);
 
+  const std::vector<Value>& update_parameters() override;
   void send_row(std::span<const ValueView> row) override;
   void send_notice(std::string_view severity, const SqlError& notice) override;
   void begin_copy_in(std::size_t column_count) override;

@@ -31,6 +31,8 @@ class WireReader {
     remainder_.remove_prefix(1);
     return string;
   }
+  [[nodiscard]] ByteView get_remainder() const { return remainder_; }
+
   void expect_end() const {
     if (!remainder_.empty()) {
       throw SqlError(sqlstate::kProtocolViolation, "message has {} excess bytes",

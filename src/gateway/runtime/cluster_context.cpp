@@ -6,4 +6,15 @@ void ClusterContext::refresh_schema(SessionTask& task) {
   schema.update_tables(call_client<SchemaSnapshot>(task, &AsyncClient::get_schema_async));
 }
 
+void ClusterContext::confirm_schema(SessionTask& task) {
+  TransactionOptions options;
+  options.timeout = task.get_remaining_time();
+  options.schema_version = schema.get_version();
+  const auto result = task.wait_for_callback<TransactionResult>([&](auto callback) {
+    client.execute_async(PreparedTransaction(), {}, options, std::move(callback));
+  });
+  result.get_code() == ErrorCode::kSchemaChanged ? refresh_schema(task)
+                                                 : throw_if_error(result.get_status());
+}
+
 }  // namespace tessdb::gateway

@@ -25,6 +25,8 @@ struct ClusterContext {
 
   // Afterwards `schema` reflects every schema change that was acknowledged before the call.
   void refresh_schema(SessionTask& task);
+  // Has the effect of refresh_schema, but fetches the catalog only if its version has changed.
+  void confirm_schema(SessionTask& task);
 
   AsyncClient& client;
   RowLockTable& row_locks;  // Of the whole gateway.

@@ -1,5 +1,7 @@
 #include "gateway/session/sql_session.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <future>
 #include <thread>
 
@@ -19,6 +21,12 @@ bool ends_failed_block(const ParseNode& statement) {
       statement.get_type() == "TransactionStmt" ? statement.get_text("kind") : "";
   return kind == "TRANS_STMT_COMMIT" || kind == "TRANS_STMT_ROLLBACK" ||
          kind == "TRANS_STMT_ROLLBACK_TO";
+}
+
+// Returns false for a lost connection, a conflict, a lack of resources and an interruption.
+bool can_depend_on_schema(const SqlError& error) {
+  constexpr std::array<std::string_view, 4> kIndependentClasses = {"08", "40", "53", "57"};
+  return std::ranges::count(kIndependentClasses, error.code.substr(0, 2)) == 0;
 }
 
 }  // namespace
@@ -47,13 +55,23 @@ std::shared_ptr<const ParseTree> SqlSession::parse_sql(std::string_view sql) {
 
 void SqlSession::prepare_statement(SqlStatement& statement) {
   begin_statement(statement);
+  statement.parameter_types = statement.declared_types;
   if (statement.node.get_type() == "VariableShowStmt") {
     const Setting setting = SessionSettings::resolve_name(statement.node.get_text("name"));
     statement.columns.emplace().push_back({std::string(SessionSettings::get_name(setting))});
   } else if (statement.node.get_type() == "ExplainStmt" ||
              (is_plannable(statement.node) && !is_psql_catalog_query(statement.tree->get_sql()))) {
     update_plan(statement);
-    statement.parameter_types = statement.plan->parameter_types;
+  }
+  statement.is_confirmed = !statement.plan || statement.plan->tables.empty();
+}
+
+void SqlSession::confirm_statement(SqlStatement& statement) {
+  if (!statement.is_confirmed) {
+    task_.begin_statement(settings_.get_duration(Setting::kStatementTimeout));
+    cluster_.confirm_schema(task_);
+    update_plan(statement);
+    statement.is_confirmed = true;
   }
 }
 
@@ -131,11 +149,13 @@ FormatContext SqlSession::get_format_context() {
 
 std::shared_ptr<const Plan> SqlSession::build_plan(const SqlStatement& statement,
                                                    AccessPolicy policy) {
-  const FormatContext time = get_format_context();
   const ParseNode& node = statement.node;
   const auto plan_with_schema = [&](const SchemaCache& schema) {
-    return plan_statement(node.get_type() == "ExplainStmt" ? node["query"] : node, schema,
-                          {time, time.is_utc(), statement.parameter_types}, policy);
+    return plan_statement(
+        node.get_type() == "ExplainStmt" ? node["query"] : node, schema,
+        {statement.literal_context.value(), get_format_context().is_utc(),
+         statement.is_confirmed ? statement.parameter_types : statement.declared_types},
+        policy);
   };
   if (!staged_tables_) {
     return plan_with_schema(cluster_.schema);
@@ -156,12 +176,18 @@ void SqlSession::update_plan(SqlStatement& statement) {
     cluster_.refresh_schema(task_);
   }
   const FormatContext time = get_format_context();
-  if (statement.plan && !staged_tables_ && (time.is_utc() || !statement.plan->assumes_utc) &&
+  const bool has_current_tables =
+      statement.plan && !staged_tables_ &&
       std::ranges::all_of(statement.plan->tables, [&](const auto& table) {
         return cluster_.schema.is_current(*table) &&
                table->get_name().find(kStagingMarker) == std::string::npos;
-      })) {
+      });
+  if (has_current_tables && (time.is_utc() || !statement.plan->assumes_utc)) {
     return;
+  }
+  // As in PostgreSQL, only a change of its tables makes a statement parse its literals again.
+  if (!statement.plan || (statement.is_confirmed && !has_current_tables)) {
+    statement.literal_context = time;
   }
   const bool is_explained = statement.node.get_type() == "ExplainStmt";
   std::shared_ptr<const Plan> plan;
@@ -187,6 +213,9 @@ void SqlSession::update_plan(SqlStatement& statement) {
       throw std::move(error);
     }
     statement.columns = query.output.columns;
+  }
+  if (is_explained || is_plannable(statement.node)) {
+    statement.parameter_types = plan->parameter_types;
   }
   statement.plan = std::move(plan);
 }
@@ -233,6 +262,37 @@ void SqlSession::require_write_access(Role role) const {
   }
 }
 
+// A plan can yield rows or an error without a request, and so without a check of its schema
+// version.
+std::uint64_t SqlSession::run_confirmed_plan(SqlStatement& statement, const Plan& plan,
+                                             const ExecutionContext& context, RowSink sink,
+                                             PlanRunner run) {
+  SqlTransaction& transaction = *transaction_;
+  transaction.set_unconfirmed_tables(plan.tables);
+  const absl::Cleanup record_confirmation = [&] {
+    statement.is_confirmed |= !transaction.has_unconfirmed_tables();
+    transaction.set_unconfirmed_tables({});
+  };
+  std::uint64_t row_count = 0;
+  std::exception_ptr failure;
+  try {
+    row_count = run(plan, context, [&](RowView row) {
+      transaction.confirm_tables();
+      sink(row);
+    });
+  } catch (const SqlError& error) {
+    if (!can_depend_on_schema(error)) {
+      throw;
+    }
+    failure = std::current_exception();
+  }
+  transaction.confirm_tables();
+  if (failure) {
+    std::rethrow_exception(failure);
+  }
+  return row_count;
+}
+
 // A statement can start again after a conflict as long as the client has seen nothing that the
 // conflict invalidates, which includes every autocommit statement.
 std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink sink,
@@ -268,7 +328,7 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
                                    invocation.ends_transaction && is_first,
                                    identity_.role >= Role::kWrite};
     try {
-      return run(*plan, context, send_row);
+      return run_confirmed_plan(invocation.statement, *plan, context, send_row, run);
     } catch (const SqlError& error) {
       const bool is_conflict = is_first ? error.code == sqlstate::kSerializationFailure
                                         : dynamic_cast<const StatementConflict*>(&error) != nullptr;
@@ -294,7 +354,11 @@ std::string SqlSession::execute_query(const Invocation& invocation) {
     throw SqlError(sqlstate::kUndefinedParameter, "there is no parameter ${}", count);
   }
   const std::uint64_t row_count = run_with_retries(
-      invocation, [&](RowView row) { invocation.channel.send_row(row); }, execute_plan);
+      invocation, [&](RowView row) { invocation.channel.send_row(row); },
+      [&](const Plan& plan, const ExecutionContext& context, RowSink sink) {
+        context.evaluator.set_parameters(invocation.channel.update_parameters());
+        return execute_plan(plan, context, sink);
+      });
   return kTagPrefixes[static_cast<std::size_t>(invocation.statement.plan->get_main_query().kind)] +
          std::to_string(row_count);
 }

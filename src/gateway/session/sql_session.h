@@ -11,10 +11,15 @@ class CopyReader;
 
 struct SqlStatement {
   std::shared_ptr<const ParseTree> tree;
-  ParseNode node;  // Absent for an empty query.
-  std::vector<SqlType> parameter_types{};
+  ParseNode node;                                      // Absent for an empty query.
+  std::vector<SqlType> declared_types{};               // Of the parameters, by the client.
+  std::vector<SqlType> parameter_types{};              // With the inferred ones.
   std::optional<std::vector<OutputColumn>> columns{};  // Absent if it returns no rows.
   bool is_described = false;  // The client knows `columns`, so they must not change.
+  // The plan reflects every schema change that was acknowledged before the statement arrived.
+  // Until then, `parameter_types` can change, and the client must learn nothing from the plan.
+  bool is_confirmed = false;
+  std::optional<FormatContext> literal_context{};  // In which the plan has parsed the literals.
   std::shared_ptr<const Plan> plan{};
 };
 
@@ -23,6 +28,8 @@ class StatementChannel {
  public:
   virtual ~StatementChannel() = default;
 
+  // Returns the parameters, parsed again if the statement's `parameter_types` have changed.
+  virtual const std::vector<Value>& update_parameters() = 0;
   // `row` has the statement's `columns`.
   virtual void send_row(std::span<const ValueView> row) = 0;
   virtual void send_notice(std::string_view severity, const SqlError& notice) = 0;
@@ -57,8 +64,10 @@ class SqlSession final : public SessionContext {
       : cluster_(cluster), task_(task), identity_(std::move(identity)) {}
 
   std::shared_ptr<const ParseTree> parse_sql(std::string_view sql);
-  // Determines the parameter types and columns of `statement`.
+  // Determines the parameter types and columns of `statement` from the cached schema.
   void prepare_statement(SqlStatement& statement);
+  // Confirms a prepared statement, which takes a round trip unless an execution has confirmed it.
+  void confirm_statement(SqlStatement& statement);
   // Returns the command tag. `ends_batch` promises that finish_batch is the next call, which lets
   // an autocommit statement commit in its only round trip.
   std::string execute_statement(SqlStatement& statement, const std::vector<Value>& parameters,
@@ -104,6 +113,8 @@ class SqlSession final : public SessionContext {
   void end_transaction(bool commits);
   void require_role(Role role) const;
   void require_write_access(Role role) const;
+  std::uint64_t run_confirmed_plan(SqlStatement& statement, const Plan& plan,
+                                   const ExecutionContext& context, RowSink sink, PlanRunner run);
   std::uint64_t run_with_retries(const Invocation& invocation, RowSink sink, PlanRunner run);
   std::string execute_query(const Invocation& invocation);
 
