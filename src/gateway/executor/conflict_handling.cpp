@@ -34,11 +34,10 @@ void TableExecutor::add_conflict_handling_step(const PrimaryKey& proposed_key) {
 
 std::optional<PrimaryKey> TableExecutor::find_unique_conflict() {
   for (const UniqueKeyFinder& finder : plan_.finders) {
-    for (const Footprint footprint :
-         get_unique_value_footprints(plan_, finder.unique_key_index, row_)) {
-      if (pending_footprints_.contains(footprint)) {
-        flush_steps(Mode::kDryRun);
-      }
+    if (pending_footprints_.contains(
+            get_unique_value_footprint(plan_, finder.unique_key_index, row_)) ||
+        pending_footprints_.contains(get_unknown_change_footprint(*plan_.target.table))) {
+      flush_steps(Mode::kDryRun);
     }
     std::vector<Step> verifications;
     for (const PrimaryKey& key : list_candidates(finder)) {

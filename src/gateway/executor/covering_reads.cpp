@@ -117,12 +117,8 @@ void CoveringReadFactory::add_row_lookups(const SqlTablePointer& table,
   const TableSchema& schema = table->get_schema();
   for (std::size_t index = 0; index < schema.unique_keys.size(); ++index) {
     const UniqueKey& key = table->definition->unique_keys[index];
-    std::vector<Value> values;
-    values.reserve(key.columns.size());
-    for (const std::uint16_t column_index : key.columns) {
-      values.push_back(row[column_index]);
-    }
-    if (std::ranges::any_of(values, &Value::is_null)) {
+    if (std::ranges::any_of(
+            key.columns, [&](std::uint16_t column_index) { return row[column_index].is_null(); })) {
       continue;
     }
     if (!key.is_ready) {
@@ -131,13 +127,28 @@ void CoveringReadFactory::add_row_lookups(const SqlTablePointer& table,
           "a rolled-back write cannot be validated while unique key \"{}\" is being built",
           schema.unique_keys[index].name);
     }
-    TemplatePointer& source = lookups_[&key];
-    if (!source) {
-      source = build_keyed_read(*table, by_unique_key(schema.unique_keys[index].name, {}),
-                                values.size(), schema.primary_key);
-    }
-    lookups.emplace_back(table, source, std::move(values)).precedes_writes = true;
+    lookups.push_back(make_unique_lookup(table, index, row));
   }
+}
+
+Step CoveringReadFactory::make_unique_lookup(const SqlTablePointer& table,
+                                             std::size_t unique_key_index,
+                                             const std::vector<Value>& row) {
+  const TableSchema& schema = table->get_schema();
+  const UniqueKey& key = table->definition->unique_keys[unique_key_index];
+  std::vector<Value> values;
+  values.reserve(key.columns.size());
+  for (const std::uint16_t column_index : key.columns) {
+    values.push_back(row[column_index]);
+  }
+  TemplatePointer& source = lookups_[&key];
+  if (!source) {
+    source = build_keyed_read(*table, by_unique_key(schema.unique_keys[unique_key_index].name, {}),
+                              values.size(), schema.primary_key);
+  }
+  Step lookup(table, source, std::move(values));
+  lookup.precedes_writes = true;
+  return lookup;
 }
 
 }  // namespace tessdb::gateway

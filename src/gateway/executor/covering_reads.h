@@ -17,6 +17,10 @@ class CoveringReadFactory {
   // have tried to write. `rows` are those of its make_row_read. A lookup returns a primary key.
   void add_unique_lookups(const Step& step, const ValueRows& rows, std::vector<Step>& lookups);
 
+  // Looks up the value that `row` has in a ready unique key. No part of that value is null.
+  Step make_unique_lookup(const SqlTablePointer& table, std::size_t unique_key_index,
+                          const std::vector<Value>& row);
+
  private:
   void add_row_lookups(const SqlTablePointer& table, const std::vector<Value>& row,
                        std::vector<Step>& lookups);

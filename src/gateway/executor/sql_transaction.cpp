@@ -48,6 +48,8 @@ bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
     steps_.reserve_steps(steps.size());
   }
   const std::size_t first_index = steps_.size();
+  const bool can_release_claims = request_released_values(steps);
+  mode = can_release_claims ? Mode::kDryRun : mode;
   for (Step& step : steps) {
     if (steps_.has_dependency(step, statement_begin_, query_begin_)) {
       throw_repeated_access();
@@ -66,6 +68,9 @@ bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
     return false;
   }
   record_results(evaluation, mode, visit);
+  if (can_release_claims) {
+    validate_released_claims(first_index);
+  }
   return true;
 }
 
@@ -155,23 +160,18 @@ TransactionId SqlTransaction::get_or_create_id() {
 
 SqlTransaction::Evaluation SqlTransaction::evaluate_new_steps(std::size_t first_index) {
   const std::span<const Step> new_steps = steps_.get_steps_from(first_index);
-  const bool has_observation = std::ranges::any_of(new_steps, &Step::is_observation);
   const bool reads_range = std::ranges::any_of(new_steps, &Step::is_range);
   // A range has no version to compare with the snapshot.
-  if (reads_range ||
-      (has_observation && steps_.get_observation_count() <= kMaxRepeatedObservationCount)) {
+  if (reads_range || first_index <= kMaxRepeatedObservationCount) {
     return submit_steps(steps_.select_observations(), Mode::kDryRun);
   }
   Evaluation partial =
-      submit_steps(steps_.select_new_steps(), Mode::kDryRun, {.returns_read_set = has_observation});
+      submit_steps(steps_.select_new_steps(), Mode::kDryRun, {.returns_read_set = true});
   const TransactionResult& result = partial.result;
   if (can_outlive_error_ && is_revealing_error(partial.selection, result)) {
     return partial;  // The reads that replace the failed step are checked instead.
   }
-  // A successful INSERT need not be consistent with earlier results before it is committed or
-  // rolled back.
-  if (result.is_ok() ? !has_observation || snapshot_.contains(result)
-                     : !result.get_failed_operation()) {
+  if (result.is_ok() ? snapshot_.contains(result) : !result.get_failed_operation()) {
     return partial;
   }
   Evaluation complete = submit_steps(steps_.select_observations(), Mode::kDryRun);

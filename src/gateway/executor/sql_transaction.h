@@ -33,7 +33,8 @@ class SqlTransaction {
 
   SqlTransaction(ClusterContext& cluster, SessionTask& task);
 
-  // Visits the result of each of `steps` in order. With kCommit, commits the whole transaction.
+  // Visits the result of each of `steps` in order. With kCommit, commits the whole transaction,
+  // unless the steps need a dry run; so the caller must call `commit` afterwards.
   // Returns false if it has committed, but the cluster no longer has its results.
   bool execute_steps(std::vector<Step> steps, Mode mode, ResultVisitor visit);
   // Throws 08007 after execute_steps has returned false.
@@ -104,17 +105,26 @@ class SqlTransaction {
   // Executes reads of everything on which the outcomes of `removed_steps` depend. Returns true if
   // one of them has found a row.
   bool add_covering_reads(const std::vector<Step>& removed_steps);
+  // Executes lookups of unique key values. Returns true if one of them has found a row.
+  bool execute_lookups(const std::vector<Step>& lookups);
   // Returns the rows of each read.
   std::vector<ValueRows> execute_reads(std::vector<Step> reads);
   // Repeats `removed_steps` atomically with the steps from `first_read_index` on, and throws if one
   // of them fails or has another result.
   void repeat_removed_steps(std::vector<Step> removed_steps, std::size_t first_read_index);
 
+  // unique_claims.cpp
+  // Makes each of `steps` that can release a claim return the values that it removes. Returns true
+  // if there is such a step.
+  bool request_released_values(std::vector<Step>& steps) const;
+  // Adds lookups for the claims that the executed steps from `first_index` on have released.
+  void validate_released_claims(std::size_t first_index);
+
   ClusterContext& cluster_;
   SessionTask& task_;
   Timestamp start_time_;
   StepList steps_;
-  ReadSnapshot snapshot_;            // A state in which all observations hold.
+  ReadSnapshot snapshot_;            // A state in which all results hold.
   std::size_t statement_begin_ = 0;  // Indexes of steps.
   std::size_t query_begin_ = 0;
   std::span<const SqlTablePointer> unconfirmed_tables_;

@@ -28,6 +28,13 @@ Footprint make_footprint(const SqlTable& table, WriteScope scope,
   return hash;
 }
 
+Footprint make_value_footprint(const SqlTable& table, const UniqueKey& key,
+                               const std::optional<std::string>& value) {
+  std::size_t hash = make_footprint(table, WriteScope::kUniqueValue, value);
+  boost::hash_range(hash, key.columns.begin(), key.columns.end());
+  return hash;
+}
+
 void add_row_footprints(const TableOperation& plan, RowView row, Step& step) {
   const KeyKind key_kind = step.operation->operation.key.kind;
   const Footprint any_write = make_footprint(*plan.target.table, WriteScope::kAny);
@@ -40,7 +47,7 @@ void add_row_footprints(const TableOperation& plan, RowView row, Step& step) {
     step.provided = {any_write, unique_key_write};
     step.needed = {any_write};
     step.lock_key = step.partition_key =
-        get_unique_value_footprints(plan, plan.finders[0].unique_key_index, row)[0];
+        get_unique_value_footprint(plan, plan.finders[0].unique_key_index, row);
     return;
   }
   const Table& table = *plan.target.table->definition;
@@ -64,23 +71,21 @@ void add_row_footprints(const TableOperation& plan, RowView row, Step& step) {
 // A write that adds an entry to a unique key depends on the other changes of that entry.
 void add_unique_footprints(const TableOperation& plan, RowView row, Step& step) {
   const Footprint any_change = make_footprint(*plan.target.table, WriteScope::kAnyUniqueChange);
-  if (plan.kind == StatementKind::kDelete || plan.updates_unique_columns) {
-    step.provided.insert(
-        step.provided.end(),
-        {any_change, make_footprint(*plan.target.table, WriteScope::kUnknownUniqueChange)});
-    if (plan.updates_unique_columns) {
-      step.needed.push_back(any_change);
-    }
-  } else if (plan.kind == StatementKind::kInsert) {
+  const Footprint unknown_change = get_unknown_change_footprint(*step.table);
+  if (step.adds_unique_entries || !step.changed_unique_columns.empty()) {
     step.provided.push_back(any_change);
-    for (std::size_t index = 0; index < plan.target.table->get_schema().unique_keys.size();
-         ++index) {
-      const Footprints footprints = get_unique_value_footprints(plan, index, row);
-      if (encode_key(row, plan.variable_offset,
-                     plan.target.table->definition->unique_keys[index].columns)) {
-        step.provided.push_back(footprints[0]);
-        step.needed.insert(step.needed.end(), footprints.begin(), footprints.end());
-      }
+  }
+  if (!step.changed_unique_columns.empty()) {
+    step.provided.push_back(unknown_change);
+  }
+  if (step.updates_unique_columns) {
+    step.needed.push_back(any_change);
+  }
+  const std::vector<UniqueKey>& keys = step.table->definition->unique_keys;
+  for (std::size_t index = 0; index < keys.size() && plan.kind == StatementKind::kInsert; ++index) {
+    if (encode_key(row, plan.variable_offset, keys[index].columns)) {
+      step.provided.push_back(get_unique_value_footprint(plan, index, row));
+      step.needed.insert(step.needed.end(), {step.provided.back(), unknown_change});
     }
   }
 }
@@ -100,28 +105,57 @@ Step::Step(const TableOperation& plan, TemplatePointer source, ExpressionEvaluat
     provided.clear();
     return;
   }
+  adds_unique_entries = plan.adds_unique_entries;
+  // ON CONFLICT DO UPDATE uses a plain insertion for a row that has no conflict on its target.
+  if (operation->operation.kind != OperationKind::kInsert) {
+    updates_unique_columns = !plan.updated_unique_columns.empty();
+    changed_unique_columns =
+        plan.kind == StatementKind::kDelete ? table->unique_columns : plan.updated_unique_columns;
+  }
   if (!table->get_schema().unique_keys.empty()) {
     add_unique_footprints(plan, row, *this);
   }
-  adds_unique_entries = plan.adds_unique_entries;
-  // ON CONFLICT DO UPDATE uses a plain insertion for a row that has no conflict on its target.
-  updates_unique_columns =
-      plan.updates_unique_columns && operation->operation.kind != OperationKind::kInsert;
   is_observation = plan.kind != StatementKind::kInsert || operation != plan.operation;
   if (plan.row_count_probe && operation == plan.operation) {
     probe = plan.row_count_probe;
   }
 }
 
+TemplatePointer Step::make_releasing_template() const {
+  std::vector<Expression> previous_values;
+  previous_values.reserve(changed_unique_columns.size());
+  for (const std::uint16_t column_index : changed_unique_columns) {
+    previous_values.push_back(column(table->columns[column_index].name));
+  }
+  return operation->insert_returned_values(
+      previous_values, updates_unique_columns
+                           ? changed_unique_columns.size() + table->definition->key_columns.size()
+                           : 0);
+}
+
 void Step::record_written_row(RowView result) {
-  const RowView key = result.last(table->definition->key_columns.size());
-  written_keys.emplace_back(key.begin(), key.end());
+  const auto take_last_values = [&](std::size_t count) {
+    return std::exchange(result, result.first(result.size() - count)).last(count);
+  };
+  const auto append_row = [&](RowView unique_values, ValueRows& rows) {
+    std::vector<Value>& row = rows.emplace_back(table->columns.size());
+    for (std::size_t position = 0; position < unique_values.size(); ++position) {
+      row[changed_unique_columns[position]] = unique_values[position];
+    }
+  };
+  if (adds_unique_entries) {
+    const RowView key = take_last_values(table->definition->key_columns.size());
+    written_keys.emplace_back(key.begin(), key.end());
+  }
+  RowView new_values;
   if (updates_unique_columns) {
-    const std::vector<std::uint16_t>& columns = table->unique_columns;
-    const RowView unique_values = result.last(columns.size() + key.size());
-    std::vector<Value>& row = updated_rows.emplace_back(table->columns.size());
-    for (std::size_t position = 0; position < columns.size(); ++position) {
-      row[columns[position]] = unique_values[position];
+    new_values = take_last_values(changed_unique_columns.size());
+    append_row(new_values, updated_rows);
+  }
+  if (returns_released_values) {
+    const RowView previous_values = take_last_values(changed_unique_columns.size());
+    if (!std::ranges::equal(previous_values, new_values)) {
+      append_row(previous_values, released_rows);
     }
   }
 }
@@ -163,12 +197,21 @@ Footprints list_row_dependencies(const SqlTable& table, const PrimaryKey& key) {
           make_footprint(table, WriteScope::kByPrimaryKey, encode_key(row, 0, columns))};
 }
 
-Footprints get_unique_value_footprints(const TableOperation& plan, std::size_t unique_key_index,
-                                       RowView row) {
-  const UniqueKey& unique_key = plan.target.table->definition->unique_keys[unique_key_index];
-  return {make_footprint(*plan.target.table, WriteScope::kUniqueValue,
-                         encode_key(row, plan.variable_offset, unique_key.columns)),
-          make_footprint(*plan.target.table, WriteScope::kUnknownUniqueChange)};
+Footprint get_unique_value_footprint(const TableOperation& plan, std::size_t unique_key_index,
+                                     RowView row) {
+  const UniqueKey& key = plan.target.get_definition().unique_keys[unique_key_index];
+  return make_value_footprint(*plan.target.table, key,
+                              encode_key(row, plan.variable_offset, key.columns));
+}
+
+std::optional<Footprint> find_unique_value_footprint(const SqlTable& table, const UniqueKey& key,
+                                                     const std::vector<Value>& row) {
+  const auto value = encode_key(std::vector<ValueView>(row.begin(), row.end()), 0, key.columns);
+  return value ? std::optional(make_value_footprint(table, key, value)) : std::nullopt;
+}
+
+Footprint get_unknown_change_footprint(const SqlTable& table) {
+  return make_footprint(table, WriteScope::kUnknownUniqueChange);
 }
 
 }  // namespace tessdb::gateway

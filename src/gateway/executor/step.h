@@ -23,7 +23,9 @@ struct Step {
   Step(SqlTablePointer table, TemplatePointer source, std::vector<Value> values)
       : table(std::move(table)), operation(std::move(source)), values(std::move(values)) {}
 
-  // `result` is a row that the step has returned. Precondition: `adds_unique_entries`.
+  // Returns the template that also returns the previous values of `changed_unique_columns`.
+  [[nodiscard]] TemplatePointer make_releasing_template() const;
+  // `result` is a row that the step has returned.
   void record_written_row(RowView result);
   [[nodiscard]] bool is_write() const { return !provided.empty(); }
   [[nodiscard]] bool is_range() const { return operation->operation.key.kind == KeyKind::kRange; }
@@ -34,8 +36,11 @@ struct Step {
   std::vector<Value> values;
   TemplatePointer probe;  // Null, or TableOperation::row_count_probe. It takes the first values.
   bool adds_unique_entries = false;
+  // Of the unique keys from which the step can remove the entry of a stored row.
+  std::vector<std::uint16_t> changed_unique_columns;
   bool updates_unique_columns = false;
-  bool precedes_writes = false;  // It runs before all other steps.
+  bool returns_released_values = false;  // `operation` is from make_releasing_template.
+  bool precedes_writes = false;          // It runs before all other steps.
   // False for a plain INSERT, whose result is the same whenever it succeeds.
   bool is_observation = true;
 
@@ -50,7 +55,9 @@ struct Step {
   // These are set when the step has been executed.
   std::string fingerprint;
   std::vector<PrimaryKey> written_keys;  // If `adds_unique_entries`.
-  ValueRows updated_rows;  // If `updates_unique_columns`. Columns outside unique keys are null.
+  // In these rows, only `changed_unique_columns` have values.
+  ValueRows updated_rows;   // If `updates_unique_columns`.
+  ValueRows released_rows;  // If `returns_released_values`: the changed rows before the step.
 };
 
 // Returns the encoded values of `columns`, or std::nullopt if one is null.
@@ -61,8 +68,13 @@ std::optional<std::string> encode_key(RowView row, std::size_t offset,
 Footprint get_row_footprint(const TableOperation& plan, RowView row);
 // Returns the footprints of the steps that may write the row with `key`.
 Footprints list_row_dependencies(const SqlTable& table, const PrimaryKey& key);
-// Returns the footprints of the steps that may give a row the unique key value of the variables.
-Footprints get_unique_value_footprints(const TableOperation& plan, std::size_t unique_key_index,
-                                       RowView row);
+// Returns the footprint of the unique key value in the variables.
+Footprint get_unique_value_footprint(const TableOperation& plan, std::size_t unique_key_index,
+                                     RowView row);
+// Returns the footprint of the value of `key` in a row of `table`, unless a part of it is null.
+std::optional<Footprint> find_unique_value_footprint(const SqlTable& table, const UniqueKey& key,
+                                                     const std::vector<Value>& row);
+// Returns the footprint of the steps whose changes of unique keys depend on the stored rows.
+Footprint get_unknown_change_footprint(const SqlTable& table);
 
 }  // namespace tessdb::gateway

@@ -20,7 +20,6 @@ void StepList::add_step(Step step) {
   if (step.adds_unique_entries) {
     tables_with_added_entries_.emplace(step.table->get_name());
   }
-  observation_count_ += step.is_observation ? 1 : 0;
   byte_count_ += step.get_byte_count();
   step.index = steps_.size();
   steps_.push_back(std::move(step));
@@ -38,8 +37,10 @@ std::vector<Step> StepList::remove_steps(std::size_t index) {
         providers_.erase(entry);
       }
     }
-    observation_count_ -= step.is_observation ? 1 : 0;
     byte_count_ -= step.get_byte_count();
+  }
+  if (steps_.empty()) {
+    tables_with_added_entries_.clear();
   }
   return removed;
 }
@@ -55,29 +56,57 @@ bool StepList::has_dependency(const Step& step, std::size_t begin, std::size_t e
 void StepList::record_result(Step& step, const OperationResult& result) {
   step.fingerprint = result.get_fingerprint().data;
   byte_count_ += step.fingerprint.size();
-  if (step.adds_unique_entries) {
+  if (step.adds_unique_entries || step.returns_released_values) {
     for (const ResultRow& row : result.get_rows()) {
       step.record_written_row(row);
     }
   }
+  for (const std::vector<Value>& row : step.updated_rows) {
+    for (const UniqueKey& key : step.table->definition->unique_keys) {
+      if (const auto footprint = find_unique_value_footprint(*step.table, key, row)) {
+        add_provider(step, *footprint);
+      }
+    }
+  }
 }
 
-std::vector<PrimaryKey> StepList::list_written_keys(const Footprints& footprints) const {
+void StepList::add_provider(Step& step, Footprint footprint) {
+  auto& providers = providers_[footprint];
+  const auto position = std::lower_bound(providers.begin(), providers.end(), step.index);
+  if (position == providers.end() || *position != step.index) {
+    providers.insert(position, step.index);
+    step.provided.push_back(footprint);
+  }
+}
+
+std::vector<PrimaryKey> StepList::list_written_keys(Footprint footprint) const {
   std::vector<PrimaryKey> keys;
-  for (const Footprint footprint : footprints) {
-    for (const std::uint32_t index : get_providers(footprint)) {
-      keys.insert(keys.end(), steps_[index].written_keys.begin(), steps_[index].written_keys.end());
+  for (const std::uint32_t index : get_providers(footprint)) {
+    const Step& step = steps_[index];
+    for (std::size_t row_index = 0; row_index < step.written_keys.size(); ++row_index) {
+      const auto has_value = [&](const UniqueKey& key) {
+        return find_unique_value_footprint(*step.table, key, step.updated_rows[row_index]) ==
+               footprint;
+      };
+      // Only an update writes several rows.
+      if (step.written_keys.size() == 1 ||
+          std::ranges::any_of(step.table->definition->unique_keys, has_value)) {
+        keys.push_back(step.written_keys[row_index]);
+      }
     }
   }
   return keys;
 }
 
+bool StepList::is_provided_before(Footprint footprint, std::size_t end) const {
+  const std::span<const std::uint32_t> providers = get_providers(footprint);
+  return !providers.empty() && providers.front() < end;
+}
+
 Selection StepList::select_observations() {
   Candidates candidates;
   for (std::uint32_t index = 0; index < steps_.size(); ++index) {
-    if (steps_[index].is_observation) {
-      candidates.emplace_hint(candidates.begin(), index, false);
-    }
+    candidates.emplace_hint(candidates.begin(), index, false);
   }
   return select_with_dependencies(std::move(candidates));
 }

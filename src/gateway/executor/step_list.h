@@ -34,7 +34,7 @@ class StepList {
   [[nodiscard]] std::span<const Step> get_steps_from(std::size_t index) const {
     return std::span(steps_).subspan(index);
   }
-  [[nodiscard]] std::size_t get_observation_count() const { return observation_count_; }
+
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
   // Returns true if `step` depends on one of the steps from `begin` to before `end`.
   [[nodiscard]] bool has_dependency(const Step& step, std::size_t begin, std::size_t end) const;
@@ -42,15 +42,16 @@ class StepList {
   [[nodiscard]] bool has_added_unique_entries(const SqlTable& table) const {
     return tables_with_added_entries_.contains(table.get_name());
   }
-  // Returns the rows that got unique key entries from the steps that provide one of `footprints`.
-  [[nodiscard]] std::vector<PrimaryKey> list_written_keys(const Footprints& footprints) const;
+  // Returns the rows that got unique key entries from the steps that provide `footprint`.
+  [[nodiscard]] std::vector<PrimaryKey> list_written_keys(Footprint footprint) const;
+  [[nodiscard]] bool is_provided_before(Footprint footprint, std::size_t end) const;
 
-  // Stores what a dry run of `step` returned.
+  // Stores what a dry run of `step` returned. It then provides the unique key values that it wrote.
   void record_result(Step& step, const OperationResult& result);
 
   // Selects the steps that have not been executed, and those on which they depend.
   Selection select_new_steps() { return select_with_dependencies({}); }
-  // Also selects every observation.
+  // Also selects what validates the result of each other step.
   Selection select_observations();
   // Also selects the steps from `index` on.
   Selection select_steps_from(std::size_t index);
@@ -60,11 +61,12 @@ class StepList {
   // Maps the index of a step, highest first, to whether it is needed for more than its result.
   using Candidates = std::map<std::uint32_t, bool, std::greater<>>;
 
+  void add_provider(Step& step, Footprint footprint);
   Selection select_with_dependencies(Candidates candidates);
   [[nodiscard]] std::span<const std::uint32_t> get_providers(Footprint footprint) const;
 
   std::vector<Step> steps_;
-  std::size_t observation_count_ = 0;
+
   std::size_t byte_count_ = 0;
   boost::unordered_flat_map<Footprint, boost::container::small_vector<std::uint32_t, 2>> providers_;
   std::set<std::string, std::less<>> tables_with_added_entries_;

@@ -59,6 +59,11 @@ bool SqlTransaction::add_covering_reads(const std::vector<Step>& removed_steps) 
   for (std::size_t index = 0; index < rows.size(); ++index) {
     factory.add_unique_lookups(removed_steps[index], rows[index], lookups);
   }
+  return execute_lookups(lookups) || !std::ranges::all_of(rows, &ValueRows::empty);
+}
+
+bool SqlTransaction::execute_lookups(const std::vector<Step>& lookups) {
+  CoveringReadFactory factory;
   const auto owner_keys = execute_reads(lookups);
 
   // A lookup precedes the transaction's writes, which may have deleted the row that it has found.
@@ -68,8 +73,7 @@ bool SqlTransaction::add_covering_reads(const std::vector<Step>& removed_steps) 
       owner_reads.push_back(factory.make_existence_read(lookups[index].table, key));
     }
   }
-  return !execute_reads(std::move(owner_reads)).empty() ||
-         !std::ranges::all_of(rows, &ValueRows::empty);
+  return !execute_reads(std::move(owner_reads)).empty();
 }
 
 std::vector<ValueRows> SqlTransaction::execute_reads(std::vector<Step> reads) {

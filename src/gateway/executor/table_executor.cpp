@@ -233,10 +233,14 @@ std::vector<PrimaryKey> TableExecutor::list_candidates(const UniqueKeyFinder& fi
   lookup.precedes_writes = true;
   lookup.needed.clear();
   std::vector<PrimaryKey> keys = context_.transaction.get_steps().list_written_keys(
-      get_unique_value_footprints(plan_, finder.unique_key_index, row_));
+      get_unique_value_footprint(plan_, finder.unique_key_index, row_));
   if (std::optional<PrimaryKey> key = read_row({std::move(lookup)})) {
     keys.push_back(std::move(*key));
   }
+  std::set<std::string> encoded_keys;
+  std::erase_if(keys, [&](const PrimaryKey& key) {
+    return !encoded_keys.insert(set_primary_key(key)).second;
+  });
   return keys;
 }
 

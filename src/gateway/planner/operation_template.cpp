@@ -88,6 +88,16 @@ TemplatePointer OperationTemplate::make_covering_read() const {
   return read;
 }
 
+TemplatePointer OperationTemplate::insert_returned_values(const std::vector<Expression>& values,
+                                                          std::size_t trailing_count) const {
+  auto copy = std::make_shared<OperationTemplate>(*this);
+  std::vector<Expression>& returned = copy->operation.returned_values;
+  returned.insert(returned.end() - static_cast<std::ptrdiff_t>(trailing_count), values.begin(),
+                  values.end());
+  copy->encoding = encode_to_string(Program{{copy->operation}});
+  return copy;
+}
+
 void check_transaction_size(std::size_t operation_count, std::size_t byte_count) {
   if (operation_count > kMaxOperationCount || byte_count > kMaxTransactionBytes) {
     throw_if_error({ErrorCode::kLimitExceeded,

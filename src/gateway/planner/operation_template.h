@@ -32,6 +32,9 @@ struct OperationTemplate {
   void check_constants(ExpressionEvaluator& evaluator) const;
   // Returns a read of all columns of all rows that the key covers. It takes the key's arguments.
   [[nodiscard]] std::shared_ptr<const OperationTemplate> make_covering_read() const;
+  // Returns a copy that also returns `values`, before its last `trailing_count` returned values.
+  [[nodiscard]] std::shared_ptr<const OperationTemplate> insert_returned_values(
+      const std::vector<Expression>& values, std::size_t trailing_count) const;
 
   Operation operation;
   std::vector<Argument> arguments;

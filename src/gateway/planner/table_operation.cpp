@@ -120,10 +120,8 @@ class TemplateFactory {
       operation.returned_values.push_back(
           builder.lower_expression(value, returns_new_row ? Opcode::kNewColumn : Opcode::kColumn));
     }
-    if (plan_.updates_unique_columns) {
-      for (const std::uint16_t column_index : plan_.target.table->unique_columns) {
-        operation.returned_values.push_back(new_column(table_.schema.columns[column_index].name));
-      }
+    for (const std::uint16_t column_index : plan_.updated_unique_columns) {
+      operation.returned_values.push_back(new_column(table_.schema.columns[column_index].name));
     }
     if (plan_.adds_unique_entries) {
       for (const std::string& name : table_.schema.primary_key) {

@@ -49,7 +49,8 @@ struct TableOperation {
   std::vector<UniqueKeyFinder> finders;
   // If a write can add an entry to a unique key, its returned values end with the primary key.
   bool adds_unique_entries = false;
-  bool updates_unique_columns = false;  // SqlTable::unique_columns then precede that key.
+  // The columns of the unique keys that an assignment can change. Their values precede that key.
+  std::vector<std::uint16_t> updated_unique_columns;
   std::optional<ConflictHandling> conflict;
   // The checks that the cluster skips because the session's time zone is not UTC. The executor
   // evaluates them for the returned rows, so the write needs a dry run.

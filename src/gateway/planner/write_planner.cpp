@@ -1,5 +1,7 @@
 // The members of QueryPlanner that plan INSERT, UPDATE and DELETE.
 
+#include <set>
+
 #include "engine/program/time_zone_marker.h"
 #include "gateway/planner/query_planner.h"
 #include "gateway/sql_error.h"
@@ -238,6 +240,7 @@ std::vector<ColumnAssignment> QueryPlanner::translate_assignments(
     const std::vector<ParseNode>& targets, OperationDraft& draft) {
   const SqlTable& table = *draft.result.target.table;
   std::vector<ColumnAssignment> assignments;
+  std::set<std::uint16_t> unique_columns;
   for (const std::string& name : get_target_names(targets)) {
     const std::uint16_t column_index = table.resolve_column(name);
     if (std::ranges::count(table.definition->key_columns, column_index) > 0) {
@@ -249,7 +252,9 @@ std::vector<ColumnAssignment> QueryPlanner::translate_assignments(
     }
     check_expiry_assignment(table, column_index);
     for (const UniqueKey& key : table.definition->unique_keys) {
-      draft.result.updates_unique_columns |= std::ranges::count(key.columns, column_index) > 0;
+      if (std::ranges::count(key.columns, column_index) > 0) {
+        unique_columns.insert(key.columns.begin(), key.columns.end());
+      }
     }
     const ParseNode node = targets[assignments.size()]["val"];
     assignments.push_back(
@@ -258,7 +263,8 @@ std::vector<ColumnAssignment> QueryPlanner::translate_assignments(
                            : translator_.convert_for_column(translator_.translate_node(node),
                                                             table.columns[column_index])});
   }
-  draft.result.adds_unique_entries |= draft.result.updates_unique_columns;
+  draft.result.updated_unique_columns.assign(unique_columns.begin(), unique_columns.end());
+  draft.result.adds_unique_entries |= !unique_columns.empty();
   return assignments;
 }
 
