@@ -85,6 +85,8 @@ class SqlError : public std::runtime_error {
       : std::runtime_error(fmt::format(format, std::forward<Arguments>(arguments)...)),
         code(code) {}
 
+  [[nodiscard]] bool is_data_exception() const { return code.starts_with("22"); }
+
   SqlError with_hint(std::string text) && {
     hint = std::move(text);
     return std::move(*this);

@@ -52,7 +52,7 @@ void set_default(const ParseNode& node, const FormatContext& time, ColumnSchema&
   const Expression value =
       export_expression(*translator.convert_for_column(translator.translate_node(node),
                                                        {column.name, SqlType(column.get_type())}),
-                        time, "DEFAULT");
+                        "DEFAULT");
   const bool is_local_current_time = column.modifier.variant == TypeVariant::kLocalTimestamp &&
                                      value.get_nodes().size() == 3 && is_computed(value) &&
                                      depends_on_time_zone(value);
@@ -224,7 +224,7 @@ Expression translate_condition(const ParseNode& node, const SqlTable& table,
   NameScope scope;
   scope.add_relation(table.get_name(), std::move(columns));
   Expression condition = export_expression(
-      *ExpressionTranslator(context, scope).translate_predicate(node, clause), time, clause);
+      *ExpressionTranslator(context, scope).translate_predicate(node, clause), clause);
   if (is_computed(condition)) {
     throw_unsupported(fmt::format("the current time in {}", clause));
   }
@@ -234,17 +234,7 @@ Expression translate_condition(const ParseNode& node, const SqlTable& table,
 AddColumn translate_added_column(const ParseNode& definition, std::string table,
                                  const FormatContext& time) {
   std::vector<PendingConstraint> constraints;
-  ColumnSchema column = translate_column(definition, time, constraints);
-  // The existing rows need a constant, so this session's time zone applies.
-  if (depends_on_time_zone(column.computed_default) && !is_computed(column.computed_default)) {
-    const auto import_leaf = [](const ExpressionNode& node) {
-      return make_operator(node.opcode, {}, {});
-    };
-    column.default_value =
-        evaluate_literals(
-            *import_expression(std::exchange(column.computed_default, {}), import_leaf), time)
-            .value();
-  }
+  const ColumnSchema column = translate_column(definition, time, constraints);
   if (!constraints.empty() || !column.computed_default.is_empty() ||
       (!column.is_nullable && column.default_value.is_null())) {
     throw_unsupported(

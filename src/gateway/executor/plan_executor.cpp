@@ -153,9 +153,40 @@ class PlanExecutor {
   std::vector<RowBuffer> results_;  // Of the queries before the main one.
 };
 
-std::uint64_t run_single_program(const Plan& plan, const ExecutionContext& context, RowSink sink) {
+// Returns std::nullopt if a value is invalid. The statement fails only if it uses that value.
+std::optional<std::vector<Value>> compute_program_parameters(const SingleProgram& program,
+                                                             ExpressionEvaluator& evaluator) {
+  try {
+    std::shared_ptr<OperationTemplate::DeferredError> deferred;
+    std::vector<Value> values = program.parameters->compute_arguments(evaluator, {}, deferred);
+    return deferred ? std::nullopt : std::optional(std::move(values));
+  } catch (const SqlError& error) {
+    if (!error.is_data_exception()) {
+      throw;
+    }
+    return std::nullopt;
+  }
+}
+
+// `values` are those of the program's parameters.
+Footprint get_lock_key(const SingleProgram::KnownKey& key, const std::vector<Value>& values) {
+  const TableOperation& write = *key.write;
+  const Table& table = write.target.get_definition();
+  const bool is_unique_key = write.access.kind == KeyKind::kUnique;
+  const std::size_t offset = is_unique_key ? write.variable_offset : write.target.offset;
+  const std::vector<std::uint16_t>& columns =
+      is_unique_key ? table.unique_keys[write.access.unique_key_index].columns : table.key_columns;
+  std::vector<ValueView> row(offset + table.schema.columns.size());
+  for (std::size_t index = 0; index < key.parameter_indexes.size(); ++index) {
+    row[offset + columns[index]] = values[key.parameter_indexes[index]];
+  }
+  return is_unique_key ? get_unique_value_footprint(write, write.access.unique_key_index, row)
+                       : get_row_footprint(write, row);
+}
+
+std::uint64_t run_single_program(const Plan& plan, const std::vector<Value>& values,
+                                 const ExecutionContext& context, RowSink sink) {
   const SingleProgram& program = *plan.single_program;
-  const std::vector<Value> values = program.parameters->compute_arguments(context.evaluator, {});
   SqlTransaction::Request request{
       program.transaction,
       {values.begin(), values.begin() + static_cast<std::ptrdiff_t>(program.parameter_count)},
@@ -163,13 +194,8 @@ std::uint64_t run_single_program(const Plan& plan, const ExecutionContext& conte
   for (const SqlTablePointer& table : plan.tables) {
     request.tables.push_back(table.get());
   }
-  for (const auto& [write, parameter_indexes] : program.known_keys) {
-    std::vector<ValueView> row(write->target.offset + write->target.table->columns.size());
-    for (std::size_t index = 0; index < parameter_indexes.size(); ++index) {
-      row[write->target.offset + write->target.get_definition().key_columns[index]] =
-          values[parameter_indexes[index]];
-    }
-    request.written_keys.push_back(get_row_footprint(*write, row));
+  for (const SingleProgram::KnownKey& key : program.known_keys) {
+    request.written_keys.push_back(get_lock_key(key, values));
   }
   const TransactionResult result = context.transaction.execute_request(std::move(request));
   const OperationResult& output = result[result.size() - 1];
@@ -189,7 +215,9 @@ bool is_single_read(const Plan& plan, const ExecutionContext& context) {
 
 std::uint64_t execute_plan(const Plan& plan, const ExecutionContext& context, RowSink sink) {
   if (plan.single_program && context.is_whole_transaction) {
-    return run_single_program(plan, context, sink);
+    if (const auto values = compute_program_parameters(*plan.single_program, context.evaluator)) {
+      return run_single_program(plan, *values, context, sink);
+    }
   }
   const bool has_write = plan.has_write();
   if (!has_write && !plan.locks_rows()) {

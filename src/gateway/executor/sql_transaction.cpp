@@ -316,6 +316,10 @@ void SqlTransaction::check_result(const Evaluation& evaluation) const {
     }
     throw SqlError(conflict);
   }
+  if (index < selection.size() && selection[index].step->deferred_error &&
+      result.get_code() == ErrorCode::kDivisionByZero) {
+    throw SqlError(selection[index].step->deferred_error->error);
+  }
   throw_if_failed(result.get_status(), result.get_id());
 }
 

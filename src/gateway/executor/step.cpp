@@ -96,7 +96,10 @@ Step::Step(const TableOperation& plan, TemplatePointer source, ExpressionEvaluat
            RowView row, bool is_tracked)
     : table(plan.target.table),
       operation(std::move(source)),
-      values(operation->compute_arguments(evaluator, row)) {
+      values(operation->compute_arguments(evaluator, row, deferred_error)) {
+  if (deferred_error) {
+    operation = operation->make_failing_copy(*deferred_error);
+  }
   if (!is_tracked) {
     return;
   }

@@ -33,6 +33,7 @@ struct Step {
 
   SqlTablePointer table;
   TemplatePointer operation;
+  std::shared_ptr<OperationTemplate::DeferredError> deferred_error;  // Usually null.
   std::vector<Value> values;
   TemplatePointer probe;  // Null, or TableOperation::row_count_probe. It takes the first values.
   bool adds_unique_entries = false;

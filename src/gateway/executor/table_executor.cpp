@@ -86,12 +86,13 @@ void TableExecutor::flush_steps(Mode mode) {
 void TableExecutor::scan_snapshot() {
   ClusterContext& cluster = context_.cluster;
   std::vector<ScanQuery> queries(1);
-  plan_.operation->append_to_program(queries[0].program, 0);
+  Step step(plan_, plan_.operation, context_.evaluator, inputs_[0], false);
+  step.operation->append_to_program(queries[0].program, 0);
   Operation& scan = queries[0].program.operations[0];
   scan.key.kind = KeyKind::kScan;
   scan.row_limit = {};
   scan.is_descending = false;
-  queries[0].parameters = plan_.operation->compute_arguments(context_.evaluator, inputs_[0]);
+  queries[0].parameters = std::move(step.values);
   // The row limit may have been the last parameter.
   std::uint32_t parameter_count = 0;
   rewrite_nodes(scan, [&](const ExpressionNode& node) {
@@ -105,7 +106,14 @@ void TableExecutor::scan_snapshot() {
       cluster.call_client<ScanCursor>(context_.task, &AsyncClient::open_scan_async, queries);
   ScanPage page;
   do {
-    page = cluster.call_client<ScanPage>(context_.task, &AsyncClient::read_scan_page_async, cursor);
+    try {
+      page =
+          cluster.call_client<ScanPage>(context_.task, &AsyncClient::read_scan_page_async, cursor);
+    } catch (const SqlError& error) {
+      throw SqlError(step.deferred_error && error.code == sqlstate::kDivisionByZero
+                         ? step.deferred_error->error
+                         : error);
+    }
   } while (consume_result(0, page.rows) && !page.is_last);
 }
 

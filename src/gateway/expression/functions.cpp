@@ -142,7 +142,7 @@ Value call_function(const SqlExpression& node, std::span<const ValueView> argume
     case SqlFunction::kTruncateText:
       return truncate_text(first.get_string(), last.get_int64());
     case SqlFunction::kParseText:
-      return parse_text_value(node.type, first.get_string(), time);
+      return parse_text_value(node.computed_type, first.get_string(), time);
     case SqlFunction::kToLowerCase:
       return absl::AsciiStrToLower(std::string(first.get_string()));
     case SqlFunction::kToUpperCase:
@@ -153,7 +153,7 @@ Value call_function(const SqlExpression& node, std::span<const ValueView> argume
       return convert_to_exact_integer(first.get_string());
     case SqlFunction::kShiftLeft:
     case SqlFunction::kShiftRight:
-      return shift_bits(node.type, first.get_int64(), last.get_int64(),
+      return shift_bits(node.computed_type, first.get_int64(), last.get_int64(),
                         node.function == SqlFunction::kShiftLeft);
     case SqlFunction::kBitwiseAnd:
       return first.get_int64() & last.get_int64();
@@ -178,7 +178,7 @@ Value call_function(const SqlExpression& node, std::span<const ValueView> argume
     case SqlFunction::kMakeArray:
       return make_array({arguments.begin(), arguments.end()});
     case SqlFunction::kCastArray:
-      return cast_array(node.type, first);
+      return cast_array(node.computed_type, first);
     case SqlFunction::kListIntegers:
       return list_integers(first.get_int64(), last.get_int64());
     case SqlFunction::kIsElement:

@@ -69,6 +69,7 @@ ExpressionPointer make_function(SqlFunction function, SqlType type, ExpressionLi
   return finish_node({.kind = Kind::kFunction,
                       .type = type,
                       .function = function,
+                      .computed_type = type,
                       .operands = std::move(operands),
                       .is_volatile = function == SqlFunction::kNextValue});
 }
@@ -133,11 +134,12 @@ bool is_same_expression(const SqlExpression& left, const SqlExpression& right) {
   return left.kind == right.kind && left.opcode == right.opcode &&
          left.function == right.function && left.index == right.index &&
          left.node_count == right.node_count && left.value.get_view() == right.value.get_view() &&
-         (left.kind != Kind::kFunction || left.type == right.type) &&
-         std::ranges::equal(left.operands, right.operands,
-                            [](const auto& first, const auto& second) {
-                              return is_same_expression(*first, *second);
-                            });
+         left.computed_type == right.computed_type &&
+         std::ranges::equal(
+             left.operands, right.operands, [&](const auto& first, const auto& second) {
+               return (left.kind != Kind::kFunction || first->type.id == second->type.id) &&
+                      is_same_expression(*first, *second);
+             });
 }
 
 }  // namespace tessdb::gateway

@@ -89,6 +89,7 @@ struct SqlExpression {
   SqlType type;
   Opcode opcode = Opcode::kLiteral;
   SqlFunction function = SqlFunction::kSessionCall;
+  SqlType computed_type;    // The type that a function computes in. relabel_type keeps it.
   std::uint32_t index = 0;  // Of a parameter, or of a column in the row of the query.
   Value value;              // A literal, or the name of a column.
   ExpressionList operands;
@@ -121,7 +122,7 @@ ExpressionPointer reduce_operands(Opcode opcode, SqlType type,
 void flatten_operator(Opcode opcode, const ExpressionPointer& expression, ExpressionList& operands);
 // Appends the column nodes, with duplicates.
 void collect_columns(const ExpressionPointer& expression, ExpressionList& columns);
-// Compares the structure, but not the types.
+// Compares the structure, and only those types on which the value of a function depends.
 bool is_same_expression(const SqlExpression& left, const SqlExpression& right);
 
 }  // namespace tessdb::gateway

@@ -4,25 +4,16 @@
 #include "engine/program/time_zone_marker.h"
 #include "gateway/expression/expression_evaluator.h"
 #include "gateway/sql_error.h"
+#include "gateway/types/datetime.h"
+#include "gateway/types/value_format.h"
 
 namespace tessdb::gateway {
 namespace {
 
-bool is_literal_only(const SqlExpression& expression) {
-  return expression.is_constant() && !expression.is_operator(Opcode::kCurrentTime) &&
-         expression.kind != SqlExpression::Kind::kParameter &&
-         std::ranges::all_of(expression.operands,
-                             [](const auto& operand) { return is_literal_only(*operand); });
+Value evaluate_immutable(const SqlExpression& expression) {
+  SessionContext session;
+  return ExpressionEvaluator(session, {}).evaluate_expression(expression);
 }
-
-class DefinitionContext final : public SessionContext {
- public:
-  explicit DefinitionContext(const FormatContext& time) : time_(time) {}
-  FormatContext get_format_context() override { return time_; }
-
- private:
-  FormatContext time_;
-};
 
 // Returns true for a conversion from or to the local time of the session.
 bool is_zone_conversion(const SqlExpression& expression) {
@@ -30,20 +21,60 @@ bool is_zone_conversion(const SqlExpression& expression) {
                                              expression.is_function(SqlFunction::kFromLocalTime));
 }
 
-// The arguments of other functions do not count, because those functions cannot be stored.
-bool has_zone_conversion(const SqlExpression& expression) {
-  return is_zone_conversion(expression) ||
-         (expression.kind == SqlExpression::Kind::kOperator &&
-          std::ranges::any_of(expression.operands,
-                              [](const auto& operand) { return has_zone_conversion(*operand); }));
+// Returns true if the function `call`, whose arguments are immutable, uses the current time, the
+// time zone or another setting.
+bool depends_on_session(const SqlExpression& call) {
+  if (call.is_function(SqlFunction::kParseText)) {
+    const Value text = evaluate_immutable(*call.operands[0]);
+    const FormatContext other_context{absl::FixedTimeZone(3600), Timestamp(std::chrono::days(7))};
+    return parse_text_value(call.computed_type, text.get_string(), {}).get_view() !=
+           parse_text_value(call.computed_type, text.get_string(), other_context).get_view();
+  }
+  if (call.is_function(SqlFunction::kAddInterval) &&
+      call.operands[0]->type.id == SqlTypeId::kTimestampTz) {
+    const Value value = evaluate_immutable(*call.operands[1]);
+    const Interval interval = value.is_null() ? Interval() : Interval::decode_value(value);
+    return interval.days != 0 || interval.months != 0;
+  }
+  if (call.is_function(SqlFunction::kFormatText)) {
+    return call.operands[0]->type.id == SqlTypeId::kTimestampTz ||
+           call.operands[0]->type == SqlTypeId::kBytea;
+  }
+  return is_zone_conversion(call);
 }
 
-void append_nodes(const SqlExpression& expression, const FormatContext& time,
-                  std::string_view subject, std::vector<ExpressionNode>& nodes) {
-  if (is_literal_only(expression) && !has_zone_conversion(expression)) {
-    nodes.push_back({Opcode::kLiteral, 0, evaluate_literals(expression, time).value()});
+bool is_immutable(const SqlExpression& expression) {
+  return expression.is_constant() && !expression.is_operator(Opcode::kCurrentTime) &&
+         expression.kind != SqlExpression::Kind::kParameter &&
+         std::ranges::all_of(expression.operands,
+                             [](const auto& operand) { return is_immutable(*operand); }) &&
+         !depends_on_session(expression);
+}
+
+// Returns the storable equivalent of a cast of the text 'now', or null for any other expression.
+ExpressionPointer convert_cast_of_now(const SqlExpression& expression) {
+  const SqlType type = expression.computed_type;
+  if (!expression.is_function(SqlFunction::kParseText) ||
+      type.get_category() != TypeCategory::kTime ||
+      expression.operands[0]->kind != SqlExpression::Kind::kLiteral ||
+      expression.operands[0]->value.get_view() != ValueView("now")) {
+    return nullptr;
+  }
+  ExpressionPointer time = make_operator(Opcode::kCurrentTime, SqlTypeId::kTimestampTz, {});
+  if (type != SqlTypeId::kTimestampTz) {
+    time = make_function(SqlFunction::kToLocalTime, SqlTypeId::kTimestamp, {time});
+  }
+  return type == SqlTypeId::kDate ? make_cast(time, type) : time;
+}
+
+void append_nodes(const SqlExpression& expression, std::string_view subject,
+                  std::vector<ExpressionNode>& nodes) {
+  if (is_immutable(expression)) {
+    nodes.push_back({Opcode::kLiteral, 0, evaluate_immutable(expression)});
+  } else if (const ExpressionPointer time = convert_cast_of_now(expression)) {
+    append_nodes(*time, subject, nodes);
   } else if (is_zone_conversion(expression)) {
-    append_nodes(*expression.operands[0], time, subject, nodes);
+    append_nodes(*expression.operands[0], subject, nodes);
     nodes.push_back(
         {Opcode::kLiteral, 0,
          get_time_zone_marker_operand(expression.is_function(SqlFunction::kToLocalTime))});
@@ -52,7 +83,7 @@ void append_nodes(const SqlExpression& expression, const FormatContext& time,
     nodes.push_back({Opcode::kColumn, 0, expression.value});
   } else if (expression.kind == SqlExpression::Kind::kOperator) {
     for (const ExpressionPointer& operand : expression.operands) {
-      append_nodes(*operand, time, subject, nodes);
+      append_nodes(*operand, subject, nodes);
     }
     nodes.push_back({expression.opcode});
   } else if (expression.kind == SqlExpression::Kind::kParameter) {
@@ -66,18 +97,9 @@ void append_nodes(const SqlExpression& expression, const FormatContext& time,
 
 }  // namespace
 
-std::optional<Value> evaluate_literals(const SqlExpression& expression, const FormatContext& time) {
-  if (!is_literal_only(expression)) {
-    return std::nullopt;
-  }
-  DefinitionContext session(time);
-  return ExpressionEvaluator(session, {}).evaluate_expression(expression);
-}
-
-Expression export_expression(const SqlExpression& expression, const FormatContext& time,
-                             std::string_view subject) {
+Expression export_expression(const SqlExpression& expression, std::string_view subject) {
   std::vector<ExpressionNode> nodes;
-  append_nodes(expression, time, subject, nodes);
+  append_nodes(expression, subject, nodes);
   return Expression(std::move(nodes));
 }
 

@@ -41,6 +41,11 @@ class PathFinder {
 
   [[nodiscard]] AccessPath choose_path(AccessPolicy policy) const {
     AccessPath best = match_primary_key(policy == AccessPolicy::kAny);
+    if (best.kind == KeyKind::kPrefix && policy == AccessPolicy::kNoIndex) {
+      best = {};
+    } else if (best.kind == KeyKind::kPrefix && !best.fallback) {
+      best.fallback = AccessPolicy::kNoIndex;
+    }
     for (std::size_t index = 0; index < table_.unique_keys.size(); ++index) {
       AccessPath path = match_columns(table_.unique_keys[index].columns);
       if (path.ordered_columns.empty() && table_.schema.unique_keys[index].is_ready &&

@@ -34,7 +34,9 @@ enum class AccessPolicy : std::uint8_t {
   kAny,
   // A range of integers is not turned into a list of keys, and no table is read without an order.
   kNoEnumeration,
-  kNoIndex,  // An autocommit SELECT then scans a snapshot, which has no limit.
+  // No range of an index or of the primary key. An autocommit SELECT then scans a snapshot, which
+  // has no limit.
+  kNoIndex,
 };
 
 // How an operation finds its rows. It runs once for each combination of the key columns' values.

@@ -84,7 +84,10 @@ NamedValues FromClause::add_query_result(std::size_t query_index, const std::str
   items_.push_back({{.alias = alias, .query_index = query_index, .offset = offset}, source});
   NamedValues columns;
   for (const auto& [name, type] : query.output.columns) {
-    columns.push_back({name, make_column(source, offset + columns.size(), type, name)});
+    const ExpressionPointer value = make_column(source, offset + columns.size(), type, name);
+    columns.push_back({name, type == SqlTypeId::kChar
+                                 ? make_operator(Opcode::kTrimSpaces, type, {value})
+                                 : value});
   }
   return columns;
 }

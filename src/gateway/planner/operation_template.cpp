@@ -23,6 +23,14 @@ std::optional<Test> find_branch_test(Opcode opcode, std::size_t operand_index) {
   return opcode == Opcode::kCoalesce ? std::optional(Test::kIsNull) : std::nullopt;
 }
 
+bool has_constant_operand(const SqlExpression& condition) {
+  return (condition.is_operator(Opcode::kAnd) || condition.is_operator(Opcode::kOr) ||
+          condition.is_operator(Opcode::kNot)) &&
+         std::ranges::any_of(condition.operands, [](const ExpressionPointer& operand) {
+           return operand->is_constant() || has_constant_operand(*operand);
+         });
+}
+
 bool passes_test(Test test, ValueView value) {
   switch (test) {
     case Test::kIsTrue:
@@ -45,8 +53,8 @@ void OperationTemplate::append_to_program(Program& program, std::uint32_t first_
   });
 }
 
-std::vector<Value> OperationTemplate::compute_arguments(ExpressionEvaluator& evaluator,
-                                                        RowView row) const {
+std::vector<Value> OperationTemplate::compute_arguments(
+    ExpressionEvaluator& evaluator, RowView row, std::shared_ptr<DeferredError>& deferred) const {
   std::vector<Value> values;
   values.reserve(arguments.size());
   std::size_t byte_count = 0;
@@ -56,16 +64,44 @@ std::vector<Value> OperationTemplate::compute_arguments(ExpressionEvaluator& eva
            passes_test(branches[*branch].test, values[branches[*branch].argument_index])) {
       branch = branches[*branch].parent;
     }
-    values.push_back(branch ? Value() : evaluator.evaluate_expression(*argument.value, row));
+    try {
+      values.push_back(branch ? Value() : evaluator.evaluate_expression(*argument.value, row));
+    } catch (const SqlError& error) {
+      if (!argument.defers_error || !error.is_data_exception()) {
+        throw;
+      }
+      if (!deferred) {
+        deferred = std::make_shared<DeferredError>(DeferredError{error, {}});
+      }
+      deferred->argument_indexes.push_back(values.size());
+      values.emplace_back(0);
+    }
     byte_count += values.back().get_view().get_string_size();
     check_transaction_size(1, byte_count);
   }
   return values;
 }
 
+TemplatePointer OperationTemplate::make_failing_copy(const DeferredError& deferred) const {
+  auto copy = std::make_shared<OperationTemplate>(*this);
+  visit_expressions(copy->operation, [&](Expression& expression) {
+    std::vector<ExpressionNode> nodes;
+    for (const ExpressionNode& node : expression.get_nodes()) {
+      nodes.push_back(node);
+      if (node.opcode == Opcode::kParameter &&
+          std::ranges::binary_search(deferred.argument_indexes, node.index)) {
+        nodes.insert(nodes.end(), {node, ExpressionNode{Opcode::kDivide}});
+      }
+    }
+    expression = nodes.empty() ? Expression() : Expression(std::move(nodes));
+  });
+  copy->encoding = encode_to_string(Program{{copy->operation}});
+  return copy;
+}
+
 void OperationTemplate::check_constants(ExpressionEvaluator& evaluator) const {
   for (const Argument& argument : arguments) {
-    if (argument.value->is_constant() && !argument.branch) {
+    if (argument.value->is_constant() && !argument.branch && !argument.defers_error) {
       evaluator.evaluate_expression(*argument.value);
     }
   }
@@ -149,7 +185,8 @@ std::uint32_t TemplateBuilder::find_argument(const ExpressionPointer& value,
     }
     branch.reset();
   }
-  result_.arguments.push_back({value, branch});
+  result_.arguments.push_back(
+      {value, branch, deferral_ >= (value->is_constant() ? Deferral::kAll : Deferral::kRowValues)});
   return index;
 }
 
@@ -179,7 +216,13 @@ void TemplateBuilder::append_nodes(const ExpressionPointer& value, Opcode column
       result_.branches.push_back({branch, first_argument, *test});
       append_nodes(operands[index], column_opcode, result_.branches.size() - 1, nodes);
     } else {
+      const Deferral outer_deferral = deferral_;
+      if (test) {
+        deferral_ = std::max(
+            deferral_, has_constant_operand(*operands[0]) ? Deferral::kAll : Deferral::kRowValues);
+      }
       append_nodes(operands[index], column_opcode, branch, nodes);
+      deferral_ = outer_deferral;
     }
   }
   nodes.push_back({value->opcode});

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "gateway/expression/expression_evaluator.h"
+#include "gateway/sql_error.h"
 #include "tessdb/program.h"
 
 namespace tessdb::gateway {
@@ -23,11 +24,22 @@ struct OperationTemplate {
   struct Argument {
     ExpressionPointer value;
     std::optional<std::uint32_t> branch;
+    bool defers_error = false;  // Only the cluster can tell whether it is used.
+  };
+
+  struct DeferredError {
+    SqlError error;  // Of the first argument.
+    std::vector<std::uint32_t> argument_indexes;
   };
 
   // Appends the operation to `program`, with its parameters from `first_parameter` on.
   void append_to_program(Program& program, std::uint32_t first_parameter) const;
-  std::vector<Value> compute_arguments(ExpressionEvaluator& evaluator, RowView row) const;
+  // If it sets `deferred`, the values are those for make_failing_copy.
+  std::vector<Value> compute_arguments(ExpressionEvaluator& evaluator, RowView row,
+                                       std::shared_ptr<DeferredError>& deferred) const;
+  // Returns a copy that fails with kDivisionByZero if the cluster uses an argument of `deferred`.
+  [[nodiscard]] std::shared_ptr<const OperationTemplate> make_failing_copy(
+      const DeferredError& deferred) const;
   // As in PostgreSQL, an invalid constant is an error even if no row is selected.
   void check_constants(ExpressionEvaluator& evaluator) const;
   // Returns a read of all columns of all rows that the key covers. It takes the key's arguments.
@@ -64,16 +76,23 @@ class TemplateBuilder {
                               Opcode column_opcode = Opcode::kColumn);
   // Replaces each column by its expression in `row`. Precondition: no function depends on one.
   Expression lower_with_bindings(const ExpressionPointer& value, std::span<const Expression> row);
+  // Call it before lowering expressions that the cluster evaluates only for some rows.
+  void defer_errors() { deferral_ = Deferral::kRowValues; }
   // Call it once the key and its bounds are set.
   void finish_key() { result_.key_argument_count = result_.arguments.size(); }
   [[nodiscard]] TemplatePointer build_template() const;
 
  private:
+  // The arguments whose errors are deferred. PostgreSQL evaluates the constants of a branch in
+  // advance, unless a constant part of its condition excludes it.
+  enum class Deferral : std::uint8_t { kNone, kRowValues, kAll };
+
   std::uint32_t find_argument(const ExpressionPointer& value, std::optional<std::uint32_t> branch);
   void append_nodes(const ExpressionPointer& value, Opcode column_opcode,
                     std::optional<std::uint32_t> branch, std::vector<ExpressionNode>& nodes);
 
   SourceSet source_;
+  Deferral deferral_ = Deferral::kNone;
   std::span<const Expression> bindings_;  // During lower_with_bindings.
   OperationTemplate result_;
   std::map<std::pair<SqlExpression::Kind, std::uint32_t>, std::uint32_t> leaf_arguments_;

@@ -13,7 +13,7 @@ void plan_with_queries(const ParseNode& clause, PlanningState& state) {
     if (item["ctequery"]["withClause"]) {
       throw_unsupported("a nested WITH");
     }
-    Query query = QueryPlanner(state).plan_query(item["ctequery"]);
+    Query query = QueryPlanner(state, true).plan_query(item["ctequery"]);
     query.name = item.get_text("ctename");
     if (std::ranges::count(state.plan.queries, query.name, &Query::name) > 0) {
       throw SqlError(sqlstate::kDuplicateAlias, "WITH query name \"{}\" specified more than once",

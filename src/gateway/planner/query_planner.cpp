@@ -92,7 +92,7 @@ void QueryPlanner::translate_targets(const std::vector<ParseNode>& targets) {
 
 // Sorting still uses the values without padding.
 void QueryPlanner::pad_output_values() {
-  for (std::size_t index = 0; is_main_ && index < output_.columns.size(); ++index) {
+  for (std::size_t index = 0; pads_output_ && index < output_.columns.size(); ++index) {
     ExpressionPointer value = restore_padding(output_.values[index]);
     if (value == output_.values[index]) {
       continue;

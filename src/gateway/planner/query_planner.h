@@ -7,9 +7,9 @@ namespace tessdb::gateway {
 // Builds one Query. Errors throw SqlError.
 class QueryPlanner {
  public:
-  // The rows of the main query go to the client.
-  explicit QueryPlanner(PlanningState& state, bool is_main = false)
-      : state_(state), is_main_(is_main) {}
+  // With `pads_output`, values of type char get the trailing spaces that a client would see.
+  explicit QueryPlanner(PlanningState& state, bool pads_output = false)
+      : state_(state), pads_output_(pads_output) {}
 
   // Output columns of unknown type get `expected_types`.
   Query plan_query(const ParseNode& statement, std::vector<SqlType> expected_types = {}) &&;
@@ -54,7 +54,7 @@ class QueryPlanner {
   void finish_write(OperationDraft draft);
 
   PlanningState& state_;
-  bool is_main_;
+  bool pads_output_;
   std::vector<SqlType> expected_types_;
   NameScope scope_;
   ExpressionTranslator translator_{state_.context, scope_};

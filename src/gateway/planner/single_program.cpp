@@ -135,7 +135,7 @@ class ProgramBuilder {
         known_key.parameter_indexes.push_back(root.index);
       }
     }
-    if (key.kind == KeyKind::kPrimary && known_key.parameter_indexes.size() == key.values.size()) {
+    if (known_key.parameter_indexes.size() == key.values.size()) {
       known_keys_.push_back(std::move(known_key));
     }
   }

@@ -10,7 +10,7 @@ struct Plan;
 // A whole statement with joins or WITH as one request. It cannot conflict, because the gateway
 // validates nothing. The last operation has the statement's only row, if there is one.
 struct SingleProgram {
-  // A write whose primary key consists of parameters.
+  // A write whose primary or unique key consists of parameters.
   struct KnownKey {
     const TableOperation* write = nullptr;
     std::vector<std::uint32_t> parameter_indexes;

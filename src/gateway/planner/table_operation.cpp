@@ -137,6 +137,7 @@ class TemplateFactory {
     Expression may_write = !is_null(new_column(table_.schema.primary_key[0])) && !row_exists();
     if (!draft_.conflict_assignments.empty()) {
       operation.kind = OperationKind::kUpsert;
+      builder.defer_errors();
       operation.conflict_assignments = lower_assignments(draft_.conflict_assignments, builder);
       may_write = draft_.conflict_filter
                       ? may_write || builder.lower_expression(draft_.conflict_filter)

@@ -81,10 +81,14 @@ std::optional<std::string> consume_element(SqlType type, std::string_view text,
   const bool is_quoted = input.starts_with('"');
   const std::string_view terminators = is_quoted ? "\"" : ",}{\"";
   std::string element;
+  std::size_t escaped_size = 0;  // Of `element`, up to its last escaped character.
   std::size_t index = is_quoted ? 1 : 0;
   for (; index < input.size() && terminators.find(input[index]) == std::string_view::npos;
        ++index) {
-    index += input[index] == '\\' && index + 1 < input.size() ? 1 : 0;
+    if (input[index] == '\\' && index + 1 < input.size()) {
+      ++index;
+      escaped_size = element.size() + 1;
+    }
     element += input[index];
   }
   if (index == input.size() || index == 0) {
@@ -94,8 +98,9 @@ std::optional<std::string> consume_element(SqlType type, std::string_view text,
   if (is_quoted) {
     return element;
   }
-  absl::StripTrailingAsciiWhitespace(&element);
-  return absl::AsciiStrToLower(element) == "null" ? std::nullopt : std::optional(element);
+  element.resize(std::max(escaped_size, absl::StripTrailingAsciiWhitespace(element).size()));
+  return escaped_size == 0 && absl::AsciiStrToLower(element) == "null" ? std::nullopt
+                                                                       : std::optional(element);
 }
 
 Value parse_array(SqlType type, std::string_view text, const FormatContext& context) {

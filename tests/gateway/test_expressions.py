@@ -1,0 +1,90 @@
+"""Compares casts, stored expressions and the order of evaluation with PostgreSQL 15."""
+
+import random
+
+import psycopg
+import pytest
+
+from differential_seeds import list_seeds, report_seed
+
+pytestmark = pytest.mark.sanitizer
+
+CAST_FAMILIES = [
+    (["2024-06-01 23:30:00-05", "2024-03-31 02:30"], ["timestamptz", "timestamp", "date", "text"]),
+    (["70000", "3", "0.1", "3000000000"], ["smallint", "int", "bigint", "real", "float8", "text"])]
+
+
+@pytest.mark.parametrize("seed", list_seeds(1))
+@pytest.mark.parametrize("zone", ["UTC", "Europe/Berlin"])
+def test_chained_casts_match_postgres(compare, zone, seed):
+    generator = random.Random(seed)
+    compare(f"SET TIME ZONE '{zone}'")
+    with report_seed(seed):
+        for _ in range(500):
+            texts, types = generator.choice(CAST_FAMILIES)
+            casts = "::".join(generator.choices(types, k=generator.randint(2, 4)))
+            compare((f"SELECT $1::text::{casts}", generator.choice(texts)))
+
+
+def test_function_keeps_its_type_under_a_conversion(compare):
+    compare("SELECT (1 << 31)::bigint, (1::smallint << 15) + 1", "SELECT '70000'::text::int2 + 1",
+            "CREATE TABLE t (time timestamp, text text)",
+            "INSERT INTO t VALUES ('2024-06-01', '2024-06-01 23:30:00-05')",
+            "SELECT min(time::text), min(time::timestamptz::text) FROM t",
+            "UPDATE t SET time = text::timestamptz RETURNING time")
+
+
+@pytest.mark.parametrize("definition", [
+    "timestamptz DEFAULT '2030-01-01 00:00'::text::timestamptz", "date DEFAULT 'today'::text::date",
+    "timestamptz DEFAULT '2030-03-01 00:00+00'::timestamptz + interval '1 month'",
+    "text DEFAULT '2030-03-01 00:00+00'::timestamptz::text",
+    "numeric DEFAULT extract(epoch FROM '2030-03-01'::timestamp::timestamptz)",
+    "timestamptz CHECK (value <= 'now'::text::timestamptz)"])
+def test_definition_is_refused_instead_of_frozen(connect, definition):
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        connect().execute(f"CREATE TABLE t (value {definition})")
+
+
+def test_added_column_refuses_a_default_that_depends_on_the_time_zone(connection):
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        connection.execute("ALTER TABLE account ADD t timestamptz DEFAULT '2024-01-01'::timestamp")
+
+
+def test_default_casts_of_text_match_postgres(compare):
+    compare("CREATE TABLE t (a timestamptz DEFAULT 'now'::text::timestamptz, "
+            "b timestamp DEFAULT 'now'::text::timestamp, c date DEFAULT 'now'::text::date, "
+            "d timestamptz DEFAULT '2030-01-01 00:00+02'::text::timestamptz + interval '1 h' * 2, "
+            "e timestamp DEFAULT '2030-01-31'::text::date + interval '1 month')",
+            "SET TIME ZONE 'Pacific/Auckland'",
+            "INSERT INTO t DEFAULT VALUES "
+            "RETURNING a = now(), b = localtimestamp, c = current_date, d, e")
+
+
+def test_with_query_keeps_the_padding_of_char(compare):
+    query = "WITH q AS (SELECT coalesce(code, 'y') AS code FROM t), r AS (SELECT * FROM q)"
+    compare("CREATE TABLE t (code char(4))", "INSERT INTO t VALUES ('x'), (NULL)",
+            f"{query} SELECT code, code = 'x', code || '.', length(code) FROM r ORDER BY code")
+
+
+def test_escaped_array_elements_are_literal(compare):
+    compare(r"SELECT 'null' = ANY('{\null}'), 'a ' = ANY('{a\  }'), 'a' = ANY('{a\ }')")
+
+
+@pytest.mark.parametrize("prefix", [[], ["BEGIN", "SAVEPOINT s"]], ids=["autocommit", "savepoint"])
+def test_only_a_chosen_branch_fails_its_statement(compare, prefix):
+    compare("CREATE TABLE s (id int PRIMARY KEY, kind text, amount int)",
+            "CREATE TABLE r (id int PRIMARY KEY, value text)",
+            "INSERT INTO s VALUES (1, 'text', 5), (2, 'number', 5)",
+            "INSERT INTO r VALUES (1, 'x'), (2, 'x')")
+    quotient = "CASE WHEN amount > 0 AND $1 <> 0 THEN 100 / $1 END"
+    statements = [
+        *("UPDATE s SET amount = CASE WHEN kind = 'number' THEN value::int ELSE 7 END FROM r "
+          f"WHERE r.id = {key} AND s.id = r.id" for key in (1, 2)),
+        "UPDATE s SET amount = coalesce(amount, value::int) FROM r WHERE s.id = r.id",
+        *(f"INSERT INTO s VALUES (3, 'x') ON CONFLICT (id) DO UPDATE "
+          f"SET amount = excluded.kind::int {clause}" for clause in ("", "WHERE s.id = 0", "")),
+        (f"SELECT {quotient} FROM s", "0"), (f"SELECT id FROM s WHERE {quotient} IS NULL", "0"),
+        (f"SELECT {quotient} FROM s JOIN r USING (id) WHERE s.id = 1", "0"),
+        (f"UPDATE s SET amount = {quotient} WHERE id = 2", "0")]
+    for statement in statements:
+        compare(*prefix, statement, "COMMIT", "SELECT * FROM s WHERE id IN (1, 2, 3)")
