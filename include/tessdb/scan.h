@@ -8,6 +8,7 @@
 #include "tessdb/ids.h"
 #include "tessdb/program.h"
 #include "tessdb/result_set.h"
+#include "tessdb/schema.h"
 
 namespace tessdb {
 
@@ -18,6 +19,9 @@ struct ScanQuery {
 
   Program program;  // From Program::scan.
   std::vector<Value> parameters{};
+  // The scan fails with kSchemaChanged unless the first columns of the scanned table have these
+  // names and types. The table may be replaced while the scan waits to open.
+  std::vector<ColumnSchema> expected_columns{};
 };
 
 // Rows of one query, in no particular order. A page owns its values.

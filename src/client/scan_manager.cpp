@@ -14,6 +14,7 @@ constexpr Duration kCursorCheckInterval = 100ms;
 struct EncodedQuery {
   std::string program;
   std::string parameters;
+  std::vector<ColumnSchema> expected_columns;
   bool is_reference = false;
 };
 
@@ -22,6 +23,19 @@ struct BufferedPage {
   PartitionId partition;
   std::uint32_t page_index = 0;
 };
+
+Status check_expected_columns(const std::vector<ColumnSchema>& expected, const TableSchema& table) {
+  const auto is_same_column = [](const ColumnSchema& left, const ColumnSchema& right) {
+    return left.name == right.name && left.get_type() == right.get_type();
+  };
+  if (const auto column = std::ranges::mismatch(expected, table.columns, is_same_column).in1;
+      column != expected.end()) {
+    return make_error(ErrorCode::kSchemaChanged,
+                      "table '{}' was replaced by one without the expected column '{}'", table.name,
+                      column->name);
+  }
+  return {};
+}
 
 Result<ScanPage> parse_page(const Result<ScanPageReply>& reply,
                             const std::vector<std::size_t>& query_indexes) {
@@ -73,7 +87,8 @@ void ScanManager::open_scan(const std::vector<ScanQuery>& queries,
   for (const ScanQuery& query : queries) {
     Buffer parameters;
     append_parameters(parameters, query.parameters);
-    scan->queries.push_back({encode_to_string(query.program), std::string(parameters.get_view())});
+    scan->queries.push_back({encode_to_string(query.program), std::string(parameters.get_view()),
+                             query.expected_columns});
   }
   scan->open_deadline = context_.compute_deadline();
   scan->open_callback = std::move(callback);
@@ -96,7 +111,9 @@ Status ScanManager::compile_queries(Scan& scan) const {
     if (!program->is_scan) {
       return {ErrorCode::kInvalidArgument, "a query's program is not from Program::scan"};
     }
-    query.is_reference = program->operations.front().table->schema.is_reference;
+    const TableSchema& table = program->operations.front().table->schema;
+    TESSDB_RETURN_IF_ERROR(check_expected_columns(query.expected_columns, table));
+    query.is_reference = table.is_reference;
     total_size += query.program.size() + query.parameters.size();
   }
   if (scan.queries.empty()) {

@@ -12,6 +12,7 @@ namespace {
 
 Result<ScanQuery> build_query(const TableSchema& table, const RowSelection& selection) {
   ScanQuery query;
+  query.expected_columns = table.columns;
   OperationBuilder scan = query.program.scan(table.name).returning_columns(selection.columns);
   for (const std::string& text : selection.filters) {
     TESSDB_ASSIGN_OR_RETURN(filter, parse_filter(table, text));

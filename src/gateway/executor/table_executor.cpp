@@ -101,6 +101,7 @@ void TableExecutor::scan_snapshot() {
     }
   });
   queries[0].parameters.resize(parameter_count);
+  queries[0].expected_columns = table_.schema.columns;
   context_.transaction.confirm_tables();
   const auto cursor =
       cluster.call_client<ScanCursor>(context_.task, &AsyncClient::open_scan_async, queries);

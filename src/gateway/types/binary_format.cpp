@@ -195,6 +195,10 @@ Value parse_binary_value(SqlType type, ByteView bytes) {
 }
 
 void append_binary_value(Buffer& output, SqlType type, ValueView value) {
+  if (value.get_type() != type.get_info().value_type) {
+    throw SqlError(sqlstate::kInternalError, "a value has type {}; expected {}",
+                   tessdb::to_string(value.get_type()), to_string(type));
+  }
   switch (type.id) {
     case SqlTypeId::kBool:
       return append_integer<std::uint8_t>(output, value.get_bool());
