@@ -6,6 +6,7 @@
 
 #include "common/errors.h"
 #include "common/topology.h"
+#include "engine/program/time_zone_marker.h"
 #include "transfer/schema_text.h"
 
 namespace tessdb::transfer {
@@ -35,6 +36,35 @@ Expression combine_with_or(std::span<const Expression> terms) {
   return combine_with_or(terms.first(half)) || combine_with_or(terms.subspan(half));
 }
 
+bool has_time_zone_check(const TableSchema& table) {
+  return std::ranges::any_of(table.checks, depends_on_time_zone, &CheckSchema::condition);
+}
+
+// Returns the condition that the new row satisfies `check` at the UTC offset of some time zone.
+Expression make_any_zone_condition(const Expression& check) {
+  std::vector<Expression> alternatives;
+  for (std::chrono::microseconds offset = -12h; offset <= 14h; offset += 15min) {
+    std::vector<ExpressionNode> nodes;
+    for (ExpressionNode node : check.get_nodes()) {
+      if (node.opcode == kTimeZoneMarker) {
+        Value& operand = nodes.back().value;
+        const bool is_to_local = operand.get_int64() == get_time_zone_marker_operand(true);
+        operand = (is_to_local ? offset : -offset).count();
+        node.opcode = Opcode::kAdd;
+      } else if (node.opcode == Opcode::kColumn) {
+        node.opcode = Opcode::kNewColumn;
+      }
+      nodes.push_back(std::move(node));
+    }
+    alternatives.emplace_back(std::move(nodes));
+  }
+  return coalesce(combine_with_or(alternatives), true);
+}
+
+void skip_time_zone_checks(Operation& operation) {
+  operation.conditions.push_back({true, ConditionAction::kSkipTimeZoneChecks});
+}
+
 }  // namespace
 
 BulkLoader::BulkLoader(Client& client, TableSchema table, std::vector<std::string> columns,
@@ -52,7 +82,9 @@ BulkLoader::BulkLoader(Client& client, TableSchema table, std::vector<std::strin
 
 BulkLoader::BulkLoader(Client& client, const TableSchema& table)
     : BulkLoader(client, table, list_column_names(table), ConflictPolicy::kSkip,
-                 [](std::uint64_t /*number*/, const Status& reason) { return reason; }) {}
+                 [](std::uint64_t /*number*/, const Status& reason) { return reason; }) {
+  skips_time_zone_checks_ = has_time_zone_check(table);
+}
 
 BulkLoader::~BulkLoader() {
   error_ = {ErrorCode::kCancelled, "the load was abandoned"};
@@ -134,7 +166,8 @@ void BulkLoader::send_first_batch(Queue& queue) {
   decode_values(batch.get_bytes(), values_);
   ++sent_batch_count_;
   client_.execute_async(
-      get_transaction(batch.size()), values_, {.priority = Priority::kLow},
+      queue.check_violation.is_ok() ? get_transaction(batch.size()) : get_any_zone_transaction(),
+      values_, {.priority = Priority::kLow},
       [this, &queue](const TransactionResult& result) { handle_result(queue, result); });
 }
 
@@ -146,13 +179,21 @@ void BulkLoader::handle_result(Queue& queue, const TransactionResult& result) {
     return schedule_retry(queue, result.get_status());
   }
   queue.first_refusal_time = kNever;
+  const Status check_violation = std::exchange(queue.check_violation, {});
+  // A SQL session in any time zone may have written an exported row.
+  if (code == ErrorCode::kCheckViolation && check_violation.is_ok() &&
+      queue.sealed_batches.front().size() == 1 && has_time_zone_check(table_)) {
+    queue.check_violation = result.get_status();
+    return send_first_batch(queue);
+  }
   const RowList batch = std::move(queue.sealed_batches.front());
   queue.sealed_batches.pop_front();
   --sealed_batch_count_;
   if (result.is_ok()) {
     record_commit(batch.size(), result);
   } else if (error_.is_ok() && is_caused_by_a_row(code)) {
-    isolate_rejected_row(queue, batch, result.get_status());
+    const bool fails_in_all_zones = code == ErrorCode::kConditionFailed && !check_violation.is_ok();
+    isolate_rejected_row(queue, batch, fails_in_all_zones ? check_violation : result.get_status());
   } else if (error_.is_ok()) {
     error_ = result.get_status();
   }
@@ -211,10 +252,28 @@ const PreparedTransaction& BulkLoader::get_transaction(std::size_t row_count) {
     Program program;
     while (program.operations.size() < row_count) {
       add_operation(program);
+      if (skips_time_zone_checks_) {
+        skip_time_zone_checks(program.operations.back());
+      }
     }
     transaction_by_row_count_.emplace(row_count, program);
   }
   return transaction_by_row_count_.at(row_count);
+}
+
+const PreparedTransaction& BulkLoader::get_any_zone_transaction() {
+  if (!any_zone_transaction_) {
+    Program program;
+    add_operation(program);
+    skip_time_zone_checks(program.operations.back());
+    for (const CheckSchema& check : table_.checks) {
+      if (depends_on_time_zone(check.condition)) {
+        OperationBuilder(program, 0).abort_unless(make_any_zone_condition(check.condition));
+      }
+    }
+    any_zone_transaction_.emplace(program);
+  }
+  return *any_zone_transaction_;
 }
 
 void BulkLoader::add_operation(Program& program) const {

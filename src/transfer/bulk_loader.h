@@ -36,6 +36,7 @@ class BulkLoader {
   BulkLoader(Client& client, TableSchema table, std::vector<std::string> columns,
              ConflictPolicy policy, RejectionHandler handle_rejection);
   // Each row has all columns of `table`. Existing rows stay, and a rejected row ends the load.
+  // The rows were accepted before, so the checks that depend on the time zone do not apply.
   BulkLoader(Client& client, const TableSchema& table);
   BulkLoader(const BulkLoader&) = delete;
   BulkLoader& operator=(const BulkLoader&) = delete;
@@ -61,6 +62,8 @@ class BulkLoader {
     std::deque<RowList> sealed_batches;
     RowList open_batch;
     TimePoint first_refusal_time = kNever;
+    // If it is an error, the first batch is one row that has violated a check in UTC.
+    Status check_violation;
   };
 
   Queue& choose_queue(ByteView row);
@@ -72,6 +75,7 @@ class BulkLoader {
   void isolate_rejected_row(Queue& queue, const RowList& batch, const Status& reason);
   void poll_client(Duration max_wait);
   const PreparedTransaction& get_transaction(std::size_t row_count);
+  const PreparedTransaction& get_any_zone_transaction();
   void add_operation(Program& program) const;
 
   Client& client_;
@@ -83,6 +87,8 @@ class BulkLoader {
   std::vector<Queue> queues_;
   std::deque<std::pair<TimePoint, Queue*>> retries_;
   std::map<std::size_t, PreparedTransaction> transaction_by_row_count_;
+  std::optional<PreparedTransaction> any_zone_transaction_;
+  bool skips_time_zone_checks_ = false;
   std::size_t sealed_batch_count_ = 0;
   std::size_t sent_batch_count_ = 0;
   std::uint64_t added_row_count_ = 0;

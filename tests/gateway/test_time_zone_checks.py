@@ -1,0 +1,41 @@
+"""Rows that satisfy a CHECK only in the time zone of their writer can be loaded and indexed."""
+
+import psycopg
+
+from harness.programs import PROJECT_DIRECTORY
+from harness.sql_servers import open_gateway
+
+STATEMENTS = [
+    "SET TIME ZONE 'Europe/Berlin'",
+    "CREATE TABLE call (id int PRIMARY KEY CHECK (id > 0), start_time timestamptz, "
+    "billing_day date, CHECK (start_time::date = billing_day))",
+    "INSERT INTO call VALUES (1, '2024-06-02 00:30', '2024-06-02'), "
+    "(2, '2024-06-03 12:00', '2024-06-03')"]
+# Release 0.3.0 wrote it after STATEMENTS.
+RELEASED_BACKUP = PROJECT_DIRECTORY / "tests/fixtures/release_0.3.0_time_zone_check.backup"
+
+
+def test_released_backup_restores_whole(start_cluster):
+    cluster = start_cluster(node_count=2)
+    cluster.run_command("restore", RELEASED_BACKUP)
+    with (open_gateway(cluster) as server,
+          psycopg.connect(server.get_connection_string()) as connection):
+        assert connection.execute("SELECT start_time::text FROM call ORDER BY id").fetchall() == [
+            ("2024-06-01 22:30:00+00",), ("2024-06-03 10:00:00+00",)]
+
+
+def test_import_accepts_only_rows_that_are_valid_in_some_zone(shared_cluster, gateway):
+    gateway.run_psql(*STATEMENTS)
+    exported = shared_cluster.run_command("export", "call", "-").stdout
+    gateway.run_psql("DELETE FROM call")
+    shared_cluster.run_command("import", "call", "-", input=exported)
+    for row in ("3,2024-06-01T22:30:00Z,2024-06-03", "-1,2024-06-01T22:30:00Z,2024-06-02"):
+        result = shared_cluster.run_command("import", "call", "-", check=False,
+                                            input=f"id,start_time,billing_day\n{row}\n")
+        assert result.returncode != 0 and "violates check" in result.stderr
+    assert gateway.run_psql("SELECT id FROM call ORDER BY id").split() == ["1", "2"]
+
+
+def test_unique_key_covers_such_rows(gateway):
+    gateway.run_psql(*STATEMENTS, "CREATE UNIQUE INDEX ON call (billing_day)")
+    assert gateway.run_psql("SELECT id FROM call WHERE billing_day = '2024-06-02'") == "1"
