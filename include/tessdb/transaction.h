@@ -92,7 +92,10 @@ struct TransactionOptions {
 class [[nodiscard]] TransactionResult {
  public:
   TransactionResult() = default;
-  explicit TransactionResult(Status status) { summary_.status = std::move(status); }
+  explicit TransactionResult(Status status, const std::optional<TransactionId>& id = {}) {
+    summary_.status = std::move(status);
+    summary_.id = id;
+  }
   TransactionResult(const TransactionResult& other);
   TransactionResult& operator=(const TransactionResult& other);
   TransactionResult(TransactionResult&&) noexcept = default;

@@ -5,6 +5,7 @@
 
 #include "client/client_components.h"
 #include "common/errors.h"
+#include "engine/program/time_zone_marker.h"
 
 namespace tessdb {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 // A batch locks this many unique key entries for one two-phase commit.
 constexpr std::size_t kBackfillBatchSize = 128;
 constexpr std::uint32_t kMaxInterruptionCount = 20;
+constexpr Duration kBuildRetryDelay = 100ms;
 
 bool is_interruption(ErrorCode code) {
   using enum ErrorCode;
@@ -20,13 +22,21 @@ bool is_interruption(ErrorCode code) {
   return std::ranges::count(kCodes, code) > 0;
 }
 
+struct StoredIndex {
+  TableId id;
+  bool is_ready = false;
+};
+
 // Returns std::nullopt if `built` was dropped, even if another definition has taken its name.
 template <typename Element>
-std::optional<TableId> find_built_id(const Element& built, const std::vector<Element>& elements,
-                                     const std::vector<TableId>& ids) {
+std::optional<StoredIndex> find_definition(const Element& built,
+                                           const std::vector<Element>& elements,
+                                           const std::vector<TableId>& ids) {
   const auto match = std::ranges::find_if(
       elements, [&](const Element& element) { return has_same_definition(element, built); });
-  return match == elements.end() ? std::nullopt : std::optional(ids[match - elements.begin()]);
+  return match == elements.end()
+             ? std::nullopt
+             : std::optional(StoredIndex{ids[match - elements.begin()], match->is_ready});
 }
 
 class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
@@ -41,9 +51,18 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
         callback_(std::move(callback)) {}
 
   void start_build() {
+    id_.reset();
     change_schema(start_, [self = shared_from_this()](const TransactionResult& result) {
       self->first_epoch_ = self->last_epoch_ = result.get_epoch();
-      result.is_ok() ? self->fetch_catalog() : self->callback_(result);
+      if (result.is_ok() || self->has_started_) {
+        self->has_started_ = true;
+        self->continue_build(result.get_status(), &IndexBuilder::fetch_catalog,
+                             &IndexBuilder::start_build);
+      } else if (result.get_code() == ErrorCode::kOutcomeUnknown) {
+        self->abandon_build(result.get_status());
+      } else {
+        self->callback_(result);
+      }
     });
   }
 
@@ -61,20 +80,33 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
     });
   }
 
-  void cover_older_rows() {
-    const Catalog& catalog = components_.catalog.get_catalog();
-    if (const Result<const Table*> table = catalog.find_table(table_); table.is_ok()) {
-      const TableSchema& schema = (*table)->schema;
-      const TableIds ids = (*table)->list_ids();
-      primary_key_ = schema.primary_key;
-      const auto* addition = std::get_if<AddUniqueKey>(&start_);
-      id_ = addition != nullptr
-                ? find_built_id(addition->key, schema.unique_keys, ids.unique_keys)
-                : find_built_id(std::get<CreateIndex>(start_).index, schema.indexes, ids.indexes);
-      if (id_) {
-        return addition != nullptr ? open_scan() : probe_index();
-      }
+  [[nodiscard]] std::optional<StoredIndex> find_stored_index() const {
+    const Result<const Table*> table = components_.catalog.get_catalog().find_table(table_);
+    if (!table.is_ok()) {
+      return std::nullopt;
     }
+    const TableSchema& schema = (*table)->schema;
+    const TableIds ids = (*table)->list_ids();
+    const auto* addition = std::get_if<AddUniqueKey>(&start_);
+    return addition != nullptr
+               ? find_definition(addition->key, schema.unique_keys, ids.unique_keys)
+               : find_definition(std::get<CreateIndex>(start_).index, schema.indexes, ids.indexes);
+  }
+
+  void cover_older_rows() {
+    const std::optional<StoredIndex> index = find_stored_index();
+    if (!index) {
+      return report_concurrent_drop();
+    }
+    id_ = index->id;
+    const TableSchema& schema = (*components_.catalog.get_catalog().find_table(table_))->schema;
+    primary_key_ = schema.primary_key;
+    has_time_zone_check_ =
+        std::ranges::any_of(schema.checks, depends_on_time_zone, &CheckSchema::condition);
+    std::holds_alternative<AddUniqueKey>(start_) ? open_scan() : probe_index();
+  }
+
+  void report_concurrent_drop() {
     callback_(TransactionResult(
         make_error(ErrorCode::kNotFound, "index '{}' was dropped while it was built", name_)));
   }
@@ -126,6 +158,11 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
       std::vector<Expression> key(primary_key_.size());
       std::ranges::generate(key, [&] { return parameter(index++); });
       program.update(table_, std::move(key));
+      // The row has satisfied them in the time zone of its writer.
+      if (has_time_zone_check_) {
+        program.operations.back().conditions.push_back(
+            {true, ConditionAction::kSkipTimeZoneChecks});
+      }
     }
     client_.execute_async(
         program, std::span<const ValueView>(key_values_).last(value_count),
@@ -154,7 +191,7 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
 
   void continue_build(const Status& status, Step next_step, Step retried_step) {
     if (components_.context.is_closing()) {
-      callback_(TransactionResult(components_.context.closing_error));
+      abandon_build(components_.context.closing_error);
     } else if (status.is_ok()) {
       (this->*next_step)();
     } else if (is_interruption(status.get_code()) &&
@@ -165,32 +202,113 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
     }
   }
 
-  // The wait for the current epoch serves as a delay.
+  // The wait for the current epoch serves as a delay, unless it fails.
   void run_after_epoch(Step step) {
     client_.wait_until_durable_async(
-        components_.context.latest_epoch,
-        [self = shared_from_this(), step](const Status&) { self->continue_build({}, step, step); });
+        components_.context.latest_epoch, [self = shared_from_this(), step](const Status& status) {
+          const auto run_step = [self, step] { self->continue_build({}, step, step); };
+          status.is_ok() || self->components_.context.is_closing()
+              ? run_step()
+              : self->run_after_delay(run_step);
+        });
+  }
+
+  void run_after_delay(std::function<void()> task) {
+    components_.delayed_tasks.emplace(components_.context.now + kBuildRetryDelay, std::move(task));
   }
 
   void finish_build() {
-    change_schema(FinishIndex{table_, name_, *id_},
-                  [self = shared_from_this()](const TransactionResult& result) {
-                    is_interruption(result.get_code())
-                        ? self->continue_build(result.get_status(), &IndexBuilder::finish_build,
-                                               &IndexBuilder::finish_build)
-                        : self->callback_(result);
-                  });
+    change_schema(FinishIndex{table_, name_, *id_}, [self = shared_from_this()](
+                                                        const TransactionResult& result) {
+      const ErrorCode code = result.get_code();
+      if (code == ErrorCode::kNotFound || code == ErrorCode::kUnknownTable) {
+        return self->callback_(result);
+      }
+      if (result.is_ok() || (code == ErrorCode::kOutcomeUnknown && !self->finish_result_)) {
+        self->finish_result_ = result;
+      }
+      self->continue_build(result.get_status(), &IndexBuilder::fetch_finished_catalog,
+                           &IndexBuilder::finish_build);
+    });
+  }
+
+  // FinishIndex also succeeds if another ready index has taken the name.
+  void fetch_finished_catalog() {
+    components_.catalog.fetch_catalog(
+        kAnyPartition, [self = shared_from_this()](const Status& status) {
+          self->continue_build(status, &IndexBuilder::report_finished_build,
+                               &IndexBuilder::fetch_finished_catalog);
+        });
+  }
+
+  void report_finished_build() {
+    const std::optional<StoredIndex> index = find_stored_index();
+    index && index->is_ready ? callback_(*finish_result_) : report_concurrent_drop();
+  }
+
+  void abandon_build(const Status& cause) {
+    unreported_failure_ = cause;
+    drop_index();
   }
 
   // Another client may have finished the same build, or have given the name to another index.
-  void abandon_build(const Status& cause) {
-    if (!id_) {
-      return callback_(TransactionResult(cause));
+  void drop_index() {
+    if (components_.context.is_closing()) {
+      return handle_drop_status(components_.context.closing_error);
     }
-    change_schema(DropIndex{table_, name_, id_},
-                  [callback = callback_, cause](const TransactionResult&) {
-                    callback(TransactionResult(cause));
-                  });
+    if (id_) {
+      return change_schema(DropIndex{table_, name_, id_},
+                           [self = shared_from_this()](const TransactionResult& result) {
+                             self->handle_drop_status(result.get_status());
+                           });
+    }
+    components_.catalog.fetch_catalog(
+        kAnyPartition, [self = shared_from_this()](const Status& status) {
+          const std::optional<StoredIndex> index =
+              status.is_ok() ? self->find_stored_index() : std::nullopt;
+          if (!index) {
+            return self->handle_drop_status(
+                status.is_ok() ? Status(ErrorCode::kNotFound, "the index does not exist") : status);
+          }
+          self->id_ = index->id;
+          self->drop_index();
+        });
+  }
+
+  // The first attempt to drop the index decides the result. Later ones follow while the client
+  // lives.
+  void handle_drop_status(const Status& status) {
+    if (is_interruption(status.get_code()) && !components_.context.is_closing()) {
+      run_after_delay(std::bind_front(&IndexBuilder::drop_index, shared_from_this()));
+    }
+    const Status cause = std::exchange(unreported_failure_, {});
+    if (cause.is_ok()) {
+      return;
+    }
+    const bool is_cause_definite = cause.get_code() != ErrorCode::kOutcomeUnknown;
+    const bool is_absent =
+        status.get_code() == ErrorCode::kNotFound || status.get_code() == ErrorCode::kUnknownTable;
+    if (status.is_ok() || (is_absent && is_cause_definite && !finish_result_)) {
+      return callback_(TransactionResult(
+          is_cause_definite ? cause : Status(ErrorCode::kAborted, cause.get_message())));
+    }
+    callback_(TransactionResult(
+        make_error(ErrorCode::kOutcomeUnknown,
+                   "the build of index '{}' was interrupted, and the index may still exist: {}",
+                   name_, cause.get_message()),
+        get_outcome_id()));
+  }
+
+  // Returns an ID whose outcome is "committed" only if the build has finished.
+  std::optional<TransactionId> get_outcome_id() {
+    if (finish_result_) {
+      return finish_result_->get_id();
+    }
+    if (components_.context.is_closing()) {
+      return std::nullopt;
+    }
+    return components_.sessions.get_open_session(SessionKind::kApplication)
+        ->create_id(components_.router.choose_online_partition());
   }
 
   AsyncClient& client_;
@@ -201,9 +319,13 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
   const TransactionCallback callback_;
   std::optional<TableId> id_;
   std::uint32_t interruption_count_ = 0;
+  bool has_started_ = false;
+  std::optional<TransactionResult> finish_result_;  // Of a FinishIndex that may have committed.
+  Status unreported_failure_;
 
   // The backfill of a unique key.
   std::vector<std::string> primary_key_;
+  bool has_time_zone_check_ = false;
   Epoch first_epoch_;
   Epoch last_epoch_;
   ScanCursor cursor_;

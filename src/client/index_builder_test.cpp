@@ -25,7 +25,7 @@ class IndexBuilderTest : public ClientCoreFixture {
                                            .status = changed.get_status()});
   }
 
-  void fail_build() {
+  void refuse_scan() {
     run_for();
     for (const auto& request : take_messages<OpenScanRequest>()) {
       deliver(request.receiver, Refusal{request->header.request_id,
@@ -34,6 +34,10 @@ class IndexBuilderTest : public ClientCoreFixture {
                                         {},
                                         epochs.announced});
     }
+  }
+
+  void fail_build() {
+    refuse_scan();
     answer_schema_change();
     EXPECT_THAT(get_codes(), testing::ElementsAre(ErrorCode::kOutOfMemory));
   }
@@ -50,6 +54,38 @@ TEST_F(IndexBuilderTest, FailedBuildDropsItsKey) {
   answer_schema_change();
   fail_build();
   EXPECT_EQ(list_key_ids().size(), 1);
+}
+
+TEST_F(IndexBuilderTest, FailedDropMakesTheOutcomeUnknownAndIsRepeated) {
+  start_build();
+  answer_schema_change();
+  refuse_scan();
+  const auto drop = take_send<SchemaChangeRequest>();
+  deliver(drop.receiver, ExecuteReply{.request_id = drop->header.request_id,
+                                      .epoch = epochs.announced,
+                                      .status = {ErrorCode::kUnavailable, "a group is offline"}});
+  ASSERT_THAT(get_codes(), testing::ElementsAre(ErrorCode::kOutcomeUnknown));
+  EXPECT_TRUE(results_[0].get_id());
+  run_for(100ms);
+  answer_schema_change();
+  EXPECT_EQ(list_key_ids().size(), 1);
+  EXPECT_EQ(results_.size(), 1);
+}
+
+TEST_F(IndexBuilderTest, BuildFailsIfAReadyIndexHasTakenItsName) {
+  client->create_index_async(
+      "account", {"key", {"balance"}},
+      [this](const TransactionResult& result) { results_.push_back(result); });
+  answer_schema_change();
+  const auto probe = take_send<ExecuteRequest>();
+  change_schema(DropIndex{"account", "key"});
+  change_schema(AddUniqueKey{"account", key_});
+  change_schema(FinishIndex{"account", "key", list_key_ids().back()});
+  deliver(probe.receiver,
+          ExecuteReply{.request_id = probe->header.request_id, .epoch = epochs.announced});
+  answer_schema_change();
+  run_for();
+  EXPECT_THAT(get_codes(), testing::ElementsAre(ErrorCode::kNotFound));
 }
 
 TEST_F(IndexBuilderTest, FailedBuildKeepsAKeyThatAnotherClientHasFinished) {

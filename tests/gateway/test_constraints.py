@@ -1,5 +1,12 @@
 """Dropping and violating the keys of constraints."""
 
+import concurrent.futures
+
+import psycopg
+import pytest
+
+from gateway.comparison import execute_statement
+
 
 def test_only_drop_constraint_removes_the_key_of_a_constraint(compare):
     compare.create_tables(
@@ -27,3 +34,45 @@ def test_upsert_of_a_unique_column_violates_a_key_other_than_its_target(compare)
         compare(f"INSERT INTO t VALUES {row} ON CONFLICT (u) DO UPDATE SET u = t.u + 2",
                 "ROLLBACK TO s")
     compare("COMMIT", "SELECT * FROM t")
+
+
+def test_generated_names_are_those_of_postgres(compare):
+    postgres = compare.connections[0]
+    for table, column in [("t" * 40, "c" * 40), ("т" * 30, "с" * 30), ("sim_card", "number"),
+                          ("sim", "card_number")]:
+        compare.create_tables(f"CREATE TABLE {table} (id int, {column} int UNIQUE)",
+                              f"ALTER TABLE {table} ADD UNIQUE ({column}, id)",
+                              *[f"CREATE INDEX ON {table} ({column})"] * 2)
+    compare("CREATE TABLE IF NOT EXISTS t (a int CONSTRAINT t_b_key UNIQUE, b int UNIQUE)")
+    for table, name in postgres.execute(
+            "SELECT tablename, indexname FROM pg_indexes WHERE schemaname = 'public'").fetchall():
+        compare(f"DROP INDEX {name}", f"ALTER TABLE {table} DROP CONSTRAINT {name}")
+
+
+def test_if_not_exists_does_not_hide_a_duplicate_constraint_name(connect):
+    with pytest.raises(psycopg.Error):
+        connect().execute("CREATE TABLE IF NOT EXISTS t (a int CONSTRAINT c CHECK (a > 0), "
+                          "b int CONSTRAINT c CHECK (b > 0))")
+
+
+def test_both_sessions_of_a_shared_build_report_its_duplicate(connect):
+    connections = [connect(), connect()]
+    connections[0].execute("CREATE TABLE t (id int PRIMARY KEY, imsi int)")
+    connections[0].execute(
+        "INSERT INTO t VALUES " + ", ".join(f"({key}, {key % 1999})" for key in range(2000)))
+    sql = "CREATE UNIQUE INDEX IF NOT EXISTS t_imsi ON t (imsi)"
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        for _ in range(5):
+            results = pool.map(execute_statement, connections, [sql] * 2)
+            assert [result["sqlstate"] for result in results] == [b"23505"] * 2
+
+
+def test_staged_table_does_not_own_the_names_of_its_indexes(connect):
+    loader, connection = connect(), connect()
+    statements = ["CREATE TABLE t (imsi int)", "CREATE UNIQUE INDEX IF NOT EXISTS imsi ON t (imsi)"]
+    for sql in [*statements, "BEGIN", "TRUNCATE t"]:
+        loader.execute(sql)
+    for sql in ["DROP TABLE t", *statements]:
+        connection.execute(sql)
+    with pytest.raises(psycopg.errors.UniqueViolation):
+        connection.execute("INSERT INTO t VALUES (1), (1)")

@@ -8,16 +8,20 @@
 namespace tessdb::gateway {
 namespace {
 
-// Follows PostgreSQL's pattern TABLE_COLUMNS_SUFFIX, with a number if that is taken.
+// An unfinished build of the same definition keeps its name, so that `index` resumes it. `existing`
+// are the indexes of that kind in `table`.
+template <typename Index>
 std::string choose_index_name(const SchemaCache& schema, const SqlTable& table,
-                              const std::vector<std::string>& columns, std::string_view suffix) {
-  const std::string stem = fmt::format("{}_{:.50}_{}", table.get_name(),
-                                       fmt::format("{}", fmt::join(columns, "_")), suffix);
-  std::string name = stem;
-  for (int number = 1; schema.find_index_owner(name); ++number) {
-    name = stem + std::to_string(number);
-  }
-  return name;
+                              const std::vector<Index>& existing, Index index,
+                              std::string_view suffix) {
+  return generate_object_name(
+      table.get_name(), index.columns, suffix, [&](const std::string& name) {
+        index.name = name;
+        return schema.find_index_owner(name) &&
+               std::ranges::none_of(existing, [&](const Index& other) {
+                 return !other.is_ready && has_same_definition(other, index);
+               });
+      });
 }
 
 const UniqueKeySchema* find_key_schema(const SqlTable& table, std::string_view name) {
@@ -41,7 +45,8 @@ bool has_key_constraint(const SqlTable& table, std::string_view name) {
 
 void reject_constraint_index(const SchemaCache& schema, std::string_view name) {
   for (const auto& [table_name, table] : schema.get_tables()) {
-    if (has_key_constraint(*table, name)) {
+    if (!table->is_staged() &&
+        has_key_constraint(*table, table->find_index_name(name).value_or(std::string(name)))) {
       throw SqlError(sqlstate::kDependentObjectsStillExist,
                      "cannot drop index {0} because constraint {0} on table {1} requires it", name,
                      table_name)
@@ -67,8 +72,9 @@ AddUniqueKey translate_added_key(const ParseNode& constraint, const SqlTable& ta
                    "multiple primary keys for table \"{}\" are not allowed", table.get_name());
   }
   if (key.name.empty()) {
-    key.name = key.is_primary ? table.get_primary_key_name()
-                              : choose_index_name(schema, table, key.columns, "key");
+    key.name = key.is_primary
+                   ? table.get_primary_key_name()
+                   : choose_index_name(schema, table, table.get_schema().unique_keys, key, "key");
   }
   return {table.get_name(), std::move(key)};
 }
@@ -93,7 +99,8 @@ Definition translate_alteration(const ParseNode& statement, const SchemaCache& s
   } else if (kind == "AT_AddConstraint") {
     definition.change = translate_added_key(commands[0]["def"], *table, schema);
   } else {
-    const std::string name(commands[0].get_text("name"));
+    std::string name(commands[0].get_text("name"));
+    name = table->find_index_name(name).value_or(name);
     if (std::ranges::count(table->get_schema().checks, name, &CheckSchema::name) > 0 ||
         (!table->has_hidden_key() && name == table->get_primary_key_name())) {
       throw_unsupported("DROP CONSTRAINT of a CHECK, or of the primary key of CREATE TABLE");
@@ -135,18 +142,20 @@ Definition translate_index(const ParseNode& statement, const SchemaCache& schema
   if (statement["whereClause"]) {
     index.predicate = translate_condition(statement["whereClause"], *table, time, "WHERE");
   }
+  UniqueKeySchema key{.name = index.name, .columns = index.columns, .annotation = kIndexAnnotation};
   if (index.name.empty()) {
-    index.name = choose_index_name(schema, *table, index.columns, "idx");
+    key.name = index.name =
+        statement["unique"]
+            ? choose_index_name(schema, *table, table->get_schema().unique_keys, key, "idx")
+            : choose_index_name(schema, *table, table->get_schema().indexes, index, "idx");
   }
   Definition definition{"CREATE INDEX", static_cast<bool>(statement["if_not_exists"])};
   if (const SqlTablePointer owner = schema.find_index_owner(index.name); owner && owner != table) {
-    if (!definition.is_optional) {
+    if (!definition.is_optional || !owner->has_ready_index(index.name)) {
       throw SqlError(sqlstate::kDuplicateTable, "relation \"{}\" already exists", index.name);
     }
   } else if (statement["unique"]) {
-    definition.change = AddUniqueKey{
-        table->get_name(),
-        {.name = index.name, .columns = index.columns, .annotation = kIndexAnnotation}};
+    definition.change = AddUniqueKey{table->get_name(), std::move(key)};
   } else {
     definition.change = CreateIndex{table->get_name(), std::move(index)};
   }
@@ -188,7 +197,7 @@ Definition translate_removal(const ParseNode& statement, const SchemaCache& sche
   }
   reject_constraint_index(schema, name);
   if (const SqlTablePointer owner = schema.find_index_owner(name)) {
-    definition.change = DropIndex{owner->get_name(), name};
+    definition.change = DropIndex{owner->get_name(), owner->find_index_name(name).value()};
   } else if (!definition.is_optional) {
     throw SqlError(sqlstate::kUndefinedObject, "index \"{}\" does not exist", name);
   }
@@ -203,12 +212,33 @@ bool is_definition(const ParseNode& statement) {
          type == "DropStmt";
 }
 
+bool is_change_redundant(const CatalogChange& change, const SqlError& error,
+                         const SchemaCache& schema) {
+  const auto is_ready = [&](const std::string& index_name) {
+    const SqlTablePointer owner = schema.find_index_owner(index_name);
+    return error.code == sqlstate::kDuplicateTable && owner && owner->has_ready_index(index_name);
+  };
+  if (const auto* creation = std::get_if<CreateTable>(&change)) {
+    return error.code == sqlstate::kDuplicateTable &&
+           schema.get_tables().contains(creation->schema.name);
+  }
+  if (const auto* creation = std::get_if<CreateIndex>(&change)) {
+    return is_ready(creation->index.name);
+  }
+  if (const auto* addition = std::get_if<AddUniqueKey>(&change)) {
+    return is_ready(addition->key.name);
+  }
+  return std::holds_alternative<AddColumn>(change)
+             ? error.code == sqlstate::kDuplicateColumn
+             : error.code == sqlstate::kUndefinedTable || error.code == sqlstate::kUndefinedObject;
+}
+
 Definition translate_definition(const ParseNode& statement, const SchemaCache& schema,
                                 const FormatContext& time) {
   const std::string_view type = statement.get_type();
   if (type == "CreateStmt") {
     return {"CREATE TABLE", static_cast<bool>(statement["if_not_exists"]),
-            CreateTable{translate_table(statement, time)}};
+            CreateTable{translate_table(statement, time, schema)}};
   }
   return type == "DropStmt"    ? translate_removal(statement, schema)
          : type == "IndexStmt" ? translate_index(statement, schema, time)

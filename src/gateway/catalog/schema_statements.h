@@ -2,6 +2,7 @@
 
 #include "engine/program/catalog_change.h"
 #include "gateway/catalog/sql_table.h"
+#include "gateway/sql_error.h"
 #include "gateway/types/time_zone.h"
 
 namespace tessdb::gateway {
@@ -14,6 +15,11 @@ struct Definition {
 
 // Returns true for CREATE, ALTER and DROP of tables and indexes.
 bool is_definition(const ParseNode& statement);
+// Returns true if the IF EXISTS or IF NOT EXISTS of `change` applies to its `error`. `schema` was
+// refreshed after the error.
+bool is_change_redundant(const CatalogChange& change, const SqlError& error,
+                         const SchemaCache& schema);
+
 // Errors throw SqlError.
 Definition translate_definition(const ParseNode& statement, const SchemaCache& schema,
                                 const FormatContext& time);

@@ -8,6 +8,13 @@
 
 namespace tessdb::gateway {
 
+std::string_view truncate_identifier(std::string_view name, std::size_t max_size) {
+  while (max_size > 0 && max_size < name.size() && (name[max_size] & 0xC0) == 0x80) {
+    --max_size;
+  }
+  return name.substr(0, max_size);
+}
+
 SqlTable::SqlTable(const TableSchema& schema, std::uint64_t sequence_id)
     : definition(get_or_throw(build_table({}, schema))), sequence_id(sequence_id) {
   for (const ColumnSchema& column : get_schema().columns) {
@@ -29,6 +36,28 @@ const std::vector<std::uint16_t>& SqlTable::get_primary_key_columns() const {
       keys, [](const auto& candidate) { return candidate.is_primary && candidate.is_ready; });
   return key == keys.end() ? definition->key_columns
                            : definition->unique_keys[key - keys.begin()].columns;
+}
+
+std::optional<std::string> SqlTable::find_index_name(std::string_view name) const {
+  std::optional<std::string> match;
+  const auto search_names = [&](const auto& indexes) {
+    for (const auto& index : indexes) {
+      if (index.name == name || (!match && truncate_identifier(index.name) == name)) {
+        match = index.name;
+      }
+    }
+  };
+  search_names(get_schema().indexes);
+  search_names(get_schema().unique_keys);
+  return match;
+}
+
+bool SqlTable::has_ready_index(std::string_view name) const {
+  const auto is_match = [&](const auto& index) {
+    return index.is_ready && truncate_identifier(index.name) == name;
+  };
+  return std::ranges::any_of(get_schema().indexes, is_match) ||
+         std::ranges::any_of(get_schema().unique_keys, is_match);
 }
 
 std::uint16_t SqlTable::resolve_column(std::string_view name) const {
@@ -91,8 +120,7 @@ void SchemaCache::check_current(const SqlTable& table) const {
 
 SqlTablePointer SchemaCache::find_index_owner(std::string_view name) const {
   for (const auto& [table_name, table] : tables_) {
-    if (std::ranges::count(table->get_schema().indexes, name, &IndexSchema::name) > 0 ||
-        std::ranges::count(table->get_schema().unique_keys, name, &UniqueKeySchema::name) > 0) {
+    if (!table->is_staged() && table->find_index_name(name)) {
       return table;
     }
   }

@@ -13,6 +13,12 @@ namespace tessdb::gateway {
 // The name of a staged table is that of the real table, this marker and a random number.
 inline constexpr std::string_view kStagingMarker = "$staged$";
 
+inline constexpr std::size_t kMaxIdentifierSize = 63;
+
+// Returns the whole characters within the first `max_size` bytes of `name`.
+std::string_view truncate_identifier(std::string_view name,
+                                     std::size_t max_size = kMaxIdentifierSize);
+
 struct SqlColumn {
   std::string name;
   SqlType type;
@@ -28,6 +34,12 @@ struct SqlTable {
   [[nodiscard]] std::string get_real_name() const {
     return get_name().substr(0, get_name().find(kStagingMarker));
   }
+  [[nodiscard]] bool is_staged() const {
+    return get_name().find(kStagingMarker) != std::string::npos;
+  }
+  // Returns the name of an index or a unique key. The parser truncates a longer one to `name`.
+  [[nodiscard]] std::optional<std::string> find_index_name(std::string_view name) const;
+  [[nodiscard]] bool has_ready_index(std::string_view name) const;
   [[nodiscard]] bool has_hidden_key() const { return visible_columns.size() < columns.size(); }
   // The table's annotation is the name of its primary key constraint, if it has one.
   [[nodiscard]] std::string get_primary_key_name() const {
@@ -70,7 +82,7 @@ class SchemaCache {
   [[nodiscard]] bool is_current(const SqlTable& table) const;
   // Throws 40001 unless is_current(table).
   void check_current(const SqlTable& table) const;
-  // Returns the table that has an index or a unique key with this name, or null.
+  // Returns the real table that has an index or a unique key with this name, or null.
   [[nodiscard]] SqlTablePointer find_index_owner(std::string_view name) const;
   // `relation` is a RangeVar. Throws SqlError.
   [[nodiscard]] SqlTablePointer resolve_table(const ParseNode& relation) const;

@@ -99,8 +99,9 @@ ColumnSchema translate_column(const ParseNode& definition, const FormatContext& 
 
 class TableBuilder {
  public:
-  TableBuilder(const ParseNode& statement, const FormatContext& time)
-      : statement_(statement), time_(time) {}
+  TableBuilder(const ParseNode& statement, const FormatContext& time,
+               const SchemaCache& other_tables)
+      : statement_(statement), time_(time), other_tables_(other_tables) {}
 
   TableSchema build_schema() {
     statement_.allow_fields({"relation", "tableElts", "options", "oncommit", "if_not_exists"});
@@ -109,6 +110,9 @@ class TableBuilder {
       throw_unsupported("ON COMMIT");
     }
     add_elements();
+    for (const PendingConstraint& constraint : constraints_) {
+      constraint_names_.emplace(constraint.node.get_text("conname"));
+    }
     for (const PendingConstraint& constraint : constraints_) {
       add_key(constraint);
     }
@@ -175,16 +179,14 @@ class TableBuilder {
         {choose_name({node, {columns.begin(), named_end}}, "check"), condition});
   }
 
-  // Follows PostgreSQL's pattern TABLE_COLUMNS_SUFFIX, with a number if that is taken.
   std::string choose_name(const PendingConstraint& constraint, std::string_view suffix) {
     if (constraint.node["conname"]) {
       return std::string(constraint.node.get_text("conname"));
     }
-    const std::string columns = fmt::format("_{}", fmt::join(constraint.columns, "_"));
-    const std::string name =
-        fmt::format("{}{:.50}_{}", schema_.name, constraint.columns.empty() ? "" : columns, suffix);
-    const int number = name_counts_[name]++;
-    return number == 0 ? name : name + std::to_string(number);
+    return generate_object_name(
+        schema_.name, constraint.columns, suffix, [&](const std::string& name) {
+          return other_tables_.find_index_owner(name) || !constraint_names_.insert(name).second;
+        });
   }
 
   void set_option(const ParseNode& option) {
@@ -205,9 +207,10 @@ class TableBuilder {
 
   ParseNode statement_;
   FormatContext time_;
+  const SchemaCache& other_tables_;
   TableSchema schema_;
   std::vector<PendingConstraint> constraints_;
-  std::map<std::string, int> name_counts_;
+  std::set<std::string> constraint_names_;
 };
 
 }  // namespace
@@ -244,8 +247,30 @@ AddColumn translate_added_column(const ParseNode& definition, std::string table,
   return {std::move(table), column};
 }
 
-TableSchema translate_table(const ParseNode& statement, const FormatContext& time) {
-  return TableBuilder(statement, time).build_schema();
+std::string generate_object_name(std::string_view table, const std::vector<std::string>& columns,
+                                 std::string_view suffix,
+                                 absl::FunctionRef<bool(const std::string&)> is_taken) {
+  const std::string column_list = fmt::format("{}", fmt::join(columns, "_"));
+  const std::string_view separator = columns.empty() ? "" : "_";
+  for (int number = 0;; ++number) {
+    const std::string ending =
+        fmt::format("_{}{}", suffix, number == 0 ? "" : std::to_string(number));
+    std::size_t table_size = table.size();
+    std::size_t list_size = column_list.size();
+    while (table_size + separator.size() + list_size + ending.size() > kMaxIdentifierSize) {
+      --(table_size > list_size ? table_size : list_size);
+    }
+    std::string name = fmt::format("{}{}{}{}", truncate_identifier(table, table_size), separator,
+                                   truncate_identifier(column_list, list_size), ending);
+    if (!is_taken(name)) {
+      return name;
+    }
+  }
+}
+
+TableSchema translate_table(const ParseNode& statement, const FormatContext& time,
+                            const SchemaCache& schema) {
+  return TableBuilder(statement, time, schema).build_schema();
 }
 
 }  // namespace tessdb::gateway

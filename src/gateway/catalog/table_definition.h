@@ -2,6 +2,8 @@
 
 // Translates the parts of a table. Errors throw SqlError. `time` applies to literals.
 
+#include <absl/functional/function_ref.h>
+
 #include "engine/program/catalog_change.h"
 #include "gateway/catalog/sql_table.h"
 #include "gateway/types/time_zone.h"
@@ -12,8 +14,15 @@ namespace tessdb::gateway {
 inline constexpr const char* kConstraintAnnotation = "constraint";
 inline constexpr const char* kIndexAnnotation = "index";
 
-// `statement` is a CreateStmt.
-TableSchema translate_table(const ParseNode& statement, const FormatContext& time);
+// Returns PostgreSQL's name TABLE_COLUMNS_SUFFIX, shortened to an identifier, with the first number
+// for which it is not taken.
+std::string generate_object_name(std::string_view table, const std::vector<std::string>& columns,
+                                 std::string_view suffix,
+                                 absl::FunctionRef<bool(const std::string&)> is_taken);
+
+// `statement` is a CreateStmt. Generated names differ from those of the indexes in `schema`.
+TableSchema translate_table(const ParseNode& statement, const FormatContext& time,
+                            const SchemaCache& schema = {});
 AddColumn translate_added_column(const ParseNode& definition, std::string table,
                                  const FormatContext& time);
 // Translates a CHECK or the predicate of an index.

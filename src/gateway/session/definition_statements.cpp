@@ -18,17 +18,27 @@ std::string SqlSession::execute_definition(const Invocation& invocation) {
   if (!definition.change) {
     return definition.command_tag;
   }
+  std::optional<SqlError> failure;
   try {
     last_commit_epoch_ = change_schema(*definition.change, cluster_, task_,
                                        settings_.is_enabled(Setting::kWaitForDurability));
+    return definition.command_tag;
   } catch (const SqlError& error) {
-    constexpr std::array kExistenceErrors = {sqlstate::kDuplicateTable, sqlstate::kDuplicateColumn,
-                                             sqlstate::kUndefinedTable, sqlstate::kUndefinedObject};
-    if (!definition.is_optional || std::ranges::count(kExistenceErrors, error.code) == 0) {
+    // The errors about the existence of an object are in class 42.
+    if (!definition.is_optional || !error.code.starts_with("42")) {
       throw;
     }
-    send_notice(invocation, false, SqlError(sqlstate::kSuccess, "{}, skipping", error.what()));
+    failure = error;
   }
+  cluster_.refresh_schema(task_);
+  if (!is_change_redundant(*definition.change, *failure, cluster_.schema)) {
+    if (failure->code != sqlstate::kUndefinedObject) {
+      throw SqlError(*failure);
+    }
+    // Another session has dropped the unfinished index, usually because it shared the failed build.
+    return execute_definition(invocation);
+  }
+  send_notice(invocation, false, SqlError(sqlstate::kSuccess, "{}, skipping", failure->what()));
   return definition.command_tag;
 }
 

@@ -179,8 +179,7 @@ void SqlSession::update_plan(SqlStatement& statement) {
   const bool has_current_tables =
       statement.plan && !staged_tables_ &&
       std::ranges::all_of(statement.plan->tables, [&](const auto& table) {
-        return cluster_.schema.is_current(*table) &&
-               table->get_name().find(kStagingMarker) == std::string::npos;
+        return cluster_.schema.is_current(*table) && !table->is_staged();
       });
   if (has_current_tables && (time.is_utc() || !statement.plan->assumes_utc)) {
     return;
