@@ -85,6 +85,8 @@ def test_only_a_chosen_branch_fails_its_statement(compare, prefix):
           f"SET amount = excluded.kind::int {clause}" for clause in ("", "WHERE s.id = 0", "")),
         (f"SELECT {quotient} FROM s", "0"), (f"SELECT id FROM s WHERE {quotient} IS NULL", "0"),
         (f"SELECT {quotient} FROM s JOIN r USING (id) WHERE s.id = 1", "0"),
-        (f"UPDATE s SET amount = {quotient} WHERE id = 2", "0")]
+        (f"UPDATE s SET amount = {quotient} WHERE id = 2", "0"),
+        *((f"SELECT id FROM s WHERE CASE WHEN id = {key} THEN $1::text::date END IS NULL", "never")
+          for key in (0, 1))]
     for statement in statements:
         compare(*prefix, statement, "COMMIT", "SELECT * FROM s WHERE id IN (1, 2, 3)")

@@ -1,4 +1,4 @@
-"""Transactions that write unique keys are serializable, with UNIQUE checked after each statement."""
+"""Transactions are serializable, with UNIQUE checked after each statement."""
 
 import itertools
 import random
@@ -67,7 +67,8 @@ def test_concurrent_claims_match_postgres_in_commit_order(compare, connect, seed
                 results.append(execute_statement(connection, sql))
             if results[-1]["tag"] == b"COMMIT":
                 commit_count += 1
-                assert results == [execute_statement(postgres, sql) for sql in statements], statements
+                expected = [execute_statement(postgres, sql) for sql in statements]
+                assert results == expected, statements
             compare(LIST_JOBS)
     assert commit_count > 100
 

@@ -23,6 +23,17 @@ std::optional<Test> find_branch_test(Opcode opcode, std::size_t operand_index) {
   return opcode == Opcode::kCoalesce ? std::optional(Test::kIsNull) : std::nullopt;
 }
 
+// Returns true if PostgreSQL evaluates `value` while it plans. It does not parse times then.
+bool is_folded_constant(const SqlExpression& value) {
+  return value.is_constant() && !value.is_operator(Opcode::kCurrentTime) &&
+         !value.is_function(SqlFunction::kSessionCall) &&
+         (!value.is_function(SqlFunction::kParseText) ||
+          value.computed_type.id < SqlTypeId::kDate) &&
+         std::ranges::all_of(value.operands, [](const ExpressionPointer& operand) {
+           return is_folded_constant(*operand);
+         });
+}
+
 bool has_constant_operand(const SqlExpression& condition) {
   return (condition.is_operator(Opcode::kAnd) || condition.is_operator(Opcode::kOr) ||
           condition.is_operator(Opcode::kNot)) &&
@@ -185,8 +196,9 @@ std::uint32_t TemplateBuilder::find_argument(const ExpressionPointer& value,
     }
     branch.reset();
   }
-  result_.arguments.push_back(
-      {value, branch, deferral_ >= (value->is_constant() ? Deferral::kAll : Deferral::kRowValues)});
+  const bool defers_error = deferral_ == Deferral::kAll ||
+                            (deferral_ == Deferral::kRowValues && !is_folded_constant(*value));
+  result_.arguments.push_back({value, branch, defers_error});
   return index;
 }
 
