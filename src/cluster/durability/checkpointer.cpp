@@ -15,6 +15,7 @@ Checkpointer::Checkpointer(DiskChannel& channel, ReplicatedState& state)
 void Checkpointer::start_scan(const CheckpointHeader& header, TimePoint now) {
   create_file(header, Phase::kScanning);
   cursor_ = state_.start_snapshot();
+  initial_bytes_ = state_.estimate_snapshot_bytes();
   scanned_bytes_ = 0;
   required_bytes_ = 0;
   is_log_delayed_ = false;
@@ -107,7 +108,10 @@ void Checkpointer::scan_piece(Lsn applied_lsn, TimePoint now) {
 
 std::uint64_t Checkpointer::get_bytes_per_second() const {
   const DurabilitySettings& settings = channel_.get_settings();
-  if (scanned_bytes_ < required_bytes_) {
+  // A scan that far exceeds the initial size follows inserts, and ends only by overtaking them.
+  const bool follows_inserts =
+      scanned_bytes_ > initial_bytes_ + initial_bytes_ / 8 + settings.disk_io_bytes;
+  if (scanned_bytes_ < required_bytes_ || follows_inserts) {
     return settings.checkpoint_max_bytes_per_second;
   }
   const std::uint64_t node_bytes = state_.estimate_snapshot_bytes() * partition_count_;

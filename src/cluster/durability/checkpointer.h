@@ -44,6 +44,7 @@ class Checkpointer {
   CheckpointHeader header_;
   std::unique_ptr<SnapshotCursor> cursor_;
   Buffer piece_;
+  std::uint64_t initial_bytes_ = 0;  // The estimated size at the start of the scan.
   std::uint64_t scanned_bytes_ = 0;
   std::uint64_t required_bytes_ = 0;
   bool is_log_delayed_ = false;

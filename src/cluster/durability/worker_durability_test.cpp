@@ -175,6 +175,20 @@ TEST_F(WorkerDurabilityTest, BoundsDiskUseWhenTheLogOutrunsTheNormalCheckpointRa
                 waiting_log_bytes);
 }
 
+TEST_F(WorkerDurabilityTest, CheckpointOvertakesInsertsAheadOfItsCursor) {
+  // The log stays far below its limit, so it requires no progress.
+  DurabilitySettings settings = kSettings;
+  settings.checkpoint_log_bytes = kGiB;
+  DurabilityTestCluster cluster(1, settings);
+  cluster.start_nodes();
+  cluster.run_for(100ms);
+  for (int key = 0; key < 1000; ++key) {  // Twice the normal checkpoint rate.
+    cluster.get_partition().write_row(key, std::string(1000, 'v'));
+    cluster.run_for(5ms);
+  }
+  EXPECT_GE(cluster.get_metric("checkpoints_total"), 1);
+}
+
 TEST_F(WorkerDurabilityTest, ACopyCountsOnlyOnceItIsComplete) {
   write_rows(100, 5);
   copy_rows(10);

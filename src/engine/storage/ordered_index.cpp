@@ -316,11 +316,18 @@ void OrderedIndex::visit_rows(TableCursor& cursor, RowVisitor visit) const {
   if (cursor.is_finished) {
     return;
   }
+  if (cursor.end_position.empty()) {
+    visit_range({.is_descending = true}, [&](const Row& last_row) {
+      cursor.end_position.assign(last_row.get_key()).push_back('\0');
+      return false;
+    });
+  }
   ByteView last_key;
-  cursor.is_finished = visit_range({cursor.next_position}, [&](const Row& row) {
-    last_key = row.get_key();
-    return visit(row);
-  });
+  cursor.is_finished =
+      visit_range({cursor.next_position, cursor.end_position}, [&](const Row& row) {
+        last_key = row.get_key();
+        return visit(row);
+      });
   cursor.next_position.assign(last_key).push_back('\0');
 }
 

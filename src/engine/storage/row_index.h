@@ -24,12 +24,16 @@ struct Row {
 
 // A position in the iteration order of one RowIndex. It stays valid across all mutations.
 struct TableCursor {
+  // Returns true if the cursor will not visit `position` any more.
   [[nodiscard]] bool has_visited(ByteView position) const {
-    return is_finished || position < next_position;
+    return is_finished || position < next_position ||
+           (!end_position.empty() && position >= end_position);
   }
 
   std::string next_position;
   bool is_finished = false;
+  // An ordered index sets it at the first visit, so that appended rows do not extend the iteration.
+  std::string end_position;
 };
 
 // Returns false to request the end of the iteration. It must not modify the index.

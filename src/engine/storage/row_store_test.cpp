@@ -176,6 +176,43 @@ TEST_F(RowStoreTest, FuzzySnapshotRestoresAsCheckpointAndAsCopy) {
   }
 }
 
+TEST_F(RowStoreTest, CursorsEndAlthoughRowsAreAppendedFasterThanTheyAreRead) {
+  constexpr int kMaxStepCount = 200;
+  int next_number = 0;
+  const auto append_rows = [&] {
+    Program program;
+    for (int count = 0; count < 400; ++count) {
+      program.insert("session", {1000, next_number++});
+    }
+    EXPECT_TRUE(database_.commit(program).is_ok());
+    return std::string(database_.executors[0].get_output().write_set.get_view());
+  };
+  RowStore copy(2);
+  copy.set_catalog(store_.get_catalog());
+  const std::uint64_t expected_digest = TestDatabase::compute_digest(store_);
+  RowSnapshotCursor snapshot(store_);
+  DigestCursor digest(store_);
+  const auto scan = open_scan("session");
+  database_.observe_write_set = [&](ByteView write_set) {
+    digest.begin_write(write_set);
+    scan->preserve_rows(write_set);
+  };
+  std::array has_more{true, true, true};
+  const std::array expected{false, false, false};
+  for (int step = 0; step < kMaxStepCount && has_more != expected; ++step) {
+    Buffer piece, page;
+    has_more = {snapshot.read_piece(piece, 16000), digest.digest_rows(16000),
+                *scan->read_page(page, 4000)};
+    ASSERT_TRUE(!has_more[0] || copy.install_piece(piece.get_view()).is_ok());
+    const std::string write_set = append_rows();
+    digest.finish_write(write_set);
+    ASSERT_TRUE(copy.apply(write_set, database_.version, nullptr));
+  }
+  EXPECT_EQ(has_more, expected);
+  EXPECT_EQ(digest.get_digest(), expected_digest);
+  EXPECT_EQ(describe_store(copy), describe_store(store_));
+}
+
 TEST_F(RowStoreTest, ScanShowsItsSnapshotWhileTheIndexGrowsAndShrinks) {
   for (const char* table : {"account", "session"}) {
     const auto expected_rows = read_all_pages(*open_scan(table), [] {});

@@ -1,0 +1,15 @@
+# DISK1: a checkpoint never ends under inserts of ascending keys
+
+- **Found by:** the durability tester (a model).
+- **Symptom:** a queue of 2 MiB that took 10 MiB/s of inserts grew its data directory to 483 MiB in 30 s, where the bound is 150 MiB.
+- **Cause:** a cursor over an ordered table had no end key, so inserts above the checkpoint rate kept it from the end. The rate never
+  rose, because the required progress is a fraction of the current size, which the scanned bytes had long passed.
+- **Fix:** `OrderedIndex::visit_rows` fixes the cursor's end at its first visit. A later row is in the log as a whole, so this equals
+  reading the rest of the key range at that moment. Inserts in the middle of the range can still run ahead of the cursor, so a
+  checkpoint that has outgrown its initial size by an eighth and one write runs at the highest rate.
+- **Twins:** the streamed copy, the digest, scans, index builds and row expiry use the same cursor, and get the end key too. They can
+  still follow a prefix in the middle of the range while it grows faster than they read. Rows cannot be skipped by their version,
+  because the replay of an update may need the row.
+- **Cost:** one more descent of the tree for each table and cursor.
+- **Tests:** `RowStoreTest.CursorsEndAlthoughRowsAreAppendedFasterThanTheyAreRead` and
+  `WorkerDurabilityTest.CheckpointOvertakesInsertsAheadOfItsCursor`.
