@@ -76,6 +76,7 @@ TimePoint ControlDurability::poll(TimePoint now) {
   }
   sync_watermark(now);
   send_report(now);
+  update_log_limit();
   update_workers(now);
   lag_meter_.record_epochs(known_.announced, known_.durable, now);
   is_exiting_ = now >= exit_time_;
@@ -179,6 +180,7 @@ void ControlDurability::handle_announcement(EpochAnnouncement announcement, Time
     known_.unhealthy_disks = std::move(announcement.unhealthy_disks);
     known_.silent_group = announcement.silent_group;
     known_.covered_groups = std::move(announcement.covered_groups);
+    known_.slow_groups = std::move(announcement.slow_groups);
     disk_unhealthy_.set(has_unhealthy_disk(context_.self.node) ? 1 : 0);
   }
   known_.announced = std::max(known_.announced, announcement.announced);
@@ -302,11 +304,24 @@ void ControlDurability::send_report(TimePoint now) {
                      .disk = get_disk_summary().value_or(DiskSummary{}),
                      .has_disk_failure = disk_.has_error || is_stalled,
                      .stop_phase = known_.stop_phase,
-                     .is_fenced = fenced_worker_count_ == context_.get_worker_count()};
+                     .is_fenced = fenced_worker_count_ == context_.get_worker_count(),
+                     .backlog_limit = disk_.backlog_limit};
   if (leader_) {
     handle_report({context_.self.node, context_.incarnation}, std::move(report), now);
   } else {
     send_to_peer(view_.leader, report);
+  }
+}
+
+void ControlDurability::update_log_limit() {
+  SetLogLimit limit;
+  for (const SlowGroup& slow : known_.slow_groups) {
+    if (slow.group == view_.topology.get_group(context_.self.node)) {
+      limit = {slow.closed, slow.backlog_limit / context_.get_worker_count()};
+    }
+  }
+  if (std::exchange(log_limit_, limit) != limit) {
+    send_to_workers(limit);
   }
 }
 

@@ -71,6 +71,7 @@ class ControlDurability final : public Actor {
   [[nodiscard]] bool is_syncing_watermark() const;
   void sync_watermark(TimePoint now);
   void send_report(TimePoint now);
+  void update_log_limit();
   void update_workers(TimePoint now);
   template <typename M>
   void send_to_workers(const M& message);
@@ -87,6 +88,7 @@ class ControlDurability final : public Actor {
   EpochAnnouncement known_;                   // The newest of everything that this node has heard.
   TimePoint announcement_deadline_ = kNever;  // The leader counts as silent from this time on.
   EpochUpdate worker_update_;
+  SetLogLimit log_limit_;
 
   SetStoredPartitions stored_;
   std::uint64_t min_stored_number_ = 0;  // Earlier reports lack a partition that the node owns.

@@ -30,6 +30,7 @@ class DiskChannel {
 
   void send_entry(const AppendEntry& request, Urgency urgency) {
     backlog_bytes_ += request.entry.records.bytes.size();
+    logged_bytes_ += request.entry.records.bytes.size();
     send_to_log_lane(request, urgency);
   }
   void send_piece(ByteView piece, Urgency urgency) {
@@ -37,6 +38,7 @@ class DiskChannel {
     send_to_checkpoint_lane(WritePiece{partition_, {piece}}, urgency);
   }
   void release_backlog(std::uint64_t byte_count) { backlog_bytes_ -= byte_count; }
+  [[nodiscard]] std::uint64_t get_logged_bytes() const { return logged_bytes_; }
   [[nodiscard]] bool is_backlogged() const {
     return backlog_bytes_ > get_settings().disk_backlog_bytes;
   }
@@ -49,6 +51,7 @@ class DiskChannel {
   PartitionId partition_;
   Endpoint checkpoint_lane_;
   std::uint64_t backlog_bytes_ = 0;
+  std::uint64_t logged_bytes_ = 0;
 };
 
 }  // namespace tessdb

@@ -80,6 +80,7 @@ struct DiskReport {
   bool has_error = false;
   std::uint64_t stored_partitions_number = 0;
   std::vector<PartitionId> counted_copies;  // The incoming partitions that the report includes.
+  std::uint64_t backlog_limit = 0;          // See LogRateMeter.
 
   friend bool operator==(const DiskReport&, const DiskReport&) = default;
 };

@@ -40,6 +40,7 @@ EpochAnnouncement EpochLeader::make_announcement(const EpochAnnouncement& previo
     next.durable = std::max(next.durable, durable);
   }
   list_exceptional_nodes(next);
+  list_slow_groups(next);
   update_silent_groups(previous, next);
   advance_stop_phase(next);
   return next;
@@ -199,6 +200,24 @@ void EpochLeader::list_exceptional_nodes(EpochAnnouncement& announcement) const 
     const Member* member = find_member(view_.get_group(node).live, node);
     if (member != nullptr && !is_durable_replica(*member, announcement.watermark)) {
       announcement.non_durable_replicas.push_back(node);
+    }
+  }
+}
+
+// One slow disk limits nothing, because it is excluded once it lags behind its peer.
+void EpochLeader::list_slow_groups(EpochAnnouncement& announcement) const {
+  for (GroupId group_id; group_id.value < view_.groups.size(); ++group_id.value) {
+    const std::vector<Member> members = view_.groups[group_id.value].list_counted_disks();
+    SlowGroup group{group_id};
+    bool is_slow = !members.empty();
+    for (const Member& member : members) {
+      const EpochReport& report = get_report(member);
+      is_slow &= report.backlog_limit > 0;
+      group.closed = std::max(group.closed, report.closed);
+      group.backlog_limit = std::max(group.backlog_limit, report.backlog_limit);
+    }
+    if (is_slow) {
+      announcement.slow_groups.push_back(group);
     }
   }
 }

@@ -50,6 +50,7 @@ class EpochLeader {
   [[nodiscard]] Epoch find_durable_epoch(Epoch watermark) const;
   [[nodiscard]] bool is_covered(GroupId group_id, const EpochAnnouncement& previous) const;
   void update_silent_groups(const EpochAnnouncement& previous, EpochAnnouncement& next);
+  void list_slow_groups(EpochAnnouncement& announcement) const;
   void list_exceptional_nodes(EpochAnnouncement& announcement) const;
   void advance_stop_phase(EpochAnnouncement& announcement);
 

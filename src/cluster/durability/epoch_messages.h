@@ -24,6 +24,13 @@ enum class StopPhase : std::uint8_t {
 // bounds the commits that a cluster recovery discards.
 inline constexpr int kMaxSilentEpochCount = 4;
 
+// The progress of a group whose disks are all slow. Both values are the highest of its disks.
+struct SlowGroup {
+  GroupId group;
+  Epoch closed;
+  std::uint64_t backlog_limit = 0;  // See LogRateMeter.
+};
+
 // Leader to every data node, and to the arbitrator while only one data node is live.
 struct EpochAnnouncement {
   static constexpr bool kIsExtensible = true;
@@ -41,6 +48,7 @@ struct EpochAnnouncement {
   // The groups whose witnesses of the given term are known to hold their log. The next leader needs
   // this if such a group can no longer report.
   std::vector<std::pair<GroupId, Term>> covered_groups;
+  std::vector<SlowGroup> slow_groups;
 };
 
 // Data node to leader.
@@ -54,7 +62,8 @@ struct EpochReport {
   DiskSummary disk;
   bool has_disk_failure = false;
   StopPhase stop_phase = StopPhase::kRunning;
-  bool is_fenced = false;  // No worker of the sender acknowledges any more commits.
+  bool is_fenced = false;           // No worker of the sender acknowledges any more commits.
+  std::uint64_t backlog_limit = 0;  // See LogRateMeter.
 
   friend bool operator==(const EpochReport&, const EpochReport&) = default;
 };
@@ -64,6 +73,16 @@ struct EpochReport {
 struct WatermarkConfirmation {
   static constexpr MessageType kType = make_message_type(MessageFamily::kDurability, 7);
   Epoch watermark;
+};
+
+// Control to worker, before an EpochUpdate: the bytes of records after `closed` above which the
+// worker refuses writes, or 0 for no limit.
+struct SetLogLimit {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kDurability, 8);
+  Epoch closed;
+  std::uint64_t byte_count = 0;
+
+  friend bool operator==(const SetLogLimit&, const SetLogLimit&) = default;
 };
 
 // Control to worker and back. The echo proves that the worker has seen the preceding ServingUpdate.

@@ -46,18 +46,26 @@ void LogActor::handle_message(const Message& message, TimePoint now) {
 }
 
 TimePoint LogActor::poll(TimePoint now) {
+  if (const std::optional<SyncedBatch> batch = std::exchange(unmeasured_batch_, {})) {
+    rate_meter_.record_batch(batch->record_bytes, batch->start_time, now);
+    // Frames leave when poll returns, and the next batch may take long.
+    if (rate_meter_.get_backlog_limit(now) != last_report_.backlog_limit) {
+      send_report(now);
+      return now;
+    }
+  }
   if (now >= retry_time_.value_or(now)) {
     record_disk_status(write_pending_data(now), now);
   }
   if (directory_) {
     answer_worker_requests(now);
   }
-  send_report();
+  send_report(now);
   if (retry_time_) {
     return *retry_time_;
   }
   scheduler_.poll(*directory_, now);
-  return std::max(now, get_batch_deadline());
+  return unmeasured_batch_ ? now : std::max(now, get_batch_deadline());
 }
 
 void LogActor::queue_entry(const AppendEntry& request, TimePoint now) {
@@ -139,7 +147,7 @@ Status LogActor::write_pending_data(TimePoint now) {
   // Entries of an earlier image must precede the checkpoint of a copy in the index, or that image
   // would become the current one again, and the checkpoint would be removed as obsolete.
   const bool precedes_checkpoint = !pending_entries_.empty() && !ended_checkpoints_.empty();
-  return precedes_checkpoint || now >= get_batch_deadline() ? write_batch() : Status();
+  return precedes_checkpoint || now >= get_batch_deadline() ? write_batch(now) : Status();
 }
 
 Status LogActor::open_directory() {
@@ -178,7 +186,7 @@ Status LogActor::write_watermark(const SyncWatermark& request) {
   return {};
 }
 
-Status LogActor::write_batch() {
+Status LogActor::write_batch(TimePoint now) {
   std::vector<ByteView> batch;
   std::size_t batch_bytes = 0;
   for (const PendingEntry& entry : pending_entries_) {
@@ -192,7 +200,9 @@ Status LogActor::write_batch() {
   TESSDB_RETURN_IF_ERROR(directory_->append_entries(batch));
   sync_count_.add();
   written_bytes_.add(static_cast<std::int64_t>(directory_->get_appended_bytes() - previous_bytes));
+  SyncedBatch& synced = unmeasured_batch_.emplace(SyncedBatch{0, now});
   for (std::size_t count = 0; count < batch.size(); ++count) {
+    synced.record_bytes += pending_entries_.front().record_bytes;
     release_entry(pending_entries_.front());
     pending_entries_.pop_front();
   }
@@ -238,10 +248,11 @@ void LogActor::record_disk_status(const Status& status, TimePoint now) {
   }
 }
 
-void LogActor::send_report() {
+void LogActor::send_report(TimePoint now) {
   DiskReport report{.synced_request_number = synced_request_number_,
                     .last_write_epoch = last_write_epoch_,
-                    .has_error = retry_time_.has_value()};
+                    .has_error = retry_time_.has_value(),
+                    .backlog_limit = rate_meter_.get_backlog_limit(now)};
   if (directory_) {
     directory_->count_current_copies(durable_epoch_, highest_reported_epoch_);
     report.summary = directory_->summarize();

@@ -4,6 +4,7 @@
 
 #include "cluster/durability/checkpoint_scheduler.h"
 #include "cluster/durability/disk_messages.h"
+#include "cluster/durability/log_rate_meter.h"
 
 namespace tessdb {
 
@@ -28,6 +29,10 @@ class LogActor final : public Actor {
     bool has_unclosed_writes = false;
     BacklogReleaser backlog;
   };
+  struct SyncedBatch {
+    std::uint64_t record_bytes = 0;
+    TimePoint start_time;
+  };
 
   void queue_entry(const AppendEntry& request, TimePoint now);
   void release_entry(const PendingEntry& entry);
@@ -38,10 +43,10 @@ class LogActor final : public Actor {
   Status write_pending_data(TimePoint now);
   Status open_directory();
   Status write_watermark(const SyncWatermark& request);
-  Status write_batch();
+  Status write_batch(TimePoint now);
   [[nodiscard]] TimePoint get_batch_deadline() const;
   void record_disk_status(const Status& status, TimePoint now);
-  void send_report();
+  void send_report(TimePoint now);
 
   ActorContext context_;
   const DurabilitySettings& settings_;
@@ -63,6 +68,9 @@ class LogActor final : public Actor {
   std::vector<PlanRestore> restore_requests_;
   // The first epoch closed in each term that the watermark does not cover yet.
   std::map<Term, Epoch> first_closed_epochs_;
+
+  LogRateMeter rate_meter_{settings_};
+  std::optional<SyncedBatch> unmeasured_batch_;  // The next poll tells its end time.
 
   Epoch last_write_epoch_;
   std::uint64_t synced_request_number_ = 0;

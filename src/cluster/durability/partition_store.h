@@ -36,6 +36,7 @@ class PartitionStore final : public ReplicaStore {
   void clear();
 
   [[nodiscard]] PartitionId get_partition() const { return channel_.get_partition(); }
+  [[nodiscard]] std::uint64_t get_logged_bytes() const { return channel_.get_logged_bytes(); }
   [[nodiscard]] Epoch get_epoch() const { return state_.get_epoch(); }
   // Precondition: `message` comes from a disk lane and names this partition.
   void handle_message(const Message& message, TimePoint now);

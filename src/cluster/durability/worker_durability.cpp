@@ -6,7 +6,12 @@
 
 namespace tessdb {
 
-WorkerDurability::WorkerDurability(const ActorContext& context) : context_(context) {}
+WorkerDurability::WorkerDurability(const ActorContext& context)
+    : context_(context),
+      throttled_epoch_count_(
+          context.metrics.get_counter("disk_overload_refusals_total",
+                                      "Epochs in which a worker refused writes because the disks "
+                                      "of its group were overloaded")) {}
 
 WorkerDurability::~WorkerDurability() = default;
 
@@ -26,7 +31,18 @@ void WorkerDurability::remove_partition(PartitionId partition) {
   encoder_.set_partition_count(active_stores_.size());
 }
 
+Status WorkerDurability::check_log_backlog(const EpochUpdate& update) {
+  std::uint64_t logged_bytes = 0;
+  for (const auto& [partition, store] : stores_) {
+    logged_bytes += store->get_logged_bytes();
+  }
+  Status status = throttle_.check_backlog(update, logged_bytes);
+  throttled_epoch_count_.add(status.is_ok() ? 0 : 1);
+  return status;
+}
+
 void WorkerDurability::handle_message(const Message& message, TimePoint now) {
+  dispatch_message<SetLogLimit>(message, [&](const auto& limit) { throttle_.set_limit(limit); });
   dispatch_message<InstallView>(message, [&](const InstallView& install) {
     const bool is_counted = !contains_member(install.view.get_group(context_.self.node).bad_disks,
                                              {context_.self.node, context_.incarnation});

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster/durability/entry_encoder.h"
+#include "cluster/durability/log_throttle.h"
 #include "cluster/replication/replica_store.h"
 #include "engine/partition/replicated_state.h"
 #include "protocol/actor.h"
@@ -25,6 +26,8 @@ class WorkerDurability final : public Actor {
   ReplicaStore& add_partition(PartitionId partition, ReplicatedState& state);
   // Cancels the partition's disk work and clears its state.
   void remove_partition(PartitionId partition);
+  // Call for each update. Returns kOverloaded if writes must wait for the disks of the group.
+  Status check_log_backlog(const EpochUpdate& update);
 
   void handle_message(const Message& message, TimePoint now) override;
   TimePoint poll(TimePoint now) override;
@@ -34,6 +37,8 @@ class WorkerDurability final : public Actor {
   EntryEncoder encoder_{context_.config.durability};
   std::map<PartitionId, std::unique_ptr<PartitionStore>> stores_;
   std::vector<PartitionStore*> active_stores_;
+  LogThrottle throttle_;
+  Metric& throttled_epoch_count_;
 };
 
 }  // namespace tessdb

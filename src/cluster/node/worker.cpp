@@ -64,6 +64,9 @@ void Worker::handle_epoch_update(Message message, EpochUpdate& update, TimePoint
   if (update.write_refusal.is_ok()) {
     update.write_refusal = replication_.check_log_memory();
   }
+  if (Status status = durability_.check_log_backlog(update); update.write_refusal.is_ok()) {
+    update.write_refusal = std::move(status);
+  }
   const std::string payload = encode_to_string(update);
   message.payload = payload;
   transactions_.handle_message(message, now);

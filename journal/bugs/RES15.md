@@ -1,0 +1,18 @@
+# RES15: an overload of the disks stops all writes for over 10 s
+
+- **Found by:** the tester of the limits (a model).
+- **Symptom:** with disks of 4 MB/s and 12 MB/s of offered rows, no write committed for 10 to 12 s at a time.
+- **Cause:** writes were admitted at any rate until the durable epoch was 5 s old. The lag then kept growing while the disks worked
+  through that backlog, and all groups refused writes until it was nearly done.
+- **Fix:** the log thread measures its rate (`LogRateMeter`). If all disks of a group are slow, the leader announces the best one's
+  closed epoch and backlog limit, and each worker of that group refuses writes while its later records exceed its share
+  (`LogThrottle`). The first case now has a longest gap of 0.7 s and no error; it had 11.7 s and 16 errors.
+- **Rejected without a build:**
+  - A limit from the durable epoch throttles healthy groups, and cannot tell an overload from one stalled disk that is about to be
+    excluded.
+  - A limit from each node's own disk ties a group to its slowest disk, which then never lags enough to be excluded.
+  - A rate limit that starts when the lag has grown comes too late for a tenfold overload.
+- **Cost:** one addition for each log entry. In the first case 5,864 writes committed in 30 s, against 6,793 before, when the
+  backlog in memory took the difference. The limit is never below `log_batch_bytes` (4 MiB), so a disk of under about 2 MB/s can
+  still reach `max_durable_lag`. The memory limit of `check_log_memory` is unchanged; it ends with each durable epoch.
+- **Test:** `DiskOverloadScenarioTest`, with a gap of 9.1 s when the limit is not reported.

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <algorithm>
+
+#include "common/config.h"
+
+namespace tessdb {
+
+// Estimates the rate at which a disk syncs log records, while that disk is slow.
+class LogRateMeter {
+ public:
+  explicit LogRateMeter(const DurabilitySettings& settings) : settings_(settings) {}
+
+  void record_batch(std::uint64_t byte_count, TimePoint start_time, TimePoint now) {
+    const Duration duration = std::max<Duration>(now - start_time, 1us);
+    const auto rate =
+        static_cast<std::uint64_t>(static_cast<double>(byte_count) / (duration / 1.0s));
+    // A short batch mostly measures the latency of the sync, so its rate is only a lower bound.
+    if (duration < settings_.epoch_interval) {
+      bytes_per_second_ = std::max(bytes_per_second_, rate);
+    } else {
+      bytes_per_second_ = std::max(rate, now < expiry_time_ ? bytes_per_second_ / 2 : 0);
+      expiry_time_ = now + settings_.max_durable_lag;
+    }
+  }
+
+  // Returns how many bytes of records may wait for the disk, or 0 for no limit. A commit waits for
+  // about three syncs until it is durable, so each may take a fifth of `max_durable_lag`.
+  [[nodiscard]] std::uint64_t get_backlog_limit(TimePoint now) const {
+    const auto limit = static_cast<std::uint64_t>(static_cast<double>(bytes_per_second_) *
+                                                  (settings_.max_durable_lag / 5.0s));
+    return now < expiry_time_ ? std::max<std::uint64_t>(limit, settings_.log_batch_bytes) : 0;
+  }
+
+ private:
+  const DurabilitySettings& settings_;
+  std::uint64_t bytes_per_second_ = 0;
+  TimePoint expiry_time_ = TimePoint::min();
+};
+
+}  // namespace tessdb

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/durability/epoch_messages.h"
+#include "protocol/local_messages.h"
+
+namespace tessdb {
+
+// Limits the records of a worker that no disk of its group has synced. An overload of the disks
+// then slows that group's writes to their rate, and the durable epoch keeps advancing.
+class LogThrottle {
+ public:
+  void set_limit(const SetLogLimit& limit) { limit_ = limit; }
+  // Call for each update. `logged_bytes` is the total that the worker has passed to the log lane.
+  // Returns kOverloaded if writes must wait until the next update.
+  Status check_backlog(const EpochUpdate& update, std::uint64_t logged_bytes);
+
+ private:
+  SetLogLimit limit_;
+  std::map<Epoch, std::uint64_t> logged_bytes_by_epoch_;  // At the announcement of each epoch.
+};
+
+}  // namespace tessdb
