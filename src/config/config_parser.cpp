@@ -129,9 +129,24 @@ Result<ClusterConfig> read_config(const toml::table& root) {
   return config;
 }
 
-void resolve_paths(const std::filesystem::path& base_directory, ClusterConfig& config) {
+bool has_content(const std::filesystem::path& path) {
+  std::error_code error;
+  return !std::filesystem::is_empty(path, error) && !error;
+}
+
+Status resolve_paths(const std::filesystem::path& base_directory, ClusterConfig& config) {
+  Status status;
   const auto resolve_path = [&](std::string& path) {
-    path = (base_directory / path).lexically_normal().string();
+    const std::string resolved = normalize_path(base_directory / path);
+    // Releases up to 0.3.0 removed ".." as text, which differs after a symbolic link.
+    if (const std::string former = (base_directory / path).lexically_normal();
+        former != resolved && has_content(former) && !has_content(resolved)) {
+      status = make_error(ErrorCode::kFailedPrecondition,
+                          "\"{}\" is {}, which is empty or missing, but an earlier release has "
+                          "used {}; set the absolute path",
+                          path, resolved, former);
+    }
+    path = resolved;
   };
   for (ProcessConfig& process : config.processes) {
     resolve_path(process.data_directory);
@@ -145,6 +160,7 @@ void resolve_paths(const std::filesystem::path& base_directory, ClusterConfig& c
       }
     });
   });
+  return status;
 }
 
 }  // namespace
@@ -169,7 +185,7 @@ Result<ClusterConfig> load_config(const std::filesystem::path& path) {
     return make_error(config.get_code(), "{}: {}", path.string(),
                       config.get_status().get_message());
   }
-  resolve_paths(std::filesystem::absolute(path).parent_path(), *config);
+  TESSDB_RETURN_IF_ERROR(resolve_paths(std::filesystem::absolute(path).parent_path(), *config));
   return config;
 }
 

@@ -146,17 +146,30 @@ std::optional<std::time_t> Authenticator::get_certificate_expiry_time() const {
   return certificate_expiry_time_;
 }
 
+Status Authenticator::reload_authorities() {
+  const Result<std::string> text = read_secret_file(ca_file_);
+  if (!client_context_ || (text.is_ok() && *text != certificate_text_)) {
+    TESSDB_ASSIGN_OR_RETURN(context, TlsContext::create_client(ca_file_));
+    client_context_ = context;
+    certificate_text_ = text.is_ok() ? *text : "";
+  }
+  return {};
+}
+
 Result<std::unique_ptr<TlsSession>> Authenticator::create_tls_client(const std::string& host) {
   const std::lock_guard lock(mutex_);
   if (!client_context_ && config_ != nullptr) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} requires TLS, but this process started with loopback peers only", host);
   }
-  if (!client_context_) {
-    TESSDB_ASSIGN_OR_RETURN(context, TlsContext::create_client(ca_file_));
-    client_context_ = context;
+  if (config_ == nullptr) {
+    // A file that is being replaced may be unreadable, so the previous authorities then stay in
+    // use.
+    if (Status status = reload_authorities(); !client_context_) {
+      return status;
+    }
   }
-  return std::make_unique<TlsSession>(*client_context_, host);
+  return std::make_unique<TlsSession>(client_context_.value(), host);
 }
 
 Result<std::unique_ptr<TlsSession>> Authenticator::create_tls_server() const {

@@ -69,6 +69,8 @@ class Authenticator {
 
  private:
   Status validate_node(const SessionIdentity& peer) const;
+  // Makes a client trust the current content of `ca_file_`. Precondition: `mutex_` is held.
+  Status reload_authorities();
 
   SessionIdentity identity_;
   std::atomic<ClusterId> cluster_id_;
@@ -76,6 +78,7 @@ class Authenticator {
   std::shared_ptr<ScramPassword> password_;
   TlsPolicy tls_policy_;
   std::string ca_file_;
+  std::string certificate_text_;  // Of the files from which the TLS contexts were created.
 
   // Only a node has these.
   const ClusterConfig* config_ = nullptr;
@@ -83,7 +86,6 @@ class Authenticator {
   std::string salt_secret_;
   UserStore users_;
   std::string certificate_file_;  // Empty without TLS.
-  std::string certificate_text_;
 
   mutable std::mutex mutex_;  // Guards the remaining members.
   std::optional<TlsContext> client_context_;

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "common/durable_file.h"
 #include "security/certificates.h"
 #include "security/crypto.h"
 #include "security/secret_file.h"
@@ -30,6 +31,15 @@ Status validate_host(const std::string& host) {
   if (host.empty() || !std::all_of(host.begin(), host.end(), is_allowed)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "host is \"{}\"; expected a DNS name or a numeric address", host);
+  }
+  return {};
+}
+
+// A link whose target is missing may point into a volume that is not mounted.
+Status check_name_unused(const std::string& path) {
+  if (std::error_code error; std::filesystem::is_symlink(path, error)) {
+    return make_error(ErrorCode::kFailedPrecondition, "{} is a link to {}, which is not accessible",
+                      path, resolve_links(path).native());
   }
   return {};
 }
@@ -65,9 +75,24 @@ class CredentialGenerator {
     if (has_file(kCaCertificateFile)) {
       return {};
     }
-    TESSDB_ASSIGN_OR_RETURN(authority, create_certificate_authority());
-    TESSDB_RETURN_IF_ERROR(write_file(kCaKeyFile, authority.private_key));
-    return write_file(kCaCertificateFile, authority.certificate);
+    const std::string path = get_credential_path(settings_, kCaCertificateFile);
+    // It is written before the key, so that no interruption leaves a key without a certificate.
+    const std::string pending_path = path + ".pending";
+    TESSDB_RETURN_IF_ERROR(check_name_unused(path));
+    if (!has_file(kCaKeyFile)) {
+      TESSDB_ASSIGN_OR_RETURN(authority, create_certificate_authority());
+      TESSDB_RETURN_IF_ERROR(check_name_unused(get_credential_path(settings_, kCaKeyFile)));
+      TESSDB_RETURN_IF_ERROR(write_secret_file(pending_path, authority.certificate));
+      TESSDB_RETURN_IF_ERROR(write_file(kCaKeyFile, authority.private_key));
+    } else if (access(pending_path.c_str(), F_OK) != 0) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "{0} is missing, but {1} exists; copy it from any host of the cluster, or "
+                        "delete {1} and the host certificates to create a new authority",
+                        path, kCaKeyFile);
+    }
+    created_paths_.push_back(path);
+    return rename(pending_path.c_str(), path.c_str()) == 0 ? sync_parent_directory(path)
+                                                           : make_system_error("create", path);
   }
 
   Status create_host_certificate(const std::string& host) {
@@ -95,6 +120,7 @@ class CredentialGenerator {
 
   Status write_file(std::string_view name, std::string_view content) {
     created_paths_.push_back(get_credential_path(settings_, name));
+    TESSDB_RETURN_IF_ERROR(check_name_unused(created_paths_.back()));
     return write_secret_file(created_paths_.back(), content);
   }
 

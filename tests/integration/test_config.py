@@ -51,3 +51,15 @@ def test_limits_page_names_every_limit_on_requests_and_connections(tmp_path):
              if re.fullmatch(r"max_\w+(count|s)|\w+_buffer_bytes", key)]
     assert "network.max_client_connections" in names
     assert [name for name in names if f"`{name}`" not in page] == []
+
+
+def test_relative_paths_do_not_depend_on_a_link_to_the_directory(start_cluster, tmp_path):
+    cluster = start_cluster(initialize=False)
+    cluster.config_path.write_text(cluster.config_path.read_text().replace('"node1"', '"../data"'))
+    (tmp_path / "etc").mkdir()
+    (tmp_path / "etc/tessdb").symlink_to(cluster.directory)
+    cluster.config_path = tmp_path / "etc/tessdb/cluster.toml"
+    assert f'"{tmp_path}/data"' in cluster.run_command("config").stdout
+
+    (tmp_path / "etc/data/file_of_an_earlier_release").mkdir(parents=True)
+    assert f"has used {tmp_path}/etc/data" in cluster.run_command("config", check=False).stderr

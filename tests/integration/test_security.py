@@ -1,16 +1,18 @@
 """Roles and TLS on a running cluster."""
 
+import json
 import os
 import re
 import socket
 import ssl
+import subprocess
 import time
 import urllib.request
 
 import pytest
 
 from harness.bench import load_workload, run_workload, verify_database
-from harness.programs import run_program
+from harness.programs import kill_program, run_program, start_program
 from harness.waiting import wait_until
 
 
@@ -109,3 +111,29 @@ def test_tls_can_be_disabled(start_cluster):
     cluster = start_cluster(node_count=2, partitionable=True, settings={"security.tls": False})
     (cluster.directory / "ca.crt").unlink()
     assert cluster.get_status()["serving"]
+
+
+def test_credentials_keep_the_key_of_an_authority_without_its_certificate(start_cluster):
+    cluster = start_cluster(initialize=False)
+    key = (cluster.directory / "ca.key").read_text()
+    certificate = (cluster.directory / "ca.crt").rename(cluster.directory / "moved")
+    assert_failure(cluster.run_command("credentials", check=False), "ca.crt is missing")
+
+    certificate.rename(cluster.directory / "ca.crt.pending")  # As after an interrupted first run.
+    cluster.run_command("credentials", "--host", "db.example")
+    assert (cluster.directory / "ca.key").read_text() == key
+
+
+def test_running_client_trusts_a_new_authority(start_cluster):
+    cluster = start_cluster(node_count=2, settings={"security.tls_on_loopback": True})
+    watch = start_program(cluster.make_command("status", "--watch", "--json"),
+                          cluster.directory / "watch.log", stdout=subprocess.PIPE)
+    cluster.cleanup.callback(kill_program, watch)
+    assert json.loads(watch.stdout.readline())["serving"]
+    cluster.kill_nodes(1)
+    for name in ("ca.crt", "ca.key", "host-127.0.0.1.pem"):
+        (cluster.directory / name).unlink()
+    cluster.run_command("credentials")
+    cluster.start_nodes(1)
+    wait_until(lambda: json.loads(watch.stdout.readline())["nodes"][0]["pid"] == cluster.get_pid(1),
+               "a connection to the restarted node", 20)
