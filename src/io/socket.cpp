@@ -36,13 +36,23 @@ Status make_socket_error(std::string_view action, const SocketAddress& address, 
                     std::generic_category().message(error));
 }
 
-// Precondition: `entries` is not null.
+// Connecting a datagram socket looks up the route, and sends nothing.
+bool is_routable_ipv4(const addrinfo& entry) {
+  if (entry.ai_family != AF_INET) {
+    return false;
+  }
+  const FileDescriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  return !probe.is_open() || connect(probe.get(), entry.ai_addr, entry.ai_addrlen) == 0;
+}
+
+// Prefers IPv4. getaddrinfo has sorted the addresses without a route last. Precondition: `entries`
+// is not null.
 SocketAddress choose_address(const addrinfo* entries) {
   const addrinfo* entry = entries;
-  while (entry->ai_family != AF_INET && entry->ai_next != nullptr) {
+  while (entry != nullptr && !is_routable_ipv4(*entry)) {
     entry = entry->ai_next;
   }
-  entry = entry->ai_family == AF_INET ? entry : entries;
+  entry = entry != nullptr ? entry : entries;
   SocketAddress address;
   std::memcpy(&address.ipv6, entry->ai_addr, entry->ai_addrlen);
   return address;

@@ -13,6 +13,7 @@ import pytest
 
 from harness.cluster import Cluster, ClusterOptions
 from harness.network import Network, can_create_namespaces
+from harness.programs import TESSDB, run_program
 from harness.sql_servers import open_gateway
 
 
@@ -150,3 +151,17 @@ def test_cluster_and_metrics_on_ipv6(create_cluster):
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with opener.open(f"http://[::1]:{cluster.get_metrics_port(1)}/metrics") as response:
         assert 'tessdb_serving{thread="control"} 1' in response.read().decode()
+
+
+def test_ipv4_address_without_a_route_is_skipped(create_cluster, tmp_path):
+    if not can_create_namespaces():
+        pytest.skip("network namespaces require root")
+    (tmp_path / "hosts").write_text("192.0.2.1 db0.test\n::1 db0.test db1.test db2.test\n")
+    cluster = create_cluster(NamedNetwork(tmp_path / "hosts"), node_count=2)
+    cluster.write_config()
+    cluster.run_command("credentials")
+    # The new network has only a loopback interface.
+    script = ('ip link set lo up; "$0" arbitrator --config "$1" & '
+              'until "$0" status --config "$1"; do kill -0 $! && sleep 0.1 || exit 1; done')
+    run_program([*cluster.network.get_command_prefix(None), "unshare", "--net", "--pid", "--fork",
+                 "--kill-child", "sh", "-c", script, TESSDB, cluster.config_path], timeout=60)
