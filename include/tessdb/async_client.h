@@ -27,6 +27,8 @@ struct SchemaSnapshot {
   std::vector<TableSchema> tables;
   // Parallel to `tables`. An ID changes when the table's sequences start again from 1.
   std::vector<std::uint64_t> sequence_ids{};
+  // Parallel to `tables`. An ID changes when the table is truncated, replaced or created again.
+  std::vector<std::uint64_t> table_ids{};
 };
 
 struct ClientComponents;

@@ -39,8 +39,8 @@ Status print_manifest(const Result<transfer::BackupManifest>& manifest,
 Status run_backup(Client& client, const BackupOptions& options) {
   const Result<transfer::BackupManifest> manifest = transfer::create_backup(
       client, options.tables, options.path, options.max_mebibytes_per_second * kMiB);
-  return options.path == transfer::kStandardStreamPath ? manifest.get_status()
-                                                       : print_manifest(manifest, options);
+  return transfer::writes_to_stream(options.path, stdout) ? manifest.get_status()
+                                                          : print_manifest(manifest, options);
 }
 
 Status run_restore(Client& client, const BackupOptions& options) {

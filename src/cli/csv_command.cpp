@@ -82,8 +82,8 @@ Status run_export(Client& client, const CsvOptions& options) {
   const Result<transfer::ScanSummary> summary = transfer::export_csv(
       client, options.selection, options.path,
       {options.delimiter.value_or(','), !options.omits_formula_guard}, options.row_limit);
-  return options.path == transfer::kStandardStreamPath ? summary.get_status()
-                                                       : print_summary(summary, options);
+  return transfer::writes_to_stream(options.path, stdout) ? summary.get_status()
+                                                          : print_summary(summary, options);
 }
 
 Status run_scan(Client& client, const CsvOptions& options) {

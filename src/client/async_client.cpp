@@ -281,6 +281,7 @@ void AsyncClient::get_schema_async(ResultCallback<SchemaSnapshot> callback) {
     SchemaSnapshot snapshot{catalog.get_version(), list_schemas(catalog)};
     for (const auto& [name, table] : catalog.get_tables()) {
       snapshot.sequence_ids.push_back(table->list_ids().sequences.value);
+      snapshot.table_ids.push_back(table->id.value);
     }
     return snapshot;
   }));

@@ -11,26 +11,42 @@
 namespace tessdb::transfer {
 namespace {
 
-Result<std::vector<TableSchema>> select_tables(Client& client,
-                                               const std::vector<std::string>& names) {
-  TESSDB_ASSIGN_OR_RETURN(tables, client.list_tables());
+Result<SchemaSnapshot> select_tables(Client& client, const std::vector<std::string>& names) {
+  TESSDB_ASSIGN_OR_RETURN(schema, client.get_schema());
   for (const std::string& name : names) {
-    if (std::ranges::count(tables, name, &TableSchema::name) == 0) {
+    if (std::ranges::count(schema.tables, name, &TableSchema::name) == 0) {
       return make_error(ErrorCode::kUnknownTable, "table '{}' does not exist", name);
     }
   }
-  std::erase_if(tables, [&](const TableSchema& table) {
-    return !names.empty() && std::ranges::count(names, table.name) == 0;
-  });
-  // The rows may still violate a unique key that is being built.
-  for (TableSchema& table : tables) {
+  SchemaSnapshot selection;
+  for (std::size_t index = 0; index < schema.tables.size(); ++index) {
+    TableSchema& table = schema.tables[index];
+    if (!names.empty() && std::ranges::count(names, table.name) == 0) {
+      continue;
+    }
+    // The rows may still violate a unique key that is being built.
     std::erase_if(table.unique_keys, std::not_fn(&UniqueKeySchema::is_ready));
     std::erase_if(table.indexes, std::not_fn(&IndexSchema::is_ready));
+    selection.tables.push_back(std::move(table));
+    selection.sequence_ids.push_back(schema.sequence_ids[index]);
   }
-  return std::move(tables);
+  return selection;
 }
 
-// A sequence only grows, so a value that is read after the snapshot covers all of its rows.
+// `read` is the result of build_sequence_read. Until the first reservation after a cluster recovery
+// has skipped the margin, values above the stored one may be in use.
+std::int64_t get_highest_used_value(const TransactionResult& read, const ColumnSchema& column) {
+  const std::int64_t last_value = read[0].get_value(0).get_bits();
+  const ValueView generation = read[0].get_value(1);
+  const std::int64_t margin =
+      !generation.is_null() && generation.get_bits() < read.get_epoch().generation
+          ? get_sequence_margin(column)
+          : 0;
+  return std::min(last_value, INT64_MAX - margin) + margin;
+}
+
+// While it keeps its ID, a sequence only grows, so a value that is read after the snapshot covers
+// all of its rows.
 Result<std::vector<SequenceValue>> read_sequences(Client& client,
                                                   const std::vector<TableSchema>& tables) {
   std::vector<SequenceValue> sequences;
@@ -40,7 +56,7 @@ Result<std::vector<SequenceValue>> read_sequences(Client& client,
         const TransactionResult result =
             client.execute(build_sequence_read(table.name, column.name));
         TESSDB_RETURN_IF_ERROR(result.get_status());
-        sequences.push_back({table.name, column.name, result[0].get_value(0).get_bits()});
+        sequences.push_back({table.name, column.name, get_highest_used_value(result, column)});
       }
     }
   }
@@ -62,8 +78,9 @@ std::function<Status(ByteView)> make_paced_writer(OutputFile& file,
 }
 
 Status write_snapshot(Client& client, const std::vector<std::string>& table_names,
-                      BackupWriter& writer) {
-  TESSDB_ASSIGN_OR_RETURN(tables, select_tables(client, table_names));
+                      BackupWriter& writer, ProgressPrinter& progress) {
+  TESSDB_ASSIGN_OR_RETURN(schema, select_tables(client, table_names));
+  const std::vector<TableSchema>& tables = schema.tables;
   if (tables.empty()) {
     return {ErrorCode::kFailedPrecondition, "the cluster has no table"};
   }
@@ -75,14 +92,14 @@ Status write_snapshot(Client& client, const std::vector<std::string>& table_name
   const Result<std::vector<SequenceValue>> sequences =
       opened.is_ok() ? read_sequences(client, tables)
                      : Result<std::vector<SequenceValue>>(opened.get_status());
-  TESSDB_ASSIGN_OR_RETURN(later_tables, select_tables(client, table_names));
-  if (encode_to_string(later_tables) != encode_to_string(tables)) {
+  TESSDB_ASSIGN_OR_RETURN(later_schema, select_tables(client, table_names));
+  if (encode_to_string(later_schema.tables) != encode_to_string(tables) ||
+      later_schema.sequence_ids != schema.sequence_ids) {
     return {ErrorCode::kSchemaChanged, "the schema changed while the snapshot was opened"};
   }
   TESSDB_RETURN_IF_ERROR(sequences.get_status());
   ScanCursor& cursor = *opened;
   TESSDB_RETURN_IF_ERROR(writer.write_header(cursor.get_epoch(), tables, *sequences));
-  ProgressPrinter progress("writing the backup");
   for (std::vector<ValueView> values; page.is_ok(); page = client.read_scan_page(cursor)) {
     page->rows.read_values(values);
     TESSDB_RETURN_IF_ERROR(writer.write_rows(page->query_index, values));
@@ -103,12 +120,17 @@ Result<BackupManifest> create_backup(Client& client, const std::vector<std::stri
   BackupManifest manifest;
   const auto write_file = [&](OutputFile& file) {
     BackupWriter writer(make_paced_writer(file, max_bytes_per_second));
-    Status status = write_snapshot(client, table_names, writer);
+    ProgressPrinter progress("writing the backup", writes_to_stream(path, stderr));
+    TESSDB_RETURN_IF_ERROR(write_snapshot(client, table_names, writer, progress));
     manifest = writer.get_manifest();
-    return status;
+    TESSDB_RETURN_IF_ERROR(file.flush());
+    // A file that fails the verification must not replace the previous backup.
+    return file.get_temporary_path().empty()
+               ? Status()
+               : verify_backup(file.get_temporary_path()).get_status();
   };
   TESSDB_RETURN_IF_ERROR(write_snapshot_file(path, write_file));
-  return is_replaceable_path(path) ? verify_backup(path) : manifest;
+  return manifest;
 }
 
 Result<BackupManifest> verify_backup(const std::string& path) {

@@ -43,6 +43,31 @@ Status create_tables(Client& client, const BackupManifest& manifest, bool is_res
   return {};
 }
 
+// Returns the IDs of the tables of `manifest`, with 0 for those that do not exist.
+Result<std::vector<std::uint64_t>> fetch_table_ids(Client& client, const BackupManifest& manifest) {
+  TESSDB_ASSIGN_OR_RETURN(schema, client.get_schema());
+  std::vector<std::uint64_t> ids;
+  for (const TableSchema& table : manifest.tables) {
+    const auto existing = std::ranges::find(schema.tables, table.name, &TableSchema::name);
+    ids.push_back(
+        existing == schema.tables.end() ? 0 : schema.table_ids[existing - schema.tables.begin()]);
+  }
+  return ids;
+}
+
+// A table that is being restored refuses every change but a drop.
+Status check_tables_kept(Client& client, const BackupManifest& manifest,
+                         const std::vector<std::uint64_t>& expected_ids) {
+  TESSDB_ASSIGN_OR_RETURN(ids, fetch_table_ids(client, manifest));
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    if (ids[index] == 0 || ids[index] != expected_ids[index]) {
+      return make_error(ErrorCode::kFailedPrecondition, "table '{}' was dropped during the restore",
+                        manifest.tables[index].name);
+    }
+  }
+  return {};
+}
+
 Status load_rows(Client& client, const std::string& path, const std::vector<TableSchema>& tables) {
   std::deque<BulkLoader> loaders;
   for (const TableSchema& table : tables) {
@@ -106,6 +131,7 @@ Result<BackupManifest> restore_backup(Client& client, const std::string& path, b
   }
   TESSDB_ASSIGN_OR_RETURN(manifest, verify_backup(path));
   TESSDB_RETURN_IF_ERROR(create_tables(client, manifest, is_resuming));
+  TESSDB_ASSIGN_OR_RETURN(table_ids, fetch_table_ids(client, manifest));
   for (const SequenceValue& sequence : manifest.sequences) {
     TESSDB_RETURN_IF_ERROR(client
                                .execute(build_sequence_advance(sequence.table, sequence.column),
@@ -119,6 +145,7 @@ Result<BackupManifest> restore_backup(Client& client, const std::string& path, b
   TESSDB_RETURN_IF_ERROR(load_rows(client, path, tables));
   TESSDB_RETURN_IF_ERROR(retry_interrupted_scan(
       [&] { return compare_with_cluster(client, tables, manifest.digests); }));
+  TESSDB_RETURN_IF_ERROR(check_tables_kept(client, manifest, table_ids));
   TESSDB_RETURN_IF_ERROR(open_tables(client, manifest.id));
   return std::move(manifest);
 }

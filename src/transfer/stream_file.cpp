@@ -1,10 +1,12 @@
 #include "transfer/stream_file.h"
 
+#include <absl/strings/numbers.h>
 #include <sys/param.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 
-#include "common/file_descriptor.h"
+#include "common/durable_file.h"
 
 namespace tessdb::transfer {
 namespace {
@@ -12,17 +14,35 @@ namespace {
 // Writing back gigabytes at once would stall the redo log of a node on the same disk.
 constexpr std::size_t kMaxDirtyByteCount = 4 * kMiB;
 
-// Follows symbolic links, even to a file that does not exist yet.
-std::string resolve_links(std::filesystem::path path) {
-  std::error_code error;
-  for (int link_count = 0; link_count < MAXSYMLINKS; ++link_count) {
-    const std::filesystem::path target = std::filesystem::read_symlink(path, error);
-    if (error) {
-      break;
-    }
-    path = path.parent_path() / target;
+bool is_open_as(const struct stat& file, int descriptor) {
+  struct stat opened {};
+  return fstat(descriptor, &opened) == 0 && opened.st_dev == file.st_dev &&
+         opened.st_ino == file.st_ino;
+}
+
+// Returns the descriptor of this process that `path` stands for: "-", /dev/fd/N, a link to that, or
+// the file of a standard stream. Opening or replacing it would destroy what it already holds.
+std::optional<int> find_output_descriptor(const std::string& path) {
+  if (path == kStandardStreamPath) {
+    return STDOUT_FILENO;
   }
-  return path;
+  std::error_code error;
+  std::filesystem::path link = path;
+  for (int link_count = 0; link_count < MAXSYMLINKS && !error; ++link_count) {
+    if (int descriptor = 0;
+        absl::SimpleAtoi(link.filename().native(), &descriptor) &&
+        std::filesystem::equivalent(link.parent_path(), "/proc/self/fd", error)) {
+      // The descriptors that this process has opened itself, such as its sockets, have FD_CLOEXEC.
+      return fcntl(descriptor, F_GETFD) == 0 ? descriptor : -1;
+    }
+    link = link.parent_path() / std::filesystem::read_symlink(link, error);
+  }
+  for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) {
+    if (struct stat file{}; stat(path.c_str(), &file) == 0 && is_open_as(file, descriptor)) {
+      return descriptor;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -30,8 +50,15 @@ std::string resolve_links(std::filesystem::path path) {
 bool is_replaceable_path(const std::string& path) {
   std::error_code ignored_error;  // Opening the file reports it.
   const std::filesystem::file_status status = std::filesystem::status(path, ignored_error);
-  return path != kStandardStreamPath &&
+  return !find_output_descriptor(path) &&
          (status.type() == std::filesystem::file_type::not_found || is_regular_file(status));
+}
+
+bool writes_to_stream(const std::string& path, std::FILE* stream) {
+  const std::optional<int> descriptor = find_output_descriptor(path);
+  struct stat attributes {};
+  return descriptor && fstat(*descriptor, &attributes) == 0 &&
+         is_open_as(attributes, fileno(stream));
 }
 
 void StreamCloser::operator()(std::FILE* stream) const {
@@ -64,13 +91,16 @@ Result<std::size_t> InputFile::read(std::size_t count, Buffer& output) {
 }
 
 Result<OutputFile> OutputFile::create(const std::string& path) {
-  if (path == kStandardStreamPath) {
+  const std::optional<int> inherited_descriptor = find_output_descriptor(path);
+  if (inherited_descriptor == STDOUT_FILENO) {
     return OutputFile("standard output", "", stdout);
   }
-  const std::string final_path = is_replaceable_path(path) ? resolve_links(path) : path;
+  const std::string final_path = is_replaceable_path(path) ? resolve_links(path).string() : path;
   std::string temporary_path;
   std::FILE* stream = nullptr;
-  if (!is_replaceable_path(path)) {
+  if (inherited_descriptor) {
+    stream = fdopen(dup(*inherited_descriptor), "w");
+  } else if (!is_replaceable_path(path)) {
     stream = std::fopen(path.c_str(), "we");
   } else {
     temporary_path = final_path + ".partial-XXXXXX";
@@ -104,13 +134,16 @@ Status OutputFile::write(ByteView bytes) {
   return {};
 }
 
+Status OutputFile::flush() {
+  return std::fflush(stream_.get()) == 0 ? Status() : make_system_error("write", path_);
+}
+
 Status OutputFile::commit() {
-  if (std::fflush(stream_.get()) != 0) {
-    return make_system_error("write", path_);
-  }
-  if (!temporary_path_.empty() &&
-      (fsync(fileno(stream_.get())) != 0 || rename(temporary_path_.c_str(), path_.c_str()) != 0 ||
-       fsync(open_directory(std::filesystem::absolute(path_).parent_path()).get()) != 0)) {
+  TESSDB_RETURN_IF_ERROR(flush());
+  const int descriptor = fileno(stream_.get());
+  if (!temporary_path_.empty()) {
+    TESSDB_RETURN_IF_ERROR(commit_temporary_file(descriptor, temporary_path_, path_));
+  } else if (fsync(descriptor) != 0 && errno != EINVAL && errno != EROFS) {  // Those of a pipe.
     return make_system_error("write", path_);
   }
   stream_.reset();

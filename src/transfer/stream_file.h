@@ -16,6 +16,10 @@ inline constexpr std::string_view kStandardStreamPath = "-";
 // Returns false for a stream or a device, which OutputFile writes in place. It follows links.
 bool is_replaceable_path(const std::string& path);
 
+// Returns true if an OutputFile for `path` shares its destination with `stream`, so that any text
+// on `stream` would corrupt it.
+bool writes_to_stream(const std::string& path, std::FILE* stream);
+
 struct StreamCloser {
   void operator()(std::FILE* stream) const;
 };
@@ -47,6 +51,9 @@ class OutputFile {
   ~OutputFile();
 
   Status write(ByteView bytes);
+  Status flush();
+  // Returns where the contents are until commit. It is empty for a stream or a device.
+  [[nodiscard]] const std::string& get_temporary_path() const { return temporary_path_; }
   // Makes the contents durable under the final name. It is the last call.
   Status commit();
 

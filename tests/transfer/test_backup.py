@@ -1,5 +1,7 @@
 """The backup, verify-backup and restore commands."""
 
+import signal
+
 import pytest
 
 from harness.bench import BackgroundLoad, load_workload, run_workload, verify_database
@@ -98,7 +100,9 @@ def test_interrupted_restore_keeps_its_tables_closed_and_resumes(start_cluster, 
     # The restore fails halfway, because the rows do not fit.
     target = start_cluster(node_count=2, settings={"transaction.memory_limit_bytes": "16MiB"})
     assert "memory" in target.run_command("restore", path, check=False).stderr
-    for arguments in [("scan", "subscriber"), ("backup", tmp_path / "incomplete")]:
+    for arguments in [("scan", "subscriber"), ("backup", tmp_path / "incomplete"),
+                      ("table", "truncate", "subscriber"),
+                      ("table", "add-column", "subscriber", "added:int64")]:
         assert "being restored" in target.run_command(*arguments, check=False).stderr
     assert "pass --resume" in target.run_command("restore", path, check=False).stderr
     assert "no restore" in target.run_command("restore", other_path, "--resume", check=False).stderr
@@ -151,3 +155,82 @@ def test_backup_through_a_symbolic_link_replaces_its_target(cluster, tmp_path):
     assert cluster.run_command("backup", link, "--tables", "absent", check=False).returncode == 1
     assert target.read_bytes() == contents
     assert list(target.parent.iterdir()) == [target]
+
+
+@pytest.mark.parametrize("path, redirection", [
+    ("/dev/stdout", "| cat >>"), ("/dev/stdout", ">>"), ("/dev/fd/3", "3>>"),
+    ("/dev/stderr", "2>>")])
+def test_inherited_descriptor_gets_only_the_data(shared_cluster, tmp_path, path, redirection):
+    def run_redirected(output_path, *arguments):
+        run_program(["bash", "-o", "pipefail", "-c", f'"$@" {redirection} "$0"', output_path,
+                     *shared_cluster.make_command(*arguments, path)])
+
+    shared_cluster.run_command("table", "create", "t", "--column", "id:int64",
+                               "--primary-key", "id", check=False)
+    shared_cluster.run_command("import", "t", "-", input="id\n7\n")
+    run_redirected(tmp_path / "backup", "backup")
+    assert "t: 1 rows" in run_program([TESSDB, "verify-backup", tmp_path / "backup"]).stdout
+    (tmp_path / "all.csv").write_text("earlier\n")
+    run_redirected(tmp_path / "all.csv", "export", "t")
+    assert (tmp_path / "all.csv").read_text() == "earlier\nid\n7\n"
+
+
+def create_numbered_table(cluster):
+    cluster.run_command("table", "create", "t", "--column", "id:int64", "--column",
+                        "number:int64=next_value()", "--primary-key", "id")
+    cluster.run_command("import", "t", "-", input="id\n1\n")
+
+
+def import_numbered_row(cluster):
+    """Return the numbers of all rows afterwards."""
+    cluster.run_command("import", "t", "-", input="id\n2\n")
+    return sorted(cluster.run_command("scan", "t", "--columns", "number").stdout.split()[1:])
+
+
+def start_and_pause_at_scan(cluster, *arguments):
+    """Return a command that is paused after the end of its snapshot's epoch."""
+    scan_count = cluster.sum_metric("scans_total")
+    process = start_program(cluster.make_command(*arguments), cluster.directory / "command.log")
+    cluster.cleanup.callback(kill_program, process)
+    wait_until(lambda: cluster.sum_metric("scans_total") > scan_count, "the scan")
+    process.send_signal(signal.SIGSTOP)
+    cluster.wait_for_durable_epochs(3)
+    return process
+
+
+def test_restored_sequence_skips_the_margin_of_a_recovery(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    create_numbered_table(cluster)
+    cluster.pause_and_kill_nodes(*cluster.process_ids)
+    cluster.start_nodes(*cluster.process_ids)
+    cluster.wait_until_live()
+    cluster.run_command("backup", tmp_path / "backup")
+    expected_numbers = import_numbered_row(cluster)
+    cluster.run_command("table", "drop", "t")
+    cluster.run_command("restore", tmp_path / "backup")
+    assert import_numbered_row(cluster) == expected_numbers
+
+
+def test_backup_notices_a_restart_of_a_sequence(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2, settings={"durability.epoch_interval": "400ms"})
+    create_numbered_table(cluster)
+    backup = start_and_pause_at_scan(cluster, "backup", tmp_path / "backup")
+    cluster.run_command("table", "truncate", "t", "--restart-sequences")
+    backup.send_signal(signal.SIGCONT)
+    assert backup.wait() == 0
+    cluster.run_command("table", "drop", "t")
+    cluster.run_command("restore", tmp_path / "backup")
+    numbers = import_numbered_row(cluster)
+    assert len(numbers) == len(set(numbers))
+
+
+def test_restore_fails_if_a_table_is_dropped_after_its_comparison(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2, settings={"durability.epoch_interval": "400ms"})
+    cluster.run_command("table", "create", "t", "--column", "id:int64", "--primary-key", "id")
+    cluster.run_command("backup", tmp_path / "backup")
+    cluster.run_command("table", "drop", "t")
+    restore = start_and_pause_at_scan(cluster, "restore", tmp_path / "backup")
+    is_unfinished = cluster.run_json_command("table", "describe", "t")["being_restored"]
+    cluster.run_command("table", "drop", "t")
+    restore.send_signal(signal.SIGCONT)
+    assert restore.wait() == int(is_unfinished)

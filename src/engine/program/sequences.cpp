@@ -29,15 +29,19 @@ Result<TableId> find_sequence(const Catalog& catalog, std::string_view table,
 
 Program build_sequence_read(const std::string& table, const std::string& column) {
   Program program;
-  program.read(table + std::string(kSequencesSuffix), {column}).returning({get_last_value()});
+  program.read(table + std::string(kSequencesSuffix), {column})
+      .returning({get_last_value(), tessdb::column(kSequenceGenerationColumn)});
   return program;
+}
+
+std::int64_t get_sequence_margin(const ColumnSchema& column) {
+  return column.modifier.variant == TypeVariant::kInt16 ? 128 : 65'536;
 }
 
 std::int64_t get_sequence_margin(const Catalog& catalog, std::string_view table,
                                  std::string_view column) {
   const Table& definition = **catalog.find_table(table);
-  const ColumnSchema& schema = definition.schema.columns[definition.find_column(column).value()];
-  return schema.modifier.variant == TypeVariant::kInt16 ? 128 : 65'536;
+  return get_sequence_margin(definition.schema.columns[definition.find_column(column).value()]);
 }
 
 Program build_sequence_reservation(const std::string& table, const std::string& column,

@@ -17,9 +17,10 @@ namespace tessdb {
 Result<TableId> find_sequence(const Catalog& catalog, std::string_view table,
                               std::string_view column);
 
-// Returns the last reserved value, or no row if there is none.
+// Returns the last reserved value and its generation, or no row if there is none.
 Program build_sequence_read(const std::string& table, const std::string& column);
 
+std::int64_t get_sequence_margin(const ColumnSchema& column);
 // Precondition: find_sequence succeeds.
 std::int64_t get_sequence_margin(const Catalog& catalog, std::string_view table,
                                  std::string_view column);
