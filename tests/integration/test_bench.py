@@ -118,6 +118,16 @@ def test_load_keeps_tables_that_it_did_not_create(cluster):
         load_workload(cluster, 100)
 
 
+def test_load_and_run_keep_a_table_that_replaced_one_of_theirs(cluster):
+    load_workload(cluster, 100)
+    cluster.run_command("table", "drop", "subscriber")
+    cluster.run_command("table", "create", "subscriber", "--column", "id:int64",
+                        "--primary-key", "id")
+    for command in (["load", "--subscribers", 100], ["run", "--rate", 10]):
+        assert "table subscriber exists" in cluster.run_command("bench", *command,
+                                                                check=False).stderr
+
+
 def test_ledger_check_and_verify_detect_a_foreign_grant(cluster):
     load_workload(cluster, 1000)
     load = BackgroundLoad(cluster, 1000, "--warm-up", 0)

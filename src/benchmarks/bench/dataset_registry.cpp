@@ -8,6 +8,25 @@
 #include "common/errors.h"
 
 namespace tessdb::bench {
+namespace {
+
+// Of the first column, because SQL takes that of a table for the name of its primary key.
+constexpr std::string_view kDatasetAnnotation = "tessdb bench load";
+
+// Releases up to 0.3.0 marked no table. Such a load has all tables of `dataset`, without a mark.
+bool has_unmarked_load(const std::vector<TableSchema>& tables, const Dataset& dataset) {
+  return std::ranges::all_of(dataset.get_schemas(), [&](const TableSchema& expected) {
+    const auto table = std::ranges::find(tables, expected.name, &TableSchema::name);
+    return table != tables.end() &&
+           std::ranges::equal(table->columns, expected.columns,
+                              [](const ColumnSchema& left, const ColumnSchema& right) {
+                                return left.name == right.name && left.type == right.type &&
+                                       left.annotation.empty();
+                              });
+  });
+}
+
+}  // namespace
 
 const std::vector<DatasetKind>& list_dataset_kinds() {
   static const std::vector<DatasetKind> kinds = {
@@ -66,6 +85,35 @@ Status write_subscriber_count(Client& client, const DatasetKind& kind,
   Program program;
   program.upsert("bench_dataset", {kind.name}).set("subscriber_count", subscriber_count);
   return client.execute(program, {}, {.timeout = 10min, .waits_for_durability = true}).get_status();
+}
+
+void mark_dataset_table(TableSchema& table) {
+  table.columns.front().annotation = kDatasetAnnotation;
+}
+
+Result<std::vector<std::string>> list_loaded_tables(Client& client, const DatasetKind& kind,
+                                                    const Dataset& dataset) {
+  const Status record_status = read_subscriber_count(client, kind).get_status();
+  if (record_status.get_code() != ErrorCode::kNotFound) {
+    TESSDB_RETURN_IF_ERROR(record_status);
+  }
+  TESSDB_ASSIGN_OR_RETURN(tables, client.list_tables());
+  const bool is_unmarked = has_unmarked_load(tables, dataset);
+  std::vector<std::string> names;
+  for (const TableSchema& expected : dataset.get_schemas()) {
+    const auto table = std::ranges::find(tables, expected.name, &TableSchema::name);
+    if (table == tables.end()) {
+      continue;
+    }
+    if (!record_status.is_ok() ||
+        (!is_unmarked && table->columns.front().annotation != kDatasetAnnotation)) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        "table {} exists and was not created by `bench load`; drop it first",
+                        table->name);
+    }
+    names.push_back(table->name);
+  }
+  return names;
 }
 
 Result<std::unique_ptr<Dataset>> open_dataset(Client& client, const DatasetKind& kind) {

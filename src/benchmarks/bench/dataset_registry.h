@@ -24,6 +24,13 @@ Result<std::uint32_t> read_subscriber_count(Client& client, const DatasetKind& k
 Status write_subscriber_count(Client& client, const DatasetKind& kind,
                               std::uint32_t subscriber_count);
 
+// Marks `table` as one that a load has created.
+void mark_dataset_table(TableSchema& table);
+// Returns the tables of `dataset` that exist. Fails with kAlreadyExists if a load has not created
+// one of them.
+Result<std::vector<std::string>> list_loaded_tables(Client& client, const DatasetKind& kind,
+                                                    const Dataset& dataset);
+
 // Returns the dataset as it was loaded, or kNotFound.
 Result<std::unique_ptr<Dataset>> open_dataset(Client& client, const DatasetKind& kind);
 

@@ -5,25 +5,9 @@
 namespace tessdb::bench {
 namespace {
 
-// Drops the tables of an earlier load. The row in bench_dataset shows that a load created them.
+// Drops the tables of an earlier load.
 Status begin_load(Client& client, const DatasetKind& kind, const Dataset& dataset) {
-  const Result<std::uint32_t> earlier_load = read_subscriber_count(client, kind);
-  if (!earlier_load.is_ok() && earlier_load.get_code() != ErrorCode::kNotFound) {
-    return earlier_load.get_status();
-  }
-  std::vector<std::string> existing_tables;
-  for (const TableSchema& schema : dataset.get_schemas()) {
-    if (Status status = client.describe_table(schema.name).get_status(); status.is_ok()) {
-      existing_tables.push_back(schema.name);
-    } else if (status.get_code() != ErrorCode::kUnknownTable) {
-      return status;
-    }
-  }
-  if (!earlier_load.is_ok() && !existing_tables.empty()) {
-    return make_error(ErrorCode::kAlreadyExists,
-                      "table {} exists and was not created by `bench load`; drop it first",
-                      existing_tables.front());
-  }
+  TESSDB_ASSIGN_OR_RETURN(existing_tables, list_loaded_tables(client, kind, dataset));
   TESSDB_RETURN_IF_ERROR(write_subscriber_count(client, kind, 0));
   for (const std::string& table : existing_tables) {
     TESSDB_RETURN_IF_ERROR(client.drop_table(table));
@@ -36,7 +20,8 @@ Status begin_load(Client& client, const DatasetKind& kind, const Dataset& datase
 Status load_dataset(Client& client, const Dataset& dataset, std::uint32_t subscriber_count,
                     std::uint64_t seed) {
   TableLoaders loaders;
-  for (const TableSchema& schema : dataset.get_schemas()) {
+  for (TableSchema schema : dataset.get_schemas()) {
+    mark_dataset_table(schema);
     TESSDB_RETURN_IF_ERROR(client.create_table(schema));
     loaders.emplace_back(client, schema);
   }

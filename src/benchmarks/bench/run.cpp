@@ -62,6 +62,7 @@ Result<Report> run_workload(const std::string& config_path, RunOptions options) 
   TESSDB_ASSIGN_OR_RETURN(kind, find_dataset_kind(options.workload));
   TESSDB_ASSIGN_OR_RETURN(client, connect_bulk_client(config_path));
   TESSDB_ASSIGN_OR_RETURN(dataset, open_dataset(*client, *kind));
+  TESSDB_RETURN_IF_ERROR(list_loaded_tables(*client, *kind, *dataset).get_status());
   std::vector<ClientSet> client_sets(options.load.thread_count);
   TESSDB_RETURN_IF_ERROR(connect_clients(config_path, options, client_sets));
 
