@@ -1,7 +1,7 @@
-#include <iostream>
-
 #include "cli/cluster_session.h"
+#include "cli/cluster_stop.h"
 #include "cli/commands.h"
+#include "cli/declaration.h"
 #include "cli/local_cluster.h"
 #include "common/errors.h"
 
@@ -25,39 +25,6 @@ Status initialize_cluster(const ClusterOptions& options) {
   });
 }
 
-// Returns when every acknowledged commit is durable and the members have been told to exit.
-Status request_clean_stop(ClusterSession& session, Duration timeout) {
-  constexpr Duration kServingTimeout = 10s;
-  return retry_while_unavailable(std::min(timeout, kServingTimeout), [&] {
-    const ClusterStatus status = session.fetch_status();
-    if (const std::optional<NodeId> node = status.find_serving_node()) {
-      return session.run_command(*node, StopClusterCommand{}, timeout);
-    }
-    for (const NodeStatus* answer : status.list_answers()) {
-      if (answer->process.node != kArbitratorId && answer->state != NodeState::kJoining) {
-        return make_error(ErrorCode::kUnavailable,
-                          "the cluster does not serve ({}), so a stop can lose commits after the "
-                          "durable epoch {}; --force stops it anyway",
-                          answer->reason, status.get_durable_epoch());
-      }
-    }
-    return Status();
-  });
-}
-
-// Stops the processes that ran at the time of `status` and are still running.
-Status stop_processes(ClusterSession& session, const ClusterStatus& status, Duration timeout) {
-  for (const NodeStatus* answer : status.list_answers()) {
-    if (!session.wait_for_exit(*answer, 250ms).is_ok()) {
-      // The request fails if the process is already exiting.
-      std::ignore =
-          session.run_command(answer->process.node, DrainCommand{.is_forced = true}, timeout);
-      TESSDB_RETURN_IF_ERROR(session.wait_for_exit(*answer, timeout));
-    }
-  }
-  return {};
-}
-
 Status stop_cluster(const ClusterOptions& options) {
   const std::string& directory = options.local.directory;
   if (directory.empty() && options.config_path.empty()) {
@@ -66,23 +33,7 @@ Status stop_cluster(const ClusterOptions& options) {
   TESSDB_ASSIGN_OR_RETURN(
       session, ClusterSession::open(directory.empty() ? options.config_path
                                                       : get_local_config_path(directory).string()));
-  const ClusterStatus initial_status = session.fetch_status();
-  if (Status status = request_clean_stop(session, options.timeout); !status.is_ok()) {
-    if (!options.is_forced) {
-      return status;
-    }
-    fmt::print(stderr, "warning: {}\n", status);
-  }
-  TESSDB_RETURN_IF_ERROR(stop_processes(session, initial_status, options.timeout));
-  const ClusterStatus final_status = session.fetch_status();
-  for (const ProcessConfig& process : session.get_processes()) {
-    if (final_status.get_reply(process.id).get_code() != ErrorCode::kUnavailable) {
-      return make_error(ErrorCode::kFailedPrecondition, "{} may still be running: {}",
-                        get_process_name(process.id), final_status.get_reason(process.id));
-    }
-  }
-  fmt::print("stopped {} processes\n", initial_status.list_answers().size());
-  return {};
+  return stop_all_processes(session, options.is_forced, options.timeout);
 }
 
 Status finalize_upgrade(const ClusterOptions& options) {
@@ -94,49 +45,10 @@ Status finalize_upgrade(const ClusterOptions& options) {
   });
 }
 
-Status ask_for_confirmation() {
-  std::cout << "A declared process that still runs can cause two serving clusters. Type yes to "
-               "confirm that these have stopped permanently: "
-            << std::flush;
-  std::string answer;
-  std::getline(std::cin, answer);
-  return answer == "yes" ? Status()
-                         : make_error(ErrorCode::kCancelled,
-                                      "the answer is \"{}\"; expected yes, or --yes", answer);
-}
-
-// Returns a data node outside `stopped_nodes` that has the newest view among those.
-Result<NodeId> choose_receiver(const ClusterStatus& status,
-                               const std::vector<NodeId>& stopped_nodes) {
-  const NodeStatus* receiver = nullptr;
-  for (const NodeStatus* answer : status.list_answers()) {
-    const NodeId node = answer->process.node;
-    if (node != kArbitratorId && answer->view &&
-        std::find(stopped_nodes.begin(), stopped_nodes.end(), node) == stopped_nodes.end() &&
-        (receiver == nullptr || answer->view->number > receiver->view->number)) {
-      receiver = answer;
-    }
-  }
-  if (receiver == nullptr) {
-    return make_error(ErrorCode::kUnavailable, "no remaining data node with a view answers");
-  }
-  return receiver->process.node;
-}
-
 Status declare_stopped(const ClusterOptions& options) {
   TESSDB_ASSIGN_OR_RETURN(session, ClusterSession::open(options.config_path));
-  DeclareStoppedCommand command{.is_dry_run = true};
-  for (const int number : options.stopped_nodes) {
-    TESSDB_ASSIGN_OR_RETURN(node, session.parse_node_id("--node", number, 0));
-    command.nodes.push_back(node);
-  }
-  TESSDB_ASSIGN_OR_RETURN(receiver, choose_receiver(session.fetch_status(), command.nodes));
-  TESSDB_RETURN_IF_ERROR(session.run_command(receiver, command, options.timeout));
-  if (!options.is_confirmed) {
-    TESSDB_RETURN_IF_ERROR(ask_for_confirmation());
-  }
-  command.is_dry_run = false;
-  return session.run_command(receiver, command, options.timeout);
+  return declare_processes_stopped(session, options.stopped_nodes, options.is_confirmed,
+                                   options.timeout);
 }
 
 void add_init_command(CLI::App& group) {

@@ -2,14 +2,16 @@
 
 #include <thread>
 
-#include "cli/process.h"
 #include "common/errors.h"
+#include "common/process_start_time.h"
 #include "config/config_file.h"
 
 namespace tessdb {
 namespace {
 
 constexpr Duration kStatusTimeout = 1s;
+// For a node's reply that the timeout of a command has passed.
+constexpr Duration kReplyTimeout = 2s;
 
 }  // namespace
 
@@ -36,28 +38,53 @@ ClusterStatus ClusterSession::fetch_status(bool includes_metrics) {
 }
 
 Status ClusterSession::run_command(NodeId node, const AdminCommand& command, Duration timeout) {
-  TESSDB_ASSIGN_OR_RETURN(reply, client_->send_command(node, command, timeout));
+  return run_request({node}, {.command = command}, timeout).get_status();
+}
+
+Result<AdminReply> ClusterSession::run_request(const std::vector<NodeId>& nodes,
+                                               AdminRequest request, Duration timeout) {
+  request.timeout = timeout;
+  TESSDB_ASSIGN_OR_RETURN(
+      reply, client_->send_command(nodes, std::move(request), timeout + kReplyTimeout));
   if (!reply.text.empty()) {
     fmt::print("{}\n", reply.text);
   }
-  return reply.status;
+  TESSDB_RETURN_IF_ERROR(reply.status);
+  return std::move(reply);
 }
 
-Status ClusterSession::wait_for_exit(const NodeStatus& status, Duration timeout) {
+Status ClusterSession::wait_for_exit(const NodeStatus& status, bool has_announced_exit,
+                                     Duration timeout) {
   const NodeId node = status.process.node;
-  const bool is_local = std::ranges::any_of(get_processes(), [&](const ProcessConfig& process) {
-    return process.id == node && process.host.starts_with("127.");
-  });
   return retry_while_unavailable(timeout, [&] {
     const Result<NodeStatus> current = client_->get_status(node, kStatusTimeout);
-    const bool is_replaced = current.is_ok() && current->process != status.process;
-    const bool has_exited = current.get_code() == ErrorCode::kUnavailable &&
-                            !(is_local && is_process_running(status.pid));
-    return is_replaced || has_exited
+    const bool is_running_locally =
+        status.process_start_time &&
+        status.process_start_time == read_process_start_time(std::to_string(status.pid));
+    if (current.is_ok() ? current->process == status.process : is_running_locally) {
+      return make_error(ErrorCode::kUnavailable, "{} (pid {}) is still running",
+                        get_process_name(node), status.pid);
+    }
+    const std::optional<LinkFailure> failure = find_link_failure(node);
+    return current.is_ok() || failure == LinkFailure::kRefused ||
+                   (has_announced_exit && failure == LinkFailure::kClosed)
                ? Status()
-               : make_error(ErrorCode::kUnavailable, "{} (pid {}) is still running",
-                            get_process_name(node), status.pid);
+               : make_error(ErrorCode::kUnavailable, "{} may still be running: {}",
+                            get_process_name(node), current.get_status().get_message());
   });
+}
+
+Status ClusterSession::stop_process(const NodeStatus& status, Duration timeout) {
+  constexpr Duration kUnannouncedExitTimeout = 15s;
+  // Every reply announces the exit. There is none if the process is already exiting or unreachable.
+  const bool has_replied =
+      client_
+          ->send_command({status.process.node},
+                         {.command = DrainCommand{.is_forced = true}, .timeout = timeout},
+                         timeout + kReplyTimeout)
+          .is_ok();
+  return wait_for_exit(status, has_replied,
+                       has_replied ? timeout : std::min(timeout, kUnannouncedExitTimeout));
 }
 
 Status retry_while_unavailable(Duration timeout, const std::function<Status()>& attempt,

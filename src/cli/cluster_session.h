@@ -15,7 +15,7 @@ class ClusterSession {
 
   [[nodiscard]] const ClusterConfig& get_config() const { return config_; }
 
-  // Returns kInvalidArgument, naming `option`, unless `number` is the ID of a configured process.
+  // Returns kInvalidArgument, naming `option`, unless `number` is the ID of one of get_processes.
   // `lowest_number` is 0 if the arbitrator is acceptable, and 1 otherwise.
   Result<NodeId> parse_node_id(std::string_view option, int number, int lowest_number) const;
 
@@ -26,10 +26,22 @@ class ClusterSession {
   ClusterStatus fetch_status(bool includes_metrics = false);
 
   // Sends `command`, prints the text of the reply to standard output, and returns its status.
+  // The node itself ends the command after `timeout`.
   Status run_command(NodeId node, const AdminCommand& command, Duration timeout);
+  // Like run_command. It succeeds as soon as the command has succeeded on one of `nodes`.
+  Result<AdminReply> run_request(const std::vector<NodeId>& nodes, AdminRequest request,
+                                 Duration timeout);
+
+  // Returns the failure of the connection that ended the last request to `node`, if one did.
+  [[nodiscard]] std::optional<LinkFailure> find_link_failure(NodeId node) const {
+    return client_->find_link_failure(node);
+  }
 
   // Waits until the process that sent `status` has closed its port and, if it is local, has exited.
-  Status wait_for_exit(const NodeStatus& status, Duration timeout);
+  // An unreachable address counts as closed only if the process `has_announced_exit`.
+  Status wait_for_exit(const NodeStatus& status, bool has_announced_exit, Duration timeout);
+  // Ends the process that sent `status` as SIGTERM does, and waits for its exit.
+  Status stop_process(const NodeStatus& status, Duration timeout);
 
  private:
   ClusterSession(ClusterConfig config, std::unique_ptr<AdminClient> client)

@@ -6,6 +6,11 @@
 
 namespace tessdb {
 
+const Result<NodeStatus>& ClusterStatus::get_reply(NodeId node) const {
+  static const Result<NodeStatus> kUnknownNode = Status(ErrorCode::kNotFound, "no such node");
+  return node.value < replies_.size() ? replies_[node.value] : kUnknownNode;
+}
+
 std::vector<const NodeStatus*> ClusterStatus::list_answers() const {
   std::vector<const NodeStatus*> answers;
   for (const Result<NodeStatus>& reply : replies_) {
@@ -64,7 +69,7 @@ const NodeStatus* ClusterStatus::find_blocked_process() const {
   const View* view = find_view();
   for (const NodeStatus* answer : list_answers()) {
     // The side of a split that cannot serve waits for the other one, which needs no operator.
-    if (!answer->awaited_nodes.empty() && view != nullptr && answer->view &&
+    if ((answer->is_blocked || !answer->awaited_nodes.empty()) && view != nullptr && answer->view &&
         answer->view->number == view->number && (answer->is_serving || !find_serving_node())) {
       return answer;
     }

@@ -13,9 +13,7 @@ class ClusterStatus {
   // `replies` is indexed by NodeId.
   explicit ClusterStatus(std::vector<Result<NodeStatus>> replies) : replies_(std::move(replies)) {}
 
-  [[nodiscard]] const Result<NodeStatus>& get_reply(NodeId node) const {
-    return replies_[node.value];
-  }
+  [[nodiscard]] const Result<NodeStatus>& get_reply(NodeId node) const;
   // Returns the replies of the processes that answered.
   [[nodiscard]] std::vector<const NodeStatus*> list_answers() const;
 

@@ -13,10 +13,11 @@ struct DrainOptions {
 
 Status drain_node(const DrainOptions& options) {
   TESSDB_ASSIGN_OR_RETURN(session, ClusterSession::open(options.config_path));
+  const ClusterStatus status = session.fetch_status();
   TESSDB_ASSIGN_OR_RETURN(node, session.parse_node_id("--node", options.node_number, 1));
-  TESSDB_ASSIGN_OR_RETURN(node_status, session.fetch_status().get_reply(node));
+  TESSDB_ASSIGN_OR_RETURN(node_status, status.get_reply(node));
   TESSDB_RETURN_IF_ERROR(session.run_command(node, DrainCommand{}, options.timeout));
-  return session.wait_for_exit(node_status, options.timeout);
+  return session.wait_for_exit(node_status, /*has_announced_exit=*/true, options.timeout);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "cli/local_cluster.h"
 
+#include <sys/file.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -8,7 +10,7 @@
 
 #include "cli/cluster_session.h"
 #include "cli/process.h"
-#include "common/errors.h"
+#include "common/durable_file.h"
 #include "config/config_file.h"
 #include "config/text_file.h"
 #include "security/credentials.h"
@@ -83,8 +85,7 @@ Status write_config(const LocalClusterOptions& options, bool is_new) {
   TESSDB_ASSIGN_OR_RETURN(config, parse_config(text, options.settings));
   TESSDB_RETURN_IF_ERROR(check_options_match(options, config));
   if (is_new) {
-    std::error_code error;  // The next write reports the failure.
-    fs::create_directories(path.parent_path(), error);
+    TESSDB_RETURN_IF_ERROR(create_durable_directory(path.parent_path(), ACCESSPERMS));
     TESSDB_RETURN_IF_ERROR(write_text_file(path.parent_path() / kInitPendingFile, ""));
   } else if (options.settings.empty()) {
     return {};
@@ -118,6 +119,49 @@ std::vector<ProcessConfig> remove_former_nodes(const Topology& topology, Cluster
   std::vector<ProcessConfig> processes(former, config.processes.end());
   config.processes.erase(former, config.processes.end());
   return processes;
+}
+
+// Deletes the data directory of `node` once the cluster does not have the node and no process
+// holds the directory's lock.
+Status delete_data_directory(ClusterSession& session, NodeId node, const fs::path& path) {
+  const FileDescriptor directory = open_directory(path);
+  if (!directory.is_open()) {
+    return errno == ENOENT ? Status() : make_system_error("open", path.native());
+  }
+  TESSDB_RETURN_IF_ERROR(retry_while_unavailable(10s, [&] {
+    const ClusterStatus status = session.fetch_status();
+    if (!status.find_serving_node()) {
+      return Status(ErrorCode::kUnavailable, "no data node serves");
+    }
+    if (status.find_view()->topology.has_process(node)) {
+      return make_error(ErrorCode::kConflict, "another command has added node {}", node);
+    }
+    return flock(directory.get(), LOCK_EX | LOCK_NB) == 0
+               ? Status()
+               : make_error(ErrorCode::kUnavailable, "the retired node {} is still running", node);
+  }));
+  std::error_code error;
+  fs::remove_all(path, error);
+  // A mount point can only be emptied.
+  if (error && !fs::is_empty(path)) {
+    return make_error(ErrorCode::kIoError, "cannot delete {}: {}", path.native(), error.message());
+  }
+  return {};
+}
+
+// Fails if another command has changed the file since it had `expected_text`.
+Status replace_config(const fs::path& path, const std::string& expected_text,
+                      const std::string& new_text) {
+  const FileDescriptor directory = open_directory(path.parent_path());
+  if (flock(directory.get(), LOCK_EX) != 0) {
+    return make_system_error("lock", path.parent_path().native());
+  }
+  TESSDB_ASSIGN_OR_RETURN(text, read_text_file(path));
+  if (text != expected_text && text != new_text) {
+    return make_error(ErrorCode::kConflict,
+                      "{} has changed during the resize; run the command again", path.native());
+  }
+  return write_text_file(path, new_text);
 }
 
 class Launcher {
@@ -189,7 +233,7 @@ class Launcher {
   }
 
   Status check_child_running(NodeId id) const {
-    if (is_process_running(child_pids_.at(id))) {
+    if (is_child_running(child_pids_.at(id))) {
       return {};
     }
     return make_error(ErrorCode::kFailedPrecondition, "{} exited; {} ends with: {}",
@@ -221,7 +265,7 @@ class Launcher {
 }  // namespace
 
 fs::path get_local_config_path(const fs::path& directory) {
-  return fs::absolute(directory / "cluster.toml").lexically_normal();
+  return normalize_path(directory / "cluster.toml");
 }
 
 Status resize_local_cluster(const LocalClusterOptions& options,
@@ -267,25 +311,22 @@ Status resize_local_cluster(const LocalClusterOptions& options,
   for (const ProcessConfig& node : retired_nodes) {
     if (const Result<NodeStatus>& reply = status.get_reply(node.id);
         is_unknown(node) && reply.is_ok()) {
-      kill(reply->pid, SIGTERM);
+      TESSDB_RETURN_IF_ERROR(session.stop_process(*reply, reconfigure.timeout));
     }
   }
-  TESSDB_RETURN_IF_ERROR(write_text_file(path, transition_text));
+  TESSDB_RETURN_IF_ERROR(replace_config(path, text, transition_text));
   TESSDB_ASSIGN_OR_RETURN(transition, ClusterSession::open(path));
   TESSDB_RETURN_IF_ERROR(Launcher(path, transition).start_processes());
   TESSDB_RETURN_IF_ERROR(reconfigure_cluster(transition, desired.topology, reconfigure));
   retired_nodes.insert(retired_nodes.end(), former_nodes.begin(), former_nodes.end());
   for (const ProcessConfig& node : retired_nodes) {
-    const Result<NodeStatus>& reply = status.get_reply(node.id);
-    TESSDB_RETURN_IF_ERROR(retry_while_unavailable(10s, [&] {
-      return reply.is_ok() && is_process_running(reply->pid)
-                 ? make_error(ErrorCode::kUnavailable, "the retired node {} is still running",
-                              node.id)
-                 : Status();
-    }));
-    fs::remove_all(path.parent_path() / node.data_directory);
+    TESSDB_RETURN_IF_ERROR(
+        delete_data_directory(transition, node.id, path.parent_path() / node.data_directory));
+    if (const Result<NodeStatus>& reply = status.get_reply(node.id); reply.is_ok()) {
+      TESSDB_RETURN_IF_ERROR(session.wait_for_exit(*reply, /*has_announced_exit=*/true, 10s));
+    }
   }
-  return write_text_file(path, final_text);
+  return replace_config(path, transition_text, final_text);
 }
 
 Status start_local_cluster(const LocalClusterOptions& options, Duration timeout) {
@@ -302,6 +343,7 @@ Status start_local_cluster(const LocalClusterOptions& options, Duration timeout)
   if (is_new) {
     TESSDB_RETURN_IF_ERROR(launcher.initialize_cluster(timeout));
     fs::remove(marker_path);
+    TESSDB_RETURN_IF_ERROR(sync_parent_directory(marker_path));
   }
   TESSDB_RETURN_IF_ERROR(launcher.wait_until_live(timeout));
   const ClusterStatus status = session.fetch_status();

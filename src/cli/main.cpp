@@ -37,6 +37,7 @@ int main(int argc, char** argv) {
   tessdb::add_outcome_command(app);
   tessdb::add_status_command(app);
   tessdb::add_user_command(app);
+  tessdb::require_decimal_integers(app);
 
   CLI11_PARSE(app, argc, argv);
   return 0;

@@ -1,9 +1,8 @@
 #include "cli/process.h"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <spawn.h>
-#include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -43,10 +42,10 @@ Result<pid_t> spawn_daemon(std::vector<std::string> arguments, const std::string
   return pid;
 }
 
-bool is_process_running(pid_t pid) {
-  const FileDescriptor process(syscall(SYS_pidfd_open, pid, 0));
-  pollfd exit_event{.fd = process.get(), .events = POLLIN};
-  return process.is_open() && poll(&exit_event, 1, 0) == 0;
+bool is_child_running(pid_t pid) {
+  siginfo_t exit_event{};
+  return waitid(P_PID, pid, &exit_event, WEXITED | WNOHANG | WNOWAIT) == 0 &&
+         exit_event.si_pid == 0;
 }
 
 }  // namespace tessdb

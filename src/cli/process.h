@@ -13,7 +13,7 @@ namespace tessdb {
 // Its output is appended to `log_path`.
 Result<pid_t> spawn_daemon(std::vector<std::string> arguments, const std::string& log_path);
 
-// Returns false for a process that has exited, even if its parent has not reaped it.
-bool is_process_running(pid_t pid);
+// Returns false if the child `pid` has exited. It does not reap the child, so `pid` stays valid.
+bool is_child_running(pid_t pid);
 
 }  // namespace tessdb

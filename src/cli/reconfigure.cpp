@@ -115,6 +115,24 @@ Status start_reconfiguration(ClusterSession& session, const Topology& desired,
   return {};
 }
 
+// Another command may cancel or change a reconfiguration while this one waits for it.
+Status check_still_desired(const ClusterStatus& status, const Topology& desired) {
+  if (!status.find_serving_node()) {
+    return {ErrorCode::kUnavailable, "no data node serves"};
+  }
+  const Topology& current = status.find_view()->topology;
+  if (const Result<Topology> next = apply_desired_nodes(current, desired.nodes);
+      next.is_ok() && *next == current) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kConflict,
+      "another command has cancelled or changed the reconfiguration; the cluster keeps {}",
+      describe_processes(select_processes(current, [&](NodeId node) {
+        return current.nodes[node.value].stage == NodeStage::kActive;
+      })));
+}
+
 // Estimates the remaining time from the bytes that have moved since the first call.
 class ProgressMeter {
  public:
@@ -183,8 +201,12 @@ Status reconfigure_cluster(ClusterSession& session, const Topology& desired,
     return {};
   }
   ProgressMeter meter;
-  TESSDB_RETURN_IF_ERROR(retry_while_unavailable(
-      options.timeout, [&] { return meter.check_completion(session.fetch_status()); }, 250ms));
+  const auto check_progress = [&] {
+    const ClusterStatus status = session.fetch_status();
+    TESSDB_RETURN_IF_ERROR(check_still_desired(status, desired));
+    return meter.check_completion(status);
+  };
+  TESSDB_RETURN_IF_ERROR(retry_while_unavailable(options.timeout, check_progress, 250ms));
   fmt::print("complete: {} data nodes in {} groups\n", desired.list_members().size(),
              desired.list_groups().size());
   return {};

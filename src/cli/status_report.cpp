@@ -43,8 +43,12 @@ Json describe_node(const ProcessConfig& process, const Topology& topology,
     const std::vector<NodeId>& primaries = view->get_group(process.id).primaries;
     node["primary_count"] = std::count(primaries.begin(), primaries.end(), process.id);
   }
-  node["complete_memory"] = reply.is_ok() && reply->has_complete_memory;
-  node["complete_disk"] = reply.is_ok() && reply->has_complete_disk;
+  // The flags of a node describe its own view.
+  const bool is_current = reply.is_ok() && status.find_view() != nullptr &&
+                          status.find_view()->topology.has_process(process.id) &&
+                          is_live_process(*status.find_view(), reply->process);
+  node["complete_memory"] = is_current && reply->has_complete_memory;
+  node["complete_disk"] = is_current && reply->has_complete_disk;
   node["draining"] = reply.is_ok() && reply->is_draining;
   if (status.get_state(process.id) == NodeState::kJoining && reply->copy_total_bytes > 0) {
     node["rejoin"] = {

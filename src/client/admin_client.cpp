@@ -31,6 +31,9 @@ class ReplyCollector final : public Actor {
 
   void handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
                            TimePoint /*now*/) override {
+    if (is_unanswered(peer.node)) {
+      link_failures_[peer.node] = failure;
+    }
     set_reply(peer.node, make_link_error(failure, fmt::format("node {}: {}", peer.node, reason)));
   }
 
@@ -38,6 +41,10 @@ class ReplyCollector final : public Actor {
 
   [[nodiscard]] bool is_complete() const { return unanswered_indexes_.empty(); }
   [[nodiscard]] bool is_unanswered(NodeId node) const { return unanswered_indexes_.contains(node); }
+  [[nodiscard]] const std::vector<Result<Reply>>& get_replies() const { return replies_; }
+  [[nodiscard]] const std::map<NodeId, LinkFailure>& get_link_failures() const {
+    return link_failures_;
+  }
   std::vector<Result<Reply>> take_replies() { return std::move(replies_); }
 
  private:
@@ -50,11 +57,20 @@ class ReplyCollector final : public Actor {
   std::uint64_t request_id_;
   std::map<NodeId, std::size_t> unanswered_indexes_;
   std::vector<Result<Reply>> replies_;
+  std::map<NodeId, LinkFailure> link_failures_;
 };
 
+bool has_command_succeeded(const Result<AdminReply>& reply) {
+  return reply.is_ok() && reply->status.is_ok();
+}
+
+}  // namespace
+
 template <typename Reply, typename Query>
-std::vector<Result<Reply>> query_processes(EventLoop& loop, const std::vector<NodeId>& nodes,
-                                           const Query& query, Duration timeout) {
+std::vector<Result<Reply>> AdminClient::query_processes(
+    const std::vector<NodeId>& nodes, const Query& query, Duration timeout,
+    bool (*is_sufficient)(const Result<Reply>&)) {
+  EventLoop& loop = *loop_;
   // Discards the failures of connections that broke since the previous call.
   ReplyCollector<Reply> idle_collector({}, query.request_id, timeout);
   loop.run_once(idle_collector, 0ns);
@@ -67,16 +83,19 @@ std::vector<Result<Reply>> query_processes(EventLoop& loop, const std::vector<No
   for (Duration elapsed{}; !collector.is_complete() && elapsed < timeout;
        elapsed = std::chrono::steady_clock::now() - start_time) {
     loop.run_once(collector, timeout - elapsed);
+    if (is_sufficient != nullptr && std::ranges::any_of(collector.get_replies(), is_sufficient)) {
+      break;
+    }
   }
   for (const NodeId node : nodes) {
+    link_failures_.erase(node);
     if (collector.is_unanswered(node)) {
       loop.close_link(get_control_endpoint(node));
     }
   }
+  link_failures_.insert(collector.get_link_failures().begin(), collector.get_link_failures().end());
   return collector.take_replies();
 }
-
-}  // namespace
 
 AdminClient::AdminClient(std::unique_ptr<EventLoop> loop, std::vector<ProcessConfig> processes)
     : loop_(std::move(loop)), processes_(std::move(processes)) {}
@@ -84,19 +103,33 @@ AdminClient::AdminClient(std::unique_ptr<EventLoop> loop, std::vector<ProcessCon
 AdminClient::~AdminClient() = default;
 
 Result<std::unique_ptr<AdminClient>> AdminClient::create(const ClusterConfig& config) {
-  TESSDB_ASSIGN_OR_RETURN(loop, create_configured_event_loop(config));
+  TESSDB_ASSIGN_OR_RETURN(credentials, load_client_credentials(config.security));
+  return create(config, credentials.user, credentials.password);
+}
+
+Result<std::unique_ptr<AdminClient>> AdminClient::create(const ClusterConfig& config,
+                                                         const std::string& user,
+                                                         const std::string& password) {
+  const ClientCredentials credentials{user, password,
+                                      get_credential_path(config.security, kCaCertificateFile),
+                                      config.security.tls};
+  TESSDB_ASSIGN_OR_RETURN(loop, create_configured_event_loop(config, credentials));
   return std::unique_ptr<AdminClient>(new AdminClient(std::move(loop), config.processes));
 }
 
 Status AdminClient::check_node(NodeId node) const {
-  return std::ranges::count(processes_, node, &ProcessConfig::id) > 0
+  return std::ranges::count(processes_, node, &ProcessConfig::id) > 0 ||
+                 retired_nodes_.contains(node)
              ? Status()
              : make_error(ErrorCode::kInvalidArgument, "the cluster has no node {}", node);
 }
 
 std::vector<NodeId> AdminClient::adopt_topology(const Topology& topology) {
   std::erase_if(processes_, [&](const ProcessConfig& process) {
-    return process.id.value < topology.nodes.size() && !topology.has_process(process.id);
+    if (process.id.value < topology.nodes.size() && !topology.has_process(process.id)) {
+      retired_nodes_.insert(process.id);
+    }
+    return retired_nodes_.contains(process.id);
   });
   std::vector<NodeId> nodes = topology.list_processes();
   std::erase_if(nodes, [&](NodeId node) { return check_node(node).is_ok(); });
@@ -116,8 +149,8 @@ std::vector<Result<NodeStatus>> AdminClient::get_statuses(Duration timeout, bool
   std::ranges::transform(processes_, std::back_inserter(nodes), &ProcessConfig::id);
   while (!nodes.empty()) {
     const StatusRequest request{++last_request_id_, includes_metrics};
-    for (auto node = nodes.begin(); Result<NodeStatus> & result :
-                                    query_processes<NodeStatus>(*loop_, nodes, request, timeout)) {
+    for (auto node = nodes.begin();
+         Result<NodeStatus> & result : query_processes<NodeStatus>(nodes, request, timeout)) {
       const Result<NodeStatus>& reply = replies.emplace(*node++, std::move(result)).first->second;
       if (reply.is_ok() && reply->view && is_well_formed(*reply->view) &&
           (newest == nullptr || reply->view->number > newest->number)) {
@@ -138,28 +171,39 @@ std::vector<Result<NodeStatus>> AdminClient::get_statuses(Duration timeout, bool
 Result<NodeStatus> AdminClient::get_status(NodeId node, Duration timeout, bool includes_metrics) {
   TESSDB_RETURN_IF_ERROR(check_node(node));
   const StatusRequest request{++last_request_id_, includes_metrics};
-  return query_processes<NodeStatus>(*loop_, {node}, request, timeout).front();
+  return query_processes<NodeStatus>({node}, request, timeout).front();
 }
 
-Result<AdminReply> AdminClient::send_command(NodeId node, const AdminCommand& command,
+std::optional<LinkFailure> AdminClient::find_link_failure(NodeId node) const {
+  const auto entry = link_failures_.find(node);
+  return entry == link_failures_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+Result<AdminReply> AdminClient::send_command(const std::vector<NodeId>& nodes, AdminRequest request,
                                              Duration timeout) {
-  TESSDB_RETURN_IF_ERROR(check_node(node));
-  const AdminRequest request{++last_request_id_, command};
-  return query_processes<AdminReply>(*loop_, {node}, request, timeout).front();
+  for (const NodeId node : nodes) {
+    TESSDB_RETURN_IF_ERROR(check_node(node));
+  }
+  request.request_id = ++last_request_id_;
+  const std::vector<Result<AdminReply>> replies =
+      query_processes<AdminReply>(nodes, request, timeout, has_command_succeeded);
+  return *std::ranges::max_element(replies, {}, [](const Result<AdminReply>& reply) {
+    return std::pair(has_command_succeeded(reply), reply.is_ok());
+  });
 }
 
 Result<UserListReply> AdminClient::list_users(NodeId node, const std::string& known_digest,
                                               Duration timeout) {
   TESSDB_RETURN_IF_ERROR(check_node(node));
   const UserListRequest request{++last_request_id_, known_digest};
-  return query_processes<UserListReply>(*loop_, {node}, request, timeout).front();
+  return query_processes<UserListReply>({node}, request, timeout).front();
 }
 
 Result<AdminReply> AdminClient::change_user(NodeId node, UserChangeRequest request,
                                             Duration timeout) {
   TESSDB_RETURN_IF_ERROR(check_node(node));
   request.request_id = ++last_request_id_;
-  return query_processes<AdminReply>(*loop_, {node}, request, timeout).front();
+  return query_processes<AdminReply>({node}, request, timeout).front();
 }
 
 }  // namespace tessdb

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "common/config.h"
 #include "common/time.h"
+#include "protocol/actor.h"
 #include "protocol/admin_messages.h"
 #include "protocol/user_messages.h"
 
@@ -21,6 +24,9 @@ class AdminClient {
  public:
   // Loads the credentials as load_client_credentials does.
   static Result<std::unique_ptr<AdminClient>> create(const ClusterConfig& config);
+  static Result<std::unique_ptr<AdminClient>> create(const ClusterConfig& config,
+                                                     const std::string& user,
+                                                     const std::string& password);
   ~AdminClient();
 
   // Returns the processes of the configuration file, as the views in get_statuses have changed
@@ -31,8 +37,14 @@ class AdminClient {
   std::vector<Result<NodeStatus>> get_statuses(Duration timeout, bool includes_metrics = false);
   Result<NodeStatus> get_status(NodeId node, Duration timeout, bool includes_metrics = false);
 
-  // The error of the command itself is AdminReply::status.
-  Result<AdminReply> send_command(NodeId node, const AdminCommand& command, Duration timeout);
+  // Returns the failure of the connection that ended the last request to `node`, if one did.
+  [[nodiscard]] std::optional<LinkFailure> find_link_failure(NodeId node) const;
+
+  // Sets the `request_id` of `request` and sends it to all `nodes`, of which there is at least one.
+  // Returns the first reply of a command that has succeeded, or else the first reply or error. The
+  // error of the command itself is AdminReply::status.
+  Result<AdminReply> send_command(const std::vector<NodeId>& nodes, AdminRequest request,
+                                  Duration timeout);
   Result<UserListReply> list_users(NodeId node, const std::string& known_digest, Duration timeout);
   // Sets the `request_id` of `request`.
   Result<AdminReply> change_user(NodeId node, UserChangeRequest request, Duration timeout);
@@ -41,11 +53,18 @@ class AdminClient {
   AdminClient(std::unique_ptr<EventLoop> loop, std::vector<ProcessConfig> processes);
 
   [[nodiscard]] Status check_node(NodeId node) const;
+  // Waits for all `nodes`, or for the first reply that satisfies `is_sufficient`.
+  template <typename Reply, typename Query>
+  std::vector<Result<Reply>> query_processes(const std::vector<NodeId>& nodes, const Query& query,
+                                             Duration timeout,
+                                             bool (*is_sufficient)(const Result<Reply>&) = nullptr);
   // Drops the nodes that `topology` has retired, and adds and returns the unknown ones.
   std::vector<NodeId> adopt_topology(const Topology& topology);
 
   std::unique_ptr<EventLoop> loop_;
   std::vector<ProcessConfig> processes_;  // In ascending order of ID.
+  std::set<NodeId> retired_nodes_;        // They may still run, so they can still be asked.
+  std::map<NodeId, LinkFailure> link_failures_;
   std::uint64_t last_request_id_ = 0;
 };
 

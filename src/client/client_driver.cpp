@@ -62,6 +62,11 @@ ClientEnvironment make_environment(EventLoop& loop, MetricRegistry& metrics,
 
 Result<std::unique_ptr<EventLoop>> create_configured_event_loop(const ClusterConfig& config) {
   TESSDB_ASSIGN_OR_RETURN(credentials, load_client_credentials(config.security));
+  return create_configured_event_loop(config, credentials);
+}
+
+Result<std::unique_ptr<EventLoop>> create_configured_event_loop(
+    const ClusterConfig& config, const ClientCredentials& credentials) {
   TESSDB_ASSIGN_OR_RETURN(loop, create_client_event_loop(credentials, config.network));
   std::set<std::string> hosts;
   for (const ProcessConfig& process : config.processes) {

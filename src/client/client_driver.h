@@ -12,6 +12,8 @@ namespace tessdb {
 
 // Returns a client's loop with the addresses and the credentials of `config`.
 Result<std::unique_ptr<EventLoop>> create_configured_event_loop(const ClusterConfig& config);
+Result<std::unique_ptr<EventLoop>> create_configured_event_loop(
+    const ClusterConfig& config, const ClientCredentials& credentials);
 
 // Lets a callback end the wait of a blocking call.
 class CompletionEvent {

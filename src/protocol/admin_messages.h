@@ -60,6 +60,9 @@ struct NodeStatus {
   std::map<std::string, std::int64_t> metrics;  // Summed over the threads of the process.
   VersionRange supported_versions = get_supported_versions();
   LoadReport load;  // Of the last load_interval.
+  // As read_process_start_time returns it. It tells whether `pid` is valid on the reader's host.
+  std::optional<std::uint64_t> process_start_time;
+  bool is_blocked = false;  // `reason` says why the cluster waits, even if it awaits no process.
 };
 
 // To a data node. It answers with a ViewNotification, if its view is newer than `known_view`, and
@@ -98,7 +101,8 @@ struct EpochNotification {
 struct InitCommand {};
 
 // To the data node that is to stop. It hands its primaries over, leaves the view, replies and
-// exits. Fails with kFailedPrecondition if no other replica has complete memory and disk.
+// exits. Fails with kFailedPrecondition if no other replica has complete memory and disk, or if no
+// other witness takes over a log that the process holds.
 struct DrainCommand {
   // For SIGTERM, also on the arbitrator: the process exits even if it cannot leave the view. A
   // group's last replica first waits, for a bounded time, until its commits are durable.
@@ -130,18 +134,34 @@ struct ReconfigureCommand {
 using AdminCommand = std::variant<InitCommand, DrainCommand, StopClusterCommand,
                                   DeclareStoppedCommand, FinalizeCommand, ReconfigureCommand>;
 
-// Requires Role::kAdmin. The AdminReply is sent when the command has completed or failed.
+// What a DeclareStoppedCommand would do.
+struct DeclarationForecast {
+  static constexpr bool kIsExtensible = true;
+  std::vector<Member> declared;
+  std::string consequences;  // As far as the view shows them.
+  // The earliest epoch of a cluster recovery. If absent, it is the last one that a disk knows to be
+  // durable.
+  std::optional<Epoch> min_restart_epoch;
+  std::vector<Member> reachable_processes;  // Those that answer the receiver of the command.
+};
+
+// Requires Role::kAdmin. The AdminReply is sent when the command has completed or failed. Closing
+// the connection cancels the command, unless it is a forced drain.
 struct AdminRequest {
   static constexpr MessageType kType = make_message_type(MessageFamily::kAdmin, 5);
   std::uint64_t request_id = 0;
   AdminCommand command;
+  std::optional<Duration> timeout{};  // It applies if it is shorter than command_timeout.
+  // A declaration fails with kConflict instead of losing more than this result of its dry run says.
+  std::optional<DeclarationForecast> confirmed_forecast{};
 };
 
 struct AdminReply {
   static constexpr MessageType kType = make_message_type(MessageFamily::kAdmin, 6);
   std::uint64_t request_id = 0;
   Status status;
-  std::string text;  // For the operator.
+  std::string text;                               // For the operator.
+  std::optional<DeclarationForecast> forecast{};  // From the dry run of a declaration.
 };
 
 }  // namespace tessdb

@@ -107,3 +107,23 @@ def test_epoch_and_outcome(cluster):
     assert cluster.run_command("outcome", f"{durable_epoch}-5eed-0-0").stdout == "aborted\n"
     assert "invalid_argument" in get_error(cluster, "outcome", "not-an-id")
     assert "invalid_argument" in get_error(cluster, "epoch", "tomorrow")
+
+
+def test_status_shows_no_complete_copy_on_a_node_that_is_cut_off(start_cluster):
+    cluster = start_cluster(node_count=2, partitionable=True)
+    cluster.wait_until_healthy()
+    cluster.network.split([1], [ARBITRATOR, 2])
+    cluster.wait_until_suspended(1)
+    node = cluster.get_status()["nodes"][0]
+    assert (node["complete_memory"], node["complete_disk"]) == (False, False)
+
+
+def test_status_is_blocked_although_no_process_is_awaited(start_cluster):
+    cluster = start_cluster(wait_timeout_seconds=30)
+    cluster.wait_for_durable_epochs(3)
+    cluster.pause_and_kill_nodes(*cluster.process_ids)
+    cluster.erase_disks(1, 2)
+    cluster.start_nodes(*cluster.process_ids)
+    cluster.wait_for_status(
+        lambda status: status["blocked"] and status["blocked"]["command"] is None
+        and status["blocked"]["reason"].endswith("restore a backup"), "the reason")

@@ -1,13 +1,18 @@
 """`tessdb cluster start` and `tessdb cluster stop`."""
 
 import contextlib
+import ctypes
+import errno
 import json
 import socket
+import struct
 
 import psutil
 import pytest
 
-from harness.programs import TESSDB, run_program
+from harness.network import can_create_namespaces
+from harness.power import LoopDisk, can_mount_images
+from harness.programs import TESSDB, kill_program, run_program, start_program
 from harness.waiting import wait_until
 
 
@@ -18,9 +23,9 @@ class LocalCluster:
         self.base_port = base_port
         self.processes = []
 
-    def start(self, *arguments, check=True):
+    def start(self, *arguments, check=True, **options):
         result = run_program([TESSDB, "cluster", "start", "--dir", self.directory,
-                              "--base-port", self.base_port, *arguments], check)
+                              "--base-port", self.base_port, *arguments], check, **options)
         if result.returncode == 0:
             status = self.run_json_command("status")
             self.processes = [psutil.Process(process["pid"])
@@ -71,6 +76,18 @@ def test_data_survives_stop_and_start(local_cluster):
     assert local_cluster.run_json_command("bench", "verify")["passed"]
 
 
+def test_configuration_survives_a_power_loss(local_cluster):
+    if not can_mount_images():
+        pytest.skip("loop devices require root")
+    with contextlib.closing(LoopDisk(local_cluster.directory)) as disk:
+        local_cluster.start("--nodes", 2)
+        expected_text = local_cluster.config_path.read_text()
+        local_cluster.stop()
+        disk.shut_down()
+        disk.remount()
+        assert local_cluster.config_path.read_text() == expected_text
+
+
 def test_failed_resize_can_be_undone(local_cluster):
     local_cluster.start("--nodes", 2)
     with socket.create_server(("127.0.0.1", local_cluster.base_port + 4 * 3)):  # Node 4's port.
@@ -84,6 +101,38 @@ def test_failed_resize_can_be_undone(local_cluster):
     assert local_cluster.list_states() == ["live"] * 3
     assert not any(process.is_running() and process.status() != psutil.STATUS_ZOMBIE
                    for process in local_cluster.processes[3:])
+
+
+def test_cancelled_resize_deletes_nothing(local_cluster, tmp_path, request):
+    def start_resize(node_count):
+        log_path = tmp_path / f"resize{node_count}.log"
+        process = start_program([TESSDB, "cluster", "resize", "--dir", local_cluster.directory,
+                                 "--nodes", node_count], log_path)
+        request.addfinalizer(lambda: kill_program(process))
+        wait_until(lambda: "started:" in log_path.read_text(), "the start of the resize")
+        return process
+
+    local_cluster.start("--nodes", 4)
+    local_cluster.processes[3].suspend()  # No partition leaves an incomplete group.
+    shrink = start_resize(2)
+    cancellation = start_resize(4)
+    local_cluster.processes[3].resume()
+    assert (shrink.wait(), cancellation.wait()) == (1, 0)
+    assert "another command" in (tmp_path / "resize2.log").read_text()
+    nodes = local_cluster.run_json_command("status")["nodes"]
+    assert [any((local_cluster.directory / f"node{node['id']}").glob("*"))
+            for node in nodes] == [True] * 4
+
+
+def test_resize_empties_a_data_directory_that_is_a_mount_point(local_cluster):
+    if not can_create_namespaces():
+        pytest.skip("mount namespaces require root")
+    local_cluster.start("--nodes", 4)
+    mount_point = local_cluster.directory / "node3"
+    run_program(["unshare", "--mount", "sh", "-c", 'mount --bind "$0" "$0" && exec "$@"',
+                 mount_point, TESSDB, "cluster", "resize", "--dir", local_cluster.directory,
+                 "--nodes", 2])
+    assert not any(mount_point.iterdir()) and not (local_cluster.directory / "node4").exists()
 
 
 def test_start_restarts_only_missing_processes(local_cluster):
@@ -136,3 +185,21 @@ def test_stop_without_a_quorum_requires_force(cluster):
 
     cluster.run_command("cluster", "stop", "--force")
     assert [node["state"] for node in cluster.get_status()["nodes"]] == ["down"] * 4
+
+
+def disable_pidfd_open():
+    """Install a seccomp filter that fails this system call, as older container profiles do."""
+    load_number, jump_if_equal, return_value, pidfd_open = 0x20, 0x15, 0x06, 434
+    instructions = [(load_number, 0, 0, 0), (jump_if_equal, 0, 1, pidfd_open),
+                    (return_value, 0, 0, 0x50000 | errno.ENOSYS), (return_value, 0, 0, 0x7FFF0000)]
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *row) for row in instructions))
+    set_no_new_privileges, set_seccomp, filter_mode = 38, 22, 2
+    prctl = ctypes.CDLL(None).prctl
+    assert prctl(set_no_new_privileges, 1, 0, 0, 0) == 0
+    assert prctl(set_seccomp, filter_mode,
+                 struct.pack("HP", len(instructions), ctypes.addressof(code)), 0, 0) == 0
+
+
+def test_start_works_without_pidfd_open(local_cluster):
+    local_cluster.start("--nodes", 2, preexec_fn=disable_pidfd_open)
+    assert local_cluster.list_states() == ["live"] * 3

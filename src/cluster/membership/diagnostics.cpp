@@ -43,6 +43,13 @@ Blocker describe_silent_witnesses(const ClusterFacts& facts) {
   return {};
 }
 
+// Returns true if `group` has a replica, and all that remain without `declared` are outdated.
+bool leaves_outdated_replicas(const View& view, const GroupView& group,
+                              const std::vector<Member>& declared) {
+  return !group.live.empty() && contains_members(declared, group.live) &&
+         group.live.size() < view.topology.list_peers(group.live.front().node).size() + 1;
+}
+
 }  // namespace
 
 std::string describe_processes(const std::vector<NodeId>& nodes) {
@@ -143,9 +150,15 @@ std::vector<NodeId> list_nodes_to_declare(const NodeStatus& status,
   return nodes;
 }
 
+bool may_lose_durable_commits(const View& view, const std::vector<Member>& declared) {
+  return std::ranges::any_of(view.groups, [&](const GroupView& group) {
+    return leaves_outdated_replicas(view, group, declared);
+  });
+}
+
 std::string describe_declaration(const View& view, const std::vector<Member>& declared) {
   if (declared.empty()) {
-    return fmt::format("View {} lists none of these nodes, so nothing changes.", view.number);
+    return "The view lists none of these nodes, so nothing changes.";
   }
   std::vector<NodeId> nodes(declared.size());
   std::ranges::transform(declared, nodes.begin(), &Member::node);
@@ -157,10 +170,10 @@ std::string describe_declaration(const View& view, const std::vector<Member>& de
         describe_processes(nodes));
   }
   std::string text = fmt::format(
-      "The votes of {} no longer count in view {}.\n"
+      "The votes of {} no longer count.\n"
       "A later view that only these processes know is lost, with every commit made in it. If any "
       "of them still runs, two clusters may serve at once.",
-      describe_processes(nodes), view.number);
+      describe_processes(nodes));
   for (std::size_t index = 0; index < view.groups.size(); ++index) {
     if (view.groups[index].is_sealed()) {
       continue;
@@ -168,13 +181,11 @@ std::string describe_declaration(const View& view, const std::vector<Member>& de
     const std::vector<Member> replicas = view.groups[index].get_replicas();
     const auto declared_count = std::ranges::count_if(
         replicas, [&](Member member) { return contains_member(declared, member); });
-    const GroupView& group = view.groups[index];
-    if (!group.live.empty() && contains_members(declared, group.live) &&
-        group.live.size() < view.topology.list_peers(group.live.front().node).size() + 1) {
+    if (leaves_outdated_replicas(view, view.groups[index], declared)) {
       text += fmt::format(
           "\nGroup {} loses its live replicas. Another replica takes over if a witness still has "
           "the log. Otherwise all groups recover the latest epoch that the remaining disks "
-          "restore, which loses every commit since that replica left, durable ones too.",
+          "restore, which loses every later commit, durable ones too.",
           index);
     } else if (declared_count > 0 && declared_count == std::ssize(replicas)) {
       text += fmt::format(

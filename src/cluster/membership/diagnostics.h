@@ -24,6 +24,9 @@ std::string describe_return(const View& view, NodeId node, const NodeReport& rep
 std::vector<NodeId> list_nodes_to_declare(const NodeStatus& status,
                                           const std::vector<Member>& running_processes);
 
+// Returns true if describe_declaration says that durable commits may be lost.
+bool may_lose_durable_commits(const View& view, const std::vector<Member>& declared);
+
 // Says what may be lost if `declared`, which `view` lists, are declared permanently stopped.
 std::string describe_declaration(const View& view, const std::vector<Member>& declared);
 

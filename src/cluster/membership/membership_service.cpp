@@ -104,14 +104,15 @@ NodeState MembershipService::get_state() const {
 
 NodeStatus MembershipService::get_status(TimePoint now) const {
   const NodeReport& report = peers_.get_self().report;
+  // Without evidence of a quorum, a later view may have committed without this node.
   NodeStatus status{.process = {context_.self.node, context_.incarnation},
                     .pid = context_.process.get_pid(),
                     .state = get_state(),
                     .view = get_view(),
                     .is_serving = serving_.is_serving,
                     .reason = serving_.reason,
-                    .has_complete_memory = report.has_complete_memory,
-                    .has_complete_disk = report.has_complete_disk,
+                    .has_complete_memory = report.has_complete_memory && has_quorum(now),
+                    .has_complete_disk = report.has_complete_disk && has_quorum(now),
                     .is_draining = intent_.is_draining};
   if (replica_) {
     replica_->fill_status(status, now);
@@ -134,6 +135,7 @@ NodeStatus MembershipService::get_status(TimePoint now) const {
   if (!acceptor_.get_disk_status().is_ok()) {
     status.reason = fmt::format("the voter state is inaccessible: {}", acceptor_.get_disk_status());
   } else if (const Blocker* blocker = find_blocker(now)) {
+    status.is_blocked = true;
     status.reason = blocker->reason;
     status.awaited_nodes = blocker->awaited_nodes;
     status.allows_declaration = blocker->allows_declaration;

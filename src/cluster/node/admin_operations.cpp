@@ -2,6 +2,7 @@
 
 #include "cluster/membership/diagnostics.h"
 #include "cluster/membership/recovery_planner.h"
+#include "cluster/node/recovery_forecast.h"
 #include "cluster/placement/reconfiguration.h"
 
 namespace tessdb {
@@ -10,15 +11,37 @@ namespace {
 template <typename Command>
 class OperationBase : public AdminOperation {
  public:
-  OperationBase(const AdminEnvironment& environment, Command command, TimePoint now)
+  OperationBase(const AdminEnvironment& environment, const AdminRequest& request, TimePoint now)
       : context_(environment.context),
         settings_(environment.context.config.membership),
         membership_(environment.membership),
         durability_(environment.durability),
-        command_(std::move(command)),
+        command_(std::get<Command>(request.command)),
+        timeout_(std::clamp(request.timeout.value_or(settings_.command_timeout), Duration{},
+                            settings_.command_timeout)),
         start_time_(now) {}
 
  protected:
+  [[nodiscard]] bool has_timed_out(TimePoint now) const { return now >= start_time_ + timeout_; }
+
+  [[nodiscard]] std::string describe_timeout() const {
+    return fmt::format("{} ({} ms)",
+                       timeout_ < settings_.command_timeout ? "--timeout" : "command_timeout",
+                       timeout_ / 1ms);
+  }
+
+  // Precondition: the process has a view.
+  [[nodiscard]] ClusterFacts collect_facts(TimePoint now) const {
+    return membership_.get_peers().collect_facts(now - settings_.control_timeout);
+  }
+
+  void probe_periodically(TimePoint now) {
+    if (membership_.is_ready() && now >= next_probe_time_) {
+      next_probe_time_ = now + kControlHeartbeatInterval / 2;
+      membership_.probe_all(now);
+    }
+  }
+
   [[nodiscard]] Status make_not_serving_error() const {
     return make_error(ErrorCode::kUnavailable, "{} does not serve; expected a serving data node",
                       describe_processes({context_.self.node}));
@@ -41,10 +64,7 @@ class OperationBase : public AdminOperation {
       return make_error(ErrorCode::kUnavailable, "no answer from {}",
                         describe_processes(silent_nodes));
     }
-    if (membership_.is_ready() && now >= next_probe_time_) {
-      next_probe_time_ = now + kControlHeartbeatInterval / 2;
-      membership_.probe_all(now);
-    }
+    probe_periodically(now);
     return false;
   }
 
@@ -53,6 +73,7 @@ class OperationBase : public AdminOperation {
   MembershipService& membership_;
   ControlDurability* durability_;
   Command command_;
+  Duration timeout_;
   TimePoint start_time_;
   TimePoint next_probe_time_ = TimePoint::min();
 };
@@ -126,21 +147,18 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
     return command_.is_forced || result.is_ok();
   }
 
+  [[nodiscard]] bool outlives_client() const override { return command_.is_forced; }
+
   Progress poll(TimePoint now) override {
-    if (durability_ == nullptr && is_needed_as_witness(now)) {
-      membership_.get_intent().is_draining = true;
-      return std::nullopt;
-    }
     if (durability_ == nullptr || membership_.get_state() != NodeState::kLive) {
-      return fmt::format("{} holds no live replica and exits",
-                         describe_processes({context_.self.node}));
+      return wait_until_dispensable(now);
     }
     if (last_epoch_) {
       return wait_until_durable(now);
     }
     Status refusal = check_can_leave(now);
-    membership_.get_intent().is_draining = refusal.is_ok();
     if (refusal.is_ok()) {
+      has_been_live_ = membership_.get_intent().is_draining = true;
       return std::nullopt;
     }
     if (!command_.is_forced || !membership_.is_serving()) {
@@ -155,33 +173,111 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
   }
 
  private:
-  // The arbitrator's vote may be needed to replace it, and its log for the new witnesses' backfill.
-  [[nodiscard]] bool is_needed_as_witness(TimePoint now) const {
-    const auto has_log_here = [](const GroupView& group) {
-      return !group.is_sealed() && find_member(group.list_log_holders(), kArbitratorId) != nullptr;
-    };
-    return membership_.is_serving() && now < start_time_ + settings_.command_timeout &&
-           (membership_.get_peers().get_self().has_undecided_vote ||
-            std::ranges::any_of(membership_.get_view()->groups, has_log_here));
+  // For a process that holds no live replica.
+  Progress wait_until_dispensable(TimePoint now) {
+    const std::string name = get_process_name(context_.self.node);
+    if (!command_.is_forced) {
+      TESSDB_ASSIGN_OR_RETURN(is_replaced, confirm_complete_peer(now));
+      if (!is_replaced) {
+        membership_.get_intent().is_draining |= has_been_live_;
+        return std::nullopt;
+      }
+    }
+    const std::vector<GroupId> groups = list_witnessed_groups();
+    if (!command_.is_forced && !groups.empty() && has_timed_out(now)) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "{} holds the witness log of group {}, and no other witness has copied it within {}",
+          name, fmt::join(groups, ", "), describe_timeout());
+    }
+    membership_.get_intent().is_draining = true;
+    // The arbitrator's vote may be needed to replace it.
+    const bool is_needed =
+        !groups.empty() ||
+        (durability_ == nullptr && membership_.get_peers().get_self().has_undecided_vote);
+    if (is_needed && !has_timed_out(now) && (!command_.is_forced || can_hand_over(now))) {
+      return std::nullopt;
+    }
+    return groups.empty()
+               ? fmt::format("{} holds no live replica and exits", name)
+               : fmt::format("{} exits before another witness has copied the log of group {}", name,
+                             fmt::join(groups, ", "));
+  }
+
+  // Returns the groups whose absent replicas or new witnesses may need the log on this process.
+  [[nodiscard]] std::vector<GroupId> list_witnessed_groups() const {
+    const std::optional<View>& view = membership_.get_view();
+    std::vector<GroupId> groups = view ? view->topology.list_groups() : std::vector<GroupId>();
+    std::erase_if(groups, [&](GroupId id) {
+      const GroupView& group = view->groups[id.value];
+      return group.is_sealed() ||
+             find_member(group.list_log_holders(), context_.self.node) == nullptr;
+    });
+    return groups;
+  }
+
+  // Returns false if no view can release this process from its duties.
+  [[nodiscard]] bool can_hand_over(TimePoint now) const {
+    const PeerTable::Peer& self = membership_.get_peers().get_self();
+    if (!membership_.has_quorum(now) || self.report.fenced_disk) {
+      return false;
+    }
+    // An irreplaceable arbitrator waits only for the view that lets the nodes admit its successor.
+    const View& view = *membership_.get_view();
+    return durability_ != nullptr || !is_arbitrator_irreplaceable(view) ||
+           !view.absent_voters.empty() || self.has_undecided_vote;
+  }
+
+  // Returns whether the group of this process, if it has one, is known not to depend on it. A node
+  // that restores its disk may be the only one that can bring its group back.
+  Result<bool> confirm_complete_peer(TimePoint now) {
+    const std::optional<View>& view = membership_.get_view();
+    const NodeId node = context_.self.node;
+    if (membership_.is_ready()) {
+      if (!view || !view->topology.is_member(node) || view->get_group(node).is_vacant()) {
+        return true;
+      }
+      std::vector<Member> peers = view->get_group(node).live;
+      std::erase_if(peers, [&](Member member) { return member.node == node; });
+      if (peers.empty()) {
+        return make_last_replica_error();
+      }
+      const ClusterFacts facts = membership_.get_peers().collect_facts(
+          std::max(start_time_, now - settings_.control_timeout));
+      if (std::ranges::any_of(peers, [&](Member peer) {
+            const NodeReport* report = facts.find_report(peer);
+            return report != nullptr && report->has_complete_memory && report->has_complete_disk;
+          })) {
+        return true;
+      }
+    }
+    probe_periodically(now);
+    return has_timed_out(now) ? Result<bool>(make_timeout_error()) : false;
   }
 
   [[nodiscard]] Status check_can_leave(TimePoint now) const {
     const NodeId node = context_.self.node;
     if (membership_.get_view()->get_group(node).live.size() == 1) {
-      return make_error(ErrorCode::kFailedPrecondition, "node {} is the last replica of group {}",
-                        node, membership_.get_topology().get_group(node));
+      return make_last_replica_error();
     }
     if (!membership_.is_serving()) {
       return make_error(ErrorCode::kUnavailable, "node {} cannot leave the view: {}", node,
                         membership_.get_status(now).reason);
     }
-    if (now >= start_time_ + settings_.command_timeout) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "no peer of node {} had complete memory and a complete disk within "
-                        "command_timeout ({} ms), or a scan such as a backup is still open",
-                        node, settings_.command_timeout / 1ms);
-    }
-    return {};
+    return has_timed_out(now) ? make_timeout_error() : Status();
+  }
+
+  [[nodiscard]] Status make_last_replica_error() const {
+    const NodeId node = context_.self.node;
+    return make_error(ErrorCode::kFailedPrecondition, "node {} is the last replica of group {}",
+                      node, membership_.get_topology().get_group(node));
+  }
+
+  [[nodiscard]] Status make_timeout_error() const {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "no peer of node {} had complete memory and a complete disk within {}, or a "
+                      "scan such as a backup is still open",
+                      context_.self.node, describe_timeout());
   }
 
   Progress wait_until_durable(TimePoint now) {
@@ -197,6 +293,7 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
     return std::nullopt;
   }
 
+  bool has_been_live_ = false;
   std::optional<Epoch> last_epoch_;
 };
 
@@ -223,11 +320,11 @@ class Operation<StopClusterCommand> final : public OperationBase<StopClusterComm
       }
       durability_->request_cluster_stop();
     }
-    if (now >= start_time_ + settings_.command_timeout) {
-      return make_error(ErrorCode::kUnavailable,
-                        "the last epoch was not durable within command_timeout ({} ms); the "
-                        "cluster stops as soon as it is",
-                        settings_.command_timeout / 1ms);
+    if (has_timed_out(now)) {
+      return make_error(
+          ErrorCode::kUnavailable,
+          "the last epoch was not durable within {}; the cluster stops as soon as it is",
+          describe_timeout());
     }
     return std::nullopt;
   }
@@ -245,8 +342,6 @@ class Operation<FinalizeCommand> final : public OperationBase<FinalizeCommand> {
   [[nodiscard]] std::string get_description() const override { return "cluster finalize"; }
 
   Progress poll(TimePoint now) override {
-    ProtocolVersion& requested_version = membership_.get_intent().requested_version;
-    requested_version = {};
     if (durability_ == nullptr || !membership_.is_serving()) {
       return make_not_serving_error();
     }
@@ -258,12 +353,11 @@ class Operation<FinalizeCommand> final : public OperationBase<FinalizeCommand> {
     if (membership_.get_view()->active_version >= version) {
       return fmt::format("the active version is {}", membership_.get_view()->active_version);
     }
-    if (now >= start_time_ + settings_.command_timeout) {
-      return make_error(ErrorCode::kUnavailable,
-                        "no view activated version {} within command_timeout ({} ms)", version,
-                        settings_.command_timeout / 1ms);
+    if (has_timed_out(now)) {
+      return make_error(ErrorCode::kUnavailable, "no view activated version {} within {}", version,
+                        describe_timeout());
     }
-    requested_version = version;
+    membership_.get_intent().requested_version = version;
     return std::nullopt;
   }
 
@@ -293,8 +387,6 @@ class Operation<ReconfigureCommand> final : public OperationBase<ReconfigureComm
   [[nodiscard]] std::string get_description() const override { return "cluster reconfigure"; }
 
   Progress poll(TimePoint now) override {
-    std::vector<NodePlacement>& desired_nodes = membership_.get_intent().desired_nodes;
-    desired_nodes.clear();
     if (durability_ == nullptr || !membership_.is_serving()) {
       return make_not_serving_error();
     }
@@ -303,12 +395,11 @@ class Operation<ReconfigureCommand> final : public OperationBase<ReconfigureComm
     if (next == current) {
       return std::string();
     }
-    if (now >= start_time_ + settings_.command_timeout) {
-      return make_error(ErrorCode::kUnavailable,
-                        "no view changed the nodes within command_timeout ({} ms)",
-                        settings_.command_timeout / 1ms);
+    if (has_timed_out(now)) {
+      return make_error(ErrorCode::kUnavailable, "no view changed the nodes within {}",
+                        describe_timeout());
     }
-    desired_nodes = command_.desired_nodes;
+    membership_.get_intent().desired_nodes = command_.desired_nodes;
     return std::nullopt;
   }
 };
@@ -317,38 +408,86 @@ class Operation<ReconfigureCommand> final : public OperationBase<ReconfigureComm
 template <>
 class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStoppedCommand> {
  public:
-  using OperationBase::OperationBase;
+  Operation(const AdminEnvironment& environment, const AdminRequest& request, TimePoint now)
+      : OperationBase(environment, request, now), forecast_(request.confirmed_forecast) {}
 
   [[nodiscard]] std::string get_description() const override {
     return fmt::format("declare-stopped {}{}", fmt::join(command_.nodes, ","),
                        command_.is_dry_run ? " (dry run)" : "");
   }
 
+  [[nodiscard]] std::optional<DeclarationForecast> get_forecast() const override {
+    return forecast_;
+  }
+
   Progress poll(TimePoint now) override {
+    // Without a command, only the supervising nodes hear from every process.
+    probe_periodically(now);
+    if (now < start_time_ + kControlHeartbeatInterval) {
+      return std::nullopt;
+    }
     if (declared_.empty()) {
       TESSDB_RETURN_IF_ERROR(resolve_incarnations(now));
-      consequences_ = describe_declaration(*membership_.get_view(), declared_);
+      TESSDB_ASSIGN_OR_RETURN(text, forecast_declaration(now));
+      if (command_.is_dry_run) {
+        return text;
+      }
     }
-    if (command_.is_dry_run) {
-      return consequences_;
-    }
-    std::vector<Member>& published = membership_.get_intent().declared_stopped;
-    std::erase_if(published, [&](Member member) { return contains_member(declared_, member); });
     if (has_taken_effect(now)) {
       const View& view = *membership_.get_view();
       return view.get_generation() == generation_
-                 ? consequences_
-                 : fmt::format("{}\nThe cluster has recovered epoch {}.", consequences_,
-                               get_last_restart_epoch(view));
+                 ? forecast_.value().consequences
+                 : fmt::format("{}\nThe cluster has recovered epoch {}.",
+                               forecast_.value().consequences, get_last_restart_epoch(view));
     }
-    if (now >= start_time_ + settings_.command_timeout) {
-      return make_timeout_error(now);
+    if (has_timed_out(now)) {
+      return make_no_effect_error(
+          fmt::format("the declaration had no effect within {}", describe_timeout()), now);
     }
-    published.insert(published.end(), declared_.begin(), declared_.end());
+    TESSDB_RETURN_IF_ERROR(publish_declaration(now));
     return std::nullopt;
   }
 
  private:
+  // Returns the text for the operator. A client that has confirmed no forecast accepts this one.
+  Result<std::string> forecast_declaration(TimePoint now) {
+    const ClusterFacts facts = collect_facts(now);
+    const RecoveryForecast recovery = forecast_recovery(facts, declared_);
+    DeclarationForecast current{declared_, describe_declaration(facts.get_view(), declared_),
+                                recovery.restart_epoch, facts.get_processes()};
+    if (!recovery.restart_epoch && may_lose_durable_commits(facts.get_view(), declared_)) {
+      current.min_restart_epoch = Epoch{};
+    }
+    if (!forecast_) {
+      forecast_ = current;
+    } else if (forecast_->declared != declared_ ||
+               forecast_->consequences != current.consequences) {
+      return Status(ErrorCode::kConflict, "the view has changed since the confirmation");
+    }
+    return current.consequences + describe_recovery(recovery);
+  }
+
+  // The disks may be unknown until the declaration has made the nodes stop serving. No proposer may
+  // start a recovery before this node has compared its epoch with the confirmed one.
+  Status publish_declaration(TimePoint now) {
+    constexpr Epoch kNoRecovery{UINT32_MAX, UINT64_MAX};
+    const RecoveryForecast recovery = forecast_recovery(collect_facts(now), declared_);
+    const Epoch expected = forecast_.value().min_restart_epoch.value_or(recovery.durable_epoch);
+    const Epoch restart_epoch = recovery.restart_epoch.value_or(kNoRecovery);
+    if (restart_epoch < expected) {
+      return make_error(
+          ErrorCode::kConflict,
+          "the remaining disks restore only epoch {}; expected {}, so this loss needs "
+          "another confirmation",
+          restart_epoch, expected);
+    }
+    OperatorIntent& intent = membership_.get_intent();
+    intent.declared_stopped.insert(intent.declared_stopped.end(), declared_.begin(),
+                                   declared_.end());
+    intent.min_restart_epoch = std::max(intent.min_restart_epoch, restart_epoch);
+    return {};
+  }
+
   // Nodes that are neither live nor suspended are skipped, unless the cluster waits for their votes
   // or disks; they are then declared with incarnation 0.
   Status resolve_incarnations(TimePoint now) {
@@ -358,7 +497,8 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
     }
     first_view_ = view->number;
     generation_ = view->get_generation();
-    const std::vector<NodeId> awaited_nodes = membership_.get_status(now).awaited_nodes;
+    const NodeStatus status = membership_.get_status(now);
+    const std::vector<NodeId>& awaited_nodes = status.awaited_nodes;
     for (const NodeId node : command_.nodes) {
       if (!view->topology.has_process(node)) {
         return make_error(ErrorCode::kInvalidArgument,
@@ -366,7 +506,7 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
                           node, view->topology.get_node_count());
       }
       const Member* listed = find_member(*view, node);
-      if (listed != nullptr && is_running(*listed, now)) {
+      if (listed != nullptr && collect_facts(now).find_report(*listed) != nullptr) {
         return make_error(ErrorCode::kFailedPrecondition, "{} still answers; stop it first",
                           describe_processes({node}));
       }
@@ -376,13 +516,9 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
         declared_.push_back(member);
       }
     }
-    return {};
-  }
-
-  [[nodiscard]] bool is_running(Member member, TimePoint now) const {
-    return membership_.get_peers()
-               .collect_facts(now - settings_.control_timeout)
-               .find_report(member) != nullptr;
+    return declared_.empty() && !status.is_serving && !awaited_nodes.empty()
+               ? make_no_effect_error("the cluster does not wait for these nodes", now)
+               : Status();
   }
 
   // A view keeps listing a stopped arbitrator until another one runs.
@@ -391,16 +527,16 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
       if (member.incarnation == Incarnation{}) {
         return membership_.get_view()->number > first_view_ && membership_.has_quorum(now);
       }
-      return get_node_state(*membership_.get_view(), member) == NodeState::kJoining ||
-             (member.node == kArbitratorId && membership_.has_quorum(now));
+      const View& view = *membership_.get_view();
+      return get_node_state(view, member) == NodeState::kJoining ||
+             (member.node == kArbitratorId && membership_.has_quorum(now) &&
+              !is_arbitrator_witness(view));
     });
   }
 
-  [[nodiscard]] Status make_timeout_error(TimePoint now) const {
+  [[nodiscard]] Status make_no_effect_error(std::string_view summary, TimePoint now) const {
     const NodeStatus status = membership_.get_status(now);
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the declaration had no effect within command_timeout ({} ms): {}{}{}",
-                      settings_.command_timeout / 1ms,
+    return make_error(ErrorCode::kFailedPrecondition, "{}: {}{}{}", summary,
                       status.reason.empty() ? "a declared process still answers" : status.reason,
                       status.awaited_nodes.empty() ? "" : "; waiting for ",
                       describe_processes(status.awaited_nodes));
@@ -410,18 +546,26 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
   // At the start of the command.
   ViewNumber first_view_;
   std::uint32_t generation_ = 0;
-  std::string consequences_;
+  std::optional<DeclarationForecast> forecast_;
 };
 
 }  // namespace
 
+void clear_command_intent(OperatorIntent& intent) {
+  intent.is_draining = false;
+  intent.declared_stopped.clear();
+  intent.min_restart_epoch = {};
+  intent.requested_version = {};
+  intent.desired_nodes.clear();
+}
+
 std::unique_ptr<AdminOperation> create_admin_operation(const AdminEnvironment& environment,
-                                                       const AdminCommand& command, TimePoint now) {
+                                                       const AdminRequest& request, TimePoint now) {
   return std::visit(
-      [&]<typename Command>(const Command& alternative) -> std::unique_ptr<AdminOperation> {
-        return std::make_unique<Operation<Command>>(environment, alternative, now);
+      [&]<typename Command>(const Command& /*command*/) -> std::unique_ptr<AdminOperation> {
+        return std::make_unique<Operation<Command>>(environment, request, now);
       },
-      command);
+      request.command);
 }
 
 }  // namespace tessdb

@@ -15,8 +15,9 @@ void answer_progress_query(const ActorContext& context, Endpoint worker, Lane la
 
 }  // namespace
 
-Controller::Controller(const ActorContext& context)
+Controller::Controller(const ActorContext& context, std::optional<std::uint64_t> process_start_time)
     : context_(context),
+      process_start_time_(process_start_time),
       malformed_messages_(context.metrics),
       durability_(context.self.node == kArbitratorId
                       ? nullptr
@@ -65,6 +66,7 @@ void Controller::handle_link_failure(Endpoint peer, LinkFailure failure, std::st
                                      TimePoint now) {
   if (peer.is_client()) {
     subscriptions_.remove_subscriber(peer);
+    cancel_commands(peer);
   } else {
     membership_.handle_link_failure(peer, failure, reason, now);
   }
@@ -72,6 +74,9 @@ void Controller::handle_link_failure(Endpoint peer, LinkFailure failure, std::st
 
 TimePoint Controller::poll(TimePoint now) {
   last_poll_time_ = now;
+  if (!is_intent_final_) {
+    clear_command_intent(membership_.get_intent());
+  }
   for (auto command = commands_.begin(); command != commands_.end();) {
     command = poll_command(*command, now) ? commands_.erase(command) : std::next(command);
   }
@@ -103,6 +108,7 @@ void Controller::handle_admin_message(const Message& message, TimePoint now) {
   bool is_known = dispatch_message<StatusRequest>(message, [&](const StatusRequest& request) {
     NodeStatus status = membership_.get_status(now);
     status.request_id = request.request_id;
+    status.process_start_time = process_start_time_;
     status.load = load_monitor_.get_load();
     if (request.includes_metrics) {
       status.metrics = context_.process.collect_metrics();
@@ -153,10 +159,20 @@ void Controller::start_command(const Message& message, const AdminRequest& reque
   }
   commands_.push_back(
       {message.sender, request.request_id,
-       create_admin_operation({context_, membership_, durability_.get()}, request.command, now)});
+       create_admin_operation({context_, membership_, durability_.get()}, request, now)});
   spdlog::info("{} requested by {}", commands_.back().operation->get_description(),
                message.sender.is_client() ? fmt::format("user \"{}\"", message.user) : "a signal");
   context_.metrics.get_counter("admin_commands_total", "Administrative commands started").add();
+}
+
+void Controller::cancel_commands(Endpoint client) {
+  commands_.remove_if([&](const RunningCommand& command) {
+    if (command.client != client || command.operation->outlives_client()) {
+      return false;
+    }
+    spdlog::warn("{} was abandoned by its client", command.operation->get_description());
+    return true;
+  });
 }
 
 bool Controller::poll_command(RunningCommand& command, TimePoint now) {
@@ -164,7 +180,8 @@ bool Controller::poll_command(RunningCommand& command, TimePoint now) {
   if (!result) {
     return false;
   }
-  const AdminReply reply{command.request_id, result->get_status(), result->is_ok() ? **result : ""};
+  const AdminReply reply{command.request_id, result->get_status(), result->is_ok() ? **result : "",
+                         command.operation->get_forecast()};
   if (result->is_ok()) {
     spdlog::info("{} completed: {}", command.operation->get_description(), reply.text);
   } else {
@@ -172,6 +189,7 @@ bool Controller::poll_command(RunningCommand& command, TimePoint now) {
   }
   context_.transport.send(command.client, reply);
   if (command.operation->ends_process(reply.status)) {
+    is_intent_final_ = true;
     exit_process();
   }
   return true;

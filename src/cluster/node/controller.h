@@ -15,7 +15,9 @@ namespace tessdb {
 // requests and, on a data node, the epoch protocol.
 class Controller final : public Actor {
  public:
-  explicit Controller(const ActorContext& context);
+  // `process_start_time` is that of NodeStatus.
+  explicit Controller(const ActorContext& context,
+                      std::optional<std::uint64_t> process_start_time = {});
 
   void handle_message(const Message& message, TimePoint now) override;
   void handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
@@ -36,6 +38,7 @@ class Controller final : public Actor {
   void handle_admin_message(const Message& message, TimePoint now);
   void refuse_unknown_request(const Message& message);
   void start_command(const Message& message, const AdminRequest& request, TimePoint now);
+  void cancel_commands(Endpoint client);
   // Returns true if the command has ended.
   bool poll_command(RunningCommand& command, TimePoint now);
   void handle_cluster_stopped(const ClusterStopped& stopped);
@@ -43,6 +46,7 @@ class Controller final : public Actor {
   void exit_process();
 
   ActorContext context_;
+  std::optional<std::uint64_t> process_start_time_;
   MalformedMessageLog malformed_messages_;
   std::unique_ptr<ControlDurability> durability_;  // nullptr on the arbitrator.
   MembershipService membership_;
@@ -50,6 +54,7 @@ class Controller final : public Actor {
   ClusterClock clock_{context_};
   Subscriptions subscriptions_{context_, clock_};
   std::list<RunningCommand> commands_;
+  bool is_intent_final_ = false;  // A command has ended the process.
   TimePoint last_poll_time_;
   bool has_stopped_arbitrator_ = false;
   bool is_exiting_ = false;

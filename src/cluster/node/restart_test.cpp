@@ -345,6 +345,39 @@ TEST_P(RestartTest, DrainHandsOverAndRefusesTheLastReplica) {
   EXPECT_EQ(cluster.get_exit_statuses().size(), 2);
 }
 
+TEST_P(RestartTest, DrainedWitnessStaysUntilItsLogIsCopied) {
+  for (const bool is_forced : {false, true}) {
+    TestCluster cluster(3, 2, GetParam());
+    cluster.form_cluster();
+    cluster.crash_nodes({1});
+    ASSERT_TRUE(cluster.wait_for_groups(2, "2 s1 w3 w4 | 3 4 | 5 6", 1s));
+    cluster.run_for(1s);
+    std::optional<View> view_at_exit;
+    cluster.get_simulation().add_observer([&](const sim::FrameEvent& event) {
+      if (!view_at_exit && event.decode_as<AdminReply>()) {
+        view_at_exit = cluster.get_view(2);
+      }
+    });
+    EXPECT_EQ(cluster.run_command(3, DrainCommand{is_forced}).text,
+              "node 3 holds no live replica and exits");
+    EXPECT_EQ(find_member(view_at_exit.value().groups[0].list_log_holders(), NodeId{3}), nullptr);
+  }
+}
+
+TEST_P(RestartTest, DrainRefusesTheReturningReplicaOfAnOfflineGroup) {
+  TestCluster cluster(2, 2, GetParam());
+  cluster.form_cluster();
+  for (const std::uint16_t node : {3, 4}) {
+    cluster.crash_nodes({node});
+    cluster.run_for(2s);
+  }
+  ASSERT_TRUE(cluster.get_view(1).groups[1].is_sealed());
+  cluster.start_nodes({4});
+  EXPECT_EQ(to_string(cluster.run_command(4, DrainCommand{}).status),
+            "failed_precondition: node 4 is the last replica of group 1");
+  EXPECT_TRUE(cluster.wait_until_serving({1, 2, 4}, 2s));
+}
+
 TEST_P(RestartTest, CleanStopEndsEveryProcess) {
   TestCluster cluster(2, 2, GetParam());
   cluster.form_cluster();

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "cluster/membership/cluster_facts.h"
+
+namespace tessdb {
+
+// What the recovery planner does once a declaration is published.
+struct RecoveryForecast {
+  // Absent if no group is lost, or if the recovery would wait.
+  std::optional<Epoch> restart_epoch;
+  Epoch durable_epoch;      // The last one that the disk of a fenced data node knows.
+  std::string wait_reason;  // Empty until the nodes are fenced, because their disks are unknown.
+};
+
+// Plans a recovery as if the proposer of `facts` had declared `declared` stopped.
+RecoveryForecast forecast_recovery(const ClusterFacts& facts, const std::vector<Member>& declared);
+
+// Returns a line for the operator, with a leading line break, or an empty text.
+std::string describe_recovery(const RecoveryForecast& forecast);
+
+}  // namespace tessdb
