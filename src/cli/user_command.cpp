@@ -33,7 +33,7 @@ class UserSession {
       setenv("TESSDB_PASSWORD", key.c_str(), 1);
     }
     TESSDB_ASSIGN_OR_RETURN(client, AdminClient::create(config));
-    UserSession session(options, config.security, std::move(client));
+    UserSession session(options, std::move(config), std::move(client));
     TESSDB_RETURN_IF_ERROR(
         retry_while_unavailable(options.timeout, [&] { return session.fetch_users(); }));
     return session;
@@ -49,29 +49,78 @@ class UserSession {
     return entry->second;
   }
 
-  // Removes the user if `user` is absent.
-  Status set_user(const std::optional<User>& user) {
-    const Result<User> old_user = find_user();
-    const UserChangeRequest request{0, options_.name, old_user.is_ok() ? to_string(*old_user) : "",
-                                    user ? to_string(*user) : ""};
-    TESSDB_ASSIGN_OR_RETURN(reply, client_->change_user(leader_, request, options_.timeout));
-    return reply.status;
-  }
-
-  // Sets `user`, whose newest verifier is that of `password`, and hands the password over.
-  Status set_user(const User& user, const std::string& password) {
-    TESSDB_RETURN_IF_ERROR(set_user(user));
-    if (!options_.reads_password) {
+  // Removes the user if `user` is absent. `password` is that of a verifier that the change adds.
+  Status set_user(const std::optional<User>& user, const std::string& password = "") {
+    // The change may take effect although the command fails or is interrupted.
+    if (!password.empty() && !options_.reads_password) {
       fmt::print("{}\n", password);
+      TESSDB_RETURN_IF_ERROR(flush_standard_output());
     }
-    const std::string path = get_credential_path(settings_, get_password_file(options_.name));
-    return access(path.c_str(), F_OK) == 0 ? write_secret_file(path, password + "\n") : Status();
+    const Result<User> old_user = find_user();
+    TESSDB_RETURN_IF_ERROR(
+        send_change({0, options_.name, old_user.is_ok() ? to_string(*old_user) : "",
+                     user ? to_string(*user) : ""},
+                    password));
+    const std::string path =
+        get_credential_path(config_.security, get_password_file(options_.name));
+    return !password.empty() && access(path.c_str(), F_OK) == 0
+               ? write_secret_file(path, password + "\n")
+               : Status();
   }
 
  private:
-  UserSession(const UserOptions& options, SecuritySettings settings,
-              std::unique_ptr<AdminClient> client)
-      : options_(options), settings_(std::move(settings)), client_(std::move(client)) {}
+  static constexpr Duration kAttemptTimeout = 5s;
+
+  UserSession(const UserOptions& options, ClusterConfig config, std::unique_ptr<AdminClient> client)
+      : options_(options), config_(std::move(config)), client_(std::move(client)) {}
+
+  // A leader that does not answer is about to be replaced.
+  static Status make_timeout_retryable(const Status& status) {
+    return status.get_code() == ErrorCode::kDeadlineExceeded
+               ? Status(ErrorCode::kUnavailable, status.get_message())
+               : status;
+  }
+
+  // Repeats `request` at each new leader until its outcome is known.
+  Status send_change(const UserChangeRequest& request, const std::string& password) {
+    Duration attempt_timeout = kAttemptTimeout;
+    const auto attempt_change = [&] {
+      const Result<AdminReply> reply =
+          client_->change_user(leader_, request, std::min(options_.timeout, attempt_timeout));
+      attempt_timeout = std::min(options_.timeout, 2 * attempt_timeout);  // The disks may be slow.
+      return reply.is_ok() ? reply->status : make_timeout_retryable(reply.get_status());
+    };
+    Status status = attempt_change();
+    if (status.get_code() != ErrorCode::kUnavailable) {
+      return status;
+    }
+    // The change may have replaced this command's own password, on some nodes or on all.
+    std::unique_ptr<AdminClient> other_client;
+    if (!password.empty()) {
+      TESSDB_ASSIGN_OR_RETURN(created, AdminClient::create(config_, options_.name, password));
+      other_client = std::move(created);
+    }
+    status = retry_while_unavailable(options_.timeout, [&] {
+      Status result = fetch_users();
+      if (result.is_ok()) {
+        return attempt_change();
+      }
+      const bool is_rejected =
+          std::ranges::any_of(client_->get_processes(), [&](const ProcessConfig& process) {
+            return client_->find_link_failure(process.id) == LinkFailure::kRejected;
+          });
+      if (!is_rejected || !other_client) {
+        return result;
+      }
+      client_.swap(other_client);
+      return Status(ErrorCode::kUnavailable, result.get_message());
+    });
+    return status.is_ok()
+               ? status
+               : make_error(status.get_code(), "{}; the change may have taken effect{}",
+                            status.get_message(),
+                            password.empty() ? "" : ", so keep both the old and the new password");
+  }
 
   // All commands use the leader, which orders concurrent changes.
   Status fetch_users() {
@@ -83,15 +132,17 @@ class UserSession {
       return {ErrorCode::kUnavailable, "no data node serves"};
     }
     leader_ = status.find_view()->leader;
-    TESSDB_ASSIGN_OR_RETURN(reply, client_->list_users(leader_, "", options_.timeout));
-    TESSDB_RETURN_IF_ERROR(reply.status);
-    TESSDB_ASSIGN_OR_RETURN(directory, UserDirectory::parse(reply.directory));
+    const Result<UserListReply> reply =
+        client_->list_users(leader_, "", std::min(options_.timeout, kAttemptTimeout));
+    TESSDB_RETURN_IF_ERROR(reply.is_ok() ? reply->status
+                                         : make_timeout_retryable(reply.get_status()));
+    TESSDB_ASSIGN_OR_RETURN(directory, UserDirectory::parse(reply->directory));
     users_ = directory.get_users();
     return {};
   }
 
   const UserOptions& options_;
-  SecuritySettings settings_;
+  ClusterConfig config_;
   std::unique_ptr<AdminClient> client_;
   NodeId leader_;
   UserMap users_;
@@ -114,7 +165,7 @@ Status add_user(const UserOptions& options, UserSession& session) {
   if (!options.replaces_user && session.find_user().is_ok()) {
     return make_error(ErrorCode::kAlreadyExists, "user \"{}\" already exists", options.name);
   }
-  return session.set_user({role, {create_scram_verifier(password)}}, password);
+  return session.set_user(User{role, {create_scram_verifier(password)}}, password);
 }
 
 Status add_password(const UserOptions& options, UserSession& session) {

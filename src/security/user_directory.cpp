@@ -108,6 +108,16 @@ void UserDirectory::set_users(const UserMap& users) {
   update_text();
 }
 
+void UserDirectory::advance_version(const std::string& name, std::uint32_t generation,
+                                    std::uint32_t view_number) {
+  // The low 16 bits count the changes in one view. Releases up to 0.3.0 used only a counter.
+  const std::uint64_t first_version =
+      std::min<std::uint64_t>(generation, UINT16_MAX) << 48 | std::uint64_t{view_number} << 16;
+  std::uint64_t& version = records_[name].version;
+  version = std::max(version + 1, first_version);
+  update_text();
+}
+
 void UserDirectory::merge_directory(const UserDirectory& other) {
   for (const auto& [name, incoming] : other.records_) {
     Record& record = records_[name];

@@ -32,6 +32,10 @@ class UserDirectory {
   [[nodiscard]] UserMap get_users() const;
   // Gives a new version to each name that `users` adds, changes or omits.
   void set_users(const UserMap& users);
+  // Gives `name` a version above those of all changes in earlier views, also of changes that this
+  // replica has never seen. Views are ordered by `generation` and then by `view_number`.
+  void advance_version(const std::string& name, std::uint32_t generation,
+                       std::uint32_t view_number);
   // Keeps the later version of each name.
   void merge_directory(const UserDirectory& other);
 

@@ -133,6 +133,10 @@ Status run_server(ClusterConfig config, NodeId node) {
   UserFile user_file(config.get_process(node).data_directory);
   TESSDB_ASSIGN_OR_RETURN(users, load_initial_users(user_file, config.security));
   host.get_authenticator().set_users(users.get_users());
+  ProvisionalUsers provisional_users(config, node, host.get_authenticator());
+  if (users.directory.is_empty()) {
+    provisional_users.start_fetching();
+  }
   HttpServer http_server({
       {"/metrics", [&] { return report_metrics(host, node); }},
       {"/health", [&] { return report_health(host); }},
@@ -143,7 +147,8 @@ Status run_server(ClusterConfig config, NodeId node) {
     const Lane lane = context.self.lane;
     if (lane == kControlLane) {
       set_allowed_cpus(cpus.control);
-      return std::make_unique<UserService>(context, host.get_authenticator(), user_file, users);
+      return std::make_unique<UserService>(context, host.get_authenticator(), user_file, users,
+                                           provisional_users);
     }
     if (lane < kFirstWorkerLane + cpus.workers.size()) {
       set_allowed_cpus(std::span(cpus.workers).subspan(context.get_worker_index(), 1));

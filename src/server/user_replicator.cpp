@@ -18,8 +18,8 @@ UserReplicator::UserReplicator(const ActorContext& context, UserFile& file, User
       directory_(std::move(directory)),
       rotation_index_(context.self.node.value) {}
 
-void UserReplicator::set_users(const UserMap& users) {
-  directory_.set_users(users);
+void UserReplicator::set_directory(UserDirectory directory) {
+  directory_ = std::move(directory);
   file_.start_saving(directory_);
 }
 

@@ -17,7 +17,7 @@ class UserReplicator {
   UserReplicator(const ActorContext& context, UserFile& file, UserDirectory directory);
 
   [[nodiscard]] const UserDirectory& get_directory() const { return directory_; }
-  void set_users(const UserMap& users);
+  void set_directory(UserDirectory directory);
 
   // Sends the directory to every process. Until end_round, it is resent to live nodes.
   void start_round(TimePoint now);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/process_start_time.h"
 #include "protocol/admin_messages.h"
 
 namespace tessdb {
@@ -50,10 +51,11 @@ Result<InitialUsers> load_initial_users(UserFile& file, const SecuritySettings& 
 }
 
 UserService::UserService(const ActorContext& context, Authenticator& authenticator, UserFile& file,
-                         const InitialUsers& users)
+                         const InitialUsers& users, ProvisionalUsers& provisional_users)
     : context_(context),
       authenticator_(authenticator),
-      controller_(context),
+      provisional_users_(provisional_users),
+      controller_(context, read_process_start_time("self")),
       membership_(controller_.get_membership()),
       file_users_(users.file_users),
       replicator_(context, file, users.directory),
@@ -85,6 +87,12 @@ void UserService::handle_message(const Message& message, TimePoint now) {
 void UserService::handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
                                       TimePoint now) {
   controller_.handle_link_failure(peer, failure, reason, now);
+  // The client may repeat its change at another node, and then make later ones.
+  for (Change& change : changes_) {
+    if (change.client == peer && change.phase != Phase::kWriting) {
+      change.deadline = now;
+    }
+  }
 }
 
 void UserService::queue_change(const Message& message, const UserChangeRequest& request,
@@ -107,6 +115,11 @@ void UserService::queue_change(const Message& message, const UserChangeRequest& 
 TimePoint UserService::poll(TimePoint now) {
   const TimePoint deadline = controller_.poll(now);
   const std::optional<View>& view = membership_.get_view();
+  // The users may have changed since the users file was written, unless the disk is one of 0.1.0.
+  if (membership_.is_ready() && !std::exchange(has_read_disk_, true) && view &&
+      view->active_version.value > 1) {
+    provisional_users_.revoke_file_users();
+  }
   if (changes_.empty() && replicator_.get_directory().is_empty() && membership_.is_serving() &&
       view->leader == context_.self.node) {
     changes_.push_back({.deadline = now + context_.config.membership.command_timeout});
@@ -139,8 +152,12 @@ std::optional<Status> UserService::advance_change(Change& change, TimePoint now)
         change.phase == Phase::kWriting ? "the change may still take effect" : "nothing changed");
   }
   const View& view = *membership_.get_view();
+  if (change.phase == Phase::kReading && change.read_view != view.number) {
+    change.phase = Phase::kQueued;  // The replies may predate changes that another node has made.
+  }
   switch (change.phase) {
     case Phase::kQueued:
+      change.read_view = view.number;
       replicator_.start_round(now);
       change.phase = Phase::kReading;
       [[fallthrough]];
@@ -149,7 +166,7 @@ std::optional<Status> UserService::advance_change(Change& change, TimePoint now)
       if (!replicator_.is_replicated(view)) {
         return std::nullopt;
       }
-      TESSDB_RETURN_IF_ERROR(apply_change(change));
+      TESSDB_RETURN_IF_ERROR(apply_change(change, view));
       replicator_.start_round(now);
       change.phase = Phase::kWriting;
       [[fallthrough]];
@@ -159,15 +176,19 @@ std::optional<Status> UserService::advance_change(Change& change, TimePoint now)
   return replicator_.is_durable(view, now) ? std::optional(Status()) : std::nullopt;
 }
 
-Status UserService::apply_change(const Change& change) {
-  if (replicator_.get_directory().is_empty()) {
+Status UserService::apply_change(const Change& change, const View& view) {
+  UserDirectory directory = replicator_.get_directory();
+  if (directory.is_empty()) {
     spdlog::info("imported {} users from the users file", file_users_.size());
-    replicator_.set_users(file_users_);
+    directory.set_users(file_users_);
+    replicator_.set_directory(directory);
   }
   if (change.client) {
-    TESSDB_ASSIGN_OR_RETURN(users,
-                            change_users(replicator_.get_directory().get_users(), change.request));
-    replicator_.set_users(users);
+    TESSDB_ASSIGN_OR_RETURN(users, change_users(directory.get_users(), change.request));
+    directory.set_users(users);
+    // A node that is no longer live may hold a failed change of the same user.
+    directory.advance_version(change.request.name, view.get_generation(), view.number.value);
+    replicator_.set_directory(std::move(directory));
   }
   return {};
 }
@@ -176,6 +197,7 @@ void UserService::publish_users() {
   const UserDirectory& directory = replicator_.get_directory();
   if (published_digest_ != directory.get_digest()) {
     published_digest_ = directory.get_digest();
+    provisional_users_.stop_fetching();
     authenticator_.set_users(directory.get_users());
   }
 }

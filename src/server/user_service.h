@@ -4,6 +4,7 @@
 
 #include "cluster/node/controller.h"
 #include "security/authenticator.h"
+#include "server/provisional_users.h"
 #include "server/user_replicator.h"
 
 namespace tessdb {
@@ -24,9 +25,9 @@ Result<InitialUsers> load_initial_users(UserFile& file, const SecuritySettings& 
 // node has a directory, the leader creates it from its users file.
 class UserService final : public Actor {
  public:
-  // `authenticator` and `file` must outlive the service.
+  // `authenticator`, `file` and `provisional_users` must outlive the service.
   UserService(const ActorContext& context, Authenticator& authenticator, UserFile& file,
-              const InitialUsers& users);
+              const InitialUsers& users, ProvisionalUsers& provisional_users);
 
   void handle_message(const Message& message, TimePoint now) override;
   void handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
@@ -41,6 +42,7 @@ class UserService final : public Actor {
     UserChangeRequest request;
     TimePoint deadline;
     Phase phase = Phase::kQueued;
+    ViewNumber read_view{};  // In which the phase kReading started.
   };
 
   struct ListWaiter {
@@ -51,17 +53,19 @@ class UserService final : public Actor {
   void queue_change(const Message& message, const UserChangeRequest& request, TimePoint now);
   // Returns the result once the change has ended.
   std::optional<Status> advance_change(Change& change, TimePoint now);
-  Status apply_change(const Change& change);
+  Status apply_change(const Change& change, const View& view);
   void publish_users();
   TimePoint answer_list_requests(TimePoint now);
 
   ActorContext context_;
   Authenticator& authenticator_;
+  ProvisionalUsers& provisional_users_;
   Controller controller_;
   const MembershipService& membership_;
   UserMap file_users_;
   UserReplicator replicator_;
   std::string published_digest_;
+  bool has_read_disk_ = false;
   std::deque<Change> changes_;
   std::map<Endpoint, ListWaiter> list_waiters_;
 };

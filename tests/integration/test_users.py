@@ -1,12 +1,17 @@
 """Users belong to the cluster."""
 
+import hashlib
 import json
 import os
 import shutil
+import signal
+import subprocess
 
 import psycopg
 import pytest
 
+from harness.network import Network
+from harness.programs import kill_program, run_program, start_program
 from harness.sql_servers import open_gateway
 from harness.waiting import wait_until
 
@@ -135,3 +140,98 @@ def test_cluster_key_replaces_a_lost_admin_password(cluster):
     assert "authentication failed" in cluster.run_command("user", "list", check=False).stderr
     change_users(cluster, "add", "admin", "--role", "admin", "--replace", "--use-cluster-key")
     assert "admin" in change_users(cluster, "list")
+
+
+def test_failed_change_does_not_undo_a_later_one(start_cluster):
+    cluster = start_cluster(node_count=2)
+    old_password = change_users(cluster, "add", "ops", "--role", "admin")
+    cluster.wait_until_healthy()
+    path = cluster.get_data_directory(1) / "cluster_users"
+    wait_until(lambda: "\nops " in path.read_text(), "the saved user")
+    cluster.kill_nodes(1)
+    # Node 1 has saved one more change of the user, which no other process has received.
+    *lines, last_line = path.read_text().splitlines()[1:]
+    name, version, user = last_line.split(" ", 2)
+    text = "\n".join([*lines, f"{name} {int(version) + 1} {user}"])
+    path.write_text(f"tessdb-users 1 {hashlib.sha256(text.encode()).hexdigest()}\n{text}")
+    new_password = change_users(cluster, "add", "ops", "--role", "read", "--replace")
+
+    cluster.start_nodes(1)
+    cluster.wait_until_healthy()
+    change_users(cluster, "add", "other", "--role", "read")  # All nodes then have the same users.
+    assert list_accepting_nodes(cluster, "ops", old_password) == []
+    assert list_accepting_nodes(cluster, "ops", new_password) == cluster.node_ids
+
+
+class NetworkWithoutChown(Network):
+    def get_command_prefix(self, host):
+        return ["setpriv", "--bounding-set", "-chown"]
+
+
+def test_users_are_saved_without_the_capability_to_change_owners(start_cluster):
+    if os.geteuid() != 0:
+        pytest.skip("changes of owners require root")
+    cluster = start_cluster(node_count=2, initialize=False)
+    cluster.get_data_directory(1).mkdir()
+    os.chown(cluster.get_data_directory(1), 1000, 1000)
+    cluster.network = NetworkWithoutChown()
+    cluster.initialize()
+    wait_until((cluster.get_data_directory(1) / "cluster_users").exists, "the saved users", 20)
+
+
+def test_member_without_its_users_does_not_accept_the_first_password(start_cluster):
+    cluster = start_cluster(node_count=2)
+    first_password = (cluster.directory / "admin_password").read_text().strip()
+    change_users(cluster, "add", "admin", "--role", "admin", "--replace")
+    cluster.kill_nodes(*cluster.process_ids)
+    (cluster.get_data_directory(1) / "cluster_users").unlink()
+    cluster.start_nodes(1)
+    wait_until(lambda: "authentication failed" in run_as_user(cluster, "admin", first_password,
+                                                              "status").stderr, "a rejection", 20)
+    cluster.start_nodes(0, 2)
+    cluster.wait_until_live()
+
+
+@pytest.mark.sanitizer
+def test_nodes_can_be_added_after_a_change_of_the_admin_password(start_cluster):
+    cluster = start_cluster(node_count=2, spare_node_count=2)
+    change_users(cluster, "add", "admin", "--role", "admin", "--replace")
+    cluster.start_nodes(*cluster.add_nodes(2))
+    cluster.run_command("cluster", "reconfigure")
+    cluster.wait_until_live()
+
+
+def test_password_change_survives_the_loss_of_the_leader(start_cluster):
+    cluster = start_cluster(settings={
+        f"membership.{name}_timeout": "2s"
+        for name in ("min_suspicion", "descheduled_worker", "exclusion", "control")})
+    cluster.wait_until_healthy()
+    cluster.send_signal(signal.SIGSTOP, 4)  # The change waits for this node.
+    command = start_program(cluster.make_command("user", "add-password", "admin"),
+                            cluster.directory / "command.log", stdout=subprocess.PIPE)
+    cluster.cleanup.callback(kill_program, command)
+    wait_until(lambda: "change of user" in cluster.get_log_path(1).read_text(), "the request")
+    cluster.kill_nodes(1)
+    cluster.send_signal(signal.SIGCONT, 4)
+    password = command.communicate()[0].strip()
+    assert command.returncode == 0
+    assert run_as_user(cluster, "admin", password, "user", "list").returncode == 0
+
+
+def test_commands_fail_if_their_output_is_lost(start_cluster):
+    cluster = start_cluster(node_count=2)
+    users = change_users(cluster, "export")
+    for arguments in (["export"], ["add-password", "admin"]):
+        result = run_program(["sh", "-c", 'exec "$@" > /dev/full', "sh",
+                              *cluster.make_command("user", *arguments)], check=False)
+        assert result.returncode == 1 and "No space left" in result.stderr
+    assert change_users(cluster, "export") == users
+
+
+def test_password_change_follows_a_linked_password_file(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    link = cluster.directory / "admin_password"
+    target = link.rename(tmp_path / "shared_password")
+    link.symlink_to(target)
+    password = change_users(cluster, "add-password", "admin")
+    assert link.is_symlink() and target.read_text() == password + "\n"
