@@ -143,8 +143,11 @@ Result<RestorePlan> PartitionImages::plan_restore(RestoreTarget target,
         is_recovery ? restart_epoch : find_generation_end(restart_epochs, image->generation);
     const bool is_sealed =
         !is_recovery && stop_epoch && sealed_end && image->generation >= sealed_end->generation;
+    // All records of a replica that left before the end of its generation have survived.
+    const bool is_prefix = !is_recovery && stop_epoch > image->closed_epoch;
     std::optional<RestorePlan> plan = is_sealed ? image->copy_prefix(sealed_end->lsn).make_plan({})
-                                                : image->make_plan(stop_epoch);
+                                      : is_prefix ? image->make_plan({})
+                                                  : image->make_plan(stop_epoch);
     // An image of a later generation than the caller's view must not be rewound for that view.
     if (plan && image->generation <= restart_epochs.size() + (is_recovery ? 0 : 1)) {
       make_current(image->id);
@@ -178,10 +181,16 @@ void PartitionImages::discard_source(ImageId image, std::optional<CheckpointId> 
 void PartitionImages::discard_obsolete(Epoch durable_epoch,
                                        const std::vector<Epoch>& restart_epochs) {
   discard_lost_checkpoints(restart_epochs);
+  // Until a copy is complete, the witnesses can extend only the image that it replaces.
+  const auto newest_usable = std::find_if(images_.rbegin(), images_.rend(), [](const Image& image) {
+    return image.find_restorable_range().has_value();
+  });
+  const ImageId kept_id = newest_usable == images_.rend() ? ImageId{} : newest_usable->id;
   // An earlier image may be the only one in the group that restores the durable epoch.
   discard_images([&](const Image& image) {
     const std::optional<EpochRange> range = image.find_restorable_range();
-    return &image != &images_.back() && (!range || range->last < durable_epoch);
+    return &image != &images_.back() && image.id != kept_id &&
+           (!range || range->last < durable_epoch);
   });
   for (Image& image : images_) {
     if (const auto* base = image.find_checkpoint(std::min(durable_epoch, image.closed_epoch))) {

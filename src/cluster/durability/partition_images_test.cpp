@@ -77,7 +77,8 @@ TEST_F(PartitionImagesTest, RejoinStopsAtTheEndOfTheImagesGeneration) {
   EXPECT_EQ(images_.plan_restore(RestoreTarget::kEndOfLog, {})->stop_epoch, std::nullopt);
   EXPECT_EQ(images_.plan_restore(RestoreTarget::kEndOfLog, {{1, 2}, {2, 4}})->stop_epoch,
             (Epoch{1, 2}));
-  EXPECT_FALSE(images_.plan_restore(RestoreTarget::kEndOfLog, {{1, 5}}).is_ok());
+  EXPECT_EQ(images_.plan_restore(RestoreTarget::kEndOfLog, {{1, 5}})->extents.back().last_lsn, 40);
+  EXPECT_FALSE(images_.plan_restore(RestoreTarget::kRestartEpoch, {{1, 5}}).is_ok());
   EXPECT_FALSE(images_.plan_restore(RestoreTarget::kRestartEpoch, {{1, 2}, {2, 1}}).is_ok());
 }
 
@@ -91,6 +92,12 @@ TEST_F(PartitionImagesTest, KeepsTheOldImageDuringACopyWhileItRestoresTheDurable
   add_entry(kCopy, 81, 90, {1, 9});
   images_.discard_obsolete({1, 5}, {});
   EXPECT_THAT(images_.list_restorable_ranges(), ElementsAre(EpochRange{{1, 9}, {1, 9}}));
+}
+
+TEST_F(PartitionImagesTest, KeepsTheOldImageUntilTheCopyIsComplete) {
+  add_entry(kCopy, 71, 80, {1, 8});
+  images_.discard_obsolete({1, 7}, {});
+  EXPECT_THAT(images_.list_restorable_ranges(), ElementsAre(EpochRange{{}, {1, 4}}));
 }
 
 TEST_F(PartitionImagesTest, RejoinSkipsAnIncompleteCopy) {
