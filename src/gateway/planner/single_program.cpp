@@ -91,6 +91,9 @@ class ProgramBuilder {
       if (source.read) {
         const Expression has_row = add_operation(*source.read, source.is_outer);
         presence_ = source.is_outer ? presence_ : has_row;
+        if (query.write && source.read->target.source == query.write->target.source) {
+          record_known_key(*source.read);
+        }
       } else {
         const QueryResult& result = results_[source.query_index];
         std::ranges::copy(result.values, row_.begin() + static_cast<std::ptrdiff_t>(source.offset));
@@ -126,8 +129,13 @@ class ProgramBuilder {
       }
     }
     presence_ = add_operation(write);
+    writes_.push_back({write.target.table.get(), program_.operations.back().key, presence_});
+    record_known_key(write);
+  }
+
+  // `write` is the last operation, which writes its row or finds the row for a write.
+  void record_known_key(const TableOperation& write) {
     const KeySelector& key = program_.operations.back().key;
-    writes_.push_back({write.target.table.get(), key, presence_});
     SingleProgram::KnownKey known_key{&write};
     for (const Expression& value : key.values) {
       if (const ExpressionNode& root = value.get_nodes().back();

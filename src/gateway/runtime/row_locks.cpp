@@ -6,23 +6,46 @@
 
 namespace tessdb::gateway {
 
-bool RowLockTable::acquire_lock(std::uint64_t key, Mode mode, SessionTask& task) {
+bool RowLockTable::Lock::is_free(Mode mode) const {
+  const auto is_revoked = [](const HolderPointer& holder) { return holder->is_revoked.load(); };
+  return (!owner || is_revoked(owner)) &&
+         (mode == Mode::kCommit || std::ranges::all_of(committers, is_revoked));
+}
+
+void RowLockTable::Lock::grant_to(const HolderPointer& holder, Mode mode) {
+  if (owner) {
+    std::exchange(owner, nullptr)->is_revoked = true;
+  }
+  grant_time = read_clock();
+  if (mode == Mode::kCommit) {
+    committers.push_back(holder);
+    return;
+  }
+  for (const HolderPointer& committer : committers) {
+    committer->is_revoked = true;
+  }
+  owner = holder;
+}
+
+bool RowLockTable::acquire_lock(std::uint64_t key, Mode mode, SessionTask& task,
+                                HolderPointer& holder) {
+  const auto renew_holder = [&] {
+    const bool is_renewed = !holder || holder->is_revoked;
+    if (is_renewed) {
+      holder = std::make_shared<Holder>();
+      holder->task = &task;
+    }
+    return is_renewed;
+  };
+  renew_holder();
   Shard& shard = shards_[key % shards_.size()];
   std::unique_lock guard(shard.mutex);
   Lock& lock = shard.locks[key];
-  if (lock.owner == &task) {
+  if (lock.owner && lock.owner->task == &task && !lock.owner->is_revoked) {
     return false;
   }
-  const auto is_free = [&] {
-    return lock.owner == nullptr && (mode == Mode::kCommit || lock.commit_count == 0);
-  };
-  const auto grant_lock = [&] {
-    lock.owner = mode == Mode::kExclusive ? &task : nullptr;
-    lock.commit_count += mode == Mode::kCommit ? 1 : 0;
-    lock.grant_time = read_clock();
-  };
-  if (lock.waiters.empty() && is_free()) {
-    grant_lock();
+  if (lock.waiters.empty() && lock.is_free(mode)) {
+    lock.grant_to(holder, mode);
     return true;
   }
   const auto position = lock.waiters.insert(lock.waiters.end(), &task);
@@ -30,12 +53,16 @@ bool RowLockTable::acquire_lock(std::uint64_t key, Mode mode, SessionTask& task)
     lock.waiters.erase(position);
     shard.pass_on_lock(key, lock);
   };
-  const TimePoint arrival_time = read_clock();
+  TimePoint arrival_time = read_clock();
   while (true) {
+    // The loser of a deadlock gives the winner a whole lease.
+    if (renew_holder()) {
+      arrival_time = read_clock();
+    }
     const bool is_first = position == lock.waiters.begin();
     const TimePoint lease_end = std::max(lock.grant_time, arrival_time) + kLockLease;
-    if (is_first && (is_free() || read_clock() >= lease_end)) {
-      grant_lock();
+    if (is_first && (lock.is_free(mode) || read_clock() >= lease_end)) {
+      lock.grant_to(holder, mode);
       return true;
     }
     task.check_interrupts();
@@ -49,20 +76,24 @@ void RowLockTable::release_lock(std::uint64_t key, Mode mode, const SessionTask&
   Shard& shard = shards_[key % shards_.size()];
   const std::lock_guard guard(shard.mutex);
   const auto entry = shard.locks.find(key);
+  if (entry == shard.locks.end()) {
+    return;
+  }
+  Lock& lock = entry->second;
   if (mode == Mode::kCommit) {
-    --entry->second.commit_count;
-  } else if (entry != shard.locks.end() && entry->second.owner == &task) {
-    entry->second.owner = nullptr;
+    lock.committers.erase(std::ranges::find(lock.committers, &task, &Holder::task));
+  } else if (lock.owner && lock.owner->task == &task) {
+    lock.owner = nullptr;
   } else {
     return;
   }
-  shard.pass_on_lock(key, entry->second);
+  shard.pass_on_lock(key, lock);
 }
 
 void RowLockTable::Shard::pass_on_lock(std::uint64_t key, Lock& lock) {
   if (!lock.waiters.empty()) {
     lock.waiters.front()->wake_from_any_thread();
-  } else if (lock.owner == nullptr && lock.commit_count == 0) {
+  } else if (lock.owner == nullptr && lock.committers.empty()) {
     locks.erase(key);
   }
 }
@@ -79,7 +110,7 @@ bool RowLockSet::acquire_locks(std::vector<std::uint64_t> keys) {
   std::ranges::sort(keys);
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   for (const std::uint64_t key : keys) {
-    if (table_.acquire_lock(key, mode_, task_)) {
+    if (table_.acquire_lock(key, mode_, task_, holder_)) {
       keys_.push_back(key);
     }
   }

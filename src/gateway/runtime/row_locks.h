@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <boost/container/small_vector.hpp>
 #include <list>
 #include <mutex>
 #include <unordered_map>
@@ -11,8 +12,8 @@ namespace tessdb::gateway {
 
 // The locks of SELECT ... FOR UPDATE, among the sessions of one gateway. They only prevent
 // conflicts; correctness comes from the validation at the commit. So a lock can be taken from its
-// owner, which happens when others have waited for kLockLease, and that also ends deadlocks.
-// Thread-safe.
+// owner. When others have waited for kLockLease, the owner loses all of its locks, and that also
+// ends deadlocks. Thread-safe.
 class RowLockTable {
  public:
   static constexpr Duration kLockLease = 1s;
@@ -22,15 +23,25 @@ class RowLockTable {
     kExclusive,
   };
 
+  // The locks that were granted to one Holder are revoked together.
+  struct Holder {
+    const SessionTask* task = nullptr;
+    std::atomic<bool> is_revoked = false;
+  };
+  using HolderPointer = std::shared_ptr<Holder>;
+
   // Waits in arrival order. Returns false, without an effect, if `task` owns the lock already.
-  // Throws 57014 if the statement is cancelled.
-  bool acquire_lock(std::uint64_t key, Mode mode, SessionTask& task);
+  // Replaces `holder` if it is null or revoked. Throws 57014 if the statement is cancelled.
+  bool acquire_lock(std::uint64_t key, Mode mode, SessionTask& task, HolderPointer& holder);
   void release_lock(std::uint64_t key, Mode mode, const SessionTask& task);
 
  private:
   struct Lock {
-    const SessionTask* owner = nullptr;
-    std::size_t commit_count = 0;
+    [[nodiscard]] bool is_free(Mode mode) const;
+    void grant_to(const HolderPointer& holder, Mode mode);
+
+    HolderPointer owner;
+    boost::container::small_vector<HolderPointer, 1> committers;
     TimePoint grant_time;
     std::list<SessionTask*> waiters;
   };
@@ -61,6 +72,7 @@ class RowLockSet {
   RowLockTable& table_;
   RowLockTable::Mode mode_;
   SessionTask& task_;
+  RowLockTable::HolderPointer holder_;
   std::vector<std::uint64_t> keys_;
 };
 
