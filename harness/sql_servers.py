@@ -23,6 +23,7 @@ POSTGRES_PROGRAMS = Path("/usr/lib/postgresql/15/bin")
 class SqlServer:
     port: int
     password: str = ""
+    process_id: int = 0
 
     def get_connection_string(self) -> str:
         return (f"host=127.0.0.1 port={self.port} user=admin password='{self.password}' "
@@ -68,6 +69,7 @@ class SqlServer:
 @contextlib.contextmanager
 def _run_server(command: Sequence[object], server: SqlServer, log_path: Path) -> Iterator[None]:
     process = start_program(command, log_path)
+    server.process_id = process.pid
     probe = [POSTGRES_PROGRAMS / "pg_isready", "--dbname", server.get_connection_string()]
     try:
         wait_until(lambda: process.poll() is not None or not run_program(probe, False).returncode,
@@ -82,13 +84,13 @@ def _run_server(command: Sequence[object], server: SqlServer, log_path: Path) ->
 
 
 @contextlib.contextmanager
-def open_gateway(cluster: Cluster, thread_count: int = 2,
-                 arguments: Sequence[object] = ()) -> Iterator[SqlServer]:
+def open_gateway(cluster: Cluster, thread_count: int = 2, arguments: Sequence[object] = (),
+                 command_prefix: Sequence[object] = ()) -> Iterator[SqlServer]:
     with reserve_ports(1) as port:
         server = SqlServer(port, (cluster.directory / "admin_password").read_text().strip())
         command = cluster.make_command("gateway", "--port", port, "--threads", thread_count,
                                        *arguments)
-        with _run_server(command, server, cluster.directory / "gateway.log"):
+        with _run_server([*command_prefix, *command], server, cluster.directory / "gateway.log"):
             yield server
 
 

@@ -8,11 +8,13 @@
 #include <csignal>
 
 #include "config/config_file.h"
+#include "gateway/protocol/startup.h"
 #include "gateway/runtime/gateway_worker.h"
 #include "gateway/runtime/user_watcher.h"
 #include "security/certificates.h"
 #include "security/credentials.h"
 #include "security/secret_file.h"
+#include "server/descriptor_limit.h"
 #include "server/http_server.h"
 #include "server/logging.h"
 #include "server/prometheus_format.h"
@@ -20,13 +22,20 @@
 namespace tessdb::gateway {
 namespace {
 
-// RFC 5929: the hash of the certificate, with the hash function of its signature.
-ChannelBinding compute_channel_binding(const TlsContext& tls) {
-  const OpenSslPointer<ASN1_OCTET_STRING> digest(
-      X509_digest_sig(SSL_CTX_get0_certificate(tls.get_native_handle()), nullptr, nullptr),
-      ASN1_OCTET_STRING_free);
-  return {"tls-server-end-point",
-          digest ? std::string(digest->data, digest->data + digest->length) : ""};
+// RFC 5929: the hash of the certificate, with the hash function of its signature, or with SHA-256
+// instead of MD5 and SHA-1. Returns std::nullopt if the signature names no hash function.
+std::optional<ChannelBinding> compute_channel_binding(const TlsContext& tls) {
+  X509* certificate = SSL_CTX_get0_certificate(tls.get_native_handle());
+  int hash_id = NID_undef;
+  X509_get_signature_info(certificate, &hash_id, nullptr, nullptr, nullptr);
+  const EVP_MD* hash =
+      hash_id == NID_md5 || hash_id == NID_sha1 ? EVP_sha256() : EVP_get_digestbynid(hash_id);
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  unsigned size = 0;
+  if (hash == nullptr || X509_digest(certificate, hash, digest.data(), &size) != 1) {
+    return std::nullopt;
+  }
+  return ChannelBinding{"tls-server-end-point", std::string(digest.data(), digest.data() + size)};
 }
 
 Status load_certificate(const GatewayOptions& options, bool is_loopback, GatewayState& gateway) {
@@ -63,8 +72,8 @@ std::string report_metrics(const GatewayState& gateway,
   MetricRegistry counts;
   counts.get_gauge("gateway_connections", "Open connections of SQL clients")
       .set(gateway.connection_count);
-  counts.get_gauge("gateway_max_connections", "The setting max_client_connections")
-      .set(gateway.config.network.max_client_connections);
+  counts.get_gauge("gateway_max_connections", "The effective max_client_connections")
+      .set(gateway.limits.max_client_count);
   counts.get_gauge("unauthenticated_connections", "Incoming connections in their handshake")
       .set(gateway.unauthenticated_count);
   counts.get_counter("rejected_connections_total", "Incoming connections that failed to log in")
@@ -96,7 +105,13 @@ void accept_until_stopped(const FileDescriptor& listener, const FileDescriptor& 
     Result<FileDescriptor> socket = accept_connection(listener, peer);
     if (!socket.is_ok()) {
       spdlog::warn("{}", socket.get_status().get_message());
+    } else if (socket->is_open() && gateway.socket_count >= gateway.limits.max_socket_count) {
+      refuse_connection(*socket, gateway,
+                        SqlError(sqlstate::kTooManyConnections,
+                                 "too many connections; the descriptor limit allows {}",
+                                 gateway.limits.max_socket_count));
     } else if (socket->is_open()) {
+      ++gateway.socket_count;
       configure_connection(*socket, gateway.config.network);
       workers[accepted_count++ % workers.size()]->add_connection(std::move(*socket), peer);
     }
@@ -109,7 +124,11 @@ void accept_until_stopped(const FileDescriptor& listener, const FileDescriptor& 
 
 Status run_gateway(const GatewayOptions& options) {
   TESSDB_ASSIGN_OR_RETURN(config, load_config(options.config_path));
+  reserve_descriptors();
   GatewayState gateway(config);
+  gateway.request_timeout = options.request_timeout;
+  gateway.limits = compute_connection_limits(config, options.thread_count, get_descriptor_limit());
+  load_time_zones();
   select_gateway_user(config.security);
   start_logging("gateway");
   TESSDB_ASSIGN_OR_RETURN(address, resolve_address(options.host, options.port));
@@ -135,6 +154,10 @@ Status run_gateway(const GatewayOptions& options) {
   }
   spdlog::info("listening on {} with {} threads", tessdb::to_string(get_local_address(listener)),
                workers.size());
+  if (gateway.limits.max_client_count < config.network.max_client_connections) {
+    spdlog::warn("the descriptor limit of {} lowers max_client_connections to {}",
+                 get_descriptor_limit(), gateway.limits.max_client_count);
+  }
   accept_until_stopped(listener, stop_signals, gateway, workers);
   spdlog::info("stopping");
   workers.clear();

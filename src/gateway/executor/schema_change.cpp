@@ -56,6 +56,7 @@ void check_change_result(const CatalogChange& change, const TransactionResult& r
 Epoch change_schema(const CatalogChange& change, ClusterContext& cluster, SessionTask& task,
                     bool waits_for_durability) {
   task.check_interrupts();
+  task.check_access();
   const auto result = task.wait_for_callback<TransactionResult>(
       [&](auto callback) {
         std::visit(ChangeSubmitter{cluster.client, std::move(callback)}, change);

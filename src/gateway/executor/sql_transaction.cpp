@@ -274,6 +274,9 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
   options.is_dry_run = has_write && !is_commit;
   while (true) {
     task_.check_interrupts();
+    if (is_commit) {
+      task_.check_access();
+    }
     for (const SqlTable* table : request.tables) {
       cluster_.schema.check_current(*table);
     }

@@ -21,12 +21,6 @@ void ClientStream::handle_events(std::uint32_t events) {
   task_.wake();
 }
 
-void ClientStream::request_shutdown(std::string reason) {
-  shutdown_reason_ = std::move(reason);
-  task_.request_cancel();
-  task_.wake();
-}
-
 void ClientStream::start_tls(const TlsContext& context) {
   // Such bytes would later pass for authenticated input.
   if (input_offset_ != input_.size()) {
@@ -56,7 +50,7 @@ FrontendMessage ClientStream::peek_message() {
 }
 
 FrontendMessage ClientStream::read_message() {
-  check_shutdown();
+  task_.check_shutdown();
   const FrontendMessage message = peek_message();
   input_offset_ += 1 + kLengthSize + message.payload.size();
   return message;
@@ -137,7 +131,7 @@ void ClientStream::send_bytes(Buffer& bytes) {
     const ssize_t size = send(socket_.get(), remainder.data(), remainder.size(), MSG_NOSIGNAL);
     if (size >= 0) {
       remainder.remove_prefix(size);
-    } else if (errno == EAGAIN && !shutdown_reason_ && read_clock() < deadline_) {
+    } else if (errno == EAGAIN && !is_shutting_down() && read_clock() < deadline_) {
       task_.wait_for_wake(deadline_);
     } else {
       throw ConnectionEnd();
@@ -145,15 +139,9 @@ void ClientStream::send_bytes(Buffer& bytes) {
   }
 }
 
-void ClientStream::check_shutdown() const {
-  if (shutdown_reason_) {
-    throw ConnectionEnd(sqlstate::kAdminShutdown, *shutdown_reason_);
-  }
-}
-
 void ClientStream::wait_for_event() {
   task_.wait_for_wake(deadline_);
-  check_shutdown();
+  task_.check_shutdown();
   if (deadline_ != kNever && read_clock() >= deadline_) {
     throw ConnectionEnd(sqlstate::kProtocolViolation, "authentication timed out");
   }

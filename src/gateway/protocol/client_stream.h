@@ -6,15 +6,6 @@
 
 namespace tessdb::gateway {
 
-// Ends a session. If `code` is not empty, the client is told the reason first.
-struct ConnectionEnd : std::exception {
-  explicit ConnectionEnd(std::string_view code = {}, std::string reason = {})
-      : code(code), reason(std::move(reason)) {}
-
-  std::string_view code;
-  std::string reason;
-};
-
 struct FrontendMessage {
   char type = 0;
   ByteView payload;  // Valid until the next read from the stream.
@@ -30,8 +21,8 @@ class ClientStream {
   // For the event loop, which watches the socket in edge-triggered mode.
   [[nodiscard]] const FileDescriptor& get_socket() const { return socket_; }
   void handle_events(std::uint32_t events);
-  void request_shutdown(std::string reason);
-  [[nodiscard]] bool is_shutting_down() const { return shutdown_reason_.has_value(); }
+  void request_shutdown(std::string reason) { task_.request_shutdown(std::move(reason)); }
+  [[nodiscard]] bool is_shutting_down() const { return task_.is_shutting_down(); }
 
   void set_deadline(TimePoint deadline) { deadline_ = deadline; }
   void set_max_message_size(std::size_t size) { max_message_size_ = size; }
@@ -58,7 +49,6 @@ class ClientStream {
   void receive_input();
   void send_bytes(Buffer& bytes);
   void wait_for_event();
-  void check_shutdown() const;
 
   FileDescriptor socket_;
   SessionTask& task_;
@@ -71,7 +61,6 @@ class ClientStream {
   TimePoint deadline_ = kNever;
   bool is_readable_ = true;
   bool has_hung_up_ = false;
-  std::optional<std::string> shutdown_reason_;
 };
 
 }  // namespace tessdb::gateway

@@ -1,6 +1,7 @@
 #include "gateway/protocol/startup.h"
 
 #include <absl/strings/str_split.h>
+#include <sys/socket.h>
 
 #include "gateway/protocol/wire.h"
 
@@ -40,9 +41,10 @@ User authenticate_user(ClientStream& stream, GatewayState& gateway, const std::s
     return *reply;
   };
   User user = gateway.users.get_user(name);
+  const bool offers_binding = stream.is_encrypted() && gateway.channel_binding;
   WireReader initial(exchange_sasl(
       stream, AuthenticationStep::kSasl,
-      stream.is_encrypted() ? "SCRAM-SHA-256-PLUS\0SCRAM-SHA-256\0\0"sv : "SCRAM-SHA-256\0\0"sv));
+      offers_binding ? "SCRAM-SHA-256-PLUS\0SCRAM-SHA-256\0\0"sv : "SCRAM-SHA-256\0\0"sv));
   const std::string_view mechanism = initial.read_string();
   const std::string client_first(initial.read_bytes(initial.read_integer<std::uint32_t>()));
   const bool binds_channel = client_first.starts_with("p=");
@@ -50,16 +52,18 @@ User authenticate_user(ClientStream& stream, GatewayState& gateway, const std::s
     throw SqlError(sqlstate::kProtocolViolation, "the client selected an invalid SASL mechanism");
   }
   // "n" declines channel binding. "y" claims that it was not offered, which reveals a downgrade.
-  if (stream.is_encrypted() && client_first.starts_with('y')) {
+  if (offers_binding && client_first.starts_with('y')) {
     throw SqlError(sqlstate::kInvalidAuthorization, "SCRAM channel binding negotiation error");
   }
-  ScramServer scram(user.verifiers.front(), stream.is_encrypted() && binds_channel
-                                                ? gateway.channel_binding
-                                                : ChannelBinding());
+  ScramServer scram(user.verifiers.front(),
+                    offers_binding && binds_channel ? *gateway.channel_binding : ChannelBinding());
   const std::string client_final(exchange_sasl(stream, AuthenticationStep::kSaslContinue,
                                                get_reply(scram.handle_client_first(client_first))));
-  append_authentication(stream, AuthenticationStep::kSaslFinal,
-                        get_reply(finish_login(scram, client_final, user)));
+  Result<std::string> server_final = finish_login(scram, client_final, user);
+  if (!gateway.users.get_user(name).permits_login(user)) {
+    server_final = Status(ErrorCode::kUnauthenticated, "the user has changed during the login");
+  }
+  append_authentication(stream, AuthenticationStep::kSaslFinal, get_reply(server_final));
   append_authentication(stream, AuthenticationStep::kOk);
   return user;
 }
@@ -127,6 +131,13 @@ StartupRequest parse_startup_message(WireReader reader, Buffer& output) {
 }
 
 }  // namespace
+
+void refuse_connection(const FileDescriptor& socket, GatewayState& gateway, const SqlError& error) {
+  ++gateway.rejection_count;
+  Buffer output;
+  append_report(output, "FATAL", error);
+  send(socket.get(), output.data(), output.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+}
 
 StartupRequest run_startup(ClientStream& stream, GatewayState& gateway, bool is_loopback) {
   StartupRequest request =

@@ -12,6 +12,9 @@ struct StartupRequest {
   std::vector<std::pair<std::string, std::string>> settings;
 };
 
+// Sends `error` on a new connection that gets no session. Does not wait.
+void refuse_connection(const FileDescriptor& socket, GatewayState& gateway, const SqlError& error);
+
 // Negotiates TLS, reads the startup message and authenticates the user with SCRAM-SHA-256.
 // Throws SqlError, or ConnectionEnd, as it does after serving a CancelRequest.
 StartupRequest run_startup(ClientStream& stream, GatewayState& gateway, bool is_loopback);

@@ -32,9 +32,13 @@ void finish_switch(void* saved_state, const void*& previous_bottom, std::size_t&
 
 }  // namespace
 
-Fiber::Fiber(std::size_t stack_size, std::function<void()> body) : body_(std::move(body)) {
-  boost::context::protected_fixedsize_stack allocator(stack_size);
-  const boost::context::stack_context stack = allocator.allocate();
+Fiber::Fiber(std::size_t stack_size, std::function<void()> body)
+    : body_(std::move(body)),
+      unused_stack_(boost::context::protected_fixedsize_stack(stack_size).allocate()) {}
+
+void Fiber::create_context() {
+  boost::context::protected_fixedsize_stack allocator;
+  const boost::context::stack_context stack = std::exchange(unused_stack_, {});
   other_stack_ = {static_cast<char*>(stack.sp) - stack.size, stack.size};
   context_ = {std::allocator_arg, boost::context::preallocated(stack.sp, stack.size, stack),
               allocator, [this](boost::context::fiber&& caller) {
@@ -47,10 +51,19 @@ Fiber::Fiber(std::size_t stack_size, std::function<void()> body) : body_(std::mo
               }};
 }
 
-Fiber::~Fiber() { TESSDB_CHECK(is_finished_); }
+Fiber::~Fiber() {
+  if (unused_stack_.sp != nullptr) {
+    boost::context::protected_fixedsize_stack().deallocate(unused_stack_);
+  } else {
+    TESSDB_CHECK(is_finished_);
+  }
+}
 
 void Fiber::resume() {
   TESSDB_CHECK(!is_finished_);
+  if (unused_stack_.sp != nullptr) {
+    create_context();
+  }
   switch_context();
 }
 

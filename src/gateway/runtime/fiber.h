@@ -12,7 +12,7 @@ class Fiber {
   // `body` must not throw. The stack has a guard page, and only its used pages are resident.
   Fiber(std::size_t stack_size, std::function<void()> body);
   Fiber(const Fiber&) = delete;
-  // Precondition: `body` has returned.
+  // Precondition: `body` has not started, or has returned.
   ~Fiber();
 
   // Runs `body` until it calls suspend or returns.
@@ -26,11 +26,13 @@ class Fiber {
     std::size_t size = 0;
   };
 
+  void create_context();
   // Switches to `context_`, and tells the sanitizers about it.
   void switch_context();
 
   std::function<void()> body_;
-  boost::context::fiber context_;  // The side that is not running.
+  boost::context::stack_context unused_stack_;  // Until the first resume gives it to `context_`.
+  boost::context::fiber context_;               // The side that is not running.
   StackBounds other_stack_;
   void* other_tsan_fiber_ = nullptr;
   bool is_finished_ = false;

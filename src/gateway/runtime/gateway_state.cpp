@@ -1,6 +1,21 @@
 #include "gateway/runtime/gateway_state.h"
 
+#include "gateway/sql_error.h"
+#include "io/poller.h"
+
 namespace tessdb::gateway {
+
+void GatewayState::wait_for_users_lease(SessionTask& task) const {
+  const TimePoint start_time = read_clock();
+  for (TimePoint now = start_time; now >= users_lease_end.load(); now = read_clock()) {
+    if (is_lease_refused || now >= start_time + request_timeout) {
+      throw SqlError(
+          sqlstate::kCannotConnectNow,
+          "no serving node has confirmed the cluster's users; the gateway's log has the cause");
+    }
+    task.sleep_for(1ms);
+  }
+}
 
 CancelRegistry::Registration::Registration(CancelRegistry& registry, SessionTask& task)
     : registry_(registry) {

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "common/config.h"
+#include "gateway/runtime/connection_limits.h"
 #include "gateway/runtime/row_locks.h"
 #include "security/tls.h"
 #include "security/user_store.h"
@@ -46,13 +47,21 @@ class CancelRegistry {
 struct GatewayState {
   explicit GatewayState(const ClusterConfig& config) : config(config) {}
 
+  // Waits for at most `request_timeout` until the lease of the users is valid. Throws 57P03.
+  void wait_for_users_lease(SessionTask& task) const;
+
   const ClusterConfig& config;
   UserStore users;
   std::atomic<std::uint64_t> users_revision = 0;  // Counts the changes of `users`.
+  std::atomic<TimePoint> users_lease_end{};       // `users` may be outdated from then on.
+  std::atomic<bool> is_lease_refused = false;     // A renewal is not expected soon.
+  Duration request_timeout{};
   std::optional<TlsContext> tls;
-  ChannelBinding channel_binding;  // Of `tls`.
+  std::optional<ChannelBinding> channel_binding;  // Of `tls`.
   CancelRegistry cancel_registry;
   RowLockTable row_locks;
+  ConnectionLimits limits;
+  std::atomic<std::size_t> socket_count = 0;  // Also of connections that have no session yet.
   std::atomic<std::uint32_t> connection_count = 0;
   std::atomic<std::uint32_t> unauthenticated_count = 0;
   std::atomic<std::int64_t> rejection_count = 0;

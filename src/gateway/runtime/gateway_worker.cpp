@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kTimerInterval = 20ms;
 // PostgreSQL's default. A JVM that starts on a busy host needs more than network.handshake_timeout.
 constexpr Duration kAuthenticationTimeout = 60s;
+constexpr std::size_t kAddressSpaceHeadroom = 64 * kMiB;
 
 // Counts itself in `count` for its lifetime.
 class ConnectionSlot {
@@ -40,7 +41,8 @@ class ConnectionSlot {
 
 class GatewayWorker::Session {
  public:
-  Session(GatewayWorker& worker, FileDescriptor socket, const SocketAddress& peer)
+  // If the stack cannot be mapped, throws std::bad_alloc and leaves `socket` open.
+  Session(GatewayWorker& worker, FileDescriptor& socket, const SocketAddress& peer)
       : task(
             worker.ready_tasks_, [this] { run_session(); },
             [this, &worker] { worker.request_wake(&task); }),
@@ -76,6 +78,9 @@ class GatewayWorker::Session {
       spdlog::warn("rejected the connection from {}: {}", tessdb::to_string(peer_),
                    quote_excerpt(error.what(), 1000));
       append_report(stream.get_output(), "FATAL", error);
+    } catch (const std::bad_alloc&) {
+      append_report(stream.get_output(), "FATAL",
+                    SqlError(sqlstate::kOutOfMemory, "the gateway is out of memory"));
     } catch (const std::exception& error) {
       spdlog::error("session of {} failed: {}", tessdb::to_string(peer_),
                     quote_excerpt(error.what(), 1000));
@@ -93,7 +98,13 @@ class GatewayWorker::Session {
   void serve_connection() {
     const ConnectionSlot slot(gateway_.connection_count);
     StartupRequest& request = startup_.emplace(authenticate_client());
-    slot.check_limit(gateway_.config.network.max_client_connections);
+    slot.check_limit(gateway_.limits.max_client_count);
+    task.set_access_check([this] {
+      gateway_.wait_for_users_lease(task);
+      revalidate_user();
+      task.check_shutdown();
+    });
+    task.check_access();
     const CancelRegistry::Registration registration(gateway_.cancel_registry, task);
     const CancelKey key = registration.get_key();
     request.identity.process_id = key.process_id;
@@ -110,9 +121,8 @@ class GatewayWorker::Session {
   }
 
   StartupRequest authenticate_client() {
-    const NetworkSettings& settings = gateway_.config.network;
     const ConnectionSlot slot(gateway_.unauthenticated_count);
-    if (slot.exceeds_limit(settings.max_unauthenticated_connections)) {
+    if (slot.exceeds_limit(gateway_.limits.max_unauthenticated_count)) {
       evict_oldest_login();
     }
     const auto position = pending_logins_.insert(pending_logins_.end(), &stream);
@@ -130,7 +140,7 @@ class GatewayWorker::Session {
     if (oldest != pending_logins_.end()) {
       (*oldest)->request_shutdown(
           fmt::format("the login is the oldest of max_unauthenticated_connections ({})",
-                      gateway_.config.network.max_unauthenticated_connections));
+                      gateway_.limits.max_unauthenticated_count));
     }
   }
 
@@ -212,18 +222,30 @@ void GatewayWorker::wake_requested_tasks() {
 void GatewayWorker::start_new_sessions() {
   const std::lock_guard lock(mutex_);
   for (auto& [socket, peer] : std::exchange(new_connections_, {})) {
-    auto session = std::make_unique<Session>(*this, std::move(socket), peer);
-    ClientStream& stream = session->stream;
-    if (!poller_
-             .add_descriptor(stream.get_socket(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
-                             &stream)
-             .is_ok()) {
-      stream.request_shutdown("the gateway cannot poll the connection");
+    try {
+      start_session(socket, peer);
+    } catch (const std::bad_alloc&) {
+      --gateway_.socket_count;
+      refuse_connection(
+          socket, gateway_,
+          SqlError(sqlstate::kOutOfMemory, "the gateway has no memory for another connection"));
     }
-    SessionTask* task = &session->task;
-    sessions_.emplace(task, std::move(session));
-    task->wake();
   }
+}
+
+void GatewayWorker::start_session(FileDescriptor& socket, const SocketAddress& peer) {
+  // The last stack that fits must leave address space for the heap of the existing sessions.
+  const Fiber headroom(kAddressSpaceHeadroom, nullptr);
+  auto session = std::make_unique<Session>(*this, socket, peer);
+  ClientStream& stream = session->stream;
+  if (!poller_
+           .add_descriptor(stream.get_socket(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, &stream)
+           .is_ok()) {
+    stream.request_shutdown("the gateway cannot poll the connection");
+  }
+  SessionTask* task = &session->task;
+  sessions_.emplace(task, std::move(session));
+  task->wake();
 }
 
 void GatewayWorker::run_ready_sessions() {
@@ -232,6 +254,7 @@ void GatewayWorker::run_ready_sessions() {
     task->run();
     if (task->is_finished()) {
       sessions_.erase(task);
+      --gateway_.socket_count;
     }
   }
   running_tasks_.clear();

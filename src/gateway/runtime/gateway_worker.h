@@ -35,6 +35,7 @@ class GatewayWorker {
   void request_wake(SessionTask* task);
   void wake_requested_tasks();
   void start_new_sessions();
+  void start_session(FileDescriptor& socket, const SocketAddress& peer);
   void run_ready_sessions();
 
   GatewayState& gateway_;

@@ -44,7 +44,19 @@ Duration SessionTask::get_remaining_time() const {
              : std::max<Duration>(statement_deadline_ - read_clock(), 1ms);
 }
 
+void SessionTask::request_shutdown(std::string reason) {
+  shutdown_reason_ = std::move(reason);
+  wake();
+}
+
+void SessionTask::check_shutdown() const {
+  if (shutdown_reason_) {
+    throw ConnectionEnd(sqlstate::kAdminShutdown, *shutdown_reason_);
+  }
+}
+
 void SessionTask::check_interrupts() {
+  check_shutdown();
   if (is_cancel_requested_.exchange(false)) {
     throw SqlError(sqlstate::kQueryCanceled, "canceling statement due to user request");
   }

@@ -3,12 +3,22 @@
 #include <atomic>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "common/time.h"
 #include "gateway/runtime/fiber.h"
 
 namespace tessdb::gateway {
+
+// Ends a session. If `code` is not empty, the client is told the reason first.
+struct ConnectionEnd : std::exception {
+  explicit ConnectionEnd(std::string_view code = {}, std::string reason = {})
+      : code(code), reason(std::move(reason)) {}
+
+  std::string_view code;
+  std::string reason;
+};
 
 // The fiber of one connection. Its code blocks by waiting here, while the thread serves others.
 // Only request_cancel and wake_from_any_thread are thread-safe.
@@ -27,6 +37,8 @@ class SessionTask {
   void run();
   [[nodiscard]] bool is_finished() const { return fiber_.is_finished(); }
   void request_cancel() { is_cancel_requested_ = true; }
+  void request_shutdown(std::string reason);
+  [[nodiscard]] bool is_shutting_down() const { return shutdown_reason_.has_value(); }
 
   // The remaining methods are for the task's own code.
 
@@ -42,7 +54,13 @@ class SessionTask {
   void begin_statement(Duration timeout);
   // Returns zero if the statement has no timeout.
   [[nodiscard]] Duration get_remaining_time() const;
-  // These throw 57014 once the statement is cancelled or its timeout has passed.
+  // Throws ConnectionEnd with 57P01 after request_shutdown.
+  void check_shutdown() const;
+  // check_access calls `check`, which may wait, and throws unless the session's login is valid.
+  void set_access_check(std::function<void()> check) { check_access_ = std::move(check); }
+  void check_access() const { check_access_(); }
+  // These call check_shutdown, and throw 57014 once the statement is cancelled or its timeout has
+  // passed.
   void check_interrupts();
   void sleep_for(Duration duration);
   // Call it in each iteration of a long loop, so that the thread's other sessions can run.
@@ -73,6 +91,8 @@ class SessionTask {
   std::vector<SessionTask*>& ready_queue_;
   Fiber fiber_;
   std::function<void()> request_wake_;
+  std::function<void()> check_access_ = [] {};
+  std::optional<std::string> shutdown_reason_;
   std::uint32_t iteration_count_ = 0;
   bool is_ready_ = false;
   std::atomic<bool> is_cancel_requested_ = false;

@@ -7,7 +7,14 @@
 namespace tessdb::gateway {
 namespace {
 
+// The lease counts from the request, which a node answers after 250 ms without a change. If the
+// node falls silent, kChangeTimeout and kProbeTimeout leave time to renew the lease elsewhere.
+constexpr Duration kUsersLease = 1s;
+constexpr Duration kChangeTimeout = 500ms;
+constexpr Duration kProbeTimeout = 100ms;
 constexpr Duration kReplyTimeout = 750ms;
+// A shorter interruption, such as a view change, only delays statements.
+constexpr Duration kRefusalDelay = 2s;
 constexpr Duration kRetryDelay = 20ms;
 
 }  // namespace
@@ -34,14 +41,20 @@ void UserWatcher::watch_users(const std::stop_token& stop) {
   Metric& update_time = gateway_.metrics.get_gauge("gateway_last_contact_timestamp_seconds",
                                                    "When a serving node last confirmed the users");
   TimePoint next_warning_time;
+  TimePoint first_failure_time = kNever;
   while (!stop.stop_requested()) {
     const Status status = fetch_users();
     const TimePoint now = std::chrono::steady_clock::now();
+    first_failure_time = status.is_ok() ? kNever : std::min(first_failure_time, now);
+    // A silent node may only be paused.
+    if (status.get_code() != ErrorCode::kDeadlineExceeded) {
+      gateway_.is_lease_refused = first_failure_time <= now - kRefusalDelay;
+    }
     if (status.is_ok()) {
       update_time.set(std::chrono::system_clock::now().time_since_epoch() / 1s);
       next_warning_time = now + 5s;
     } else if (now >= next_warning_time) {
-      spdlog::warn("keeping the previous users: {}", status);
+      spdlog::warn("cannot confirm the users, which logins and statements need: {}", status);
       next_warning_time = now + 1min;
     }
   }
@@ -49,19 +62,37 @@ void UserWatcher::watch_users(const std::stop_token& stop) {
 
 Status UserWatcher::fetch_users() {
   const std::vector<ProcessConfig>& processes = client_->get_processes();
+  const TimePoint request_time = std::chrono::steady_clock::now();
   Status status = fetch_users_from(processes[1 + node_index_ % (processes.size() - 1)].id);
-  if (!status.is_ok()) {
-    ++node_index_;
-    if (status.get_code() == ErrorCode::kUnavailable) {
-      client_->get_statuses(kRetryDelay);  // The node may have been retired.
-    }
+  waits_for_change_ = status.is_ok();
+  if (status.is_ok()) {
+    gateway_.users_lease_end = request_time + kUsersLease;
+  } else {
+    choose_next_node();
     std::this_thread::sleep_for(kRetryDelay);
   }
   return status;
 }
 
+// Prefers a serving node. The statuses also tell which nodes have been added or retired.
+void UserWatcher::choose_next_node() {
+  const std::vector<Result<NodeStatus>> statuses = client_->get_statuses(kProbeTimeout);
+  const auto nodes = std::span(client_->get_processes()).subspan(1);
+  ++node_index_;
+  for (std::size_t offset = 0; offset < nodes.size(); ++offset) {
+    if (const Result<NodeStatus>& status =
+            statuses[nodes[(node_index_ + offset) % nodes.size()].id.value];
+        status.is_ok() && status->is_serving) {
+      node_index_ += offset;
+      return;
+    }
+  }
+}
+
 Status UserWatcher::fetch_users_from(NodeId node) {
-  TESSDB_ASSIGN_OR_RETURN(reply, client_->list_users(node, directory_.get_digest(), kReplyTimeout));
+  TESSDB_ASSIGN_OR_RETURN(
+      reply, waits_for_change_ ? client_->list_users(node, directory_.get_digest(), kChangeTimeout)
+                               : client_->list_users(node, "", kReplyTimeout));
   TESSDB_RETURN_IF_ERROR(reply.status);
   if (!reply.is_serving) {
     return make_error(ErrorCode::kUnavailable, "node {} does not serve", node);

@@ -7,8 +7,8 @@
 
 namespace tessdb::gateway {
 
-// Keeps the gateway's users equal to the cluster's, from its own thread. While no node answers, the
-// last known users stay valid.
+// Keeps the gateway's users equal to the cluster's, from its own thread. Each answer of a serving
+// node renews their lease.
 class UserWatcher {
  public:
   // Waits for at most `timeout` until the users are known. `gateway` must outlive the result.
@@ -20,12 +20,14 @@ class UserWatcher {
   // Waits briefly for a change. After a failure, the next call asks another node.
   Status fetch_users();
   Status fetch_users_from(NodeId node);
+  void choose_next_node();
   void watch_users(const std::stop_token& stop);
 
   GatewayState& gateway_;
   std::unique_ptr<AdminClient> client_;
   UserDirectory directory_;
   std::uint32_t node_index_;
+  bool waits_for_change_ = false;  // After a failure, the next node answers at once.
   std::jthread thread_;
 };
 

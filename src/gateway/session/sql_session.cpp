@@ -43,8 +43,10 @@ std::shared_ptr<const ParseTree> SqlSession::parse_sql(std::string_view sql) {
     return std::make_shared<const ParseTree>(sql);
   });
   auto tree = parse.get_future();
+  // The size of the thread's own stack depends on RLIMIT_STACK.
+  Fiber fiber(ParseTree::kParserStackSize + kMiB, std::ref(parse));
   const std::jthread thread([&] {
-    parse();
+    fiber.resume();
     task_.wake_from_any_thread();
   });
   while (tree.wait_for(0s) != std::future_status::ready) {
@@ -134,6 +136,7 @@ void SqlSession::begin_statement(const SqlStatement& statement) {
   task_.yield_periodically();
   if (!ends_failed_block(statement.node)) {
     task_.check_interrupts();
+    task_.check_access();
   }
   settings_.set_has_savepoint(!savepoints_.empty());
   if (const std::string_view type = statement.node.get_type();

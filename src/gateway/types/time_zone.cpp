@@ -15,32 +15,37 @@ namespace {
 constexpr std::size_t kMaxNameSize = 64;
 constexpr int kMaxOffsetHours = 23;
 
-// Maps the lower-case names to their spelling. Only these are passed to the library, which would
-// open any path.
-std::map<std::string, std::string> list_zone_names() {
+// The keys are in lower case.
+using ZoneMap = std::map<std::string, NamedTimeZone>;
+
+bool is_always_utc(absl::TimeZone zone) {
+  absl::TimeZone::CivilTransition transition;
+  return zone.At(absl::UnixEpoch()).offset == 0 &&
+         !zone.NextTransition(absl::InfinitePast(), &transition);
+}
+
+ZoneMap read_zones() {
   const std::filesystem::path root = "/usr/share/zoneinfo";
-  std::map<std::string, std::string> names = {{"utc", "UTC"}};
+  ZoneMap zones = {{"utc", {"UTC", absl::UTCTimeZone()}}};
   std::error_code error;
   for (const auto& entry : std::filesystem::recursive_directory_iterator(root, error)) {
     const std::string name = entry.path().lexically_relative(root);
-    if (absl::ascii_isupper(name[0]) && entry.is_regular_file(error)) {
-      names.emplace(absl::AsciiStrToLower(name), name);
+    if (absl::TimeZone zone; absl::ascii_isupper(name[0]) && entry.is_regular_file(error) &&
+                             absl::LoadTimeZone(name, &zone)) {
+      zones[absl::AsciiStrToLower(name)] = {name, is_always_utc(zone) ? absl::UTCTimeZone() : zone};
     }
   }
-  return names;
+  return zones;
+}
+
+const ZoneMap& get_zones() {
+  static const ZoneMap kZones = read_zones();
+  return kZones;
 }
 
 std::optional<NamedTimeZone> find_named_zone(const std::string& text) {
-  static const std::map<std::string, std::string> kNames = list_zone_names();
-  const auto entry = kNames.find(absl::AsciiStrToLower(text));
-  absl::TimeZone zone;
-  if (entry == kNames.end() || !absl::LoadTimeZone(entry->second, &zone)) {
-    return std::nullopt;
-  }
-  absl::TimeZone::CivilTransition transition;
-  const bool is_utc = zone.At(absl::UnixEpoch()).offset == 0 &&
-                      !zone.NextTransition(absl::InfinitePast(), &transition);
-  return NamedTimeZone{entry->second, is_utc ? absl::UTCTimeZone() : zone};
+  const auto entry = get_zones().find(absl::AsciiStrToLower(text));
+  return entry == get_zones().end() ? std::nullopt : std::optional(entry->second);
 }
 
 std::optional<NamedTimeZone> parse_posix_zone(const std::string& text) {
@@ -55,6 +60,8 @@ std::optional<NamedTimeZone> parse_posix_zone(const std::string& text) {
 }
 
 }  // namespace
+
+void load_time_zones() { get_zones(); }
 
 std::optional<NamedTimeZone> find_time_zone(std::string_view text) {
   if (text.size() > kMaxNameSize) {

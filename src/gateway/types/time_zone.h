@@ -14,6 +14,10 @@ struct NamedTimeZone {
   absl::TimeZone zone;
 };
 
+// Reads the IANA database, unless it was read before. Call it at the start, because the library
+// remembers a failure to open a file, such as that for a lack of descriptors.
+void load_time_zones();
+
 // Accepts a name of the IANA database in any case, a number of hours east of UTC, or a POSIX zone
 // without daylight saving time, such as "GMT-03:00", whose offset is west of UTC.
 std::optional<NamedTimeZone> find_time_zone(std::string_view text);
