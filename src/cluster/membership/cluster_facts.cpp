@@ -87,17 +87,12 @@ std::optional<Member> ClusterFacts::find_promotion_candidate(GroupId group_id) c
 std::vector<NodeId> ClusterFacts::list_possible_survivors(GroupId group_id) const {
   const GroupView& group = view_.groups[group_id.value];
   const auto has_memory = [&](Member witness) { return !has_lost_memory(witness); };
-  // The only data voter can drop the arbitrator alone, and its disk may be older than that view.
-  const bool may_lack_later_view = get_node(view_.leader).is_replaced &&
-                                   list_voters(view_).size() == 2 &&
-                                   !evidence_.declared_stopped[view_.leader.value];
   const bool has_replica_log =
       group.is_promoting && has_memory(group.live.front()) &&
       std::ranges::all_of(group.former_live_sets, [&](const std::vector<Member>& set) {
         return std::ranges::any_of(set, has_memory);
       });
-  const bool has_log =
-      has_replica_log || (!may_lack_later_view && std::ranges::any_of(group.witnesses, has_memory));
+  const bool has_log = has_replica_log || std::ranges::any_of(group.witnesses, has_memory);
   // A blocked node waits for a witness that never answers if all of them have restarted.
   const LogState min_unusable_state =
       has_replica_log || std::ranges::any_of(group.list_log_holders(), has_memory)

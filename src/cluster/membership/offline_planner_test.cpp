@@ -54,14 +54,14 @@ TEST_F(OfflinePlannerTest, NeedsTheSuspicionOfAWitnessForTheExclusionTimeout) {
   EXPECT_EQ(facts_.get_view().topology.get_group(get_seal().partitions[0].holder), GroupId{0});
 }
 
-TEST_F(OfflinePlannerTest, CancelledSealGetsAllRunningNodesOfAGroupIfTheArbitratorIsSilent) {
+TEST_F(OfflinePlannerTest, CancelledSealWaitsForASilentArbitratorIfNoGroupIsWhole) {
   start_seal();
   facts_.silence_node(6, 5, Fault::kUnreachable);
   ASSERT_EQ(facts_.change_view(), "1 2 | sealing 3 s4 w5 | 5 s6 w1 w2");
   facts_.set_answering(0, false);
   facts_.silence_node(2, 1, Fault::kStopped);
   facts_.set_answering(3, true);
-  EXPECT_EQ(facts_.change_view(), "1 s2 w3 | 3 s4 w1 | 5 s6 w1");
+  EXPECT_EQ(facts_.change_view(), "1 s2 w0 | 3 s4 w0 | 5 s6 w0");
 }
 
 TEST_F(OfflinePlannerTest, WaitsForASilentReplicaWhenTheLastOneHasJustStopped) {

@@ -123,7 +123,7 @@ TEST(QuorumTest, RestartedOnlyNodeNeedsEveryProcess) {
   TestFacts facts(1, 2);
   facts.set_answering(0, false);
   facts.restart_node(2);
-  ASSERT_EQ(facts.change_view(), "1");
+  ASSERT_EQ(facts.change_view(), "1 w0");
   EXPECT_FALSE(can_recover(facts.get_view(), 0b00'1, 0b01'0));
   EXPECT_TRUE(can_recover(facts.get_view(), 0b00'1, 0b01'0, 0, true));
   EXPECT_FALSE(can_recover(facts.get_view(), 0, 0b01'0, 0, true));

@@ -4,6 +4,7 @@
 
 #include "cluster/membership/placement_planner.h"
 #include "cluster/membership/view_planner.h"
+#include "cluster/membership/witness_planner.h"
 
 namespace tessdb {
 namespace {
@@ -295,6 +296,12 @@ std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts, GroupId
     }
     restart_epoch = *fallback;
   }
+  for (const Member process : facts.get_processes()) {
+    if (restart_epoch < facts.find_report(process)->min_restart_epoch) {
+      return Blocker{fmt::format(
+          "cluster recovery to epoch {} waits for the operator's confirmation", restart_epoch)};
+    }
+  }
   const std::vector<Member> replicas = list_restoring_nodes(facts, summaries, restart_epoch);
   View next = view;
   next.number.value += 2;  // An absent node may use a provisional view with the next number.
@@ -302,6 +309,7 @@ std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts, GroupId
   next.active_version = std::max(view.active_version, kMinActiveVersion);
   next.arbitrator = facts.get_arbitrator();
   start_generation(next, replicas);
+  plan_recovery_witnesses(facts, next);
   update_descriptions(facts, next);
   return Proposal{std::move(next),
                   fmt::format("cluster recovery to epoch {}, because group {} lost its memory",

@@ -90,7 +90,7 @@ TEST_F(RecoveryPlannerTest, WaitsUntilEachSurvivingGroupIsFenced) {
   fence_node(4, 8, 9);
   EXPECT_THAT(get_plan<Blocker>().awaited_nodes, ElementsAre(NodeId{1}, NodeId{2}));
   fence_node(2, 8, 9);
-  EXPECT_EQ(format_groups(get_plan<Proposal>().view), "2 | 3 4");
+  EXPECT_EQ(format_groups(get_plan<Proposal>().view), "2 w3 w4 | 3 4");
 }
 
 TEST_F(RecoveryPlannerTest, ListsOnlyDisksThatRestoreTheHighestWatermark) {
@@ -101,7 +101,7 @@ TEST_F(RecoveryPlannerTest, ListsOnlyDisksThatRestoreTheHighestWatermark) {
   EXPECT_THAT(get_plan<Blocker>().awaited_nodes, ElementsAre(NodeId{4}));
   fence_node(4, 8, 9);
   const View view = get_plan<Proposal>().view;
-  EXPECT_EQ(format_groups(view), "1 2 | 4");
+  EXPECT_EQ(format_groups(view), "1 2 | 4 w1 w2");
   EXPECT_EQ(view.groups[1].live.front(), facts_.get_member(4));
   EXPECT_THAT(view.restart_epochs, ElementsAre(Epoch{1, 9}));
   EXPECT_TRUE(is_well_formed(view));

@@ -45,6 +45,11 @@ bool ViewDraft::has_connected(const std::vector<Member>& members) const {
                              [&](Member member) { return get_health(member).is_connected; });
 }
 
+bool ViewDraft::is_arbitrator_resigning() const {
+  const NodeReport* report = facts_.find_report(next_.arbitrator);
+  return report != nullptr && report->is_draining;
+}
+
 bool ViewDraft::is_admissible(Member process) const {
   const NodeReport* report = facts_.find_report(process);
   if (report == nullptr || report->has_bad_disk || report->is_draining ||
@@ -73,6 +78,7 @@ void ViewDraft::mark_connected(Member member) {
 
 Proposal ViewDraft::take_proposal() {
   TESSDB_CHECK(is_well_formed(next_), "planned the groups {}", format_groups(next_));
+  TESSDB_CHECK(are_ack_sets_safe(next_), "planned an unsafe ack set in {}", format_groups(next_));
   for (std::size_t index = 0; index < facts_.get_view().groups.size(); ++index) {
     check_group_change(facts_.get_view().groups[index], next_.groups[index], next_.number);
   }

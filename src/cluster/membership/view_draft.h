@@ -26,6 +26,10 @@ class ViewDraft {
   // Returns true if `member` is connected, no node suspects it, and it does not intend to leave.
   [[nodiscard]] bool is_healthy(Member member) const;
   [[nodiscard]] bool has_connected(const std::vector<Member>& members) const;
+  [[nodiscard]] bool is_arbitrator_resigning() const;
+  [[nodiscard]] bool can_arbitrator_witness() const {
+    return is_connected(next_.arbitrator) && !is_arbitrator_resigning();
+  }
   // Returns false for a process that the following view would have to remove again.
   [[nodiscard]] bool is_admissible(Member process) const;
   // Adds `member` to the live nodes of its group. `action` starts the cause.

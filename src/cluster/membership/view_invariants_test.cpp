@@ -58,6 +58,25 @@ bool has_safe_witnesses(const View& view, const GroupView& group) {
          });
 }
 
+// A node does not count if it was drained, or has reported that only a copy can restore it.
+void check_ack_set(const ClusterFacts& facts, const View& view, const GroupView& group) {
+  const View& previous = facts.get_view();
+  const std::vector<Member> ack_set = group.get_ack_set();
+  const auto is_covered = [&](NodeId node) {
+    return find_member(ack_set, node) != nullptr ||
+           find_member(view.drained_processes, node) != nullptr ||
+           (std::ranges::count(view.lost_nodes, node) > 0 &&
+            (std::ranges::count(previous.lost_nodes, node) > 0 ||
+             find_member(previous.drained_processes, node) != nullptr ||
+             facts.find_log_state({node, facts.get_node(node).incarnation}) ==
+                 LogState::kUnusable));
+  };
+  EXPECT_TRUE(group.is_offline() || group.is_witnessed_by_arbitrator() ||
+              std::ranges::any_of(ack_set, [&](Member member) {
+                return std::ranges::all_of(view.topology.list_peers(member.node), is_covered);
+              }));
+}
+
 void check_witness_rules(const ClusterFacts& facts, const View& view, const GroupView& previous,
                          const GroupView& group) {
   for (const Member witness : group.witnesses) {
@@ -92,6 +111,7 @@ void check_witness_rules(const ClusterFacts& facts, const View& view, const Grou
 void check_group_change(const ClusterFacts& facts, const View& view, const GroupView& previous,
                         const GroupView& group) {
   check_witness_rules(facts, view, previous, group);
+  check_ack_set(facts, view, group);
   EXPECT_TRUE(group == previous || group.term == view.number);
   EXPECT_FALSE(group.list_counted_disks().empty());
   EXPECT_TRUE(!group.is_promoting || group.live.size() == 1);

@@ -118,23 +118,43 @@ TEST(ViewPlannerTest, ArbitratorWitnessesUntilAGroupIsWhole) {
   EXPECT_EQ(facts.change_view(), "1 s2 w5 w6 | 3 s4 w5 w6 | 5 6");
 }
 
+void drain_nodes(TestFacts& facts, const std::vector<std::uint16_t>& nodes) {
+  for (const std::uint16_t node : nodes) {
+    facts.get_report(node).is_draining = true;
+    facts.report_switchable(node);
+    facts.change_view();
+    facts.set_answering(node, false);
+  }
+}
+
 TEST(ViewPlannerTest, ReplacesADrainingArbitratorByWitnessesInAnotherFailureDomain) {
+  TestFacts facts(3, 2);
+  drain_nodes(facts, {2, 4, 6});
+  ASSERT_EQ(format_groups(facts.get_view()), "1 s2 w0 | 3 s4 w0 | 5 s6 w0");
+  facts.set_failure_domain(5, "other rack");
+  facts.get_report(0).is_draining = true;
+  EXPECT_EQ(facts.change_view(), "1 s2 w5 | 3 s4 w5 | 5 s6 w1");
+}
+
+TEST(ViewPlannerTest, KeepsADrainingArbitratorForASilentRackAndAdmitsItsSuccessor) {
   TestFacts facts(3, 2);
   for (const std::uint16_t node : {2, 4, 6}) {
     facts.silence_node(node, node - 1, Fault::kSilent);
   }
   facts.change_view();
-  facts.set_failure_domain(5, "other rack");
   facts.get_report(0).is_draining = true;
-  EXPECT_EQ(facts.change_view(), "1 s2 w5 | 3 s4 w5 | 5 s6 w1");
+  EXPECT_EQ(facts.change_view(), "1 s2 w0 | 3 s4 w0 | 5 s6 w0");
   EXPECT_THAT(facts.get_view().absent_voters, ElementsAre());
+  facts.silence_node(0, 1, Fault::kStopped);
+  EXPECT_EQ(facts.change_view(), "unchanged");
+  facts.restart_node(0);
+  EXPECT_EQ(facts.change_view(), "1 s2 w0 | 3 s4 w0 | 5 s6 w0");
+  EXPECT_EQ(facts.get_view().absent_voters.size(), 3);
 }
 
 TEST(ViewPlannerTest, NoGroupReturnsToADrainingArbitrator) {
   TestFacts facts(2, 2);
-  facts.silence_node(2, 1, Fault::kSilent);
-  facts.silence_node(4, 3, Fault::kSilent);
-  facts.change_view();
+  drain_nodes(facts, {2, 4});
   View view = facts.get_view();
   view.groups[1].witnesses = view.groups[0].live;
   facts.install_view(view);
@@ -142,7 +162,33 @@ TEST(ViewPlannerTest, NoGroupReturnsToADrainingArbitrator) {
   EXPECT_EQ(facts.change_view(), "1 s2 w3 | 3 s4 w1");
 }
 
-TEST(ViewPlannerTest, KeepsSilentWitnessesIfOnlyAPartOfAnotherGroupAnswers) {
+// The plan seems to have no quorum, but an acceptor keeps it, and a later proposer must adopt it.
+TEST(ViewPlannerTest, NamesASilentArbitratorIfTheLastSafeWitnessStops) {
+  TestFacts facts(3, 2);
+  facts.silence_node(2, 1, Fault::kSilent);
+  facts.silence_node(6, 5, Fault::kSilent);
+  facts.set_answering(0, false);
+  ASSERT_EQ(facts.change_view(), "1 s2 w3 w4 | 3 4 | 5 s6 w3 w4");
+  drain_nodes(facts, {3});
+  ASSERT_EQ(format_groups(facts.get_view()), "1 s2 w4 | 4 s3 w5 | 5 s6 w4");
+  facts.restart_node(4);
+  facts.silence_node(4, 5, Fault::kUnreachable);
+  facts.change_view();
+  EXPECT_TRUE(facts.get_view().groups[0].is_witnessed_by_arbitrator());
+  EXPECT_TRUE(facts.get_view().groups[2].is_witnessed_by_arbitrator());
+}
+
+TEST(ViewPlannerTest, OnlyLiveNodeDropsTheArbitratorOnlyAfterADeclaration) {
+  TestFacts facts(1, 2);
+  drain_nodes(facts, {2});
+  facts.silence_node(0, 1, Fault::kStopped);
+  EXPECT_EQ(facts.change_view(), "unchanged");
+  facts.get_report(1).declared_stopped = {facts.get_member(0)};
+  EXPECT_EQ(facts.change_view(), "1");
+  EXPECT_EQ(facts.change_view(), "unchanged");
+}
+
+TEST(ViewPlannerTest, WaitsForASilentWitnessIfOnlyAPartOfAnotherGroupAnswers) {
   TestFacts facts(3, 2);
   facts.silence_node(2, 1, Fault::kSilent);
   ASSERT_EQ(facts.change_view(), "1 s2 w3 w4 | 3 4 | 5 6");
@@ -150,19 +196,18 @@ TEST(ViewPlannerTest, KeepsSilentWitnessesIfOnlyAPartOfAnotherGroupAnswers) {
   for (const std::uint16_t node : {0, 4, 6}) {
     facts.set_answering(node, false);
   }
-  EXPECT_EQ(facts.change_view(), "1 s2 w4 | 3 4 | 5 6");
+  EXPECT_EQ(facts.change_view(), "1 s2 w5 w6 | 3 4 | 5 6");
 }
 
-TEST(ViewPlannerTest, AbsentNodeVotesAfterAnOverflowWhileAnotherProposerReachesIt) {
+TEST(ViewPlannerTest, AbsentNodeVotesAfterAnOverflow) {
   TestFacts facts(1, 2);
   facts.silence_node(2, 1, Fault::kSilent);
   ASSERT_EQ(facts.change_view(), "1 s2 w0");
-  facts.get_report(0).is_proposer = true;
   facts.get_replication(0).overflowed_groups = {GroupId{0}};
-  EXPECT_EQ(facts.change_view(), "unchanged");
   facts.report_suspicion(0, 2, Fault::kUnreachable);
-  EXPECT_EQ(facts.change_view(), "1 s2 w0");
-  EXPECT_THAT(facts.get_view().absent_voters, ElementsAre());
+  facts.report_suspicion(1, 2, Fault::kUnreachable);
+  EXPECT_EQ(facts.change_view(), "unchanged");
+  EXPECT_THAT(facts.get_view().absent_voters, ElementsAre(facts.get_member(2)));
 }
 
 TEST(ViewPlannerTest, KeepsAFailedArbitratorForNodesThatRefuseConnections) {
@@ -180,12 +225,7 @@ TEST(ViewPlannerTest, KeepsAFailedArbitratorForNodesThatRefuseConnections) {
 
 TEST(ViewPlannerTest, ReplacesAFailedArbitratorIfTheAbsentNodesWereDrained) {
   TestFacts facts(2, 2);
-  for (const std::uint16_t node : {2, 4}) {
-    facts.get_report(node).is_draining = true;
-    facts.report_switchable(node);
-    facts.change_view();
-    facts.set_answering(node, false);
-  }
+  drain_nodes(facts, {2, 4});
   ASSERT_EQ(format_groups(facts.get_view()), "1 s2 w0 | 3 s4 w0");
   EXPECT_THAT(facts.get_view().absent_voters, ElementsAre());
   facts.silence_node(0, 1, Fault::kSilent);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cluster/membership/absent_voters.h"
+#include "cluster/membership/lost_nodes.h"
 #include "common/errors.h"
 
 namespace tessdb {
@@ -14,15 +15,6 @@ bool is_group_whole(const View& view, GroupId group) {
   return !live.empty() && std::ranges::all_of(view.topology.list_members(group), [&](NodeId node) {
     return find_member(live, node) != nullptr || view.live_since[node.value] == kNeverLive;
   });
-}
-
-bool is_arbitrator_resigning(const ViewDraft& draft) {
-  const NodeReport* report = draft.get_facts().find_report(draft.get_next_view().arbitrator);
-  return report != nullptr && report->is_draining;
-}
-
-bool can_arbitrator_witness(const ViewDraft& draft) {
-  return draft.is_connected(draft.get_next_view().arbitrator) && !is_arbitrator_resigning(draft);
 }
 
 class WitnessPlanner {
@@ -79,39 +71,20 @@ class WitnessPlanner {
     });
   }
 
-  // During a promotion, no primary serves the stream that may still extend an unusable log.
-  [[nodiscard]] bool needs_copy(Member replica) const {
-    return facts_.find_log_state(replica) == LogState::kUnusable &&
-           !facts_.get_view().get_group(replica.node).is_promoting;
+  // Returns true if an absent replica may be able to take over from the witnesses.
+  [[nodiscard]] bool has_promotable_replica() const { return !is_ack_set_safe(next_, group_.live); }
+
+  [[nodiscard]] bool is_ack_set_safe_with(Members witnesses) const {
+    witnesses.insert(witnesses.end(), group_.live.begin(), group_.live.end());
+    return is_ack_set_safe(next_, witnesses);
   }
 
-  // Returns true if an absent replica may run, and may be able to take over from the witnesses.
-  [[nodiscard]] bool has_promotable_replica(const GroupView& group) const {
-    return std::ranges::any_of(list_group_voters(next_, group), [&](Member voter) {
-      return !contains_member(group.live, voter) && !needs_copy(voter);
-    });
-  }
-
-  // Returns true if `members` has a replica of `group` that may run with its memory, and each other
-  // such replica that could take over.
-  [[nodiscard]] bool includes_running_replicas(const Members& members,
-                                               const GroupView& group) const {
-    Members running = list_group_voters(next_, group);
-    std::erase_if(running, [&](Member voter) {
-      return !contains_member(group.get_replicas(), voter) || !draft_.may_be_running(voter) ||
-             needs_copy(voter);
-    });
-    return !running.empty() && contains_members(members, running);
-  }
-
-  // Returns true if the ack set is lost only with the arbitrator, or with all nodes of some group.
-  [[nodiscard]] bool is_ack_set_safe_with(const Members& witnesses) const {
-    return includes_running_replicas(group_.live, group_) ||
-           std::ranges::any_of(witnesses, [&](Member witness) {
-             return witness.node == kArbitratorId
-                        ? !is_arbitrator_resigning(draft_)
-                        : includes_running_replicas(witnesses, next_.get_group(witness.node));
-           });
+  // The only live node is a quorum by itself. If it could drop the arbitrator, then after its
+  // restart nothing would show whether the arbitrator's log has every commit.
+  [[nodiscard]] bool can_drop_witnesses() const {
+    return has_one_unsealed_group(next_) && !group_.is_promoting && !group_.is_offline() &&
+           (group_.live.size() > 1 ||
+            facts_.get_recovery_evidence().declared_stopped[kArbitratorId.value]);
   }
 
   // Returns true if a record of the current term is committed in every partition.
@@ -134,21 +107,22 @@ class WitnessPlanner {
       return contains_member(previous_.live, member) && draft_.is_connected(member);
     });
     const std::vector<Members> candidates = list_candidates(remaining, has_primary);
-    const auto best = std::ranges::find_if(
+    const Members& best = *std::ranges::find_if(
         candidates, std::bind_front(&WitnessPlanner::is_ack_set_safe_with, this));
     if (remaining.empty() || has_primary) {
-      return best != candidates.end() ? *best : candidates.front();
+      return best;
     }
-    if (are_safe(remaining) || group_.is_offline() || best == candidates.end() ||
+    if (are_safe(remaining) || group_.is_offline() ||
         (is_ack_set_safe_with(remaining) && find_safe_witnesses().empty())) {
       return remaining;
     }
     Members witnesses;
-    std::ranges::set_union(remaining, *best, std::back_inserter(witnesses));
+    std::ranges::set_union(remaining, best, std::back_inserter(witnesses));
     return witnesses;
   }
 
   // Returns the acceptable witnesses, best first. `remaining` are the current ones that are live.
+  // The last is the arbitrator, which is safe even if it has stopped: commits then wait for it.
   [[nodiscard]] std::vector<Members> list_candidates(const Members& remaining,
                                                      bool has_primary) const {
     const bool has_fault =
@@ -158,10 +132,11 @@ class WitnessPlanner {
         });
     // Commits wait for faulty witnesses as long as an absent replica may need their log.
     // A short silence of the arbitrator is not worth its log in any case.
-    const bool must_wait = has_promotable_replica(group_) ||
+    const bool must_wait = has_promotable_replica() ||
                            (group_.is_witnessed_by_arbitrator() &&
                             draft_.get_health(next_.arbitrator).fault < Fault::kUnreachable);
-    const bool can_stay = !(group_.is_witnessed_by_arbitrator() && is_arbitrator_resigning(draft_));
+    const bool can_stay =
+        !(group_.is_witnessed_by_arbitrator() && draft_.is_arbitrator_resigning());
     const Members safe = find_safe_witnesses();
     const Members connected = find_best_witnesses(&ViewDraft::is_connected);
 
@@ -178,20 +153,19 @@ class WitnessPlanner {
     add_candidate(connected, are_safe(connected));
     // As a new witness, an unreachable arbitrator would become necessary for a quorum.
     add_candidate({next_.arbitrator}, must_wait && is_arbitrator_witness(facts_.get_view()) &&
-                                          !is_arbitrator_resigning(draft_));
+                                          !draft_.is_arbitrator_resigning());
     add_candidate(remaining,
                   can_stay && (!has_fault || (must_wait && draft_.has_connected(remaining))));
     add_candidate(find_best_witnesses(&ViewDraft::is_healthy));
     add_candidate(connected, remaining.empty());
     if ((group_.witnesses.empty() && group_.suspended.empty()) ||
-        (has_one_unsealed_group(next_) && has_primary && !group_.is_promoting &&
-         !group_.is_offline())) {
+        (has_primary && can_drop_witnesses())) {
       candidates.emplace_back();
     } else {
       add_candidate(remaining);
       add_candidate(find_best_witnesses(&ViewDraft::may_be_running));
     }
-    add_candidate({next_.arbitrator}, candidates.empty());
+    add_candidate({next_.arbitrator});
     return candidates;
   }
 
@@ -204,8 +178,8 @@ class WitnessPlanner {
       return draft_.is_connected(replica) &&
              has_suspicion(*facts_.find_report(replica), kArbitratorId, Fault::kUnreachable);
     };
-    return can_arbitrator_witness(draft_) &&
-                   (has_promotable_replica(group_) || std::ranges::none_of(group_.live, lacks_link))
+    return draft_.can_arbitrator_witness() &&
+                   (has_promotable_replica() || std::ranges::none_of(group_.live, lacks_link))
                ? Members{next_.arbitrator}
                : Members{};
   }
@@ -264,9 +238,8 @@ class WitnessPlanner {
     const std::vector<Member> holders =
         group_.witnesses.empty() ? group_.list_log_holders() : group_.witnesses;
     const auto get_rank = [&](const std::vector<Member>& members) {
-      const GroupView& group = next_.get_group(members.front().node);
       return std::tuple(
-          are_safe(members), includes_running_replicas(members, group),
+          are_safe(members), is_ack_set_safe(next_, members),
           std::ranges::any_of(members,
                               [&](Member member) { return is_in_other_failure_domain(member); }),
           std::ranges::find_first_of(members, holders) != members.end(),
@@ -350,7 +323,7 @@ class WitnessPlanner {
 
 bool can_have_safe_witnesses(const ViewDraft& draft, GroupId group_id) {
   const View& next = draft.get_next_view();
-  return can_arbitrator_witness(draft) ||
+  return draft.can_arbitrator_witness() ||
          std::ranges::any_of(next.topology.list_groups(), [&](GroupId other) {
            return other != group_id && is_group_whole(next, other) &&
                   std::ranges::all_of(next.groups[other.value].live,
@@ -360,7 +333,7 @@ bool can_have_safe_witnesses(const ViewDraft& draft, GroupId group_id) {
 
 bool can_have_witnesses(const ViewDraft& draft, GroupId group_id) {
   const GroupView& group = draft.get_next_view().groups[group_id.value];
-  return !group.witnesses.empty() || can_arbitrator_witness(draft) ||
+  return !group.witnesses.empty() || draft.can_arbitrator_witness() ||
          std::ranges::any_of(draft.get_next_view().groups, [&](const GroupView& other) {
            return &other != &group && draft.has_connected(other.live);
          });
@@ -369,15 +342,41 @@ bool can_have_witnesses(const ViewDraft& draft, GroupId group_id) {
 void plan_witnesses(ViewDraft& draft) {
   const View& view = draft.get_facts().get_view();
   View& next = draft.get_next_view();
+  mark_lost_nodes(draft.get_facts(), next);
   next.absent_voters = choose_absent_voters(draft);
   for (GroupId group; group.value < view.topology.group_count; ++group.value) {
     WitnessPlanner(draft, group).plan_witnesses();
+  }
+  unmark_lost_nodes(draft.get_facts(), next);
+  if (next.lost_nodes != view.lost_nodes) {
+    draft.add_cause(fmt::format("{} absent nodes count as lost", next.lost_nodes.size()));
   }
   if (!is_arbitrator_witness(next)) {
     next.absent_voters.clear();
   } else if (next.absent_voters != view.absent_voters && !draft.has_cause()) {
     draft.add_cause(fmt::format("{} absent nodes vote", next.absent_voters.size()));
   }
+}
+
+void plan_recovery_witnesses(const ClusterFacts& facts, View& next) {
+  mark_lost_nodes(facts, next);
+  const std::vector<GroupId> groups = next.topology.list_groups();
+  for (std::size_t index = 0; index < groups.size(); ++index) {
+    GroupView& group = next.groups[groups[index].value];
+    if (!group.has_ack_set() || is_ack_set_safe(next, group.live)) {
+      continue;
+    }
+    group.witnesses = {next.arbitrator};
+    group.witness_term = next.number;
+    for (std::size_t offset = 1; offset < groups.size(); ++offset) {
+      if (const GroupId other = groups[(index + offset) % groups.size()];
+          is_group_whole(next, other)) {
+        group.witnesses = next.groups[other.value].live;
+        break;
+      }
+    }
+  }
+  unmark_lost_nodes(facts, next);
 }
 
 }  // namespace tessdb

@@ -18,8 +18,11 @@ bool can_have_witnesses(const ViewDraft& draft, GroupId group_id);
 // of the live nodes.
 //
 // The witnesses are a whole group if possible, and otherwise the arbitrator. If it resigns, or
-// fails while no absent replica needs its log, they are all running nodes of a group, and only
-// without such a group the live nodes of any.
+// fails while no absent replica needs its log, they are the live nodes of a group, provided that
+// the ack set is safe with them. If it is not, commits wait for the arbitrator.
 void plan_witnesses(ViewDraft& draft);
+
+// Gives witnesses to each group of `next`, the first view of a generation, that is unsafe without.
+void plan_recovery_witnesses(const ClusterFacts& facts, View& next);
 
 }  // namespace tessdb

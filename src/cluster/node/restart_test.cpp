@@ -180,7 +180,7 @@ TEST_P(RestartTest, OnlyLiveNodeNeedsTheArbitratorForDurableEpochs) {
   const Epoch announced = cluster.get_status(1).announced_epoch;
   const auto is_durable = [&] { return cluster.get_status(1).durable_epoch >= announced; };
   EXPECT_FALSE(cluster.wait_until(is_durable, 2s));
-  EXPECT_THAT(cluster.list_serving({1}), ElementsAre(1));
+  EXPECT_THAT(cluster.list_serving({1}), IsEmpty());
   EXPECT_THAT(cluster.get_status(1).awaited_nodes, ElementsAre(kArbitratorId));
   cluster.get_disk(0).set_image({});
   cluster.start_nodes({0});

@@ -67,12 +67,13 @@ void ClusterMonitor::observe_frame(const FrameEvent& event) {
     if (report->has_lost_data) {
       failed_restores_.insert(member);
     }
-    if (report->log_state == LogState::kUnusable) {
-      if (!get_view().get_group(member.node).is_promoting) {
-        unusable_replicas_.insert(member);
-      } else if (is_live(member.node) && replicas_.contains(member)) {
-        failed_restores_.insert(member);
-      }
+    if (report->log_state >= LogState::kBlocked || report->has_lost_data) {
+      unusable_nodes_.insert(member.node);
+    }
+    if (report->log_state == LogState::kUnusable &&
+        get_view().get_group(member.node).is_promoting && is_live(member.node) &&
+        replicas_.contains(member)) {
+      failed_restores_.insert(member);
     }
     for (const GroupId group : report->overflowed_groups) {
       if (!get_view().groups[group.value].list_witness_sets().empty() &&
@@ -80,9 +81,10 @@ void ClusterMonitor::observe_frame(const FrameEvent& event) {
         overflow_history_.insert(group);
       }
     }
-  } else if (const auto request = event.decode_as<AdminRequest>();
-             request && std::holds_alternative<DrainCommand>(request->command)) {
-    drained_processes_.insert(member);
+  } else if (const auto request = event.decode_as<AdminRequest>()) {
+    if (const auto* declaration = std::get_if<DeclareStoppedCommand>(&request->command)) {
+      declared_nodes_.insert(declaration->nodes.begin(), declaration->nodes.end());
+    }
   } else if (const auto epochs = event.decode_as<EpochUpdate>()) {
     service_states_[member].accepts_writes = epochs->write_refusal.is_ok();
     Epoch& durable = durable_epoch_by_generation_[epochs->durable.generation];
@@ -100,6 +102,8 @@ void ClusterMonitor::record_view(const View& view) {
     return;
   }
   check_witness_rule(view);
+  check_lost_nodes(view);
+  check_ack_sets(view);
   if (entry != views_.begin()) {
     record_view_change(std::prev(entry)->second, view);
   }
@@ -113,8 +117,6 @@ void ClusterMonitor::record_view(const View& view) {
       // A process that is promoted from its disk has no rows until the promotion is complete.
       if (!group.is_promoting) {
         replicas_.insert(group.live.begin(), group.live.end());
-        std::erase_if(unusable_replicas_,
-                      [&](Member member) { return contains_member(group.live, member); });
       }
     }
   }
@@ -125,8 +127,6 @@ void ClusterMonitor::record_view_change(const View& previous, const View& view) 
   if (view.number.value <= previous.number.value + (is_recovery ? 2 : 1)) {
     if (is_recovery) {
       check_recovery_cause(previous, view);
-    } else {
-      check_ack_sets(previous, view);
     }
     // A process that is admitted again has its rows again.
     std::erase_if(failed_restores_, [&](Member member) {
@@ -170,6 +170,14 @@ bool ClusterMonitor::has_survivor(const View& view, const GroupView& group) cons
       std::ranges::all_of(group.list_witness_sets(), [&](const WitnessSet& set) {
         return std::ranges::any_of(set.members, [&](Member member) { return is_running(member); });
       });
+  const GroupId group_id{static_cast<std::uint16_t>(&group - view.groups.data())};
+  const auto has_usable_disk = [&](NodeId node) {
+    return !unusable_nodes_.contains(node) && !declared_nodes_.contains(node);
+  };
+  if (has_witness_log && !group.witnesses.empty() &&
+      std::ranges::any_of(view.topology.list_members(group_id), has_usable_disk)) {
+    return true;
+  }
   return std::ranges::any_of(replicas_, [&](Member member) {
     if (!view.topology.is_member(member.node) || &view.get_group(member.node) != &group ||
         !has_rows(member)) {
@@ -203,33 +211,48 @@ void ClusterMonitor::check_witness_rule(const View& view) {
   }
 }
 
-// Returns true if the loss of the ack set is the loss of the arbitrator, or of every node of some
-// group that has its rows.
-bool ClusterMonitor::is_ack_set_safe(const View& view, const GroupView& group) const {
-  const std::vector<Member> ack_set = group.get_ack_set();
-  return std::ranges::any_of(ack_set, [&](Member member) {
-    return member.node == kArbitratorId || std::ranges::none_of(replicas_, [&](Member replica) {
-             return view.topology.is_member(replica.node) &&
-                    &view.get_group(replica.node) == &view.get_group(member.node) &&
-                    has_rows(replica) && !drained_processes_.contains(replica) &&
-                    !unusable_replicas_.contains(replica) &&
-                    !has_exceeded_witness_log(view.topology.get_group(replica.node)) &&
-                    !contains_member(ack_set, replica);
-           });
-  });
+void ClusterMonitor::check_lost_nodes(const View& view) {
+  for (const Member drained : view.drained_processes) {
+    drained_nodes_.insert(drained.node);
+  }
+  if (view.number != get_view().number) {
+    return;
+  }
+  for (const NodeId node : view.lost_nodes) {
+    if (!drained_nodes_.contains(node) && !unusable_nodes_.contains(node) &&
+        !declared_nodes_.contains(node) && !declared_nodes_.contains(kArbitratorId)) {
+      report_violation(
+          fmt::format("P1: view {} gives up node {} without a cause", view.number, node));
+    }
+  }
+  const auto is_admitted = [&](NodeId node) {
+    return node != kArbitratorId && view.live_since[node.value] == view.number &&
+           !view.get_group(node).is_promoting;
+  };
+  for (std::set<NodeId>* nodes : {&drained_nodes_, &unusable_nodes_, &declared_nodes_}) {
+    std::erase_if(*nodes, is_admitted);
+  }
 }
 
-// Only the operator can give up P1, by draining the arbitrator.
-void ClusterMonitor::check_ack_sets(const View& previous, const View& view) {
-  for (std::size_t index = 0; index < previous.groups.size(); ++index) {
-    const GroupView& group = view.groups[index];
-    if (!group.primaries.empty() && !group.is_offline() && !is_ack_set_safe(view, group) &&
-        !drained_processes_.contains(view.arbitrator) &&
-        (is_ack_set_safe(previous, previous.groups[index]) ||
-         previous.groups[index].is_offline())) {
+// The loss of an ack set must be the loss of the arbitrator, or of every node of some group that
+// has its rows in memory or on disk.
+void ClusterMonitor::check_ack_sets(const View& view) {
+  for (const GroupView& group : view.groups) {
+    const std::vector<Member> ack_set = group.get_ack_set();
+    const auto can_survive_ack_set = [&](NodeId node) {
+      return find_member(ack_set, node) == nullptr && view.live_since[node.value] != kNeverLive &&
+             find_member(view.drained_processes, node) == nullptr &&
+             std::ranges::count(view.lost_nodes, node) == 0;
+    };
+    const auto is_sufficient = [&](Member member) {
+      return member.node == kArbitratorId ||
+             std::ranges::none_of(view.topology.list_peers(member.node), can_survive_ack_set);
+    };
+    if (!group.primaries.empty() && !group.is_offline() &&
+        std::ranges::none_of(ack_set, is_sufficient)) {
       report_violation(
           fmt::format("P1: view {} lets group {} commit without a whole group or the arbitrator",
-                      view.number, index));
+                      view.number, &group - view.groups.data()));
     }
   }
 }

@@ -59,8 +59,8 @@ class ClusterMonitor {
   [[nodiscard]] bool has_survivor(const View& view, const GroupView& group) const;
   void check_recovery_cause(const View& previous, const View& view);
   void check_witness_rule(const View& view);
-  [[nodiscard]] bool is_ack_set_safe(const View& view, const GroupView& group) const;
-  void check_ack_sets(const View& previous, const View& view);
+  void check_lost_nodes(const View& view);
+  void check_ack_sets(const View& view);
   void check_durable_epochs();
 
   Simulation& simulation_;
@@ -71,9 +71,11 @@ class ClusterMonitor {
   std::set<Member> failed_restores_;  // Listed processes that report the loss of their rows.
   // For each group, its live nodes in every view since the last one without a promotion.
   std::map<std::size_t, std::set<std::vector<Member>>> live_sets_;
-  std::set<Member> drained_processes_;
-  // Absent replicas that have reported that no witness has the records that they lack.
-  std::set<Member> unusable_replicas_;
+  // Since their last admission, these nodes were drained, were declared stopped, or have reported
+  // that they cannot get the records that they lack.
+  std::set<NodeId> drained_nodes_;
+  std::set<NodeId> declared_nodes_;
+  std::set<NodeId> unusable_nodes_;
   std::set<GroupId> overflowed_groups_;
   std::multiset<GroupId> overflow_history_;
   Status violation_;

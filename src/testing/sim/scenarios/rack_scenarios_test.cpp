@@ -297,16 +297,76 @@ TEST_P(RackScenarioTest, OnlyGroupBackfillsTheArbitratorAfterItsDrain) {
   expect_service_without_loss(write);
 }
 
-TEST_P(RackScenarioTest, ArbitratorHandsItsLogOverBeforeItExits) {
+TEST_P(RackScenarioTest, ArbitratorHandsTheLogOfADrainedRackOverBeforeItExits) {
   options_.shape.group_count = 3;
   start_cluster();
-  cut_power(first_side_);
+  drain_rack();
   Call write = commit_without_rack();
   cluster_->get_operator().send_command(kArbitratorId, DrainCommand{.is_forced = true});
   wait_until(
       "the exit", [&] { return !get_simulation().is_running(kArbitratorId); }, 1s);
   expect_service_without_loss(write);
-  EXPECT_EQ(get_counter("service_interruptions_total"), 0);
+  EXPECT_EQ(get_counter("service_interruptions_total"), std::ssize(first_side_));
+}
+
+TEST_P(RackScenarioTest, CommitsWaitForTheRestartOfATerminatedArbitrator) {
+  options_.shape.group_count = 3;
+  start_cluster();
+  pause_nodes(first_side_);
+  commit_without_rack();
+  cluster_->get_operator().send_command(kArbitratorId, DrainCommand{.is_forced = true});
+  wait_until(
+      "the exit", [&] { return !get_simulation().is_running(kArbitratorId); }, 1min);
+  Call write = start_write();
+  run_for(500ms);
+  EXPECT_EQ(write.end_time, history::kNoCompletion);
+  start_nodes({kArbitratorId});
+  EXPECT_EQ(wait_for_completion(write), Completion::kSucceeded);
+  run_for(1s);
+  cut_power(second_side_);
+  resume_nodes(first_side_);
+  expect_service_without_loss(write);
+}
+
+TEST_P(RackScenarioTest, OnlyLiveNodeRestartsAfterTheDrainOfItsPeers) {
+  options_.shape.group_count = 1;
+  start_cluster();
+  for (const NodeId node : peers_) {
+    ASSERT_EQ(to_string(cluster_->get_operator().run_command(node, DrainCommand{}, 5s)), "ok");
+  }
+  run_for(1s);
+  Call write = commit_write();
+  crash_nodes({kA});
+  start_nodes(Nodes{kA} + peers_);
+  expect_service_without_loss(write);
+}
+
+// The leader's ballot is open when the last witness crashes, so some voters accept the next plan
+// without a quorum. A node that reaches the arbitrator then completes it.
+TEST_P(RackScenarioTest, CrashOfTheLastWitnessDoesNotLeaveTheCommitsOnOneRack) {
+  options_.shape.group_count = 3;
+  start_cluster();
+  const Nodes paused{first_side_[0], first_side_[2]};
+  const NodeId last_witness = first_side_[1];
+  const Nodes drained = cluster_->list_peers(last_witness);
+  pause_nodes(paused);
+  wait_until_removed(paused);
+  run_for(1s);
+  isolate_nodes({kArbitratorId});
+  for (const NodeId node : drained) {
+    cluster_->get_operator().send_command(node, DrainCommand{.is_forced = true});
+  }
+  wait_until_removed(drained);
+  wait_until("the release", [&] { return get_view().groups[0].former_witnesses.empty(); });
+  run_for(20ms);
+  crash_nodes(drained + Nodes{last_witness});
+  run_for(1s);
+  get_network().heal_partitions();
+  get_network().partition_hosts({kArbitratorId},
+                                cluster_->list_group({0}) + cluster_->list_group({2}));
+  start_nodes(drained);
+  run_for(6s);
+  EXPECT_EQ(to_string(get_monitor().get_violation()), "ok");
 }
 
 }  // namespace

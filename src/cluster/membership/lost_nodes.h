@@ -1,0 +1,17 @@
+#pragma once
+
+// The steps of the planners that set View::lost_nodes. Call them after all changes of the live
+// nodes.
+
+#include "cluster/membership/cluster_facts.h"
+
+namespace tessdb {
+
+// Lists in `next` every absent node that its witnesses may be chosen without.
+void mark_lost_nodes(const ClusterFacts& facts, View& next);
+
+// Once the witnesses are chosen, keeps only the nodes that have not answered since they were lost,
+// and those without which an ack set would be unsafe.
+void unmark_lost_nodes(const ClusterFacts& facts, View& next);
+
+}  // namespace tessdb
