@@ -31,8 +31,12 @@ struct PartitionSeal {
   LogPosition end;
   // The holder logged the copy in this epoch or earlier, and no record has a later one.
   Epoch epoch;
-  // An encoded DecisionMap with every decision that a participant may still need.
+  // An encoded DecisionMap with every decision that a participant may still need, except those of
+  // `omitted_attempts`.
   std::string decisions;
+  // The encoded AttemptIds of the decisions that are too large for a view. The holder supplies
+  // them.
+  std::string omitted_attempts;
 
   friend bool operator==(const PartitionSeal&, const PartitionSeal&) = default;
 };

@@ -26,9 +26,8 @@ struct WitnessEndResponse {
   LogPosition end;
 };
 
-// Holder to witness: asks for the records that end at `last_lsn`, or else at the witness's tail.
-// Only a witness that has installed the seal answers; while the group is being sealed, only one
-// that has every committed record.
+// Holder to witness: asks for the records that end at `last_lsn`. Only a witness that has installed
+// the seal answers.
 struct WitnessTailRequest {
   static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 32);
   SealedLogId log;

@@ -112,6 +112,16 @@ std::vector<NodeId> ClusterFacts::list_possible_survivors(GroupId group_id) cons
   return nodes;
 }
 
+bool ClusterFacts::is_link_broken(NodeId first, NodeId second) const {
+  const auto reports_fault = [&](NodeId reporter, NodeId node) {
+    const NodeReport* report = get_node(reporter).report;
+    return report != nullptr && (has_suspicion(*report, node, Fault::kUnreachable) ||
+                                 has_suspicion(*report, node, Fault::kStopped) ||
+                                 std::ranges::count(report->unconfirmed_links, node) > 0);
+  };
+  return reports_fault(first, second) || reports_fault(second, first);
+}
+
 bool ClusterFacts::has_unfinished_round() const {
   return std::ranges::any_of(nodes_, [&](const NodeFacts& node) {
     return node.report != nullptr && node.report->view == view_.number &&

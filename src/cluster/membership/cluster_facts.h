@@ -50,6 +50,9 @@ class ClusterFacts {
   // Returns the nodes of `group_id` that have the group's commits or may get them from its
   // witnesses, as far as is known. Without one, only a cluster recovery brings the group back.
   [[nodiscard]] std::vector<NodeId> list_possible_survivors(GroupId group_id) const;
+  // Returns true if either process reports that one of its threads does not reach the other. Unlike
+  // the proposer's own probes, that is the same for every proposer that hears from them.
+  [[nodiscard]] bool is_link_broken(NodeId first, NodeId second) const;
   // Returns true if a vote or a fence in the current view awaits the next view.
   [[nodiscard]] bool has_unfinished_round() const;
   // Returns PlacementReport::has_synced_view of `node` for the current view.

@@ -111,6 +111,7 @@ struct ClusterStopped {
 struct WorkerHeartbeat {
   static constexpr MessageType kType = make_membership_type(16);
   Duration scheduling_delay{};  // How late the timer of this heartbeat fired.
+  bool needs_reply = false;     // The receiver may not be watching the sender.
 };
 
 // From a worker to the control thread of a silent peer, about that node's worker at `lane`.
@@ -132,6 +133,7 @@ struct WorkerProgressReply {
 struct WorkerSuspicions {
   static constexpr MessageType kType = make_membership_type(32);
   std::vector<Suspicion> suspicions;
+  std::vector<NodeId> unconfirmed_links;  // See NodeReport.
 };
 
 // The worker stops acknowledging until it installs a view after `view`, and returns the message.

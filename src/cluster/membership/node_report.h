@@ -68,6 +68,9 @@ struct NodeReport {
   bool is_proposer = false;  // It reaches a quorum.
   bool requests_fence = false;
   Blocker blocker;
+  // Processes that a worker suspected when they stopped sharing an ack set, and has not heard
+  // since.
+  std::vector<NodeId> unconfirmed_links;
 
   friend bool operator==(const NodeReport&, const NodeReport&) = default;
 };

@@ -46,24 +46,61 @@ class OfflinePlanner {
            });
   }
 
-  // A broken link to the proposer alone does not stop the group, so a witness must agree.
+  // Returns what each connected witness reports about `member`.
+  [[nodiscard]] std::vector<Fault> list_witness_suspicions(Member member) const {
+    std::vector<Fault> faults;
+    for (const Member witness : group_.witnesses) {
+      if (draft_.is_connected(witness)) {
+        const std::vector<Suspicion>& suspicions = facts_.find_report(witness)->suspicions;
+        const auto suspicion = std::ranges::find(suspicions, member, &Suspicion::suspect);
+        faults.push_back(suspicion == suspicions.end() ? Fault::kNone : suspicion->fault);
+      }
+    }
+    return faults;
+  }
+
+  [[nodiscard]] bool is_suspected_by_witness(Member member) const {
+    return std::ranges::any_of(list_witness_suspicions(member),
+                               [](Fault fault) { return fault >= Fault::kUnreachable; });
+  }
+
+  // Returns false if a witness may report a silence from before `member` became live.
+  [[nodiscard]] bool are_suspicions_current(Member member) const {
+    return std::ranges::all_of(group_.witnesses, [&](Member witness) {
+      return !draft_.is_connected(witness) ||
+             facts_.find_report(witness)->view >= next_.live_since[member.node.value];
+    });
+  }
+
+  // A broken link to the proposer alone does not stop the group, so a witness must agree. If no
+  // witness hears from `member`, it does not matter that its control thread answers the proposer.
   [[nodiscard]] bool is_lost(Member member) const {
-    const auto suspects_member = [&](Member witness) {
-      return draft_.is_connected(witness) &&
-             std::ranges::any_of(facts_.find_report(witness)->suspicions, [&](Suspicion suspicion) {
-               return suspicion.suspect == member && suspicion.fault >= Fault::kUnreachable;
-             });
-    };
-    return !draft_.is_connected(member) &&
-           (facts_.has_lost_memory(member) || facts_.is_promotion_stalled(member) ||
-            std::ranges::any_of(group_.witnesses, suspects_member));
+    if (draft_.is_connected(member)) {
+      return are_suspicions_current(member) &&
+             std::ranges::all_of(list_witness_suspicions(member),
+                                 [](Fault fault) { return fault == Fault::kUnreachable; });
+    }
+    return facts_.has_lost_memory(member) || facts_.is_promotion_stalled(member) ||
+           is_suspected_by_witness(member);
+  }
+
+  // The evidence that starts a seal also keeps every other proposer from cancelling it.
+  [[nodiscard]] bool has_working_replica() const {
+    return std::ranges::any_of(group_.live, [&](Member member) {
+      return draft_.is_connected(member) &&
+             !(are_suspicions_current(member) && is_suspected_by_witness(member));
+    });
   }
 
   // Going offline fails requests, so it waits for a replica that may be about to answer.
   [[nodiscard]] bool has_waited_for_promotion() const {
     const auto cannot_serve_soon = [&](NodeId node) {
       const NodeFacts& facts = facts_.get_node(node);
-      return facts.is_refusing ||
+      // A firewall refuses connections too, and then a witness still reaches the node.
+      const Member* live = find_member(group_.live, node);
+      return (facts.is_refusing &&
+              (live == nullptr ||
+               std::ranges::count(list_witness_suspicions(*live), Fault::kNone) == 0)) ||
              facts_.find_log_state({node, facts.incarnation}) == LogState::kUnusable;
     };
     const auto is_overdue = [&](Member member) {
@@ -139,7 +176,7 @@ class OfflinePlanner {
     if (!std::ranges::all_of(group_.live, [&](Member member) { return is_lost(member); }) ||
         !draft_.has_connected(group_.witnesses) || !has_waited_for_promotion() ||
         std::ranges::count_if(next_.groups, [&](const GroupView& other) {
-          return is_serving(other);
+          return &other != &group_ && is_serving(other);
         }) < (is_witness_group() ? 2 : 1)) {
       return;
     }
@@ -148,7 +185,7 @@ class OfflinePlanner {
   }
 
   void continue_seal(Seal& seal) {
-    if (draft_.has_connected(group_.live) && draft_.has_connected(group_.witnesses)) {
+    if (has_working_replica() && draft_.has_connected(group_.witnesses)) {
       group_.seal.reset();
       draft_.add_cause(fmt::format("cancelled the seal of group {}", group_id_));
     } else if (std::optional<std::vector<PartitionSeal>> copies = collect_copies(seal)) {
@@ -184,7 +221,7 @@ class OfflinePlanner {
   // The former nodes and witnesses stay listed, so that they keep the logs that they hold.
   void complete_seal(Seal& seal, std::vector<PartitionSeal> copies) {
     const auto is_serving = [this](const GroupView& other) { return this->is_serving(other); };
-    if (is_witness_group() || draft_.has_connected(group_.live) ||
+    if (is_witness_group() || has_working_replica() ||
         std::ranges::none_of(next_.groups, is_serving)) {
       return;
     }

@@ -110,6 +110,22 @@ TEST_F(OfflinePlannerTest, ResumesAtTheEpochOfANewTermOfAnotherGroup) {
   EXPECT_FALSE(facts_.get_view().groups[1].seal);
 }
 
+TEST_F(OfflinePlannerTest, RefusalDoesNotSealAGroupWhoseReplicaAWitnessReaches) {
+  facts_.set_refusing(3);
+  facts_.set_refusing(4);
+  facts_.report_suspicion(5, 3, Fault::kStopped);
+  EXPECT_EQ(facts_.change_view(5), "unchanged");
+  facts_.report_suspicion(6, 3, Fault::kStopped);
+  EXPECT_EQ(facts_.change_view(5), "1 2 | sealing 3 s4 w5 w6 | 5 6");
+}
+
+TEST_F(OfflinePlannerTest, ReplicaDoesNotReturnWhileItRefusesALiveNode) {
+  complete_seal();
+  report_at_seal(3);
+  facts_.report_suspicion(1, 3, Fault::kStopped);
+  EXPECT_EQ(facts_.change_view(2), "unchanged");
+}
+
 TEST_F(OfflinePlannerTest, ReplicaWithABadDiskDoesNotReturn) {
   complete_seal();
   report_at_seal(3);

@@ -132,11 +132,8 @@ std::vector<Suspicion> PeerTable::list_suspicions() const {
   std::vector<Suspicion> suspicions;
   for (NodeId node; node.value < peers_.size(); ++node.value) {
     if (const Fault fault = get_fault(node); fault != Fault::kNone) {
-      const Incarnation listed = get_listed_incarnation(*view_, node);
-      // An unreachable node outside the view matters too: it must not be admitted.
-      if (listed != Incarnation{} || fault == Fault::kUnreachable) {
-        suspicions.push_back({{node, listed}, fault});
-      }
+      // A node outside the view matters too: it must not be admitted.
+      suspicions.push_back({{node, get_listed_incarnation(*view_, node)}, fault});
     }
   }
   return suspicions;

@@ -31,6 +31,11 @@ class TestFacts {
   void set_answering(std::uint16_t node, bool is_answering) {
     processes_[node].is_answering = is_answering;
   }
+  // The proposer's connections to `node` are refused.
+  void set_refusing(std::uint16_t node) {
+    set_answering(node, false);
+    processes_[node].is_refusing = true;
+  }
   void set_failure_domain(std::uint16_t node, std::string name) {
     view_.topology.nodes[node].description.failure_domain = std::move(name);
     processes_[node].report.description = view_.topology.nodes[node].description;
@@ -94,7 +99,8 @@ class TestFacts {
       nodes.push_back(
           {.incarnation = process.incarnation,
            .report = process.is_answering ? &process.report : nullptr,
-           .is_replaced = listed != nullptr && listed->incarnation != process.incarnation});
+           .is_replaced = listed != nullptr && listed->incarnation != process.incarnation,
+           .is_refusing = process.is_refusing && !process.is_answering});
     }
     return {view_, {proposer}, std::move(nodes)};
   }
@@ -122,6 +128,7 @@ class TestFacts {
     Incarnation incarnation;
     NodeReport report;
     bool is_answering = true;
+    bool is_refusing = false;
   };
 
   [[nodiscard]] NodeReport make_report() const {

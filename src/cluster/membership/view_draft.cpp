@@ -19,6 +19,18 @@ void check_group_change(const GroupView& previous, const GroupView& next, ViewNu
   }
 }
 
+// Returns true if the arbitrator would witness for the group of `process` after its admission.
+bool would_need_arbitrator(const View& view, Member process) {
+  const GroupView& group = view.get_group(process.node);
+  if (group.has_ack_set()) {
+    return group.is_witnessed_by_arbitrator() &&
+           group.live.size() < view.topology.list_peers(process.node).size();
+  }
+  std::vector<Member> nodes = list_live_nodes(view);
+  nodes.push_back(process);
+  return !is_ack_set_safe(view, nodes);
+}
+
 }  // namespace
 
 ViewDraft::ViewDraft(const ClusterFacts& facts)
@@ -40,6 +52,11 @@ bool ViewDraft::is_healthy(Member member) const {
          next_.topology.nodes[member.node.value].stage == NodeStage::kActive;
 }
 
+bool ViewDraft::can_store_log(Member member) const {
+  const NodeReport* report = facts_.find_report(member);
+  return is_healthy(member) && !report->has_bad_disk && !report->replication.has_bad_witness_disk;
+}
+
 bool ViewDraft::has_connected(const std::vector<Member>& members) const {
   return std::ranges::any_of(members,
                              [&](Member member) { return get_health(member).is_connected; });
@@ -56,10 +73,12 @@ bool ViewDraft::is_admissible(Member process) const {
       !facts_.is_known_to_every_recovery(process.node)) {
     return false;
   }
-  return std::ranges::none_of(list_live_nodes(facts_.get_view()), [&](Member voter) {
-    return is_connected(voter) &&
-           (has_suspicion(*report, voter.node, Fault::kUnreachable) ||
-            has_suspicion(*facts_.find_report(voter), process.node, Fault::kUnreachable));
+  std::vector<Member> partners = list_live_nodes(facts_.get_view());
+  if (would_need_arbitrator(next_, process)) {
+    partners.push_back(next_.arbitrator);
+  }
+  return std::ranges::none_of(partners, [&](Member partner) {
+    return is_connected(partner) && facts_.is_link_broken(process.node, partner.node);
   });
 }
 

@@ -25,6 +25,8 @@ class ViewDraft {
   }
   // Returns true if `member` is connected, no node suspects it, and it does not intend to leave.
   [[nodiscard]] bool is_healthy(Member member) const;
+  // Returns true if it is healthy, and its disk can store the log of another group.
+  [[nodiscard]] bool can_store_log(Member member) const;
   [[nodiscard]] bool has_connected(const std::vector<Member>& members) const;
   [[nodiscard]] bool is_arbitrator_resigning() const;
   [[nodiscard]] bool can_arbitrator_witness() const {

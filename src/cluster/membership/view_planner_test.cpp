@@ -255,6 +255,28 @@ TEST(ViewPlannerTest, KeepsAnUnreachableNodeWithoutAWholeGroupOrTheArbitrator) {
   EXPECT_EQ(facts.change_view(), "unchanged");
 }
 
+TEST(ViewPlannerTest, AdmitsNoNodeWithoutALinkToTheWitnessingArbitrator) {
+  TestFacts facts(1, 3);
+  facts.silence_node(2, 1, Fault::kSilent);
+  facts.silence_node(3, 1, Fault::kSilent);
+  ASSERT_EQ(facts.change_view(), "1 s2 s3 w0");
+  facts.report_ready(2);
+  facts.report_suspicion(2, 0, Fault::kUnreachable);
+  EXPECT_EQ(facts.change_view(), "unchanged");
+}
+
+TEST(ViewPlannerTest, AvoidsAndReplacesWitnessesWithBadDisks) {
+  TestFacts facts(3, 2);
+  facts.silence_node(2, 1, Fault::kSilent);
+  facts.get_report(3).has_bad_disk = true;
+  ASSERT_EQ(facts.change_view(), "1 s2 w5 w6 | b3 4 | 5 6");
+  facts.get_report(3).has_bad_disk = facts.get_replication(5).has_bad_witness_disk = true;
+  EXPECT_EQ(facts.change_view(), "1 s2 w0 | b3 4 | 5 6");
+  facts.get_report(3).has_bad_disk = facts.get_replication(5).has_bad_witness_disk = true;
+  facts.get_replication(0).has_bad_witness_disk = facts.get_replication(1).is_started = true;
+  EXPECT_EQ(facts.change_view(), "unchanged");
+}
+
 TEST(ViewPlannerTest, MutualSuspicionKeepsTheLeader) {
   TestFacts facts(2, 2);
   facts.report_suspicion(1, 2, Fault::kSilent);

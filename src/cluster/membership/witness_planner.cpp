@@ -171,7 +171,14 @@ class WitnessPlanner {
 
   // Returns an empty set if there are none.
   [[nodiscard]] Members find_safe_witnesses() const {
-    if (Members best = find_best_witnesses(&ViewDraft::is_healthy); are_safe(best)) {
+    if (Members best = find_best_witnesses(&ViewDraft::can_store_log); are_safe(best)) {
+      return best;
+    }
+    if (Members best = find_best_witnesses(&ViewDraft::is_healthy);
+        are_safe(best) && (!draft_.can_store_log(next_.arbitrator) ||
+                           std::ranges::any_of(group_.live, [&](Member replica) {
+                             return facts_.is_link_broken(replica.node, kArbitratorId);
+                           }))) {
       return best;
     }
     const auto lacks_link = [&](Member replica) {
@@ -192,8 +199,16 @@ class WitnessPlanner {
       return !contains_member(group_.live, voter) && report != nullptr && !report->yields_to_peer;
     };
     const auto is_settled = [&](Member witness) {
-      return facts_.find_report(witness)->has_complete_disk;
+      return facts_.find_report(witness)->has_complete_disk && draft_.can_store_log(witness);
     };
+    const auto withholds_acknowledgements = [&](Member witness) {
+      const NodeReport* report = facts_.find_report(witness);
+      return report != nullptr && report->replication.has_bad_witness_disk;
+    };
+    if (std::ranges::any_of(group_.witnesses, withholds_acknowledgements) &&
+        std::ranges::all_of(safe, [&](Member witness) { return draft_.can_store_log(witness); })) {
+      return true;
+    }
     return has_term_started() &&
            (contains_members(group_.witnesses, safe) ||
             (group_.is_witnessed_by_arbitrator() && std::ranges::all_of(safe, is_settled) &&

@@ -18,7 +18,7 @@ void WorkerChannel::handle_message(const Message& message) {
   dispatch_message<WorkerReport>(message,
                                  [&](WorkerReport& report) { worker.report = std::move(report); });
   dispatch_message<WorkerSuspicions>(
-      message, [&](WorkerSuspicions& update) { worker.suspicions = std::move(update.suspicions); });
+      message, [&](WorkerSuspicions& update) { worker.links = std::move(update); });
   dispatch_message<SealedLogReport>(
       message, [&](SealedLogReport& report) { sealed_logs_.push_back(std::move(report.seal)); });
   dispatch_message<WorkerFence>(message,
@@ -84,9 +84,10 @@ const std::vector<PartitionSeal>& WorkerChannel::collect_sealed_logs(const View&
 
 void WorkerChannel::fill_report(const View& view, NodeReport& report) const {
   for (const WorkerState& worker : workers_) {
-    for (const Suspicion& suspicion : worker.suspicions) {
+    for (const Suspicion& suspicion : worker.links.suspicions) {
       add_suspicion(report, suspicion);
     }
+    std::ranges::copy(worker.links.unconfirmed_links, std::back_inserter(report.unconfirmed_links));
   }
   report.replication = merge_reports(view.get_group(context_.self.node).term);
 }

@@ -29,7 +29,7 @@ class WorkerChannel {
  private:
   struct WorkerState {
     WorkerReport report;
-    std::vector<Suspicion> suspicions;
+    WorkerSuspicions links;
     ViewNumber fenced_view;
   };
 

@@ -57,7 +57,7 @@ void WorkerMonitor::record_contact(Endpoint worker, TimePoint now) {
   }
   end_silence(*peer, now);
   peer->last_contact = now;
-  peer->is_stopped = false;
+  peer->is_stopped = peer->is_unconfirmed = false;
   peer->may_reconnect = true;
 }
 
@@ -139,8 +139,17 @@ void WorkerMonitor::install_view(const View& view, TimePoint now) {
   if (next_deadline_ == kNever) {
     last_run_time_ = next_heartbeat_ = slowness_window_end_ = now;
   }
+  std::map<Endpoint, bool> workers = list_watched_workers(view, context_);
+  for (Peer& peer : peers_) {
+    peer.is_unconfirmed |= get_fault(peer, now) != Fault::kNone;
+    if (peer.is_unconfirmed && peer.member.node.value < view.topology.nodes.size() &&
+        view.topology.has_process(peer.member.node) &&
+        peer.lane < kFirstWorkerLane + view.topology.get_worker_count(peer.member.node)) {
+      workers.try_emplace(get_endpoint(peer), false);
+    }
+  }
   std::vector<Peer> peers;
-  for (const auto& [worker, shares_ack_set] : list_watched_workers(view, context_)) {
+  for (const auto& [worker, shares_ack_set] : workers) {
     const NodeId node = worker.node;
     const Member* listed = find_member(view, node);
     const Peer* known = find_peer(worker);
@@ -159,6 +168,7 @@ void WorkerMonitor::install_view(const View& view, TimePoint now) {
     peer.lane = worker.lane;
     peer.is_listed = listed != nullptr;
     peer.shares_ack_set = shares_ack_set;
+    peer.is_unconfirmed &= !shares_ack_set;
     peers.push_back(peer);
   }
   peers_ = std::move(peers);
@@ -168,6 +178,9 @@ void WorkerMonitor::install_view(const View& view, TimePoint now) {
 void WorkerMonitor::handle_heartbeat(Member sender, Lane lane, const WorkerHeartbeat& heartbeat,
                                      TimePoint now) {
   Peer* peer = find_peer({sender.node, lane});
+  if (peer == nullptr && heartbeat.needs_reply) {
+    context_.transport.send({sender.node, lane}, WorkerHeartbeat{});
+  }
   if (peer == nullptr || (peer->is_listed && sender != peer->member)) {
     return;
   }
@@ -247,7 +260,6 @@ void WorkerMonitor::send_heartbeats(TimePoint now) {
   if (!is_restoring_ && std::ranges::any_of(peers_, &Peer::shares_ack_set)) {
     timeout_.record_own_delay(scheduling_delay);
   }
-  const WorkerHeartbeat heartbeat{is_restoring_ ? Duration{} : scheduling_delay};
   for (Peer& peer : peers_) {
     if (now - peer.silence_start >= settings_.control_timeout) {
       if (now < peer.last_heartbeat + kControlHeartbeatInterval) {
@@ -261,7 +273,9 @@ void WorkerMonitor::send_heartbeats(TimePoint now) {
       }
     }
     peer.last_heartbeat = now;
-    context_.transport.send(get_endpoint(peer), heartbeat);
+    context_.transport.send(
+        get_endpoint(peer),
+        WorkerHeartbeat{is_restoring_ ? Duration{} : scheduling_delay, peer.is_unconfirmed});
   }
   // Random intervals keep a periodic stall, such as CPU throttling, from hiding between the timers.
   const Duration interval = kWorkerHeartbeatInterval;
@@ -301,7 +315,11 @@ Fault WorkerMonitor::get_fault(const Peer& peer, TimePoint now) const {
 
 void WorkerMonitor::report_suspicions(TimePoint now) {
   std::vector<Suspicion> suspicions;
+  std::vector<NodeId> unconfirmed_links;
   for (const Peer& peer : peers_) {
+    if (peer.is_unconfirmed) {
+      unconfirmed_links.push_back(peer.member.node);
+    }
     if (const Fault fault = get_fault(peer, now); fault != Fault::kNone) {
       suspicions.push_back({peer.member, fault});
       if (std::ranges::count(suspicions_, suspicions.back()) == 0) {
@@ -313,10 +331,11 @@ void WorkerMonitor::report_suspicions(TimePoint now) {
       }
     }
   }
-  if (suspicions != suspicions_) {
+  if (suspicions != suspicions_ || unconfirmed_links != unconfirmed_links_) {
+    unconfirmed_links_ = std::move(unconfirmed_links);
     suspicions_ = std::move(suspicions);
     context_.transport.send(get_control_endpoint(context_.self.node),
-                            WorkerSuspicions{suspicions_});
+                            WorkerSuspicions{suspicions_, unconfirmed_links_});
   }
 }
 

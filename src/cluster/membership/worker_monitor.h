@@ -39,6 +39,7 @@ class WorkerMonitor final : public Actor {
     Lane lane = 0;                // With the incarnation that a view last listed.
     bool is_listed = false;       // The view lists it as live or suspended.
     bool shares_ack_set = false;  // Only then does its silence delay this worker's commits.
+    bool is_unconfirmed = false;  // It left the ack set under suspicion, and has been silent since.
     bool is_stopped = false;
     bool may_reconnect = true;
     TimePoint last_contact;
@@ -77,6 +78,7 @@ class WorkerMonitor final : public Actor {
   AdaptiveTimeout timeout_;
   DurationMean own_scheduling_delay_;
   std::vector<Suspicion> suspicions_;
+  std::vector<NodeId> unconfirmed_links_;
   std::optional<ViewNumber> fenced_view_;
   bool is_restoring_ = false;
   TimePoint last_run_time_;

@@ -36,6 +36,28 @@ struct OfflineGroupTest : ::testing::Test, AccountCluster {
     return messages;
   }
 
+  void start_sealing() {
+    should_hold = [](const SentFrame& frame) {
+      return frame.type == WitnessTailRequest::kType || frame.type == WitnessEndRequest::kType ||
+             frame.type == SealedLogReport::kType;
+    };
+    announce_epoch(6, 4);
+    install_seal(kGroup, make_seal(SealState::kSealing));
+  }
+
+  // Answers the requests of partition 2 for the end of the log.
+  void report_log_end(Lsn lsn) {
+    const Endpoint worker = get_primary({2}).endpoint;
+    for (const WitnessEndRequest& request : list_held_messages<WitnessEndRequest>()) {
+      if (request.holder.value == 2) {
+        deliver_frame(
+            {worker, worker, WitnessEndResponse::kType,
+             encode_to_string(WitnessEndResponse{{2}, request.log, request.number, {{1}, lsn}})});
+      }
+    }
+    run_until_idle();
+  }
+
   // Answers the last request of partition 2 with `records`, which follow LSN `base_lsn`.
   void answer_holder(Lsn base_lsn, const std::vector<std::pair<RecordType, std::string>>& records) {
     std::vector<WitnessTailRequest> requests = list_held_messages<WitnessTailRequest>();
@@ -130,11 +152,8 @@ TEST(OutageTest, PausesTheRetentionOfOutcomes) {
 
 TEST_F(OfflineGroupTest, HolderCopiesBackToTheWatermarkAndFindsTheDecisions) {
   const auto make_attempt = [](std::uint64_t number) { return AttemptId{{0}, {1}, number}; };
-  should_hold = [](const SentFrame& frame) {
-    return frame.type == WitnessTailRequest::kType || frame.type == SealedLogReport::kType;
-  };
-  announce_epoch(6, 4);
-  install_seal(kGroup, make_seal(SealState::kSealing));
+  start_sealing();
+  report_log_end(25);
   answer_holder(
       20,
       {make_close_record({1, 5}, {{1, 7}, std::nullopt}),
@@ -161,6 +180,49 @@ TEST_F(OfflineGroupTest, HolderCopiesBackToTheWatermarkAndFindsTheDecisions) {
   EXPECT_EQ(get_state({2}).get_sealed_logs().list_pieces(copy.log).size(), 2);
   install_seal(kGroup, std::nullopt);
   EXPECT_THAT(get_state({2}).get_sealed_logs().list_logs(), IsEmpty());
+}
+
+TEST_F(OfflineGroupTest, HolderWaitsForASlowPieceWithoutRepeatingItsRequest) {
+  start_sealing();
+  report_log_end(21);
+  answer_holder(20, {make_close_record({1, 5}, {{1, 6}, DecisionMap{}})});
+  const std::size_t request_count = list_held_messages<WitnessTailRequest>().size();
+  run_for(10s);
+  EXPECT_EQ(list_held_messages<WitnessTailRequest>().size(), request_count);
+  answer_holder(19, {make_close_record({1, 4}, {{1, 5}, DecisionMap{}})});
+  EXPECT_EQ(list_held_messages<SealedLogReport>().at(0).seal.end.lsn, 21);
+}
+
+TEST_F(OfflineGroupTest, HolderRepeatsARequestOnceALaterOneIsAnswered) {
+  start_sealing();
+  report_log_end(21);
+  run_for(1s);
+  report_log_end(21);
+  run_for(1s);
+  EXPECT_EQ(list_held_messages<WitnessTailRequest>().size(), 2);
+}
+
+TEST_F(OfflineGroupTest, ParticipantFetchesALargeDecisionFromTheHolder) {
+  hold_messages<Resolution>();
+  send_program(make_transfer(ids[0], ids[3], 30));
+  const auto [attempt, decision] = *get_state({0}).collect_decisions().first.begin();
+  const std::string effects = encode_to_string(
+      RemoteEffects{encode_to_string(RemoteWrite{PartitionId{1}, std::string(kMiB, 'x')})});
+  const auto record = make_record(
+      DecisionRecord{.attempt = attempt, .prepares = decision.prepares, .remote_effects = effects});
+  start_sealing();
+  report_log_end(21);
+  answer_holder(19, {make_close_record({1, 4}, {{1, 5}, DecisionMap{}}), record});
+  Seal seal = make_seal(SealState::kSealed);
+  seal.partitions[0] = list_held_messages<SealedLogReport>().at(0).seal;
+  EXPECT_LT(encode_to_string(seal).size(), kKiB);
+
+  hold_messages<Resolution>();  // The first answer is lost.
+  install_seal(kGroup, seal);
+  EXPECT_EQ(count_prepares(), 1);
+  hold_messages<SealedLogReport>();
+  run_for(1s);
+  EXPECT_THAT(get_values(send_program(make_read({ids[3]}))), ElementsAre(130));
 }
 
 }  // namespace

@@ -11,6 +11,7 @@ namespace {
 
 // The rows of a larger message would leave the cache before they are used.
 constexpr std::size_t kMaxPrefetchedMessageSize = 4 * kKiB;
+constexpr Duration kSealedDecisionRetryInterval = 500ms;
 
 }  // namespace
 
@@ -88,8 +89,9 @@ void PartitionServer::handle_message(const Resolution& resolution) {
 }
 
 void PartitionServer::resolve_from_seals() {
-  participant_.resolve_from_seals(
+  const bool is_complete = participant_.resolve_from_seals(
       [&](const Resolution& resolution) { handle_message(resolution); });
+  seal_retry_time_ = is_complete ? kNever : primary_.environment.now + kSealedDecisionRetryInterval;
 }
 
 bool PartitionServer::handle_request(const Requester& requester, const Message& message) {
@@ -212,12 +214,15 @@ void PartitionServer::refuse_all(RefusalReason reason, const Status& status) {
 TimePoint PartitionServer::poll() {
   primary_.replies.release_confirmed_messages();
   answer_hint_requests();
+  if (primary_.environment.now >= seal_retry_time_) [[unlikely]] {
+    resolve_from_seals();
+  }
   const TimePoint wake_time =
       std::min({row_expirer_.poll(), poll_coordinator(), status_poller_.poll(), decisions_.poll()});
   epoch_logger_.close_epochs(decisions_);
   answer_catalog_requests();
-  return std::min(
-      {wake_time, scans_.poll(), digests_.poll(), seal_holder_.poll(), seal_extender_.poll()});
+  return std::min({wake_time, scans_.poll(), digests_.poll(), seal_holder_.poll(),
+                   seal_extender_.poll(), seal_retry_time_});
 }
 
 void PartitionServer::answer_hint_requests() {

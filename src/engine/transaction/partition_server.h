@@ -94,6 +94,7 @@ class PartitionServer {
   DigestService digests_{primary_};
   SealHolder seal_holder_{primary_};
   SealExtender seal_extender_{primary_};
+  TimePoint seal_retry_time_ = kNever;
   RowExpirer row_expirer_{primary_, coordinator_};
   std::vector<std::pair<Endpoint, HintRequest>> hint_requests_;  // Since the last poll.
   std::vector<Requester> catalog_requesters_;  // They wait while a catalog change is prepared.

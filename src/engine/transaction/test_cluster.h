@@ -148,7 +148,7 @@ class TestCluster {
     } else if (frame.receiver.node.value - 1U < nodes_.size()) {
       const std::string& payload = unpolled_payloads_.emplace_back(std::move(frame.payload));
       nodes_[frame.receiver.node.value - 1].service.handle_message(
-          {frame.sender, {}, role, "tester", frame.type, payload}, now_);
+          {frame.sender, {frame.sender.node.value}, role, "tester", frame.type, payload}, now_);
     }
   }
 

@@ -9,6 +9,7 @@ namespace {
 constexpr std::int64_t kBytesPerSecond = 32 * kMiB;
 constexpr std::int64_t kFreeMemoryDivisor = 4;
 constexpr Duration kRetryInterval = 250ms;
+constexpr int kMaxRetryExponent = 5;
 
 }  // namespace
 
@@ -56,9 +57,13 @@ void SealExtender::request_piece(const SealedLogId& log, Extension& extension) {
   if (!base || !has_capacity()) {
     return;
   }
-  if (std::exchange(extension.awaits_answer, true)) {
+  if (extension.unanswered_count > 0) {
     std::rotate(extension.sources.begin(), extension.sources.begin() + 1, extension.sources.end());
   }
+  // A large piece may still be arriving, and each repetition queues it again.
+  extension.request_time =
+      environment.now +
+      kRetryInterval * (1 << std::min(extension.unanswered_count++, kMaxRetryExponent));
   environment.context.transport.send(
       get_partition_endpoint(environment.topology, log.partition, extension.sources.back().node),
       WitnessTailRequest{log, primary_.id, base->lsn});
@@ -79,7 +84,7 @@ void SealExtender::handle_piece(Member sender, const WitnessTailResponse& respon
   Extension& extension = entry->second;
   const WorkerEnvironment& environment = primary_.environment;
   const ByteView records = response.records.bytes;
-  extension.awaits_answer = false;
+  extension.unanswered_count = 0;
   extension.request_time =
       environment.now + Duration(1s) * std::ssize(records) / kBytesPerSecond *
                             std::ssize(environment.view.get_group(primary_.id).primaries);

@@ -23,7 +23,7 @@ class SealExtender {
   struct Extension {
     std::vector<Member> sources;  // The witnesses that may have older records; the last is asked.
     TimePoint request_time = TimePoint::min();
-    bool awaits_answer = false;
+    int unanswered_count = 0;
   };
 
   [[nodiscard]] bool has_capacity() const;

@@ -8,8 +8,9 @@
 namespace tessdb {
 namespace {
 
-// After this many requests without an answer, the copy starts again from any witness.
-constexpr int kMaxUnansweredCount = 4;
+// For all partitions of a group. Every heartbeat of a holder and every view carries them.
+constexpr std::size_t kMaxSealedDecisionBytes = 128 * kKiB;
+constexpr std::size_t kMaxQueuedAnswerBytes = kMiB;
 
 // What the records from a close record on tell about the partition at their end.
 struct LogEnd {
@@ -66,6 +67,21 @@ LogEnd read_log_end(std::span<const SealedPieceRecord> pieces) {
   return end;
 }
 
+void record_decisions(const DecisionMap& decisions, std::size_t max_bytes, PartitionSeal& seal) {
+  DecisionMap included;
+  for (const auto& [attempt, decision] : decisions) {
+    const std::size_t size =
+        encode_to_string(attempt, decision.prepares).size() + decision.remote_effects.size();
+    if (size <= max_bytes) {
+      max_bytes -= size;
+      included.emplace(attempt, decision);
+    } else {
+      seal.omitted_attempts += encode_to_string(attempt);
+    }
+  }
+  seal.decisions = encode_to_string(included);
+}
+
 }  // namespace
 
 void SealHolder::handle_view_change() {
@@ -79,10 +95,11 @@ void SealHolder::handle_view_change() {
         continue;
       }
       const auto previous = previous_copies.find(assignment.log.partition);
-      const bool can_continue = previous != previous_copies.end() &&
-                                previous->second.seal.log.seal_term == group.seal->term;
-      copies_.emplace(assignment.log.partition,
-                      can_continue ? previous->second : make_copy(assignment));
+      if (previous != previous_copies.end() && previous->second.log.seal_term == group.seal->term) {
+        copies_.insert(previous_copies.extract(previous));
+      } else {
+        copies_.emplace(assignment.log.partition, Copy{{primary_, assignment.log}, assignment.log});
+      }
     }
   }
   for (const SealedLogId& log : primary_.state.get_sealed_logs().list_logs()) {
@@ -101,109 +118,110 @@ bool SealHolder::is_needed(const SealedLogId& log) const {
           (seal->state == SealState::kSealing || view.get_seal(log.partition).log == log));
 }
 
-SealHolder::Copy SealHolder::make_copy(const PartitionSeal& assignment) const {
-  return {
-      {.log = {assignment.log.partition, assignment.log.seal_term, primary_.environment.random()},
-       .holder = primary_.id}};
+SealHolder::Copy* SealHolder::find_copy(const SealedLogId& log) {
+  const auto entry = copies_.find(log.partition);
+  return entry != copies_.end() && entry->second.log.seal_term == log.seal_term &&
+                 !entry->second.is_complete
+             ? &entry->second
+             : nullptr;
 }
 
 void SealHolder::handle_message(const Message& message) {
-  dispatch_message<WitnessTailResponse>(message, [&](const WitnessTailResponse& response) {
-    handle_piece({message.sender.node, message.incarnation}, response);
+  const Member sender{message.sender.node, message.incarnation};
+  dispatch_message<WitnessEndResponse>(message, [&](const WitnessEndResponse& response) {
+    if (Copy* copy = find_copy(response.log)) {
+      copy->copier.handle_end(sender, response);
+    }
   });
+  dispatch_message<WitnessTailResponse>(
+      message, [&](const WitnessTailResponse& response) { handle_piece(sender, response); });
   dispatch_message<SealedLogRequest>(
       message, [&](const SealedLogRequest& request) { answer_replica(message.sender, request); });
+  dispatch_message<SealedDecisionRequest>(message, [&](const SealedDecisionRequest& request) {
+    answer_participant(message.sender, request);
+  });
 }
 
 TimePoint SealHolder::poll() {
   TimePoint deadline = kNever;
   for (auto& [partition, copy] : copies_) {
-    if (!copy.is_complete && primary_.environment.now >= copy.request_time) {
-      try_to_complete(copy);  // The watermark may have advanced.
-      request_piece(copy);
+    try_to_complete(copy);  // The watermark may have advanced.
+    if (!copy.is_complete) {
+      deadline = std::min(deadline, copy.copier.poll());
     }
-    deadline = std::min(deadline, copy.is_complete ? kNever : copy.request_time);
   }
   return deadline;
 }
 
-void SealHolder::request_piece(Copy& copy) {
-  const WorkerEnvironment& environment = primary_.environment;
-  if (copy.is_complete) {
-    return;
-  }
-  if (copy.source && ++copy.unanswered_count > kMaxUnansweredCount) {
-    primary_.append_record(DropSealedLogRecord{copy.seal.log});
-    copy = make_copy(copy.seal);
-  }
-  copy.request_time = environment.now + environment.context.config.replication.retransmit_interval;
-  if (primary_.log.is_congested()) {
-    return;
-  }
-  const SealedLogId& log = copy.seal.log;
-  const WitnessTailRequest request{log, primary_.id,
-                                   copy.source ? std::optional(copy.seal.base.lsn) : std::nullopt};
-  for (const Member witness : environment.view.get_group(log.partition).witnesses) {
-    if (copy.source.value_or(witness) == witness) {
-      environment.context.transport.send(
-          get_partition_endpoint(environment.topology, log.partition, witness.node), request,
-          Urgency::kImmediate);
-    }
-  }
-}
-
 void SealHolder::handle_piece(Member sender, const WitnessTailResponse& response) {
-  const auto entry = copies_.find(response.log.partition);
-  if (entry == copies_.end()) {
+  Copy* copy = find_copy(response.log);
+  if (copy == nullptr || !copy->copier.handle_piece(sender, response)) {
     return;
   }
-  Copy& copy = entry->second;
-  if (copy.is_complete || response.log != copy.seal.log || response.records.bytes.empty() ||
-      (copy.source && (sender != copy.source || response.last != copy.seal.base))) {
-    return;
+  if (const SealedLogId& log = copy->copier.get_seal().log; std::exchange(copy->log, log) != log) {
+    copy->first_closed_epoch.reset();
+    copy->has_all_decisions = false;
   }
-  primary_.append_record(SealedPieceRecord{copy.seal.log, response.base, response.records});
-  if (!std::exchange(copy.source, sender)) {
-    copy.seal.end = response.last;
+  const SealedPieceRecord piece{copy->log, response.base, response.records};
+  const LogEnd piece_end = read_log_end({&piece, 1});
+  if (piece_end.first_closed_epoch) {
+    copy->first_closed_epoch = piece_end.first_closed_epoch;
   }
-  copy.seal.base = response.base;
-  copy.unanswered_count = 0;
-  try_to_complete(copy);
-  request_piece(copy);
+  copy->has_all_decisions |= piece_end.has_all_decisions;
+  try_to_complete(*copy);
 }
 
 void SealHolder::try_to_complete(Copy& copy) {
   WorkerEnvironment& environment = primary_.environment;
-  const std::vector<SealedPieceRecord> pieces =
-      primary_.state.get_sealed_logs().list_pieces(copy.seal.log);
-  if (pieces.empty()) {
+  if (copy.is_complete || copy.log != copy.copier.get_seal().log || !copy.has_all_decisions ||
+      copy.first_closed_epoch > environment.epochs.watermark) {
     return;
   }
-  const LogEnd first_piece = read_log_end({pieces.data(), 1});
-  copy.first_closed_epoch =
-      first_piece.first_closed_epoch ? first_piece.first_closed_epoch : copy.first_closed_epoch;
-  copy.has_all_decisions |= first_piece.has_all_decisions;
-  if (!copy.has_all_decisions || copy.first_closed_epoch > environment.epochs.watermark) {
-    return;
-  }
-  const LogEnd end = read_log_end(pieces);
+  const LogEnd end = read_log_end(primary_.state.get_sealed_logs().list_pieces(copy.log));
   primary_.advance_epoch(end.epoch);
-  copy.seal.epoch = primary_.state.get_epoch();
-  copy.seal.decisions = encode_to_string(end.decisions);
+  PartitionSeal seal = copy.copier.get_seal();
+  seal.epoch = primary_.state.get_epoch();
+  record_decisions(
+      end.decisions,
+      kMaxSealedDecisionBytes / environment.view.get_group(seal.log.partition).primaries.size(),
+      seal);
   copy.is_complete = true;
   spdlog::info("partition {}: holding the log of partition {} from LSN {} to {}, with {} decisions",
-               primary_.id, copy.seal.log.partition, copy.seal.base.lsn + 1, copy.seal.end.lsn,
+               primary_.id, seal.log.partition, seal.base.lsn + 1, seal.end.lsn,
                end.decisions.size());
   environment.count_event("sealed_logs_total", "Logs that this node copied for an offline group");
   primary_.replies.queue_message(get_control_endpoint(environment.context.self.node),
-                                 SealedLogReport{copy.seal}, Urgency::kImmediate);
+                                 SealedLogReport{std::move(seal)}, Urgency::kImmediate);
+}
+
+bool SealHolder::is_link_backlogged(Endpoint receiver) const {
+  return primary_.environment.context.transport.get_queued_bytes(receiver) > kMaxQueuedAnswerBytes;
 }
 
 void SealHolder::answer_replica(Endpoint replica, const SealedLogRequest& request) const {
   if (const std::optional<SealedPieceRecord> piece =
-          primary_.state.get_sealed_logs().find_piece(request.log, request.position)) {
+          primary_.state.get_sealed_logs().find_piece(request.log, request.position);
+      piece && !is_link_backlogged(replica)) {
     primary_.environment.context.transport.send(
         replica, SealedLogResponse{piece->log, piece->base, piece->records}, Urgency::kImmediate);
+  }
+}
+
+void SealHolder::answer_participant(Endpoint participant,
+                                    const SealedDecisionRequest& request) const {
+  if (is_link_backlogged(participant)) {
+    return;
+  }
+  std::vector<SealedPieceRecord> pieces = primary_.state.get_sealed_logs().list_pieces(request.log);
+  std::erase_if(pieces, [&](const SealedPieceRecord& piece) { return piece.base < request.base; });
+  const DecisionMap decisions = read_log_end(pieces).decisions;
+  if (const auto decision = decisions.find(request.attempt); decision != decisions.end()) {
+    Buffer effects;
+    primary_.environment.context.transport.send(
+        participant,
+        Resolution{request.participant, request.attempt,
+                   select_effects(decision->second, request.attempt, request.participant, effects)},
+        Urgency::kImmediate);
   }
 }
 

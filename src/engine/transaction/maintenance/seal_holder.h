@@ -2,10 +2,19 @@
 
 #include <map>
 
-#include "engine/transaction/primary_partition.h"
-#include "protocol/seal_messages.h"
+#include "engine/transaction/maintenance/seal_copier.h"
 
 namespace tessdb {
+
+// Participant to holder: asks for the Resolution of one of PartitionSeal::omitted_attempts.
+struct SealedDecisionRequest {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 35);
+  PartitionId holder;
+  SealedLogId log;
+  LogPosition base;  // PartitionSeal::base.
+  AttemptId attempt;
+  PartitionId participant;
+};
 
 // The part of a primary that holds logs for offline groups. While a group is being sealed, it
 // copies the end of a witness's log into this partition's state, where replication and checkpoints
@@ -20,25 +29,25 @@ class SealHolder {
   TimePoint poll();
 
  private:
-  // It grows backward from the tail of one witness, until it starts with a close record that a disk
-  // of the sealed group has synced.
+  // It grows until it starts with a close record that a disk of the sealed group has synced.
   struct Copy {
-    PartitionSeal seal;
-    std::optional<Member> source;  // Set by the first piece, as are `seal.base` and `seal.end`.
+    SealCopier copier;
+    SealedLogId log;  // The pieces that the next two fields describe.
     std::optional<Epoch> first_closed_epoch;
     bool has_all_decisions = false;  // A close record of the copy repeats the undelivered ones.
-    TimePoint request_time = TimePoint::min();
-    int unanswered_count = 0;
     bool is_complete = false;
   };
 
   [[nodiscard]] bool is_needed(const SealedLogId& log) const;
-  [[nodiscard]] Copy make_copy(const PartitionSeal& assignment) const;
-  void request_piece(Copy& copy);
+  // Returns nullptr unless an incomplete copy belongs to the seal of `log`.
+  Copy* find_copy(const SealedLogId& log);
   void handle_piece(Member sender, const WitnessTailResponse& response);
   // Completes `copy` if it reaches back far enough.
   void try_to_complete(Copy& copy);
+  // Returns true while an earlier answer may be on its way, so that another would duplicate it.
+  [[nodiscard]] bool is_link_backlogged(Endpoint receiver) const;
   void answer_replica(Endpoint replica, const SealedLogRequest& request) const;
+  void answer_participant(Endpoint participant, const SealedDecisionRequest& request) const;
 
   PrimaryPartition& primary_;
   std::map<PartitionId, Copy> copies_;

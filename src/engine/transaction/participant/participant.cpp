@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "common/errors.h"
 #include "engine/transaction/coordinator/schema_change.h"
+#include "engine/transaction/maintenance/seal_holder.h"
 #include "engine/transaction/participant/range_conflicts.h"
 
 namespace tessdb {
@@ -103,19 +105,33 @@ void Participant::acknowledge_decision(const AttemptId& attempt) {
 }
 
 // An attempt of a later term began after a return of which this worker does not know yet.
-void Participant::resolve_from_seals(absl::FunctionRef<void(const Resolution&)> resolve) {
+bool Participant::resolve_from_seals(absl::FunctionRef<void(const Resolution&)> resolve) {
   const View& view = primary_.environment.view;
-  std::map<PartitionId, std::vector<AttemptId>> attempts_by_home;
+  std::map<PartitionId, std::set<AttemptId>> attempts_by_home;
   primary_.state.get_prepare_table().visit_prepares([&](const Prepare& prepare) {
     const AttemptId& attempt = prepare.id.attempt;
     const GroupView& group = view.get_group(attempt.decider);
     if (group.is_sealed() && attempt.term < group.seal.value().term) {
-      attempts_by_home[attempt.decider].push_back(attempt);
+      attempts_by_home[attempt.decider].insert(attempt);
     }
   });
+  bool is_complete = true;
   for (const auto& [home, attempts] : attempts_by_home) {
-    const DecisionMap decisions = decode<DecisionMap>(view.get_seal(home).decisions).value();
+    const PartitionSeal& seal = view.get_seal(home);
+    const DecisionMap decisions = decode<DecisionMap>(seal.decisions).value();
+    std::set<AttemptId> omitted_attempts;
+    visit_encoded<AttemptId>(seal.omitted_attempts,
+                             [&](const AttemptId& attempt) { omitted_attempts.insert(attempt); });
     for (const AttemptId& attempt : attempts) {
+      if (omitted_attempts.contains(attempt)) {
+        is_complete = false;
+        if (!primary_.environment.is_offline(seal.holder)) {
+          primary_.environment.context.transport.send(
+              primary_.environment.get_primary_endpoint(seal.holder),
+              SealedDecisionRequest{seal.holder, seal.log, seal.base, attempt, primary_.id});
+        }
+        continue;
+      }
       const auto decision = decisions.find(attempt);
       const bool is_committed = decision != decisions.end();
       primary_.environment.count_event(
@@ -125,6 +141,7 @@ void Participant::resolve_from_seals(absl::FunctionRef<void(const Resolution&)> 
           {primary_.id, attempt, is_committed ? std::optional(decision->second) : std::nullopt});
     }
   }
+  return is_complete;
 }
 
 bool Participant::bind_step(const StepRequest& step, LocalWork& work) {

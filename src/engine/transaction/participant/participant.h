@@ -21,8 +21,9 @@ class Participant {
   void acknowledge_decision(const AttemptId& attempt);
 
   // Resolves the prepares whose home is sealed: with its decision, or else by an abort.
-  // `resolve` must pass each resolution on to handle_resolution.
-  void resolve_from_seals(absl::FunctionRef<void(const Resolution&)> resolve);
+  // `resolve` must pass each resolution on to handle_resolution. Returns false if it had to ask a
+  // holder for a decision; the request or its answer may be lost.
+  bool resolve_from_seals(absl::FunctionRef<void(const Resolution&)> resolve);
 
  private:
   // Returns false if this partition cannot run `step` now, or cannot decode it.

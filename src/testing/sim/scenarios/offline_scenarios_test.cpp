@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/membership/messages.h"
+#include "cluster/replication/messages.h"
 #include "engine/transaction/transaction_messages.h"
 #include "protocol/seal_messages.h"
 #include "testing/history/workload_schema.h"
@@ -77,6 +79,13 @@ class OfflineScenarioTest : public ScenarioTest {
     EXPECT_EQ(get_view().get_generation(), generation);
   }
 
+  void expect_stable_view() {
+    run_for(2s);
+    const ViewNumber view = get_view().number;
+    run_for(4s);
+    EXPECT_EQ(get_view().number.value, view.value);
+  }
+
   Nodes list_other_processes() {
     Nodes nodes = cluster_->list_processes();
     std::erase_if(nodes,
@@ -149,6 +158,54 @@ TEST_P(OfflineScenarioTest, ReplicaThatAnswersCancelsTheSeal) {
   wait_for_state(SealState::kSealing);
   resume_nodes({kA});
   wait_until("the cancellation", [&] { return !get_group().seal; });
+  expect_return();
+}
+
+TEST_P(OfflineScenarioTest, GroupStaysOfflineWhileItsReplicaCannotReachTheArbitrator) {
+  start_outage([&] { crash_nodes(second_side_); });
+  run_for(1s);
+  ASSERT_TRUE(get_group().is_witnessed_by_arbitrator());
+  get_network().partition_hosts({kA}, {kArbitratorId});
+  expect_stable_view();
+  expect_service_without_group();
+  get_network().heal_partitions();
+  expect_return();
+}
+
+TEST_P(OfflineScenarioTest, StalledWorkerOfTheLastReplicaTakesItsGroupOffline) {
+  start_outage([&] { get_simulation().pause_thread(get_worker_endpoint(kA, 0), kIndefinitely); });
+  expect_stable_view();
+  expect_service_without_group();
+  resume_nodes({kA});
+  expect_return();
+}
+
+TEST_P(OfflineScenarioTest, WitnessStaysSuspendedWhileItsWorkerCannotReachTheLastReplica) {
+  start_cluster();
+  stop_peers(kA);
+  const NodeId witness = get_group().witnesses.front().node;
+  intercept_frames<WorkerHeartbeat>(FrameAction::kHold, [&](const FrameEvent& event, const auto&) {
+    return std::minmax(event.sender.node, event.receiver.node) == std::minmax(kA, witness);
+  });
+  expect_stable_view();
+  EXPECT_FALSE(is_live(witness));
+  commit_write({.is_durable = true});
+}
+
+TEST_P(OfflineScenarioTest, SealTakesTheLogFromAFormerWitness) {
+  start_outage([] {});
+  const std::vector<Member> former = get_group().witnesses;
+  intercept_frames<StreamStart>(FrameAction::kBreak, [](const FrameEvent& event, const auto&) {
+    return event.sender.node == kA;
+  });
+  crash_nodes({former.front().node});
+  wait_until("new witnesses",
+             [&] { return !contains_member(get_group().witnesses, former.back()); });
+  run_for(5ms);
+  cut_power({kA});
+  wait_for_state(SealState::kSealed);
+  expect_service_without_group();
+  start_nodes({kA});
   expect_return();
 }
 

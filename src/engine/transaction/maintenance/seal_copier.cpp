@@ -1,0 +1,136 @@
+#include "engine/transaction/maintenance/seal_copier.h"
+
+namespace tessdb {
+
+SealCopier::SealCopier(PrimaryPartition& primary, const SealedLogId& log)
+    : primary_(primary), seal_{.log = log, .holder = primary.id} {}
+
+const GroupView& SealCopier::get_group() const {
+  return primary_.environment.view.get_group(seal_.log.partition);
+}
+
+void SealCopier::send_request(Member witness, const auto& request) const {
+  const WorkerEnvironment& environment = primary_.environment;
+  environment.context.transport.send(
+      get_partition_endpoint(environment.topology, seal_.log.partition, witness.node), request,
+      Urgency::kImmediate);
+}
+
+// Each member of a set holds every record that was committed from its term until the next set's
+// term. A primary had all earlier commits when it wrote a record, so the term of `end` ends the
+// search.
+bool SealCopier::includes_all_commits(LogPosition end) const {
+  const auto is_included = [&](Member witness) {
+    const auto source = sources_.find(witness);
+    return source != sources_.end() && source->second.end <= end;
+  };
+  const std::vector<WitnessSet> sets = get_group().list_witness_sets();
+  for (auto set = sets.rbegin();
+       set != sets.rend() && std::ranges::any_of(set->members, is_included); ++set) {
+    if (set->term <= end.term) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool SealCopier::can_supply_piece(const Source& source) const {
+  return !source.lacks_piece && source.end >= seal_.base;
+}
+
+void SealCopier::handle_end(Member sender, const WitnessEndResponse& response) {
+  Source& source = sources_[sender];
+  source.end = response.end;
+  source.answered_number = std::max(source.answered_number, response.request_number);
+}
+
+bool SealCopier::handle_piece(Member sender, const WitnessTailResponse& response) {
+  const auto entry = sources_.find(sender);
+  if (!last_source_ || entry == sources_.end() || response.last.lsn != seal_.base.lsn) {
+    return false;
+  }
+  const bool is_next_piece = !response.records.bytes.empty() && response.last == seal_.base;
+  entry->second.awaited_number = 0;
+  entry->second.lacks_piece = !is_next_piece;
+  piece_request_time_ = TimePoint::min();
+  if (is_next_piece) {
+    primary_.append_record(SealedPieceRecord{seal_.log, response.base, response.records});
+    seal_.base = response.base;
+    last_source_ = sender;
+    retry_count_ = 0;
+    for (auto& [witness, source] : sources_) {
+      source.lacks_piece = false;
+    }
+  }
+  return is_next_piece;
+}
+
+TimePoint SealCopier::poll() {
+  const WorkerEnvironment& environment = primary_.environment;
+  if (environment.now >= end_request_time_) {
+    end_request_time_ =
+        environment.now + environment.context.config.replication.retransmit_interval;
+    ++request_number_;
+    for (const Member witness : get_group().list_log_holders()) {
+      send_request(witness, WitnessEndRequest{seal_.log, primary_.id, request_number_});
+    }
+  }
+  if (environment.now >= piece_request_time_ && !primary_.log.is_congested()) {
+    request_piece();
+  }
+  return end_request_time_;
+}
+
+void SealCopier::start_copy(Member source) {
+  if (seal_.base != seal_.end) {
+    primary_.append_record(DropSealedLogRecord{seal_.log});
+  }
+  seal_.log.copy_number = primary_.environment.random();
+  seal_.base = seal_.end = sources_.at(source).end;
+  last_source_ = source;
+  sources_.at(source).lacks_piece = false;
+}
+
+void SealCopier::request_piece() {
+  constexpr int kMinDelayExponent = 2;
+  constexpr int kMaxDelayExponent = 6;
+  std::vector<Member> idle_witnesses;
+  for (const auto& [witness, source] : sources_) {
+    if (source.answered_number >= source.awaited_number) {
+      idle_witnesses.push_back(witness);
+    }
+  }
+  if (idle_witnesses.empty()) {
+    return;
+  }
+  Member witness = std::ranges::min(idle_witnesses, {}, [&](Member candidate) {
+    const Source& source = sources_.at(candidate);
+    return std::tuple(!can_supply_piece(source), source.awaited_number, candidate != last_source_);
+  });
+  const WorkerEnvironment& environment = primary_.environment;
+  const Duration interval = environment.context.config.replication.retransmit_interval;
+  if (!last_source_ || !can_supply_piece(sources_.at(witness))) {
+    // Records that only a silent witness has are not committed if another log proves that.
+    const auto other = std::ranges::find_if(idle_witnesses, [&](Member candidate) {
+      const LogPosition end = sources_.at(candidate).end;
+      return end != seal_.end && includes_all_commits(end);
+    });
+    if (other == idle_witnesses.end() ||
+        (last_source_ && contains_member(idle_witnesses, *last_source_))) {
+      for (auto& [member, source] : sources_) {
+        source.lacks_piece = false;  // A read of its disk may have failed.
+      }
+      piece_request_time_ = last_source_ ? environment.now + interval : TimePoint::min();
+      return;
+    }
+    witness = *other;
+    start_copy(witness);
+  }
+  sources_.at(witness).awaited_number = request_number_ + 1;
+  send_request(witness, WitnessTailRequest{seal_.log, primary_.id, seal_.base.lsn});
+  piece_request_time_ =
+      environment.now +
+      interval * (1 << std::min(kMinDelayExponent + retry_count_++, kMaxDelayExponent));
+}
+
+}  // namespace tessdb
