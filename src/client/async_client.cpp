@@ -5,6 +5,7 @@
 #include "client/optimistic_runner.h"
 #include "client/outcome_query.h"
 #include "common/errors.h"
+#include "engine/program/import_log_table.h"
 #include "engine/program/program_check.h"
 #include "engine/program/sequences.h"
 
@@ -39,7 +40,9 @@ Task make_schema_change_task(CatalogChange change, TransactionCallback callback)
 std::vector<TableSchema> list_schemas(const Catalog& catalog) {
   std::vector<TableSchema> schemas;
   for (const auto& [name, table] : catalog.get_tables()) {
-    schemas.push_back(table->schema);
+    if (name != kImportLogTable) {
+      schemas.push_back(table->schema);
+    }
   }
   return schemas;
 }
@@ -279,7 +282,8 @@ void AsyncClient::allocate_sequence_values_async(std::string table, std::string 
 void AsyncClient::get_schema_async(ResultCallback<SchemaSnapshot> callback) {
   post(make_catalog_task(std::move(callback), [](const Catalog& catalog) {
     SchemaSnapshot snapshot{catalog.get_version(), list_schemas(catalog)};
-    for (const auto& [name, table] : catalog.get_tables()) {
+    for (const TableSchema& schema : snapshot.tables) {
+      const Table* table = *catalog.find_table(schema.name);
       snapshot.sequence_ids.push_back(table->list_ids().sequences.value);
       snapshot.table_ids.push_back(table->id.value);
     }

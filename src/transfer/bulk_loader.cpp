@@ -6,6 +6,7 @@
 
 #include "common/errors.h"
 #include "common/topology.h"
+#include "engine/program/import_log_table.h"
 #include "engine/program/time_zone_marker.h"
 #include "transfer/schema_text.h"
 
@@ -164,6 +165,9 @@ void BulkLoader::send_first_batch(Queue& queue) {
   }
   const RowList& batch = queue.sealed_batches.front();
   decode_values(batch.get_bytes(), values_);
+  const std::vector<Value> log_values =
+      log_ != nullptr ? log_->make_parameters(batch) : std::vector<Value>();
+  values_.insert(values_.end(), log_values.begin(), log_values.end());
   ++sent_batch_count_;
   client_.execute_async(
       queue.check_violation.is_ok() ? get_transaction(batch.size()) : get_any_zone_transaction(),
@@ -191,6 +195,10 @@ void BulkLoader::handle_result(Queue& queue, const TransactionResult& result) {
   --sealed_batch_count_;
   if (result.is_ok()) {
     record_commit(batch.size(), result);
+  } else if (code == ErrorCode::kConditionFailed &&
+             result.get_status().get_message().find(kImportLogTable) != std::string::npos) {
+    error_ = {ErrorCode::kConflict,
+              "another import is storing the same rows; repeat this one if that fails"};
   } else if (error_.is_ok() && is_caused_by_a_row(code)) {
     const bool fails_in_all_zones = code == ErrorCode::kConditionFailed && !check_violation.is_ok();
     isolate_rejected_row(queue, batch, fails_in_all_zones ? check_violation : result.get_status());
@@ -256,6 +264,7 @@ const PreparedTransaction& BulkLoader::get_transaction(std::size_t row_count) {
         skip_time_zone_checks(program.operations.back());
       }
     }
+    add_log_operation(program);
     transaction_by_row_count_.emplace(row_count, program);
   }
   return transaction_by_row_count_.at(row_count);
@@ -271,9 +280,16 @@ const PreparedTransaction& BulkLoader::get_any_zone_transaction() {
         OperationBuilder(program, 0).abort_unless(make_any_zone_condition(check.condition));
       }
     }
+    add_log_operation(program);
     any_zone_transaction_.emplace(program);
   }
   return *any_zone_transaction_;
+}
+
+void BulkLoader::add_log_operation(Program& program) const {
+  if (log_ != nullptr) {
+    ImportLog::add_operation(program, program.operations.size() * columns_.size());
+  }
 }
 
 void BulkLoader::add_operation(Program& program) const {

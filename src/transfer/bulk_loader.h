@@ -7,6 +7,7 @@
 
 #include "common/time.h"
 #include "tessdb/client.h"
+#include "transfer/import_log.h"
 #include "transfer/row_list.h"
 
 namespace tessdb::transfer {
@@ -43,6 +44,10 @@ class BulkLoader {
   // Waits for the batches that were sent.
   ~BulkLoader();
 
+  // Makes the transaction of each batch record it in `log`, which must outlive the loader.
+  // Precondition: has_generated_key(), and no row has been added.
+  void set_log(ImportLog& log) { log_ = &log; }
+
   // Waits while too many rows are unwritten. Returns the error that ended the load, if any.
   Status add_row(ByteView row, std::uint64_t number);
   // Like add_row, with the number 0. get_error and finish report an error.
@@ -77,6 +82,7 @@ class BulkLoader {
   const PreparedTransaction& get_transaction(std::size_t row_count);
   const PreparedTransaction& get_any_zone_transaction();
   void add_operation(Program& program) const;
+  void add_log_operation(Program& program) const;
 
   Client& client_;
   const TableSchema table_;
@@ -84,6 +90,7 @@ class BulkLoader {
   const ConflictPolicy policy_;
   const RejectionHandler handle_rejection_;
   std::vector<std::size_t> key_indexes_;  // In `columns_`, of the primary key; its size if absent.
+  ImportLog* log_ = nullptr;
   std::vector<Queue> queues_;
   std::deque<std::pair<TimePoint, Queue*>> retries_;
   std::map<std::size_t, PreparedTransaction> transaction_by_row_count_;

@@ -15,6 +15,29 @@ std::size_t choose_chunk_size(const InputFile& file) {
   return file.is_seekable() ? 4 * kMiB : kMiB;
 }
 
+// Unless `log` has or finds a head, loads the first of `rows` as one. Returns their number.
+Result<std::size_t> load_head(const RowList& rows, ImportLog& log, BulkLoader& loader) {
+  // The head must fit into the first chunk of a repeated import.
+  constexpr std::size_t kMaxHeadRowCount = 256;
+  constexpr std::size_t kMaxHeadSize = 128 * kKiB;
+  if (!log.has_head()) {
+    log.find_unfinished_run(rows);
+  }
+  std::size_t index = 0;
+  while (!log.has_head() && index < rows.size()) {
+    const std::size_t end_index = std::min(rows.size(), index + kMaxHeadRowCount);
+    for (std::size_t size = 0; index < end_index && size < kMaxHeadSize; ++index) {
+      size += rows.get_row(index).size();
+      TESSDB_RETURN_IF_ERROR(loader.add_row(rows.get_row(index), rows.get_number(index)));
+    }
+    TESSDB_RETURN_IF_ERROR(loader.finish());
+    if (loader.get_counts().written_count > 0) {
+      log.end_head();
+    }
+  }
+  return index;
+}
+
 class CsvImport {
  public:
   CsvImport(InputFile& file, const ImportOptions& options, ImportReport& report)
@@ -30,22 +53,32 @@ class CsvImport {
                       [this](std::uint64_t line, const Status& reason) {
                         return reject_row(fmt::format("line {}: {}", line, reason.get_message()));
                       });
+    if (loader.has_generated_key()) {
+      TESSDB_ASSIGN_OR_RETURN(log, ImportLog::open(client, table.name));
+      loader.set_log(log_.emplace(std::move(log)));
+    }
     // The rows before an error in the file are still written.
     const Status input_status = load_chunks(client, converter, loader);
     const Status load_status = loader.finish();
     report_.counts = loader.get_counts();
+    report_.counts.skipped_count += stored_row_count_;
     if (null_row_count_ > 0) {
       fmt::print(stderr, "{}: read {} lines that have only empty fields as rows of nulls\n", path_,
                  null_row_count_);
     }
     TESSDB_RETURN_IF_ERROR(input_status);
     TESSDB_RETURN_IF_ERROR(load_status);
-    return report_.rejected_count == 0
-               ? Status()
-               : make_error(ErrorCode::kInvalidArgument,
-                            "{} rows were rejected; correct them and import {} again",
-                            report_.rejected_count,
-                            loader.has_generated_key() ? "only those rows" : "the file");
+    if (report_.rejected_count > 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} rows were rejected; correct them and import the file again",
+                        report_.rejected_count);
+    }
+    // The deletion may have committed, so a failure here would lead to duplicates.
+    if (const Status status = log_ ? log_->delete_records() : Status(); !status.is_ok()) {
+      fmt::print(stderr, "warning: all rows are stored, but the import's records remain: {}\n",
+                 status);
+    }
+    return {};
   }
 
  private:
@@ -118,7 +151,13 @@ class CsvImport {
     for (const std::string& message : chunk.row_errors) {
       TESSDB_RETURN_IF_ERROR(reject_row(message));
     }
-    for (std::size_t index = 0; index < chunk.rows.size(); ++index) {
+    TESSDB_ASSIGN_OR_RETURN(head_row_count,
+                            log_ ? load_head(chunk.rows, *log_, loader) : std::size_t{0});
+    for (std::size_t index = head_row_count; index < chunk.rows.size(); ++index) {
+      if (log_ && log_->take_stored_row(chunk.rows.get_row(index))) {
+        ++stored_row_count_;
+        continue;
+      }
       TESSDB_RETURN_IF_ERROR(
           loader.add_row(chunk.rows.get_row(index), chunk.rows.get_number(index)));
     }
@@ -141,6 +180,8 @@ class CsvImport {
   ImportReport& report_;
   CsvReader reader_;
   std::future<void> last_read_end_;
+  std::optional<ImportLog> log_;
+  std::uint64_t stored_row_count_ = 0;  // By the run that this import continues.
   std::uint64_t null_row_count_ = 0;
   ProgressPrinter progress_{"importing"};
 };

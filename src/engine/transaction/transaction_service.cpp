@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "common/errors.h"
+#include "engine/program/import_log_table.h"
 #include "engine/storage/row_memory.h"
 #include "engine/transaction/partition_server.h"
 #include "engine/transaction/request_forwarder.h"
@@ -357,6 +358,10 @@ void TransactionService::handle_other_request(const Message& message, Role requi
   if (!decoder.is_ok()) {
     refuse_malformed_request(message, requester);
     return;
+  }
+  if (message.type == SchemaChangeRequest::kType && message.role == Role::kWrite) {
+    decoder.read<WriteIdentity>();
+    required_role = creates_import_log(decoder.get_remainder()) ? Role::kWrite : required_role;
   }
   if (!admit_request(message, requester, header, required_role)) {
     return;
