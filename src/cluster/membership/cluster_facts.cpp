@@ -9,12 +9,7 @@ ClusterFacts::ClusterFacts(const View& view, NodeId proposer, std::vector<NodeFa
       evidence_{make_node_set(view.topology), true} {
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
     const NodeReport* report = nodes_[index].report;
-    // A node that has left its group may exit at any time, and a new one may never start.
     const NodeId node{static_cast<std::uint16_t>(index)};
-    const bool is_expected = node == kArbitratorId ||
-                             (view.topology.is_member(node) && !view.get_group(node).is_vacant());
-    evidence_.is_every_process_present &=
-        report != nullptr ? report->view == view.number : !is_expected;
     if (report == nullptr) {
       continue;
     }
@@ -29,9 +24,29 @@ ClusterFacts::ClusterFacts(const View& view, NodeId proposer, std::vector<NodeFa
       if (listed == nullptr ? declared.incarnation == Incarnation{}
                             : *listed == declared && find_report(declared) == nullptr) {
         evidence_.declared_stopped[declared.node.value] = true;
+        evidence_.is_declared_by_proposer |= node == proposer;
       }
     }
   }
+  for (NodeId node; node.value < nodes_.size(); ++node.value) {
+    // A node that has left its group may exit at any time, and a new one may never start.
+    const bool is_expected = node == kArbitratorId ||
+                             (view.topology.is_member(node) && !view.get_group(node).is_vacant() &&
+                              !evidence_.declared_stopped[node.value]);
+    const NodeReport* report = get_node(node).report;
+    evidence_.is_every_process_present &=
+        report != nullptr ? report->view == view.number : !is_expected;
+  }
+}
+
+bool ClusterFacts::may_discard_views() const {
+  return std::ranges::count(evidence_.declared_stopped, true) > 0 &&
+         may_miss_chosen_view(view_, get_responders());
+}
+
+ViewNumber ClusterFacts::get_next_view_number() const {
+  constexpr std::uint32_t kMaxDiscardedViewCount = 1'000'000;
+  return {view_.number.value + 1 + (may_discard_views() ? kMaxDiscardedViewCount : 0)};
 }
 
 const NodeReport* ClusterFacts::find_report(Member member) const {

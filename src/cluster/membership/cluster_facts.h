@@ -66,6 +66,10 @@ class ClusterFacts {
   // Returns the voters that answered.
   [[nodiscard]] Responders get_responders() const;
   [[nodiscard]] const RecoveryEvidence& get_recovery_evidence() const { return evidence_; }
+  // Returns true if a declaration replaces voters that may have chosen later views by themselves.
+  // Clients and the declared processes may know those views, so their numbers must not be reused.
+  [[nodiscard]] bool may_discard_views() const;
+  [[nodiscard]] ViewNumber get_next_view_number() const;
 
  private:
   const View& view_;

@@ -40,6 +40,21 @@ Blocker describe_silent_witnesses(const ClusterFacts& facts) {
       }
     }
   }
+  const auto has_answered = [&](Member member) { return facts.find_report(member) != nullptr; };
+  for (const GroupId id : view.topology.list_groups()) {
+    const GroupView& group = view.groups[id.value];
+    Blocker blocker{fmt::format("only the witnesses of group {} may have its last commits", id),
+                    {},
+                    has_process_of_each_group(facts)};
+    for (const Member witness : group.witnesses) {
+      if (!facts.has_lost_memory(witness)) {
+        blocker.awaited_nodes.push_back(witness.node);
+      }
+    }
+    if (!blocker.awaited_nodes.empty() && std::ranges::none_of(group.get_ack_set(), has_answered)) {
+      return blocker;
+    }
+  }
   return {};
 }
 
@@ -199,6 +214,14 @@ std::string describe_declaration(const View& view, const std::vector<Member>& de
           "from disk and loses the commits above the last durable epoch that a remaining disk "
           "knows.",
           index, declared_count, replicas.size());
+    } else if (const std::vector<Member>& witnesses = view.groups[index].witnesses;
+               !witnesses.empty() && contains_members(declared, witnesses)) {
+      text += fmt::format(
+          "\nGroup {} loses its witness log, so an absent replica can no longer take over. If the "
+          "live replicas have restarted, the cluster recovers from disk and loses the commits "
+          "above "
+          "the last durable epoch that a remaining disk knows.",
+          index);
     }
   }
   return text;

@@ -56,6 +56,10 @@ void Responders::add_process(const View& view, Member process) {
   }
 }
 
+bool may_miss_chosen_view(const View& view, const Responders& responders) {
+  return get_quorum_value(view, [&](Member voter) { return !responders.contains(voter.node); });
+}
+
 bool is_recovery_quorum(const View& view, const Responders& responders,
                         const RecoveryEvidence& evidence) {
   if (tolerates_one_rollback(view, responders)) {
@@ -67,11 +71,14 @@ bool is_recovery_quorum(const View& view, const Responders& responders,
     return evidence.declared_stopped[voter.node.value];
   };
   if (std::ranges::any_of(voters, is_declared)) {
-    return std::ranges::any_of(voters, has_responded) &&
+    // Without any voter, nothing orders the proposers, so only the receiver of the command
+    // proposes.
+    return (std::ranges::any_of(voters, has_responded) || evidence.is_declared_by_proposer) &&
            std::ranges::all_of(
                voters, [&](Member voter) { return has_responded(voter) || is_declared(voter); });
   }
-  // A view that was chosen and forgotten has had no effect if no process knows it. Some data node
+  // The voters without their state must not be a quorum, which may have committed in views that no
+  // process knows. Some data node
   // must have its voter state, or nodes whose disks are not mounted would start an empty database.
   // If the only live node has lost it, the recovery planner checks the other nodes' disks instead.
   const auto is_accounted_for = [&](Member voter) {
@@ -79,6 +86,7 @@ bool is_recovery_quorum(const View& view, const Responders& responders,
            std::ranges::count(evidence.nodes_without_voter_state, voter.node) > 0;
   };
   return evidence.is_every_process_present && std::ranges::all_of(voters, is_accounted_for) &&
+         (is_single_node_cluster(view) || !may_miss_chosen_view(view, responders)) &&
          std::any_of(voters.begin() + (is_single_node_cluster(view) ? 0 : 1), voters.end(),
                      has_responded);
 }

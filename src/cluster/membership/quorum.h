@@ -91,7 +91,11 @@ struct RecoveryEvidence {
   bool is_every_process_present = false;
   // The nodes whose running process does not have the voter state of the listed one.
   std::vector<NodeId> nodes_without_voter_state;
+  bool is_declared_by_proposer = false;
 };
+
+// Returns true if the voters other than `responders` are a quorum.
+bool may_miss_chosen_view(const View& view, const Responders& responders);
 
 // Returns true if `responders` may decide although the verified voters alone are no quorum.
 bool is_recovery_quorum(const View& view, const Responders& responders,

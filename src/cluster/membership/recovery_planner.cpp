@@ -54,6 +54,17 @@ void start_generation(View& view, const std::vector<Member>& replicas) {
   }
 }
 
+// Marks every epoch above `restart_epoch` as lost, also in the generations of discarded views.
+void end_generations(View& view, Epoch restart_epoch, bool may_discard_views) {
+  constexpr std::size_t kMaxDiscardedGenerationCount = 100;
+  for (Epoch& last_epoch : view.restart_epochs) {
+    last_epoch = std::min(last_epoch, restart_epoch);
+  }
+  view.restart_epochs.insert(view.restart_epochs.end(),
+                             1 + (may_discard_views ? kMaxDiscardedGenerationCount : 0),
+                             restart_epoch);
+}
+
 DiskSummaries collect_fenced_disks(const ClusterFacts& facts) {
   DiskSummaries summaries;
   for (const Member process : facts.get_processes()) {
@@ -133,7 +144,7 @@ std::optional<Epoch> find_restorable_epoch(const ClusterFacts& facts,
   std::optional<Epoch> latest;
   for (const auto& [node, summary] : summaries) {
     for (const EpochRange& range : summary.restorable) {
-      if (range.last > latest && range.last < limit && range.last >= get_last_restart_epoch(view) &&
+      if (range.last > latest && range.last < limit &&
           !is_epoch_lost(view.restart_epochs, range.last) &&
           list_uncovered_groups(facts, summaries, range.last).empty()) {
         latest = range.last;
@@ -304,8 +315,9 @@ std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts, GroupId
   }
   const std::vector<Member> replicas = list_restoring_nodes(facts, summaries, restart_epoch);
   View next = view;
-  next.number.value += 2;  // An absent node may use a provisional view with the next number.
-  next.restart_epochs.push_back(restart_epoch);
+  // An absent node may use a provisional view with the next number.
+  next.number.value = facts.get_next_view_number().value + 1;
+  end_generations(next, restart_epoch, facts.may_discard_views());
   next.active_version = std::max(view.active_version, kMinActiveVersion);
   next.arbitrator = facts.get_arbitrator();
   start_generation(next, replicas);

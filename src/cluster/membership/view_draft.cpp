@@ -35,7 +35,7 @@ bool would_need_arbitrator(const View& view, Member process) {
 
 ViewDraft::ViewDraft(const ClusterFacts& facts)
     : facts_(facts), health_(select_connected_set(facts)), next_(facts.get_view()) {
-  ++next_.number.value;
+  next_.number = facts.get_next_view_number();
   next_.arbitrator = facts.get_arbitrator();
 }
 
