@@ -45,7 +45,7 @@ bool ClusterFacts::may_discard_views() const {
 }
 
 ViewNumber ClusterFacts::get_next_view_number() const {
-  constexpr std::uint32_t kMaxDiscardedViewCount = 1'000'000;
+  constexpr std::uint32_t kMaxDiscardedViewCount = 100'000;  // A row version has 24 bits for terms.
   return {view_.number.value + 1 + (may_discard_views() ? kMaxDiscardedViewCount : 0)};
 }
 
