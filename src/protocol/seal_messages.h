@@ -32,7 +32,7 @@ struct WitnessTailRequest {
   static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 32);
   SealedLogId log;
   PartitionId holder;
-  std::optional<Lsn> last_lsn;
+  Lsn last_lsn = 0;
 };
 
 // If the witness lacks the requested record, there are no records, and `last` has only its LSN.

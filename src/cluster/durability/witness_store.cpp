@@ -2,130 +2,272 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
+#include <algorithm>
 
 #include "common/errors.h"
 
 namespace tessdb {
 namespace {
 
-constexpr std::string_view kFilePrefix = "witness.";
+// Reads wait for a sync, so one sync covers the writes of this time.
+constexpr Duration kWitnessSyncDelay = 50ms;
+
+bool is_newer_tail(const WitnessPieceHeader& left, const WitnessPieceHeader& right) {
+  return std::tie(left.view, left.last, left.coverage.value().last_term) >
+         std::tie(right.view, right.last, right.coverage.value().last_term);
+}
 
 }  // namespace
 
 WitnessStore::WitnessStore(const ActorContext& context, FileSystem& files)
     : context_(context),
       files_(files),
+      max_group_bytes_(context.get_worker_count()),
       file_bytes_gauge_(context.metrics.get_gauge(
           "witness_log_disk_bytes", "Size of the files that hold the logs of other groups")) {}
 
-void WitnessStore::handle_message(const Message& message, TimePoint /*now*/) {
+void WitnessStore::handle_message(const Message& message, TimePoint now) {
   dispatch_message<WriteWitnessPiece>(message, [&](const WriteWitnessPiece& request) {
-    const Status status = write_piece(request);
-    if (!status.is_ok()) {
-      close_file(request.partition);
-    }
-    report_error(status);
-    context_.transport.send(message.sender,
-                            WitnessPieceWritten{request.partition, request.id, status.is_ok()});
-  });
-  dispatch_message<ReadWitnessPiece>(message, [&](const ReadWitnessPiece& request) {
-    if (const Status status = read_piece(request, message.sender); !status.is_ok()) {
+    if (const Status status = write_piece(request, message.sender, now); !status.is_ok()) {
+      close_file(request.header.partition);
       report_error(status);
-      context_.transport.send(message.sender, WitnessPieceRead{request.partition, request.id});
+      context_.transport.send(message.sender,
+                              WitnessPieceWritten{request.header.partition, request.id});
     }
   });
-  dispatch_message<DiscardWitnessPieces>(
-      message, [&](const DiscardWitnessPieces& request) { discard_pieces(request); });
+  dispatch_message<ReadWitnessPiece>(
+      message, [&](const ReadWitnessPiece& request) { read_piece(request, message.sender); });
+  dispatch_message<DiscardWitnessPieces>(message, [&](const DiscardWitnessPieces& request) {
+    for (const WitnessPieceId id : request.ids) {
+      discard_piece({request.partition, id});
+    }
+  });
 }
 
 TimePoint WitnessStore::poll(TimePoint now) {
-  if (has_unused_files_ && now >= removal_time_) {
-    const Status status = remove_unused_files();
-    report_error(status);
-    has_unused_files_ = !status.is_ok();
-    removal_time_ = status.is_ok() ? now : now + context_.config.durability.disk_retry_interval;
+  if (now >= sync_time_) {
+    sync_time_ = kNever;
+    sync_files();
+    evict_oldest_pieces();
+  }
+  const auto has_work = [&] { return !has_published_earlier_logs_ || !unused_names_.empty(); };
+  if (has_work() && now >= retry_time_) {
+    const Status status = unused_names_.empty() ? read_next_earlier_file() : remove_unused_files();
+    if (!status.is_ok()) {
+      report_error(status);
+      retry_time_ = now + context_.config.durability.disk_retry_interval;
+      send_to_workers(WitnessFilesRead{});  // The cluster must not wait for a failed disk.
+    }
   }
   file_bytes_gauge_.set(static_cast<std::int64_t>(file_bytes_));
-  return has_unused_files_ ? removal_time_ : kNever;
+  return std::min(sync_time_, has_work() ? std::max(now, retry_time_) : kNever);
 }
 
-std::string WitnessStore::format_file_name(FileNumber number) const {
-  return fmt::format("{}{:016x}.{}", kFilePrefix, context_.incarnation.value, number);
+// One file for each call, so that the writes of the workers continue meanwhile.
+Status WitnessStore::read_next_earlier_file() {
+  if (!unread_names_) {
+    TESSDB_ASSIGN_OR_RETURN(names, files_.list_files());
+    std::erase_if(names, [](const auto& name) { return !name.starts_with(kWitnessFilePrefix); });
+    for (const auto& [number, use] : file_uses_) {
+      std::erase(names, use.name);
+    }
+    unread_names_ = std::move(names);
+  }
+  if (unread_names_->empty()) {
+    return publish_earlier_logs();
+  }
+  const auto pieces = list_witness_pieces(files_, unread_names_->back());
+  if (pieces.get_code() != ErrorCode::kCorruption) {
+    TESSDB_RETURN_IF_ERROR(pieces.get_status());
+  }
+  const FileNumber number = ++last_file_number_;
+  file_uses_[number].name = std::move(unread_names_->back());
+  unread_names_->pop_back();
+  if (pieces.is_ok()) {
+    for (const LocatedWitnessPiece& piece : *pieces) {
+      add_piece(++last_earlier_piece_, {number, piece});
+      last_sequence_ = std::max(last_sequence_, std::abs(piece.header.sequence));
+    }
+  }
+  release_file_if_unused(number);
+  return {};
+}
+
+Status WitnessStore::publish_earlier_logs() {
+  std::map<std::pair<ClusterId, PartitionId>, StoredWitnessLog> logs;
+  std::vector<PieceKey> obsolete_tails;
+  for (const auto& [key, location] : locations_) {
+    if (key.second <= kMaxWorkerPieceId) {
+      continue;
+    }
+    const WitnessPieceHeader& header = location.piece.header;
+    StoredWitnessLog& log = logs[{header.cluster_id, header.partition}];
+    log.partition = header.partition;
+    log.cluster_id = header.cluster_id;
+    log.view = std::max(log.view, header.view);
+    if (!header.coverage) {
+      log.pieces.push_back({key.second, header});
+      continue;
+    }
+    auto records = read_witness_records(files_, file_uses_.at(location.file).name, location.piece);
+    if (records.get_code() == ErrorCode::kCorruption ||
+        (log.tail && !is_newer_tail(header, log.tail->header))) {
+      obsolete_tails.push_back(key);
+      continue;
+    }
+    TESSDB_RETURN_IF_ERROR(records.get_status());
+    if (log.tail) {
+      obsolete_tails.emplace_back(log.partition, log.tail->id);
+    }
+    log.tail = {key.second, header};
+    log.tail_records = *std::move(records);
+  }
+  for (const PieceKey& key : obsolete_tails) {
+    discard_piece(key);
+  }
+  for (const auto& [key, log] : logs) {
+    send_to_workers(log);
+  }
+  send_to_workers(WitnessFilesRead{});
+  has_published_earlier_logs_ = true;
+  return {};
 }
 
 Status WitnessStore::remove_unused_files() {
-  std::set<std::string> used_names;
-  for (const auto& [number, use] : file_uses_) {
-    used_names.insert(format_file_name(number));
-  }
-  TESSDB_ASSIGN_OR_RETURN(names, files_.list_files());
-  for (const std::string& name : names) {
-    if (name.starts_with(kFilePrefix) && !used_names.contains(name)) {
-      TESSDB_RETURN_IF_ERROR(files_.remove_file(name));
+  for (; !unused_names_.empty(); unused_names_.pop_back()) {
+    if (Status status = files_.remove_file(unused_names_.back());
+        status.get_code() != ErrorCode::kNotFound) {
+      TESSDB_RETURN_IF_ERROR(std::move(status));
     }
   }
   return {};
 }
 
-Status WitnessStore::write_piece(const WriteWitnessPiece& request) {
-  if (!open_files_.contains(request.partition)) {
-    const FileNumber number = ++last_file_number_;
-    TESSDB_ASSIGN_OR_RETURN(
-        file, files_.open_file(format_file_name(number), {.create = true, .direct = true}));
-    ChunkWriter writer(*file, number, 0);
-    open_files_.emplace(request.partition, OpenFile{number, std::move(file), std::move(writer)});
-    file_uses_[number] = {};
+Status WitnessStore::write_piece(const WriteWitnessPiece& request, Endpoint worker, TimePoint now) {
+  WitnessPieceHeader header = request.header;
+  max_group_bytes_.at(worker.lane - kFirstWorkerLane) = request.max_group_bytes;
+  if (!open_files_.contains(header.partition)) {
+    const FileNumber number = open_files_[header.partition] = ++last_file_number_;
+    FileUse& use = file_uses_[number];
+    use.name = fmt::format("{}{:016x}.{}", kWitnessFilePrefix, context_.incarnation.value, number);
+    TESSDB_ASSIGN_OR_RETURN(writer, WitnessFileWriter::create(files_, use.name));
+    use.writer.emplace(std::move(writer));
   }
-  OpenFile& open_file = open_files_.at(request.partition);
-  const ByteView records = request.records.bytes;
-  const std::uint64_t offset = open_file.writer.append_chunk(records, /*is_padded=*/true);
-  TESSDB_RETURN_IF_ERROR(open_file.writer.write_blocks());
-  locations_[{request.partition, request.id}] = {open_file.number, offset, records.size()};
-  FileUse& use = file_uses_.at(open_file.number);
-  ++use.piece_count;
-  use.byte_count = open_file.writer.get_end_offset();
-  file_bytes_ += use.byte_count - offset;
+  const FileNumber number = open_files_.at(header.partition);
+  FileUse& use = file_uses_.at(number);
+  ++last_sequence_;
+  header.sequence = request.is_backfilled ? -last_sequence_ : last_sequence_;
+  TESSDB_ASSIGN_OR_RETURN(piece, use.writer.value().append_piece(header, request.records.bytes));
+  add_piece(request.id, {number, piece});
+  unsynced_writes_[number].push_back({worker, {header.partition, request.id}});
+  const bool is_awaited = request.is_backfilled || header.coverage ||
+                          2 * unsynced_writes_[number].size() >= kMaxWritingPieceCount;
+  sync_time_ = std::min(sync_time_, is_awaited ? now : now + kWitnessSyncDelay);
   if (use.byte_count >= context_.config.durability.log_segment_bytes) {
-    close_file(request.partition);
+    close_file(header.partition);
   }
   return {};
 }
 
-Status WitnessStore::read_piece(const ReadWitnessPiece& request, Endpoint worker) {
-  const Location& location = locations_.at({request.partition, request.id});
-  TESSDB_ASSIGN_OR_RETURN(
-      reader, ChunkReader::open(files_, format_file_name(location.file), location.file));
-  TESSDB_ASSIGN_OR_RETURN(chunk,
-                          reader.read_chunk(location.offset, kChunkHeaderSize + location.size));
-  context_.transport.send(worker, WitnessPieceRead{request.partition, request.id, {chunk.payload}});
-  return {};
-}
-
-void WitnessStore::discard_pieces(const DiscardWitnessPieces& request) {
-  for (const WitnessPieceId id : request.ids) {
-    const auto entry = locations_.extract({request.partition, id});
-    if (!entry || --file_uses_.at(entry.mapped().file).piece_count > 0) {
-      continue;
-    }
-    const auto open_file = open_files_.find(request.partition);
-    if (open_file != open_files_.end() && open_file->second.number == entry.mapped().file) {
+void WitnessStore::sync_files() {
+  for (const auto& [number, writes] : std::exchange(unsynced_writes_, {})) {
+    FileUse& use = file_uses_.at(number);
+    const Status status = use.writer.value().sync_pieces(files_);
+    report_error(status);
+    const auto open_file = open_files_.find(writes.front().key.first);
+    const bool is_open = open_file != open_files_.end() && open_file->second == number;
+    if (is_open && !status.is_ok()) {
       open_files_.erase(open_file);
     }
-    release_file(entry.mapped().file);
+    if (!is_open || !status.is_ok()) {
+      use.writer.reset();
+    }
+    release_file_if_unused(number);
+    for (const auto& [worker, key] : writes) {
+      if (!status.is_ok()) {
+        discard_piece(key);
+      }
+      context_.transport.send(worker, WitnessPieceWritten{key.first, key.second, status.is_ok()});
+    }
   }
+}
+
+void WitnessStore::evict_oldest_pieces() {
+  const std::uint64_t max_bytes = std::ranges::max(max_group_bytes_);
+  for (const auto& [group, log] : group_logs_) {
+    while (log.record_bytes > max_bytes) {
+      const PieceKey key = std::get<PieceKey>(*log.pieces.begin());
+      discard_piece(key);
+      send_to_workers(WitnessPieceEvicted{key.first, key.second});
+    }
+  }
+}
+
+void WitnessStore::read_piece(const ReadWitnessPiece& request, Endpoint worker) {
+  const auto entry = locations_.find({request.partition, request.id});
+  if (entry == locations_.end()) {
+    context_.transport.send(worker, WitnessPieceRead{request.partition, request.id});
+    return;
+  }
+  const Result<std::string> records =
+      read_witness_records(files_, file_uses_.at(entry->second.file).name, entry->second.piece);
+  if (!records.is_ok()) {
+    report_error(records.get_status());
+  }
+  context_.transport.send(
+      worker, WitnessPieceRead{request.partition,
+                               request.id,
+                               !records.is_ok() && records.get_code() != ErrorCode::kCorruption,
+                               {records.is_ok() ? ByteView(*records) : ByteView()}});
+}
+
+void WitnessStore::add_piece(WitnessPieceId id, const Location& location) {
+  const WitnessPieceHeader& header = location.piece.header;
+  const PieceKey key{header.partition, id};
+  TESSDB_CHECK(!locations_.contains(key), "witness piece {} is already stored", id);
+  locations_[key] = location;
+  if (!header.coverage) {
+    GroupLog& log = group_logs_[header.group];
+    log.pieces.emplace(header.last.term, header.sequence, key);
+    log.record_bytes += header.record_bytes;
+  }
+  FileUse& use = file_uses_.at(location.file);
+  ++use.piece_count;
+  const std::uint64_t end_offset =
+      round_up_to_block(location.piece.records_offset + kChunkHeaderSize + header.record_bytes);
+  file_bytes_ += end_offset - std::exchange(use.byte_count, end_offset);
+}
+
+void WitnessStore::discard_piece(PieceKey key) {
+  const auto entry = locations_.extract(key);
+  if (!entry) {
+    return;
+  }
+  if (const WitnessPieceHeader& header = entry.mapped().piece.header; !header.coverage) {
+    GroupLog& log = group_logs_.at(header.group);
+    log.pieces.erase({header.last.term, header.sequence, key});
+    log.record_bytes -= header.record_bytes;
+  }
+  --file_uses_.at(entry.mapped().file).piece_count;
+  release_file_if_unused(entry.mapped().file);
 }
 
 void WitnessStore::close_file(PartitionId partition) {
-  const auto entry = open_files_.extract(partition);
-  if (entry && file_uses_.at(entry.mapped().number).piece_count == 0) {
-    release_file(entry.mapped().number);
+  const FileNumber number = open_files_.extract(partition).mapped();
+  if (!unsynced_writes_.contains(number)) {
+    file_uses_.at(number).writer.reset();
+    release_file_if_unused(number);
   }
 }
 
-void WitnessStore::release_file(FileNumber number) {
-  file_bytes_ -= file_uses_.extract(number).mapped().byte_count;
-  has_unused_files_ = true;
+void WitnessStore::release_file_if_unused(FileNumber number) {
+  if (file_uses_.at(number).piece_count > 0 || unsynced_writes_.contains(number)) {
+    return;
+  }
+  std::erase_if(open_files_, [&](const auto& entry) { return entry.second == number; });
+  const auto entry = file_uses_.extract(number);
+  file_bytes_ -= entry.mapped().byte_count;
+  unused_names_.push_back(entry.mapped().name);
 }
 
 void WitnessStore::report_error(const Status& status) {

@@ -28,7 +28,7 @@ void Controller::handle_message(const Message& message, TimePoint now) {
   const MessageFamily family = get_family(message.type);
   if (family == MessageFamily::kAdmin) {
     handle_admin_message(message, now);
-  } else if (message.sender.is_client()) {
+  } else if (message.sender.is_client() || exit_.handle_message(message)) {
     return;
   } else if (family == MessageFamily::kDurability && durability_) {
     durability_->handle_message(message, now);
@@ -101,7 +101,7 @@ TimePoint Controller::poll(TimePoint now) {
               durability_->get_epochs().durable};
   }
   subscriptions_.publish_state(membership_.get_routing_view(), epochs, now);
-  return deadline;
+  return std::min(deadline, exit_.poll(now));
 }
 
 void Controller::handle_admin_message(const Message& message, TimePoint now) {
@@ -190,15 +190,15 @@ bool Controller::poll_command(RunningCommand& command, TimePoint now) {
   context_.transport.send(command.client, reply);
   if (command.operation->ends_process(reply.status)) {
     is_intent_final_ = true;
-    exit_process();
+    exit_.start_exit(/*is_cluster_stop=*/false);
   }
   return true;
 }
 
 void Controller::handle_cluster_stopped(const ClusterStopped& stopped) {
-  if (stopped.arbitrator == context_.incarnation && !is_exiting_) {
+  if (stopped.arbitrator == context_.incarnation && !exit_.is_started()) {
     spdlog::info("exiting after a clean stop of the cluster");
-    exit_process();
+    exit_.start_exit(/*is_cluster_stop=*/true);
   }
 }
 
@@ -210,13 +210,7 @@ void Controller::finish_cluster_stop() {
                             ClusterStopped{membership_.get_view()->arbitrator.incarnation});
   }
   if (phase == StopPhase::kExiting) {
-    exit_process();
-  }
-}
-
-void Controller::exit_process() {
-  if (!std::exchange(is_exiting_, true)) {
-    context_.process.request_exit({});
+    exit_.start_exit(/*is_cluster_stop=*/true);
   }
 }
 

@@ -7,6 +7,7 @@
 #include "cluster/node/cluster_clock.h"
 #include "cluster/node/load_monitor.h"
 #include "cluster/node/malformed_message_log.h"
+#include "cluster/node/process_exit.h"
 #include "cluster/node/subscriptions.h"
 
 namespace tessdb {
@@ -43,7 +44,6 @@ class Controller final : public Actor {
   bool poll_command(RunningCommand& command, TimePoint now);
   void handle_cluster_stopped(const ClusterStopped& stopped);
   void finish_cluster_stop();
-  void exit_process();
 
   ActorContext context_;
   std::optional<std::uint64_t> process_start_time_;
@@ -57,7 +57,7 @@ class Controller final : public Actor {
   bool is_intent_final_ = false;  // A command has ended the process.
   TimePoint last_poll_time_;
   bool has_stopped_arbitrator_ = false;
-  bool is_exiting_ = false;
+  ProcessExit exit_{context_};
 };
 
 }  // namespace tessdb

@@ -91,6 +91,7 @@ void Follower::handle_message(Member sender, const Message& message, TimePoint n
 }
 
 void Follower::handle_start(const StreamStart& start) {
+  initial_tail_ = start.tail;
   if (start.copy_bytes) {
     spdlog::info("partition {}: copying about {} bytes from node {}", header_.partition,
                  *start.copy_bytes, primary_.node);
@@ -200,7 +201,8 @@ TimePoint Follower::poll(TimePoint now) {
   if (needs_ack_ && !is_backlogged) {
     needs_ack_ = false;
     context_.send(primary_.node,
-                  StreamAck{header_, is_admissible, copy_ ? copy_->get_bytes_per_second(now) : 0});
+                  StreamAck{header_, is_admissible, copy_ ? copy_->get_bytes_per_second(now) : 0,
+                            synced_lsn_});
   }
   return std::min(retransmit_time_, poll_deferred_commit(now));
 }

@@ -24,6 +24,8 @@ class Follower {
   // While set, committed records are applied a few milliseconds late, as if the commit LSN had been
   // delayed. Applying many at once overlaps their cache misses.
   void set_defers_commits(bool defers_commits);
+  // See StreamAck::synced_lsn.
+  void set_synced_lsn(Lsn lsn) { synced_lsn_ = lsn; }
   TimePoint poll(TimePoint now);
 
   // Returns false if the context's view deposes the primary of this stream.
@@ -33,6 +35,10 @@ class Follower {
   // arriving.
   [[nodiscard]] bool is_current() const {
     return log_.is_complete() && has_stream() && !log_.lacks_committed_records();
+  }
+  // Returns true if the log has every record that the primary had when it started the stream.
+  [[nodiscard]] bool has_reached_initial_tail() const {
+    return has_stream() && log_.get_tail() >= initial_tail_;
   }
   void add_to_report(WorkerReport& report) const;
 
@@ -52,6 +58,8 @@ class Follower {
   Member primary_;
   StreamHeader header_;  // Of the last message received; sequence 0 before StreamStart.
   Term request_term_;    // In which the stream was opened.
+  LogPosition initial_tail_;
+  std::optional<Lsn> synced_lsn_;
   bool accepts_copy_ = true;
   bool needs_ack_ = false;
   bool was_admissible_ = false;

@@ -7,12 +7,15 @@
 #include "common/errors.h"
 
 namespace tessdb {
-namespace {
 
-// Bounds the queue of a stalled disk.
-constexpr std::size_t kMaxWritingPieceCount = 16;
-
-}  // namespace
+WriteWitnessPiece make_write_request(const ReplicationContext& context, PartitionId partition,
+                                     LogPosition base, LogPosition last, ByteView records) {
+  const View& view = context.view;
+  return {.header = {view.cluster_id, partition, view.topology.get_group(partition), view.number,
+                     view.get_generation(), base, last},
+          .max_group_bytes = context.get_witness_log_limit(),
+          .records = {records}};
+}
 
 void LogArchive::reset(LogPosition position) {
   remove_oldest_pieces(pieces_.size());
@@ -20,25 +23,59 @@ void LogArchive::reset(LogPosition position) {
   has_dropped_piece_ = false;
 }
 
-LogArchive::Piece LogArchive::register_piece(LogPiece contents) {
+LogArchive::Piece LogArchive::register_piece(LogPiece contents, LogPosition last) {
   const std::size_t size = contents.records.size();
   TESSDB_CHECK(size > 0);
   total_bytes_ += size;
   memory_bytes_ += size;
   unwritten_lsns_.push_back(contents.base.lsn + 1);
-  return {++context_.last_witness_piece, size, std::move(contents)};
+  unsynced_lsns_.insert(contents.base.lsn + 1);
+  return {++context_.last_witness_piece, size, std::move(contents), last};
 }
 
 void LogArchive::append_piece(LogPiece piece, LogPosition last) {
   TESSDB_CHECK(piece.base == end_, "the piece follows LSN {}; expected LSN {}", piece.base.lsn,
                end_.lsn);
-  pieces_.push_back(register_piece(std::move(piece)));
+  pieces_.push_back(register_piece(std::move(piece), last));
   end_ = last;
 }
 
 void LogArchive::prepend_piece(LogPiece piece) {
   TESSDB_CHECK(piece.base < get_base());
-  pieces_.push_front(register_piece(std::move(piece)));
+  pieces_.push_front(register_piece(std::move(piece), get_base()));
+  pieces_.front().is_backfilled = true;
+}
+
+void LogArchive::prepend_stored_piece(const StoredWitnessPiece& stored) {
+  const WitnessPieceHeader& header = stored.header;
+  TESSDB_CHECK(header.last == get_base());
+  total_bytes_ += header.record_bytes;
+  pieces_.push_front(
+      {stored.id, header.record_bytes, {header.base, {}, header.last.lsn}, header.last});
+}
+
+// Two logs that hold one position are equal up to it, whatever their generations.
+bool LogArchive::take_preceding_pieces(LogArchive& other) {
+  const LogPosition base = get_base();
+  if (other.find_piece_end(base.lsn) != base || other.get_synced_lsn() < base.lsn ||
+      !other.pending_reads_.empty()) {
+    return false;
+  }
+  const auto end = std::next(std::ranges::find(other.pieces_, base, &Piece::last));
+  for (auto piece = std::make_reverse_iterator(end); piece != other.pieces_.rend(); ++piece) {
+    other.total_bytes_ -= piece->size;
+    total_bytes_ += piece->size;
+    pieces_.push_front(*piece);
+  }
+  other.pieces_.erase(other.pieces_.begin(), end);
+  has_dropped_piece_ = other.has_dropped_piece_;
+  return true;
+}
+
+std::optional<LogPosition> LogArchive::find_piece_end(Lsn lsn) const {
+  const auto next = std::ranges::partition_point(
+      pieces_, [&](const Piece& piece) { return piece.last.lsn <= lsn; });
+  return next == pieces_.begin() ? std::nullopt : std::optional(std::prev(next)->last);
 }
 
 LogArchive::Piece* LogArchive::find_piece(Lsn lsn) {
@@ -58,7 +95,7 @@ void LogArchive::read_piece(Lsn lsn, NodeId reader, PieceCallback callback) {
   }
   PendingRead& read = pending_reads_[reader];
   if (read.id != piece->id) {
-    send_to_disk(ReadWitnessPiece{partition_, piece->id});
+    context_.send_to_witness_store(ReadWitnessPiece{partition_, piece->id});
   }
   read = {piece->id, lsn, std::move(callback)};
 }
@@ -68,6 +105,8 @@ void LogArchive::handle_message(const Message& message, TimePoint now) {
       message, [&](const WitnessPieceWritten& written) { handle_written(written, now); });
   dispatch_message<WitnessPieceRead>(message,
                                      [&](const WitnessPieceRead& read) { handle_read(read); });
+  dispatch_message<WitnessPieceEvicted>(
+      message, [&](const WitnessPieceEvicted& evicted) { handle_eviction(evicted.id); });
 }
 
 void LogArchive::handle_written(const WitnessPieceWritten& written, TimePoint now) {
@@ -81,16 +120,12 @@ void LogArchive::handle_written(const WitnessPieceWritten& written, TimePoint no
   }
   if (written.is_ok) {
     memory_bytes_ -= piece->size;
+    unsynced_lsns_.erase(entry.mapped());
     std::string().swap(piece->contents.records);
     return;
   }
   unwritten_lsns_.push_back(entry.mapped());
   retry_time_ = now + context_.actor.config.durability.disk_retry_interval;
-  // The disk may be full, and the node's own log has priority.
-  const auto last_on_disk = std::find_if(pieces_.rbegin(), pieces_.rend(), [](const Piece& other) {
-    return other.contents.records.empty();
-  });
-  drop_oldest_pieces(pieces_.rend() - last_on_disk, "a write failed");
 }
 
 void LogArchive::handle_read(const WitnessPieceRead& read) {
@@ -107,30 +142,18 @@ void LogArchive::handle_read(const WitnessPieceRead& read) {
     } else if (!read.records.bytes.empty()) {
       pending.callback(
           {piece->contents.base, std::string(read.records.bytes), piece->contents.last_lsn});
-    } else {
-      const auto unreadable = std::ranges::find(pieces_, read.id, &Piece::id);
-      drop_oldest_pieces(unreadable - pieces_.begin() + 1, "a read failed");
+    } else if (!read.is_retryable) {
       pending.callback({});
     }
   }
 }
 
-TimePoint LogArchive::poll(bool is_memory_full, TimePoint now) {
-  while (total_bytes_ > context_.get_witness_log_limit()) {
-    drop_oldest_pieces(1, "it has reached its size limit");
-  }
+TimePoint LogArchive::poll(TimePoint now) {
   const TimePoint deadline = write_pieces(now);
   if (!writing_lsns_.empty()) {
     stall_time_ = std::min(stall_time_, now + context_.actor.config.durability.disk_timeout);
   }
-  if (!is_memory_full || memory_bytes_ == 0) {
-    return deadline;
-  }
-  for (const std::uint64_t kept_bytes = memory_bytes_ / 2;
-       now >= stall_time_ && memory_bytes_ > kept_bytes;) {
-    drop_oldest_pieces(1, "the disk is stalled");
-  }
-  return std::min(deadline, std::max(now, stall_time_));
+  return std::min(deadline, stall_time_ > now ? stall_time_ : kNever);
 }
 
 TimePoint LogArchive::write_pieces(TimePoint now) {
@@ -142,23 +165,29 @@ TimePoint LogArchive::write_pieces(TimePoint now) {
     unwritten_lsns_.pop_front();
     const Piece& piece = *find_piece(lsn);
     writing_lsns_[piece.id] = lsn;
-    send_to_disk(WriteWitnessPiece{partition_, piece.id, {piece.contents.records}});
+    WriteWitnessPiece request = make_write_request(context_, partition_, piece.contents.base,
+                                                   piece.last, piece.contents.records);
+    request.id = piece.id;
+    request.header.generation = generation_;
+    request.is_backfilled = piece.is_backfilled;
+    context_.send_to_witness_store(request);
   }
   return kNever;
 }
 
-void LogArchive::drop_oldest_pieces(std::size_t count, std::string_view reason) {
-  if (count == 0) {
+void LogArchive::handle_eviction(WitnessPieceId id) {
+  const auto piece = std::ranges::find(pieces_, id, &Piece::id);
+  if (piece == pieces_.end()) {
     return;
   }
   if (!std::exchange(has_dropped_piece_, true)) {
     spdlog::warn(
-        "partition {}: dropping the oldest records of the witness log, because {}; an absent "
-        "replica that lacks them needs another witness or a copy",
-        partition_, reason);
+        "partition {}: dropping the oldest records of the witness log, because it has reached its "
+        "size limit; an absent replica that lacks them needs another witness or a copy",
+        partition_);
   }
   context_.witness_overflow_counter.add();
-  remove_oldest_pieces(count);
+  remove_oldest_pieces(piece - pieces_.begin() + 1);
 }
 
 void LogArchive::remove_oldest_pieces(std::size_t count) {
@@ -167,12 +196,13 @@ void LogArchive::remove_oldest_pieces(std::size_t count) {
     const Piece& piece = pieces_.front();
     total_bytes_ -= piece.size;
     memory_bytes_ -= piece.contents.records.size();
+    unsynced_lsns_.erase(piece.contents.base.lsn + 1);
     discard.ids.push_back(piece.id);
     pieces_.pop_front();
   }
   if (!discard.ids.empty()) {
     std::erase_if(unwritten_lsns_, [&](Lsn lsn) { return lsn <= get_base().lsn; });
-    send_to_disk(discard);
+    context_.send_to_witness_store(discard);
   }
 }
 

@@ -18,6 +18,8 @@ constexpr Duration kMaxPromotionDuration = 1s;
 constexpr Duration kBacklogSampleInterval = 5s;
 // The log of a former witness does not grow, so any progress shrinks the backlog that it reports.
 constexpr Lsn kMaxCatchUpSampleCount = 4;
+// The rounds after which a copy replaces the records that no witness delivers.
+constexpr std::uint32_t kCopyRoundCount = 100;
 
 // A witness sends the pieces of a window that it has in memory within one turn of its event loop.
 std::uint64_t get_window_bytes(const ReplicationSettings& settings) {
@@ -33,7 +35,8 @@ FetchResponse make_fetch_response(const FetchRequest& request, const ReplicaLog&
           .requester_tail = request.log.get_tail(),
           .requester_commit_lsn = request.log.commit.lsn,
           .tail = log.get_tail(),
-          .commit_lsn = log.get_commit_lsn()};
+          .commit_lsn = log.get_commit_lsn(),
+          .request_id = request.request_id};
 }
 
 LogFetcher::LogFetcher(ReplicationContext& context, PartitionId partition, ReplicaLog& log,
@@ -55,41 +58,63 @@ LogFetcher::LogFetcher(ReplicationContext& context, PartitionId partition, Repli
 }
 
 bool LogFetcher::handle_response(Member sender, const FetchResponse& response, TimePoint now) {
-  if (response.term != get_group().term || !contains_member(sources_, sender)) {
+  if (response.term != get_group().term) {
     return false;
   }
-  Answer& answer = answers_[sender];
-  answer.tail = response.tail;
+  tails_[sender] = response.tail;
+  Holder& holder = holders_[sender.node];
+  holder.contact_round = round_count_;
+  const bool is_piece_response = response.request_id == holder.piece_request;
+  if (is_piece_response) {
+    max_piece_delay_ = std::max(max_piece_delay_, now - std::exchange(holder.progress_time, now));
+  }
+  if (holder.is_sending && response.request_id >= holder.piece_request &&
+      !response.has_next_piece) {
+    holder.is_sending = false;
+    source_ = source_ == sender.node ? std::nullopt : source_;
+  }
   // Only a more recent log may replace uncommitted records: it has all committed ones of this log.
   const bool has_changed =
       response.tail > log_.get_tail() && log_.merge_piece(response.piece, response.commit_lsn);
   if (has_changed) {
-    for (auto& [witness, other_answer] : answers_) {
-      other_answer.is_exhausted = false;
-    }
-    if (!contains_member(get_group().witnesses, sender)) {
-      context_.count_event("replication_former_witness_fetches_total",
-                           "Log pieces that a replica fetched from a former witness");
-    }
-    record_progress(response.tail.lsn - std::min(response.tail.lsn, log_.get_tail().lsn), now);
-    stalled_round_count_ = 0;
-    source_ = response.tail > log_.get_tail() ? std::optional(sender) : std::nullopt;
-    needs_next_piece_ = !response.has_next_piece;
-    request_time_ = now + context_.settings.retransmit_interval;
+    handle_extension(sender, response, now);
   } else if (response.requester_tail == log_.get_tail() &&
              response.requester_commit_lsn == log_.get_commit_lsn()) {
-    answer.is_exhausted = true;
-    needs_next_piece_ |= source_ == sender;
-    source_ = source_ == sender ? std::nullopt : source_;
+    holder.availability = response.availability;
+    holder.has_failed |= is_piece_response;
+    if (response.availability != RecordAvailability::kPresent &&
+        !std::exchange(holder.is_exhausted, true) && !has_all_commits()) {
+      needs_probes_ |= is_piece_response || contains_member(witnesses_, sender);
+    }
   }
   update_state();
   return has_changed;
 }
 
+void LogFetcher::handle_extension(Member sender, const FetchResponse& response, TimePoint now) {
+  for (auto& [node, holder] : holders_) {
+    holder.is_exhausted = holder.has_failed = false;
+    holder.availability = RecordAvailability::kAbsent;
+  }
+  if (!contains_member(get_group().witnesses, sender)) {
+    context_.count_event("replication_former_witness_fetches_total",
+                         "Log pieces that a replica fetched from a former witness");
+  }
+  record_progress(response.tail.lsn - std::min(response.tail.lsn, log_.get_tail().lsn), now);
+  stalled_round_count_ = 0;
+  request_time_ = now + context_.settings.retransmit_interval;
+  needs_probes_ = response.tail <= log_.get_tail();
+  source_.reset();
+  if (!needs_probes_) {
+    holders_[sender.node].availability = RecordAvailability::kPresent;
+    source_ = sender.node;
+    source_deadline_ = request_time_ + 2 * max_piece_delay_;
+  }
+}
+
 bool LogFetcher::includes_log_of(Member source) const {
-  const auto answer = answers_.find(source);
-  return source == context_.get_self() ||
-         (answer != answers_.end() && answer->second.tail <= log_.get_tail());
+  const auto tail = tails_.find(source);
+  return source == context_.get_self() || (tail != tails_.end() && tail->second <= log_.get_tail());
 }
 
 // The former live nodes prove it even if all witnesses have restarted.
@@ -127,11 +152,42 @@ bool LogFetcher::includes_witness_logs() const {
 }
 
 bool LogFetcher::is_exhausted(Member witness) const {
-  const auto answer = answers_.find(witness);
-  return answer != answers_.end() && answer->second.is_exhausted;
+  return tails_.contains(witness) && holders_.at(witness.node).is_exhausted;
+}
+
+bool LogFetcher::has_recent_contact(NodeId node) const {
+  const auto entry = holders_.find(node);
+  const auto round = entry == holders_.end() ? std::nullopt : entry->second.contact_round;
+  return round && round_count_ - *round <= kMaxStalledRoundCount;
+}
+
+// A holder whose piece is damaged still finds the record in its index.
+bool LogFetcher::has_holder(RecordAvailability availability) const {
+  return std::ranges::any_of(holders_, [&](const auto& entry) {
+    return entry.second.availability == availability && has_recent_contact(entry.first) &&
+           !(availability == RecordAvailability::kPresent && entry.second.has_failed);
+  });
+}
+
+bool LogFetcher::is_awaited_holder(NodeId node) const {
+  const Member* process = find_member(context_.view, node);
+  const auto entry = holders_.find(node);
+  return process != nullptr && is_live_process(context_.view, *process) &&
+         (entry == holders_.end() || !entry->second.is_exhausted);
+}
+
+bool LogFetcher::is_stalled() const {
+  return stalled_round_count_ > kCopyRoundCount && !has_all_commits() &&
+         !has_holder(RecordAvailability::kUnknown) &&
+         std::ranges::all_of(get_group().witnesses,
+                             [&](Member witness) { return has_recent_contact(witness.node); });
 }
 
 void LogFetcher::record_progress(Lsn remaining_record_count, TimePoint now) {
+  // A pause says nothing about the rate.
+  if (now - std::exchange(last_progress_time_, now) > kBacklogSampleInterval / 5) {
+    backlog_sample_.reset();
+  }
   if (!backlog_sample_ || now >= backlog_sample_->first + kBacklogSampleInterval) {
     is_falling_behind_ = backlog_sample_ && remaining_record_count > backlog_sample_->second -
                                                                          backlog_sample_->second /
@@ -158,13 +214,79 @@ void LogFetcher::update_state() {
   const auto is_exhausted = [this](Member witness) { return this->is_exhausted(witness); };
   if (has_all_commits()) {
     state_ = LogState::kCurrent;
+  } else if (has_holder(RecordAvailability::kPresent) || has_holder(RecordAvailability::kUnknown)) {
+    if (stalled_round_count_ > kMaxStalledRoundCount) {
+      state_ = LogState::kFarBehind;
+    }
   } else if (std::ranges::all_of(sources_, is_exhausted)) {
-    state_ = LogState::kUnusable;
+    if (stalled_round_count_ > kMaxStalledRoundCount ||
+        std::ranges::none_of(context_.list_possible_holders(partition_),
+                             std::bind_front(&LogFetcher::is_awaited_holder, this))) {
+      state_ = LogState::kUnusable;
+    }
   } else if (stalled_round_count_ > (std::ranges::all_of(witnesses_, is_exhausted)
                                          ? kMaxReplicaRoundCount
                                          : kMaxStalledRoundCount) &&
              std::ranges::any_of(get_group().witnesses, is_exhausted)) {
     state_ = LogState::kBlocked;
+  } else if (state_ == LogState::kFarBehind &&
+             std::ranges::all_of(
+                 tails_, [&](const auto& entry) { return entry.second <= log_.get_tail(); }) &&
+             get_group().is_witnessed_by_arbitrator() && !tails_.empty()) {
+    state_ = LogState::kBehind;  // A restarted arbitrator gives the proof only after the promotion.
+  }
+}
+
+void LogFetcher::request_pieces(TimePoint now) {
+  if (now >= source_deadline_) {
+    source_.reset();
+  }
+  if (!source_) {
+    // The holders take turns, so one that cannot read its disk does not exclude the others.
+    const auto is_unsuitable = [](const Holder& holder) {
+      return holder.is_sending || holder.availability != RecordAvailability::kPresent;
+    };
+    const auto best = std::ranges::min_element(holders_, {}, [&](const auto& entry) {
+      return std::pair(is_unsuitable(entry.second), entry.second.piece_request);
+    });
+    if (best == holders_.end() || is_unsuitable(best->second)) {
+      return;
+    }
+    source_ = best->first;
+  }
+  Holder& holder = holders_[*source_];
+  if (!std::exchange(holder.is_sending, true)) {
+    holder.piece_request = ++context_.last_fetch_request;
+    holder.progress_time = now;
+    source_deadline_ = now + 2 * (context_.settings.retransmit_interval + max_piece_delay_);
+    context_.send(*source_,
+                  FetchRequest{partition_, get_group().term, log_.summarize(),
+                               get_window_bytes(context_.settings), holder.piece_request});
+  }
+}
+
+void LogFetcher::send_probes() {
+  const FetchRequest request{partition_, get_group().term, log_.summarize(), 0,
+                             ++context_.last_fetch_request};
+  for (const Member source : sources_) {
+    context_.send_unless_backlogged(source.node, request);
+  }
+  if (has_all_commits() ||
+      (stalled_round_count_ <= 1 &&
+       std::ranges::none_of(witnesses_, [this](Member witness) { return is_exhausted(witness); }) &&
+       !witnesses_.empty())) {
+    return;
+  }
+  const bool asks_all = stalled_round_count_ <= kMaxReplicaRoundCount ||
+                        round_count_ % (kMaxStalledRoundCount / 2) == 0;
+  for (const NodeId node : context_.list_possible_holders(partition_)) {
+    const auto entry = holders_.find(node);
+    const bool may_have_record =
+        entry != holders_.end() && entry->second.availability != RecordAvailability::kAbsent;
+    if (find_member(sources_, node) == nullptr &&
+        (asks_all || may_have_record || is_awaited_holder(node))) {
+      context_.send_unless_backlogged(node, request);
+    }
   }
 }
 
@@ -173,23 +295,17 @@ TimePoint LogFetcher::poll(TimePoint now) {
   if (log_.is_backlogged() && !contains_member(get_group().live, context_.get_self())) {
     return kNever;
   }
-  if (!needs_next_piece_ && now < request_time_) {
-    return request_time_;
-  }
-  if (!std::exchange(needs_next_piece_, false)) {
-    source_.reset();
+  request_pieces(now);
+  if (now >= request_time_) {
+    request_time_ = now + context_.settings.retransmit_interval;
+    ++round_count_;
     ++stalled_round_count_;
-    if (stalled_round_count_ > kMaxStalledRoundCount) {
-      backlog_sample_.reset();
-    }
     update_state();
+    needs_probes_ = true;
   }
-  const FetchRequest request{partition_, get_group().term, log_.summarize(),
-                             source_ ? get_window_bytes(context_.settings) : 0};
-  for (const Member witness : source_ ? std::vector{*source_} : sources_) {
-    context_.send_unless_backlogged(witness.node, request);
+  if (std::exchange(needs_probes_, false)) {
+    send_probes();
   }
-  request_time_ = now + context_.settings.retransmit_interval;
   return request_time_;
 }
 

@@ -13,7 +13,10 @@ FetchResponse make_fetch_response(const FetchRequest& request, const ReplicaLog&
 
 // Extends the log of a replica from the logs of its group's witnesses and former live nodes. A
 // promoted node uses it before it becomes primary, and an absent replica while no primary can serve
-// its stream.
+// its stream. If they lack a record, it asks all other processes, which may have witness files.
+//
+// Only probes are repeated. A holder answers in order, so its answer to a later probe shows that a
+// request for pieces was lost.
 class LogFetcher {
  public:
   // Sends the first requests at `start_time`. `state` is what an earlier term revealed about `log`.
@@ -24,6 +27,7 @@ class LogFetcher {
 
   // Returns true if `response` changed the log.
   bool handle_response(Member sender, const FetchResponse& response, TimePoint now);
+  void record_refusal(NodeId node) { holders_[node].contact_round = round_count_; }
   TimePoint poll(TimePoint now);
 
   // Returns true if the log has every record that was committed before the current term. The
@@ -32,17 +36,32 @@ class LogFetcher {
   [[nodiscard]] LogState get_state() const { return state_; }
   // Returns true if, at its recent rate, the backlog would not be gone within 20 s.
   [[nodiscard]] bool is_falling_behind() const { return is_falling_behind_; }
+  // Returns true if no record has arrived for 100 rounds, and not because a witness is silent: each
+  // one refuses connections, has restarted without the record, or cannot read it.
+  [[nodiscard]] bool is_stalled() const;
 
  private:
-  struct Answer {
-    LogPosition tail;
-    bool is_exhausted = false;  // The witness cannot extend the log as it is now.
+  struct Holder {
+    bool is_exhausted = false;  // It cannot extend the log as it is now.
+    bool has_failed = false;    // A request for pieces has shown that.
+    RecordAvailability availability = RecordAvailability::kAbsent;
+    std::uint64_t piece_request = 0;             // The ID of the last request for pieces.
+    bool is_sending = false;                     // Answers to that request may still arrive.
+    TimePoint progress_time;                     // Of that request, or its last piece.
+    std::optional<std::uint32_t> contact_round;  // Of its last answer or refused connection.
   };
 
   [[nodiscard]] const GroupView& get_group() const { return context_.view.get_group(partition_); }
   [[nodiscard]] bool is_exhausted(Member witness) const;
   [[nodiscard]] bool includes_log_of(Member source) const;
   [[nodiscard]] bool includes_witness_logs() const;
+  [[nodiscard]] bool has_recent_contact(NodeId node) const;
+  // Returns true if a holder has recently answered `availability`.
+  [[nodiscard]] bool has_holder(RecordAvailability availability) const;
+  [[nodiscard]] bool is_awaited_holder(NodeId node) const;
+  void handle_extension(Member sender, const FetchResponse& response, TimePoint now);
+  void request_pieces(TimePoint now);
+  void send_probes();
   void record_progress(Lsn remaining_record_count, TimePoint now);
   void update_state();
 
@@ -52,16 +71,21 @@ class LogFetcher {
   std::vector<WitnessSet> witness_sets_;
   std::vector<Member> witnesses_;  // Of all sets.
   std::vector<Member> sources_;    // `witnesses_` and the other members of the former live sets.
-  std::map<Member, Answer> answers_;
+  std::map<Member, LogPosition> tails_;
+  std::map<NodeId, Holder> holders_;
   LogState state_;
   TimePoint request_time_;
   std::optional<std::pair<TimePoint, Lsn>> first_progress_;  // With the LSN of the tail.
   std::optional<std::pair<TimePoint, Lsn>> backlog_sample_;  // With the remaining record count.
+  TimePoint last_progress_time_;
   bool is_falling_behind_ = false;
+  std::uint32_t round_count_ = 0;
   std::uint32_t stalled_round_count_ = 0;
-  // The witness that sent the last piece. It alone is asked for the next ones.
-  std::optional<Member> source_;
-  bool needs_next_piece_ = false;
+  // The only holder that is asked for pieces, until `source_deadline_`.
+  std::optional<NodeId> source_;
+  TimePoint source_deadline_;
+  Duration max_piece_delay_{};
+  bool needs_probes_ = false;
 };
 
 }  // namespace tessdb

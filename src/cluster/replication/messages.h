@@ -40,6 +40,7 @@ struct StreamStart {
   StreamHeader header;
   LogPosition start;
   std::optional<std::uint64_t> copy_bytes;  // Present if a copy follows: its estimated size.
+  LogPosition tail;                         // Of the primary's log.
 };
 
 struct RelayedFrame {
@@ -80,6 +81,8 @@ struct StreamAck {
   // No partition of the follower's worker is in a bulk transfer that would delay acknowledgements.
   bool is_admissible = false;
   std::uint64_t copy_bytes_per_second = 0;  // At which the follower accepts pieces.
+  // A witness may need the records after this LSN, for its backfill or after a restart.
+  std::optional<Lsn> synced_lsn;
 };
 
 // Absent or promoted replica to witness. Only a witness that has installed `term` answers.
@@ -88,7 +91,16 @@ struct FetchRequest {
   PartitionId partition;
   Term term;
   LogSummary log;
-  std::uint64_t window_bytes = 0;  // The witness sends further pieces until they reach this size.
+  // The witness sends pieces until they reach this size. A request for 0 bytes is a probe.
+  std::uint64_t window_bytes = 0;
+  std::uint64_t request_id = 0;  // Increases within one worker.
+};
+
+// Whether a process has the first record that the sender of a probe lacks.
+enum class RecordAvailability : std::uint8_t {
+  kAbsent,
+  kUnknown,  // It is still reading or collecting older records.
+  kPresent,
 };
 
 struct FetchResponse {
@@ -99,7 +111,9 @@ struct FetchResponse {
   Lsn requester_commit_lsn = 0;
   LogPosition tail;
   Lsn commit_lsn = 0;
-  bool has_next_piece = false;  // Another response to the same request follows.
+  std::uint64_t request_id = 0;
+  RecordAvailability availability = RecordAvailability::kAbsent;
+  bool has_next_piece = false;  // Another response to this request or an earlier one follows.
   LogPiece piece;  // Contains the first record that the requester lacks, if the witness has it.
 };
 

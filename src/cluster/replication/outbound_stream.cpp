@@ -17,7 +17,8 @@ OutboundStream::OutboundStream(ReplicationContext& context, const ReplicaLog& lo
       header_{request.partition, request.stream},
       sent_{start_lsn},
       backlog_bytes_(count_unsent_bytes()) {
-  StreamStart start{add_message(0, now), log.get_buffer().get_position(start_lsn)};
+  StreamStart start{
+      add_message(0, now), log.get_buffer().get_position(start_lsn), {}, log.get_tail()};
   if (is_copy) {
     cursor_ = log.get_state().start_snapshot();
     copy_.emplace(context.copy_pacer, context.get_copy_kind(request.partition, follower.node));
@@ -162,6 +163,7 @@ std::size_t OutboundStream::send_piece(std::size_t target_bytes, TimePoint now) 
 std::optional<Duration> OutboundStream::handle_ack(const StreamAck& ack, TimePoint now) {
   is_admissible_ = ack.is_admissible;
   accepted_bytes_per_second_ = ack.copy_bytes_per_second;
+  synced_lsn_ = ack.synced_lsn;
   const std::uint64_t remaining_count = header_.sequence - ack.header.sequence;
   if (remaining_count >= in_flight_.size()) {
     return std::nullopt;

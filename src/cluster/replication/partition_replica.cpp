@@ -12,6 +12,7 @@ void PartitionReplica::install_view(TimePoint now) {
     // it sees of a generation cannot have been a learner, so it is one of the initial replicas.
     clear_role(now);
     fetched_state_ = LogState::kCurrent;
+    replaced_log_.reset();
     common_durable_lsn_ = 0;
     const bool is_listed = contains_member(get_group().get_replicas(), context_.get_self());
     is_restore_deferred_ = is_backup();
@@ -152,7 +153,12 @@ void PartitionReplica::handle_message(Member sender, const Message& message, Tim
     return;
   }
   if (follower_) {
+    const bool was_complete = log_.is_complete();
+    const Lsn commit_lsn = log_.get_commit_lsn();
     follower_->handle_message(sender, message, now);
+    if (is_copying() && (was_complete || log_.get_commit_lsn() != commit_lsn)) [[unlikely]] {
+      record_copy_progress(/*is_start=*/was_complete, now);
+    }
     if (follower_->has_stream()) {
       fetcher_.reset();
       fetched_state_ = LogState::kCurrent;
@@ -203,17 +209,20 @@ void PartitionReplica::answer_fetch_request(Member sender, const FetchRequest& r
     // later primary. The first set is the last one that is known to have served.
     if (!is_restoring() && !group.former_live_sets.empty() &&
         !contains_member(group.former_live_sets.front(), context_.get_self())) {
-      context_.send(sender.node, FetchResponse{partition_, request.term, request.log.get_tail(),
-                                               request.log.commit.lsn});
+      context_.send(sender.node, make_fetch_response(request, {}));
     }
     return;
   }
   FetchResponse response = make_fetch_response(request, log_);
   if (response.tail > response.requester_tail) {
     const LogBuffer& buffer = log_.get_buffer();
-    response.piece = buffer.copy_piece(
-        buffer.find_common_prefix(request.log).value_or(request.log.commit.lsn) + 1,
-        ReadDirection::kForward, context_.settings.copy_piece_bytes);
+    const Lsn lsn = buffer.find_common_prefix(request.log).value_or(request.log.commit.lsn) + 1;
+    if (request.window_bytes > 0) {
+      response.piece =
+          buffer.copy_piece(lsn, ReadDirection::kForward, context_.settings.copy_piece_bytes);
+    } else if (lsn > buffer.get_base().lsn && lsn <= response.tail.lsn) {
+      response.availability = RecordAvailability::kPresent;
+    }
   }
   context_.send(sender.node, response);
 }
@@ -243,8 +252,9 @@ void PartitionReplica::update_fetcher(TimePoint now) {
                      is_urgent ? now : now + context_.settings.retransmit_interval);
   }
   if (follower_) {
-    follower_->set_accepts_copy(!can_fetch || get_log_state() >= LogState::kBlocked ||
-                                (fetcher_ && fetcher_->is_falling_behind()));
+    follower_->set_accepts_copy(
+        !can_fetch || get_log_state() >= LogState::kBlocked ||
+        (fetcher_ && (fetcher_->is_falling_behind() || fetcher_->is_stalled())));
   }
 }
 
@@ -262,6 +272,10 @@ bool PartitionReplica::is_at_seal() const {
 }
 
 LogState PartitionReplica::get_log_state() const {
+  if (is_copying() && replaced_log_ && replaced_log_->has_working_witness &&
+      !get_group().witnesses.empty()) {
+    return LogState::kFarBehind;
+  }
   if (!log_.is_complete()) {
     return is_restoring() ? LogState::kRestoring : LogState::kUnusable;
   }
@@ -288,9 +302,49 @@ void PartitionReplica::handle_link_failure(NodeId node, LinkFailure failure, Tim
   if (primary_) {
     primary_->handle_link_failure(node, now);
   }
+  if (fetcher_ && failure == LinkFailure::kRefused) {
+    fetcher_->record_refusal(node);
+  }
+  if (is_copying() && replaced_log_ && get_group().live.size() == 1 &&
+      get_group().live.front().node == node) {
+    replaced_log_->deadline = now;
+  }
+}
+
+void PartitionReplica::record_copy_progress(bool is_start, TimePoint now) {
+  constexpr int kMaxIdleIntervalCount = 20;
+  if (is_start) {
+    const bool is_extensible = fetcher_ && fetcher_->get_state() != LogState::kUnusable;
+    replaced_log_ = {is_extensible, is_extensible && !fetcher_->is_stalled()};
+  }
+  if (replaced_log_) {
+    replaced_log_->deadline = now + kMaxIdleIntervalCount * context_.settings.retransmit_interval +
+                              context_.actor.config.durability.epoch_interval;
+  }
+}
+
+// The disk keeps the image that a copy replaces. Without a primary, only that image and the
+// witnesses' records can bring the group back.
+TimePoint PartitionReplica::cancel_copy_without_source(TimePoint now) {
+  const GroupView& group = get_group();
+  if (!replaced_log_ || is_incoming() || group.list_witness_sets().empty()) {
+    return kNever;
+  }
+  const TimePoint deadline =
+      replaced_log_->is_extensible && !log_.is_backlogged() ? replaced_log_->deadline : kNever;
+  if (!group.is_offline() && !is_live() && now < deadline) {
+    return deadline;
+  }
+  spdlog::info("partition {}: the copy has lost its source; restoring the earlier state",
+               partition_);
+  clear_role(now);
+  replaced_log_.reset();
+  log_.start_restore(context_.view, RestoreTarget::kEndOfLog);
+  return now;
 }
 
 TimePoint PartitionReplica::poll(TimePoint now) {
+  const TimePoint copy_deadline = is_copying() ? cancel_copy_without_source(now) : kNever;
   if (is_restoring()) {
     poll_restore(now);
   }
@@ -298,7 +352,7 @@ TimePoint PartitionReplica::poll(TimePoint now) {
     trim_log();
     trimmed_chunk_count_ = log_.get_buffer().get_chunk_count();
   }
-  const TimePoint deadline = poll_role(now);
+  const TimePoint deadline = std::min(copy_deadline, poll_role(now));
   set_steady(primary_ ? is_steady_ || primary_->is_steady()
                       : is_current_follower() && (is_steady_ || has_term_started()));
   return deadline;

@@ -56,12 +56,23 @@ class PartitionReplica {
   void resume_restore();
 
  private:
+  // The complete log that the running copy has replaced in memory.
+  struct ReplacedLog {
+    bool is_extensible = false;  // A witness may have the records after it.
+    // If not, the copy may need a view that replaces the witnesses, because it waits for commits.
+    bool has_working_witness = false;
+    TimePoint deadline;  // Without a commit until then, the copy has lost its source.
+  };
+
   [[nodiscard]] const GroupView& get_group() const { return context_.view.get_group(partition_); }
   [[nodiscard]] bool is_live() const {
     return contains_member(get_group().live, context_.get_self());
   }
   [[nodiscard]] bool has_absent_replica() const;
   [[nodiscard]] bool has_stream() const { return follower_ && follower_->has_stream(); }
+  [[nodiscard]] bool is_copying() const {
+    return log_.get_content() == ReplicaLog::Content::kCopying;
+  }
   [[nodiscard]] bool is_at_seal() const;
   [[nodiscard]] LogState get_log_state() const;
   [[nodiscard]] bool is_backup() const;
@@ -75,6 +86,9 @@ class PartitionReplica {
   void handle_fetch_response(Member sender, const FetchResponse& response, TimePoint now);
   void update_fetcher(TimePoint now);
   void stop_fetcher();
+  void record_copy_progress(bool is_start, TimePoint now);
+  // Returns the time of the next call. Precondition: is_copying().
+  TimePoint cancel_copy_without_source(TimePoint now);
   void start_primary(TimePoint now);
   void trim_log();
   void set_steady(bool is_steady);
@@ -102,6 +116,7 @@ class PartitionReplica {
   std::optional<LogFetcher> fetcher_;
   SealFetcher seal_fetcher_{context_, partition_, log_};
   LogState fetched_state_ = LogState::kCurrent;  // Of the last fetcher, until a stream starts.
+  std::optional<ReplacedLog> replaced_log_;
 };
 
 }  // namespace tessdb

@@ -142,7 +142,7 @@ std::optional<Lsn> Primary::find_start_lsn(Member follower, const StreamRequest&
   const LogBuffer& buffer = log_.get_buffer();
   const std::optional<Lsn> common_lsn =
       request.log ? buffer.find_common_prefix(*request.log) : std::nullopt;
-  if (!contains_member(group_.witnesses, follower)) {
+  if (!is_witness(follower) || (common_lsn && !is_required(follower))) {
     return common_lsn;
   }
   // Commits wait until a witness has its backlog, so one with an outdated log starts a new one.
@@ -154,7 +154,8 @@ std::optional<Lsn> Primary::find_start_lsn(Member follower, const StreamRequest&
 }
 
 void Primary::handle_stream_request(Member sender, const StreamRequest& request, TimePoint now) {
-  if (request.term != group_.term || !(is_group_peer(sender.node) || is_required(sender))) {
+  if (request.term != group_.term ||
+      !(is_group_peer(sender.node) || is_required(sender) || is_witness(sender))) {
     return;
   }
   StreamId& last_started_stream = last_started_streams_[sender];
@@ -235,8 +236,8 @@ void Primary::require_if_current(const OutboundStream& stream, TimePoint now) {
   // If the arbitrator has failed, the term starts only after the admission has released it.
   const bool has_term_started =
       log_.get_commit_lsn() >= term_start_lsn_ || group_.is_witnessed_by_arbitrator();
-  if (is_required(learner) || context_.is_held(learner.node) || group_.is_promoting ||
-      !has_term_started || stream.get_acked_lsn() < term_start_lsn_ ||
+  if (is_required(learner) || is_witness(learner) || context_.is_held(learner.node) ||
+      group_.is_promoting || !has_term_started || stream.get_acked_lsn() < term_start_lsn_ ||
       !stream.is_nearly_current(now) ||
       (context_.get_copy_kind(partition_, learner.node) == CopyKind::kMove &&
        !can_finish_move(now))) {
@@ -358,7 +359,9 @@ bool Primary::is_steady() const {
 Lsn Primary::get_trim_limit(bool is_required_only) const {
   Lsn limit = log_.get_commit_lsn();
   for (const auto& stream : streams_) {
-    if (!is_required_only || is_required(stream->get_follower())) {
+    if (!is_required_only) {
+      limit = std::min(limit, stream->get_synced_lsn());
+    } else if (is_required(stream->get_follower())) {
       limit = std::min(limit, stream->get_acked_lsn());
     }
   }

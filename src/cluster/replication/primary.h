@@ -64,6 +64,11 @@ class Primary final : public PrimaryLog {
            contains_member(group_.live, required_followers_.front());
   }
   [[nodiscard]] bool is_group_peer(NodeId node) const;
+  // Also true for a restarted arbitrator, which follows without being required.
+  [[nodiscard]] bool is_witness(Member follower) const {
+    return contains_member(group_.witnesses, follower) ||
+           (follower.node == kArbitratorId && group_.is_witnessed_by_arbitrator());
+  }
   // Returns where the streams of the witnesses of `next_group` start, which replaces `group_`.
   // Commits wait until they have the records after it; they backfill the older ones.
   [[nodiscard]] Lsn find_witness_start_lsn(const GroupView& next_group) const;

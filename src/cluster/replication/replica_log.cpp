@@ -25,6 +25,7 @@ void ReplicaLog::reset(LogPosition base, Content content) {
 
 void ReplicaLog::start_restore(const View& view, RestoreTarget target) {
   reset({}, Content::kRestoring);
+  restart_epochs_ = target == RestoreTarget::kEndOfLog ? view.restart_epochs : std::vector<Epoch>();
   store_->start_restore(view, target);
 }
 
@@ -56,6 +57,7 @@ void ReplicaLog::continue_during_restore(LogPosition position) {
 
 void ReplicaLog::start_copy(const View& view, LogPosition start) {
   reset(start, Content::kCopying);
+  restart_epochs_.clear();
   store_->start_copy(view, start);
   store_->set_applied_position(start);
 }
@@ -165,6 +167,21 @@ void ReplicaLog::apply_records(Lsn last_lsn, bool is_revocable) {
   }
 }
 
+// The other replicas restored these records from disk, which omits the effects of lost epochs.
+void ReplicaLog::replay_earlier_generations(Lsn last_lsn) {
+  while (applied_lsn_ < last_lsn && state_->get_epoch().generation <= restart_epochs_.size()) {
+    ByteView records = buffer_.read(applied_lsn_, applied_lsn_ + 1, kUnlimitedBytes).bytes;
+    const LogRecord record = consume_log_record(records).value();
+    const Status status = state_->replay_record(record, restart_epochs_);
+    TESSDB_CHECK(status.is_ok(), "cannot apply a committed record: {}", status);
+    applied_lsn_ = record.position.lsn;
+    store_->set_applied_position(record.position);
+  }
+  if (state_->get_epoch().generation > restart_epochs_.size()) {
+    restart_epochs_.clear();
+  }
+}
+
 void ReplicaLog::commit_records(Lsn last_lsn) {
   if (last_lsn <= commit_lsn_) {
     return;
@@ -174,6 +191,9 @@ void ReplicaLog::commit_records(Lsn last_lsn) {
     return;
   }
   if (!is_ahead_of_restore_) {
+    if (!restart_epochs_.empty()) [[unlikely]] {
+      replay_earlier_generations(last_lsn);
+    }
     apply_records(last_lsn, false);
     state_->confirm_records(last_lsn);
   }

@@ -91,6 +91,7 @@ class ReplicaLog {
 
   void reset(LogPosition base, Content content);
   void apply_records(Lsn last_lsn, bool is_revocable);
+  void replay_earlier_generations(Lsn last_lsn);
   void commit_records(Lsn last_lsn);
   void install_copy_piece(ByteView piece);
 
@@ -104,6 +105,8 @@ class ReplicaLog {
   // A copy starts at the primary's tail, so `commit_lsn_` can be above this value during one.
   Lsn reported_commit_lsn_ = 0;
   std::deque<PendingPiece> pending_pieces_;
+  // Empty unless the state was restored for a rejoin, and may be in an earlier generation.
+  std::vector<Epoch> restart_epochs_;
   Lsn durable_lsn_ = 0;
   std::deque<std::pair<Epoch, Lsn>> epoch_lsns_;  // Each LSN precedes the close of its epoch.
 };

@@ -25,7 +25,9 @@ struct ReplicationContext {
   LearnerHold learner_hold;
   bool is_admissible = false;  // See StreamAck.
   StreamId last_stream = 0;
-  std::uint64_t last_witness_piece = 0;
+  std::uint64_t last_fetch_request = 0;
+  std::uint64_t last_witness_piece = std::uint64_t{actor.self.lane} << 48;
+  bool is_reading_witness_files = true;
   std::uint64_t partition_bytes = 0;  // The size of the worker's largest partition.
   std::size_t node_partition_count = 1;
   std::vector<TimePoint> poll_times;  // When each replica must be polled, indexed by PartitionId.
@@ -49,11 +51,21 @@ struct ReplicationContext {
   [[nodiscard]] bool is_held(NodeId node) const {
     return std::ranges::count(learner_hold.nodes, node) > 0;
   }
-  // Beyond the size of a partition, a copy of it costs less than its log. All partitions have about
-  // the same size.
+  // Returns the limit for all partitions of one group. Beyond the size of the data, a copy costs
+  // less than the log. All partitions have about the same size.
   [[nodiscard]] std::uint64_t get_witness_log_limit() const {
-    return std::max<std::uint64_t>(partition_bytes,
-                                   settings.min_witness_log_bytes / node_partition_count);
+    return std::max<std::uint64_t>(partition_bytes * node_partition_count,
+                                   settings.min_witness_log_bytes);
+  }
+  // Returns the processes outside the group of `partition`. Any of them may have witness files of
+  // it.
+  [[nodiscard]] std::vector<NodeId> list_possible_holders(PartitionId partition) const {
+    std::vector<NodeId> nodes = view.topology.list_members();
+    std::erase_if(nodes, [&](NodeId node) {
+      return view.topology.get_group(node) == view.topology.get_group(partition);
+    });
+    nodes.push_back(kArbitratorId);
+    return nodes;
   }
   // Returns one partition's share of a size that applies to the worker.
   [[nodiscard]] std::size_t get_partition_share(std::size_t bytes) const {
@@ -95,6 +107,10 @@ struct ReplicationContext {
         settings.uncommitted_log_bytes + 16 * kMiB) {
       send(node, message);
     }
+  }
+  template <typename M>
+  void send_to_witness_store(const M& message) const {
+    actor.transport.send({actor.self.node, kWitnessStoreLane}, message);
   }
   void count_event(std::string_view name, std::string_view help) const {
     actor.metrics.get_counter(name, help).add();

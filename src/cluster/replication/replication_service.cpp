@@ -9,7 +9,7 @@ namespace tessdb {
 ReplicationService::ReplicationService(const ActorContext& context)
     : context_{context, context.config.replication} {
   // Frames for an earlier incarnation can reach this one, so they must not share stream IDs.
-  context_.last_stream = context.incarnation.value >> 1;
+  context_.last_stream = context_.last_fetch_request = context.incarnation.value >> 1;
 }
 
 ReplicationService::ReplicationService(const ActorContext& context, PrimaryObserver& observer,
@@ -52,16 +52,34 @@ void ReplicationService::handle_message(const Message& message, TimePoint now) {
       message.type != StreamProbe::kType && message.type != CopyPiece::kType) [[unlikely]] {
     end_steady_state();
   }
-  if (get_family(message.type) == MessageFamily::kReplication ||
-      message.sender == Endpoint{context_.actor.self.node, kWitnessStoreLane}) {
+  if (get_family(message.type) == MessageFamily::kReplication) {
     route_message(message, now);
     return;
   }
+  if (message.sender == Endpoint{context_.actor.self.node, kWitnessStoreLane}) {
+    handle_store_message(message, now);
+    return;
+  }
+  dispatch_message<CloseWitnessLogs>(
+      message, [&](const CloseWitnessLogs& request) { close_request_ = request; });
   dispatch_message<InstallView>(
       message, [&](InstallView& install) { install_view(std::move(install.view), now); });
   dispatch_message<EpochUpdate>(message, [&](const EpochUpdate& update) { record_epochs(update); });
   dispatch_message<LearnerHold>(
       message, [&](LearnerHold& hold) { context_.learner_hold = std::move(hold); });
+}
+
+void ReplicationService::handle_store_message(const Message& message, TimePoint now) {
+  if (message.type == WitnessFilesRead::kType) {
+    context_.is_reading_witness_files = false;
+    if (has_view()) {
+      update_witnesses();
+    }
+  } else if (!dispatch_message<StoredWitnessLog>(message, [&](StoredWitnessLog& stored) {
+               stored_logs_.push_back(std::move(stored));
+             })) {
+    route_message(message, now);
+  }
 }
 
 void ReplicationService::route_message(const Message& message, TimePoint now) {
@@ -78,7 +96,22 @@ void ReplicationService::route_message(const Message& message, TimePoint now) {
   }
   if (const auto witness = witnesses_.find(partition); witness != witnesses_.end()) {
     witness->second.handle_message(sender, message, now);
+    return;
   }
+  // From a listed process, an empty log would prove that the requester has every commit.
+  dispatch_message<FetchRequest>(message, [&](const FetchRequest& request) {
+    if (partition.value < context_.view.topology.get_partition_count() &&
+        request.term == context_.view.get_group(partition).term &&
+        !contains_member(context_.view.get_group(partition).get_replicas(), context_.get_self()) &&
+        !contains_member(context_.view.get_group(partition).list_log_holders(),
+                         context_.get_self())) {
+      FetchResponse response = make_fetch_response(request, {});
+      if (context_.is_reading_witness_files) {
+        response.availability = RecordAvailability::kUnknown;
+      }
+      context_.send(sender.node, response);
+    }
+  });
 }
 
 void ReplicationService::record_epochs(const EpochUpdate& update) {
@@ -128,9 +161,55 @@ void ReplicationService::install_view(View view, TimePoint now) {
   for (auto witness = witnesses_.begin(); witness != witnesses_.end();) {
     witness = witness->second.install_view() ? std::next(witness) : witnesses_.erase(witness);
   }
+  update_witnesses();
+}
+
+void ReplicationService::update_witnesses() {
   backfilling_groups_.clear();
+  restarted_groups_.clear();
+  // The view that admits a restarted arbitrator gives its partitions to its workers.
+  if (context_.view.topology.get_worker_count(context_.actor.self.node) !=
+      context_.actor.get_worker_count()) {
+    return;
+  }
+  restore_witness_logs();
   for (GroupId group; group.value < context_.view.topology.group_count; ++group.value) {
     add_witnesses(group);
+  }
+}
+
+void ReplicationService::restore_witness_logs() {
+  const View& view = context_.view;
+  for (StoredWitnessLog& stored : std::exchange(stored_logs_, {})) {
+    const PartitionId partition = stored.partition;
+    if (stored.cluster_id != view.cluster_id) {
+      DiscardWitnessPieces discard{partition};
+      std::ranges::transform(stored.pieces, std::back_inserter(discard.ids),
+                             &StoredWitnessPiece::id);
+      if (stored.tail) {
+        discard.ids.push_back(stored.tail->id);
+      }
+      context_.send_to_witness_store(discard);
+    } else if (stored.view > view.number) {
+      stored_logs_.push_back(std::move(stored));
+    } else if (context_.get_endpoint(context_.actor.self.node, partition) == context_.actor.self) {
+      Witness& witness = witnesses_.try_emplace(partition, context_, partition).first->second;
+      witness.restore_log(std::move(stored));
+      if (!witness.install_view()) {
+        witnesses_.erase(partition);
+      }
+    }
+  }
+}
+
+void ReplicationService::close_witness_logs(const CloseWitnessLogs& request) {
+  bool is_complete = true;
+  for (auto& [partition, witness] : witnesses_) {
+    witness.close_log(request.ends_generation);
+    is_complete &= !witness.get_log().has_pending_write();
+  }
+  if (is_complete && !std::exchange(has_confirmed_close_, true)) {
+    context_.actor.transport.send(get_control_endpoint(context_.actor.self.node), request);
   }
 }
 
@@ -149,8 +228,12 @@ void ReplicationService::probe_links() {
 
 void ReplicationService::add_witnesses(GroupId group) {
   const GroupView& group_view = context_.view.groups[group.value];
-  if (contains_member(group_view.list_log_holders(), context_.get_self())) {
-    if (!group_view.former_witnesses.empty()) {
+  const bool is_restarted = !context_.is_reading_witness_files &&
+                            is_restarted_holder(context_.view, group_view, context_.get_self());
+  if (is_restarted || contains_member(group_view.list_log_holders(), context_.get_self())) {
+    if (is_restarted) {
+      restarted_groups_.push_back(group);
+    } else if (!group_view.former_witnesses.empty()) {
       backfilling_groups_.push_back(group);
     }
     for (const PartitionId partition : context_.view.topology.list_partitions(group)) {
@@ -162,8 +245,12 @@ void ReplicationService::add_witnesses(GroupId group) {
 }
 
 // A worker that witnesses no partition of a group has nothing to backfill.
-void ReplicationService::add_witnesses_to_report(WorkerReport& report) const {
+void ReplicationService::add_witnesses_to_report(WorkerReport& report, TimePoint now) const {
   const View& view = context_.view;
+  report.is_reading_witness_files = context_.is_reading_witness_files;
+  for (const GroupId group : restarted_groups_) {
+    report.restored_groups.emplace_back(group, view.groups[group.value].term);
+  }
   for (const GroupId group : backfilling_groups_) {
     report.backfilled_groups.emplace_back(group, view.groups[group.value].witness_term);
   }
@@ -172,6 +259,10 @@ void ReplicationService::add_witnesses_to_report(WorkerReport& report) const {
     if (!witness.has_whole_log()) {
       std::erase(report.backfilled_groups, std::pair(group, view.groups[group.value].witness_term));
     }
+    if (!witness.is_restored()) {
+      std::erase(report.restored_groups, std::pair(group, view.groups[group.value].term));
+    }
+    report.has_bad_witness_disk |= witness.get_log().has_bad_disk(now);
     if (witness.has_overflowed() && std::ranges::count(report.overflowed_groups, group) == 0) {
       report.overflowed_groups.push_back(group);
     }
@@ -186,6 +277,9 @@ void ReplicationService::handle_link_failure(Endpoint peer, LinkFailure failure,
 }
 
 TimePoint ReplicationService::poll(TimePoint now) {
+  if (close_request_) [[unlikely]] {
+    close_witness_logs(*close_request_);
+  }
   if (!has_view()) {
     return kNever;
   }
@@ -255,7 +349,7 @@ void ReplicationService::send_report(TimePoint now) {
   WorkerReport report{.term = context_.view.get_group(context_.actor.self.node).term,
                       .is_started = true,
                       .is_at_seal = true};
-  add_witnesses_to_report(report);
+  add_witnesses_to_report(report, now);
   for (const auto& replica : replicas_) {
     if (!replica->is_incoming()) {
       replica->add_to_report(report);

@@ -51,9 +51,14 @@ class ReplicationService final : public Actor {
   TimePoint poll_replicas(TimePoint now);
   void install_view(View view, TimePoint now);
   void probe_links();
+  void update_witnesses();
+  // Adds the stored logs that the view is recent enough to judge.
+  void restore_witness_logs();
   void add_witnesses(GroupId group);
+  void handle_store_message(const Message& message, TimePoint now);
+  void close_witness_logs(const CloseWitnessLogs& request);
   void record_epochs(const EpochUpdate& update);
-  void add_witnesses_to_report(WorkerReport& report) const;
+  void add_witnesses_to_report(WorkerReport& report, TimePoint now) const;
   void route_message(const Message& message, TimePoint now);
   // Returns true if it has resumed one.
   bool resume_deferred_restore();
@@ -75,7 +80,11 @@ class ReplicationService final : public Actor {
   std::vector<PartitionReplica*> replica_by_partition_;
   std::map<PartitionId, Witness> witnesses_;
   std::vector<GroupId>
-      backfilling_groups_;  // They have former witnesses, and this node holds logs.
+      backfilling_groups_;                 // They have former witnesses, and this node holds logs.
+  std::vector<GroupId> restarted_groups_;  // See is_restarted_holder.
+  std::vector<StoredWitnessLog> stored_logs_;
+  std::optional<CloseWitnessLogs> close_request_;
+  bool has_confirmed_close_ = false;
   WorkerReport sent_report_;
   TimePoint next_progress_time_;
   Metric& log_memory_refusal_counter_ = context_.actor.metrics.get_counter(

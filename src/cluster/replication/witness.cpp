@@ -4,6 +4,7 @@
 
 #include "cluster/replication/log_fetcher.h"
 #include "cluster/replication/seal_fetcher.h"
+#include "common/backoff.h"
 
 namespace tessdb {
 namespace {
@@ -25,23 +26,103 @@ WitnessTailResponse make_tail_response(const WitnessTailRequest& request, Lsn la
 
 }  // namespace
 
+bool is_restarted_holder(const View& view, const GroupView& group, Member self) {
+  return self.node == kArbitratorId && self != view.arbitrator &&
+         contains_member(group.list_log_holders(), view.arbitrator);
+}
+
 Witness::Witness(ReplicationContext& context, PartitionId partition)
     : context_(context),
       partition_(partition),
       generation_(context.view.get_generation()),
       log_(context, partition),
-      backfill_(Backfill{}) {
+      backfill_(Backfill{}),
+      is_listed_(contains_member(get_group().list_log_holders(), context.get_self())) {
   update_role();
 }
 
+void Witness::restore_log(StoredWitnessLog stored) {
+  has_unlisted_records_ = true;
+  search_ = {};
+  if (!log_.is_started()) {
+    follower_.reset();  // Its request describes an empty log.
+  }
+  coverage_ = log_.restore_pieces(std::move(stored)).value_or(coverage_);
+  update_role();
+}
+
+void Witness::close_log(bool ends_generation) {
+  if (std::exchange(is_closed_, true)) {
+    return;
+  }
+  follower_.reset();
+  constexpr Term kLastTerm{std::numeric_limits<decltype(Term::value)>::max()};
+  if (is_listed_) {
+    log_.write_tail({context_.actor.incarnation, ends_generation ? Term{} : kLastTerm});
+  } else {
+    log_.archive_records(0);
+  }
+}
+
+bool Witness::is_restored() const {
+  return coverage_.incarnation == context_.view.arbitrator.incarnation &&
+         get_group().term <= coverage_.last_term;
+}
+
+// Nothing commits without the listed process, which ended before the primary started this stream.
+void Witness::update_coverage() {
+  if (!is_listed_ && !is_restored() && follower_->has_reached_initial_tail()) {
+    coverage_ = {context_.view.arbitrator.incarnation, get_group().term};
+    log_.write_tail(coverage_);
+  }
+}
+
+bool Witness::is_needed() const {
+  const Topology& topology = context_.view.topology;
+  const GroupId group = topology.get_group(partition_);
+  const NodeId self = context_.actor.self.node;
+  return (self == kArbitratorId || topology.get_group(self) != group) &&
+         (get_group().live.size() < topology.list_members(group).size() ||
+          !get_group().witnesses.empty());
+}
+
 bool Witness::install_view() {
-  if (context_.view.get_generation() != generation_ ||
-      !contains_member(get_group().list_log_holders(), context_.get_self())) {
+  const bool is_new_generation =
+      std::exchange(generation_, context_.view.get_generation()) != context_.view.get_generation();
+  const bool was_listed = std::exchange(
+      is_listed_, contains_member(get_group().list_log_holders(), context_.get_self()));
+  const Member* process = find_member(context_.view, context_.actor.self.node);
+  const bool is_copied = !get_group().witnesses.empty() && !log_.has_earlier_archives() &&
+                         process != nullptr && *process == context_.get_self();
+  has_unlisted_records_ |= is_new_generation || (!is_listed_ && !(was_listed && is_copied));
+  if (!is_listed_ && !(has_unlisted_records_ && is_needed())) {
     log_.discard_archive();
     return false;
   }
+  if (is_new_generation) {
+    follower_.reset();
+    log_.start_generation();
+    backfill_ = Backfill{};
+    reaches_every_disk_ = false;
+    coverage_ = {};
+  }
+  search_ = {.source = search_.source};
   update_role();
+  if (!is_listed_) {
+    log_.archive_records(0);
+  }
   return true;
+}
+
+// While no view can admit a restarted arbitrator, it follows the primary without being required.
+bool Witness::should_follow() const {
+  const GroupView& group = get_group();
+  if (is_closed_ || group.is_offline()) {
+    return false;
+  }
+  return contains_member(group.witnesses, context_.get_self()) ||
+         (context_.actor.self.node == kArbitratorId && group.is_witnessed_by_arbitrator() &&
+          !is_restored() && log_.get_tail().term <= group.term);
 }
 
 void Witness::update_role() {
@@ -51,9 +132,9 @@ void Witness::update_role() {
     follower_.reset();
     truncate_to_seal(context_.view, partition_, log_.get_recent_log());
   }
-  if (group.is_offline() || !contains_member(group.witnesses, context_.get_self())) {
+  if (!should_follow()) {
     follower_.reset();
-  } else if (!is_new_set && follower_ && follower_->can_continue()) {
+  } else if (is_listed_ && !is_new_set && follower_ && follower_->can_continue()) {
     follower_->start_term();
   } else {
     follower_.emplace(context_, partition_, log_.get_recent_log());
@@ -78,13 +159,15 @@ void Witness::handle_message(Member sender, const Message& message, TimePoint no
     follower_->handle_message(sender, message, now);
     if (log_.handle_restart()) {
       backfill_ = Backfill{};
+      reaches_every_disk_ = false;
     }
+    update_coverage();
   }
   dispatch_message<FetchRequest>(message, [&](const FetchRequest& request) {
     send_fetched_pieces(sender, request, log_.find_common_lsn(request.log));
   });
   dispatch_message<WitnessEndRequest>(message, [&](const WitnessEndRequest& request) {
-    if (has_installed_seal(request.log) && !awaits_first_backfill()) {
+    if (is_listed_ && has_installed_seal(request.log) && !awaits_first_backfill()) {
       context_.send(sender.node, WitnessEndResponse{request.holder, request.log, request.number,
                                                     log_.get_tail()});
     }
@@ -99,12 +182,12 @@ void Witness::handle_message(Member sender, const Message& message, TimePoint no
 }
 
 TimePoint Witness::poll(bool is_memory_full, TimePoint now) {
+  if (follower_) {
+    follower_->set_synced_lsn(awaits_first_backfill() ? 0 : log_.get_archive().get_synced_lsn());
+  }
   const TimePoint deadline =
       follower_ && !is_memory_full ? std::min(follower_->poll(now), poll_backfill(now)) : kNever;
-  if (!backfill_) {
-    log_.discard_earlier_archives();
-  }
-  return std::min(deadline, log_.poll(is_memory_full, now));
+  return std::min({deadline, poll_search(now), log_.poll(now)});
 }
 
 void Witness::send_fetched_pieces(Member requester, FetchRequest request, Lsn after_lsn) {
@@ -113,7 +196,13 @@ void Witness::send_fetched_pieces(Member requester, FetchRequest request, Lsn af
     return;
   }
   FetchResponse response = make_fetch_response(request, log_.get_recent_log());
-  if (response.tail <= response.requester_tail) {
+  if (request.window_bytes == 0 || response.tail <= response.requester_tail) {
+    response.has_next_piece = log_.has_pending_read(requester.node);
+    if (response.tail > response.requester_tail && log_.contains(after_lsn + 1)) {
+      response.availability = RecordAvailability::kPresent;
+    } else if (context_.is_reading_witness_files || (is_searching() && search_.source)) {
+      response.availability = RecordAvailability::kUnknown;
+    }
     context_.send(requester.node, response);
     return;
   }
@@ -133,21 +222,6 @@ void Witness::send_fetched_pieces(Member requester, FetchRequest request, Lsn af
                   });
 }
 
-// Nothing commits without a current witness, and a primary had all earlier commits when it wrote
-// the last record of this log.
-bool Witness::has_all_commits() const {
-  const std::vector<WitnessSet> sets = get_group().list_witness_sets();
-  for (auto set = sets.rbegin(); set != sets.rend(); ++set) {
-    if (!contains_member(set->members, context_.get_self())) {
-      return false;
-    }
-    if (set->term <= log_.get_tail().term) {
-      return true;
-    }
-  }
-  return false;
-}
-
 bool Witness::awaits_first_backfill() const {
   return backfill_ && !backfill_->is_primary_exhausted && get_group().former_witnesses.empty();
 }
@@ -159,11 +233,10 @@ bool Witness::has_installed_seal(const SealedLogId& log) const {
 
 // After a seal, a replica that cannot reach it cannot start a cluster recovery either.
 void Witness::answer_holder(Member sender, const WitnessTailRequest& request) {
-  if (!has_installed_seal(request.log) ||
-      (!request.last_lsn && (!has_all_commits() || awaits_first_backfill()))) {
+  if (!has_installed_seal(request.log)) {
     return;
   }
-  const Lsn last_lsn = request.last_lsn.value_or(log_.get_tail().lsn);
+  const Lsn last_lsn = request.last_lsn;
   log_.read_piece(last_lsn, ReadDirection::kBackward, sender.node,
                   [this, sender, request, last_lsn](const LogPiece& piece) {
                     context_.send(sender.node, make_tail_response(request, last_lsn, piece));
@@ -171,7 +244,7 @@ void Witness::answer_holder(Member sender, const WitnessTailRequest& request) {
 }
 
 void Witness::answer_backfill_request(Member sender, const BackfillRequest& request) {
-  const bool has_oldest_record = log_.is_started() && !backfill_ &&
+  const bool has_oldest_record = is_listed_ && log_.is_started() && !backfill_ &&
                                  request.base.lsn <= log_.get_base().lsn &&
                                  !log_.get_archive().has_dropped_piece();
   log_.read_piece(
@@ -182,7 +255,9 @@ void Witness::answer_backfill_request(Member sender, const BackfillRequest& requ
 }
 
 void Witness::handle_backfill_response(Member sender, BackfillResponse& response, TimePoint now) {
-  if (!follower_ || !backfill_ || response.requester_base != log_.get_base()) {
+  const bool is_backfilling = follower_ && backfill_;
+  if ((!is_backfilling && !is_searching()) || !log_.is_started() ||
+      response.requester_base != log_.get_base()) {
     return;
   }
   const bool is_extended = log_.prepend_piece(std::move(response.piece));
@@ -190,7 +265,12 @@ void Witness::handle_backfill_response(Member sender, BackfillResponse& response
     context_.count_event("replication_backfilled_pieces_total",
                          "Log pieces that a new witness copied from another holder");
   }
+  if (!is_backfilling) {
+    search_ = is_extended ? Search{.source = sender.node} : search_;
+    return;
+  }
   if (response.is_last) {
+    reaches_every_disk_ = true;
     backfill_.reset();
     return;
   }
@@ -213,6 +293,39 @@ Duration Witness::measure_backfill_delay(TimePoint now) const {
                   4 * context_.settings.retransmit_interval);
 }
 
+bool Witness::is_backfill_memory_full() const {
+  return log_.get_archive().get_memory_bytes() >
+         std::min(context_.settings.learner_window_bytes, context_.get_max_log_memory_bytes() / 2);
+}
+
+bool Witness::is_searching() const {
+  return !reaches_every_disk_ && !is_closed_ && log_.is_started() &&
+         !log_.get_archive().has_dropped_piece() &&
+         (follower_ ? !backfill_ : is_listed_ && get_group().is_offline());
+}
+
+TimePoint Witness::poll_search(TimePoint now) {
+  if (!is_searching() || is_backfill_memory_full()) {
+    return kNever;
+  }
+  if (now < search_.request_time) {
+    return search_.request_time;
+  }
+  if (search_.round_count > 0) {
+    search_.source.reset();
+  }
+  for (const NodeId node :
+       search_.source ? std::vector{*search_.source} : context_.list_possible_holders(partition_)) {
+    if (node != context_.actor.self.node || log_.has_earlier_archives()) {
+      context_.send_unless_backlogged(node, BackfillRequest{partition_, log_.get_base()});
+    }
+  }
+  const Duration interval = context_.settings.retransmit_interval;
+  search_.request_time =
+      now + compute_backoff(search_.round_count++, 8 * interval, 128 * interval, 0);
+  return search_.request_time;
+}
+
 TimePoint Witness::poll_backfill(TimePoint now) {
   if (!backfill_ || !follower_->has_stream()) {
     return kNever;
@@ -224,8 +337,8 @@ TimePoint Witness::poll_backfill(TimePoint now) {
   std::vector<Member> holders = get_group().list_log_holders();
   holders.push_back(context_.get_primary(partition_));
   std::erase_if(holders, [&](Member holder) {
-    return (holder == context_.get_self() && !log_.has_earlier_archives()) ||
-           contains_member(backfill_->exhausted_holders, holder);
+    return (holder.node == context_.actor.self.node && !log_.has_earlier_archives()) ||
+           find_member(backfill_->exhausted_holders, holder.node) != nullptr;
   });
   const LogArchive& archive = log_.get_archive();
   const bool has_waited = backfill_->first_request_time.has_value();
@@ -234,8 +347,7 @@ TimePoint Witness::poll_backfill(TimePoint now) {
     backfill_.reset();
     return kNever;
   }
-  if (archive.get_memory_bytes() >
-      std::min(context_.settings.learner_window_bytes, context_.get_max_log_memory_bytes() / 2)) {
+  if (is_backfill_memory_full()) {
     return kNever;
   }
   if (backfill_->source && !has_waited) {

@@ -8,14 +8,24 @@
 
 namespace tessdb {
 
-// Stores the log of another group's partition, without applying it, while the view lists this node
-// as a current or former witness. A new witness acknowledges the primary's stream at once, and
-// meanwhile copies the older records from the primary and the other holders: the backfill.
+// Returns true if `view` lists an earlier process of the arbitrator `self` as a log holder of
+// `group`.
+bool is_restarted_holder(const View& view, const GroupView& group, Member self);
+
+// Stores the log of another group's partition, without applying it. A new witness acknowledges the
+// primary's stream at once, and meanwhile copies the older records from the primary and the other
+// holders: the backfill.
+//
+// A process that has restarted, or has seen a cluster recovery, is no longer listed as a holder. It
+// still supplies its records until the group has no absent replica.
 class Witness {
  public:
-  // Precondition: the context's view lists this node as a log holder of `partition`.
   Witness(ReplicationContext& context, PartitionId partition);
 
+  // Adds the records of earlier processes. Precondition: the context's view is at least theirs.
+  void restore_log(StoredWitnessLog stored);
+  // Stops acknowledging for good, and writes all records to disk. See CloseWitnessLogs.
+  void close_log(bool ends_generation);
   // Acts on the context's view, which has just changed. Returns false if it releases this log.
   [[nodiscard]] bool install_view();
   // Handles replication messages and the replies of the witness lane.
@@ -25,8 +35,14 @@ class Witness {
 
   // Returns true if this log makes those of the former witnesses unnecessary.
   [[nodiscard]] bool has_whole_log() const;
-  [[nodiscard]] bool has_overflowed() const { return log_.get_archive().has_dropped_piece(); }
+  [[nodiscard]] bool has_overflowed() const {
+    return is_listed_ && log_.get_archive().has_dropped_piece();
+  }
+  // Returns true if this log has every record that the view's arbitrator, an earlier process, has
+  // acknowledged.
+  [[nodiscard]] bool is_restored() const;
   WitnessLog& get_log() { return log_; }
+  [[nodiscard]] const WitnessLog& get_log() const { return log_; }
 
  private:
   struct Backfill {
@@ -38,11 +54,19 @@ class Witness {
     bool has_reached_oldest_record = false;
     bool is_primary_exhausted = false;
   };
+  // Asks all processes for the older records that the backfill did not find.
+  struct Search {
+    TimePoint request_time = TimePoint::min();
+    std::uint32_t round_count = 0;  // Since the last piece or view.
+    std::optional<NodeId> source;   // Sent the last piece, and no round has asked the others since.
+  };
 
   [[nodiscard]] const GroupView& get_group() const { return context_.view.get_group(partition_); }
+  [[nodiscard]] bool is_needed() const;
+  [[nodiscard]] bool should_follow() const;
   void update_role();
+  void update_coverage();
   void send_fetched_pieces(Member requester, FetchRequest request, Lsn after_lsn);
-  [[nodiscard]] bool has_all_commits() const;
   // Returns true if an absent replica's disk may lack records that only its peers have.
   [[nodiscard]] bool awaits_first_backfill() const;
   [[nodiscard]] bool has_installed_seal(const SealedLogId& log) const;
@@ -51,7 +75,10 @@ class Witness {
   void handle_backfill_response(Member sender, BackfillResponse& response, TimePoint now);
   // Returns for how long the next piece has been requested, up to a limit.
   [[nodiscard]] Duration measure_backfill_delay(TimePoint now) const;
+  [[nodiscard]] bool is_backfill_memory_full() const;
   TimePoint poll_backfill(TimePoint now);
+  [[nodiscard]] bool is_searching() const;
+  TimePoint poll_search(TimePoint now);
 
   ReplicationContext& context_;
   PartitionId partition_;
@@ -61,6 +88,14 @@ class Witness {
   std::optional<Follower> follower_;  // Absent in a former witness.
   // Present while another holder may have older records. A former witness sends no requests.
   std::optional<Backfill> backfill_;
+  Search search_;
+  bool reaches_every_disk_ = false;  // Every replica has synced the records before the base.
+  bool is_listed_ = false;           // The view lists this process as a log holder.
+  // It has had records that a backfill may have missed, so no view releases it while a replica is
+  // absent.
+  bool has_unlisted_records_ = false;
+  bool is_closed_ = false;
+  AckCoverage coverage_;  // Of an earlier process.
 };
 
 }  // namespace tessdb

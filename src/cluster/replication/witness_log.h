@@ -8,8 +8,8 @@
 namespace tessdb {
 
 // The consecutive records that a witness holds of one partition: the recent ones in memory, and the
-// others in an archive on disk. It ends with the process. A witness that returns after a gap keeps
-// its earlier archives until its backfill ends, because they may be the only copies.
+// others in an archive on disk. After a gap or a cluster recovery it keeps its earlier archives,
+// which may be the only copies, and joins them when a backfill has reached them.
 class WitnessLog {
  public:
   WitnessLog(ReplicationContext& context, PartitionId partition);
@@ -23,18 +23,34 @@ class WitnessLog {
   bool handle_restart();
   // Adds the records of `piece` up to get_base(). Returns false if it does not contain the base.
   bool prepend_piece(LogPiece piece);
+  // Adds the pieces of earlier processes. If the log has not started, it continues from them.
+  // Returns the coverage of their tail if the log now ends with that.
+  std::optional<AckCoverage> restore_pieces(StoredWitnessLog stored);
+  // Ends the log after a cluster recovery. It is unknown which of its records have survived, so
+  // they are then read only backward, by a backfill that compares their positions.
+  void start_generation();
+  // Writes all records to disk, with the statement `coverage`.
+  void write_tail(AckCoverage coverage);
   // Frees the disk space. Call it before the destructor, unless the process ends.
   void discard_archive();
-  void discard_earlier_archives();
 
   // Calls `callback` with a piece that contains `lsn`, or without records if the log lacks `lsn`.
   // A piece from memory starts (kForward) or ends (kBackward) at `lsn`. One from the archive may
   // extend in both directions, and arrives later if it is on disk: only the last such callback of
   // each `reader` is kept.
   void read_piece(Lsn lsn, ReadDirection direction, NodeId reader, PieceCallback callback);
+  // Returns true if a forward read finds `lsn`.
+  [[nodiscard]] bool contains(Lsn lsn) const;
+  [[nodiscard]] bool has_pending_read(NodeId reader) const;
 
   void handle_disk_message(const Message& message, TimePoint now);
-  TimePoint poll(bool is_memory_full, TimePoint now);
+  TimePoint poll(TimePoint now);
+  // Archives the committed records, apart from at most `retained_bytes`.
+  void archive_records(std::size_t retained_bytes);
+  [[nodiscard]] bool has_bad_disk(TimePoint now) const;
+  [[nodiscard]] bool has_pending_write() const {
+    return is_writing_tail_ || count_unwritten_bytes() > 0;
+  }
   // Returns the size of the archived records that wait for the disk.
   [[nodiscard]] std::uint64_t count_unwritten_bytes() const;
 
@@ -49,12 +65,17 @@ class WitnessLog {
   [[nodiscard]] bool has_earlier_archives() const { return archives_.size() > 1; }
 
  private:
-  void archive_records(std::size_t retained_bytes);
+  [[nodiscard]] bool is_readable(const LogArchive& archive, Lsn lsn, ReadDirection direction) const;
+  void add_stored_archives(std::vector<StoredWitnessPiece> pieces);
+  // Extends the last archive with the earlier ones that it has reached.
+  void join_archives();
 
   ReplicationContext& context_;
   PartitionId partition_;
   ReplicaLog recent_log_;           // Its base is at most the end of the last archive.
   std::list<LogArchive> archives_;  // Oldest first; never empty.
+  std::vector<WitnessPieceId> tail_ids_;
+  bool is_writing_tail_ = false;  // The last of `tail_ids_`.
 };
 
 }  // namespace tessdb

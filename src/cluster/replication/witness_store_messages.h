@@ -3,18 +3,50 @@
 // Messages between a worker and the disk lane that stores the older pieces of its witness logs.
 
 #include "protocol/frame.h"
-#include "tessdb/ids.h"
+#include "protocol/log_record.h"
 
 namespace tessdb {
 
-// Unique within one worker of one process.
+// Unique within one partition of one process.
 using WitnessPieceId = std::uint64_t;
+// The pieces of earlier processes have the IDs above this one.
+inline constexpr WitnessPieceId kMaxWorkerPieceId = WitnessPieceId{1} << 63;
 
-// Answered with WitnessPieceWritten.
+// For each archive. It bounds the queue of a stalled disk.
+inline constexpr std::size_t kMaxWritingPieceCount = 16;
+
+// States that a log has every record that the process `incarnation` has acknowledged in the terms
+// up to `last_term`.
+struct AckCoverage {
+  Incarnation incarnation;
+  Term last_term;
+};
+
+// Precedes the records of each piece in a file.
+struct WitnessPieceHeader {
+  static constexpr std::string_view kMagic = "tessdb-witness";
+  ClusterId cluster_id;
+  PartitionId partition;
+  GroupId group;
+  ViewNumber view;               // The writer's. An earlier view may not know the records.
+  std::uint32_t generation = 0;  // A recovery that ends it may discard any suffix of the records.
+  LogPosition base;
+  LogPosition last;
+  // Present in a tail: the end of a log, whose records may be uncommitted. It may have none.
+  std::optional<AckCoverage> coverage;
+  // The witness lane sets the remaining fields.
+  std::int64_t sequence = 0;  // Orders the pieces of one term by age.
+  std::uint64_t record_bytes = 0;
+  std::uint64_t synced_offset = 0;  // The file was synced up to here.
+};
+
+// Answered with WitnessPieceWritten, after a sync.
 struct WriteWitnessPiece {
   static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 32);
-  PartitionId partition;
   WitnessPieceId id = 0;
+  WitnessPieceHeader header;
+  bool is_backfilled = false;
+  std::uint64_t max_group_bytes = 0;  // The highest value of all workers applies.
   TrailingBytes records;
 };
 
@@ -32,11 +64,12 @@ struct ReadWitnessPiece {
   WitnessPieceId id = 0;
 };
 
-// No records mean that the piece is unreadable.
+// No records mean that the read has failed.
 struct WitnessPieceRead {
   static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 35);
   PartitionId partition;
   WitnessPieceId id = 0;
+  bool is_retryable = false;  // The disk has failed, so the piece may be intact.
   TrailingBytes records;
 };
 
@@ -45,6 +78,42 @@ struct DiscardWitnessPieces {
   static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 36);
   PartitionId partition;
   std::vector<WitnessPieceId> ids;
+};
+
+// To all workers: the lane has discarded the oldest piece of a group that exceeded its size limit.
+struct WitnessPieceEvicted {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 37);
+  PartitionId partition;
+  WitnessPieceId id = 0;
+};
+
+struct StoredWitnessPiece {
+  WitnessPieceId id = 0;
+  WitnessPieceHeader header;
+};
+
+// To all workers, once for each partition of which earlier processes have left records.
+struct StoredWitnessLog {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 38);
+  PartitionId partition;
+  ClusterId cluster_id;
+  ViewNumber view;  // The highest of all headers.
+  std::vector<StoredWitnessPiece> pieces;
+  std::optional<StoredWitnessPiece> tail;  // The newest one.
+  std::string tail_records;
+};
+
+// To all workers, after the last StoredWitnessLog. After a disk error it precedes them.
+struct WitnessFilesRead {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 39);
+  PartitionId unused_partition;
+};
+
+// Control to workers, before a clean exit. A worker stops acknowledging as a witness, and returns
+// the message when its witness logs are on disk.
+struct CloseWitnessLogs {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 40);
+  bool ends_generation = false;  // The cluster stops, and must start with a recovery.
 };
 
 }  // namespace tessdb

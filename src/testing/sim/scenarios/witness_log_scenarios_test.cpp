@@ -46,6 +46,62 @@ class WitnessLogScenarioTest : public ScenarioTest {
     intercept_frames<BackfillRequest>(FrameAction::kBreak, [](const auto&...) { return true; });
   }
 
+  Nodes list_witnesses() {
+    Nodes nodes;
+    for (const Member witness : get_view().get_group(kA).witnesses) {
+      nodes.push_back(witness.node);
+    }
+    return nodes;
+  }
+
+  void pause_witness_stores(const Nodes& nodes, Duration duration) {
+    for (const NodeId node : nodes) {
+      get_simulation().pause_thread({node, kWitnessStoreLane}, duration);
+    }
+  }
+
+  // The peers of A have stopped, and the group may go offline first.
+  void expect_takeover(Call write, std::uint32_t generation = 1) {
+    wait_for_promotion();
+    run_for(1500ms);  // The client learns the view.
+    EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+    expect_transfer_count(1);
+    EXPECT_EQ(get_view().get_generation(), generation);
+  }
+
+  void terminate_process(NodeId node) {
+    cluster_->get_operator().send_command(node, DrainCommand{true});
+    wait_until(
+        "the exit", [&] { return !get_simulation().is_running(node); }, 1min);
+  }
+
+  void restart_witnesses_without_backfill(bool is_clean) {
+    start_cluster();
+    commit_transfer_without_a();
+    run_for(3s);
+    // Only the records after the transfer are copied.
+    const Nodes witnesses = list_witnesses();
+    std::map<PartitionId, Lsn> first_lsns;
+    intercept_frames<BackfillRequest>(
+        FrameAction::kBreak, [&](const FrameEvent& event, const BackfillRequest& request) {
+          return event.sender.node != event.receiver.node &&
+                 2 * request.base.lsn <
+                     first_lsns.emplace(request.partition, request.base.lsn).first->second;
+        });
+    for (const NodeId witness : witnesses) {
+      is_clean ? terminate_process(witness) : cut_power({witness});
+      run_for(200ms);
+      start_nodes({witness});
+      wait_until("the rejoin", [&] { return is_live(witness); });
+      run_for(1s);
+    }
+    Call write = commit_write();
+    crash_nodes(peers_);
+    release_frames();
+    resume_nodes({kA});
+    expect_takeover(write);
+  }
+
   void wait_for_overflow() {
     wait_until("an overflow", [&] { return get_counter("witness_log_overflows_total") > 0; });
   }
@@ -81,6 +137,29 @@ TEST_P(WitnessLogScenarioTest, OnlyTheFirstPieceOfAWindowNamesTheTailOfTheReques
   wait_for_promotion();
   EXPECT_GT(continued_count, 0);
   EXPECT_EQ(gap_count, 0);
+}
+
+TEST_P(WitnessLogScenarioTest, LostPieceOfAWindowDoesNotMakeTheReplicaUnusable) {
+  options_.shape.group_count = 1;
+  start_cluster();
+  pause_nodes({kA});
+  run_for(1s);
+  Call write = commit_write();
+  const int& lost_count = intercept_first_frame<FetchResponse>(
+      FrameAction::kBreak, [](const FrameEvent&, const FetchResponse& response) {
+        return response.has_next_piece && !response.piece.records.empty();
+      });
+  const int& unusable_count =
+      count_deliveries<WorkerReport>([](const FrameEvent&, const WorkerReport& report) {
+        return report.log_state == LogState::kUnusable;
+      });
+  crash_nodes(peers_);
+  resume_nodes({kA});
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+  wait_for_promotion();
+  EXPECT_EQ(lost_count, 1);
+  EXPECT_EQ(unusable_count, 0);
+  EXPECT_EQ(get_view().get_generation(), 1);
 }
 
 TEST_P(WitnessLogScenarioTest, SuspendedNodeThatMissedTheLastCommitLsnNeedsNoBackfill) {
@@ -140,26 +219,56 @@ TEST_P(WitnessLogScenarioTest, GroupThatStopsBeforeItsBackfillIsNotSealedBeyondI
   EXPECT_FALSE(get_view().get_group(kA).is_sealed());
 }
 
-TEST_P(WitnessLogScenarioTest, RestartedWitnessRemovesItsFiles) {
-  start_cluster();
-  const NodeId witness = first_side_[1];
-  commit_transfer_without_a();
-  wait_until("a file", [&] { return count_witness_files(witness) > 0; });
-  crash_nodes({witness});
-  start_nodes({witness});
-  run_for(50ms);
-  EXPECT_EQ(count_witness_files(witness), 0);
-}
-
-TEST_P(WitnessLogScenarioTest, WitnessWithAFullDiskGivesUpItsFilesAndKeepsAcknowledging) {
+TEST_P(WitnessLogScenarioTest, RestartedWitnessKeepsItsFilesUntilTheReplicaReturns) {
   start_cluster();
   const NodeId witness = first_side_[1];
   commit_transfer_without_a();
   run_for(1s);
-  get_disk(witness).get_conditions().is_full = true;
-  wait_for_overflow();
+  crash_nodes({witness});
+  start_nodes({witness});
+  run_for(2s);
+  EXPECT_GT(count_witness_files(witness), 0);
+  resume_nodes({kA});
   wait_until("the removal of the files", [&] { return count_witness_files(witness) == 0; });
+}
+
+TEST_P(WitnessLogScenarioTest, LogSurvivesARollingRestartThatDoesNotWaitForTheBackfill) {
+  restart_witnesses_without_backfill(/*is_clean=*/true);
+}
+
+TEST_P(WitnessLogScenarioTest, LogSurvivesAPowerLossOfEachWitnessDuringTheBackfill) {
+  restart_witnesses_without_backfill(/*is_clean=*/false);
+}
+
+TEST_P(WitnessLogScenarioTest, LogSurvivesAFullDiskOfEveryPossibleWitness) {
+  start_cluster();
+  commit_transfer_without_a();
+  run_for(2s);
+  for (const bool is_full : {true, false}) {
+    for (const NodeId node : Nodes{kArbitratorId} + cluster_->list_group({1}) + witnesses_) {
+      get_disk(node).get_conditions().is_full = is_full;
+    }
+    run_for(1s);
+  }
   expect_promotion_without_loss();
+  EXPECT_EQ(get_counter("witness_log_overflows_total"), 0);
+}
+
+TEST_P(WitnessLogScenarioTest, LogSurvivesFailedReadsOfEveryWitness) {
+  start_cluster();
+  commit_transfer_without_a();
+  run_for(2s);
+  Call write = commit_write();
+  const Nodes witnesses = list_witnesses();
+  crash_nodes(peers_);
+  resume_nodes({kA});
+  for (const bool is_failing : {true, false}) {
+    for (const NodeId witness : witnesses) {
+      get_disk(witness).get_conditions().is_failing = is_failing;
+    }
+    run_for(500ms);
+  }
+  expect_takeover(write);
 }
 
 TEST_P(WitnessLogScenarioTest, AnotherWitnessReplacesOneWithUnreadableFiles) {
@@ -180,16 +289,141 @@ TEST_P(WitnessLogScenarioTest, AnotherWitnessReplacesOneWithUnreadableFiles) {
   }
   get_simulation().pause_thread(intact_store, kIndefinitely);
   expect_promotion_without_loss();
-  EXPECT_GT(get_counter("witness_log_overflows_total"), 0);
+  EXPECT_TRUE(std::ranges::any_of(cluster_->list_peers(first_side_[1]), [&](NodeId witness) {
+    return get_disk(witness).get_conditions().is_failing;
+  }));
 }
 
-TEST_P(WitnessLogScenarioTest, WitnessWithAStalledDiskBoundsItsMemory) {
+TEST_P(WitnessLogScenarioTest, WitnessesWithStalledDisksBoundTheirMemoryAndDropNothing) {
   options_.config.replication.uncommitted_log_bytes = 16 * kKiB;
   start_cluster();
-  get_simulation().pause_thread({first_side_[1], kWitnessStoreLane}, kIndefinitely);
   commit_transfer_without_a();
-  wait_for_overflow();
+  pause_witness_stores(cluster_->list_processes(), kIndefinitely);
+  run_for(8s);
+  EXPECT_NE(
+      wait_for_completion(start_call({{history::StepKind::kSetStamp, key_}}, {.timeout = 500ms})),
+      Completion::kSucceeded);
+  pause_witness_stores(cluster_->list_processes(), {});
+  run_for(3s);
   expect_promotion_without_loss();
+  EXPECT_EQ(get_counter("witness_log_overflows_total"), 0);
+}
+
+TEST_P(WitnessLogScenarioTest, OnePartitionCanUseTheWholeLimit) {
+  constexpr std::size_t kLimitBytes = 256 * kKiB;
+  options_.config.replication.min_witness_log_bytes = kLimitBytes;
+  options_.shape.worker_count = 2;
+  start_cluster();
+  cluster_->set_load(0);
+  commit_transfer_without_a();
+  std::size_t witnessed_bytes = 0;
+  count_deliveries<LogBatch>([&](const FrameEvent& event, const LogBatch& batch) {
+    if (event.receiver.node == first_side_[1] &&
+        std::ranges::count(peers_, event.sender.node) > 0) {
+      witnessed_bytes += batch.records.bytes.size();
+    }
+    return true;
+  });
+  while (witnessed_bytes < kLimitBytes * 8 / 10) {
+    commit_write();
+  }
+  run_for(500ms);
+  expect_promotion_without_loss();
+  EXPECT_EQ(get_counter("witness_log_overflows_total"), 0);
+}
+
+TEST_P(WitnessLogScenarioTest, NodeThatIsAbsentDuringARecoveryTakesOverAfterIt) {
+  start_cluster();
+  commit_transfer_without_a();
+  run_for(2s);
+  crash_nodes(witnesses_);
+  start_nodes(witnesses_);
+  wait_until("the recovery", [&] { return get_view().get_generation() == 2; });
+  run_for(3s);
+  Call write = commit_write();
+  crash_nodes(peers_);
+  resume_nodes({kA});
+  expect_takeover(write, 2);
+}
+
+TEST_P(WitnessLogScenarioTest, NodeThatIsAbsentDuringACleanStopTakesOverAfterTheStart) {
+  start_cluster();
+  commit_transfer_without_a();
+  crash_nodes({kA});
+  run_for(2s);
+  cluster_->get_operator().send_command(kB, StopClusterCommand{});
+  Nodes processes = cluster_->list_processes();
+  std::erase(processes, kA);
+  wait_until("the stop", [&] {
+    return std::ranges::none_of(processes,
+                                [&](NodeId node) { return get_simulation().is_running(node); });
+  });
+  cut_power(processes);
+  start_nodes(processes);
+  wait_until(
+      "the recovery", [&] { return get_view().get_generation() == 2; }, 1min);
+  run_for(3s);
+  Call write = commit_write();
+  crash_nodes(peers_);
+  start_nodes({kA});
+  expect_takeover(write, 2);
+}
+
+TEST_P(WitnessLogScenarioTest, NodeThatPausesWhileItFetchesKeepsItsState) {
+  start_cluster();
+  commit_transfer_without_a();
+  run_for(12s);
+  const int& piece_count =
+      count_deliveries<FetchResponse>([](const FrameEvent&, const FetchResponse& response) {
+        return !response.piece.records.empty();
+      });
+  resume_nodes({kA});
+  wait_until("some pieces", [&] { return piece_count > 20; });
+  pause_nodes({kA}, 6s);
+  wait_until("the return", [&] { return is_live(kA); });
+  EXPECT_EQ(get_counter("replication_copies_total"), 0);
+}
+
+TEST_P(WitnessLogScenarioTest, NodeThatLosesTheSourceOfItsCopyRestoresItsEarlierState) {
+  options_.shape.group_count = 1;
+  options_.config.replication.max_copy_bytes_per_second = 64;
+  start_cluster();
+  pause_nodes({kA});
+  run_for(12s);
+  pause_witness_stores({kArbitratorId}, kIndefinitely);
+  resume_nodes({kA});
+  wait_for_increment("replication_copies_total");
+  pause_witness_stores({kArbitratorId}, {});
+  run_for(2s);
+  Call write = commit_write();
+  ASSERT_FALSE(is_live(kA));
+  crash_nodes(peers_);
+  wait_for_promotion();
+  run_for(1500ms);
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+  EXPECT_EQ(get_view().get_generation(), 1);
+}
+
+TEST_P(WitnessLogScenarioTest, DelayedPieceIsNotRequestedAgain) {
+  start_cluster();
+  commit_transfer_without_a();
+  run_for(12s);
+  std::map<std::tuple<NodeId, PartitionId, Lsn>, int> send_counts;
+  const int& piece_count = intercept_frames<FetchResponse>(
+      FrameAction::kHold, [&](const FrameEvent& event, const FetchResponse& response) {
+        if (response.piece.records.empty()) {
+          return false;
+        }
+        ++send_counts[{event.sender.node, response.partition, response.piece.last_lsn}];
+        return true;
+      });
+  resume_nodes({kA});
+  wait_until("a piece", [&] { return piece_count > 0; });
+  run_for(800ms);
+  EXPECT_EQ(piece_count, std::ssize(send_counts));
+  release_frames();
+  wait_until_healthy();
+  EXPECT_EQ(get_counter("replication_copies_total"), 0);
 }
 
 TEST_P(WitnessLogScenarioTest, NodeThatMissedMoreThanTheLimitIsCopiedAndNeverPromotedWithAGap) {
