@@ -23,6 +23,7 @@ class File {
   virtual Result<std::size_t> read_at(std::uint64_t offset, std::span<char> destination) = 0;
   virtual Status write_at(std::uint64_t offset, ByteView bytes) = 0;
   virtual Status truncate(std::uint64_t size) = 0;
+  // May fail if the name with which the file was opened no longer refers to it.
   virtual Status sync() = 0;
   virtual Result<std::uint64_t> get_size() = 0;
 };

@@ -51,7 +51,19 @@ class PosixFile final : public File {
   }
 
   Status sync() override {
-    return fdatasync(descriptor_.get()) == 0 ? Status() : make_system_error("sync", path_);
+    struct stat opened {};
+    if (fdatasync(descriptor_.get()) != 0 || fstat(descriptor_.get(), &opened) != 0) {
+      return make_system_error("sync", path_);
+    }
+    // The next process finds the file only by its path.
+    struct stat named {};
+    if (stat(path_.c_str(), &named) != 0 || named.st_dev != opened.st_dev ||
+        named.st_ino != opened.st_ino) {
+      return make_error(ErrorCode::kIoError,
+                        "cannot sync {}: the file or its directory was deleted, moved or replaced",
+                        path_);
+    }
+    return {};
   }
 
   Result<std::uint64_t> get_size() override {

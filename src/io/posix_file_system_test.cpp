@@ -35,6 +35,19 @@ TEST_F(PosixFileSystemTest, CreatesRenamesAndRemovesFiles) {
   EXPECT_THAT(*file_system_->list_files(), testing::ElementsAre("c", "d"));
 }
 
+TEST_F(PosixFileSystemTest, SyncFailsWhileThePathDoesNotNameTheFile) {
+  const auto file = *file_system_->open_file("file", {.create = true});
+  std::filesystem::rename(get_path("data"), get_path("moved"));
+  EXPECT_EQ(file->sync().get_code(), ErrorCode::kIoError);
+  std::filesystem::rename(get_path("moved"), get_path("data"));
+  EXPECT_TRUE(file->sync().is_ok());
+  std::filesystem::remove(directory_ + "file");
+  EXPECT_EQ(file->sync().get_code(), ErrorCode::kIoError);
+  const auto replacement = *file_system_->open_file("file", {.create = true});
+  EXPECT_EQ(file->sync().get_code(), ErrorCode::kIoError);
+  EXPECT_TRUE(replacement->sync().is_ok());
+}
+
 TEST_F(PosixFileSystemTest, ReadEndsAtTheEndOfTheFile) {
   for (const bool direct : {false, true}) {
     const auto file = *file_system_->open_file("file", {.create = true, .direct = direct});

@@ -33,6 +33,8 @@ void CheckpointActor::handle_message(const Message& message, TimePoint /*now*/) 
       remove_file(name);
     }
   });
+  dispatch_message<VerifyFile>(
+      message, [&](VerifyFile& request) { verifier_.emplace(files_, std::move(request.file)); });
   dispatch_message<RestorePlanned>(message, [&](auto& request) { start_read(std::move(request)); });
   dispatch_message<RestoreDataConsumed>(message, [&](const RestoreDataConsumed& consumed) {
     if (const auto read = reads_.find(consumed.partition); read != reads_.end()) {
@@ -42,7 +44,11 @@ void CheckpointActor::handle_message(const Message& message, TimePoint /*now*/) 
 }
 
 TimePoint CheckpointActor::poll(TimePoint now) {
-  TimePoint next_poll_time = kNever;
+  TimePoint next_poll_time = continue_verification(now);
+  if (!read_backs_.empty()) {
+    continue_read_back();
+    next_poll_time = now;
+  }
   for (auto read = reads_.begin(); read != reads_.end();) {
     if (read->second.unconsumed_bytes >= settings_.restore_window_bytes) {
       ++read;
@@ -83,10 +89,27 @@ void CheckpointActor::finish_checkpoint(CheckpointHeader checkpoint) {
     return;  // It has failed already.
   }
   if (const Status status = write.mapped().writer.finish(checkpoint); status.is_ok()) {
-    workers_.send(CheckpointWritten{checkpoint.partition, checkpoint, status});
+    read_backs_.emplace(checkpoint.partition,
+                        ReadBack{checkpoint, {files_, make_stored_file(checkpoint)}});
   } else {
     remove_file(format_checkpoint_name(checkpoint.partition, checkpoint.id));
     fail_checkpoint(checkpoint.partition, checkpoint.id, status);
+  }
+}
+
+// A checkpoint makes the older files obsolete, so it counts only once the disk has returned it.
+void CheckpointActor::continue_read_back() {
+  ReadBack& read_back = read_backs_.begin()->second;
+  const CheckpointHeader checkpoint = read_back.checkpoint;
+  const Result<bool> is_complete = read_back.verifier.verify_bytes(settings_.disk_io_bytes);
+  if (is_complete.get_code() == ErrorCode::kCorruption) {
+    report_damage(context_, is_complete.get_status());
+  }
+  if (!is_complete.is_ok()) {
+    fail_checkpoint(checkpoint.partition, checkpoint.id, is_complete.get_status());
+  } else if (*is_complete) {
+    read_backs_.erase(checkpoint.partition);
+    workers_.send(CheckpointWritten{checkpoint.partition, checkpoint});
   }
 }
 
@@ -100,6 +123,9 @@ void CheckpointActor::fail_checkpoint(PartitionId partition, CheckpointId id, co
 void CheckpointActor::cancel_work(PartitionId partition) {
   reads_.erase(partition);
   writes_.erase(partition);
+  if (const auto read_back = read_backs_.extract(partition)) {
+    remove_file(read_back.mapped().verifier.get_name());
+  }
   remove_file(format_partial_checkpoint_name(partition));
 }
 
@@ -140,6 +166,20 @@ bool CheckpointActor::continue_read(PartitionId partition, Read& read) {
     restored_bytes_.add(static_cast<std::int64_t>(data->bytes.size()));
   }
   return true;
+}
+
+TimePoint CheckpointActor::continue_verification(TimePoint now) {
+  if (verifier_ && now >= next_verification_time_) {
+    const Result<bool> is_complete = verifier_->verify_bytes(settings_.disk_io_bytes);
+    if (!is_complete.is_ok() || *is_complete) {
+      context_.transport.send({context_.self.node, kLogLane},
+                              FileVerified{verifier_->get_name(), is_complete.get_status()});
+      verifier_.reset();
+    }
+    next_verification_time_ = now + Duration(std::nano::den * settings_.disk_io_bytes /
+                                             settings_.checkpoint_bytes_per_second);
+  }
+  return verifier_ ? next_verification_time_ : kNever;
 }
 
 }  // namespace tessdb

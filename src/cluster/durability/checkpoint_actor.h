@@ -7,7 +7,7 @@
 namespace tessdb {
 
 // Runs on a checkpoint lane. For each of its partitions it writes one checkpoint or reads one image
-// at a time, as the partition's worker directs.
+// at a time, as the partition's worker directs. It also verifies files for the log lane.
 class CheckpointActor final : public Actor {
  public:
   CheckpointActor(const ActorContext& context, FileSystem& files, FormatUpgrader upgrader);
@@ -20,6 +20,10 @@ class CheckpointActor final : public Actor {
     CheckpointId id;
     CheckpointWriter writer;
   };
+  struct ReadBack {
+    CheckpointHeader checkpoint;
+    FileVerifier verifier;
+  };
   struct Read {
     RestoreId restore_id = 0;
     ImageReader reader;
@@ -29,6 +33,7 @@ class CheckpointActor final : public Actor {
   void create_checkpoint(const CreateCheckpoint& request);
   void write_piece(const WritePiece& request);
   void finish_checkpoint(CheckpointHeader checkpoint);
+  void continue_read_back();
   void fail_checkpoint(PartitionId partition, CheckpointId id, const Status& error);
   void cancel_work(PartitionId partition);
   void remove_file(const std::string& name);
@@ -36,6 +41,8 @@ class CheckpointActor final : public Actor {
   void start_read(RestorePlanned request);
   // Sends a part of the restore window. Returns false once the read has ended.
   bool continue_read(PartitionId partition, Read& read);
+  // Returns the time of the next step.
+  TimePoint continue_verification(TimePoint now);
 
   ActorContext context_;
   const DurabilitySettings& settings_;
@@ -43,7 +50,10 @@ class CheckpointActor final : public Actor {
   FormatUpgrader upgrader_;
   PartitionWorkers workers_;
   std::map<PartitionId, Write> writes_;
+  std::map<PartitionId, ReadBack> read_backs_;
   std::map<PartitionId, Read> reads_;
+  std::optional<FileVerifier> verifier_;  // Of the outstanding VerifyFile.
+  TimePoint next_verification_time_;
   std::map<PartitionId, BacklogReleaser> backlogs_;
   Metric& written_bytes_;
   Metric& restored_bytes_;

@@ -36,7 +36,9 @@ void CheckpointScheduler::record_end(PartitionId partition, bool is_written,
   PartitionSchedule& state = states_[partition];
   if (is_written) {
     state.origin = origin;
+    state.due_log_bytes.reset();
   } else {
+    state.due_log_bytes = state.due_log_bytes.value_or(origin.log_bytes);
     state.has_writes = true;
     state.retry_time = now + context_.config.durability.disk_retry_interval;
   }
@@ -92,7 +94,10 @@ void CheckpointScheduler::require_progress(RunningCheckpoint& running,
                                            const DataDirectory& directory, bool is_log_delayed) {
   const std::uint64_t round_log_bytes =
       context_.config.durability.checkpoint_log_bytes + sum_data_bytes(directory) / 4;
-  const std::uint64_t log_bytes = directory.get_appended_bytes() - running.origin.log_bytes;
+  // A repeated checkpoint makes up for the log of the cancelled attempts.
+  const std::uint64_t log_bytes =
+      directory.get_appended_bytes() -
+      states_[running.partition].due_log_bytes.value_or(running.origin.log_bytes);
   // Without a base the disk restores nothing, so that checkpoint runs at the highest rate.
   const auto images = directory.get_partitions().find(running.partition);
   const bool lacks_base = images != directory.get_partitions().end() && images->second.lacks_base();

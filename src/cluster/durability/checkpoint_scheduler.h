@@ -30,6 +30,8 @@ class CheckpointScheduler {
   };
   struct PartitionSchedule {
     std::optional<Origin> origin;  // Of the last complete checkpoint; set by the first poll.
+    // DataDirectory::get_appended_bytes at the first attempt since that checkpoint.
+    std::optional<std::uint64_t> due_log_bytes;
     bool has_writes = false;
     TimePoint retry_time;
   };

@@ -239,7 +239,38 @@ std::vector<std::string> DataDirectory::release_obsolete_files(
     names.push_back(format_segment_name(segment_sizes_.begin()->first));
     segment_sizes_.erase(segment_sizes_.begin());
   }
+  if (std::ranges::all_of(counted_partitions_, [&](PartitionId partition) {
+        return get_images(partition).find_current_range().has_value();
+      })) {
+    std::ranges::move(std::exchange(discarded_segments_, {}), std::back_inserter(names));
+  }
   return names;
+}
+
+bool DataDirectory::discard_damaged_file(const std::string& name) {
+  if (const auto segment = parse_segment_name(name); segment && segment_sizes_.contains(*segment)) {
+    if (*segment == log_end_.segment) {
+      segment_writer_.reset();
+    }
+    // As at a start, only later segments can be trusted.
+    for (auto& [partition, images] : partitions_) {
+      images.discard_segments(*segment);
+    }
+    while (!segment_sizes_.empty() && segment_sizes_.begin()->first <= *segment) {
+      discarded_segments_.push_back(format_segment_name(segment_sizes_.begin()->first));
+      segment_sizes_.erase(segment_sizes_.begin());
+    }
+    return true;
+  }
+  for (auto& [partition, images] : partitions_) {
+    for (const CheckpointHeader& checkpoint : images.list_checkpoints()) {
+      if (format_checkpoint_name(partition, checkpoint.id) == name) {
+        images.discard_source(checkpoint.image, checkpoint.id);
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 void DataDirectory::set_stored_partitions(const std::vector<PartitionId>& owned,
@@ -281,13 +312,23 @@ Epoch DataDirectory::get_closed_epoch() const {
   return closed_epoch;
 }
 
-std::uint64_t DataDirectory::sum_file_bytes() const {
-  std::uint64_t total_bytes = 0;
+std::vector<StoredFile> DataDirectory::list_stored_files() const {
+  std::vector<StoredFile> stored_files;
+  stored_files.reserve(segment_sizes_.size());
   for (const auto& [segment, size] : segment_sizes_) {
-    total_bytes += size;
+    stored_files.push_back({format_segment_name(segment), segment, size});
   }
   for (const auto& [partition, images] : partitions_) {
-    total_bytes += images.sum_checkpoint_bytes();
+    std::ranges::transform(images.list_checkpoints(), std::back_inserter(stored_files),
+                           make_stored_file);
+  }
+  return stored_files;
+}
+
+std::uint64_t DataDirectory::sum_file_bytes() const {
+  std::uint64_t total_bytes = 0;
+  for (const StoredFile& file : list_stored_files()) {
+    total_bytes += file.end_offset;
   }
   return total_bytes;
 }

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "cluster/durability/file_verifier.h"
 #include "cluster/durability/partition_images.h"
 #include "cluster/durability/watermark_file.h"
 #include "common/config.h"
@@ -30,6 +31,9 @@ class DataDirectory {
   // Returns the names of the files that are no longer needed, damaged ones included.
   std::vector<std::string> release_obsolete_files(Epoch durable_epoch,
                                                   const std::vector<Epoch>& restart_epochs);
+  // Removes a checkpoint from the index, or a segment and all earlier ones. Returns false if `name`
+  // is not in the index.
+  bool discard_damaged_file(const std::string& name);
 
   // The files of any other partition become obsolete once a later epoch than theirs is durable.
   void set_stored_partitions(const std::vector<PartitionId>& owned,
@@ -55,6 +59,7 @@ class DataDirectory {
   [[nodiscard]] Epoch get_closed_epoch() const;
   // Returns the size of the log at start plus all bytes appended since.
   [[nodiscard]] std::uint64_t get_appended_bytes() const { return appended_bytes_; }
+  [[nodiscard]] std::vector<StoredFile> list_stored_files() const;
   [[nodiscard]] std::uint64_t sum_file_bytes() const;
 
  private:
@@ -91,6 +96,8 @@ class DataDirectory {
 
   std::vector<Status> damage_;
   std::vector<std::string> unusable_files_;
+  // A restart may still use parts of them, so they stay until each partition has a new base.
+  std::vector<std::string> discarded_segments_;
 };
 
 }  // namespace tessdb

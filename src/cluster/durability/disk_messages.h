@@ -2,8 +2,9 @@
 
 // Messages between the threads of one data node:
 //   log lane          owns the DataDirectory; its writes are small and decide the durable epoch
-//   checkpoint lanes  write checkpoints, read images and remove files, which may take long
+//   checkpoint lanes  write checkpoints, read images, verify and remove files, which may take long
 
+#include "cluster/durability/file_verifier.h"
 #include "cluster/durability/image_reader.h"
 #include "protocol/actor.h"
 
@@ -164,6 +165,19 @@ struct CancelDiskWork {
 struct RemoveFiles {
   static constexpr MessageType kType = make_durability_type(28);
   std::vector<std::string> names;
+};
+
+// Log lane to a checkpoint lane. One is outstanding at a time.
+struct VerifyFile {
+  static constexpr MessageType kType = make_durability_type(34);
+  StoredFile file;
+};
+
+// The answer to VerifyFile.
+struct FileVerified {
+  static constexpr MessageType kType = make_durability_type(35);
+  std::string name;
+  Status status;
 };
 
 struct DamagedSource {

@@ -41,6 +41,8 @@ void LogActor::handle_message(const Message& message, TimePoint now) {
     workers_.record_worker(request.partition, message.sender);
     queue_restore(std::move(request));
   });
+  dispatch_message<FileVerified>(
+      message, [&](FileVerified& result) { scrubber_.record_result(std::move(result)); });
   dispatch_message<SetStoredPartitions>(
       message, [&](SetStoredPartitions& request) { stored_partitions_ = std::move(request); });
 }
@@ -59,6 +61,7 @@ TimePoint LogActor::poll(TimePoint now) {
   }
   if (directory_) {
     answer_worker_requests(now);
+    scrubber_.poll(*directory_, now);
   }
   send_report(now);
   if (retry_time_) {
@@ -141,6 +144,7 @@ Status LogActor::write_pending_data(TimePoint now) {
     directory_->set_stored_partitions(stored_partitions_.owned, stored_partitions_.incoming);
   }
   if (pending_watermark_) {
+    TESSDB_RETURN_IF_ERROR(scrubber_.discard_missing_files(*directory_));
     TESSDB_RETURN_IF_ERROR(write_watermark(*pending_watermark_));
     pending_watermark_.reset();
   }

@@ -4,6 +4,7 @@
 
 #include "cluster/durability/checkpoint_scheduler.h"
 #include "cluster/durability/disk_messages.h"
+#include "cluster/durability/file_scrubber.h"
 #include "cluster/durability/log_rate_meter.h"
 
 namespace tessdb {
@@ -54,6 +55,7 @@ class LogActor final : public Actor {
   std::unique_ptr<DataDirectory> directory_;
   PartitionWorkers workers_;
   CheckpointScheduler scheduler_;
+  FileScrubber scrubber_{context_, files_};
   SetStoredPartitions stored_partitions_;
   std::uint64_t applied_partitions_number_ = 0;
   Epoch durable_epoch_;

@@ -150,7 +150,11 @@ Result<RestorePlan> PartitionImages::plan_restore(RestoreTarget target,
                                                   : image->make_plan(stop_epoch);
     // An image of a later generation than the caller's view must not be rewound for that view.
     if (plan && image->generation <= restart_epochs.size() + (is_recovery ? 0 : 1)) {
-      make_current(image->id);
+      // Nothing has read a newer checkpoint, so it must not replace the files of the plan.
+      discard_checkpoints(make_current(image->id), [&](const CheckpointHeader& other) {
+        return !plan->checkpoint ||
+               (other.id != plan->checkpoint->id && other.start.lsn >= plan->checkpoint->start.lsn);
+      });
       return *std::move(plan);
     }
   }
@@ -175,6 +179,13 @@ void PartitionImages::discard_source(ImageId image, std::optional<CheckpointId> 
                         [&](const CheckpointHeader& header) { return header.id == checkpoint; });
   } else {
     discard_images([&](const Image& candidate) { return candidate.id == image; });
+  }
+}
+
+void PartitionImages::discard_segments(std::uint64_t last_segment) {
+  for (Image& image : images_) {
+    std::erase_if(image.extents,
+                  [&](const LogExtent& extent) { return extent.location.segment <= last_segment; });
   }
 }
 
@@ -227,8 +238,15 @@ Epoch PartitionImages::get_closed_epoch() const {
 }
 
 bool PartitionImages::lacks_base() const {
-  return !images_.empty() && images_.back().checkpoints.empty() &&
-         !images_.back().has_complete_log();
+  if (images_.empty()) {
+    return false;
+  }
+  const Image& image = images_.back();
+  return !image.has_complete_log() &&
+         std::ranges::none_of(image.checkpoints, [&](const CheckpointHeader& checkpoint) {
+           return image.extents.empty() ||
+                  image.extents.front().first_lsn - 1 <= checkpoint.start.lsn;
+         });
 }
 
 std::size_t PartitionImages::count_current_checkpoints() const {
@@ -252,14 +270,12 @@ std::uint64_t PartitionImages::get_data_bytes() const {
              : images_.back().checkpoints.back().file_bytes;
 }
 
-std::uint64_t PartitionImages::sum_checkpoint_bytes() const {
-  std::uint64_t total_bytes = 0;
+std::vector<CheckpointHeader> PartitionImages::list_checkpoints() const {
+  std::vector<CheckpointHeader> checkpoints;
   for (const Image& image : images_) {
-    for (const CheckpointHeader& checkpoint : image.checkpoints) {
-      total_bytes += checkpoint.file_bytes;
-    }
+    checkpoints.insert(checkpoints.end(), image.checkpoints.begin(), image.checkpoints.end());
   }
-  return total_bytes;
+  return checkpoints;
 }
 
 std::vector<PartitionImages::Image>::iterator PartitionImages::find_or_add_image(ImageId id) {

@@ -41,7 +41,8 @@ class PartitionImages {
   void add_entry(const LogEntry& entry, EntryLocation location);
   void add_checkpoint(const CheckpointHeader& checkpoint);
 
-  // Returns kNotFound if no image restores `target`. The chosen image becomes the current one.
+  // Returns kNotFound if no image restores `target`. The chosen image becomes the current one,
+  // and loses any newer checkpoint than the plan has.
   Result<RestorePlan> plan_restore(RestoreTarget target, const std::vector<Epoch>& restart_epochs,
                                    std::optional<SealedLogEnd> sealed_end = std::nullopt);
   // Plans the restore of `restart_epoch` from `image`, which may have records of the next
@@ -50,6 +51,8 @@ class PartitionImages {
                                                            Epoch restart_epoch) const;
   // Removes a source that could not be read: `checkpoint` if it is given, or else all of `image`.
   void discard_source(ImageId image, std::optional<CheckpointId> checkpoint);
+  // Removes the records of the segments up to `last_segment`.
+  void discard_segments(std::uint64_t last_segment);
   // Removes what is needed neither for `durable_epoch` or a later epoch, nor for a rejoin.
   void discard_obsolete(Epoch durable_epoch, const std::vector<Epoch>& restart_epochs);
   void discard_all();
@@ -70,7 +73,7 @@ class PartitionImages {
   [[nodiscard]] std::optional<std::uint64_t> find_first_segment() const;
   // Returns the size of the newest checkpoint of the current image, or 0.
   [[nodiscard]] std::uint64_t get_data_bytes() const;
-  [[nodiscard]] std::uint64_t sum_checkpoint_bytes() const;
+  [[nodiscard]] std::vector<CheckpointHeader> list_checkpoints() const;
 
  private:
   struct Image {

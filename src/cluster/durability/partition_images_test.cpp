@@ -65,6 +65,16 @@ TEST_F(PartitionImagesTest, SealEndsTheLogOfAnEarlierGenerationOnly) {
   EXPECT_EQ(images_.plan_restore(RestoreTarget::kEndOfLog, {}, seal)->extents.back().last_lsn, 40);
 }
 
+TEST_F(PartitionImagesTest, CheckpointThatARestoreSkipsNeverBecomesTheBase) {
+  add_checkpoint(kOriginal, 15, {1, 2});
+  add_checkpoint(kOriginal, 39, {1, 5});  // The process ended before the log reached its end.
+  EXPECT_EQ(images_.plan_restore(RestoreTarget::kEndOfLog, {})->checkpoint.value().start.lsn, 15);
+  add_entry(kOriginal, 41, 60, {1, 6});
+  images_.discard_obsolete({1, 6}, {});
+  EXPECT_EQ(images_.find_first_segment(), 2);
+  EXPECT_THAT(images_.list_restorable_ranges(), ElementsAre(EpochRange{{1, 2}, {1, 6}}));
+}
+
 TEST_F(PartitionImagesTest, NeverUsesACheckpointOfALostEpoch) {
   add_entry(kOriginal, 16, 50, {2, 9});
   add_checkpoint(kOriginal, 25, {1, 3});  // A power loss undid its removal.

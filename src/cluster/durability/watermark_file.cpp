@@ -39,13 +39,16 @@ Status WatermarkFile::write_record(WatermarkRecord record) {
   }
   record.sequence = synced_sequence_ + 1;
   const std::string payload = encode_file_header(record, format_version_);
-  ChunkWriter writer(*file_, kFileId,
+  // After an error the file is opened again, and created if it was deleted.
+  std::unique_ptr<File> file = std::move(file_);
+  ChunkWriter writer(*file, kFileId,
                      record.sequence % kSlotsPerFile * kCopiesPerSlot * kDiskBlockSize);
   for (std::uint64_t copy = 0; copy < kCopiesPerSlot; ++copy) {
     writer.append_chunk(payload, /*is_padded=*/true);
   }
   TESSDB_RETURN_IF_ERROR(writer.write_blocks());
-  TESSDB_RETURN_IF_ERROR(file_->sync());
+  TESSDB_RETURN_IF_ERROR(file->sync());
+  file_ = std::move(file);
   synced_sequence_ = record.sequence;
   return {};
 }

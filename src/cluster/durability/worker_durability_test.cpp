@@ -20,7 +20,8 @@ constexpr DurabilitySettings kSettings{.log_segment_bytes = 32 * kKiB,
 
 class WorkerDurabilityTest : public testing::Test, protected DurabilityTestCluster {
  protected:
-  WorkerDurabilityTest() : DurabilityTestCluster(1, kSettings) {
+  explicit WorkerDurabilityTest(const DurabilitySettings& settings = kSettings)
+      : DurabilityTestCluster(1, settings) {
     view.groups[0].live.pop_back();
     start_nodes();
     wait_for_restore();
@@ -84,6 +85,23 @@ class WorkerDurabilityTest : public testing::Test, protected DurabilityTestClust
     start_recovery();
     wait_for_restore();
     EXPECT_TRUE(get_rows() == expected);
+  }
+
+  // Returns the first file whose name starts with `prefix`, or an empty string.
+  std::string find_file(std::string_view prefix) {
+    const sim::DiskImage image = get_disk().get_image();
+    const auto file = image.lower_bound(std::string(prefix));
+    return file != image.end() && file->first.starts_with(prefix) ? file->first : "";
+  }
+  // Overwrites the first chunk after the header, without stopping the node.
+  void damage_file(const std::string& name) {
+    get_disk().overwrite_file(name, kDiskBlockSize, "damage");
+  }
+  void expect_repair() {
+    ASSERT_TRUE(run_until([&] { return get_metric("damaged_files_total") > 0; }));
+    const Epoch epoch = get_control().get_epochs().announced;
+    ASSERT_TRUE(run_until([&] { return get_durable_epoch() >= epoch; }));
+    expect_rows_to_survive_recovery();
   }
 
   std::minstd_rand value_generator_;
@@ -189,6 +207,21 @@ TEST_F(WorkerDurabilityTest, CheckpointOvertakesInsertsAheadOfItsCursor) {
   EXPECT_GE(cluster.get_metric("checkpoints_total"), 1);
 }
 
+TEST_F(WorkerDurabilityTest, CompletesACheckpointThatIsCancelledRepeatedly) {
+  write_rows(0, 100);
+  wait_for_metric("checkpoints_total", 1);
+  run_for(200ms);
+  const std::string first_name = find_file("checkpoint-0-");
+  // An attempt takes 1 s at the normal rate, and is cancelled within 100 ms.
+  for (int step = 0; step < 100; ++step) {
+    write_rows(0, 1);
+    run_for(100ms);
+    get_partition().store->handle_revocation();
+  }
+  EXPECT_GT(get_metric("checkpoints_cancelled_total"), 0);
+  EXPECT_NE(find_file("checkpoint-0-"), first_name);
+}
+
 TEST_F(WorkerDurabilityTest, ACopyCountsOnlyOnceItIsComplete) {
   write_rows(100, 5);
   copy_rows(10);
@@ -269,6 +302,55 @@ TEST_F(WorkerDurabilityTest, ADamagedEntryOfAnIndexedSegmentFailsTheRestore) {
   ASSERT_TRUE(image.contains(format_segment_name(2)));
   image.at(format_segment_name(1))[30 * kKiB] ^= 1;
   expect_restore_to_find_damage(image);
+}
+
+TEST_F(WorkerDurabilityTest, ACheckpointThatTheDiskDamagesReplacesNoFile) {
+  write_rows(0, 40);
+  ASSERT_TRUE(run_until([&] { return get_metric("checkpoint_written_bytes_total") > 20000; }));
+  damage_file(format_partial_checkpoint_name({0}));
+  wait_for_metric("checkpoint_errors_total", 1);
+  EXPECT_EQ(get_metric("checkpoints_total"), 0);
+  expect_repair();
+}
+
+// Only a repair causes a checkpoint after the first ones.
+class FileRepairTest : public WorkerDurabilityTest {
+ protected:
+  FileRepairTest()
+      : WorkerDurabilityTest({.log_segment_bytes = 64 * kKiB, .checkpoint_interval = 70s}) {
+    write_rows(0, 20);
+    run_for(72s);
+    write_rows(20, 20);
+    run_for(2s);
+  }
+};
+
+TEST_F(FileRepairTest, ReplacesADamagedCheckpoint) {
+  damage_file(find_file("checkpoint-0-"));
+  expect_repair();
+}
+
+TEST_F(FileRepairTest, ReplacesADamagedSegment) {
+  damage_file(find_file("log-"));
+  expect_repair();
+}
+
+TEST_F(FileRepairTest, ReplacesAnUnreadableCheckpoint) {
+  get_disk().make_byte_unreadable(find_file("checkpoint-0-"), kDiskBlockSize);
+  expect_repair();
+}
+
+TEST_F(FileRepairTest, ReportsNoLaterEpochAsDurableUntilDeletedFilesAreReplaced) {
+  for (const char* prefix : {"checkpoint-", "log-"}) {
+    for (std::string name; !(name = find_file(prefix)).empty();) {
+      get_disk().remove_file(name);
+    }
+    write_rows(static_cast<int>(get_rows().size()), 1);
+    const Epoch epoch = get_control().get_epochs().announced;
+    ASSERT_TRUE(run_until([&] { return get_durable_epoch() >= epoch; }));
+    EXPECT_GE(get_metric("damaged_files_total"), 1);
+    expect_rows_to_survive_recovery();
+  }
 }
 
 }  // namespace

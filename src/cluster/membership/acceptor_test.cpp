@@ -150,5 +150,15 @@ TEST_F(AcceptorTest, StateOfAnUnsupportedVersionEndsTheProcess) {
   EXPECT_TRUE(message.starts_with("the cluster's active version is")) << message;
 }
 
+TEST_F(AcceptorTest, SavesItsStateAgainIfTheFilesAreDeleted) {
+  for (const auto& [name, content] : get_disk().get_image()) {
+    get_disk().remove_file(name);
+  }
+  run_for(3s);
+  simulation_.cut_power(kArbitratorId);
+  start_process();
+  EXPECT_TRUE(get_acceptor().is_voter());
+}
+
 }  // namespace
 }  // namespace tessdb

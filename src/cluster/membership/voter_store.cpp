@@ -28,6 +28,23 @@ void VoterStore::handle_message(const Message& message, TimePoint /*now*/) {
   });
 }
 
+TimePoint VoterStore::poll(TimePoint now) {
+  if (now < next_check_time_) {
+    return next_check_time_;
+  }
+  if (saved_state_) {
+    const std::string file_name = get_file_name(sequence_ % files_.size());
+    const ErrorCode code = read_record(file_name).get_code();
+    if (code == ErrorCode::kNotFound || code == ErrorCode::kCorruption) {
+      files_ = {};
+      spdlog::error("{} is missing or damaged; saving the voter state again: {}", file_name,
+                    save_state(*saved_state_));
+    }
+  }
+  next_check_time_ = now + context_.config.durability.disk_timeout;
+  return next_check_time_;
+}
+
 Result<VoterState> VoterStore::load_state() {
   VoterRecord newest;
   for (std::size_t index = 0; index < files_.size(); ++index) {
@@ -84,8 +101,12 @@ Status VoterStore::save_state(VoterState state) {
     TESSDB_RETURN_IF_ERROR(file_system_.sync_directory());
     files_[index] = std::move(file);
   }
-  TESSDB_RETURN_IF_ERROR(files_[index]->write_at(0, encode_voter_file(record)));
-  TESSDB_RETURN_IF_ERROR(files_[index]->sync());
+  // After an error the file is opened again, and created if it was deleted.
+  std::unique_ptr<File> file = std::move(files_[index]);
+  TESSDB_RETURN_IF_ERROR(file->write_at(0, encode_voter_file(record)));
+  TESSDB_RETURN_IF_ERROR(file->sync());
+  files_[index] = std::move(file);
+  saved_state_ = record.state;
   sequence_ = record.sequence;
   return {};
 }

@@ -17,7 +17,8 @@ class VoterStore final : public Actor {
              FormatUpgrader upgrader = refuse_format_upgrade);
 
   void handle_message(const Message& message, TimePoint now) override;
-  TimePoint poll(TimePoint /*now*/) override { return kNever; }
+  // Saves the state again if its file was deleted or damaged.
+  TimePoint poll(TimePoint now) override;
 
  private:
   // Returns an empty state if no file is intact, and kFailedPrecondition if the files belong to
@@ -31,6 +32,8 @@ class VoterStore final : public Actor {
   FileSystem& file_system_;
   FormatUpgrader upgrader_;
   std::uint64_t sequence_ = 0;
+  std::optional<VoterState> saved_state_;
+  TimePoint next_check_time_ = TimePoint::min();
   std::array<std::unique_ptr<File>, 2> files_;  // Set once the directory entry is durable.
 };
 

@@ -208,6 +208,17 @@ class Disk::MountedFileSystem final : public FileSystem {
   std::uint64_t mount_number_;
 };
 
+void Disk::overwrite_file(const std::string& file_name, std::uint64_t offset, ByteView bytes) {
+  Inode& inode = *directory_.at(file_name);
+  overwrite_bytes(inode.content, offset, bytes);
+  overwrite_bytes(inode.durable_content, offset, bytes);
+}
+
+void Disk::remove_file(const std::string& file_name) {
+  directory_.erase(file_name);
+  durable_directory_.erase(file_name);
+}
+
 void Disk::make_byte_unreadable(const std::string& file_name, std::uint64_t offset) {
   directory_.at(file_name)->unreadable_offset = offset;
 }

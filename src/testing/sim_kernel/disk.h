@@ -64,6 +64,9 @@ class Disk {
   [[nodiscard]] DiskImage get_durable_image() const;
   // Unmounts and replaces all files, which models an empty, old or damaged disk.
   void set_image(const DiskImage& image);
+  // Both change a file durably while it may be open. Precondition: the file exists.
+  void overwrite_file(const std::string& file_name, std::uint64_t offset, ByteView bytes);
+  void remove_file(const std::string& file_name);
   // Makes every read of that byte fail until it is overwritten. Precondition: the file exists.
   void make_byte_unreadable(const std::string& file_name, std::uint64_t offset);
 
