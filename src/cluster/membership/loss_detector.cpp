@@ -8,8 +8,9 @@ namespace tessdb {
 namespace {
 
 constexpr std::size_t kRequiredPeerCount = 3;
-// Under heavy loss, many delays look like the end of an outage. Evidence of this age outlasts that.
-constexpr Duration kMinEvidenceLifetime = 2s;
+// Under heavy loss, many delays look like the end of an outage. A series of delays outlasts that
+// if each begins within this time after the end of the previous one.
+constexpr Duration kMaxSeriesGap = 1500ms;
 constexpr Duration kBusyHostDuration = 2s;
 
 }  // namespace
@@ -51,9 +52,12 @@ void LossDetector::record_reply(NodeId peer, TimePoint probe_time, TimePoint now
       (!was_lossy && !is_new_delay)) {
     return;
   }
+  if (late_reply_time_ < probe_time - kMaxSeriesGap) {
+    series_start_time_ = probe_time;
+  }
   path.late_reply_time = late_reply_time_ = now;
-  const TimePoint evidence_start = std::max(std::min(heal_time_, now - kMinEvidenceLifetime),
-                                            now - settings_.max_readmission_delay);
+  const TimePoint evidence_start =
+      std::max(std::min(heal_time_, series_start_time_), now - settings_.max_readmission_delay);
   const std::ptrdiff_t peer_count = std::ranges::count_if(
       paths_, [&](const auto& entry) { return entry.second.late_reply_time > evidence_start; });
   is_lossy_ = was_lossy || peer_count >= required_peer_count_;

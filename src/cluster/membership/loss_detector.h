@@ -47,6 +47,7 @@ class LossDetector {
   TimePoint stall_end_time_ = TimePoint::min();
   TimePoint heal_time_ = TimePoint::min();
   TimePoint late_reply_time_ = TimePoint::min();
+  TimePoint series_start_time_ = TimePoint::min();  // Of late replies in quick succession.
   bool is_lossy_ = false;
 };
 

@@ -60,5 +60,13 @@ TEST_F(LossDetectorTest, LongDelaysShowLossOnlyInQuickSuccession) {
   EXPECT_FALSE(detector_.is_lossy(now_));
 }
 
+TEST_F(LossDetectorTest, SeriesOfDelaysShowsLossHoweverLongEachTakes) {
+  for (const NodeId peer : kPeers) {
+    probe_peer(peer);
+    probe_peer(peer, 1200ms);
+  }
+  EXPECT_TRUE(detector_.is_lossy(now_));
+}
+
 }  // namespace
 }  // namespace tessdb
