@@ -55,6 +55,7 @@ struct GatewayState {
   std::atomic<std::uint64_t> users_revision = 0;  // Counts the changes of `users`.
   std::atomic<TimePoint> users_lease_end{};       // `users` may be outdated from then on.
   std::atomic<bool> is_lease_refused = false;     // A renewal is not expected soon.
+  std::atomic<bool> is_access_denied = false;     // The gateway's own user cannot read the users.
   Duration request_timeout{};
   std::optional<TlsContext> tls;
   std::optional<ChannelBinding> channel_binding;  // Of `tls`.

@@ -104,7 +104,10 @@ class GatewayWorker::Session {
       revalidate_user();
       task.check_shutdown();
     });
-    task.check_access();
+    // During an outage, pools can still connect. Their statements wait for the users.
+    if (gateway_.is_access_denied) {
+      task.check_access();
+    }
     const CancelRegistry::Registration registration(gateway_.cancel_registry, task);
     const CancelKey key = registration.get_key();
     request.identity.process_id = key.process_id;

@@ -46,6 +46,11 @@ void UserWatcher::watch_users(const std::stop_token& stop) {
     const Status status = fetch_users();
     const TimePoint now = std::chrono::steady_clock::now();
     first_failure_time = status.is_ok() ? kNever : std::min(first_failure_time, now);
+    const bool is_denied = status.get_code() == ErrorCode::kPermissionDenied ||
+                           status.get_code() == ErrorCode::kUnauthenticated;
+    if (status.is_ok() || is_denied) {
+      gateway_.is_access_denied = is_denied;
+    }
     // A silent node may only be paused.
     if (status.get_code() != ErrorCode::kDeadlineExceeded) {
       gateway_.is_lease_refused = first_failure_time <= now - kRefusalDelay;
@@ -54,7 +59,7 @@ void UserWatcher::watch_users(const std::stop_token& stop) {
       update_time.set(std::chrono::system_clock::now().time_since_epoch() / 1s);
       next_warning_time = now + 5s;
     } else if (now >= next_warning_time) {
-      spdlog::warn("cannot confirm the users, which logins and statements need: {}", status);
+      spdlog::warn("cannot confirm the users, which statements need: {}", status);
       next_warning_time = now + 1min;
     }
   }
