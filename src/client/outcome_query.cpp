@@ -8,7 +8,13 @@ void OutcomeQuery::submit(ClientComponents& client, const TransactionId& id,
                           const std::function<void(OutcomeResult)>& callback) {
   client.dispatcher.submit_query<OutcomeReply>(
       {id.home, client.context.compute_deadline()}, OutcomeRequest{{}, id.session, id.sequence},
-      [id, callback](const Result<OutcomeReply>& reply) {
+      [&client, id, callback](const Result<OutcomeReply>& reply) {
+        // An unused ID would hold back the acknowledgement of its session's later results.
+        if (const LocalPointer<WriteSession> session = client.sessions.find_session(id.session);
+            reply.is_ok() && reply->outcome == ErrorCode::kAborted && session &&
+            session->start_transaction(id)) {
+          client.sessions.finish_transaction(*session, id);
+        }
         callback(reply.is_ok() ? describe_outcome(id, *reply) : OutcomeResult(reply.get_status()));
       });
 }

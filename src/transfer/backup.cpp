@@ -5,6 +5,7 @@
 
 #include "common/errors.h"
 #include "engine/program/sequences.h"
+#include "engine/program/staged_table_name.h"
 #include "transfer/progress.h"
 #include "transfer/snapshot_reader.h"
 
@@ -21,7 +22,8 @@ Result<SchemaSnapshot> select_tables(Client& client, const std::vector<std::stri
   SchemaSnapshot selection;
   for (std::size_t index = 0; index < schema.tables.size(); ++index) {
     TableSchema& table = schema.tables[index];
-    if (!names.empty() && std::ranges::count(names, table.name) == 0) {
+    if (is_staged_table_name(table.name) ||
+        (!names.empty() && std::ranges::count(names, table.name) == 0)) {
       continue;
     }
     // The rows may still violate a unique key that is being built.

@@ -76,3 +76,12 @@ def test_staged_table_does_not_own_the_names_of_its_indexes(connect):
         connection.execute(sql)
     with pytest.raises(psycopg.errors.UniqueViolation):
         connection.execute("INSERT INTO t VALUES (1), (1)")
+
+
+def test_conflict_on_a_unique_key_checks_the_proposed_row_with_its_own_key(compare):
+    compare("CREATE TABLE t (id int PRIMARY KEY, parent int, u int UNIQUE, CHECK (parent < id))",
+            "INSERT INTO t VALUES (2, NULL, 1)")
+    for parent in (2, 9):
+        for action in ("DO NOTHING", "(u) DO UPDATE SET parent = 1",
+                       "(u) DO UPDATE SET parent = excluded.parent"):
+            compare(f"INSERT INTO t VALUES (9, {parent}, 1) ON CONFLICT {action} RETURNING *")

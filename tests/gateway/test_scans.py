@@ -39,3 +39,9 @@ def test_query_of_a_large_partition_key_falls_back_to_a_scan(gateway, shared_clu
     assert gateway.run_psql("SELECT count(*) FROM call WHERE account = 1",
                             "SELECT count(*) FROM call WHERE account BETWEEN 1 AND 2"
                             ).split() == ["132000"] * 2
+
+
+def test_query_of_a_reference_table_uses_its_index(gateway):
+    gateway.run_psql("CREATE TABLE rate (id int PRIMARY KEY, prefix int) WITH (reference)",
+                     "CREATE INDEX by_prefix ON rate (prefix)")
+    assert "by_prefix" in gateway.run_psql("EXPLAIN DELETE FROM rate WHERE prefix = 49")

@@ -280,3 +280,15 @@ def test_truncate_never_discards_a_later_replacement(connection, connect):
     with pytest.raises(errors.SerializationFailure):
         connection.execute("COMMIT")
     assert connection.execute("SELECT id FROM account").fetchall() == [(3,)]
+
+
+@pytest.mark.parametrize("sql", ["DELETE FROM account WHERE balance = 100",
+                                 "INSERT INTO account VALUES (3, '+3') ON CONFLICT DO NOTHING",
+                                 "CREATE TABLE IF NOT EXISTS t (id int)",
+                                 "ALTER TABLE account DROP CONSTRAINT IF EXISTS account_phone_key"])
+def test_redundant_write_waits_until_what_it_has_read_is_durable(connection, connect, sql):
+    durable = connect(options="-c tessdb.wait_for_durability=on")
+    connection.execute(sql)
+    durable.execute(sql)
+    assert connection.execute(
+        "SELECT tessdb_epoch_status(tessdb_last_commit_epoch())").fetchone() == ("durable",)

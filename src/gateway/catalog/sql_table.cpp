@@ -147,6 +147,11 @@ std::string get_relation_name(const ParseNode& relation) {
   if (relation.get_text("relpersistence") != "p") {
     throw_unsupported("a TEMPORARY or UNLOGGED table");
   }
+  if (is_staged_table_name(relation.get_text("relname"))) {
+    throw_unsupported(
+        fmt::format("the name of a staged table, \"{}\",", relation.get_text("relname")),
+        "Only DROP TABLE accepts it.");
+  }
   return std::string(relation.get_text("relname"));
 }
 

@@ -3,15 +3,13 @@
 #include <map>
 #include <memory>
 
+#include "engine/program/staged_table_name.h"
 #include "engine/program/table.h"
 #include "gateway/parser/parse_tree.h"
 #include "gateway/types/sql_type.h"
 #include "tessdb/async_client.h"
 
 namespace tessdb::gateway {
-
-// The name of a staged table is that of the real table, this marker and a random number.
-inline constexpr std::string_view kStagingMarker = "$staged$";
 
 inline constexpr std::size_t kMaxIdentifierSize = 63;
 
@@ -32,11 +30,9 @@ struct SqlTable {
   [[nodiscard]] const std::string& get_name() const { return definition->schema.name; }
   // For a staged table, returns the name of the one that it will replace.
   [[nodiscard]] std::string get_real_name() const {
-    return get_name().substr(0, get_name().find(kStagingMarker));
+    return std::string(get_real_table_name(get_name()));
   }
-  [[nodiscard]] bool is_staged() const {
-    return get_name().find(kStagingMarker) != std::string::npos;
-  }
+  [[nodiscard]] bool is_staged() const { return is_staged_table_name(get_name()); }
   // Returns the name of an index or a unique key. The parser truncates a longer one to `name`.
   [[nodiscard]] std::optional<std::string> find_index_name(std::string_view name) const;
   [[nodiscard]] bool has_ready_index(std::string_view name) const;
@@ -84,7 +80,7 @@ class SchemaCache {
   void check_current(const SqlTable& table) const;
   // Returns the real table that has an index or a unique key with this name, or null.
   [[nodiscard]] SqlTablePointer find_index_owner(std::string_view name) const;
-  // `relation` is a RangeVar. Throws SqlError.
+  // `relation` is a RangeVar. Only redirect_table leads to a staged table. Throws SqlError.
   [[nodiscard]] SqlTablePointer resolve_table(const ParseNode& relation) const;
 
  private:

@@ -6,13 +6,16 @@ namespace tessdb::gateway {
 
 using Mode = SqlTransaction::Mode;
 
-// The cluster handles a conflict on the primary key. For one on a unique key, the operation is
-// directed at the conflicting row, which turns it into a conflict on the primary key.
+// The cluster handles a conflict on the primary key. For one on a unique key, the gateway finds
+// the conflicting row and updates it.
 void TableExecutor::add_conflict_handling_step(const PrimaryKey& proposed_key) {
   const ConflictHandling& conflict = *plan_.conflict;
   const std::optional<PrimaryKey> conflicting_key = find_unique_conflict();
   if (conflicting_key || !plan_.time_zone_checks.empty()) {
     check_proposed_row();
+  }
+  if (conflicting_key && !conflict.update) {
+    return;
   }
   const std::string key = set_primary_key(conflicting_key.value_or(proposed_key));
   bool handles_conflict = conflicting_key || conflict.handles_primary_key;
@@ -27,7 +30,9 @@ void TableExecutor::add_conflict_handling_step(const PrimaryKey& proposed_key) {
   if (handles_conflict && conflict.existing_row_read) {
     handles_conflict = load_existing_row();
   }
-  add_step(handles_conflict ? conflict.operation : plan_.operation);
+  add_step(conflicting_key    ? conflict.update
+           : handles_conflict ? conflict.operation
+                              : plan_.operation);
   pending_keys_.push_back(key);
   pending_footprints_.insert(steps_.back().provided.begin(), steps_.back().provided.end());
 }
@@ -51,7 +56,7 @@ std::optional<PrimaryKey> TableExecutor::find_unique_conflict() {
   return std::nullopt;
 }
 
-// The cluster sees the proposed row only with the key of the conflicting one.
+// After a conflict on a unique key, the cluster does not see the proposed row.
 void TableExecutor::check_proposed_row() {
   const TableSchema& schema = table_.schema;
   for (std::size_t index = 0; index < schema.columns.size(); ++index) {

@@ -220,6 +220,9 @@ std::uint64_t execute_plan(const Plan& plan, const ExecutionContext& context, Ro
     }
   }
   const bool has_write = plan.has_write();
+  if (has_write) {
+    context.transaction.record_write_statement();
+  }
   if (!has_write && !plan.locks_rows()) {
     return PlanExecutor(plan, context).run_queries(sink);
   }

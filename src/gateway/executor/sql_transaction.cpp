@@ -40,6 +40,12 @@ SqlTransaction::SqlTransaction(ClusterContext& cluster, SessionTask& task)
       start_time_(cluster.client.get_cluster_time()),
       row_locks_(cluster.row_locks, RowLockTable::Mode::kExclusive, task) {}
 
+SqlTransaction::~SqlTransaction() {
+  if (id_ && !commit_epoch_) {
+    cluster_.client.get_outcome_async(*id_, [](const OutcomeResult& /*outcome*/) {});
+  }
+}
+
 bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVisitor visit) {
   if (steps.empty()) {
     return true;
@@ -100,14 +106,21 @@ TransactionResult SqlTransaction::execute_request(Request request) {
 
 void SqlTransaction::throw_results_discarded() const {
   SqlError error(sqlstate::kTransactionResolutionUnknown,
-                 "transaction {} committed, but its results are no longer stored", *id_);
-  error.detail = tessdb::to_string(*id_);
+                 "transaction {} committed, but its results are no longer stored",
+                 *last_commit_id_);
+  error.detail = tessdb::to_string(*last_commit_id_);
   throw std::move(error);
 }
 
 void SqlTransaction::commit() {
+  if (commit_epoch_) {
+    return;
+  }
   // All results of a read-only transaction held at its last validation.
-  if (commit_epoch_ || (!id_ && !steps_.has_write())) {
+  if (!id_ && !steps_.has_write()) {
+    if (waits_for_durability_ && !is_empty() && std::exchange(has_write_statement_, false)) {
+      cluster_.wait_until_durable(task_, read_epoch_);
+    }
     return;
   }
   check_result(submit_steps(steps_.select_all_steps(), Mode::kCommit));
@@ -184,6 +197,10 @@ SqlTransaction::Evaluation SqlTransaction::evaluate_new_steps(std::size_t first_
 // The home's rows are never locked across the network, so a commit chooses the most contended key.
 std::uint32_t SqlTransaction::choose_home(const Selection& selection, Mode mode) {
   std::uint32_t home = selection.size() - 1;
+  // Every partition has a reference table, so its read must not involve another one.
+  while (home > 0 && selection[home].step->table->get_schema().is_reference) {
+    --home;
+  }
   std::uint16_t highest_frequency = 0;
   for (std::uint32_t index = 0; index < selection.size() && mode == Mode::kCommit; ++index) {
     const Step& step = *selection[index].step;
@@ -292,8 +309,9 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
         SessionTask::Interruptible{!is_commit});
     if (is_commit && result.is_ok()) {
       commit_epoch_ = result.get_epoch();
-      id_ = result.has_results() ? id_ : result.get_id();
+      last_commit_id_ = result.get_id();
     }
+    read_epoch_ = std::max(read_epoch_, result.get_epoch());
     if (result.get_code() != ErrorCode::kSchemaChanged) {
       if (result.is_ok() || result.get_failed_operation()) {
         unconfirmed_tables_ = {};

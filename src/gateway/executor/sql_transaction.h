@@ -32,6 +32,9 @@ class SqlTransaction {
   };
 
   SqlTransaction(ClusterContext& cluster, SessionTask& task);
+  SqlTransaction(const SqlTransaction&) = delete;
+  // Aborts an ID that has not committed.
+  ~SqlTransaction();
 
   // Visits the result of each of `steps` in order. With kCommit, commits the whole transaction,
   // unless the steps need a dry run; so the caller must call `commit` afterwards.
@@ -64,6 +67,8 @@ class SqlTransaction {
   // Sends a request if a table is unconfirmed. Throws 40001 if one has changed.
   void confirm_tables();
 
+  // The commit then waits for durability even if the statement finds no row to write.
+  void record_write_statement() { has_write_statement_ = true; }
   // Ends a WITH query. The statement's other queries must not depend on its writes.
   void finish_query() { query_begin_ = steps_.size(); }
   // Forgets the steps of the current statement, whose results the client must not have received.
@@ -129,7 +134,10 @@ class SqlTransaction {
   std::size_t query_begin_ = 0;
   std::span<const SqlTablePointer> unconfirmed_tables_;
   RowLockSet row_locks_;
-  std::optional<TransactionId> id_;
+  std::optional<TransactionId> id_;  // From get_or_create_id.
+  std::optional<TransactionId> last_commit_id_;
+  Epoch read_epoch_;  // An upper bound of the epochs of all that was read.
+  bool has_write_statement_ = false;
   std::optional<Epoch> commit_epoch_;
   bool can_outlive_error_ = false;
   bool waits_for_durability_ = false;

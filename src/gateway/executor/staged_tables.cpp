@@ -30,9 +30,8 @@ StagedTables::~StagedTables() {
 void StagedTables::stage_table(const SqlTable& table, bool requires_empty_table) {
   TableSchema schema = table.get_schema();
   const std::string name = table.get_real_name();
-  schema.name = fmt::format(
-      "{}{}{:016x}", name, kStagingMarker,
-      load_unaligned<std::uint64_t>(generate_random_bytes(sizeof(std::uint64_t)).data()));
+  schema.name = make_staged_table_name(
+      name, load_unaligned<std::uint64_t>(generate_random_bytes(sizeof(std::uint64_t)).data()));
   if (const auto earlier = std::ranges::find(replacements_, name, &TableReplacement::table);
       earlier != replacements_.end()) {
     drop_table(earlier->source);
@@ -72,9 +71,7 @@ void StagedTables::run_batch(SqlTransaction& transaction, absl::FunctionRef<void
 Epoch StagedTables::publish_tables(bool waits_for_durability) {
   // Otherwise a cluster recovery could discard the last batches before the replacement.
   if (last_epoch_) {
-    throw_if_error(task_.wait_for_callback<Status>([&](auto callback) {
-      cluster_.client.wait_until_durable_async(*last_epoch_, std::move(callback));
-    }));
+    cluster_.wait_until_durable(task_, *last_epoch_);
   }
   const Epoch epoch = change_schema(ReplaceTables{replacements_, unchanged_since_}, cluster_, task_,
                                     waits_for_durability);

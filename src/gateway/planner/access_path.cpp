@@ -170,6 +170,11 @@ class PathFinder {
       return {};
     }
     path.kind = path.ordered_columns.empty() ? KeyKind::kPrimary : KeyKind::kPrefix;
+    // The empty partition key of a reference table selects all rows.
+    if (path.key_columns.empty()) {
+      path.rank = (path.lower_bound.value ? kIndexBoundRank : 0) +
+                  (path.upper_bound.value ? kIndexBoundRank : 0);
+    }
     return path;
   }
 

@@ -108,9 +108,27 @@ class TemplateFactory {
   }
 
   [[nodiscard]] TemplateBuilder add_effects(TemplateBuilder builder) const {
+    builder.get_operation().kind = get_operation_kind(plan_.kind);
+    builder.get_operation().assignments = lower_assignments(draft_.assignments, builder);
+    return add_results(std::move(builder));
+  }
+
+  [[nodiscard]] TemplatePointer build_conflict_update() const {
+    TemplateBuilder builder = add_results(select_by_primary_key());
+    builder.defer_errors();
     Operation& operation = builder.get_operation();
-    operation.kind = get_operation_kind(plan_.kind);
-    operation.assignments = lower_assignments(draft_.assignments, builder);
+    operation.kind = OperationKind::kUpdate;
+    operation.assignments = lower_assignments(draft_.conflict_assignments, builder);
+    if (draft_.conflict_filter) {
+      operation.conditions.push_back(
+          {row_exists() && builder.lower_expression(draft_.conflict_filter),
+           ConditionAction::kSkip});
+    }
+    return builder.build_template();
+  }
+
+  [[nodiscard]] TemplateBuilder add_results(TemplateBuilder builder) const {
+    Operation& operation = builder.get_operation();
     if (!plan_.time_zone_checks.empty()) {
       operation.conditions.push_back({true, ConditionAction::kSkipTimeZoneChecks});
     }
@@ -234,6 +252,9 @@ TableOperation OperationDraft::build_operation() && {
   }
   if (result.conflict) {
     result.conflict->operation = factory.add_conflict_handling(complete).build_template();
+    if (!conflict_assignments.empty() && !result.finders.empty()) {
+      result.conflict->update = factory.build_conflict_update();
+    }
     if (needs_existing_row(*this)) {
       result.conflict->existing_row_read = result.operation->make_covering_read();
     }

@@ -23,6 +23,7 @@ struct GatewayCheck {
 // ON CONFLICT.
 struct ConflictHandling {
   TemplatePointer operation;  // Replaces that of the insertion.
+  TemplatePointer update;     // Of the row with a conflict on a unique key. Null for DO NOTHING.
   bool handles_primary_key = false;
   // Reads the existing row, if the gateway must compute a value from it.
   TemplatePointer existing_row_read;

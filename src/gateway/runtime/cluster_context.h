@@ -26,7 +26,10 @@ struct ClusterContext {
   // Afterwards `schema` reflects every schema change that was acknowledged before the call.
   void refresh_schema(SessionTask& task);
   // Has the effect of refresh_schema, but fetches the catalog only if its version has changed.
-  void confirm_schema(SessionTask& task);
+  // Returns an upper bound of the epochs of the confirmed changes, or Epoch{} after a fetch.
+  Epoch confirm_schema(SessionTask& task);
+  // Throws 40001 if a cluster recovery has discarded `epoch`.
+  void wait_until_durable(SessionTask& task, Epoch epoch);
 
   AsyncClient& client;
   RowLockTable& row_locks;  // Of the whole gateway.

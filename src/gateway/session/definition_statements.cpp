@@ -16,7 +16,7 @@ std::string SqlSession::execute_definition(const Invocation& invocation) {
                       "Run it alone in autocommit mode.");
   }
   if (!definition.change) {
-    return definition.command_tag;
+    return skip_definition(invocation, definition.command_tag);
   }
   std::optional<SqlError> failure;
   try {
@@ -39,7 +39,19 @@ std::string SqlSession::execute_definition(const Invocation& invocation) {
     return execute_definition(invocation);
   }
   send_notice(invocation, false, SqlError(sqlstate::kSuccess, "{}, skipping", failure->what()));
-  return definition.command_tag;
+  return skip_definition(invocation, definition.command_tag);
+}
+
+std::string SqlSession::skip_definition(const Invocation& invocation,
+                                        const std::string& command_tag) {
+  if (settings_.is_enabled(Setting::kWaitForDurability)) {
+    const Epoch epoch = cluster_.confirm_schema(task_);
+    if (epoch == Epoch()) {
+      return execute_definition(invocation);
+    }
+    cluster_.wait_until_durable(task_, epoch);
+  }
+  return command_tag;
 }
 
 std::string SqlSession::execute_truncate(const Invocation& invocation) {

@@ -131,6 +131,8 @@ class SqlSession final : public SessionContext {
 
   // definition_statements.cpp
   std::string execute_definition(const Invocation& invocation);
+  // Ends a definition that the cached schema satisfies already.
+  std::string skip_definition(const Invocation& invocation, const std::string& command_tag);
   std::string execute_truncate(const Invocation& invocation);
   // Commits the transaction's earlier writes to staged tables. `subject` names the statement.
   StagedTables& begin_staging(const Invocation& invocation, std::string_view subject);
