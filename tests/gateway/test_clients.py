@@ -1,5 +1,6 @@
 """Unmodified psql, pgbench, psycopg and JDBC clients."""
 
+import asyncio
 import concurrent.futures
 import contextlib
 import dataclasses
@@ -11,6 +12,7 @@ import sys
 import threading
 import urllib.parse
 
+import asyncpg
 import pytest
 
 from harness.programs import PROJECT_DIRECTORY, run_program
@@ -114,3 +116,16 @@ def test_examples_charge_once_despite_an_unknown_outcome(gateway, make_command, 
         assert result.stdout == "charged\n" and "resolving" in result.stderr
         assert run_program([*command, 2, 71]).stdout == "insufficient balance\n"
     assert gateway.run_psql("SELECT balance FROM account", "SELECT amount FROM charge") == "70\n30"
+
+
+def test_asyncpg_passes_arrays(connection, gateway):
+    async def fetch_rows():
+        client = await asyncpg.connect(host="127.0.0.1", port=gateway.port, user="admin",
+                                       password=gateway.password)
+        try:
+            return await client.fetch(
+                "SELECT id FROM account WHERE id = ANY($1) AND balance = ANY($2)", [1, 3], [100])
+        finally:
+            await client.close()
+
+    assert [row["id"] for row in asyncio.run(fetch_rows())] == [1]

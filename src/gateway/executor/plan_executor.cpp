@@ -13,12 +13,16 @@ class PlanExecutor {
       : plan_(plan), context_(context) {}
 
   std::uint64_t run_queries(RowSink sink) {
+    std::size_t result_bytes = 0;
     for (const Query& query : std::span(plan_.queries).first(plan_.queries.size() - 1)) {
       RowBuffer rows(query.output.columns.size());
       run_query(query, [&](RowView row) {
         rows.add_row(row);
         check_buffer_size(rows.get_byte_count(), "a WITH query");
+        check_buffer_size(result_bytes + rows.get_byte_count(), "the WITH clause",
+                          kMaxWithQueryBytes);
       });
+      result_bytes += rows.get_byte_count();
       results_.push_back(std::move(rows));
       context_.transaction.finish_query();
     }
@@ -139,9 +143,10 @@ class PlanExecutor {
     if (!executor.has_added_step()) {
       query.write->operation->check_constants(context_.evaluator);
     }
-    // Computing a value can fail, which must not happen after the commit.
+    // Computing a value or a very wide row can fail, which must not happen after the commit.
     const bool commits = context_.ends_transaction && &query == &plan_.get_main_query() &&
                          query.write->time_zone_checks.empty() &&
+                         query.output.values.size() <= kMaxBufferedRowBytes / kMaxRowSize &&
                          std::ranges::all_of(query.output.values, [](const auto& value) {
                            return value->kind == SqlExpression::Kind::kColumn;
                          });

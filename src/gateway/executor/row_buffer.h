@@ -3,7 +3,9 @@
 #include <absl/functional/function_ref.h>
 
 #include "gateway/expression/expression_evaluator.h"
+#include "gateway/memory_growth.h"
 #include "gateway/sql_error.h"
+#include "tessdb/limits.h"
 
 namespace tessdb::gateway {
 
@@ -12,11 +14,15 @@ using RowSink = absl::FunctionRef<void(RowView)>;
 // The memory for each intermediate result, and for the rows that wait in the portals of a session.
 inline constexpr std::size_t kMaxBufferedRowBytes = 64 * kMiB;
 
+inline constexpr std::size_t kMaxWithQueryBytes = 4 * kMaxBufferedRowBytes;  // Of one statement.
+inline constexpr std::size_t kMaxFormattedRowBytes = 2 * kMaxBufferedRowBytes;
+
 // `subject`, such as "ORDER BY", names what needs the memory.
-inline void check_buffer_size(std::size_t byte_count, std::string_view subject) {
-  if (byte_count > kMaxBufferedRowBytes) {
+inline void check_buffer_size(std::size_t byte_count, std::string_view subject,
+                              std::size_t limit = kMaxBufferedRowBytes) {
+  if (byte_count > limit) {
     throw SqlError(sqlstate::kProgramLimitExceeded, "{} needs more than {} bytes of memory",
-                   subject, kMaxBufferedRowBytes);
+                   subject, limit);
   }
 }
 
@@ -31,6 +37,9 @@ class RowBuffer {
                             ? ValueView(value.get_type(), strings_.copy_bytes(value.get_string()))
                             : value);
       byte_count_ += sizeof(value) + value.get_string_size();
+      if (value.get_string_size() > kMaxRowSize) {
+        check_memory_growth();
+      }
     }
     ++size_;
   }

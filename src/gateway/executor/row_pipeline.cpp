@@ -80,17 +80,17 @@ void RowPipeline::project_row(RowView row) {
   if (is_complete()) {
     return;
   }
-  std::size_t computed_bytes = 0;
+  std::size_t row_bytes = 0;
   for (std::size_t index = 0; index < values_.size(); ++index) {
     const SqlExpression& value = *plan_.values[index];
     if (value.kind == SqlExpression::Kind::kColumn) {
       values_[index] = row[value.index];
-      continue;
+    } else {
+      computed_values_.resize(values_.size());
+      values_[index] = computed_values_[index] = evaluator_.evaluate_expression(value, row);
     }
-    computed_values_.resize(values_.size());
-    values_[index] = computed_values_[index] = evaluator_.evaluate_expression(value, row);
-    computed_bytes += values_[index].get_string_size();
-    check_buffer_size(computed_bytes, "a row of the result");
+    row_bytes += values_[index].get_string_size();
+    check_buffer_size(row_bytes, "a row of the result");
   }
   if (plan_.is_distinct && is_duplicate()) {
     return;

@@ -4,6 +4,7 @@
 #include "engine/program/key_encoding.h"
 #include "engine/program/operators.h"
 #include "gateway/expression/functions.h"
+#include "gateway/memory_growth.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/array_value.h"
 #include "security/crypto.h"
@@ -36,6 +37,7 @@ std::int64_t SessionContext::allocate_sequence_values(const std::string& /*table
 }
 
 Value ExpressionEvaluator::evaluate_expression(const SqlExpression& expression, RowView row) {
+  check_memory_growth();
   row_ = row;
   step_count_ = 0;
   arena_.clear();
@@ -133,6 +135,7 @@ ValueView ExpressionEvaluator::find_element(const SqlExpression& node) {
   ElementSet& elements = entry->second;
   if (is_new || !array.is_constant()) {
     const ValueView value = evaluate_node(array);
+    check_memory_growth();
     elements = {.has_null = value.is_null()};
     for (const Value& element : list_elements(value)) {
       element.is_null() ? void(elements.has_null = true)

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "engine/program/column_type.h"
+#include "gateway/memory_growth.h"
 #include "gateway/sql_error.h"
 #include "tessdb/limits.h"
 
@@ -18,6 +19,7 @@ constexpr std::size_t kMaxDepth = 1000;
 constexpr std::size_t kReservedDepth = 24;
 
 ExpressionPointer finish_node(SqlExpression node) {
+  check_memory_growth();
   for (const ExpressionPointer& operand : node.operands) {
     node.sources |= operand->sources;
     node.function_sources |=

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "engine/program/time_zone_marker.h"
+#include "gateway/memory_growth.h"
 #include "gateway/planner/query_planner.h"
 #include "gateway/sql_error.h"
 
@@ -152,6 +153,7 @@ void QueryPlanner::translate_inserted_rows(const ParseNode& statement, const Sql
 void QueryPlanner::add_inserted_row(const SqlTable& table,
                                     const std::vector<std::uint16_t>& columns,
                                     const ExpressionList& values) {
+  check_memory_growth();
   ExpressionList& row = query_.inserted_rows.emplace_back(table.columns.size());
   for (std::size_t index = 0; index < values.size(); ++index) {
     if (values[index]) {

@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t kLengthSize = sizeof(std::uint32_t);
 constexpr std::size_t kFlushThreshold = 64 * kKiB;
 constexpr std::size_t kMaxIdleBufferSize = 256 * kKiB;
+constexpr std::size_t kMaxIdleOutputSize = 2 * kMiB;
 
 }  // namespace
 
@@ -64,6 +65,10 @@ void ClientStream::flush_output() {
     output_.clear();
   }
   send_bytes(tls_ ? encrypted_output_ : output_);
+  if (output_.capacity() > kMaxIdleOutputSize) {
+    output_ = {};
+    encrypted_output_ = {};
+  }
 }
 
 void ClientStream::flush_if_full() {

@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "gateway/executor/row_buffer.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/value_format.h"
 #include "tessdb/limits.h"
@@ -131,6 +132,7 @@ void CopyFormat::append_record(Buffer& output, const std::vector<OutputColumn>& 
                                const FormatContext& context) const {
   Buffer text;
   for (std::size_t index = 0; index < values.size(); ++index) {
+    check_buffer_size(output.size(), "a formatted row", kMaxFormattedRowBytes);
     output.append({&delimiter_, index > 0});
     if (values[index].is_null()) {
       output.append(null_text_);

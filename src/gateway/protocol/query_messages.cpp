@@ -1,5 +1,6 @@
 #include "gateway/protocol/query_messages.h"
 
+#include "gateway/executor/row_buffer.h"
 #include "gateway/types/value_format.h"
 
 namespace tessdb::gateway {
@@ -65,6 +66,7 @@ void append_empty_message(Buffer& output, char type) { const WireMessage message
 void append_data_row(Buffer& output, const std::vector<OutputColumn>& columns,
                      const std::vector<bool>& formats, std::span<const ValueView> row,
                      const FormatContext& context) {
+  const std::size_t row_offset = output.size();
   WireMessage message(output, backend::kDataRow);
   message.add_integer<std::uint16_t>(row.size());
   for (std::size_t index = 0; index < row.size(); ++index) {
@@ -74,6 +76,7 @@ void append_data_row(Buffer& output, const std::vector<OutputColumn>& columns,
       is_binary_format(formats, index)
           ? append_binary_value(output, columns[index].type, row[index])
           : append_text_value(output, columns[index].type, row[index], context);
+      check_buffer_size(offset - row_offset, "a formatted row", kMaxFormattedRowBytes);
       const auto size = static_cast<std::uint32_t>(output.size() - offset);
       store_unaligned(output.data() + offset - sizeof(size), boost::endian::native_to_big(size));
     }

@@ -1,5 +1,6 @@
 #include "gateway/protocol/query_protocol.h"
 
+#include "gateway/catalog/asyncpg_catalog.h"
 #include "gateway/protocol/query_messages.h"
 
 namespace tessdb::gateway {
@@ -7,8 +8,7 @@ namespace {
 
 // Text formats can be twice as large as the 16 MiB of values that a transaction holds.
 constexpr std::size_t kMaxMessageSize = 40 * kMiB;
-// The assumed memory of a statement or portal, beyond its text or values.
-constexpr std::size_t kObjectOverhead = 4 * kKiB;
+constexpr std::size_t kMaxPortalPlanBytes = 256 * kMiB;
 
 // Returns true if `message` describes, executes or closes the portal `name`.
 bool is_for_portal(const FrontendMessage& message, std::string_view name) {
@@ -94,7 +94,7 @@ void QueryProtocol::handle_message(const FrontendMessage& message) {
 }
 
 void QueryProtocol::handle_query(WireReader reader) {
-  statements_.erase("");
+  statements_.remove_statement("");
   portals_.erase("");
   const auto tree = session_.parse_sql(reader.read_string());
   reader.expect_end();
@@ -118,22 +118,13 @@ void QueryProtocol::handle_query(WireReader reader) {
 
 void QueryProtocol::handle_parse(WireReader reader) {
   const std::string name(reader.read_string());
-  if (!name.empty() && statements_.contains(name)) {
+  if (!name.empty() && statements_.has_statement(name)) {
     throw SqlError(sqlstate::kDuplicatePreparedStatement,
                    "prepared statement \"{}\" already exists", name);
   }
-  statements_.erase(name);
+  statements_.remove_statement(name);
   auto statement = std::make_shared<SqlStatement>();
-  statement->tree = session_.parse_sql(reader.read_string());
-  if (!name.empty()) {
-    check_session_size(name.size());
-  }
-  const std::vector<ParseNode>& nodes = statement->tree->get_statements();
-  if (nodes.size() > 1) {
-    throw SqlError(sqlstate::kSyntaxError,
-                   "cannot insert multiple commands into a prepared statement");
-  }
-  statement->node = nodes.empty() ? ParseNode() : nodes[0];
+  session_.parse_statement(*statement, reader.read_string());
   for (auto count = reader.read_integer<std::uint16_t>(); count > 0; --count) {
     const auto oid = reader.read_integer<std::uint32_t>();
     const std::optional<SqlType> type = find_type_by_oid(oid);
@@ -143,19 +134,20 @@ void QueryProtocol::handle_parse(WireReader reader) {
     statement->declared_types.push_back(*type);
   }
   reader.expect_end();
+  statement->parameter_types = statement->declared_types;
   session_.prepare_statement(*statement);
   // The request that executes an unnamed statement also confirms it, which saves a round trip.
   if (!name.empty() || stream_.peek_message().type != frontend::kBind) {
     session_.confirm_statement(*statement);
   }
-  statements_.emplace(name, std::move(statement));
+  statements_.add_statement(name, std::move(statement));
   append_empty_message(output_, backend::kParseComplete);
 }
 
 void QueryProtocol::handle_bind(ByteView payload) {
   WireReader reader(payload);
   const std::string name(reader.read_string());
-  Portal portal{get_statement(reader.read_string())};
+  Portal portal{statements_.get_statement(reader.read_string())};
   session_.check_not_failed(*portal.statement);
   portal.savepoint_number = session_.get_last_savepoint_number();
   const ByteView arguments = reader.get_remainder();
@@ -168,7 +160,7 @@ void QueryProtocol::handle_bind(ByteView payload) {
     if (portals_.contains(name)) {
       throw SqlError(sqlstate::kDuplicateCursor, "portal \"{}\" already exists", name);
     }
-    check_session_size(portal.byte_count);
+    check_session_size(name.size() + portal.byte_count);
   }
   if (const auto& plan = portal.statement->plan;
       plan && is_plannable(portal.statement->node) && !plan->has_write()) {
@@ -216,14 +208,16 @@ const std::vector<Value>& QueryProtocol::update_parameters() {
 void QueryProtocol::handle_describe(WireReader reader) {
   const auto [is_statement, name] = read_target(reader);
   if (is_statement) {
-    Portal portal{get_statement(name)};
+    Portal portal{statements_.get_statement(name)};
     check_describable(*portal.statement);
     session_.confirm_statement(*portal.statement);
     {
       WireMessage message(output_, backend::kParameterDescription);
       message.add_integer<std::uint16_t>(portal.statement->parameter_types.size());
       for (const SqlType type : portal.statement->parameter_types) {
-        message.add_integer<std::uint32_t>(type.get_oid());
+        message.add_integer<std::uint32_t>(is_asyncpg_type_query(portal.statement->tree->get_sql())
+                                               ? kOidArrayOid
+                                               : type.get_oid());
       }
     }
     return send_description(portal);
@@ -285,7 +279,11 @@ void QueryProtocol::fetch_rows(Portal& portal, std::uint64_t row_limit) {
 
 void QueryProtocol::handle_close(WireReader reader) {
   const auto [is_statement, name] = read_target(reader);
-  is_statement ? statements_.erase(name) : portals_.erase(name);
+  if (is_statement) {
+    statements_.remove_statement(name);
+  } else {
+    portals_.erase(name);
+  }
   append_empty_message(output_, backend::kCloseComplete);
 }
 
@@ -300,15 +298,6 @@ void QueryProtocol::send_ready() {
   stream_.wait_while_idle();
 }
 
-std::shared_ptr<SqlStatement> QueryProtocol::get_statement(std::string_view name) const {
-  const auto entry = statements_.find(name);
-  if (entry == statements_.end()) {
-    throw SqlError(sqlstate::kInvalidStatementName, "prepared statement \"{}\" does not exist",
-                   name);
-  }
-  return entry->second;
-}
-
 std::shared_ptr<QueryProtocol::Portal> QueryProtocol::get_portal(std::string_view name) const {
   const auto entry = portals_.find(name);
   if (entry == portals_.end()) {
@@ -319,19 +308,17 @@ std::shared_ptr<QueryProtocol::Portal> QueryProtocol::get_portal(std::string_vie
 
 void QueryProtocol::check_session_size(std::size_t added_bytes) const {
   std::size_t byte_count = added_bytes;
-  for (const auto& [name, statement] : statements_) {
-    // A parse tree and its plan are far larger than their text.
-    byte_count += kObjectOverhead + name.size() +
-                  16 * (statement->tree->get_sql().size() + statement->parameter_types.size());
-  }
+  std::size_t plan_bytes = 0;
   for (const auto& [name, portal] : portals_) {
-    byte_count +=
-        kObjectOverhead + portal->byte_count + 16 * portal->statement->tree->get_sql().size();
+    byte_count += kObjectOverhead + name.size() + portal->byte_count;
+    // The StatementStore may have one of the references.
+    plan_bytes += get_compiled_bytes(*portal->statement) /
+                  std::max<std::size_t>(portal->statement.use_count() - 1, 1);
   }
-  if (byte_count > kMaxBufferedRowBytes) {
+  if (byte_count > kMaxBufferedRowBytes || (plan_bytes > kMaxPortalPlanBytes && added_bytes > 0)) {
     throw SqlError(sqlstate::kProgramLimitExceeded,
-                   "the session's prepared statements and portals exceed {} bytes",
-                   kMaxBufferedRowBytes);
+                   "the session's portals exceed {} bytes, or their plans {} bytes",
+                   kMaxBufferedRowBytes, kMaxPortalPlanBytes);
   }
 }
 
@@ -461,10 +448,11 @@ void QueryProtocol::close_portals(std::uint64_t savepoint_number) {
 }
 
 void QueryProtocol::close_statements(std::string_view name) {
-  const std::shared_ptr<SqlStatement> target = name.empty() ? nullptr : get_statement(name);
-  std::erase_if(statements_, [&](const auto& entry) {
-    return target ? entry.second == target : !entry.first.empty();
-  });
+  if (name.empty()) {
+    statements_.remove_named_statements();
+  } else if (!statements_.remove_statement(name)) {
+    StatementStore::throw_unknown_name(name);
+  }
 }
 
 }  // namespace tessdb::gateway

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "gateway/protocol/client_stream.h"
+#include "gateway/protocol/statement_store.h"
 #include "gateway/protocol/wire.h"
 #include "gateway/session/sql_session.h"
 
@@ -55,7 +56,6 @@ class QueryProtocol final : private StatementChannel {
   void handle_close(WireReader reader);
   void send_ready();
 
-  std::shared_ptr<SqlStatement> get_statement(std::string_view name) const;
   std::shared_ptr<Portal> get_portal(std::string_view name) const;
   void check_session_size(std::size_t added_bytes) const;
   void check_describable(const SqlStatement& statement) const;
@@ -79,7 +79,7 @@ class QueryProtocol final : private StatementChannel {
   ClientStream& stream_;
   Buffer& output_;
   SqlSession& session_;
-  std::map<std::string, std::shared_ptr<SqlStatement>, std::less<>> statements_;
+  StatementStore statements_{session_};
   std::map<std::string, std::shared_ptr<Portal>, std::less<>> portals_;
   std::optional<std::string> unstarted_query_;  // The portal of the last Bind, if it only reads.
   Portal* running_portal_ = nullptr;

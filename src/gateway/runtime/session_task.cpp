@@ -1,5 +1,6 @@
 #include "gateway/runtime/session_task.h"
 
+#include "gateway/memory_growth.h"
 #include "gateway/parser/parse_tree.h"
 #include "gateway/sql_error.h"
 #include "io/poller.h"
@@ -26,6 +27,7 @@ void SessionTask::wake_if_due(TimePoint now) {
 
 void SessionTask::run() {
   is_ready_ = false;
+  set_memory_growth(0);
   fiber_.resume();
 }
 
@@ -35,6 +37,7 @@ void SessionTask::wait_for_wake(TimePoint wake_time) {
 }
 
 void SessionTask::begin_statement(Duration timeout) {
+  set_memory_growth(0);
   statement_deadline_ = timeout == Duration::zero() ? kNever : read_clock() + timeout;
 }
 
@@ -74,8 +77,10 @@ void SessionTask::sleep_for(Duration duration) {
 void SessionTask::yield_periodically() {
   constexpr std::uint32_t kIterationsPerYield = 2048;
   if (++iteration_count_ % kIterationsPerYield == 0) {
+    const std::int64_t growth = get_memory_growth();
     wake();
     wait_for_wake();
+    set_memory_growth(growth);
     check_interrupts();
   }
 }

@@ -6,6 +6,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "gateway/catalog/sql_table.h"
 #include "gateway/protocol/wire.h"
 #include "gateway/types/value_format.h"
 
@@ -93,7 +94,7 @@ std::string normalize_value(const SettingInfo& info, const std::string& value) {
   std::erase(word, ' ');
   switch (info.kind) {
     case kAnyText:
-      return value;
+      return std::string(truncate_identifier(value));
     case kFlag:
       return parse_bool(word) ? "on" : "off";
     case kDuration:

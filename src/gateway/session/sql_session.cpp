@@ -5,7 +5,9 @@
 #include <future>
 #include <thread>
 
+#include "gateway/catalog/asyncpg_catalog.h"
 #include "gateway/catalog/psql_catalog.h"
+#include "gateway/memory_growth.h"
 #include "io/poller.h"
 #include "security/user_store.h"
 
@@ -55,17 +57,32 @@ std::shared_ptr<const ParseTree> SqlSession::parse_sql(std::string_view sql) {
   return tree.get();
 }
 
+void SqlSession::parse_statement(SqlStatement& statement, std::string_view sql) {
+  statement.tree = parse_sql(sql);
+  const std::vector<ParseNode>& nodes = statement.tree->get_statements();
+  if (nodes.size() > 1) {
+    throw SqlError(sqlstate::kSyntaxError,
+                   "cannot insert multiple commands into a prepared statement");
+  }
+  statement.node = nodes.empty() ? ParseNode() : nodes[0];
+}
+
 void SqlSession::prepare_statement(SqlStatement& statement) {
   begin_statement(statement);
-  statement.parameter_types = statement.declared_types;
-  if (statement.node.get_type() == "VariableShowStmt") {
+  if (is_asyncpg_type_query(statement.tree->get_sql())) {
+    if (statement.tree->get_statements().size() > 1 || statement.node.get_type() != "SelectStmt") {
+      throw_unsupported("the system catalog");
+    }
+    statement.parameter_types = {SqlTypeId::kBytea};
+    statement.columns = list_type_query_columns();
+  } else if (statement.node.get_type() == "VariableShowStmt") {
     const Setting setting = SessionSettings::resolve_name(statement.node.get_text("name"));
     statement.columns.emplace().push_back({std::string(SessionSettings::get_name(setting))});
   } else if (statement.node.get_type() == "ExplainStmt" ||
              (is_plannable(statement.node) && !is_psql_catalog_query(statement.tree->get_sql()))) {
     update_plan(statement);
   }
-  statement.is_confirmed = !statement.plan || statement.plan->tables.empty();
+  statement.is_confirmed |= !statement.plan || statement.plan->tables.empty();
 }
 
 void SqlSession::confirm_statement(SqlStatement& statement) {
@@ -188,14 +205,17 @@ void SqlSession::update_plan(SqlStatement& statement) {
     return;
   }
   // As in PostgreSQL, only a change of its tables makes a statement parse its literals again.
-  if (!statement.plan || (statement.is_confirmed && !has_current_tables)) {
+  if (!statement.literal_context ||
+      (statement.plan && statement.is_confirmed && !has_current_tables)) {
     statement.literal_context = time;
   }
   const bool is_explained = statement.node.get_type() == "ExplainStmt";
   std::shared_ptr<const Plan> plan;
   for (bool is_schema_fresh = false;; is_schema_fresh = true) {
     try {
+      const std::int64_t previous_growth = get_memory_growth();
       plan = build_plan(statement, AccessPolicy::kAny);
+      statement.plan_bytes = std::max<std::int64_t>(get_memory_growth() - previous_growth, 0);
       break;
     } catch (const SqlError&) {
       if (is_schema_fresh) {

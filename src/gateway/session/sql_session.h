@@ -21,6 +21,7 @@ struct SqlStatement {
   bool is_confirmed = false;
   std::optional<FormatContext> literal_context{};  // In which the plan has parsed the literals.
   std::shared_ptr<const Plan> plan{};
+  std::size_t plan_bytes = 0;
 };
 
 // The connection, as the execution of one statement sees it.
@@ -64,6 +65,8 @@ class SqlSession final : public SessionContext {
       : cluster_(cluster), task_(task), identity_(std::move(identity)) {}
 
   std::shared_ptr<const ParseTree> parse_sql(std::string_view sql);
+  // Sets the tree and the node of `statement`. `sql` has at most one statement.
+  void parse_statement(SqlStatement& statement, std::string_view sql);
   // Determines the parameter types and columns of `statement` from the cached schema.
   void prepare_statement(SqlStatement& statement);
   // Confirms a prepared statement, which takes a round trip unless an execution has confirmed it.

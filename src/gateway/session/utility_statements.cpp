@@ -1,5 +1,6 @@
 // The members of SqlSession that dispatch utility statements, and run those that change no data.
 
+#include "gateway/catalog/asyncpg_catalog.h"
 #include "gateway/catalog/psql_catalog.h"
 #include "gateway/catalog/schema_statements.h"
 #include "gateway/planner/plan_description.h"
@@ -127,6 +128,16 @@ std::string SqlSession::execute_close(const Invocation& invocation) {
 std::string SqlSession::execute_unlisten(const Invocation& /*invocation*/) { return "UNLISTEN"; }
 
 std::string SqlSession::execute_catalog_query(const Invocation& invocation) {
+  if (is_asyncpg_type_query(invocation.statement.tree->get_sql())) {
+    if (invocation.parameters.empty() || invocation.parameters[0].is_null()) {
+      throw_unsupported("the system catalog");
+    }
+    const ValueRows rows = describe_array_types(invocation.parameters[0].get_string());
+    for (const std::vector<Value>& row : rows) {
+      invocation.channel.send_row(std::vector<ValueView>(row.begin(), row.end()));
+    }
+    return fmt::format("SELECT {}", rows.size());
+  }
   if (invocation.statement.is_described || invocation.statement.tree->get_statements().size() > 1) {
     throw_unsupported("the system catalog");
   }

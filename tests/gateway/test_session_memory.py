@@ -1,0 +1,62 @@
+"""One session takes a bounded part of its gateway's memory."""
+
+import re
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from gateway.comparison import execute_statement
+from harness.sql_servers import open_gateway
+
+MAX_RESIDENT_BYTES = 600 << 20
+COMMAND_OK = psycopg.pq.ExecStatus.COMMAND_OK
+
+
+@pytest.fixture
+def session(shared_cluster, gateway):
+    """Return a connection to a new gateway, and check the peak of its memory afterwards."""
+    gateway.run_psql("CREATE TABLE wide (id int PRIMARY KEY, "
+                     + ", ".join(f"value_{index} int" for index in range(250)) + ")",
+                     "INSERT INTO wide VALUES (1)")
+    with (open_gateway(shared_cluster, 1) as server,
+          psycopg.connect(server.get_connection_string(), autocommit=True) as connection):
+        yield connection
+        status = Path(f"/proc/{server.process_id}/status").read_text()
+        assert int(re.findall(r"VmHWM:\s+(\d+)", status)[0]) << 10 < MAX_RESIDENT_BYTES
+
+
+def repeat_item(pattern, count):
+    return ", ".join(pattern.format(index) for index in range(count))
+
+
+@pytest.mark.parametrize("sql", [
+    f"WITH q AS (SELECT lower($1) AS d) SELECT {repeat_item('d', 200)} FROM q",
+    "SELECT $1, " + repeat_item("''::char(200000)", 1000),
+    f"WITH {repeat_item('q{} AS (SELECT $1 FROM wide WHERE id = 1)', 300)} SELECT 1",
+    f"WITH {repeat_item('q{} AS (SELECT *, *, *, * FROM wide)', 4000)} SELECT $1",
+    "SELECT " + repeat_item("max($1 || '{}') = ''", 700),
+], ids=["columns", "padding", "with_queries", "plan", "aggregates"])
+def test_large_statement_is_refused(session, sql):
+    result = session.pgconn.exec_params(sql.encode(), [b"x" * 10**6])
+    assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"54000"
+    assert execute_statement(session, "SELECT 1")["rows"] == [[b"1"]]
+
+
+def test_plans_of_prepared_statements_are_evicted_and_rebuilt(session):
+    sql = f"WITH {repeat_item('q{} AS (SELECT *, *, *, * FROM wide)', 10)} SELECT $1 + 1"
+    for index in range(400):
+        assert session.pgconn.prepare(f"s{index}".encode(), sql.encode()).status == COMMAND_OK
+    assert session.pgconn.exec_prepared(b"s0", [b"1"]).get_value(0, 0) == b"2"
+
+
+def test_large_prepared_statements_leave_room_for_small_ones(session):
+    statuses = [session.pgconn.prepare(f"s{index}".encode(), b"SELECT 1" + b" " * 10**6).status
+                for index in range(70)]
+    assert statuses[0] == COMMAND_OK != statuses[-1]
+    for index in range(512):
+        assert session.pgconn.prepare(f"small{index}".encode(), b"SELECT 1").status == COMMAND_OK
+
+
+def test_application_name_is_truncated(compare):
+    compare(f"SET application_name = '{'a' * 29_000}'", "SHOW application_name")
