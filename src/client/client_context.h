@@ -42,6 +42,7 @@ struct ClientContext {
   const ClientOptions options;
   std::mt19937_64 random;
   TimePoint now{};
+  ClusterId cluster_id{};   // Of the view.
   Epoch latest_epoch{};     // The highest that any node has reported.
   Epoch last_seen_epoch{};  // The highest of any transaction's result.
   Epoch durable_epoch{};    // The highest that any node has reported durable.

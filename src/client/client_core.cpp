@@ -94,7 +94,7 @@ void ClientCore::handle_admin_message(const Message& message) {
     client.read_confirmer.handle_view_change();
   });
   dispatch_message<EpochNotification>(message, [&](const EpochNotification& notification) {
-    client.cluster_time.handle_notification(notification, client.context.now);
+    client.cluster_time.handle_notification(message.sender.node, notification, client.context.now);
     client.views.handle_notification(message.sender.node, notification);
     client.epochs.handle_notification(notification);
   });

@@ -289,5 +289,17 @@ TEST_F(ClientCoreTest, ScanReopensAllPartitionsAtOneEpochAndClosesWithoutACursor
   EXPECT_EQ(take_messages<CloseScan>().size(), 4);
 }
 
+TEST_F(ClientCoreTest, IdOfAnotherClusterDoesNotExecuteAfterARestore) {
+  view.cluster_id = {UINT64_MAX};
+  change_schema(CreateTable{{.name = "restored", .columns = {{"id"}}, .restore_id = 7}});
+  start(debit_);
+  EXPECT_EQ(get_id(take_send()).session.nonce >> 48, 0xFFFF);
+  start(debit_, 7, {.id = TransactionId{{{1, 3}, 42}}});
+  const auto query = take_send<OutcomeRequest>();
+  deliver(query.receiver, OutcomeReply{query->header.request_id, ErrorCode::kExpired});
+  EXPECT_THAT(get_codes(), testing::ElementsAre(ErrorCode::kOutcomeUnknown));
+  EXPECT_TRUE(take_messages<ExecuteRequest>().empty());
+}
+
 }  // namespace
 }  // namespace tessdb

@@ -111,6 +111,10 @@ void ProgramCall::prepare_and_submit() {
   if (!client_.catalog.is_valid()) [[unlikely]] {
     return client_.catalog.wait_for_refresh(*this);
   }
+  if (may_have_committed_elsewhere()) [[unlikely]] {
+    return abandon({ErrorCode::kAborted,
+                    "the transaction has not executed, and its ID cannot be used in this cluster"});
+  }
   if (original_) [[unlikely]] {
     discard_outdated_defaults();
   }

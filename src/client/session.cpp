@@ -1,6 +1,7 @@
 #include "client/session.h"
 
 #include "protocol/client_messages.h"
+#include "protocol/session_tag.h"
 
 namespace tessdb {
 
@@ -73,8 +74,9 @@ const LocalPointer<WriteSession>& SessionManager::get_open_session(SessionKind k
       session->get_id().opening_epoch.generation < context_.latest_epoch.generation ||
       context_.now - session->get_opening_time() >= kSessionLifetime) [[unlikely]] {
     session = boost::make_local_shared<WriteSession>(
-        SessionId{context_.latest_epoch, context_.random()}, context_.now,
-        router_.get_partition_count(), kind == SessionKind::kApplication);
+        SessionId{context_.latest_epoch,
+                  make_session_nonce(context_.cluster_id, context_.random())},
+        context_.now, router_.get_partition_count(), kind == SessionKind::kApplication);
     std::erase_if(sessions_, [this](const LocalPointer<WriteSession>& old_session) {
       return old_session.local_use_count() == 1 &&
              context_.now - old_session->get_opening_time() >= 2 * kSessionLifetime;

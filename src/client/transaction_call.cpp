@@ -2,6 +2,7 @@
 
 #include "client/client_components.h"
 #include "common/errors.h"
+#include "protocol/session_tag.h"
 
 namespace tessdb {
 
@@ -36,6 +37,11 @@ void TransactionCall::adopt_id() {
     session_.reset();
     has_open_send = true;  // Another call or client may have sent it.
   }
+}
+
+bool TransactionCall::may_have_committed_elsewhere() const {
+  return is_id_adopted_ && id_ && client_.catalog.get_catalog().has_restored_data() &&
+         !has_cluster_tag(id_->session, client_.context.cluster_id);
 }
 
 void TransactionCall::release_id() {
@@ -139,7 +145,8 @@ void TransactionCall::handle_outcome_reply(const OutcomeReply& reply) {
   } else if (reply.outcome == ErrorCode::kAborted) {
     complete(std::move(*abandon_cause_));
   } else {
-    handle_failure({ErrorCode::kExpired, "the ID is older than the outcome retention"});
+    handle_failure({ErrorCode::kExpired,
+                    "the ID is older than the outcome retention, or from another cluster"});
   }
 }
 

@@ -32,6 +32,8 @@ class TransactionCall : public Request {
   void create_id(PartitionId home);
   // Starts to use the ID that was passed to reset, if any.
   void adopt_id();
+  // Returns true if the caller's ID may be from the cluster whose backup was restored.
+  [[nodiscard]] bool may_have_committed_elsewhere() const;
   // Precondition: the call is a write.
   WriteIdentity get_identity();
   // Gives up sending. If an earlier send is open, the home first fences the ID or reports a commit.

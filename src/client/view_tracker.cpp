@@ -65,6 +65,7 @@ bool ViewTracker::install_view(View view) {
     context_.transport.set_address(kArbitratorId, description.host, description.port);
     arbitrator_ = Source{kArbitratorId};
   }
+  context_.cluster_id = view.cluster_id;
   view_ = std::move(view);
   return true;
 }

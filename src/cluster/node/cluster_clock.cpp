@@ -4,6 +4,7 @@ namespace tessdb {
 namespace {
 
 constexpr Duration kClockInterval = 1s;
+constexpr Duration kMaxReportAge = 200ms;
 constexpr std::int64_t kMaxMicroseconds = Duration::max() / 1us;
 
 std::int64_t find_lower_median(std::vector<std::int64_t> values) {
@@ -22,25 +23,45 @@ void ClusterClock::record_contact(NodeId peer, TimePoint now) {
   TimePoint& report_time = next_report_times_.try_emplace(peer, now).first->second;
   if (now >= report_time) {
     report_time = now + kClockInterval;
-    context_.transport.send(get_control_endpoint(peer),
-                            ClockReport{context_.process.get_unix_time(now) / 1us,
-                                        now.time_since_epoch() / 1us + get_age_clock_offset(now)},
-                            Urgency::kDeferred);
+    send_report(peer, now.time_since_epoch(), false, now);
   }
+}
+
+void ClusterClock::send_report(NodeId peer, Duration request_send_time, bool is_reply,
+                               TimePoint now) {
+  context_.transport.send(get_control_endpoint(peer),
+                          ClockReport{context_.process.get_unix_time(now) / 1us,
+                                      now.time_since_epoch() / 1us + get_age_clock_offset(now),
+                                      request_send_time, is_reply},
+                          Urgency::kDeferred);
 }
 
 void ClusterClock::handle_report(NodeId peer, const std::string& host, const ClockReport& report,
                                  TimePoint now) {
-  if (hosts_.insert_or_assign(peer, host).second) {
-    next_update_time_ = now;  // The median of the first few clocks may be a wrong one.
-  }
-  monotonic_offsets_[peer] =
-      std::clamp(report.unix_microseconds, -kMaxMicroseconds, kMaxMicroseconds) -
-      now.time_since_epoch() / 1us;
   age_clock_offset_ =
       std::max(get_age_clock_offset(now),
                std::clamp<std::int64_t>(report.age_clock_microseconds, 0, kMaxMicroseconds) -
                    now.time_since_epoch() / 1us);
+  if (!report.is_reply) {
+    return send_report(peer, report.request_send_time, true, now);
+  }
+  if (now.time_since_epoch() - report.request_send_time > kMaxReportAge) {
+    return;
+  }
+  if (hosts_.insert_or_assign(peer, host).second) {
+    next_update_time_ = now;  // The median of the first few clocks may be a wrong one.
+  }
+  record_reading(peer, std::clamp(report.unix_microseconds, -kMaxMicroseconds, kMaxMicroseconds),
+                 now);
+}
+
+void ClusterClock::record_reading(NodeId node, std::int64_t unix_microseconds, TimePoint now) {
+  const std::int64_t value = unix_microseconds - now.time_since_epoch() / 1us;
+  ClockOffset& offset =
+      monotonic_offsets_.try_emplace(node, ClockOffset{value, value}).first->second;
+  offset.accepted =
+      std::clamp(offset.accepted, std::min(offset.latest, value), std::max(offset.latest, value));
+  offset.latest = value;
 }
 
 std::int64_t ClusterClock::get_age_clock_offset(TimePoint now) {
@@ -57,9 +78,9 @@ void ClusterClock::poll(TimePoint now) {
   next_update_time_ = now + kClockInterval;
   const NodeId self = context_.self.node;
   hosts_[self] = context_.config.topology.get_description(self).host;
-  monotonic_offsets_[self] = (context_.process.get_unix_time(now) - now.time_since_epoch()) / 1us;
+  record_reading(self, context_.process.get_unix_time(now) / 1us, now);
   const std::int64_t median_offset = median_offset_.emplace(compute_median_offset());
-  clock_error_.set((monotonic_offsets_[self] - median_offset) / 1000);
+  clock_error_.set((monotonic_offsets_[self].accepted - median_offset) / 1000);
   if (self != kArbitratorId) {
     for (std::uint32_t index = 0; index < context_.get_worker_count(); ++index) {
       context_.transport.send(get_worker_endpoint(self, index),
@@ -76,7 +97,7 @@ std::optional<std::int64_t> ClusterClock::get_cluster_microseconds(TimePoint now
 std::int64_t ClusterClock::compute_median_offset() const {
   std::map<std::string_view, std::vector<std::int64_t>> offsets_by_host;
   for (const auto& [node, offset] : monotonic_offsets_) {
-    offsets_by_host[hosts_.at(node)].push_back(offset);
+    offsets_by_host[hosts_.at(node)].push_back(offset.accepted);
   }
   std::vector<std::int64_t> host_offsets;
   host_offsets.reserve(offsets_by_host.size());

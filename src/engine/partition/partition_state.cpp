@@ -5,6 +5,7 @@
 
 #include "common/errors.h"
 #include "engine/partition/record_dispatch.h"
+#include "engine/storage/row_memory.h"
 #include "engine/storage/row_prefetcher.h"
 #include "protocol/view.h"
 
@@ -28,6 +29,11 @@ constexpr bool kAppliesInLostEpoch =
 Status make_invalid_record_error(const LogRecord& record) {
   return make_error(ErrorCode::kCorruption, "invalid record of type {} at LSN {}",
                     static_cast<int>(record.type), record.position.lsn);
+}
+
+// Keeps the sum of untrusted sizes from overflowing.
+std::int64_t limit_reservation(std::uint64_t reserved_bytes) {
+  return static_cast<std::int64_t>(std::min<std::uint64_t>(reserved_bytes, UINT32_MAX));
 }
 
 struct DecodedRecord {
@@ -247,6 +253,7 @@ bool PartitionState::apply_outcome(const OutcomeRecord& record, Epoch commit_epo
 
 bool PartitionState::add_prepare(const PrepareView& record, ByteView payload, LogPosition position,
                                  Epoch vote_epoch) {
+  store_.get_memory().record_growth(limit_reservation(record.reserved_bytes));
   return (!is_prepare_table_enabled_ || prepare_table_.add_prepare(record, position)) &&
          prepares_.add_record(
              position.lsn,
@@ -260,6 +267,7 @@ bool PartitionState::apply_change(const ResolveRecord& record) {
     if (is_prepare_table_enabled_) {
       prepare_table_.remove_prepare(Decoder(prepares_.get_contents(*entry)).read<PrepareId>());
     }
+    store_.get_memory().record_growth(-limit_reservation(entry->attributes.reserved_bytes));
     if (entry->attributes.has_effects) {
       prepared_effects = decode_prepare(*entry).effects;
     }

@@ -6,6 +6,7 @@
 
 #include "engine/partition/snapshot_format.h"
 #include "engine/storage/executor.h"
+#include "engine/storage/row_memory.h"
 
 namespace tessdb {
 namespace {
@@ -374,6 +375,18 @@ TEST(PartitionStateTest, RejectsMalformedRecordsAndPieces) {
     EXPECT_EQ(state.verify_piece(piece).get_code(), ErrorCode::kCorruption);
     EXPECT_EQ(state.install_piece(piece).get_code(), ErrorCode::kCorruption);
   }
+}
+
+TEST(PrepareMemoryTest, ReservationCountsAtOnceForAllPartitionsOfTheWorker) {
+  const auto memory = std::make_shared<RowMemory>();
+  memory->set_growth_limit(1000);
+  PartitionState state(1, 0, memory);
+  state.apply_record(
+      {PrepareRecord::kType, {{1}, 1}, encode_to_string(PrepareRecord{.reserved_bytes = 600})},
+      false);
+  EXPECT_EQ(memory->get_remaining_growth(), 400);
+  state.apply_record({ResolveRecord::kType, {{1}, 2}, encode_to_string(ResolveRecord{1})}, false);
+  EXPECT_EQ(memory->get_remaining_growth(), 1000);
 }
 
 }  // namespace

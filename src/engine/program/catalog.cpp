@@ -155,6 +155,10 @@ Result<Catalog> Catalog::replay_change(const CatalogChange& change,
   const std::uint32_t skipped_count = count_skipped_numbers(generation_, generation);
   next.version_.value += skipped_count + 1;
   next.next_table_id_.value += skipped_count;
+  // A checkpoint of release 0.3.0 lacks the flag, so the replay of its log must not set it.
+  const auto* creation = std::get_if<CreateTable>(&change);
+  next.has_restored_data_ |=
+      generation != 0 && creation != nullptr && creation->schema.restore_id != 0;
   TableMap tables = get_tables();
   TESSDB_RETURN_IF_ERROR(edit_tables(change, tables, next.next_table_id_));
   next.tables_ = std::make_shared<const TableMap>(std::move(tables));
@@ -168,7 +172,7 @@ Result<Catalog> Catalog::replay_logged_change(ByteView logged_change) const {
     const auto change = decoder.read<CatalogChange>();
     // Release 0.3.0 logged no generation.
     const std::uint32_t generation =
-        decoder.get_remainder().empty() ? 1 : decoder.read<std::uint32_t>();
+        decoder.get_remainder().empty() ? 0 : decoder.read<std::uint32_t>();
     if (!decoder.is_complete()) {
       return Status(ErrorCode::kCorruption, "the logged schema change is malformed");
     }
@@ -193,7 +197,7 @@ bool Catalog::must_be_durable_before(const Catalog& next) const {
 
 void Catalog::update_fingerprint() {
   Buffer hashed;
-  encode(hashed, version_, next_table_id_, generation_);
+  encode(hashed, version_, next_table_id_, generation_, has_restored_data_);
   for (const auto& [name, table] : get_tables()) {
     encode(hashed, table->encoding_hash);
   }
@@ -209,8 +213,11 @@ SchemaVersion peek_catalog_version(ByteView encoded) {
 }
 
 void Codec<Catalog>::write(Buffer& output, const Catalog& catalog) {
-  BasicStoredCatalog<EncodedTable> stored{
-      catalog.version_, catalog.next_table_id_, {}, catalog.generation_};
+  BasicStoredCatalog<EncodedTable> stored{catalog.version_,
+                                          catalog.next_table_id_,
+                                          {},
+                                          catalog.generation_,
+                                          catalog.has_restored_data_};
   for (const auto& [name, table] : catalog.get_tables()) {
     stored.tables.push_back({table->encoding});
   }
@@ -232,6 +239,7 @@ void Codec<Catalog>::read(Decoder& input, Catalog& catalog) {
   catalog.version_ = stored.version;
   catalog.next_table_id_ = stored.next_table_id;
   catalog.generation_ = stored.generation;
+  catalog.has_restored_data_ = stored.has_restored_data;
   catalog.tables_ = std::make_shared<const Catalog::TableMap>(std::move(tables));
   catalog.update_fingerprint();
 }

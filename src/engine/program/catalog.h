@@ -23,6 +23,7 @@ struct BasicStoredCatalog {
   TableId next_table_id;
   std::vector<TableEntry> tables;
   std::uint32_t generation = 1;  // Of the last change. Release 0.3.0 wrote none.
+  bool has_restored_data = false;
 };
 using StoredCatalog = BasicStoredCatalog<std::pair<TableIds, TableSchema>>;
 
@@ -50,6 +51,8 @@ class Catalog {
   [[nodiscard]] std::uint64_t get_fingerprint() const { return fingerprint_; }
   // All IDs below this one are or were in use.
   [[nodiscard]] TableId get_next_table_id() const { return next_table_id_; }
+  // Returns true if a backup, which has the writes of another cluster, was ever restored.
+  [[nodiscard]] bool has_restored_data() const { return has_restored_data_; }
   // Excludes the hidden tables.
   [[nodiscard]] const TableMap& get_tables() const;
   // Fails with kUnknownTable. The table lives as long as any copy of this catalog.
@@ -80,6 +83,7 @@ class Catalog {
   std::uint64_t fingerprint_ = 0;
   TableId next_table_id_{1};
   std::uint32_t generation_ = 1;
+  bool has_restored_data_ = false;
   std::shared_ptr<const TableMap> tables_;
 };
 

@@ -167,7 +167,8 @@ Result<std::string> normalize_decimal(std::string_view text) {
     return make_overflow_error();
   }
   scale += is_exponent_negative ? exponent : -exponent;
-  digits.append(std::max<std::int64_t>(-scale, 0), '0');
+  // Further zeros would change neither a zero nor an overflow.
+  digits.append(std::clamp<std::int64_t>(-scale, 0, kMaxDecimalDigitCount), '0');
   return check_digit_counts(
       format_digits(is_negative, std::move(digits), std::max<std::int64_t>(scale, 0)));
 }

@@ -8,7 +8,7 @@
 namespace tessdb {
 namespace {
 
-constexpr std::size_t kBytesPerStep = 16;
+constexpr std::size_t kFittedBytesPerStep = 64;
 
 // Precondition: `value` is null or a bool.
 bool is_true(ValueView value) { return value.get_bits() != 0; }
@@ -35,6 +35,7 @@ ValueView Evaluator::assign_to_column(ValueView value, const ColumnSchema& colum
     set_error(is_assignable(value.get_type(), column.type) ? add_column_context(error, column)
                                                            : make_column_type_error(column, value));
   }
+  consume_steps(assigned.get_string_size() / kFittedBytesPerStep);
   return assigned;
 }
 
@@ -215,11 +216,14 @@ ValueView Evaluator::evaluate_range_check(const CompiledNode& node) {
 }
 
 ValueView Evaluator::apply_operator(Opcode opcode, ValueView left, ValueView right) {
-  if (!consume_steps(1 + (left.get_string_size() + right.get_string_size()) / kBytesPerStep)) {
+  if (!consume_steps(count_operator_steps(opcode, left, right))) {
     return {};
   }
   const ValueView result = tessdb::apply_operator(opcode, left, right, arena_, error_);
   has_failed_ = !error_.is_ok();
+  if (result.get_type() == ValueType::kDecimal) {
+    consume_steps(result.get_string_size() / kOperandBytesPerStep);  // As for a cast of "1e999".
+  }
   return result;
 }
 

@@ -6,24 +6,28 @@ namespace tessdb {
 namespace {
 
 // A predicate that fails for a row, as by a division by zero, is not true for it.
-bool satisfies_predicate(const Table& table, const Index& index, const RowImage& row) {
+bool satisfies_predicate(const Table& table, const Index& index, const RowImage& row,
+                         std::size_t* step_count) {
   Evaluator evaluator;
   evaluator.reset(&table.expressions, {});
   evaluator.get_inputs().row = row;
-  return evaluator.evaluate_expression(index.predicate) == ValueView(true) &&
-         !evaluator.has_failed();
+  const ValueView value = evaluator.evaluate_expression(index.predicate);
+  if (step_count != nullptr) {
+    *step_count += evaluator.get_step_count();
+  }
+  return value == ValueView(true) && !evaluator.has_failed();
 }
 
 }  // namespace
 
 bool encode_index_entry(const Table& table, const Index* index, const RowImage& row,
-                        ByteView primary_key, Buffer& entry) {
+                        ByteView primary_key, Buffer& entry, std::size_t* step_count) {
   entry.clear();
   if (!row.is_present()) {
     return false;
   }
   if (!is_key_order(index)) {
-    if (index->predicate != kNoExpression && !satisfies_predicate(table, *index, row)) {
+    if (index->predicate != kNoExpression && !satisfies_predicate(table, *index, row, step_count)) {
       return false;
     }
     for (const std::uint16_t column_index : index->columns) {

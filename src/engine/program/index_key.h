@@ -15,8 +15,9 @@ inline constexpr char kIndexNullMarker = 2;
 inline bool is_key_order(const Index* index) { return index == nullptr || index->is_key_order; }
 
 // Replaces `entry` with that of `row`. Returns false if the row is absent or not in the index.
+// Adds the evaluation steps of the index's predicate to `step_count`, unless that is null.
 bool encode_index_entry(const Table& table, const Index* index, const RowImage& row,
-                        ByteView primary_key, Buffer& entry);
+                        ByteView primary_key, Buffer& entry, std::size_t* step_count = nullptr);
 
 // Precondition: `entry` is from encode_index_entry.
 ByteView get_entry_primary_key(const Index* index, ByteView entry);

@@ -334,6 +334,32 @@ ValueView apply_operator(Opcode opcode, ValueView left, ValueView right, Scratch
   fail_check(__FILE__, __LINE__, "opcode is an operator", to_string(opcode));
 }
 
+std::size_t count_operator_steps(Opcode opcode, ValueView left, ValueView right) {
+  const std::size_t size = std::size_t{left.get_string_size()} + right.get_string_size();
+  const std::size_t linear_count = 1 + size / kOperandBytesPerStep;
+  switch (opcode) {
+    case Opcode::kAdd:
+    case Opcode::kSubtract:
+    case Opcode::kMultiply:
+    case Opcode::kDivide:
+    case Opcode::kModulo:
+      // The conversions between digits and binary are quadratic.
+      return left.get_type() == kDecimal || right.get_type() == kDecimal
+                 ? (opcode == Opcode::kDivide ? 14 : 4) + size / 3 + size * size / 1024
+                 : linear_count;
+    case Opcode::kToInt64:
+    case Opcode::kToDouble:
+    case Opcode::kToText:
+    case Opcode::kCast:
+    case Opcode::kAssign:
+      return left.get_type() == kInt64   ? linear_count
+             : left.get_type() == kBytes ? linear_count + size / 2
+                                         : linear_count + 6;
+    default:
+      return linear_count + (left.get_type() == kInet ? 8 : 0);
+  }
+}
+
 std::optional<int> compare_values(ValueView left, ValueView right) {
   if (left.get_type() != right.get_type()) {
     if (!is_number(left) || !is_number(right)) {

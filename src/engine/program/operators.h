@@ -13,6 +13,11 @@ namespace tessdb {
 ValueView apply_operator(Opcode opcode, ValueView left, ValueView right, ScratchArena& arena,
                          Status& error);
 
+inline constexpr std::size_t kOperandBytesPerStep = 16;
+
+// Returns the evaluation steps that apply_operator costs. A step takes at most about 40 ns.
+std::size_t count_operator_steps(Opcode opcode, ValueView left, ValueView right);
+
 // Most operators that transactions execute have two int64 operands and succeed. Returns null if
 // apply_operator must compute the result.
 [[gnu::always_inline]] inline ValueView apply_integer_operator(Opcode opcode, ValueView left,

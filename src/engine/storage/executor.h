@@ -36,7 +36,7 @@ struct ExecutionOptions {
   // For the home: the concatenated results of the other participants. An operation that uses a
   // result which is missing here fails with kAborted.
   ByteView imported_results;
-  // A write set that grows RowStore::get_logical_bytes beyond this fails with kOutOfMemory.
+  // A write set that grows RowStore::get_used_bytes beyond this fails with kOutOfMemory.
   std::uint64_t memory_limit = kNoMemoryLimit;
   WorkAmount budget = kMaxBudget;
   const ProgramPart* part = nullptr;  // Null if the program has all operations of its request.
@@ -57,7 +57,7 @@ struct ExecutionOutput {
   // The net changes in deterministic order, those of this partition included. They are not part of
   // `write_set` until they are passed to execute_index_changes in their partition.
   std::vector<IndexChange> index_changes;
-  std::int64_t memory_growth = 0;  // What applying `write_set` adds to get_logical_bytes.
+  std::int64_t memory_growth = 0;  // What applying `write_set` adds to get_used_bytes.
 
   // The following fields are also valid after an error, which depends on the reads too.
   std::vector<RowRead> reads;

@@ -124,14 +124,19 @@ bool RangeMerger::push_source(Source& source) {
   return true;
 }
 
+bool RangeMerger::encode_entry(const RowImage& row, ByteView key) {
+  std::size_t step_count = 0;
+  const bool has_entry =
+      encode_index_entry(table_.get_table(), operation_.index, row, key, buffer_, &step_count);
+  return state_.evaluator.consume_steps(step_count + buffer_.size() / 8) && has_entry;
+}
+
 ByteView RangeMerger::compute_entry(const Row& row) {
   if (is_key_order(operation_.index)) {
     return row.get_key();
   }
   const Table& table = table_.get_table();
-  encode_index_entry(table, operation_.index, {&table.layout, row.get_body().data()}, row.get_key(),
-                     buffer_);
-  state_.evaluator.consume_steps(buffer_.size() / 8);
+  encode_entry({&table.layout, row.get_body().data()}, row.get_key());
   return state_.evaluator.get_arena().copy_bytes(buffer_.get_view());
 }
 
@@ -139,9 +144,7 @@ std::vector<RangeMerger::WrittenRow> RangeMerger::list_written_rows() {
   std::vector<WrittenRow> rows;
   for (const RowState& row : state_.overlay.get_written_rows()) {
     if (state_.evaluator.consume_steps(1) && row.table->id == table_.get_id() &&
-        encode_index_entry(*row.table, operation_.index, row.get_image(), row.key, buffer_) &&
-        state_.evaluator.consume_steps(buffer_.size() / 8) &&
-        bounds_.contains(buffer_.get_view())) {
+        encode_entry(row.get_image(), row.key) && bounds_.contains(buffer_.get_view())) {
       rows.push_back({state_.evaluator.get_arena().copy_bytes(buffer_.get_view()), row});
     }
   }

@@ -42,6 +42,8 @@ class RangeMerger {
   // The order of `heap_`. An unordered range takes one row from each source in turn.
   [[nodiscard]] bool is_visited_later(const Source* left, const Source* right) const;
   ByteView compute_entry(const Row& row);
+  // Sets `buffer_`. Returns false if `row` has no entry, or after an error.
+  bool encode_entry(const RowImage& row, ByteView key);
   std::vector<WrittenRow> list_written_rows();
   bool merge_rows(absl::FunctionRef<bool(const RowState&)> visit);
   // Removes the source with the next row from `heap_`, and that row from the source.

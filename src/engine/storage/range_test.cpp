@@ -405,7 +405,7 @@ TEST(PrefixBoundsTest, ExaminesOnlyTheRowsBetweenBothBounds) {
   }
 }
 
-TEST(IndexMemoryTest, EntriesCountTowardTheLimitUntilTheIndexIsDropped) {
+TEST(IndexMemoryTest, EntriesCountTowardTheLimitUntilTheIndexIsFreed) {
   TestDatabase database;
   ASSERT_TRUE(database.change_catalog(CreateTable{make_item_schema(true)}).is_ok());
   RangeModel model(1);
@@ -416,6 +416,8 @@ TEST(IndexMemoryTest, EntriesCountTowardTheLimitUntilTheIndexIsDropped) {
   EXPECT_GT(store.get_used_bytes(), store.get_logical_bytes());
   for (const IndexSchema& index : get_item_indexes()) {
     ASSERT_TRUE(database.change_catalog(DropIndex{"item", index.name}).is_ok());
+  }
+  while (database.stores[0].update_indexes(64, false)) {
   }
   EXPECT_EQ(store.get_used_bytes(), store.get_logical_bytes());
 

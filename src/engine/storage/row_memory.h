@@ -16,7 +16,7 @@ class RowMemory {
 
   StoreAllocators& get_allocators() { return allocators_; }
 
-  // The stores report each change of their logical size by a write.
+  // The stores report each change of their used size by a write or a reservation.
   void record_growth(std::int64_t bytes) { recent_growth_ += bytes; }
   // Limits the growth of all stores together from now on.
   void set_growth_limit(std::int64_t bytes) {

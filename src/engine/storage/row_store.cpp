@@ -78,6 +78,7 @@ void RowStore::release_dropped_tables() {
 
 bool RowStore::apply(ByteView write_set, RowVersion version, Buffer* undo) {
   const std::uint64_t initial_bytes = logical_bytes_;
+  const std::uint64_t initial_used_bytes = get_used_bytes();
   bool are_writes_valid = true;
   const bool is_complete = visit_writes(write_set, [&](const RowWrite& write) {
     if (TableStore* table = find_mutable_table(write.table)) {
@@ -89,7 +90,7 @@ bool RowStore::apply(ByteView write_set, RowVersion version, Buffer* undo) {
       }
     }
   });
-  memory_->record_growth(static_cast<std::int64_t>(logical_bytes_ - initial_bytes));
+  memory_->record_growth(static_cast<std::int64_t>(get_used_bytes() - initial_used_bytes));
   compensate_growth(initial_bytes);
   return is_complete && are_writes_valid;
 }

@@ -5,12 +5,12 @@ namespace {
 
 ByteView get_view(const boost::container::string& key) { return {key.data(), key.size()}; }
 
+}  // namespace
+
 // A slot of 32 bytes in a node that is two thirds full, and the allocation of a long key.
-std::uint64_t estimate_entry_bytes(ByteView key) {
+std::uint64_t SecondaryIndex::estimate_entry_bytes(ByteView key) {
   return 52 + (key.size() <= boost::container::string().capacity() ? 0 : key.size() + 16);
 }
-
-}  // namespace
 
 void SecondaryIndex::add_entry(ByteView key) {
   const auto following = entries_.lower_bound(key);

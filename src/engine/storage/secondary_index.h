@@ -31,6 +31,7 @@ class SecondaryIndex {
   [[nodiscard]] bool empty() const { return entries_.empty(); }
   // Returns an estimate of the memory that the entries take.
   [[nodiscard]] std::uint64_t get_bytes() const { return bytes_; }
+  static std::uint64_t estimate_entry_bytes(ByteView key);
 
  private:
   // It holds 22 bytes without an allocation, such as two numbers.

@@ -6,7 +6,7 @@
 
 namespace tessdb {
 
-void TableIndexes::set_table(const Table& table) {
+void TableIndexes::set_table(const Table& table, bool has_rows) {
   table_ = &table;
   is_out_of_memory_ = false;
   std::vector<IndexState> kept;
@@ -16,7 +16,9 @@ void TableIndexes::set_table(const Table& table) {
                                                                 : IndexState{definition.id});
     index.definition = &definition;
     // A replica that is behind its primary catches up here, so a ready index never fails a read.
-    build_entries(index, definition.is_ready ? SIZE_MAX : 1);
+    while ((definition.is_ready || !has_rows) && index.is_incomplete()) {
+      build_entries(index, SIZE_MAX);
+    }
   }
   drop_all();
   indexes_ = std::move(kept);
@@ -24,7 +26,6 @@ void TableIndexes::set_table(const Table& table) {
 
 void TableIndexes::drop_all() {
   for (IndexState& index : std::exchange(indexes_, {})) {
-    total_bytes_ -= index.entries.get_bytes();
     if (!index.entries.empty()) {
       dropped_indexes_.push_back(std::move(index.entries));
     }
@@ -96,7 +97,9 @@ bool TableIndexes::free_entries(std::size_t row_limit) {
   if (dropped_indexes_.empty()) {
     return false;
   }
+  total_bytes_ -= dropped_indexes_.back().get_bytes();
   dropped_indexes_.back().free_entries(row_limit);
+  total_bytes_ += dropped_indexes_.back().get_bytes();
   if (dropped_indexes_.back().empty()) {
     dropped_indexes_.pop_back();
   }
@@ -113,13 +116,18 @@ void TableIndexes::encode_entry(const IndexState& index, const Row* row, Buffer&
 
 void TableIndexes::build_entries(IndexState& index, std::size_t row_limit) {
   total_bytes_ -= index.entries.get_bytes();
+  // The caller checks the memory limit between two calls.
+  const std::uint64_t max_bytes = index.entries.get_bytes() + 256 * kKiB;
+  constexpr std::size_t kMaxStepCount = 16 << 10;
   std::size_t row_count = 0;
+  std::size_t step_count = 0;
   rows_.visit_rows(index.build_cursor, [&](const Row& row) {
     if (encode_index_entry(*table_, index.definition, {&table_->layout, row.get_body().data()},
-                           row.get_key(), entry_)) {
+                           row.get_key(), entry_, &step_count)) {
       index.entries.add_entry(entry_.get_view());
     }
-    return ++row_count < row_limit;
+    return ++row_count < row_limit && step_count < kMaxStepCount &&
+           index.entries.get_bytes() < max_bytes;
   });
   total_bytes_ += index.entries.get_bytes();
 }

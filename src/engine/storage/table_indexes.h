@@ -13,13 +13,14 @@ namespace tessdb {
 // new index by itself, in steps, while writes maintain it.
 class TableIndexes {
  public:
-  // Both arguments outlive this object. `total_bytes` includes the sizes of its indexes.
+  // Both arguments outlive this object. `total_bytes` includes the sizes of its indexes, and of
+  // dropped ones until they are freed.
   TableIndexes(const RowIndex& rows, std::uint64_t& total_bytes)
       : rows_(rows), total_bytes_(total_bytes) {}
 
   // Adds and drops indexes, and completes those that `table` calls ready. It must stay alive until
   // the next call.
-  void set_table(const Table& table);
+  void set_table(const Table& table, bool has_rows);
 
   [[nodiscard]] bool empty() const { return indexes_.empty(); }
   // Returns null unless the index covers all rows.

@@ -55,7 +55,7 @@ TableStore::TableStore(std::shared_ptr<const Table> table, StoreAllocators& allo
 
 void TableStore::set_table(std::shared_ptr<const Table> table) {
   table_ = std::move(table);
-  indexes_.set_table(*table_);
+  indexes_.set_table(*table_, row_count_ > 0);
   is_dropped_ = false;
 }
 

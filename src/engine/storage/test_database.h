@@ -167,6 +167,13 @@ class TestDatabase {
     return {};
   }
 
+  // The predicted growth assumes that each row has its entries.
+  [[nodiscard]] bool has_unfinished_index() const {
+    return std::ranges::any_of(get_catalog().get_tables(), [](const auto& entry) {
+      return !std::ranges::all_of(entry.second->indexes, &Index::is_ready);
+    });
+  }
+
   void apply_write_sets() {
     ++version;
     if (observe_write_set) {
@@ -174,10 +181,10 @@ class TestDatabase {
     }
     for (std::size_t index = 0; index < stores.size(); ++index) {
       const ExecutionOutput& output = executors[index].get_output();
-      const std::uint64_t expected_bytes = stores[index].get_logical_bytes() + output.memory_growth;
+      const std::uint64_t expected_bytes = stores[index].get_used_bytes() + output.memory_growth;
       TESSDB_CHECK(
           stores[index].apply(output.write_set.get_view(), version, index == 0 ? &undo : nullptr));
-      TESSDB_CHECK(stores[index].get_logical_bytes() == expected_bytes);
+      TESSDB_CHECK(stores[index].get_used_bytes() == expected_bytes || has_unfinished_index());
     }
   }
 

@@ -163,5 +163,42 @@ TEST(WorkLimitsTest, UnorderedRangeReturnsEachRowOnce) {
   }
 }
 
+TEST(WorkLimitsTest, ChargesDecimalArithmeticByItsTime) {
+  const auto count_steps = [](const Expression& expression) {
+    ExpressionPool pool;
+    const ExpressionId root = *pool.add_expression(expression, {}, ExpressionScope::kParameters);
+    Evaluator evaluator;
+    evaluator.reset(&pool, {});
+    evaluator.evaluate_expression(root);
+    return evaluator.get_step_count();
+  };
+  // The lower bounds are the measured times, in steps of 40 ns.
+  const Expression long_decimal =
+      *parse_decimal(std::string(990, '7') + "." + std::string(990, '3'));
+  for (const Expression& expression : {long_decimal + 7, long_decimal * 7, long_decimal / 7}) {
+    EXPECT_GE(count_steps(expression), 1700);
+  }
+  EXPECT_GE(count_steps(Expression(*parse_decimal("777.333")) / 7), 15);
+  EXPECT_GE(count_steps(cast_to_text(Value(Bytes{std::string(16'000, 'a')}))), 7000);
+}
+
+TEST(WorkLimitsTest, ChargesIndexPredicatesToTheWrite) {
+  Expression sum = column("id");
+  for (int depth = 0; depth < 12; ++depth) {
+    sum = sum + sum;
+  }
+  TestDatabase database(1);
+  ASSERT_TRUE(database
+                  .change_catalog(CreateTable{{.name = "item",
+                                               .columns = {{"id"}},
+                                               .primary_key = {"id"},
+                                               .indexes = {{"negative", {"id"}, sum < 0}}}})
+                  .is_ok());
+  Program program;
+  program.insert("item", {1});
+  ASSERT_TRUE(database.commit(program).is_ok());
+  EXPECT_GE(database.executors[0].get_output().used_work.step_count, 4096);
+}
+
 }  // namespace
 }  // namespace tessdb

@@ -73,6 +73,35 @@ std::int64_t append_update(const RowState& row, ColumnMask known_columns, Execut
   return get_logical_row_size(row.key.size(), body_size);
 }
 
+// Returns what the write of `row` adds to its table's indexes. It also charges the predicates,
+// which every replica evaluates.
+[[gnu::noinline]] std::int64_t compute_index_growth(const RowState& row, ExecutionState& state) {
+  std::bitset<kMaxColumnCount> changed_columns;
+  if (row.stored != nullptr && row.values != nullptr) {
+    visit_columns(row.assigned_columns, row.table->layout.get_column_count(),
+                  [&](std::size_t index) { changed_columns[index] = true; });
+  } else {
+    changed_columns.set();
+  }
+  const auto get_entry_bytes = [&](const Index& index, const RowImage& image) {
+    std::size_t step_count = 0;
+    const bool has_entry =
+        !state.evaluator.has_failed() &&
+        encode_index_entry(*row.table, &index, image, row.key, state.key, &step_count);
+    state.evaluator.consume_steps(step_count);
+    return static_cast<std::int64_t>(
+        has_entry ? SecondaryIndex::estimate_entry_bytes(state.key.get_view()) : 0);
+  };
+  std::int64_t growth = 0;
+  for (const Index& index : row.table->indexes) {
+    if ((index.used_columns & changed_columns).any()) {
+      growth += get_entry_bytes(index, row.get_image());
+      growth -= get_entry_bytes(index, row.get_stored_image());
+    }
+  }
+  return growth;
+}
+
 // Adds the difference between the stored and the final state of `row` to the write set.
 void add_write(const RowState& row, ColumnMask known_columns, ExecutionState& state,
                ExecutionOutput& output) {
@@ -87,6 +116,9 @@ void add_write(const RowState& row, ColumnMask known_columns, ExecutionState& st
   } else if (row.stored != nullptr) {
     state.evaluator.consume_steps(row.stored->body_size / kCopiedBytesPerStep);
     begin_row_write(output.write_set, WriteKind::kErase, row.table->id, row.key, 0);
+  }
+  if (!row.table->indexes.empty()) {
+    output.memory_growth += compute_index_growth(row, state);
   }
 }
 

@@ -1,6 +1,7 @@
 #include "engine/transaction/outcome_service.h"
 
 #include "common/errors.h"
+#include "protocol/session_tag.h"
 
 namespace tessdb {
 namespace {
@@ -186,8 +187,12 @@ void OutcomeService::handle_outcome_request(const Requester& requester,
   }
   const OutcomeTable& outcomes = primary_.state.get_outcomes();
   ErrorCode outcome = ErrorCode::kExpired;
-  if (!outcomes.is_expired(request.session)) {
-    const SequenceOutcomes* session = outcomes.find_session(request.session);
+  const SequenceOutcomes* session = outcomes.find_session(request.session);
+  // A backup has the writes of its cluster, but not their outcomes.
+  const bool may_be_in_backup =
+      session == nullptr && primary_.state.get_catalog().has_restored_data() &&
+      !has_cluster_tag(request.session, primary_.environment.view.cluster_id);
+  if (!outcomes.is_expired(request.session) && !may_be_in_backup) {
     const std::optional<bool> is_committed =
         session != nullptr ? session->find_outcome(request.sequence) : std::nullopt;
     outcome = is_committed.value_or(false) ? ErrorCode::kOk : ErrorCode::kAborted;

@@ -199,5 +199,24 @@ TEST(MemoryLimitTest, RefusesGrowthButAllowsDeletion) {
   EXPECT_EQ(insert_note(second), ErrorCode::kOk);
 }
 
+TEST(RestoredClusterTest, IdOfAnotherClusterIsExpired) {
+  AccountCluster cluster;
+  TableSchema schema = make_account_schema();
+  schema.name = "restored";
+  schema.restore_id = 7;
+  cluster.send_schema_change(CreateTable{schema});
+  cluster.send_schema_change(FinishRestore{7});
+  cluster.announce_epoch(2, 2);
+  const auto get_outcome = [&](const SessionId& session) {
+    return cluster
+        .get_answer<OutcomeReply>(
+            cluster.send_request(OutcomeRequest{TestClient::make_header({0}), session}))
+        .outcome;
+  };
+  EXPECT_EQ(get_outcome({{1, 1}, 5}), ErrorCode::kAborted);  // The ID of this cluster is 0.
+  EXPECT_EQ(get_outcome({{1, 1}, UINT64_MAX}), ErrorCode::kExpired);
+  EXPECT_EQ(get_outcome({{4, 9}, UINT64_MAX}), ErrorCode::kExpired);
+}
+
 }  // namespace
 }  // namespace tessdb::transaction_testing
