@@ -131,8 +131,9 @@ class AsyncClient {
     const PreparedTransaction& transaction;
     Parameters parameters;
     const TransactionOptions& options;
-    std::string_view read_set{};      // Earlier reads of an optimistic transaction, to validate.
-    bool is_optimistic_read = false;  // Discards writes and returns a read set.
+    std::string_view read_set{};       // Earlier reads of an optimistic transaction, to validate.
+    bool is_optimistic_read = false;   // Discards writes and returns a read set.
+    bool skips_unique_checks = false;  // For an optimistic read.
   };
 
  protected:

@@ -39,8 +39,9 @@ struct ClientOptions {
   // without any answer, its requests are forwarded through another node.
   Duration probe_delay = std::chrono::milliseconds(15);
   Duration link_timeout = std::chrono::milliseconds(400);
-  // After no reachable node has served for this long, calls fail with kUnavailable, except writes
-  // that may have executed.
+  // After no reachable node has served for this long, calls fail with kUnavailable. Writes that may
+  // have executed and waits for durability end a second later, and only if a node reports that it
+  // does not serve.
   Duration unavailable_timeout = std::chrono::milliseconds(250);
 };
 

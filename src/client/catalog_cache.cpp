@@ -2,9 +2,10 @@
 
 namespace tessdb {
 
-void CatalogCache::fetch_catalog(TargetPartition partition, StatusCallback callback) {
+void CatalogCache::fetch_catalog(TargetPartition partition, StatusCallback callback,
+                                 Duration timeout) {
   dispatcher_.submit_query<CatalogReply>(
-      {partition, context_.compute_deadline(), Admission::kUnlimited}, CatalogRequest{},
+      {partition, context_.compute_deadline(timeout), Admission::kUnlimited}, CatalogRequest{},
       [this, callback = std::move(callback)](const Result<CatalogReply>& reply) {
         callback(reply.is_ok() ? install_catalog(*reply) : reply.get_status());
       });

@@ -24,7 +24,8 @@ class CatalogCache {
   [[nodiscard]] std::uint32_t get_revision() const { return revision_; }
 
   // Updates the catalog with every schema change that is acknowledged by now.
-  void fetch_catalog(TargetPartition partition, StatusCallback callback);
+  // A `timeout` of zero selects the default.
+  void fetch_catalog(TargetPartition partition, StatusCallback callback, Duration timeout = {});
   // Like fetch_catalog, but waiting requests share fetches. Ends with the handle_catalog_refresh or
   // the handle_failure of `request`, whose target names the partition to ask.
   void wait_for_refresh(Request& request);

@@ -45,7 +45,14 @@ void ClientCore::run_tasks() {
 
 void ClientCore::start_calls(TimePoint now) {
   components_->context.now = now;
+  account_for_idle_time();
   components_->scheduler.run_batch();
+}
+
+void ClientCore::account_for_idle_time() {
+  if (components_->dispatcher.is_idle() && components_->epochs.is_idle()) {
+    components_->views.postpone_outdated_unavailability();
+  }
 }
 
 TimePoint ClientCore::get_next_poll_time() const {
@@ -118,6 +125,7 @@ void ClientCore::handle_link_failure(Endpoint peer, LinkFailure failure, std::st
 TimePoint ClientCore::poll(TimePoint now) {
   ClientComponents& client = *components_;
   client.context.now = now;
+  account_for_idle_time();
   client.router.poll();
   client.read_confirmer.poll();
   client.dispatcher.poll();
@@ -136,11 +144,15 @@ TimePoint ClientCore::poll(TimePoint now) {
 void ClientCore::cancel_calls() {
   ClientComponents& client = *components_;
   client.context.closing_error = {ErrorCode::kCancelled, "the client was destroyed"};
-  run_tasks();
-  client.scheduler.run_batch();
-  client.dispatcher.cancel_requests();
-  client.sequences.poll();
-  client.epochs.poll();
+  // A callback may start further calls. The limit ends those that repeat a cancelled call forever.
+  constexpr int kMaxRoundCount = 16;
+  for (int round = 0; round < kMaxRoundCount; ++round) {
+    run_tasks();
+    client.scheduler.run_batch();
+    client.dispatcher.cancel_requests();
+    client.sequences.poll();
+    client.epochs.poll();
+  }
   client.scans.poll();
   client.sessions.poll();
 }

@@ -58,6 +58,8 @@ class ClientCore final : public Actor, public AsyncClient {
  private:
   void handle_admin_message(const Message& message);
   void run_tasks();
+  // Precedes the start of new calls.
+  void account_for_idle_time();
 
   std::unique_ptr<ClientComponents> components_;
   std::set<NodeId> addressed_nodes_;  // The transport has their addresses.

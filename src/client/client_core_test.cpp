@@ -75,8 +75,8 @@ TEST_F(ClientCoreTest, SendsEachRequestToThePrimaryOfItsKey) {
 TEST_F(ClientCoreTest, FailedResultExposesNoValuesOfAnEarlierCall) {
   start(read_);
   commit(take_send());
-  start(read_, "a text key");
-  ASSERT_THAT(get_codes(), ElementsAre(kOk, kTypeMismatch));
+  start(make_balance_read({parameter(1)}));
+  ASSERT_THAT(get_codes(), ElementsAre(kOk, kInvalidArgument));
   EXPECT_EQ(results_[1].size(), 0);
   EXPECT_THROW(results_[1][0], std::out_of_range);
 }

@@ -370,7 +370,8 @@ void Dispatcher::poll() {
   const bool is_unavailable = views_.is_unavailable();
   const bool has_availability_changed =
       std::exchange(was_unavailable_, is_unavailable) != is_unavailable;
-  if (has_availability_changed) {
+  const bool is_cut_off = is_unavailable && views_.is_cut_off();
+  if (std::exchange(was_cut_off_, is_cut_off) != is_cut_off || has_availability_changed) {
     earliest_deadline_ = context_.now;
   }
   if (router_.consume_route_change() || has_availability_changed) {
@@ -452,7 +453,7 @@ void Dispatcher::expire_requests() {
     if (slot.request == nullptr) {
       continue;
     }
-    if (was_unavailable_ && !may_have_executed(slot)) {
+    if (was_cut_off_ || (was_unavailable_ && !may_have_executed(slot))) {
       fail_request(slot, views_.describe_unavailability());
     } else if (context_.now >= slot.deadline) {
       fail_request(slot, describe_timeout(slot));

@@ -38,6 +38,7 @@ class Dispatcher {
   void poll();
   [[nodiscard]] TimePoint get_next_poll_time() const;
   void cancel_requests();
+  [[nodiscard]] bool is_idle() const { return free_slot_indexes_.size() == slots_.size(); }
 
  private:
   enum class State : std::uint8_t { kHeld, kWaiting, kSent };
@@ -113,6 +114,7 @@ class Dispatcher {
       blocked_sends_;  // The keys are in one array.
   OverloadDetector overload_;
   std::uint32_t retry_budget_;
+  bool was_cut_off_ = false;
   bool was_unavailable_ = false;
   TimePoint earliest_deadline_ = kNever;  // A lower bound.
   TimePoint earliest_expiry_scan_time_ = TimePoint::min();

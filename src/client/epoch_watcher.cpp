@@ -48,9 +48,10 @@ Status EpochWatcher::check_waiter(const Waiter& waiter) const {
                             "epoch {} was not reported durable before the timeout", waiter.epoch)
                : Status(ErrorCode::kDeadlineExceeded, "no node answered before the timeout");
   }
-  // A wait for durability outlasts an outage, whose recovery decides it.
-  return views_.is_unavailable() && !waiter.waits_while_pending ? views_.describe_unavailability()
-                                                                : Status();
+  // A wait for durability outlasts a power loss, whose recovery decides it.
+  const bool is_refused =
+      waiter.waits_while_pending ? views_.is_cut_off() : views_.is_unavailable();
+  return is_refused ? views_.describe_unavailability() : Status();
 }
 
 TimePoint EpochWatcher::poll() {

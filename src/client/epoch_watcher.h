@@ -23,6 +23,7 @@ class EpochWatcher {
 
   void handle_notification(const EpochNotification& notification);
   TimePoint poll();
+  [[nodiscard]] bool is_idle() const { return waiters_.empty(); }
 
  private:
   struct Waiter {

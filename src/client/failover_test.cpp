@@ -360,5 +360,80 @@ TEST_F(FailoverTest, ProbesARefusingPartitionInsteadOfResendingEveryWrite) {
   EXPECT_EQ(get_codes(), std::vector(kWriteCount, ErrorCode::kOk));
 }
 
+TEST_F(FailoverTest, LosingSideEndsOpenWritesAndWaitsForDurability) {
+  start(debit_);
+  take_send();
+  std::optional<Status> epoch_wait;
+  client->wait_until_durable_async({1, 99}, store_in(epoch_wait));
+  run_for(1200ms);  // Until the nodes notice the split.
+  epochs.is_serving = false;
+  notify_subscribers();
+  run_for(1700ms);
+  EXPECT_THAT(get_codes(), ElementsAre(kOutcomeUnknown));
+  EXPECT_EQ(epoch_wait.value().get_code(), kUnavailable);
+}
+
+TEST_F(FailoverTest, AsksTheArbitratorIfNoKnownNodeServes) {
+  run_for(1ms);
+  epochs.is_serving = false;
+  notify_subscribers();
+  run_for(500ms);
+  EXPECT_TRUE(subscriptions.contains(get_control_endpoint(kArbitratorId)));
+}
+
+TEST_F(FailoverTest, ForwardsThroughANodeToWhichItDoesNotSubscribe) {
+  start(read_);
+  const Send first = take_send();
+  commit(first);
+  Endpoint reachable;
+  for (const NodeId node : view.topology.list_members()) {
+    silent_endpoints.insert(get_worker_endpoint(node, 0));
+    if (!subscriptions.contains(get_control_endpoint(node)) && node != first.receiver.node) {
+      reachable = get_worker_endpoint(node, 0);
+    }
+  }
+  silent_endpoints.erase(reachable);
+  start(read_);
+  run_for(2s);
+  EXPECT_EQ(take_messages<ExecuteRequest>().back().receiver, reachable);
+}
+
+TEST_F(FailoverTest, CallAfterATimeWithoutPollsWaitsForAReconnection) {
+  connection_failure = LinkFailure::kRefused;
+  start(read_);
+  run_for(300ms);
+  now += 6s;
+  start(read_);  // It finds that the last attempt to connect has failed.
+  run_for(5ms);
+  connection_failure.reset();
+  commit(take_send(100ms));
+  EXPECT_THAT(get_codes(), ElementsAre(kUnavailable, kOk));
+}
+
+TEST_F(FailoverTest, CancellationCompletesCallsThatCallbacksStart) {
+  std::optional<OutcomeResult> outcome;
+  client->execute_async(debit_, {7}, {}, [&](const TransactionResult& result) {
+    client->get_outcome_async(result.get_id().value(), store_in(outcome));
+  });
+  take_send();
+  client->cancel_calls();
+  EXPECT_TRUE(outcome.has_value());
+}
+
+TEST_F(FailoverTest, ProgramWithBranchesGetsAnOnlineHome) {
+  start(read_);
+  const Send read = take_send();
+  commit(read);
+  const GroupId group = view.topology.get_group(read->header.partition);
+  view.groups[group.value].seal =
+      Seal{.partitions = std::vector<PartitionSeal>(view.groups.front().primaries.size())};
+  ++view.number.value;
+  notify_subscribers();
+  Program program;
+  program.erase("account", {parameter(0)}).only_if(false);
+  start(program);
+  EXPECT_NE(view.topology.get_group(take_send()->header.partition), group);
+}
+
 }  // namespace
 }  // namespace tessdb

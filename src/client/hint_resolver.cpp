@@ -35,14 +35,22 @@ class HintResolver::Lookup final : public Request {
  public:
   explicit Lookup(HintResolver& resolver) : resolver_(resolver) {}
 
-  void set_key(const IndexKey& index_key) {
-    index_ = index_key.index;
-    key_.clear();
-    key_.append(index_key.key);
-    key_hash_ = index_key.get_hash();
+  // A key with an error gets no hint. The execution reports the error if it reaches the operation.
+  void set_key(const Result<IndexKey>& index_key, bool may_be_skipped) {
+    has_key_ = index_key.is_ok();
+    may_be_skipped_ = may_be_skipped;
     primary_key_.clear();
+    if (has_key_) {
+      index_ = index_key->index;
+      key_.clear();
+      key_.append(index_key->key);
+      key_hash_ = index_key->get_hash();
+    }
   }
-  bool read_cache() { return resolver_.cache_.find_hint(get_cache_hash(), primary_key_); }
+  [[nodiscard]] bool needs_request() const { return has_key_ && primary_key_.empty(); }
+  bool read_cache() {
+    return !has_key_ || resolver_.cache_.find_hint(get_cache_hash(), primary_key_);
+  }
   [[nodiscard]] std::uint64_t get_key_hash() const { return key_hash_; }
   [[nodiscard]] UniqueKeyHint get_hint() const {
     return primary_key_.empty() ? std::nullopt : UniqueKeyHint(primary_key_);
@@ -58,7 +66,10 @@ class HintResolver::Lookup final : public Request {
     });
     resolver_.finish_lookup(is_valid ? Status() : make_malformed_reply_error(message));
   }
-  void handle_failure(Status status) override { resolver_.finish_lookup(std::move(status)); }
+  void handle_failure(Status status) override {
+    const bool is_ignored = may_be_skipped_ && status.get_code() == ErrorCode::kUnavailable;
+    resolver_.finish_lookup(is_ignored ? Status() : std::move(status));
+  }
 
  private:
   [[nodiscard]] std::uint64_t get_cache_hash() const {
@@ -66,6 +77,8 @@ class HintResolver::Lookup final : public Request {
   }
 
   HintResolver& resolver_;
+  bool has_key_ = false;
+  bool may_be_skipped_ = false;  // Then the program is dependent, and needs no hint.
   TableId index_;
   Buffer key_;
   std::uint64_t key_hash_ = 0;
@@ -80,11 +93,12 @@ HintResolver::~HintResolver() = default;
 Status HintResolver::set_keys(BoundProgram& program) {
   key_count_ = 0;
   for (const std::uint32_t operation_index : program.get_program().unique_key_operations) {
-    TESSDB_ASSIGN_OR_RETURN(index_key, program.get_index_key(operation_index));
     if (key_count_ == lookups_.size()) {
       lookups_.push_back(std::make_unique<Lookup>(*this));
     }
-    lookups_[key_count_++]->set_key(index_key);
+    lookups_[key_count_++]->set_key(
+        program.get_index_key(operation_index),
+        program.get_program().operations[operation_index].follows_return);
   }
   return {};
 }
@@ -103,7 +117,7 @@ void HintResolver::request_missing_hints(const RequestTarget& target, const Topo
   unfinished_count_ = 1;  // Keeps a lookup that fails at once from ending the resolution early.
   Admission admission = target.admission;
   for (const auto& lookup : get_lookups()) {
-    if (!lookup->get_hint() && status_.is_ok()) {
+    if (lookup->needs_request() && status_.is_ok()) {
       // The limits count transactions, so they apply only to the first lookup.
       lookup->target = {topology.get_partition(lookup->get_key_hash()), target.deadline,
                         std::exchange(admission, Admission::kUnlimited)};

@@ -43,10 +43,6 @@ void OptimisticRunner::finish_body(const Status& status) {
     return transaction_->commit_async(
         std::bind_front(&OptimisticRunner::finish_attempt, shared_from_this()));
   }
-  // A client that is being destroyed runs no further task.
-  if (status.get_code() == ErrorCode::kCancelled) {
-    return callback_(TransactionResult(status));
-  }
   client_.post([self = shared_from_this(), status](ClientComponents& /*components*/) {
     self->finish_attempt(TransactionResult(status));
   });

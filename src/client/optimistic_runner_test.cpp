@@ -59,5 +59,14 @@ TEST_F(OptimisticRunnerTest, RefusesAnId) {
   EXPECT_THAT(get_codes(), ElementsAre(ErrorCode::kInvalidArgument));
 }
 
+TEST_F(OptimisticRunnerTest, TimeoutCoversTheCatalogFetch) {
+  for (const NodeId node : view.topology.list_members()) {
+    pause_node(node);
+  }
+  start_optimistic({.timeout = 100ms});
+  run_for(110ms);
+  EXPECT_THAT(get_codes(), ElementsAre(ErrorCode::kDeadlineExceeded));
+}
+
 }  // namespace
 }  // namespace tessdb

@@ -6,6 +6,7 @@
 #include "common/errors.h"
 #include "engine/program/conversion.h"
 #include "engine/program/expression_rewriting.h"
+#include "engine/program/operators.h"
 
 namespace tessdb {
 namespace {
@@ -23,59 +24,84 @@ ValueView get_constant(const Expression& expression, const OptimisticStatement& 
 // The rows that one operation may touch.
 struct RowRange {
   std::string_view table;
-  std::vector<ValueView> key_prefix;  // Null stands for any value.
+  std::vector<Value> key_prefix;  // Null stands for any value.
+  bool changes_unique_key = false;
 };
 
-RowRange get_row_range(const Operation& operation, const OptimisticStatement& statement) {
-  RowRange range{operation.table, {}};
-  if (operation.key.kind != KeyKind::kUnique && operation.key.kind != KeyKind::kRange) {
-    for (const Expression& value : operation.key.values) {
-      range.key_prefix.push_back(get_constant(value, statement));
+// Returns the constant as the key column stores it, or null if that is unknown.
+Value get_key_value(const Expression& expression, const ColumnSchema& column,
+                    const OptimisticStatement& statement) {
+  Result<Value> value = assign_value(get_constant(expression, statement), column.get_type());
+  return value.is_ok() ? *std::move(value) : Value();
+}
+
+bool can_change_unique_key(const Operation& operation, const TableSchema& schema) {
+  return operation.kind != OperationKind::kRead &&
+         std::ranges::any_of(schema.unique_keys, [&](const UniqueKeySchema& key) {
+           return operation.kind != OperationKind::kUpdate ||
+                  std::ranges::any_of(operation.assignments, [&](const Assignment& assignment) {
+                    return std::ranges::count(key.columns, assignment.column) > 0;
+                  });
+         });
+}
+
+RowRange get_row_range(const Operation& operation, const OptimisticStatement& statement,
+                       const Catalog& catalog) {
+  const Result<const Table*> found = catalog.find_table(operation.table);
+  if (!found.is_ok()) {
+    return {operation.table};
+  }
+  const Table& table = **found;
+  RowRange range{operation.table, {}, can_change_unique_key(operation, table.schema)};
+  if (operation.key.kind == KeyKind::kUnique || operation.key.kind == KeyKind::kRange) {
+    return range;
+  }
+  const bool is_key_assigned =
+      operation.key.kind == KeyKind::kPrimary && operation.key.values.empty();
+  for (std::size_t index = 0; index < table.key_columns.size(); ++index) {
+    const ColumnSchema& column = table.schema.columns[table.key_columns[index]];
+    const auto assignment =
+        std::ranges::find(operation.assignments, column.name, &Assignment::column);
+    if (index < operation.key.values.size()) {
+      range.key_prefix.push_back(get_key_value(operation.key.values[index], column, statement));
+    } else if (is_key_assigned && assignment != operation.assignments.end()) {
+      range.key_prefix.push_back(get_key_value(assignment->value, column, statement));
+    } else {
+      break;
     }
   }
   return range;
 }
 
 bool can_overlap(const RowRange& left, const RowRange& right) {
+  if (left.table != right.table) {
+    return false;
+  }
   for (std::size_t index = 0; index < std::min(left.key_prefix.size(), right.key_prefix.size());
        ++index) {
-    // Values of different types, doubles and decimals can differ and denote the same key.
-    const ValueType type = left.key_prefix[index].get_type();
-    if (type == right.key_prefix[index].get_type() && type != ValueType::kDouble &&
-        type != ValueType::kDecimal && left.key_prefix[index] != right.key_prefix[index]) {
-      return false;
+    if (compare_values(left.key_prefix[index], right.key_prefix[index]).value_or(0) != 0) {
+      return left.changes_unique_key && right.changes_unique_key;
     }
   }
-  return left.table == right.table;
+  return true;
 }
 
-// Returns true if different values can be rounded or trimmed to the same key.
-bool has_normalized_key(const Table& table) {
-  return std::ranges::any_of(table.key_columns, [&](std::uint16_t column_index) {
-    return can_change_values(table.schema.columns[column_index].get_type());
-  });
-}
-
+// Whether a write violates a unique key depends on all changes of the table's keys.
 void add_read_ranges(const OptimisticStatement& statement, const Catalog& catalog,
-                     std::vector<RowRange>& ranges) {
+                     bool checks_unique_keys, std::vector<RowRange>& ranges) {
   for (const Operation& operation : statement.get_program().operations) {
-    ranges.push_back(get_row_range(operation, statement));
-    const Result<const Table*> table = catalog.find_table(operation.table);
-    // Whether a write violates a unique key depends on all rows.
-    const bool can_add_entries =
-        operation.kind != OperationKind::kRead && operation.kind != OperationKind::kErase;
-    if (!table.is_ok() || (can_add_entries && !(*table)->unique_keys.empty()) ||
-        has_normalized_key(**table)) {
-      ranges.back().key_prefix.clear();
-    }
+    ranges.push_back(get_row_range(operation, statement, catalog));
+    ranges.back().changes_unique_key &=
+        checks_unique_keys && operation.kind != OperationKind::kErase;
   }
 }
 
-bool can_write_any(const OptimisticStatement& statement, const std::vector<RowRange>& ranges) {
+bool can_write_any(const OptimisticStatement& statement, const Catalog& catalog,
+                   const std::vector<RowRange>& ranges) {
   return std::ranges::any_of(statement.get_program().operations, [&](const Operation& operation) {
     return operation.kind != OperationKind::kRead &&
-           std::ranges::any_of(ranges,
-                               std::bind_front(can_overlap, get_row_range(operation, statement)));
+           std::ranges::any_of(
+               ranges, std::bind_front(can_overlap, get_row_range(operation, statement, catalog)));
   });
 }
 
@@ -167,12 +193,12 @@ OptimisticStatement combine_dependencies(std::span<const OptimisticStatement> bu
     return {};
   }
   std::vector<RowRange> read_ranges;
-  add_read_ranges(next, catalog, read_ranges);
+  add_read_ranges(next, catalog, true, read_ranges);
   std::vector<const OptimisticStatement*> dependencies;
   for (auto statement = buffered.rbegin(); statement != buffered.rend(); ++statement) {
-    if (can_write_any(*statement, read_ranges)) {
+    if (can_write_any(*statement, catalog, read_ranges)) {
       dependencies.push_back(&*statement);
-      add_read_ranges(*statement, catalog, read_ranges);
+      add_read_ranges(*statement, catalog, false, read_ranges);
     }
   }
   OptimisticStatement combined;

@@ -1,7 +1,10 @@
 #include "tessdb/optimistic_transaction.h"
 
+#include <map>
+
 #include "client/client_components.h"
 #include "client/optimistic_statement.h"
+#include "common/errors.h"
 
 namespace tessdb {
 
@@ -22,18 +25,8 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
   }
 
   void evaluate_last_statement(const Status& status) {
-    if (!status.is_ok()) {
-      return finish_evaluation(TransactionResult(status));
-    }
-    OptimisticStatement combined = combine_dependencies(
-        std::span(statements).first(statements.size() - 1), statements.back(), catalog_);
-    const std::uint32_t first_operation = combined.get_program().operations.size();
-    combined.append(statements.back());
-    client_->submit({combined.prepare_transaction(), combined.get_parameters(), update_timeout(),
-                     read_set_, true},
-                    [self = shared_from_this(), first_operation](const TransactionResult& result) {
-                      self->handle_evaluation(result, first_operation);
-                    });
+    status.is_ok() ? submit_evaluation(!statements.back().has_write())
+                   : finish_evaluation(TransactionResult(status));
   }
 
   void commit(const Status& status) {
@@ -47,20 +40,33 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
     for (const OptimisticStatement& statement : statements) {
       combined.append(statement);
     }
+    // The tables that were read must still have their names at the commit.
+    TransactionOptions options = update_timeout();
+    const bool fixes_schema_version = !options.schema_version && !read_tables_.empty();
+    if (fixes_schema_version) {
+      options.schema_version = catalog_.get_version();
+    }
     client_->submit(
-        {combined.prepare_transaction(), combined.get_parameters(), update_timeout(), read_set_},
-        std::move(callback_));
+        {combined.prepare_transaction(), combined.get_parameters(), options, read_set_},
+        [self = shared_from_this(), fixes_schema_version](const TransactionResult& result) {
+          fixes_schema_version&& result.get_code() ==
+                  ErrorCode::kSchemaChanged&& result.get_epoch() == Epoch()
+              ? self->post_first_step()
+              : self->callback_(result);
+        });
   }
 
   std::vector<OptimisticStatement> statements;  // The buffered ones, then the one being evaluated.
   Status error;                                 // Fails all later calls.
 
  private:
+  // All steps of a call share one deadline.
   const TransactionOptions& update_timeout() {
-    if (deadline_) {
-      // A timeout of zero would select the default.
-      options_.timeout = *deadline_ > context_->now ? *deadline_ - context_->now : -1ns;
+    if (!deadline_) {
+      deadline_ = context_->compute_deadline(options_.timeout);
     }
+    // A timeout of zero would select the default.
+    options_.timeout = *deadline_ > context_->now ? *deadline_ - context_->now : -1ns;
     return options_;
   }
 
@@ -81,10 +87,12 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
       return run_final_step(error);
     }
     components.catalog.fetch_catalog(
-        kAnyPartition, [self = shared_from_this(), &components](const Status& status) {
+        kAnyPartition,
+        [self = shared_from_this(), &components](const Status& status) {
           self->catalog_ = components.catalog.get_catalog();
           status.is_ok() ? self->generate_defaults(components) : self->run_final_step(status);
-        });
+        },
+        update_timeout().timeout);
   }
 
   // The values become parameters, so that the commit writes what earlier evaluations returned.
@@ -114,14 +122,53 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
         });
   }
 
-  void run_final_step(const Status& status) { (this->*final_step_)(status); }
+  void run_final_step(const Status& status) {
+    // A read set names tables by ID, and replace_tables gives an ID another name.
+    for (const auto& [id, name] : read_tables_) {
+      if (const Result<const Table*> table = catalog_.resolve_table(name);
+          !table.is_ok() || (*table)->id != id) {
+        error = make_error(ErrorCode::kConflict,
+                           "table '{}' was dropped or replaced after it was read", name);
+      }
+    }
+    (this->*final_step_)(status.is_ok() ? error : status);
+  }
 
-  void handle_evaluation(const TransactionResult& result, std::uint32_t first_operation) {
-    // The statement's dependencies were selected with `catalog_`, which may lack a unique key.
-    const bool was_evaluated = result.is_ok() || result.get_failed_operation();
-    if (was_evaluated && statements.size() > 1 &&
+  void submit_evaluation(bool skips_unique_checks) {
+    OptimisticStatement combined = combine_dependencies(
+        std::span(statements).first(statements.size() - 1), statements.back(), catalog_);
+    const std::uint32_t first_operation = combined.get_program().operations.size();
+    combined.append(statements.back());
+    evaluated_tables_.clear();
+    for (const Operation& operation : combined.get_program().operations) {
+      if (const Result<const Table*> table = catalog_.resolve_table(operation.table);
+          table.is_ok()) {
+        evaluated_tables_.try_emplace((*table)->id, operation.table);
+      }
+    }
+    client_->submit({combined.prepare_transaction(), combined.get_parameters(), update_timeout(),
+                     read_set_, true, skips_unique_checks},
+                    [self = shared_from_this(), first_operation,
+                     skips_unique_checks](const TransactionResult& result) {
+                      self->handle_evaluation(result, first_operation, skips_unique_checks);
+                    });
+  }
+
+  void handle_evaluation(const TransactionResult& result, std::uint32_t first_operation,
+                         bool has_skipped_unique_checks) {
+    // The statement's dependencies, defaults and tables were determined with `catalog_`.
+    const std::optional<std::uint32_t> failed_operation = result.get_failed_operation();
+    if ((result.is_ok() || failed_operation) &&
         result.summary_.schema_version != catalog_.get_version()) {
       return post_first_step();
+    }
+    // A later write may still remove a duplicate of the buffered ones.
+    if (result.get_code() == ErrorCode::kDuplicateKey && failed_operation < first_operation &&
+        !has_skipped_unique_checks) {
+      return submit_evaluation(true);
+    }
+    if (!result.read_set_.empty()) {
+      read_tables_.merge(evaluated_tables_);
     }
     read_set_ += result.read_set_;
     read_epoch_ = std::max(read_epoch_, result.get_epoch());
@@ -139,6 +186,7 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
   }
 
   std::string read_set_;
+  std::map<TableId, std::string> read_tables_;
   Epoch read_epoch_;
   // Of the current call.
   AsyncClient* client_ = nullptr;
@@ -146,6 +194,7 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
   TransactionOptions options_;
   std::optional<TimePoint> deadline_;
   Catalog catalog_;
+  std::map<TableId, std::string> evaluated_tables_;
   FinalStep final_step_ = nullptr;
   TransactionCallback callback_;
 };

@@ -48,13 +48,15 @@ void ProgramCall::initialize(const AsyncClient::Submission& submission, ByteView
   schema_version_ = options.schema_version.value_or(SchemaVersion());
   flags_ = (options.priority == Priority::kLow ? kLowPriorityFlag : 0) |
            (options.waits_for_durability ? kReplyWhenDurableFlag : 0) |
-           (submission.is_optimistic_read || options.returns_read_set ? kReturnReadSetFlag : 0);
+           (submission.is_optimistic_read || options.returns_read_set ? kReturnReadSetFlag : 0) |
+           (submission.skips_unique_checks ? kSkipUniqueChecksFlag : 0);
   decider_.reset();
   is_started_ = false;
   was_sent_ = false;
   has_refreshed_catalog_ = false;
   has_requested_hints_ = false;
   has_stale_hint_ = false;
+  was_schema_refused_ = false;
 
   read_set_size_ = submission.read_set.size();
   store_arguments(submission.read_set, encoded_parameters, submission.parameters);
@@ -121,7 +123,7 @@ void ProgramCall::prepare_and_submit() {
   const Result<bool> is_bound = bind_parameters();
   if (!is_bound.is_ok()) [[unlikely]] {
     // Another client may have changed the schema since the catalog was fetched.
-    return has_refreshed_catalog_ ? abandon(is_bound.get_status())
+    return has_refreshed_catalog_ ? handle_binding_error(is_bound.get_status())
                                   : client_.catalog.wait_for_refresh(*this);
   }
   if (!*is_bound) {
@@ -138,6 +140,18 @@ void ProgramCall::prepare_and_submit() {
   }
   choose_home();
   client_.dispatcher.submit(*this);
+}
+
+// An outcome request would abort the ID. The home refuses another schema version only if the ID has
+// no outcome, and no send with that version can execute later.
+void ProgramCall::handle_binding_error(const Status& error) {
+  if (error.get_code() == ErrorCode::kSchemaChanged && is_schema_version_fixed_ && has_open_send) {
+    if (!was_schema_refused_) {
+      return client_.dispatcher.submit(*this);
+    }
+    has_open_send = false;
+  }
+  abandon(error);
 }
 
 void ProgramCall::generate_defaults() {
@@ -224,7 +238,7 @@ void ProgramCall::choose_home() {
                                          : kAnyPartition;
   if (target.partition && client_.router.get_route(*target.partition).is_offline) [[unlikely]] {
     const PartitionId online = client_.router.choose_online_partition();
-    if (client_.bound_program.move_reference_reads(online)) {
+    if (compiled->can_skip_operations() || client_.bound_program.move_reference_reads(online)) {
       target.partition = online;
     }
   }
@@ -281,6 +295,7 @@ void ProgramCall::handle_refusal(const Refusal& refusal) {
   target.admission = Admission::kUnlimited;  // The call was admitted before.
   switch (refusal.reason) {
     case RefusalReason::kSchemaChanged:
+      was_schema_refused_ = true;
       client_.context.count_event("client_recompilations_total",
                                   "Transactions resent after a schema change");
       return catalog_revision_ == client_.catalog.get_revision()

@@ -37,6 +37,7 @@ class ProgramCall final : public TransactionCall,
   void release() override;
 
   void prepare_and_submit();
+  void handle_binding_error(const Status& error);
   // Continues with a program that has parameters for the computed defaults.
   void generate_defaults();
   // Returns to the caller's program if the catalog has changed since generate_defaults.
@@ -71,6 +72,7 @@ class ProgramCall final : public TransactionCall,
   bool has_refreshed_catalog_ : 1 = false;
   bool has_requested_hints_ : 1 = false;
   bool has_stale_hint_ : 1 = false;
+  bool was_schema_refused_ : 1 = false;
   std::unique_ptr<HintResolver> hint_resolver_;
   std::string hints_;
   ByteView arguments_;  // The read set and the parameters, in one of the next two members.

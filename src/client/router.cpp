@@ -209,7 +209,8 @@ WorkerLink* Router::choose_link(PartitionId partition) {
     return primary_link.state == State::kReachable ? &primary_link : nullptr;
   }
   WorkerLink* forwarder = nullptr;
-  for (const NodeId node : views_.list_serving_nodes()) {
+  const std::vector<NodeId> serving_nodes = views_.list_serving_nodes();
+  for (const NodeId node : serving_nodes) {
     WorkerLink* link =
         find_link(get_partition_endpoint(views_.get_view()->topology, partition, node));
     if (link->state != State::kReachable) {
@@ -220,11 +221,32 @@ WorkerLink* Router::choose_link(PartitionId partition) {
     }
     forwarder = link;
   }
-  if (forwarder != nullptr) {
+  if (forwarder == nullptr && !serving_nodes.empty()) {
+    forwarder = find_other_forwarder(partition);
+  }
+  if (forwarder != nullptr && forwarder != get_route(partition).link) {
     context_.count_event("client_forwarded_routes_total",
                          "Routes through another node because the primary was unreachable");
   }
   return forwarder;
+}
+
+WorkerLink* Router::find_other_forwarder(PartitionId partition) {
+  if (WorkerLink* current = get_route(partition).link;
+      current != nullptr && current->state == State::kReachable && is_live(*current)) {
+    return current;
+  }
+  const View& view = *views_.get_view();
+  for (const Member& member : list_live_nodes(view)) {
+    WorkerLink& link = *find_link(get_partition_endpoint(view.topology, partition, member.node));
+    if (link.state == State::kReachable) {
+      if (link.has_answered) {
+        return &link;
+      }
+      send_probe(link);
+    }
+  }
+  return nullptr;
 }
 
 }  // namespace tessdb

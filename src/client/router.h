@@ -100,6 +100,8 @@ class Router {
   void extend_probe(WorkerLink& link, Duration poll_lateness);
   void update_routes();
   WorkerLink* choose_link(PartitionId partition);
+  // Returns a worker of any live node that has answered, and otherwise probes all of them.
+  WorkerLink* find_other_forwarder(PartitionId partition);
   [[nodiscard]] Member get_primary(PartitionId partition) const;
 
   ClientContext& context_;

@@ -14,16 +14,18 @@ constexpr Duration kReconnectTimeout = 1s;
 constexpr Duration kConfirmationLifetime = 200ms;
 constexpr Duration kFailureRetryDelay = 50ms;
 constexpr Duration kRejectionRetryDelay = 1s;
+// A node needs about a second to notice a split, and every call must end within 3 s of it.
+constexpr Duration kCutOffDelay = 1s;
+constexpr Duration kMaxPollLateness = 100ms;
 
 }  // namespace
 
 ViewTracker::ViewTracker(ClientContext& context, const std::vector<NodeId>& seed_nodes)
-    : context_(context) {
-  std::vector<NodeId> data_nodes = seed_nodes;
-  if (std::erase(data_nodes, kArbitratorId) > 0) {
+    : context_(context), seed_nodes_(seed_nodes) {
+  if (std::erase(seed_nodes_, kArbitratorId) > 0) {
     arbitrator_ = Source{kArbitratorId};
   }
-  set_sources(data_nodes);
+  set_sources(seed_nodes_);
 }
 
 void ViewTracker::set_sources(const std::vector<NodeId>& nodes) {
@@ -42,6 +44,14 @@ void ViewTracker::set_sources(const std::vector<NodeId>& nodes) {
   unavailable_time_ = kNever;
 }
 
+void ViewTracker::update_sources() {
+  const Topology& topology = view_.value().topology;
+  std::vector<NodeId> nodes = topology.list_members();
+  std::erase_if(seed_nodes_, [&](NodeId node) { return node.value < topology.nodes.size(); });
+  nodes.insert(nodes.end(), seed_nodes_.begin(), seed_nodes_.end());
+  set_sources(nodes);
+}
+
 ViewTracker::Source* ViewTracker::find_source(NodeId node) {
   if (node == kArbitratorId && arbitrator_) {
     return &*arbitrator_;
@@ -56,10 +66,8 @@ bool ViewTracker::install_view(View view) {
                  view.topology.partitions.size() != view_->topology.partitions.size()))) {
     return false;
   }
-  if (const std::vector<NodeId> nodes = view.topology.list_members();
-      !view_ || nodes != view_->topology.list_members()) {
-    set_sources(nodes);
-  }
+  const bool have_members_changed =
+      !view_ || view.topology.list_members() != view_->topology.list_members();
   if (!arbitrator_) {
     const NodeDescription& description = view.topology.get_description(kArbitratorId);
     context_.transport.set_address(kArbitratorId, description.host, description.port);
@@ -67,6 +75,9 @@ bool ViewTracker::install_view(View view) {
   }
   context_.cluster_id = view.cluster_id;
   view_ = std::move(view);
+  if (have_members_changed) {
+    update_sources();
+  }
   return true;
 }
 
@@ -85,7 +96,10 @@ void ViewTracker::handle_notification(NodeId sender, const EpochNotification& no
   *source = {.node = sender, .state = state, .event_time = context_.now};
   if (notification.is_serving) {
     context_.observe_epoch(notification.announced);
-    unavailable_time_ = kNever;
+    unavailable_time_ = cut_off_time_ = kNever;
+    if (view_ && !std::exchange(seed_nodes_, {}).empty()) {
+      update_sources();
+    }
   }
   next_poll_time_ = context_.now;
 }
@@ -156,7 +170,18 @@ void ViewTracker::disconnect(Source& source) {
   }
 }
 
+bool ViewTracker::is_cut_off() const { return is_unavailable() && context_.now >= cut_off_time_; }
+
+void ViewTracker::postpone_outdated_unavailability() {
+  if (unavailable_time_ != kNever &&
+      context_.now - last_poll_time_ > context_.options.probe_delay + kMaxPollLateness) {
+    last_poll_time_ = context_.now;
+    unavailable_time_ = context_.now + context_.options.unavailable_timeout;
+  }
+}
+
 TimePoint ViewTracker::poll() {
+  last_poll_time_ = context_.now;
   if (context_.now < next_poll_time_) {
     return next_poll_time_;
   }
@@ -230,7 +255,7 @@ void ViewTracker::update_arbitrator_subscription() {
   if (!arbitrator_) {
     return;
   }
-  if (!have_all_sources_failed()) {
+  if (!have_all_sources_failed() && !is_unavailable()) {
     disconnect(*arbitrator_);
   } else if (arbitrator_->state == State::kDisconnected &&
              context_.now >= arbitrator_->retry_time) {
@@ -240,15 +265,17 @@ void ViewTracker::update_arbitrator_subscription() {
 
 // Silence alone proves nothing: every process may be paused, and then resumes without loss.
 void ViewTracker::update_availability() {
-  if (unavailable_time_ != kNever || !list_serving_nodes().empty()) {
+  if (!list_serving_nodes().empty()) {
     return;
   }
+  const TimePoint time = context_.now + context_.options.unavailable_timeout;
+  const bool is_refused = std::ranges::count(sources_, State::kNotServing, &Source::state) > 0;
+  cut_off_time_ = is_refused ? std::min(cut_off_time_, time + kCutOffDelay) : kNever;
   const bool awaits_first_view = !view_ && arbitrator_ && arbitrator_->awaits_reply &&
                                  arbitrator_->failure.is_ok() &&
                                  context_.now - arbitrator_->event_time < kReconnectTimeout;
-  if (std::ranges::count(sources_, State::kNotServing, &Source::state) > 0 ||
-      (have_all_sources_failed() && !awaits_first_view)) {
-    unavailable_time_ = context_.now + context_.options.unavailable_timeout;
+  if (is_refused || (have_all_sources_failed() && !awaits_first_view)) {
+    unavailable_time_ = std::min(unavailable_time_, time);
   }
 }
 

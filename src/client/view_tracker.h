@@ -10,7 +10,7 @@ namespace tessdb {
 
 // Keeps subscriptions to two serving nodes, so that the view that follows one node's death or pause
 // arrives without a timeout. Replaces a node that fails, is silent or stops serving. If no
-// known node is reachable, all may have retired, so it also takes views from the arbitrator.
+// known node serves, all may have been replaced, so it also takes views from the arbitrator.
 class ViewTracker {
  public:
   ViewTracker(ClientContext& context, const std::vector<NodeId>& seed_nodes);
@@ -33,7 +33,12 @@ class ViewTracker {
   [[nodiscard]] std::vector<NodeId> list_serving_nodes() const;
   // Returns true if no reachable node has served for ClientOptions::unavailable_timeout.
   [[nodiscard]] bool is_unavailable() const { return context_.now >= unavailable_time_; }
+  // Returns true if, in addition, a node has been reporting for a further second that it does not
+  // serve, as on the losing side of a split. Then no call waits any longer.
+  [[nodiscard]] bool is_cut_off() const;
   [[nodiscard]] Status describe_unavailability() const;
+  // If the client was not polled recently, it gets ClientOptions::unavailable_timeout to reconnect.
+  void postpone_outdated_unavailability();
 
  private:
   enum class State : std::uint8_t { kDisconnected, kConnecting, kServing, kNotServing };
@@ -51,6 +56,7 @@ class ViewTracker {
   };
 
   void set_sources(const std::vector<NodeId>& nodes);
+  void update_sources();
   Source* find_source(NodeId node);
   [[nodiscard]] bool is_silent(const Source& source) const;
   [[nodiscard]] bool is_serving(const Source& source) const;
@@ -65,6 +71,8 @@ class ViewTracker {
 
   ClientContext& context_;
   std::optional<View> view_;
+  // Until a node serves, the view may be older than some of these data nodes.
+  std::vector<NodeId> seed_nodes_;
   std::vector<Source> sources_;       // The data nodes.
   std::optional<Source> arbitrator_;  // Present once its address is known.
   std::size_t next_source_index_ = 0;
@@ -73,6 +81,8 @@ class ViewTracker {
   TimePoint next_poll_time_ = TimePoint::min();
   TimePoint confirmation_time_ = TimePoint::min();  // Of the last request that was answered.
   TimePoint unavailable_time_ = kNever;
+  TimePoint cut_off_time_ = kNever;
+  TimePoint last_poll_time_;
 };
 
 }  // namespace tessdb

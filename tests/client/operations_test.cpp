@@ -214,5 +214,33 @@ TEST_F(OperationsTest, DryRunChangesNothing) {
   EXPECT_TRUE(read_value({1}).is_null());
 }
 
+TEST_F(OperationsTest, SkippedUniqueKeyIsNotEvaluated) {
+  Program program;
+  program.return_if(parameter(0));
+  program.read("account", by_unique_key("phone", {cast_to_text(100 / parameter(1))}));
+  EXPECT_THAT(client_->execute(program, {true, 0}), IsOk());
+  const TransactionResult result = client_->execute(program, {false, 0});
+  EXPECT_EQ(result.get_code(), kDivisionByZero);
+  EXPECT_EQ(result.get_failed_operation(), 1);
+}
+
+TEST_F(OperationsTest, PrepareChecksKeysAndBoundsAgainstTheIndex) {
+  ASSERT_THAT(client_->create_index("account", {"by_phone", {"phone", "balance"}}), IsOk());
+  Program program;
+  auto read = program.read("account", by_index("by_phone", {"+1"})).start_at({5});
+  EXPECT_THAT(client_->prepare(program), IsOk());
+  read.end_at({"text"});
+  EXPECT_EQ(client_->prepare(program).get_code(), kTypeMismatch);
+}
+
+TEST_F(OperationsTest, SchemaMismatchLeavesTheIdOfAnotherClientUnused) {
+  const Program insert = make_insert(1, "balance", 1);
+  const TransactionId id = *connect()->create_transaction_id(insert, {});
+  const TransactionOptions outdated{.id = id, .schema_version = SchemaVersion{0}};
+  EXPECT_EQ(client_->execute(insert, {}, outdated).get_code(), kSchemaChanged);
+  EXPECT_THAT(client_->execute(insert, {}, {.id = id}), IsOk());
+  EXPECT_THAT(client_->execute(insert, {}, outdated), IsOk());
+}
+
 }  // namespace
 }  // namespace tessdb

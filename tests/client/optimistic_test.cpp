@@ -1,3 +1,4 @@
+#include <future>
 #include <thread>
 
 #include "cluster_fixture.h"
@@ -157,6 +158,72 @@ TEST_F(OptimisticTest, RetriedIncrementsAreSerializable) {
   }
   threads.clear();
   EXPECT_EQ(sum_balances(), 6 * 4 * 20);
+}
+
+TEST_F(OptimisticTest, ReadsAndWritesRowsDuringASwapOfUniqueValues) {
+  insert_accounts(2);
+  OptimisticTransaction transaction(*client_);
+  transaction.write(make_update({0}, "phone", make_phone(1)));
+  EXPECT_EQ(get_first_value(transaction.execute(make_read(by_phone(make_phone(1)), "id"))),
+            Value(0));
+  EXPECT_THAT(transaction.execute(make_credit({0})), IsOk());
+  transaction.write(make_update({1}, "phone", make_phone(0)));
+  EXPECT_EQ(get_first_value(transaction.execute(make_read({0}))), Value(101));
+  EXPECT_EQ(transaction.execute(make_insert(2, "phone", make_phone(0))).get_code(), kDuplicateKey);
+  EXPECT_THAT(transaction.commit(), IsOk());
+}
+
+TEST_F(OptimisticTest, UnreadWriteWithANormalizedKeyCausesNoConflict) {
+  ASSERT_THAT(client_->create_table({.name = "counter",
+                                     .columns = {{.name = "name",
+                                                  .type = ValueType::kText,
+                                                  .modifier = {TypeVariant::kChar, 8}},
+                                                 {"value"}},
+                                     .primary_key = {"name"}}),
+              IsOk());
+  Program increment, read;
+  increment.upsert("counter", {parameter(0)}).set("value", coalesce(column("value"), 0) + 1);
+  read.read("counter", {parameter(0)}).returning_columns({"value"});
+  OptimisticTransaction transaction(*client_);
+  transaction.write(increment, {"calls"});
+  transaction.write(increment, {"limit  "});
+  EXPECT_EQ(get_first_value(transaction.execute(read, {"limit"})), Value(1));
+  ASSERT_THAT(client_->execute(increment, {"calls"}), IsOk());
+  EXPECT_THAT(transaction.commit(), IsOk());
+}
+
+TEST_F(OptimisticTest, ConflictsIfTheTableThatItReadHasReplacedAnother) {
+  for (const char* name : {"source", "target"}) {
+    ASSERT_THAT(client_->create_table({.name = name, .columns = {{"id"}}, .primary_key = {"id"}}),
+                IsOk());
+  }
+  Program read;
+  read.read("source", {1});
+  OptimisticTransaction transaction(*client_);
+  ASSERT_THAT(transaction.execute(read), IsOk());
+  const std::unique_ptr<Client> other = connect();
+  std::promise<Status> replacement;
+  other->replace_tables_async({{"target", "source"}}, [&](const TransactionResult& result) {
+    replacement.set_value(result.get_status());
+  });
+  ASSERT_TRUE(replacement.get_future().get().is_ok());
+  transaction.write(make_insert(1, "balance", 1));
+  EXPECT_EQ(transaction.commit().get_code(), kConflict);
+}
+
+TEST_F(OptimisticTest, CommitsTheGeneratedKeyThatItReturnedUnderAnOutdatedCatalog) {
+  ASSERT_THAT(client_->get_schema(), IsOk());
+  const std::unique_ptr<Client> other = connect();
+  ASSERT_THAT(other->drop_table("call"), IsOk());
+  ASSERT_THAT(other->create_table({.name = "call",
+                                   .columns = {{.name = "id", .computed_default = next_value()}},
+                                   .primary_key = {"id"}}),
+              IsOk());
+  Program insert;
+  insert.insert("call").returning_columns({"id"});
+  OptimisticTransaction transaction(*client_);
+  const Value id = get_first_value(transaction.execute(insert));
+  EXPECT_EQ(get_first_value(transaction.commit()), id);
 }
 
 }  // namespace

@@ -127,6 +127,7 @@ Status BoundProgram::route_operations(ByteView hints, const Topology& topology) 
   const std::span<OperationRoute> routes = resize_routes();
   retained_keys_.clear();
   bool has_one_key = true;
+  bool has_invalid_key = false;
   for (std::size_t index = 0; index < routes.size(); ++index) {
     const RoutePlan& plan = program_->route_plans[index];
     OperationRoute& route = routes[index];
@@ -136,10 +137,8 @@ Status BoundProgram::route_operations(ByteView hints, const Topology& topology) 
       route.key_hash = program_->operations[index].table->hash_key(
           route.hint.emplace(hint_decoder.read<ByteView>()));
     } else if (plan.is_known && !hash_routing_key(index)) [[unlikely]] {
-      if (!program_->is_dependent) {
-        return get_operation_error(index);
-      }
-      evaluator_.clear_error();  // The operation may be skipped.
+      evaluator_.clear_error();  // The operation may be skipped, or an earlier one may fail.
+      has_invalid_key = true;
       route.is_known = false;
     }
     route.partition = topology.get_partition(route.key_hash);
@@ -150,7 +149,7 @@ Status BoundProgram::route_operations(ByteView hints, const Topology& topology) 
                       "the unique key hints are malformed; expected {}",
                       program_->unique_key_operations.size());
   }
-  is_dependent_ = program_->is_dependent || (!has_one_key && exports_results());
+  is_dependent_ = program_->is_dependent || has_invalid_key || (!has_one_key && exports_results());
   home_ = has_one_key ? routes[0].partition : choose_home(topology);
   partitions_.resize(1);
   partitions_[0] = home_;

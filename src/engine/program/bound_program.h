@@ -79,7 +79,8 @@ class BoundProgram {
   // Returns the partition of the home operation or, if that is not known, of the first known one.
   [[nodiscard]] PartitionId get_home() const { return home_; }
   // Returns true if the participants cannot evaluate their operations by themselves: the program
-  // is dependent, or an operation outside the home's key uses a result from another key.
+  // is dependent, a key has an error, or an operation outside the home's key uses a result from
+  // another key.
   [[nodiscard]] bool is_dependent() const { return is_dependent_; }
   // Returns the partitions that execute operations, in ascending order and with the home. Index
   // changes can add further participants.

@@ -522,6 +522,7 @@ Status add_operation(const Operation& source, CompiledProgram& program,
     const bool can_extend = can_add_entry(operation, unique_key);
     if (can_extend) {
       extended_indexes.insert(unique_key.index->id);
+      operation.assigns_unique_key = true;
     }
     program.can_change_unique_keys |= can_extend || operation.kind == OperationKind::kErase ||
                                       (!unique_key.is_ready && operation.is_write());
@@ -532,6 +533,9 @@ Status add_operation(const Operation& source, CompiledProgram& program,
   program.is_dependent |= program.reads_reference_version || operation.has_derived_key ||
                           operation.guard != kNoExpression || !operation.has_table() ||
                           operation.key_kind == KeyKind::kRange;
+  operation.follows_return = program.has_return;
+  program.has_return |= operation.skipped_operation_count.has_value();
+  program.has_guard |= operation.guard != kNoExpression;
   program.is_read_only &= !operation.is_write();
   program.is_scan |= operation.key_kind == KeyKind::kScan;
   program.writes_reference_table |= operation.is_write() && table->schema.is_reference;

@@ -74,8 +74,10 @@ struct CompiledOperation {
   bool are_later_rows_used = false;  // A later operation uses a row other than the first.
   bool has_derived_key = false;      // The partition key or unique key uses a result.
   bool follows_key_change = false;   // An earlier operation can give a row its unique key.
-  bool can_affect_accesses = true;   // Its evaluation may change which rows are accessed after it.
-  bool has_hint = false;             // It is one of unique_key_operations.
+  bool follows_return = false;       // An earlier return can skip it.
+  bool assigns_unique_key = false;
+  bool can_affect_accesses = true;  // Its evaluation may change which rows are accessed after it.
+  bool has_hint = false;            // It is one of unique_key_operations.
   bool returns_all_columns = false;
   bool is_start_exclusive = false;
   bool is_end_exclusive = false;
@@ -130,6 +132,7 @@ struct CompiledProgram {
                                                                   : make_schema_error(current);
   }
   [[gnu::cold]] Status make_schema_error(const Catalog& current) const;
+  [[nodiscard]] bool can_skip_operations() const { return has_return || has_guard; }
 
   Catalog catalog;
   ExpressionPool expressions;
@@ -142,6 +145,8 @@ struct CompiledProgram {
   // It has a derived key, a range, a guard, a loop or an operation without a table, so it is
   // dependent whatever its parameters are. See BoundProgram::is_dependent.
   bool is_dependent = false;
+  bool has_return = false;
+  bool has_guard = false;
   bool is_read_only = true;
   bool is_scan = false;
   bool writes_reference_table = false;

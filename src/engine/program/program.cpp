@@ -10,6 +10,14 @@
 namespace tessdb {
 namespace {
 
+// Unlike &&, it does not evaluate `inner` if `outer` is null.
+Expression join_guards(Expression outer, Expression inner) {
+  if (outer.is_empty() || inner.is_empty()) {
+    return outer.is_empty() ? std::move(inner) : std::move(outer);
+  }
+  return if_else(std::move(outer), inner, false);
+}
+
 OperationBuilder add_operation(Program& program, OperationKind kind, std::string table,
                                KeySelector key) {
   program.operations.push_back({kind, std::move(table), std::move(key)});
@@ -68,7 +76,7 @@ Operation& OperationBuilder::get_operation() const { return program_->operations
 
 OperationBuilder OperationBuilder::only_if(Expression predicate) {
   Expression& guard = get_operation().guard;
-  guard = guard.is_empty() ? std::move(predicate) : std::move(guard) && predicate;
+  guard = join_guards(std::move(guard), std::move(predicate));
   return *this;
 }
 
@@ -246,7 +254,7 @@ void Program::when(Expression predicate, const std::function<void()>& add_operat
   const std::size_t first_index = operations.size();
   add_operations();
   for (Operation& operation : std::span(operations).subspan(first_index)) {
-    operation.guard = operation.guard.is_empty() ? outer_guard : outer_guard && operation.guard;
+    operation.guard = join_guards(outer_guard, std::move(operation.guard));
   }
 }
 

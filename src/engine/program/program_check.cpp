@@ -26,8 +26,12 @@ class TypeChecker {
   Status check_operation(const CompiledOperation& operation) {
     table_ = operation.table;
     const Table& keyed = operation.unique_key != nullptr ? *operation.unique_key->index : *table_;
-    for (std::size_t index = 0; operation.has_table() && index < operation.key.size(); ++index) {
-      check_type(operation.key[index], keyed.key_types[index], "key value");
+    if (operation.has_table()) {
+      const std::span<const ValueType> types =
+          operation.index != nullptr ? operation.index->types : keyed.key_types;
+      check_key_types(operation.key, types);
+      check_key_types(operation.start_key, types.subspan(operation.key.size()));
+      check_key_types(operation.end_key, types.subspan(operation.key.size()));
     }
     if (operation.key_kind == KeyKind::kList) {
       check_type(operation.key.front(), ValueType::kBytes, "list");
@@ -67,6 +71,12 @@ class TypeChecker {
     const ValueView sample = root == kNoExpression ? ValueView() : infer_sample(root);
     if (!sample.is_null() && !is_assignable(sample.get_type(), type)) {
       report_error(make_type_error(subject, sample, type));
+    }
+  }
+
+  void check_key_types(std::span<const ExpressionId> values, std::span<const ValueType> types) {
+    for (std::size_t index = 0; index < values.size(); ++index) {
+      check_type(values[index], types[index], "key value");
     }
   }
 

@@ -155,5 +155,20 @@ TEST_P(ControlFlowTest, RejectsProgramsWithoutAMeaning) {
             kLimitExceeded);
 }
 
+TEST_P(ControlFlowTest, SkippedOperationEvaluatesNeitherItsGuardNorItsExpectedResult) {
+  program_.when(program_.read("account", {99}).get_column("balance") > 0, [&] {
+    program_.read("account", {1}).expect_result(Bytes{"other"});
+    program_.read("account", {2}).only_if(100 / parameter(0) > 1);
+  });
+  EXPECT_EQ(run_program({1}), "none");
+  EXPECT_EQ(run_program({0}), "none");
+}
+
+TEST_P(ControlFlowTest, FailurePrecedesTheKeyErrorOfALaterOperation) {
+  program_.read("account", {1}).abort_unless(parameter(0) != 0);
+  program_.read("account", {100 / parameter(0)});
+  EXPECT_EQ(run_program({0}), "condition_failed");
+}
+
 }  // namespace
 }  // namespace tessdb

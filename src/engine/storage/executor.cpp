@@ -119,7 +119,7 @@ void Executor::reset(const WorkAmount& budget) {
   output_.reads.clear();
   output_.read_version = 0;
   output_.failed_operation.reset();
-  output_.has_stale_hint = output_.exceeds_budget = false;
+  output_.has_stale_hint = output_.exceeds_budget = output_.has_predicted_branch = false;
   output_.used_work = {};
   output_.remote_writes.clear();
   output_.accesses = output_.missing_accesses = {};
@@ -210,6 +210,8 @@ Status Executor::execute_dependent(const BoundProgram* program, const DependentO
   ExecutionState& state = *workspace_;
   RowLocator& locator = state.locator;
   state.is_dependent = true;
+  state.predicts_branches = options.predicts_branches;
+  state.writes_reference_table = false;
   if (!locator.reset(options.rows, state.evaluator.get_arena())) {
     return {ErrorCode::kCorruption, "the rows of a participant are malformed"};
   }
@@ -220,7 +222,7 @@ Status Executor::execute_dependent(const BoundProgram* program, const DependentO
       TESSDB_RETURN_IF_ERROR(status);
     }
     if (program != nullptr) {
-      TESSDB_RETURN_IF_ERROR(run_dependent_operations(store, *program));
+      TESSDB_RETURN_IF_ERROR(run_dependent_operations(store, *program, options.checks_unique_keys));
     }
     if (!locator.get_missing_accesses().empty()) {
       return {};
@@ -241,7 +243,8 @@ Status Executor::execute_dependent(const BoundProgram* program, const DependentO
   return status;
 }
 
-Status Executor::run_dependent_operations(const RowStore& store, const BoundProgram& program) {
+Status Executor::run_dependent_operations(const RowStore& store, const BoundProgram& program,
+                                          bool checks_unique_keys) {
   TESSDB_RETURN_IF_ERROR(start_program(store, program));
   const CompiledProgram& compiled = program.get_program();
   ExecutionState& state = *workspace_;
@@ -250,7 +253,6 @@ Status Executor::run_dependent_operations(const RowStore& store, const BoundProg
   }
   const auto lacks_rows = [&] { return !state.locator.get_missing_accesses().empty(); };
   std::uint32_t skipped_count = 0;
-  bool is_speculative = false;  // The missing rows may show that some operations do not run.
   for (std::uint32_t index = 0; index < compiled.operations.size(); ++index) {
     if (skipped_count > 0) {
       --skipped_count;
@@ -258,11 +260,11 @@ Status Executor::run_dependent_operations(const RowStore& store, const BoundProg
       continue;
     }
     const CompiledOperation& operation = compiled.operations[index];
-    is_speculative |=
+    output_.has_predicted_branch |=
         lacks_rows() && (operation.guard != kNoExpression || operation.skipped_operation_count);
     skipped_count = run_operation(store, program, index, state, output_);
     if (state.evaluator.has_failed()) {
-      if (state.evaluator.has_work_limit_error() && is_speculative) {
+      if (state.evaluator.has_work_limit_error() && output_.has_predicted_branch) {
         return {};  // The work still counts, so the next execution has a smaller budget.
       }
       if (state.evaluator.has_work_limit_error() || !lacks_rows()) {
@@ -270,9 +272,12 @@ Status Executor::run_dependent_operations(const RowStore& store, const BoundProg
       }
       state.evaluator.clear_error();  // The later operations may name further rows.
       state.results[index] = {};
+      if (operation.skipped_operation_count && !state.predicts_branches) {
+        return {};
+      }
     }
   }
-  if (compiled.writes_reference_table) {
+  if (state.writes_reference_table) {
     lock_reference_tables(state.locator);
   }
   if (lacks_rows() && !compiled.can_change_unique_keys) {
@@ -282,7 +287,7 @@ Status Executor::run_dependent_operations(const RowStore& store, const BoundProg
           workspace_->writes.add_written_rows(compiled, state, output_)) {
     return fail_operation(compiled, *failed_index, state, output_);
   }
-  return output_.index_changes.empty()
+  return output_.index_changes.empty() || !checks_unique_keys
              ? Status()
              : workspace_->writes.add_index_entries(store, output_.index_changes, state, output_);
 }

@@ -19,7 +19,7 @@ struct IndexChange {
   IndexKey entry;
   bool is_insert = false;
   ByteView primary_key;
-  std::uint32_t operation_index = 0;  // The last operation that wrote the row.
+  std::uint32_t operation_index = 0;  // As RowState::key_operation_index.
 };
 
 inline constexpr std::uint64_t kNoMemoryLimit = std::numeric_limits<std::uint64_t>::max();
@@ -47,6 +47,9 @@ struct DependentOptions {
   ByteView read_set;  // Encoded ReadSetEntries of all partitions, to validate first.
   std::uint64_t memory_limit = kNoMemoryLimit;
   WorkAmount budget = kMaxBudget;
+  // The missing accesses include those of operations that a guard or a return may yet skip.
+  bool predicts_branches = true;
+  bool checks_unique_keys = true;  // If false, the write set lacks their entries.
 };
 
 // The views are valid until the next Executor::execute or reset, even if the store changes.
@@ -79,6 +82,7 @@ struct ExecutionOutput {
   // If there are any, the execution must be repeated with them, and all other output is only a
   // prediction.
   std::span<const RowAccess> missing_accesses;
+  bool has_predicted_branch = false;  // Some missing accesses may be those of skipped operations.
   std::optional<PartitionId> home_partition;  // Of the home operation's row, if it was reached.
 };
 
@@ -122,7 +126,8 @@ class Executor {
   Status run_planned_operations(const RowStore& store, const BoundProgram& program,
                                 const ExecutionOptions& options);
   void record_used_work();
-  Status run_dependent_operations(const RowStore& store, const BoundProgram& program);
+  Status run_dependent_operations(const RowStore& store, const BoundProgram& program,
+                                  bool checks_unique_keys);
 
   ExecutionOutput output_;
   std::unique_ptr<Workspace> workspace_;

@@ -44,7 +44,8 @@ class OperationRunner {
     state_.result.clear();
     inputs_.set_row({});
     inputs_.row_version = 0;
-    if (operation_.guard == kNoExpression || check_guard()) [[likely]] {
+    const bool is_enabled = operation_.guard == kNoExpression || check_guard();
+    if (is_enabled) [[likely]] {
       select_rows();
     } else if (operation_.key_kind == KeyKind::kAssignment) {
       encode(state_.result.get_encoded_values(),
@@ -57,7 +58,7 @@ class OperationRunner {
       return 0;
     }
     result_.is_return = operation_.skipped_operation_count && result_.row_count > 0;
-    finish_result();
+    finish_result(is_enabled);
     return result_.is_return ? *operation_.skipped_operation_count : 0;
   }
 
@@ -69,7 +70,8 @@ class OperationRunner {
       return value == ValueView(true);
     }
     // Once rows are missing, the execution only predicts the rows that the next one may need.
-    if (state_.locator.get_missing_accesses().empty() || operation_.skipped_operation_count) {
+    if (state_.locator.get_missing_accesses().empty() || operation_.skipped_operation_count ||
+        !state_.predicts_branches) {
       return false;
     }
     evaluator_.clear_error();
@@ -366,6 +368,9 @@ class OperationRunner {
                                                               const RangeAccess* range,
                                                               bool is_prefix) {
     opened_key_hash_ = key_hash;
+    if (state_.is_dependent && table_.schema.is_reference && operation_.is_write()) [[unlikely]] {
+      state_.writes_reference_table = true;
+    }
     if (is_home_ && state_.is_dependent) {
       output_.home_partition = state_.locator.get_partition(table_, key_hash);
     }
@@ -435,7 +440,7 @@ class OperationRunner {
         return;
       }
       state_.overlay.write_row(row, values, assigned_columns_, result_.operation_index,
-                               opened_key_hash_);
+                               opened_key_hash_, operation_.assigns_unique_key);
       inputs_.new_row = {&table_.layout, values != nullptr ? inputs_.row.body : nullptr, values,
                          row.assigned_columns | assigned_columns_};
     }
@@ -603,12 +608,12 @@ class OperationRunner {
     inputs_ = operation_inputs;
   }
 
-  void finish_result() {
+  void finish_result(bool is_enabled) {
     if (operation_.returns_version) {
       result_.version = inputs_.row_version;
     }
     const ByteView fingerprint = add_result(operation_, result_, state_, output_);
-    if (operation_.expected_result != kNoExpression &&
+    if (operation_.expected_result != kNoExpression && is_enabled &&
         evaluator_.evaluate_as_type(operation_.expected_result, ValueType::kBytes,
                                     "expected result") != ValueView(Bytes{fingerprint})) {
       evaluator_.set_error({ErrorCode::kConflict, "the result differs from the expected result"});

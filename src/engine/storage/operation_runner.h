@@ -19,8 +19,10 @@ struct ExecutionState {
   Evaluator evaluator;  // Holds the error and the arena.
   Overlay overlay;
   WrittenKeyIndex written_keys;
-  std::span<ResultValues> results;  // Set for the operations whose results are used.
-  bool is_dependent = false;        // Rows are opened through `locator`.
+  std::span<ResultValues> results;      // Set for the operations whose results are used.
+  bool is_dependent = false;            // Rows are opened through `locator`.
+  bool predicts_branches = true;        // As in DependentOptions.
+  bool writes_reference_table = false;  // A dependent execution has opened such a row for a write.
   RowLocator locator;
   std::size_t examined_row_count = 0;
   std::size_t range_page_count = 0;

@@ -31,6 +31,8 @@ struct RowState {
   std::uint32_t operation_index = 0;  // Of the last write.
   ColumnMask assigned_columns = 0;    // The other columns are those of `stored`.
   std::uint64_t key_hash = 0;         // Of a written row, as in OperationRoute.
+  std::uint32_t key_operation_index =
+      0;  // Of the last write of a unique key, or else of the first write.
 };
 
 // The rows that one transaction has written, on top of the store. It owns no keys or values.
@@ -58,7 +60,7 @@ class Overlay {
                    absl::FunctionRef<bool(const RowState&)> visit);
   // `row` comes from find_row or visit_range. Null `values` erase it.
   void write_row(const RowState& row, const ValueView* values, ColumnMask assigned_columns,
-                 std::uint32_t operation_index, std::uint64_t key_hash) {
+                 std::uint32_t operation_index, std::uint64_t key_hash, bool assigns_unique_key) {
     const auto index = std::min<std::uint32_t>(row.overlay_index, rows_.size());
     RowState& written = index < rows_.size() ? rows_[index] : rows_.emplace_back();
     written = {row.table,
@@ -68,7 +70,10 @@ class Overlay {
                index,
                operation_index,
                written.assigned_columns | assigned_columns,
-               key_hash};
+               key_hash,
+               assigns_unique_key || row.overlay_index == RowState::kNotWritten
+                   ? operation_index
+                   : written.key_operation_index};
     write_log_.push_back(index);
   }
 

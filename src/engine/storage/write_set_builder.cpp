@@ -156,7 +156,7 @@ void add_index_changes(const RowState& row, ExecutionState& state, ExecutionOutp
           {{unique_key.index->id, arena.copy_bytes(state.key.get_view())},
            is_insert,
            arena.copy_bytes(row.key),
-           row.operation_index});
+           row.key_operation_index});
     }
   }
 }
@@ -256,14 +256,24 @@ Status WriteSetBuilder::add_index_entries(const RowStore& store,
   std::sort(sorted.begin(), sorted.end(), [&](const IndexChange& left, const IndexChange& right) {
     return get_sort_key(left) < get_sort_key(right);
   });
+  Status violation;  // That of the first operation.
   for (auto first = sorted.begin(); first != sorted.end();) {
     const auto last = std::find_if(first, sorted.end(), [&](const IndexChange& change) {
       return change.entry.index != first->entry.index || change.entry.key != first->entry.key;
     });
-    TESSDB_RETURN_IF_ERROR(change_index_entry(store, {first, last}, state, output));
+    const std::optional<std::uint32_t> earlier_index = std::exchange(output.failed_operation, {});
+    Status status = change_index_entry(store, {first, last}, state, output);
+    if (status.get_code() != ErrorCode::kDuplicateKey) {
+      TESSDB_RETURN_IF_ERROR(status);
+    }
+    if (!status.is_ok() && (!earlier_index || output.failed_operation < earlier_index)) {
+      violation = std::move(status);
+    } else {
+      output.failed_operation = earlier_index;
+    }
     first = last;
   }
-  return {};
+  return violation;
 }
 
 // `changes` concern one entry, and an erasure comes first.

@@ -60,7 +60,7 @@ ProgramOutcome convert_to_outcome(const TransactionResult& result) {
 bool matches_outcome(const TransactionResult& result, const ProgramOutcome& expected) {
   const ProgramOutcome actual = convert_to_outcome(result);
   return actual.code == expected.code && actual.operations == expected.operations &&
-         (!expected.failed_operation || actual.failed_operation == expected.failed_operation);
+         actual.failed_operation == expected.failed_operation;
 }
 
 void require_outcome(const TransactionResult& result, const ProgramOutcome& expected) {

@@ -169,6 +169,8 @@ struct Evaluator {
   std::optional<Cells> new_row{};
   int write_count = 0;
   std::map<std::pair<std::string, Cells>, int> write_numbers{};  // Of each row's last write.
+  // The last operation that could assign a unique key of each row.
+  std::map<std::pair<std::string, Cells>, std::uint32_t> key_operations{};
 };
 
 // Executes one operation, and throws ProgramAbort if it fails.
@@ -298,11 +300,23 @@ class OperationModel {
       const Cells row = exists ? build_changed_row(key, entry->second) : build_inserted_row(key);
       evaluator_.new_row = table_->rows[key] = row;
       evaluator_.write_numbers[{operation_.table, key}] = ++evaluator_.write_count;
+      if (can_assign_unique_key()) {
+        evaluator_.key_operations[{operation_.table, key}] = evaluator_.results.size();
+      }
     }
     Cells& result =
         outcome_.rows.emplace_back(operation_.returns_all_columns ? *evaluator_.new_row : Cells());
     std::ranges::copy(evaluator_.evaluate_list(operation_.returned_values),
                       std::back_inserter(result));
+  }
+
+  [[nodiscard]] bool can_assign_unique_key() const {
+    return can_insert(operation_) ||
+           std::ranges::any_of(table_->schema.unique_keys, [&](const UniqueKeySchema& key) {
+             return std::ranges::any_of(operation_.assignments, [&](const Assignment& assignment) {
+               return std::ranges::count(key.columns, assignment.column) > 0;
+             });
+           });
   }
 
   Cells build_changed_row(const Cells& key, const Cells& row) {
@@ -351,6 +365,28 @@ class OperationModel {
   Evaluator& evaluator_;
   OperationOutcome outcome_;
 };
+
+// Adds each operation that gave a row the value of `key` when another row already had it as its
+// final value.
+void add_violating_operations(const ModelTable& table, const UniqueKeySchema& key,
+                              const Evaluator& evaluator, std::set<std::int64_t>& operations) {
+  const std::map<Cells, Cells>& old_rows = evaluator.database.at(table.schema.name).rows;
+  std::map<Cells, std::multiset<std::int64_t>> writers;  // -1 stands for an unchanged value.
+  for (const auto& [primary_key, row] : table.rows) {
+    const Cells entry = table.project_row(row, key.columns);
+    const auto old_row = old_rows.find(primary_key);
+    const bool is_unchanged =
+        old_row != old_rows.end() && table.project_row(old_row->second, key.columns) == entry;
+    if (!has_null(entry)) {
+      writers[entry].insert(is_unchanged ? -1
+                                         : std::int64_t{evaluator.key_operations.at(
+                                               {table.schema.name, primary_key})});
+    }
+  }
+  for (const auto& [entry, indexes] : writers) {
+    operations.insert(std::next(indexes.begin()), indexes.end());
+  }
+}
 
 }  // namespace
 
@@ -424,11 +460,14 @@ ProgramOutcome execute_in_model(ModelDatabase& database, const Program& program,
     }
   }
   results.resize(program.operations.size(), {.is_skipped = true});
+  std::set<std::int64_t> violating_operations;
   for (const auto& [name, table] : used_tables) {
-    if (std::ranges::any_of(table.schema.unique_keys,
-                            std::bind_front(&ModelTable::has_duplicates, &table))) {
-      return {ErrorCode::kDuplicateKey};
+    for (const UniqueKeySchema& key : table.schema.unique_keys) {
+      add_violating_operations(table, key, evaluator, violating_operations);
     }
+  }
+  if (!violating_operations.empty()) {
+    return {ErrorCode::kDuplicateKey, *violating_operations.begin()};
   }
   for (auto& [name, table] : used_tables) {
     database.at(name) = std::move(table);

@@ -33,7 +33,7 @@ struct ProgramOutcome {
   [[nodiscard]] bool is_ok() const { return code == ErrorCode::kOk; }
 
   ErrorCode code = ErrorCode::kOk;
-  std::optional<std::uint32_t> failed_operation{};  // The model omits it where it is unspecified.
+  std::optional<std::uint32_t> failed_operation{};
   std::vector<OperationOutcome> operations{};
 };
 

@@ -7,6 +7,7 @@ namespace tessdb {
 
 bool DependentTransaction::begin_attempt() {
   round_count_ = 0;
+  has_predicted_branch_ = false;
   return admit_schema_version();
 }
 
@@ -40,8 +41,7 @@ bool DependentTransaction::execute_program(PartitionId local_partition) {
     refuse(RefusalReason::kInvalid, status);
     return false;
   }
-  if (const std::optional<Lock> lock = environment_.evaluator.evaluate_dependent(
-          primary_.state, environment_.topology, work, is_write())) {
+  if (const std::optional<Lock> lock = evaluate_work(work)) {
     const bool will_lock =
         get_fields().identity && lacks_rows() &&
         (get_fields().decider || environment_.evaluator.get_output().home_partition != primary_.id);
@@ -60,7 +60,9 @@ bool DependentTransaction::execute_program(PartitionId local_partition) {
       return false;
     }
     totals.failure = describe_exhausted_budget();
-  } else if (lacks_rows() && round_count_ >= kMaxFetchRoundCount) {
+    return accept_failure();
+  }
+  if (lacks_rows() && round_count_ >= kMaxFetchRoundCount) {
     totals.failure = {make_limit_error("number of rounds that fetch rows from other partitions",
                                        round_count_ + 1, kMaxFetchRoundCount)};
     return accept_failure();
@@ -68,7 +70,34 @@ bool DependentTransaction::execute_program(PartitionId local_partition) {
   return true;
 }
 
+std::optional<Lock> DependentTransaction::evaluate_work(LocalWork& work) {
+  WorkEvaluator& evaluator = environment_.evaluator;
+  const auto evaluate = [&](bool predicts_branches) {
+    work.predicts_branches = predicts_branches;
+    return evaluator.evaluate_dependent(primary_.state, environment_.topology, work, is_write());
+  };
+  work.checks_unique_keys = checks_unique_keys();
+  const std::optional<Lock> lock = evaluate(predicts_branches_);
+  if (!predicts_branches_ || !evaluator.get_output().has_predicted_branch) {
+    return lock;
+  }
+  has_predicted_branch_ = true;
+  const auto is_offline = [&](const RowAccess& access) {
+    return environment_.is_offline(access.partition);
+  };
+  return std::ranges::any_of(evaluator.get_output().missing_accesses, is_offline) ? evaluate(false)
+                                                                                  : lock;
+}
+
 bool DependentTransaction::accept_failure() {
+  if (has_predicted_branch_) {
+    predicts_branches_ = false;
+    // With a larger budget, the initiator of a handoff runs the next attempt itself.
+    if (!get_request().get_delegated_identity() || !raise_budget()) {
+      retry_attempt();
+    }
+    return false;
+  }
   if (is_plannable() &&
       get_attempt().get_totals().failure.status.get_code() == ErrorCode::kLimitExceeded) {
     request_plan();

@@ -42,7 +42,10 @@ class DependentTransaction : public RunningTransaction {
  private:
   // Binds the environment's scratch program, unless the request has no program.
   Status bind_program(LocalWork& work);
-  // Returns false if the totals have exceeded a limit on fetches, and a plan is requested instead.
+  // As in WorkEvaluator::evaluate_dependent. A skipped operation needs no offline partition.
+  std::optional<Lock> evaluate_work(LocalWork& work);
+  // Returns false if the attempt has ended instead, because a plan or an attempt without predicted
+  // branches may avoid the failure in the totals.
   bool accept_failure();
   // Returns what the attempt's executions and fetches have left. Its bytes are for fetched rows.
   [[nodiscard]] WorkAmount get_remaining_budget() const;
@@ -52,6 +55,8 @@ class DependentTransaction : public RunningTransaction {
   [[nodiscard]] WorkAmount compute_fetch_budget(std::size_t partition_count) const;
 
   std::uint32_t round_count_ = 0;
+  bool predicts_branches_ = true;
+  bool has_predicted_branch_ = false;  // In this attempt.
 };
 
 }  // namespace tessdb

@@ -116,10 +116,13 @@ void PlannedTransaction::run_home() {
   const bool has_remote_operation_failed =
       totals.failure.is_set() && !index_prediction_.has_prediction();
   // maintain_indexes may set `home_failure`.
-  if (!has_remote_operation_failed && !home_failure.is_set() && !maintain_indexes()) {
+  const bool has_home_operation_failed = home_failure.is_set();
+  if (!has_remote_operation_failed && !has_home_operation_failed && checks_unique_keys() &&
+      !maintain_indexes()) {
     return;
   }
-  if (has_remote_operation_failed
+  // Unique keys are checked after all operations.
+  if (totals.failure.is_set() && (has_remote_operation_failed || !has_home_operation_failed)
           ? home_failure.precedes(totals.failure) && !may_lack_imported_result(home_failure)
           : home_failure.is_set()) {
     totals.failure = home_failure;

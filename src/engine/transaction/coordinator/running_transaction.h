@@ -153,6 +153,10 @@ class RunningTransaction {
   }
   [[nodiscard]] const TransactionAge& get_age() const { return age_; }
   [[nodiscard]] const ExecuteRequest& get_fields() const { return request_.get_fields(); }
+  [[nodiscard]] bool checks_unique_keys() const {
+    return get_fields().mode != ExecuteMode::kDryRun ||
+           (get_fields().flags & kSkipUniqueChecksFlag) == 0;
+  }
   [[nodiscard]] Attempt& get_attempt() const {
     TESSDB_CHECK(attempt_ != nullptr);
     return *attempt_;

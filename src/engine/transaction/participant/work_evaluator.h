@@ -47,6 +47,8 @@ struct LocalWork {
   ByteView accesses;                           // Likewise: encoded RowAccesses to fetch.
   WorkAmount budget = kMaxBudget;
   const ProgramPart* part = nullptr;  // As in ExecutionOptions.
+  bool predicts_branches = true;      // These two are as in DependentOptions.
+  bool checks_unique_keys = true;
 };
 
 // Returns true if a prepare of an attempt other than `attempt` holds a lock that excludes `lock`.

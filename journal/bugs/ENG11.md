@@ -1,0 +1,11 @@
+# ENG11: a buffered write that is never read causes conflicts
+
+- **Found by:** the engine tester (a model).
+- **Symptom:** 20 of 20 commits conflicted if the key was a `varchar(n)`.
+- **Cause:** a read of a rounded or trimmed key counted as one of the whole table.
+- **Fix:** constants are compared as their columns store them, which also covers decimals, doubles and keys given by
+  `set`. Only two writes that can both change unique keys depend on each other regardless of their rows.
+- **Remaining:** a read by a unique key, a range or a computed key still evaluates, and so validates, all buffered
+  writes of its table.
+- **Cost:** none in the servers.
+- **Test:** `OptimisticTest.UnreadWriteWithANormalizedKeyCausesNoConflict`.
