@@ -127,7 +127,15 @@ void OutcomeService::append_decision(const Commit& commit, ByteView write_set,
 }
 
 void OutcomeService::send_decided_reply(Requesters requesters, Epoch epoch, ByteView body) {
-  queue_write_replies(requesters, epoch, body, primary_.log.get_confirmed_barrier());
+  constexpr Duration kMaxDecisionDelay = 100ms;
+  const WorkerEnvironment& environment = primary_.environment;
+  for (Requester requester : requesters) {
+    // A lost decision can arrive long after writes have stopped because a recovery may discard
+    // them.
+    requester.waits_for_durability |= !environment.epochs.write_refusal.is_ok() &&
+                                      environment.now - requester.arrival_time > kMaxDecisionDelay;
+    queue_write_replies({&requester, 1}, epoch, body, primary_.log.get_confirmed_barrier());
+  }
 }
 
 bool OutcomeService::admit_undelegated(Requesters requesters, const WriteIdentity& identity) {
