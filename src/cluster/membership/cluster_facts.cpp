@@ -101,7 +101,11 @@ std::optional<Member> ClusterFacts::find_promotion_candidate(GroupId group_id) c
 
 std::vector<NodeId> ClusterFacts::list_possible_survivors(GroupId group_id) const {
   const GroupView& group = view_.groups[group_id.value];
-  const auto has_memory = [&](Member witness) { return !has_lost_memory(witness); };
+  const auto has_memory = [&](Member witness) {
+    return !has_lost_memory(witness) ||
+           (witness == view_.arbitrator &&
+            (has_restored_arbitrator_log(group_id) || is_arbitrator_reading_logs()));
+  };
   const bool has_replica_log =
       group.is_promoting && has_memory(group.live.front()) &&
       std::ranges::all_of(group.former_live_sets, [&](const std::vector<Member>& set) {
@@ -154,10 +158,37 @@ bool ClusterFacts::is_known_to_every_recovery(NodeId node) const {
          has_synced_view(kArbitratorId);
 }
 
-Member ClusterFacts::get_arbitrator() const {
+const NodeReport* ClusterFacts::find_next_arbitrator_report() const {
   const NodeFacts& node = get_node(kArbitratorId);
-  return node.is_replaced && node.report != nullptr ? Member{kArbitratorId, node.incarnation}
-                                                    : view_.arbitrator;
+  return node.is_replaced ? node.report : nullptr;
+}
+
+bool ClusterFacts::has_restored_arbitrator_log(GroupId group_id) const {
+  const NodeReport* report = find_next_arbitrator_report();
+  return report != nullptr &&
+         std::ranges::count(report->replication.restored_groups,
+                            std::pair(group_id, view_.groups[group_id.value].term)) > 0;
+}
+
+bool ClusterFacts::is_arbitrator_reading_logs() const {
+  const NodeReport* report = find_next_arbitrator_report();
+  if (report == nullptr || !is_arbitrator_witness(view_)) {
+    return false;
+  }
+  const auto is_outdated = [&](const std::pair<GroupId, Term>& entry) {
+    return entry.first.value < view_.groups.size() &&
+           entry.second < view_.groups[entry.first.value].term;
+  };
+  const WorkerReport& workers = report->replication;
+  return report->view < view_.number || workers.is_reading_witness_files ||
+         workers.log_state == LogState::kRestoring ||
+         std::ranges::any_of(workers.restored_groups, is_outdated);
+}
+
+Member ClusterFacts::get_arbitrator() const {
+  return find_next_arbitrator_report() != nullptr && !is_arbitrator_reading_logs()
+             ? Member{kArbitratorId, get_node(kArbitratorId).incarnation}
+             : view_.arbitrator;
 }
 
 Responders ClusterFacts::get_responders() const {

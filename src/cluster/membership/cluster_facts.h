@@ -60,7 +60,11 @@ class ClusterFacts {
   // Returns false if `node` is new, and only the disk of the single live node may list it. After a
   // rollback of that disk, a recovery round would not ask `node` for the views that it knows.
   [[nodiscard]] bool is_known_to_every_recovery(NodeId node) const;
-  // Returns the running arbitrator, or the view's if none answered.
+  // Returns true if the arbitrator has restarted, and has every record of `group_id` that the
+  // view's arbitrator acknowledged.
+  [[nodiscard]] bool has_restored_arbitrator_log(GroupId group_id) const;
+  // Returns the running arbitrator, or the view's if none answered or its successor is still
+  // reading its logs.
   [[nodiscard]] Member get_arbitrator() const;
 
   // Returns the voters that answered.
@@ -72,6 +76,11 @@ class ClusterFacts {
   [[nodiscard]] ViewNumber get_next_view_number() const;
 
  private:
+  // Returns nullptr unless a later process than the view's arbitrator has answered.
+  [[nodiscard]] const NodeReport* find_next_arbitrator_report() const;
+  // Returns true until that process has reported which logs of the view's arbitrator it has.
+  [[nodiscard]] bool is_arbitrator_reading_logs() const;
+
   const View& view_;
   NodeId proposer_;
   std::vector<NodeFacts> nodes_;

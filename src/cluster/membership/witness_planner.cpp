@@ -43,6 +43,9 @@ class WitnessPlanner {
     }
     std::size_t lost_count = 0;
     for (WitnessSet& set : group_.former_witnesses) {
+      if (facts_.has_restored_arbitrator_log(group_id_)) {
+        std::ranges::replace(set.members, facts_.get_view().arbitrator, next_.arbitrator);
+      }
       lost_count += std::erase_if(set.members, [&](Member member) {
         const Member* listed = find_member(next_, member.node);
         return listed == nullptr || *listed != member || has_lost_log(member);

@@ -501,5 +501,94 @@ TEST_P(WitnessLogScenarioTest, OtherGroupsKeepWritingWhileAPromotedNodeHasALongB
   EXPECT_EQ(get_counter("write_refusal_periods_total"), 0);
 }
 
+// The rack of A is absent, so the arbitrator is the only witness.
+class ArbitratorLogScenarioTest : public WitnessLogScenarioTest {
+ protected:
+  Call commit_without_rack(std::uint16_t group_count) {
+    options_.shape.group_count = group_count;
+    start_cluster();
+    pause_nodes(first_side_);
+    wait_until_removed(first_side_);
+    run_for(12s);
+    return commit_write();
+  }
+
+  void expect_service_with(Call write) {
+    wait_for_promotion();
+    run_for(2s);
+    EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+    EXPECT_EQ(get_view().get_generation(), 1);
+  }
+
+  void declare_serving_rack_stopped() {
+    run_for(3s);
+    EXPECT_EQ(to_string(cluster_->get_operator().run_command(
+                  kA, DeclareStoppedCommand{second_side_}, 30s)),
+              "ok");
+  }
+
+  void expect_takeover_after_power_loss(std::uint16_t group_count) {
+    Call write = commit_without_rack(group_count);
+    cut_power({kArbitratorId});
+    start_nodes({kArbitratorId});
+    run_for(1s);
+    cut_power(second_side_);
+    resume_nodes(first_side_);
+    declare_serving_rack_stopped();
+    expect_service_with(write);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Replicas, ArbitratorLogScenarioTest, testing::Values(2),
+                         testing::PrintToStringParamName());
+
+TEST_P(ArbitratorLogScenarioTest, RackTakesOverAfterAPowerLossOfTheArbitrator) {
+  expect_takeover_after_power_loss(2);
+}
+
+TEST_P(ArbitratorLogScenarioTest, NodeOfTheOnlyGroupTakesOverAfterAPowerLossOfTheArbitrator) {
+  expect_takeover_after_power_loss(1);
+}
+
+TEST_P(ArbitratorLogScenarioTest, RestartedRackTakesOverAfterTwoRestartsOfTheArbitrator) {
+  Call write = commit_without_rack(2);
+  crash_nodes(Nodes{kArbitratorId} + first_side_);
+  start_nodes({kArbitratorId});
+  run_for(1s);
+  cut_power(Nodes{kArbitratorId} + second_side_);
+  start_nodes(Nodes{kArbitratorId} + first_side_);
+  declare_serving_rack_stopped();
+  expect_service_with(write);
+}
+
+TEST_P(ArbitratorLogScenarioTest, RestartsOfTheArbitratorAndThenOfALiveNodeNeedNoRecovery) {
+  Call write = commit_without_rack(2);
+  crash_nodes({kArbitratorId});
+  start_nodes({kArbitratorId});
+  run_for(1s);
+  crash_nodes({kB});
+  resume_nodes(first_side_);
+  run_for(1s);
+  start_nodes({kB});
+  expect_service_with(write);
+}
+
+TEST_P(ArbitratorLogScenarioTest, RackTakesOverFromTheLogThatTheArbitratorClosedAtItsExit) {
+  Call write = commit_without_rack(2);
+  terminate_process(kArbitratorId);
+  cut_power(Nodes{kArbitratorId} + second_side_);
+  start_nodes({kArbitratorId});
+  resume_nodes(first_side_);
+  declare_serving_rack_stopped();
+  expect_service_with(write);
+}
+
+TEST_P(ArbitratorLogScenarioTest, ReturnedRackIsCopiedAfterACrashOfTheArbitrator) {
+  Call write = commit_without_rack(3);
+  crash_nodes({kArbitratorId});
+  resume_nodes(first_side_);
+  expect_service_with(write);
+  EXPECT_GT(get_counter("replication_copies_total"), 0);
+}
+
 }  // namespace
 }  // namespace tessdb::sim
