@@ -228,6 +228,30 @@ TEST_F(RowStoreTest, ScanShowsItsSnapshotWhileTheIndexGrowsAndShrinks) {
   }
 }
 
+TEST_F(RowStoreTest, ScanKeepsOnlyTheOverwrittenColumnsOfWideRows) {
+  constexpr int kRowCount = 200;
+  change_catalog(CreateTable{{.name = "wide",
+                              .columns = {{"id", ValueType::kInt64},
+                                          {"balance", ValueType::kInt64},
+                                          {"state", ValueType::kText},
+                                          {"profile", ValueType::kText}},
+                              .primary_key = {"id"}}});
+  const auto set_column = [&](const std::string& name, const Expression& value) {
+    Program program;
+    for (int id = 0; id < kRowCount; ++id) {
+      program.upsert("wide", {id}).set(name, value);
+    }
+    ASSERT_TRUE(database_.commit(program).is_ok());
+  };
+  set_column("profile", std::string(2000, 'x'));
+  const auto expected_rows = read_all_pages(*open_scan("wide"), [] {});
+  const auto scan = open_scan("wide", std::size_t{kRowCount} * 300);
+  database_.observe_write_set = [&](ByteView write_set) { scan->preserve_rows(write_set); };
+  set_column("balance", 1);
+  std::string state;
+  EXPECT_EQ(read_all_pages(*scan, [&] { set_column("state", state += "s"); }), expected_rows);
+}
+
 TEST_F(RowStoreTest, ScanFailsAtItsMemoryLimitOrAfterADrop) {
   const auto limited_scan = open_scan("account", 1000);
   database_.observe_write_set = [&](ByteView write_set) { limited_scan->preserve_rows(write_set); };

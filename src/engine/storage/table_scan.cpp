@@ -1,5 +1,6 @@
 #include "engine/storage/table_scan.h"
 
+#include <bitset>
 #include <map>
 
 #include "engine/program/program_errors.h"
@@ -31,7 +32,7 @@ class TableScanImpl final : public TableScan {
     const TableStore* table = store_.find_table(operation_.table->id);
     visit_writes(write_set, [&](const RowWrite& write) {
       if (table != nullptr && write.table == table->get_id() && error_.is_ok()) {
-        preserve_row(*table, write.key);
+        preserve_row(*table, write);
       }
     });
   }
@@ -61,6 +62,8 @@ class TableScanImpl final : public TableScan {
   struct BeforeImage {
     RowVersion version = 0;
     std::string body;  // Empty if the row was absent.
+    // `body` has only the ColumnWrites that turn the stored row into the one of the snapshot.
+    bool is_partial = false;
   };
   using ImageKey = std::pair<std::string, std::string>;  // The row's position and key.
 
@@ -72,17 +75,73 @@ class TableScanImpl final : public TableScan {
     return kBeforeImageOverhead + key.first.size() + key.second.size() + image.body.size();
   }
 
-  void preserve_row(const TableStore& table, ByteView key) {
-    ImageKey image_key = make_image_key(table, key);
-    if (cursor_.has_visited(image_key.first) || before_images_.contains(image_key)) {
+  template <typename Visitor>
+  static void visit_column_writes(ByteView payload, const Visitor& visit) {
+    for (Decoder decoder(payload); !decoder.get_remainder().empty();) {
+      visit(decoder.read<ColumnWrite>());
+    }
+  }
+
+  // Adds the stored values of the columns that the update `payload` is the first to overwrite.
+  static void extend_image(const RowLayout& layout, const Row& row, ByteView payload,
+                           BeforeImage& image) {
+    std::bitset<UINT8_MAX + 1> saved_columns;
+    visit_column_writes(image.body,
+                        [&](const ColumnWrite& saved) { saved_columns.set(saved.column_index); });
+    Buffer added;
+    visit_column_writes(payload, [&](const ColumnWrite& write) {
+      if (const std::uint8_t index = write.column_index;
+          !saved_columns[index] && index < layout.get_column_count()) {
+        encode(added, ColumnWrite{index, layout.read_column(row.get_body().data(), index)});
+      }
+    });
+    image.body += added.get_view();
+  }
+
+  static void complete_image(const TableStore& table, ByteView key, BeforeImage& image) {
+    if (!std::exchange(image.is_partial, false)) {
       return;
     }
-    BeforeImage image;
-    if (const Row* row = table.find_row(key)) {
-      image = {row->version, std::string(row->get_body())};
+    const Row* row = table.find_row(key);
+    if (row == nullptr) {  // A write of the snapshot has erased it.
+      image.body.clear();
+      return;
     }
-    image_bytes_ += get_image_size(image_key, image);
-    before_images_.emplace(std::move(image_key), std::move(image));
+    const RowLayout& layout = table.get_table().layout;
+    std::vector<ValueView> values(layout.get_column_count());
+    layout.read_columns(row->get_body().data(), values);
+    visit_column_writes(image.body, [&](const ColumnWrite& saved) {
+      if (saved.column_index < values.size()) {
+        values[saved.column_index] = saved.value;
+      }
+    });
+    std::string body(layout.compute_body_size(values), '\0');
+    layout.write_body(values, body.data());
+    image.body = std::move(body);
+  }
+
+  void preserve_row(const TableStore& table, const RowWrite& write) {
+    ImageKey image_key = make_image_key(table, write.key);
+    auto entry = before_images_.find(image_key);
+    if (entry == before_images_.end() ? cursor_.has_visited(image_key.first)
+                                      : !entry->second.is_partial) {
+      return;
+    }
+    const Row* row = table.find_row(write.key);
+    if (entry == before_images_.end()) {
+      entry = before_images_
+                  .emplace(std::move(image_key),
+                           row != nullptr ? BeforeImage{row->version, "", true} : BeforeImage{})
+                  .first;
+    } else {
+      image_bytes_ -= get_image_size(entry->first, entry->second);
+    }
+    if (write.kind == WriteKind::kUpdate && row != nullptr) {
+      extend_image(table.get_table().layout, *row, write.payload, entry->second);
+    } else {
+      complete_image(table, write.key, entry->second);
+    }
+    image_bytes_ += get_image_size(entry->first, entry->second);
     if (image_bytes_ > memory_limit_) {
       error_ = make_error(ErrorCode::kOutOfMemory,
                           "the before-images of the scan of '{}' exceed the limit of {} bytes",
@@ -111,10 +170,10 @@ class TableScanImpl final : public TableScan {
     while (has_capacity() && !before_images_.empty() &&
            cursor_.has_visited(before_images_.begin()->first.first)) {
       const auto entry = before_images_.extract(before_images_.begin());
-      const BeforeImage& image = entry.mapped();
-      const std::size_t size = get_image_size(entry.key(), image);
-      image_bytes_ -= size;
-      examined_bytes_ += size;
+      BeforeImage& image = entry.mapped();
+      image_bytes_ -= get_image_size(entry.key(), image);
+      complete_image(table, entry.key().second, image);
+      examined_bytes_ += get_image_size(entry.key(), image);
       if (!image.body.empty()) {
         examine_row(table, entry.key().second, image.body, image.version);
       }
