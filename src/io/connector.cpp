@@ -1,5 +1,7 @@
 #include "io/connector.h"
 
+#include <charconv>
+
 #include "io/event_loop.h"
 
 namespace tessdb {
@@ -42,6 +44,7 @@ Status Connector::start_listening(FileDescriptor listener) {
 
 void Connector::set_address(NodeId node, const std::string& host, std::uint16_t port) {
   addresses_[node] = {host, port};
+  known_nodes_.insert(node);
 }
 
 void Connector::start_dial(Endpoint peer) {
@@ -241,6 +244,15 @@ Status Connector::start_incoming_handshake(Attempt& attempt) {
 }
 
 Status Connector::verify_claim(const SessionIdentity& peer) {
+  // With an old or empty disk, the arbitrator may know only nodes that have retired.
+  if (const std::size_t colon = peer.name.rfind(':');
+      context_.self == get_control_endpoint(kArbitratorId) &&
+      !known_nodes_.contains(peer.endpoint.node) && colon != std::string::npos) {
+    HostPort& address = addresses_[peer.endpoint.node];
+    address.host = peer.name.substr(0, colon);
+    std::from_chars(peer.name.data() + colon + 1, peer.name.data() + peer.name.size(),
+                    address.port);
+  }
   Claim& claim = claims_[peer.endpoint];
   if (claim.incarnation != peer.incarnation) {
     claim = {peer.incarnation};

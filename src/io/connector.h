@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "io/connection.h"
@@ -112,6 +113,7 @@ class Connector {
   TimePoint accept_resume_time_ = kNever;
   Resolver resolver_;
   std::map<NodeId, HostPort> addresses_;
+  std::set<NodeId> known_nodes_;  // Those of set_address. The others have stated their addresses.
   std::map<Endpoint, Dial> dials_;
   std::map<Endpoint, Claim> claims_;
   std::map<std::uint64_t, Attempt> attempts_;  // By connection ID, so the oldest is first.

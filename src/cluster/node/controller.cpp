@@ -55,6 +55,7 @@ void Controller::handle_message(const Message& message, TimePoint now) {
                handle_cluster_stopped(stopped);
              })) {
     membership_.handle_message(message, now);
+    request_view_of_unknown_node(message);
     if (message.sender.node != context_.self.node) {
       clock_.record_contact(message.sender.node, now);
     }
@@ -123,6 +124,19 @@ void Controller::handle_admin_message(const Message& message, TimePoint now) {
   if (!is_known && message.sender.is_client()) {
     refuse_unknown_request(message);
   }
+}
+
+// A node that was added after this process's view answers an outdated report with its own view.
+void Controller::request_view_of_unknown_node(const Message& message) {
+  if (!membership_.is_ready() || membership_.get_topology().has_process(message.sender.node)) {
+    return;
+  }
+  dispatch_message<Heartbeat>(message, [&](const Heartbeat& heartbeat) {
+    const NodeReport& report = membership_.get_peers().get_self().report;
+    if (!heartbeat.answered_probe && heartbeat.report.view > report.view) {
+      context_.transport.send(message.sender, Heartbeat{.report = report});
+    }
+  });
 }
 
 // In every version, the first field of a request that has a reply is its ID.

@@ -37,6 +37,7 @@ class Controller final : public Actor {
   };
 
   void handle_admin_message(const Message& message, TimePoint now);
+  void request_view_of_unknown_node(const Message& message);
   void refuse_unknown_request(const Message& message);
   void start_command(const Message& message, const AdminRequest& request, TimePoint now);
   void cancel_commands(Endpoint client);
