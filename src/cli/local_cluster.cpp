@@ -76,6 +76,15 @@ Status check_options_match(const LocalClusterOptions& options, const ClusterConf
   return {};
 }
 
+Status check_whole_groups(int node_count, const ClusterConfig& config) {
+  if (node_count % config.defaults.replica_count != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--nodes is {}; expected a multiple of replica_count ({})", node_count,
+                      config.defaults.replica_count);
+  }
+  return {};
+}
+
 // Creates the configuration file if `is_new`, and otherwise changes its settings.
 Status write_config(const LocalClusterOptions& options, bool is_new) {
   const fs::path path = get_local_config_path(options.directory);
@@ -85,6 +94,8 @@ Status write_config(const LocalClusterOptions& options, bool is_new) {
   TESSDB_ASSIGN_OR_RETURN(config, parse_config(text, options.settings));
   TESSDB_RETURN_IF_ERROR(check_options_match(options, config));
   if (is_new) {
+    TESSDB_RETURN_IF_ERROR(
+        check_whole_groups(static_cast<int>(config.processes.size()) - 1, config));
     TESSDB_RETURN_IF_ERROR(create_durable_directory(path.parent_path(), ACCESSPERMS));
     TESSDB_RETURN_IF_ERROR(write_text_file(path.parent_path() / kInitPendingFile, ""));
   } else if (options.settings.empty()) {
@@ -275,11 +286,7 @@ Status resize_local_cluster(const LocalClusterOptions& options,
   TESSDB_ASSIGN_OR_RETURN(text, read_text_file(path));
   TESSDB_ASSIGN_OR_RETURN(config, parse_config(text));
   const int node_count = options.node_count.value_or(0);
-  if (node_count % config.defaults.replica_count != 0) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--nodes is {}; expected a multiple of replica_count ({})", node_count,
-                      config.defaults.replica_count);
-  }
+  TESSDB_RETURN_IF_ERROR(check_whole_groups(node_count, config));
   const ClusterStatus status = session.fetch_status();
   if (!status.find_serving_node()) {
     return make_error(ErrorCode::kUnavailable, "no data node serves; run `tessdb cluster start`");

@@ -95,7 +95,7 @@ Status start_reconfiguration(ClusterSession& session, const Topology& desired,
   if (!load) {
     return make_missing_load_error(status.find_view());
   }
-  TESSDB_RETURN_IF_ERROR(check_memory(next, *load));
+  TESSDB_RETURN_IF_ERROR(check_memory(next, *load, new_nodes));
   const auto describe = [](const std::vector<NodeId>& nodes) {
     return nodes.empty() ? "no node" : describe_processes(nodes);
   };

@@ -23,8 +23,18 @@ Status validate_nodes(const ClusterConfig& config) {
     return make_error(kInvalid, "cluster.replica_count is {}; expected 2 or 3", replica_count);
   }
   const auto has_group = [](const ProcessConfig& process) { return process.group.has_value(); };
+  // A group of three may have lost one node. Without a `group` key, the ID decides the group.
+  const auto has_peer = [&](const ProcessConfig& node) {
+    return std::count_if(config.processes.begin() + 1, config.processes.end(),
+                         [&](const ProcessConfig& other) {
+                           return (other.id.value - 1) / replica_count ==
+                                  (node.id.value - 1) / replica_count;
+                         }) > 1;
+  };
   if (node_count == 0 ||
-      (node_count % replica_count != 0 && std::ranges::none_of(config.processes, has_group))) {
+      (node_count % replica_count != 0 &&
+       !std::all_of(config.processes.begin() + 1, config.processes.end(), has_peer) &&
+       std::ranges::none_of(config.processes, has_group))) {
     return make_error(kInvalid,
                       "the node count is {}; expected a positive multiple of "
                       "cluster.replica_count ({})",

@@ -60,7 +60,8 @@ Result<Topology> apply_desired_nodes(Topology current, const std::vector<NodePla
   return current;
 }
 
-Status check_memory(const Topology& topology, const ClusterLoad& load) {
+Status check_memory(const Topology& topology, const ClusterLoad& load,
+                    const std::vector<NodeId>& new_nodes) {
   std::uint64_t unplaced_bytes = 0;
   std::size_t unplaced_count = 0;
   const Topology final_topology = predict_final_topology(topology, load);
@@ -73,12 +74,15 @@ Status check_memory(const Topology& topology, const ClusterLoad& load) {
     }
     unplaced_bytes += members.empty() ? bytes : 0;
     for (const NodeId member : members) {
+      const auto required_bytes = static_cast<std::uint64_t>(
+          bytes / (std::ranges::count(new_nodes, member) > 0 ? kMaxMemoryShare : 1));
       if (const std::uint64_t limit = load.memory_limits[member.value];
-          limit > 0 && bytes > limit) {
-        return make_error(ErrorCode::kOutOfMemory,
-                          "the memory limit of node {} is {} MiB; expected at least the {} MiB of "
-                          "group {}",
-                          member, limit / kMiB, bytes / kMiB, group);
+          limit > 0 && required_bytes > limit) {
+        return make_error(
+            ErrorCode::kOutOfMemory,
+            "the memory limit of node {} is {} MiB; expected at least {} MiB for the rows of "
+            "group {}",
+            member, limit / kMiB, required_bytes / kMiB, group);
       }
     }
   }

@@ -11,7 +11,9 @@ namespace tessdb {
 // nodes that are to stay or to be added are active. Returns the reason if the change is invalid.
 Result<Topology> apply_desired_nodes(Topology current, const std::vector<NodePlacement>& desired);
 
-// Returns kOutOfMemory if the rows of retiring groups do not fit into the remaining ones.
-Status check_memory(const Topology& topology, const ClusterLoad& load);
+// Returns kOutOfMemory if the rows of retiring groups do not fit into the remaining ones, or if one
+// of `new_nodes` would exceed kMaxMemoryShare.
+Status check_memory(const Topology& topology, const ClusterLoad& load,
+                    const std::vector<NodeId>& new_nodes = {});
 
 }  // namespace tessdb

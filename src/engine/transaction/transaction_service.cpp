@@ -73,7 +73,8 @@ TransactionService::TransactionService(const ActorContext& context)
       forwarder_(std::make_unique<RequestForwarder>(*environment_)),
       window_(std::make_unique<RequestWindow>()),
       step_window_(std::make_unique<StepWindow>()),
-      row_memory_(std::make_shared<RowMemory>()) {}
+      row_memory_(std::make_shared<RowMemory>()),
+      memory_share_(context) {}
 
 TransactionService::~TransactionService() = default;
 
@@ -216,7 +217,8 @@ bool TransactionService::manage_memory() {
     retained_reply_bytes_ = reply_bytes;
     limit_retained_replies();
   }
-  const std::uint64_t limit_bytes = environment_->memory_limit_bytes;
+  memory_share_.set_used_bytes(used_bytes_);
+  const std::uint64_t limit_bytes = memory_share_.get_limit_bytes();
   // The primaries on the other replicas take from the same memory before their records arrive.
   row_memory_->set_growth_limit((limit_bytes - std::min(limit_bytes, used_bytes_)) /
                                 replica_count_);
@@ -247,7 +249,7 @@ TimePoint TransactionService::update_indexes() {
   for (std::size_t count = 0; count < replicas_.size(); ++count) {
     index_turn_ = index_turn_ + 1 < replicas_.size() ? index_turn_ + 1 : 0;
     if (replicas_[index_turn_]->state.update_indexes(
-            kIndexedRowsPerStep, used_bytes_ <= environment_->memory_limit_bytes)) {
+            kIndexedRowsPerStep, used_bytes_ <= memory_share_.get_limit_bytes())) {
       return next_index_time_ = environment_->now + kIndexStepInterval;
     }
   }
@@ -458,6 +460,7 @@ void TransactionService::handle_notification(const Message& message) {
 
 void TransactionService::handle_local_message(const Message& message) {
   step_window_->handle_messages();
+  memory_share_.handle_message(message);
   dispatch_message<InstallView>(message,
                                 [&](const InstallView& install) { install_view(install.view); });
   dispatch_message<EpochUpdate>(message, [&](const EpochUpdate& update) {
@@ -493,6 +496,7 @@ void TransactionService::install_view(const View& view) {
     return get_partition_endpoint(view.topology, partition, context.self.node) == context.self;
   });
   replica_count_ = std::max<std::size_t>(view.get_group(context.self.node).live.size(), 1);
+  memory_share_.set_partition_counts(own_count, partitions.size());
   environment_->stored_partition_count = std::max<std::uint32_t>(own_count, 1);
   environment_->memory_limit_bytes = (node_bytes != 0 ? node_bytes : INT64_MAX / 2) /
                                      std::max<std::size_t>(partitions.size(), 1) * own_count;
@@ -519,13 +523,13 @@ void TransactionService::update_gauges() {
             used_bytes_);
   // Rounding up shows a worker as full when a write of 1% of its limit no longer fits.
   const auto limit_bytes =
-      static_cast<double>(std::max<std::uint64_t>(environment_->memory_limit_bytes, 1));
+      static_cast<double>(std::max<std::uint64_t>(memory_share_.get_limit_bytes(), 1));
   set_gauge("worker_memory_percent", "Share of the worker's memory limit in use",
             std::ceil(100 * used_bytes_ / limit_bytes));
   set_gauge("memory_allocated_bytes", "Memory held for rows and indexes, with free blocks",
             row_memory_->get_allocated_bytes());
   set_gauge("memory_limit_bytes", "Value of memory_used_bytes above which growing writes abort",
-            environment_->memory_limit_bytes);
+            memory_share_.get_limit_bytes());
   set_gauge("rows", "Rows and unique-key entries",
             sum_states([](auto& state) { return state.get_store().get_row_count(); }));
   set_gauge("locked_keys", "Keys that prepared transactions have locked",

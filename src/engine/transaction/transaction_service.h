@@ -6,6 +6,7 @@
 
 #include "cluster/replication/primary_log.h"
 #include "engine/partition/replicated_state.h"
+#include "engine/transaction/memory_share.h"
 #include "protocol/actor.h"
 
 namespace tessdb {
@@ -85,6 +86,7 @@ class TransactionService final : public Actor, public PrimaryObserver {
   // It is emptied before any other event that its messages must precede.
   std::unique_ptr<StepWindow> step_window_;
   std::shared_ptr<RowMemory> row_memory_;
+  MemoryShare memory_share_;
   std::uint64_t used_bytes_ = 0;   // Of all replicas, as it counts toward the memory limit.
   std::size_t replica_count_ = 1;  // The live nodes of the group.
   std::uint64_t retained_reply_bytes_ = 0;  // Of all replicas, for limit_retained_replies.
