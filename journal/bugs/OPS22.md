@@ -1,0 +1,8 @@
+# OPS22: a discarded epoch is reported as durable
+
+- **Found by:** the tester of the operator's tools (a model).
+- **Symptom:** `tessdb epoch` said `durable` for a row that was gone.
+- **Cause:** the recovery started the same generation again; see OPS20.
+- **Fix:** that of OPS20, with its limit.
+- **Cost:** see OPS20.
+- **Test:** `DeclarationTest.NumbersOfDiscardedViewsAndGenerationsAreNotReused`.
