@@ -16,6 +16,15 @@ std::uint64_t sum_data_bytes(const DataDirectory& directory) {
   return data_bytes;
 }
 
+// Returns what two checkpoints of the largest partition leave of twice the node's data.
+std::uint64_t compute_spare_bytes(const DataDirectory& directory) {
+  std::uint64_t max_bytes = 0;
+  for (const auto& [partition, images] : directory.get_partitions()) {
+    max_bytes = std::max(max_bytes, images.get_data_bytes());
+  }
+  return sum_data_bytes(directory) - max_bytes;
+}
+
 // A superseded checkpoint stays on disk until its successor's epoch is durable.
 bool has_superseded_checkpoint(const DataDirectory& directory) {
   const DataDirectory::PartitionMap& partitions = directory.get_partitions();
@@ -60,6 +69,7 @@ void CheckpointScheduler::poll(const DataDirectory& directory, TimePoint now) {
 void CheckpointScheduler::start_due_checkpoint(const DataDirectory& directory, TimePoint now) {
   const DurabilitySettings& settings = context_.config.durability;
   const std::uint64_t data_bytes = sum_data_bytes(directory);
+  const std::uint64_t spare_bytes = compute_spare_bytes(directory);
   const bool awaits_removal = has_superseded_checkpoint(directory);
   std::optional<PartitionId> chosen;
   std::uint64_t max_log_bytes = 0;
@@ -74,7 +84,7 @@ void CheckpointScheduler::start_due_checkpoint(const DataDirectory& directory, T
     // The epoch records of an idle node also fill the log.
     const bool is_outdated =
         state.has_writes || log_bytes > data_bytes + settings.log_segment_bytes;
-    const bool is_due = log_bytes > settings.checkpoint_log_bytes + data_bytes / 8 ||
+    const bool is_due = log_bytes > settings.checkpoint_log_bytes + spare_bytes / 8 ||
                         (is_outdated && now - origin.time >= settings.checkpoint_interval);
     if ((images.lacks_base() || (is_due && !awaits_removal)) && now >= state.retry_time &&
         log_bytes > max_log_bytes) {
@@ -93,7 +103,7 @@ void CheckpointScheduler::start_due_checkpoint(const DataDirectory& directory, T
 void CheckpointScheduler::require_progress(RunningCheckpoint& running,
                                            const DataDirectory& directory, bool is_log_delayed) {
   const std::uint64_t round_log_bytes =
-      context_.config.durability.checkpoint_log_bytes + sum_data_bytes(directory) / 4;
+      context_.config.durability.checkpoint_log_bytes + compute_spare_bytes(directory) / 4;
   // A repeated checkpoint makes up for the log of the cancelled attempts.
   const std::uint64_t log_bytes =
       directory.get_appended_bytes() -

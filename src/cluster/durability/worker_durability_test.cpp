@@ -313,6 +313,31 @@ TEST_F(WorkerDurabilityTest, ACheckpointThatTheDiskDamagesReplacesNoFile) {
   expect_repair();
 }
 
+class LargePartitionTest : public WorkerDurabilityTest {
+ protected:
+  LargePartitionTest()
+      : WorkerDurabilityTest({.log_segment_bytes = 32 * kKiB, .checkpoint_log_bytes = 128 * kKiB}) {
+  }
+};
+
+// The old and the new checkpoint alone take twice the data.
+TEST_F(LargePartitionTest, LogDoesNotGrowWithTheOnlyLargePartition) {
+  write_rows(0, 8000);
+  run_for(5s);
+  std::int64_t max_log_bytes = 0;
+  for (int step = 0; step < 200; ++step) {
+    write_rows(step, 5);
+    run_for(50ms);
+    std::int64_t log_bytes = 0;
+    for (const auto& [name, content] : step % 7 == 0 ? get_disk().get_image() : sim::DiskImage{}) {
+      log_bytes += name.starts_with("log-") ? std::ssize(content) : 0;
+    }
+    max_log_bytes = std::max(max_log_bytes, log_bytes);
+  }
+  constexpr std::int64_t kWaitingLogBytes = 3 * 4 * (4000 + kDiskBlockSize);
+  EXPECT_LE(max_log_bytes, 2 * (128 + 32) * kKiB + kWaitingLogBytes);
+}
+
 // Only a repair causes a checkpoint after the first ones.
 class FileRepairTest : public WorkerDurabilityTest {
  protected:
