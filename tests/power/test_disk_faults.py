@@ -1,7 +1,5 @@
 """A full, stalled or failing disk causes no false "durable", and no outage while a peer is left."""
 
-import time
-
 import pytest
 
 from harness.power import LoopDisk
@@ -39,17 +37,13 @@ def test_a_node_with_io_errors_stays_live_and_rejoins_after_a_restart(with_power
 
 
 @pytest.mark.parametrize("inject_fault", REVERSIBLE_FAULTS)
-def test_a_bad_disk_of_the_last_replica_stops_writes_until_repaired(with_power_control,
-                                                                    inject_fault):
+def test_a_bad_disk_of_the_last_replica_stops_only_its_group(with_power_control, inject_fault):
     with with_power_control(NO_CHECKPOINTS, expect_recovery=False) as (cluster, power):
         kill_peers(cluster, 1)
         with inject_fault(power.disks[1]):
             wait_until(lambda: cluster.sum_metric("disk_unhealthy"), "the disk to be unhealthy")
-            # The refusal shows that no epoch has become durable for max_durable_lag.
-            wait_until(lambda: "refusing writes: the durable epoch"
-                       in cluster.get_log_path(3).read_text(), "the write refusal")
-            durable_epoch = cluster.get_durable_epoch()
-            time.sleep(1)
+            wait_until(lambda: cluster.get_status()["offline_groups"], "the group to go offline")
+            cluster.wait_for_durable_epochs()
             assert cluster.get_status()["serving"]
-            assert cluster.get_durable_epoch() == durable_epoch
+        wait_until(lambda: not cluster.get_status()["offline_groups"], "the return of the group")
         cluster.wait_for_durable_epochs()

@@ -291,8 +291,7 @@ void ControlDurability::send_report(TimePoint now) {
   if (is_frozen_ || unanswered_announcement_count_ <= remaining_count) {
     return;
   }
-  const bool is_stalled =
-      is_syncing_watermark() && now - watermark_request_time_ > settings_.disk_timeout;
+  const bool is_stalled = is_watermark_sync_overdue(now);
   if (!is_disk_report_current() && !is_stalled && !disk_.has_error) {
     return;
   }

@@ -40,6 +40,9 @@ class ControlDurability final : public Actor {
   [[nodiscard]] bool lacks_watermark() const {
     return disk_.summary && disk_.summary->watermark_state != WatermarkState::kValid;
   }
+  [[nodiscard]] bool is_watermark_sync_overdue(TimePoint now) const {
+    return is_syncing_watermark() && now - watermark_request_time_ > settings_.disk_timeout;
+  }
   // Returns the last update sent to the workers. `durable` is at least the last restart epoch.
   [[nodiscard]] const EpochUpdate& get_epochs() const { return worker_update_; }
   [[nodiscard]] StopPhase get_stop_phase() const {

@@ -40,6 +40,7 @@ TimePoint Acceptor::poll(TimePoint now) {
   const Endpoint store{context_.self.node, kVoterStoreLane};
   if (is_loaded_) {
     is_dirty_ = false;
+    first_save_time_ = std::min(first_save_time_, now);
     saving_view_ = state_.chosen ? state_.chosen->view.number : ViewNumber{};
     saving_votes_ = std::exchange(unsaved_votes_, {});
     saving_watermark_ =
@@ -91,6 +92,7 @@ void Acceptor::handle_saved(const Status& status, TimePoint now) {
     return;
   }
   is_ready_ = true;
+  first_save_time_ = kNever;
   saved_view_ = saving_view_;
   for (const auto& [proposer, vote] : votes) {
     context_.transport.send(get_control_endpoint(proposer), vote);

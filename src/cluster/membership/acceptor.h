@@ -34,6 +34,10 @@ class Acceptor {
   [[nodiscard]] Ballot get_promised_ballot() const { return state_.promised; }
   [[nodiscard]] bool has_undecided_vote() const { return state_.accepted.has_value(); }
   [[nodiscard]] Epoch get_watermark() const { return state_.watermark; }
+  // Returns true if no attempt to save the state has succeeded for disk_timeout.
+  [[nodiscard]] bool is_save_overdue(TimePoint now) const {
+    return first_save_time_ < now - context_.config.durability.disk_timeout;
+  }
   // Returns the result of the last load or save.
   [[nodiscard]] const Status& get_disk_status() const { return disk_status_; }
 
@@ -61,6 +65,7 @@ class Acceptor {
   ViewNumber saving_view_;
   ViewNumber saved_view_;
   Status disk_status_;
+  TimePoint first_save_time_ = kNever;  // Of the attempts since the last success.
   TimePoint retry_time_ = TimePoint::min();
   TimePoint reserved_until_ = TimePoint::min();
   // The latest vote for each proposer: those that wait for the next save, and for the running one.

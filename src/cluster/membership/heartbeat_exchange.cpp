@@ -90,6 +90,9 @@ bool HeartbeatExchange::is_supervising(TimePoint now) const {
 
 void HeartbeatExchange::handle_reply(Member sender, Heartbeat& reply, TimePoint now) {
   const TimePoint probe_time = std::min(now, *start_time_ + reply.answered_probe->time);
+  if (quorum_time_ < now - settings_.get_quorum_timeout()) {
+    loss_detector_.record_outage(now);
+  }
   if (reply.quorum_age && reply.report.view == peers_.get_self().report.view) {
     quorum_time_ = std::max(quorum_time_, probe_time - std::max(*reply.quorum_age, Duration{}));
   }

@@ -55,6 +55,8 @@ class LocalReplica {
   ViewNumber placed_view_;
   ViewNumber installed_view_;
   Term stalled_learner_term_;
+  Epoch durable_epoch_;
+  TimePoint durable_epoch_time_;  // When it last changed, or the node last lacked complete memory.
   bool has_complete_memory_ = false;
   bool is_fencing_ = false;
   CopyProgress copy_;

@@ -24,6 +24,9 @@ class LossDetector {
   // Records the first reply of a peer that was unreachable. Earlier late replies may
   // be due to such outages too, so only the most recent ones remain evidence.
   void record_heal(TimePoint now) { heal_time_ = now; }
+  // Records a reply while this process has no evidence of a quorum. No earlier late reply remains
+  // evidence, so repeated splits do not look like a series of losses.
+  void record_outage(TimePoint now) { heal_time_ = series_start_time_ = now; }
 
   // Returns true if the thread has just resumed after a delay that a peer could mistake for a loss.
   [[nodiscard]] bool was_stalled(TimePoint now) const;

@@ -114,6 +114,13 @@ struct WorkerHeartbeat {
   bool needs_reply = false;     // The receiver may not be watching the sender.
 };
 
+// Between the workers of two groups. Its size exceeds every MTU, so it tests full packets.
+struct WorkerLinkProbe {
+  static constexpr MessageType kType = make_membership_type(24);
+  bool is_reply = false;
+  ByteView padding;
+};
+
 // From a worker to the control thread of a silent peer, about that node's worker at `lane`.
 struct WorkerProgressQuery {
   static constexpr MessageType kType = make_membership_type(17);
@@ -134,6 +141,8 @@ struct WorkerSuspicions {
   static constexpr MessageType kType = make_membership_type(32);
   std::vector<Suspicion> suspicions;
   std::vector<NodeId> unconfirmed_links;  // See NodeReport.
+
+  friend bool operator==(const WorkerSuspicions&, const WorkerSuspicions&) = default;
 };
 
 // The worker stops acknowledging until it installs a view after `view`, and returns the message.

@@ -71,6 +71,10 @@ struct NodeReport {
   // Processes that a worker suspected when they stopped sharing an ack set, and has not heard
   // since.
   std::vector<NodeId> unconfirmed_links;
+  bool cannot_sync_votes = false;    // The voter state has been unsaved for disk_timeout.
+  bool has_stalled_restore = false;  // So has that or the watermark, while the node reads its disk.
+  // Its disk is bad, and the durable epoch is so old that all groups will soon refuse writes.
+  bool blocks_durable_epoch = false;
 
   friend bool operator==(const NodeReport&, const NodeReport&) = default;
 };

@@ -72,13 +72,39 @@ class OfflinePlanner {
     });
   }
 
+  [[nodiscard]] bool has_running_peer(NodeId node) const {
+    return std::ranges::any_of(next_.topology.list_peers(node), [&](NodeId peer) {
+      return facts_.get_node(peer).report != nullptr;
+    });
+  }
+
+  // A peer that runs may need a copy, which an offline group cannot send. A proposer that does not
+  // reach that peer must not seal either, so `member` itself must find it absent.
+  [[nodiscard]] bool blocks_other_groups(Member member) const {
+    return facts_.find_report(member)->blocks_durable_epoch && !has_running_peer(member.node) &&
+           std::ranges::all_of(next_.topology.list_peers(member.node), [&](NodeId peer) {
+             return facts_.is_link_broken(member.node, peer);
+           });
+  }
+
+  // The memory of `process` may be the only source for a peer that cannot reach the seal.
+  [[nodiscard]] bool must_send_copy(Member process) const {
+    return facts_.find_report(process)->has_bad_disk &&
+           std::ranges::any_of(next_.topology.list_peers(process.node), [&](NodeId peer) {
+             return facts_.find_log_state({peer, facts_.get_node(peer).incarnation}) >=
+                        LogState::kBlocked &&
+                    !facts_.is_link_broken(process.node, peer);
+           });
+  }
+
   // A broken link to the proposer alone does not stop the group, so a witness must agree. If no
   // witness hears from `member`, it does not matter that its control thread answers the proposer.
   [[nodiscard]] bool is_lost(Member member) const {
     if (draft_.is_connected(member)) {
-      return are_suspicions_current(member) &&
-             std::ranges::all_of(list_witness_suspicions(member),
-                                 [](Fault fault) { return fault == Fault::kUnreachable; });
+      return blocks_other_groups(member) ||
+             (are_suspicions_current(member) &&
+              std::ranges::all_of(list_witness_suspicions(member),
+                                  [](Fault fault) { return fault == Fault::kUnreachable; }));
     }
     return facts_.has_lost_memory(member) || facts_.is_promotion_stalled(member) ||
            is_suspected_by_witness(member);
@@ -87,7 +113,7 @@ class OfflinePlanner {
   // The evidence that starts a seal also keeps every other proposer from cancelling it.
   [[nodiscard]] bool has_working_replica() const {
     return std::ranges::any_of(group_.live, [&](Member member) {
-      return draft_.is_connected(member) &&
+      return draft_.is_connected(member) && !blocks_other_groups(member) &&
              !(are_suspicions_current(member) && is_suspected_by_witness(member));
     });
   }
@@ -104,7 +130,7 @@ class OfflinePlanner {
              facts_.find_log_state({node, facts.incarnation}) == LogState::kUnusable;
     };
     const auto is_overdue = [&](Member member) {
-      return facts_.get_node(member.node).is_overdue ||
+      return facts_.get_node(member.node).is_overdue || draft_.is_connected(member) ||
              draft_.get_health(member).fault == Fault::kUnreachable;
     };
     // It has its memory, so it counts as restoring only until its workers report on the term.
@@ -181,7 +207,7 @@ class OfflinePlanner {
       return;
     }
     assign_holders(group_.seal.emplace(Seal{.term = next_.number}), choose_holder_group().value());
-    draft_.add_cause(fmt::format("sealing group {}, which has no running replica", group_id_));
+    draft_.add_cause(fmt::format("sealing group {}, which has no working replica", group_id_));
   }
 
   void continue_seal(Seal& seal) {
@@ -240,7 +266,8 @@ class OfflinePlanner {
   [[nodiscard]] std::optional<Member> find_returning_replica() const {
     for (const NodeId node : next_.topology.list_members(group_id_)) {
       const Member process{node, facts_.get_node(node).incarnation};
-      if (facts_.get_replication_report(process).is_at_seal && draft_.is_admissible(process)) {
+      if (facts_.get_replication_report(process).is_at_seal &&
+          (draft_.is_admissible(process) || must_send_copy(process))) {
         return process;
       }
     }

@@ -66,11 +66,15 @@ void ProposerRound::propose(Proposal proposal) {
   send_requests();
 }
 
-// The second condition does without a stalled disk that belongs to every quorum.
+// The second condition does without a stalled disk that belongs to every quorum. The disk of a
+// restarted voter shows the proposal to a recovery round like any other.
 bool ProposerRound::has_verified_quorum() const {
+  NodeSet synced;
+  std::ranges::transform(responders_.verified, responders_.unverified, std::back_inserter(synced),
+                         std::logical_or());
   return is_quorum(view_, responders_.verified) ||
          (is_quorum(view_, memory_acceptors_.verified) &&
-          is_visible_to_every_recovery(view_, memory_acceptors_.verified, responders_.verified));
+          is_visible_to_every_recovery(view_, memory_acceptors_.verified, synced));
 }
 
 void ProposerRound::send_requests() {

@@ -38,6 +38,23 @@ bool are_only_stopped_nodes_absent(const ClusterFacts& facts) {
   });
 }
 
+// One process that cannot sync its vote counts like one with an empty disk: if its disk has a
+// chosen view, so has that of another voter. It still knows its latest view, and sends no vote.
+RecoveryEvidence collect_evidence_for_votes(const ClusterFacts& facts) {
+  RecoveryEvidence evidence = facts.get_recovery_evidence();
+  for (const Member process : facts.get_processes()) {
+    NodeSet nodes = make_node_set(facts.get_view().topology);
+    nodes[process.node.value] = true;
+    if (facts.find_report(process)->cannot_sync_votes &&
+        evidence.nodes_without_voter_state.empty() &&
+        find_voter(facts.get_view(), process.node) != nullptr &&
+        !is_quorum(facts.get_view(), nodes)) {
+      evidence.nodes_without_voter_state.push_back(process.node);
+    }
+  }
+  return evidence;
+}
+
 }  // namespace
 
 ViewChanger::ViewChanger(const ActorContext& context, const Acceptor& acceptor, PeerTable& peers,
@@ -158,7 +175,7 @@ std::optional<Proposal> ViewChanger::plan_successor(const ClusterFacts& facts) {
 bool ViewChanger::has_quorum_of_votes(const ClusterFacts& facts) const {
   return round_->has_verified_quorum() ||
          (needs_recovery_round_ && is_recovery_quorum(facts.get_view(), round_->get_responders(),
-                                                      facts.get_recovery_evidence()));
+                                                      collect_evidence_for_votes(facts)));
 }
 
 TimePoint ViewChanger::get_start_time(const ClusterFacts& facts) const {

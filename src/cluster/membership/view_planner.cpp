@@ -22,8 +22,9 @@ class ViewPlanner {
   // Witnesses come from the nodes that remain live, so all groups choose those first.
   std::optional<Proposal> plan_view() && {
     for (const auto step : {&ViewPlanner::remove_lost_nodes, &ViewPlanner::promote_absent_node,
-                            &ViewPlanner::remove_faulty_nodes, &ViewPlanner::remove_leaving_nodes,
-                            &ViewPlanner::admit_learners, &ViewPlanner::complete_promotion}) {
+                            &ViewPlanner::remove_faulty_nodes, &ViewPlanner::remove_stalled_nodes,
+                            &ViewPlanner::remove_leaving_nodes, &ViewPlanner::admit_learners,
+                            &ViewPlanner::complete_promotion}) {
       apply_to_groups(step);
     }
     plan_offline_groups(draft_);
@@ -194,6 +195,23 @@ class ViewPlanner {
           (can_suspend || facts_.has_lost_memory(member) ||
            (health.fault == Fault::kStopped && can_remove_ended_node(group_id)))) {
         remove_live_node(group_id, member, to_string(health.fault));
+      }
+    }
+  }
+
+  // A restore that waits for its disk stops the group, as a primary at once and as a backup later.
+  void remove_stalled_nodes(GroupId group_id, GroupView& group) {
+    const auto has_working_disk = [&](Member peer) {
+      const NodeReport* report = facts_.find_report(peer);
+      return draft_.is_healthy(peer) && !report->has_bad_disk && !report->has_stalled_restore &&
+             !report->cannot_sync_votes;
+    };
+    for (const Member member : std::vector(group.live)) {
+      if (const NodeReport* report = facts_.find_report(member);
+          report != nullptr && report->has_stalled_restore &&
+          std::ranges::any_of(group.live, has_working_disk) &&
+          can_have_safe_witnesses(draft_, group_id)) {
+        remove_live_node(group_id, member, "its restore stalls");
       }
     }
   }

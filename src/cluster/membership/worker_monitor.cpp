@@ -70,6 +70,7 @@ void WorkerMonitor::record_ack_delay(NodeId node, Duration delay, TimePoint /*no
 }
 
 void WorkerMonitor::handle_message(const Message& message, TimePoint now) {
+  link_prober_.handle_message(message);
   dispatch_message<WorkerHeartbeat>(message, [&](const WorkerHeartbeat& heartbeat) {
     handle_heartbeat({message.sender.node, message.incarnation}, message.sender.lane, heartbeat,
                      now);
@@ -112,6 +113,7 @@ TimePoint WorkerMonitor::poll(TimePoint now) {
   }
   if (now >= next_heartbeat_) {
     send_heartbeats(now);
+    link_prober_.send_probes(now);
     timeout_.advance_window(now);
     timeout_gauge_.set(timeout_.get_timeout() / 1us);
   }
@@ -139,6 +141,7 @@ void WorkerMonitor::install_view(const View& view, TimePoint now) {
   if (next_deadline_ == kNever) {
     last_run_time_ = next_heartbeat_ = slowness_window_end_ = now;
   }
+  link_prober_.install_view(view);
   std::map<Endpoint, bool> workers = list_watched_workers(view, context_);
   for (Peer& peer : peers_) {
     peer.is_unconfirmed |= get_fault(peer, now) != Fault::kNone;
@@ -220,7 +223,8 @@ void WorkerMonitor::end_silence(Peer& peer, TimePoint now) {
   if (peer.shares_ack_set) {
     timeout_.record_peer_delay(now - peer.silence_start - kWorkerHeartbeatInterval);
   }
-  if (std::exchange(peer.is_queried, false) || (peer.shares_ack_set && !suspicions_.empty())) {
+  if (std::exchange(peer.is_queried, false) ||
+      (peer.shares_ack_set && !report_.suspicions.empty())) {
     next_deadline_ = now;
   }
   peer.silence_start = now;
@@ -314,15 +318,14 @@ Fault WorkerMonitor::get_fault(const Peer& peer, TimePoint now) const {
 }
 
 void WorkerMonitor::report_suspicions(TimePoint now) {
-  std::vector<Suspicion> suspicions;
-  std::vector<NodeId> unconfirmed_links;
+  WorkerSuspicions report;
   for (const Peer& peer : peers_) {
     if (peer.is_unconfirmed) {
-      unconfirmed_links.push_back(peer.member.node);
+      report.unconfirmed_links.push_back(peer.member.node);
     }
     if (const Fault fault = get_fault(peer, now); fault != Fault::kNone) {
-      suspicions.push_back({peer.member, fault});
-      if (std::ranges::count(suspicions_, suspicions.back()) == 0) {
+      report.suspicions.push_back({peer.member, fault});
+      if (std::ranges::count(report_.suspicions, report.suspicions.back()) == 0) {
         spdlog::info(
             "suspecting node {} ({}); its last message was {} ms ago, and the suspicion timeout is "
             "{} ms",
@@ -331,11 +334,10 @@ void WorkerMonitor::report_suspicions(TimePoint now) {
       }
     }
   }
-  if (suspicions != suspicions_ || unconfirmed_links != unconfirmed_links_) {
-    unconfirmed_links_ = std::move(unconfirmed_links);
-    suspicions_ = std::move(suspicions);
-    context_.transport.send(get_control_endpoint(context_.self.node),
-                            WorkerSuspicions{suspicions_, unconfirmed_links_});
+  link_prober_.add_to_report(report);
+  if (report != report_) {
+    report_ = std::move(report);
+    context_.transport.send(get_control_endpoint(context_.self.node), report_);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "cluster/membership/adaptive_timeout.h"
+#include "cluster/membership/link_prober.h"
 #include "cluster/membership/messages.h"
 #include "cluster/membership/slowness_detector.h"
 #include "protocol/actor.h"
@@ -77,8 +78,8 @@ class WorkerMonitor final : public Actor {
   std::vector<Peer> peers_;
   AdaptiveTimeout timeout_;
   DurationMean own_scheduling_delay_;
-  std::vector<Suspicion> suspicions_;
-  std::vector<NodeId> unconfirmed_links_;
+  LinkProber link_prober_{context_};
+  WorkerSuspicions report_;
   std::optional<ViewNumber> fenced_view_;
   bool is_restoring_ = false;
   TimePoint last_run_time_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/link_messages.h"
+
 namespace tessdb {
 namespace {
 
@@ -208,6 +210,12 @@ void StatusPoller::send_request(PartitionId partition, Draft& draft) {
   peer.request_interval = kIntervalPerItem * static_cast<std::int64_t>(request.count_items());
   environment_.metrics.status_requests.add();
   const Endpoint receiver = environment_.get_primary_endpoint(partition);
+  // The last request is unanswered, or the link has just failed for another cause than a view.
+  if (peer.first_unanswered_time < environment_.now ||
+      peer.loss_time >
+          std::max(environment_.view_time + kMaxStatusDelay, environment_.now - kMaxStatusDelay)) {
+    environment_.context.transport.send(environment_.context.self, WorkerLinkCheck{receiver});
+  }
   if (peer.was_request_empty) {
     environment_.context.transport.send(receiver, request);
   } else {

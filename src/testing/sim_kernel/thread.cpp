@@ -61,6 +61,7 @@ std::optional<ThreadProgress> Thread::get_progress() const {
   return ThreadProgress{.cpu_time = pause_kind_ == PauseKind::kComputing
                                         ? std::min(now, paused_until_).time_since_epoch()
                                         : Duration{},
+                        .iteration_count = iteration_count_,
                         .busy_time = total_service_time_ + descheduled_time_,
                         .descheduled_time = descheduled_time_};
 }
@@ -193,6 +194,7 @@ void Thread::run_iteration() {
   if (is_stopped_) {
     return;
   }
+  ++iteration_count_;
   const TimePoint poll_time = to_simulated_time(actor_->poll(read_clock()));
   current_events_.clear();
   const TimePoint now = environment_.scheduler.get_time();

@@ -118,6 +118,7 @@ class Thread final : public Transport, public SocketOwner {
   PauseKind pause_kind_ = PauseKind::kStopped;
   Duration descheduled_time_{};
   Duration total_service_time_{};
+  std::int64_t iteration_count_ = 0;
   TimePoint blocked_until_;
   boost::context::fiber fiber_;
   boost::context::fiber scheduler_fiber_;

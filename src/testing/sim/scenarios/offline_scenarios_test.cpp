@@ -180,6 +180,22 @@ TEST_P(OfflineScenarioTest, StalledWorkerOfTheLastReplicaTakesItsGroupOffline) {
   expect_return();
 }
 
+TEST_P(OfflineScenarioTest, BadDiskOfTheLastReplicaTakesOnlyItsGroupOffline) {
+  start_outage([&] { get_disk(kA).get_conditions().is_failing = true; });
+  run_for(3s);
+  expect_stable_view();
+  expect_service_without_group();
+  get_disk(kA).get_conditions() = {};
+  expect_return();
+}
+
+TEST_P(OfflineScenarioTest, EmptyPeerCopiesFromAnOfflineReplicaWithABadDisk) {
+  start_outage([&] { get_disk(kA).get_conditions().is_failing = true; });
+  wait_for_state(SealState::kSealed);
+  restart_with_empty_disk(kB);
+  expect_return();
+}
+
 TEST_P(OfflineScenarioTest, WitnessStaysSuspendedWhileItsWorkerCannotReachTheLastReplica) {
   start_cluster();
   stop_peers(kA);

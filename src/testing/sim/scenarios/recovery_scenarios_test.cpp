@@ -61,5 +61,45 @@ TEST_P(RecoveryScenarioTest, BackupWithUnreadableCheckpointsCatchesUp) {
   EXPECT_EQ(get_view().get_generation(), 2);
 }
 
+TEST_P(RecoveryScenarioTest, BackupWhoseDiskStallsDuringItsRestoreIsSuspended) {
+  recover_without_backups();
+  stall_disks({kB}, 8s);
+  release_frames();
+  run_for(4s);
+  EXPECT_FALSE(is_live(kB));
+  commit_write({.is_durable = true});
+}
+
+TEST_P(RecoveryScenarioTest, PeerReplacesAPrimaryWhoseDiskStallsBeforeTheRecovery) {
+  start_cluster();
+  Call write = commit_write({.is_durable = true});
+  cut_power(cluster_->list_processes());
+  start_nodes({kA});
+  run_for(1s);
+  stall_disks({kA}, 12s);
+  start_nodes(cluster_->list_processes());
+  run_for(6s);
+  Call next_write = commit_write({.is_durable = true});
+  EXPECT_LT(Duration(next_write.end_time - write.end_time), 8s);
+}
+
+TEST_P(RecoveryScenarioTest, OnlyGroupRecoversWithOneFailedDisk) {
+  options_.shape.group_count = 1;
+  start_cluster();
+  for (const NodeId node : {kA, kArbitratorId}) {
+    Call write = commit_write({.is_durable = true});
+    cut_power(cluster_->list_processes());
+    start_nodes({node});
+    run_for(1s);
+    get_disk(node).get_conditions().is_failing = true;
+    start_nodes(cluster_->list_processes());
+    run_for(6s);
+    EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+    commit_write({.is_durable = true});
+    cluster_->end_faults();
+    wait_until_healthy();
+  }
+}
+
 }  // namespace
 }  // namespace tessdb::sim

@@ -98,5 +98,21 @@ TEST_P(VoterScenarioTest, LastReplicaWithAStalledDiskAdmitsItsPeerAndStopsCounti
       "the replacement", [&] { return is_live(kB) && has_bad_disk(kA); }, 5s);
 }
 
+TEST_P(VoterScenarioTest, RestartedRackRejoinsAlthoughAnotherDiskHasFailed) {
+  start_cluster();
+  for (const NodeId node : {kA, kArbitratorId}) {
+    get_disk(node).get_conditions().is_failing = true;
+    run_for(500ms);
+    crash_nodes(second_side_);
+    run_for(1s);
+    start_nodes(second_side_);
+    run_for(2s);
+    commit_write({.is_durable = true});
+    cluster_->end_faults();
+    wait_until_healthy();
+  }
+  EXPECT_EQ(get_view().get_generation(), 1);
+}
+
 }  // namespace
 }  // namespace tessdb::sim
