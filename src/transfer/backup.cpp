@@ -6,6 +6,7 @@
 #include "common/errors.h"
 #include "engine/program/sequences.h"
 #include "engine/program/staged_table_name.h"
+#include "transfer/durable_wait.h"
 #include "transfer/progress.h"
 #include "transfer/snapshot_reader.h"
 
@@ -108,7 +109,7 @@ Status write_snapshot(Client& client, const std::vector<std::string>& table_name
     progress.add_rows(page->rows.get_row_count());
     if (page->is_last) {
       // Without its trailer, a snapshot of commits that the cluster has lost is not a backup.
-      TESSDB_RETURN_IF_ERROR(client.wait_until_durable(cursor.get_epoch()));
+      TESSDB_RETURN_IF_ERROR(wait_for_durable_epoch(client, cursor.get_epoch()));
       return writer.write_trailer();
     }
   }

@@ -8,6 +8,7 @@
 #include "common/topology.h"
 #include "engine/program/import_log_table.h"
 #include "engine/program/time_zone_marker.h"
+#include "transfer/durable_wait.h"
 #include "transfer/schema_text.h"
 
 namespace tessdb::transfer {
@@ -127,7 +128,7 @@ Status BulkLoader::finish() {
   }
   TESSDB_RETURN_IF_ERROR(error_);
   for (const auto& [generation, epoch] : last_epoch_by_generation_) {
-    TESSDB_RETURN_IF_ERROR(client_.wait_until_durable(epoch));
+    TESSDB_RETURN_IF_ERROR(wait_for_durable_epoch(client_, epoch));
   }
   return {};
 }

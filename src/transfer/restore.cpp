@@ -7,6 +7,7 @@
 #include "engine/program/sequences.h"
 #include "transfer/backup.h"
 #include "transfer/bulk_loader.h"
+#include "transfer/durable_wait.h"
 #include "transfer/progress.h"
 #include "transfer/snapshot_reader.h"
 
@@ -109,7 +110,7 @@ Status compare_with_cluster(Client& client, const std::vector<TableSchema>& tabl
                         expected_digests[index].row_count);
     }
   }
-  return client.wait_until_durable(epoch);
+  return wait_for_durable_epoch(client, epoch);
 }
 
 Status open_tables(Client& client, std::uint64_t backup_id) {
@@ -118,7 +119,8 @@ Status open_tables(Client& client, std::uint64_t backup_id) {
   while (!result) {
     client.poll(1s);
   }
-  return result->is_ok() ? client.wait_until_durable(result->get_epoch()) : result->get_status();
+  return result->is_ok() ? wait_for_durable_epoch(client, result->get_epoch())
+                         : result->get_status();
 }
 
 }  // namespace
