@@ -6,3 +6,5 @@
 - **Fix:** a declared data node is no longer expected to answer.
 - **Cost:** none.
 - **Test:** `DeclarationTest.DrainedNodeOfTheOnlyGroupCanBeDeclared`.
+- **Twin:** with the arbitrator down too, the advice named only the arbitrator, and a named node was skipped unless it was
+  already awaited (`DeclarationTest.AdviceIncludesTheNodesThatTheNextStepAwaits`).

@@ -86,11 +86,17 @@ Blocker describe_missing_quorum(const ClusterFacts& facts) {
       blocker.reason += fmt::format("; node {} restarted without its voter state", voter.node);
     }
   }
-  if (std::ranges::all_of(blocker.awaited_nodes,
-                          [&](NodeId node) { return facts.get_node(node).report != nullptr; })) {
-    // Every voter runs. Only an absent process can know a later view: see is_recovery_quorum.
+  const auto is_running = [&](NodeId node) { return facts.get_node(node).report != nullptr; };
+  const auto has_restarted = [&](Member live) -> bool {
+    return responders.unverified[live.node.value];
+  };
+  // If every voter runs, only an absent process can know a later view: see is_recovery_quorum. The
+  // disk of the only live node may be an old copy, so its recovery waits for the absent disks too.
+  if (std::ranges::all_of(blocker.awaited_nodes, is_running) ||
+      (is_single_node_cluster(facts.get_view()) &&
+       has_restarted(list_live_nodes(facts.get_view()).front()))) {
     for (const NodeId node : facts.get_view().topology.list_members()) {
-      if (facts.get_node(node).report == nullptr) {
+      if (!is_running(node) && std::ranges::count(blocker.awaited_nodes, node) == 0) {
         blocker.awaited_nodes.push_back(node);
       }
     }

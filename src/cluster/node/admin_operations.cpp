@@ -158,28 +158,41 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
     }
     Status refusal = check_can_leave(now);
     if (refusal.is_ok()) {
-      has_been_live_ = membership_.get_intent().is_draining = true;
+      membership_.get_intent().is_draining = true;
+      last_live_epoch_ = get_last_possible_epoch();
+      last_live_time_ = now;
       return std::nullopt;
     }
     if (!command_.is_forced || !membership_.is_serving()) {
       return refusal;
     }
-    // A commit may be in an epoch that the leader has announced to other nodes only.
-    last_epoch_ = durability_->get_epochs().announced;
-    ++last_epoch_->number;
+    last_epoch_ = get_last_possible_epoch();
     start_time_ = now;
     membership_.get_intent().is_terminating = true;
     return std::nullopt;
   }
 
  private:
+  // A commit may be in an epoch that the leader has announced to other nodes only.
+  [[nodiscard]] Epoch get_last_possible_epoch() const {
+    const Epoch announced = durability_->get_epochs().announced;
+    return {announced.generation, announced.number + 1};
+  }
+
+  // The new witnesses of this node's group may lack the commits from before its departure, so the
+  // peer's memory would be their only copy.
+  [[nodiscard]] bool holds_volatile_commits(TimePoint now) const {
+    return last_live_epoch_ && durability_->get_epochs().durable < *last_live_epoch_ &&
+           (!command_.is_forced || now < last_live_time_ + settings_.get_quorum_timeout());
+  }
+
   // For a process that holds no live replica.
   Progress wait_until_dispensable(TimePoint now) {
     const std::string name = get_process_name(context_.self.node);
     if (!command_.is_forced) {
       TESSDB_ASSIGN_OR_RETURN(is_replaced, confirm_complete_peer(now));
       if (!is_replaced) {
-        membership_.get_intent().is_draining |= has_been_live_;
+        membership_.get_intent().is_draining |= last_live_epoch_.has_value();
         return std::nullopt;
       }
     }
@@ -190,10 +203,15 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
           "{} holds the witness log of group {}, and no other witness has copied it within {}",
           name, fmt::join(groups, ", "), describe_timeout());
     }
+    if (!command_.is_forced && holds_volatile_commits(now) && has_timed_out(now)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the last commits of {} were not durable within {}", name,
+                        describe_timeout());
+    }
     membership_.get_intent().is_draining = true;
     // The arbitrator's vote may be needed to replace it.
     const bool is_needed =
-        !groups.empty() ||
+        !groups.empty() || holds_volatile_commits(now) ||
         (durability_ == nullptr && membership_.get_peers().get_self().has_undecided_vote);
     if (is_needed && !has_timed_out(now) && (!command_.is_forced || can_hand_over(now))) {
       return std::nullopt;
@@ -293,7 +311,8 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
     return std::nullopt;
   }
 
-  bool has_been_live_ = false;
+  std::optional<Epoch> last_live_epoch_;
+  TimePoint last_live_time_;
   std::optional<Epoch> last_epoch_;
 };
 
@@ -489,7 +508,8 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
   }
 
   // Nodes that are neither live nor suspended are skipped, unless the cluster waits for their votes
-  // or disks; they are then declared with incarnation 0.
+  // or disks, or may do so in the next step of a recovery; they are then declared with incarnation
+  // 0.
   Status resolve_incarnations(TimePoint now) {
     const std::optional<View>& view = membership_.get_view();
     if (!view) {
@@ -499,6 +519,8 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
     generation_ = view->get_generation();
     const NodeStatus status = membership_.get_status(now);
     const std::vector<NodeId>& awaited_nodes = status.awaited_nodes;
+    const bool is_waiting = !status.is_serving && !awaited_nodes.empty();
+    bool has_relevant_node = false;
     for (const NodeId node : command_.nodes) {
       if (!view->topology.has_process(node)) {
         return make_error(ErrorCode::kInvalidArgument,
@@ -511,12 +533,13 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
                           describe_processes({node}));
       }
       const Member member = listed != nullptr ? *listed : Member{node};
-      if ((listed != nullptr || std::ranges::count(awaited_nodes, node) > 0) &&
-          !contains_member(declared_, member)) {
+      const bool is_relevant = listed != nullptr || std::ranges::count(awaited_nodes, node) > 0;
+      has_relevant_node |= is_relevant;
+      if ((is_relevant || is_waiting) && !contains_member(declared_, member)) {
         declared_.push_back(member);
       }
     }
-    return declared_.empty() && !status.is_serving && !awaited_nodes.empty()
+    return is_waiting && !has_relevant_node
                ? make_no_effect_error("the cluster does not wait for these nodes", now)
                : Status();
   }

@@ -115,6 +115,16 @@ TEST_P(DeclarationTest, WaitForTheLogOfTheArbitratorIsReported) {
   follow_advice(cluster, 2, "0");
 }
 
+TEST_P(DeclarationTest, AdviceIncludesTheNodesThatTheNextStepAwaits) {
+  TestCluster cluster(1, 2, GetParam());
+  cluster.form_cluster();
+  drain_nodes(cluster, {1});
+  recover_without_other_nodes(cluster, {0, 2});
+  cluster.cut_power({0, 2});
+  cluster.start_nodes({2});
+  follow_advice(cluster, 2, "0,1");
+}
+
 TEST_P(DeclarationTest, RecoveryFallsBackToAnEarlierGeneration) {
   TestCluster cluster(1, 2, GetParam());
   cluster.form_cluster();

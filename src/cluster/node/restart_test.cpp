@@ -345,6 +345,16 @@ TEST_P(RestartTest, DrainHandsOverAndRefusesTheLastReplica) {
   EXPECT_EQ(cluster.get_exit_statuses().size(), 2);
 }
 
+TEST_P(RestartTest, DrainedNodeStaysUntilItsCommitsAreDurable) {
+  for (const bool is_forced : {false, true}) {
+    TestCluster cluster(2, 2, GetParam());
+    cluster.form_cluster();
+    const Epoch announced = cluster.get_status(1).announced_epoch;
+    EXPECT_EQ(to_string(cluster.run_command(1, DrainCommand{is_forced}).status), "ok");
+    EXPECT_GE(cluster.get_status(2).durable_epoch, announced);
+  }
+}
+
 TEST_P(RestartTest, DrainedWitnessStaysUntilItsLogIsCopied) {
   for (const bool is_forced : {false, true}) {
     TestCluster cluster(3, 2, GetParam());
