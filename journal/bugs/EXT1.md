@@ -7,3 +7,5 @@
 - **Twins:** the new directory and the removal of `init_pending` are synced too.
 - **Cost:** a few syncs for each command.
 - **Test:** `test_configuration_survives_a_power_loss`. It fails with 0.3.0.
+- **Related:** while `init_pending` existed, `cluster start` replaced the file with one of the default topology. It now
+  keeps a file that its options match (`test_repeated_first_start_keeps_the_topology`).

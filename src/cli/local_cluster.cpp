@@ -341,7 +341,10 @@ Status start_local_cluster(const LocalClusterOptions& options, Duration timeout)
   const fs::path marker_path = config_path.parent_path() / kInitPendingFile;
   std::error_code error;
   const bool is_new = !fs::exists(config_path, error) || fs::exists(marker_path, error);
-  TESSDB_RETURN_IF_ERROR(write_config(options, is_new));
+  // The processes of an interrupted first start may already use the file.
+  const Result<ClusterConfig> existing = load_config(config_path);
+  const bool keeps_file = existing.is_ok() && check_options_match(options, *existing).is_ok();
+  TESSDB_RETURN_IF_ERROR(write_config(options, is_new && !keeps_file));
   TESSDB_ASSIGN_OR_RETURN(config, load_config(config_path));
   TESSDB_RETURN_IF_ERROR(generate_credentials(config).get_status());
 

@@ -6,7 +6,7 @@
 
 #include <filesystem>
 
-#include "common/file_descriptor.h"
+#include "common/durable_file.h"
 
 namespace tessdb {
 namespace {
@@ -136,19 +136,6 @@ class PosixFileSystem final : public FileSystem {
   FileDescriptor directory_;
   std::filesystem::path path_;
 };
-
-// Syncs the parent of each created directory, so that a power loss cannot remove synced files.
-Status create_durable_directory(const std::filesystem::path& path, mode_t mode) {
-  if (access(path.c_str(), F_OK) == 0) {
-    return {};
-  }
-  TESSDB_RETURN_IF_ERROR(create_durable_directory(path.parent_path(), ACCESSPERMS));
-  const FileDescriptor parent = open_directory(path.parent_path());
-  if ((mkdir(path.c_str(), mode) != 0 && errno != EEXIST) || fsync(parent.get()) != 0) {
-    return make_system_error("create", path.native());
-  }
-  return {};
-}
 
 }  // namespace
 

@@ -146,6 +146,12 @@ def test_start_restarts_only_missing_processes(local_cluster):
         True, True, False, True, True]
 
 
+def test_repeated_first_start_keeps_the_topology(local_cluster):
+    local_cluster.start("--nodes", 2)
+    (local_cluster.directory / "init_pending").touch()  # As after Ctrl-C.
+    assert local_cluster.start("--timeout", 10).stdout.startswith("2 data nodes are live")
+
+
 def test_settings_are_saved_and_the_shape_is_fixed(local_cluster):
     local_cluster.start("--nodes", 2, "--set", "replication.retransmit_interval=75ms")
     assert '\nretransmit_interval = "75ms"' in local_cluster.config_path.read_text()

@@ -37,3 +37,11 @@ def test_third_replica_can_be_deleted_from_the_file(start_cluster):
     cluster.remove_nodes(2)
     cluster.run_command("cluster", "reconfigure")
     assert cluster.wait_for_exit(2) == 0
+
+
+def test_node_id_far_above_the_highest_is_refused(start_cluster):
+    cluster = start_cluster(node_count=2, spare_node_count=1)
+    cluster.add_nodes(1, group_id=0)
+    cluster.config_path.write_text(cluster.config_path.read_text().replace("id = 3", "id = 9001"))
+    result = cluster.run_command("cluster", "reconfigure", "--dry-run", check=False)
+    assert "node 9001 and group 0; expected at most 1026" in result.stderr

@@ -35,6 +35,7 @@ Status apply_desired_node(NodeId id, const NodePlacement& desired, NodePlacement
 Result<Topology> apply_desired_nodes(Topology current, const std::vector<NodePlacement>& desired) {
   const NodePlacement absent{.stage = NodeStage::kRetired};
   const std::vector<GroupId> existing_groups = current.list_groups();
+  const std::size_t existing_id_count = current.nodes.size();
   const std::uint16_t existing_group_count = current.group_count;
   for (NodeId id{1}; id.value < std::max(desired.size(), current.nodes.size()); ++id.value) {
     const NodePlacement& node = id.value < desired.size() ? desired[id.value] : absent;
@@ -52,6 +53,15 @@ Result<Topology> apply_desired_nodes(Topology current, const std::vector<NodePla
       current.nodes.push_back(node);
       current.group_count = std::max<int>(current.group_count, node.group.value + 1);
     }
+  }
+  // The view has an entry for every ID up to the highest, and the planners visit them all.
+  constexpr std::size_t kMaxIdIncrease = 1024;
+  if (current.nodes.size() > existing_id_count + kMaxIdIncrease ||
+      current.group_count > existing_group_count + kMaxIdIncrease) {
+    return make_error(
+        kInvalid, "the highest IDs are node {} and group {}; expected at most {} and {}",
+        current.nodes.size() - 1, current.group_count - 1, existing_id_count + kMaxIdIncrease - 1,
+        existing_group_count + kMaxIdIncrease - 1);
   }
   if (!is_well_formed(current)) {
     return Status(kInvalid, "a node ID, group ID or worker count is out of range");
