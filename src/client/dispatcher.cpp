@@ -308,8 +308,8 @@ void Dispatcher::handle_refusal(Slot& slot, Refusal& refusal) {
       views_.verify_subscriptions();
       return schedule_retry(slot, refusal);
     case RefusalReason::kOverloaded:
-      if (slot.request->target.admission == Admission::kUntilDeadline) {
-        return schedule_retry(slot, refusal);
+      if (slot.request->target.admission == Admission::kWithoutRetry) {
+        break;
       }
       if (retry_budget_ >= kRetryCost) {
         retry_budget_ -= kRetryCost;

@@ -15,7 +15,7 @@ enum class Admission : std::uint8_t {
   kHalfLimit,
   kFullLimit,
   kUnlimited,
-  kUntilDeadline,  // Unlimited, and an overloaded server is retried regardless of the retry budget.
+  kWithoutRetry,  // Unlimited, and an overloaded server is not retried.
 };
 
 struct RequestTarget {

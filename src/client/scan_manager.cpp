@@ -10,6 +10,7 @@ namespace tessdb {
 namespace {
 
 constexpr Duration kCursorCheckInterval = 100ms;
+constexpr Duration kMaxSlotRetryDelay = 20ms;
 
 struct EncodedQuery {
   std::string program;
@@ -69,6 +70,8 @@ struct ScanManager::Scan {
   Epoch epoch;
   Status error;
 
+  std::uint64_t arrival_number = 0;
+  bool is_opening = false;
   TimePoint open_deadline;
   std::uint32_t open_attempt_count = 0;
   std::size_t unanswered_open_count = 0;
@@ -93,14 +96,20 @@ void ScanManager::open_scan(const std::vector<ScanQuery>& queries,
   scan->open_deadline = context_.compute_deadline();
   scan->open_callback = std::move(callback);
   next_poll_time_ = context_.now;  // Abandoned scans count toward the servers' limit.
-  fetch_catalog_and_open(scan);
+  scan->arrival_number = ++arrival_count_;
+  if (waiting_scans_.empty() || context_.is_closing()) {
+    fetch_catalog_and_open(scan);
+  } else {
+    waiting_scans_.emplace(scan->arrival_number, scan);
+  }
 }
 
 // The catalog's reply also supplies a recent epoch.
 void ScanManager::fetch_catalog_and_open(const ScanPointer& scan) {
+  scan->is_opening = true;
   catalog_.fetch_catalog(kAnyPartition, [this, scan](const Status& fetch_status) {
     Status status = fetch_status.is_ok() ? compile_queries(*scan) : fetch_status;
-    status.is_ok() ? open_partitions(scan) : scan->open_callback(std::move(status));
+    status.is_ok() ? open_partitions(scan) : report_opening(scan, std::move(status));
   });
 }
 
@@ -144,7 +153,7 @@ void ScanManager::open_partitions(const ScanPointer& scan) {
       request.targets.push_back({scan->queries[0].program, scan->queries[0].parameters});
     }
     dispatcher_.submit_query<OpenScanReply>(
-        {partition, scan->open_deadline, Admission::kUntilDeadline}, std::move(request),
+        {partition, scan->open_deadline, Admission::kWithoutRetry}, std::move(request),
         [this, scan](const Result<OpenScanReply>& reply) { handle_open_reply(scan, reply); });
   }
 }
@@ -155,7 +164,7 @@ void ScanManager::handle_open_reply(const ScanPointer& scan, const Result<OpenSc
     scan->needs_reopening |= !reply->is_open;
   } else if (reply.get_code() == ErrorCode::kSchemaChanged) {
     scan->needs_reopening = true;
-  } else {
+  } else if (scan->error.is_ok() || reply.get_code() != ErrorCode::kOverloaded) {
     scan->error = reply.get_status();
   }
   if (--scan->unanswered_open_count > 0) {
@@ -165,7 +174,41 @@ void ScanManager::handle_open_reply(const ScanPointer& scan, const Result<OpenSc
     return finish_opening(scan);
   }
   close_scan(*scan);
-  scan->error.is_ok() ? fetch_catalog_and_open(scan) : scan->open_callback(scan->error);
+  if (scan->error.get_code() == ErrorCode::kOverloaded) {
+    return wait_for_slots(scan);
+  }
+  scan->error.is_ok() ? fetch_catalog_and_open(scan) : report_opening(scan, scan->error);
+}
+
+// The random delay separates clients that each got a part of the last slots.
+void ScanManager::wait_for_slots(const ScanPointer& scan) {
+  scan->error = {};
+  scan->is_opening = false;
+  scan->open_attempt_count = 0;
+  waiting_scans_.emplace(scan->arrival_number, scan);
+  next_admission_time_ = context_.now + Duration(context_.random() % kMaxSlotRetryDelay.count());
+}
+
+TimePoint ScanManager::poll_waiting_scans() {
+  while (!waiting_scans_.empty() && !waiting_scans_.begin()->second->is_opening) {
+    const ScanPointer scan = waiting_scans_.begin()->second;
+    if (context_.is_closing()) {
+      report_opening(scan, context_.closing_error);
+    } else if (context_.now + kMaxSlotRetryDelay >= scan->open_deadline) {
+      report_opening(scan, Status(ErrorCode::kOverloaded,
+                                  "a partition had max_scan_count open scans until the timeout"));
+    } else if (context_.now < next_admission_time_) {
+      return next_admission_time_;
+    } else {
+      fetch_catalog_and_open(scan);
+    }
+  }
+  return kNever;
+}
+
+void ScanManager::report_opening(const ScanPointer& scan, Result<ScanCursor> result) {
+  waiting_scans_.erase(scan->arrival_number);
+  std::exchange(scan->open_callback, nullptr)(std::move(result));
 }
 
 void ScanManager::finish_opening(const ScanPointer& scan) {
@@ -183,7 +226,7 @@ void ScanManager::finish_opening(const ScanPointer& scan) {
       request_page(scan, partition, 0);
     }
   }
-  std::exchange(scan->open_callback, nullptr)(std::move(cursor));
+  report_opening(scan, std::move(cursor));
 }
 
 void ScanManager::request_page(const ScanPointer& scan, PartitionId partition,
@@ -252,8 +295,9 @@ void ScanManager::close_scan(Scan& scan) {
 }
 
 TimePoint ScanManager::poll() {
+  const TimePoint admission_time = poll_waiting_scans();
   if (context_.now < next_poll_time_ && !context_.is_closing()) {
-    return next_poll_time_;
+    return std::min(next_poll_time_, admission_time);
   }
   for (auto entry = open_scans_.begin(); entry != open_scans_.end();) {
     const ScanPointer scan = (entry++)->second;
@@ -262,7 +306,7 @@ TimePoint ScanManager::poll() {
     }
   }
   next_poll_time_ = open_scans_.empty() ? kNever : context_.now + kCursorCheckInterval;
-  return next_poll_time_;
+  return std::min(next_poll_time_, admission_time);
 }
 
 }  // namespace tessdb

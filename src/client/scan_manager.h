@@ -8,7 +8,9 @@
 namespace tessdb {
 
 // Opens snapshot scans at one epoch in all partitions. Keeps one page of each partition requested
-// or buffered, which bounds memory and keeps every partition's scan from idling.
+// or buffered, which bounds memory and keeps every partition's scan from idling. A scan that gets
+// no slot in some partition releases its other slots, and waits with the later scans in arrival
+// order.
 class ScanManager {
  public:
   ScanManager(ClientContext& context, const Router& router, Dispatcher& dispatcher,
@@ -17,7 +19,7 @@ class ScanManager {
 
   void open_scan(const std::vector<ScanQuery>& queries, ResultCallback<ScanCursor> callback);
   void read_page(const ScanCursor& cursor, ResultCallback<ScanPage> callback);
-  // Closes the scans that have no cursor.
+  // Closes the scans that have no cursor, and opens a waiting one.
   TimePoint poll();
 
  private:
@@ -28,6 +30,9 @@ class ScanManager {
   Status compile_queries(Scan& scan) const;
   void open_partitions(const ScanPointer& scan);
   void handle_open_reply(const ScanPointer& scan, const Result<OpenScanReply>& reply);
+  void wait_for_slots(const ScanPointer& scan);
+  TimePoint poll_waiting_scans();
+  void report_opening(const ScanPointer& scan, Result<ScanCursor> result);
   void finish_opening(const ScanPointer& scan);
   void request_page(const ScanPointer& scan, PartitionId partition, std::uint32_t page_index);
   void deliver_page(const ScanPointer& scan);
@@ -39,6 +44,9 @@ class ScanManager {
   Dispatcher& dispatcher_;
   CatalogCache& catalog_;
   std::map<ScanId, ScanPointer> open_scans_;
+  std::map<std::uint64_t, ScanPointer> waiting_scans_;  // By arrival number.
+  std::uint64_t arrival_count_ = 0;
+  TimePoint next_admission_time_;
   TimePoint next_poll_time_ = kNever;
 };
 
