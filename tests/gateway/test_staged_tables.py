@@ -18,3 +18,12 @@ def test_other_sessions_cannot_use_a_staged_table(connection, connect, gateway):
         with pytest.raises(psycopg.errors.FeatureNotSupported):
             other.execute(sql)
     assert other.execute("SELECT count(*) FROM account").fetchone() == (2,)
+
+
+def test_restart_of_a_sequence_conflicts_with_staged_rows(connect):
+    loader = connect()
+    loader.execute("CREATE TABLE t (id serial PRIMARY KEY)")
+    loader.execute("BEGIN; TRUNCATE t; INSERT INTO t DEFAULT VALUES")
+    connect().execute("TRUNCATE t RESTART IDENTITY")
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        loader.execute("COMMIT")

@@ -6,6 +6,7 @@
 #include "common/errors.h"
 #include "engine/program/catalog_editor.h"
 #include "engine/program/computed_defaults.h"
+#include "engine/program/staged_table_name.h"
 #include "engine/program/weak_cache.h"
 #include "tessdb/limits.h"
 
@@ -49,6 +50,28 @@ Status check_new_defaults(const CatalogChange& change) {
   }
   const auto* addition = std::get_if<AddColumn>(&change);
   return addition != nullptr ? check_default(addition->column) : Status();
+}
+
+// The rows of a staged table have values from the real table's sequences. IDs only increase, so
+// sequences with a higher ID than the staged table have restarted since.
+Status check_staged_sequences(const CatalogChange& change, const Catalog& catalog) {
+  const auto* replacement_list = std::get_if<ReplaceTables>(&change);
+  if (replacement_list == nullptr) {
+    return {};
+  }
+  for (const TableReplacement& replacement : replacement_list->replacements) {
+    if (!is_staged_table_name(replacement.source)) {
+      continue;
+    }
+    TESSDB_ASSIGN_OR_RETURN(real, catalog.find_table(replacement.table));
+    TESSDB_ASSIGN_OR_RETURN(staged, catalog.find_table(replacement.source));
+    if (real->list_ids().sequences > staged->id) {
+      return make_error(ErrorCode::kConflict,
+                        "the sequences of table '{}' were restarted concurrently",
+                        replacement.table);
+    }
+  }
+  return {};
 }
 
 // Only its restore may change such a table, but anybody may drop it.
@@ -139,6 +162,7 @@ Result<Catalog> Catalog::apply_change(const CatalogChange& change, std::uint32_t
   TESSDB_ASSIGN_OR_RETURN(next, replay_change(change, generation));
   TESSDB_RETURN_IF_ERROR(check_new_defaults(change));
   TESSDB_RETURN_IF_ERROR(check_restoring_tables(change, *this));
+  TESSDB_RETURN_IF_ERROR(check_staged_sequences(change, *this));
   if (const std::size_t size = encode_to_string(next).size();
       size > kMaxCatalogSize && size > encode_to_string(*this).size()) {
     return make_error(ErrorCode::kLimitExceeded,
