@@ -104,10 +104,31 @@ class SipPhone:
             return self.send_request("OPTIONS", timeout=1)
 
 
-def test_kamailio(database, free_port, tmp_path):
-    server, kill_nodes = database
+def create_kamailio_tables(server):
     server.run_psql(*(rf"\i {KAMAILIO_SCHEMAS}/{name}-create.sql"
                       for name in ("standard", "auth_db", "usrloc")))
+
+
+def run_kamailio(server, port, log_path):
+    url = f"postgres://admin:{server.password or 'none'}@127.0.0.1:{server.port}/postgres"
+    return run_server(["/usr/sbin/kamailio", "-DD", "-E", "-f", APPLICATIONS / "kamailio.cfg",
+                       "-Y", log_path.parent, "-A", f'DBURL="{url}"', "-A", f"PORT={port}"],
+                      log_path)
+
+
+def test_kamailio_deletes_a_backlog_of_expired_contacts(gateway, free_port, tmp_path):
+    create_kamailio_tables(gateway)
+    gateway.run_psql("COPY location (ruid, expires) FROM STDIN",
+                     input="live\t2100-01-01\n" + "".join(
+                         f"{index}\t2021-06-01\n" for index in range(33_000)))
+    with run_kamailio(gateway, free_port, tmp_path / "kamailio.log"):
+        wait_until(lambda: gateway.run_psql("SELECT ruid FROM location LIMIT 2") == "live",
+                   "the deletion of the expired contacts")
+
+
+def test_kamailio(database, free_port, tmp_path):
+    server, kill_nodes = database
+    create_kamailio_tables(server)
     server.run_psql("INSERT INTO subscriber (username, password) VALUES " + ", ".join(
         f"('user{index}', 'secret{index}')" for index in range(USER_COUNT)))
 
@@ -121,10 +142,7 @@ def test_kamailio(database, free_port, tmp_path):
         if index % 2 == 0:
             assert phone.register(password, f"desk{index}", 0) == 200
 
-    url = f"postgres://admin:{server.password or 'none'}@127.0.0.1:{server.port}/postgres"
-    command = ["/usr/sbin/kamailio", "-DD", "-E", "-f", APPLICATIONS / "kamailio.cfg",
-               "-Y", tmp_path, "-A", f'DBURL="{url}"', "-A", f"PORT={free_port}"]
-    with run_server(command, tmp_path / "kamailio.log"):
+    with run_kamailio(server, free_port, tmp_path / "kamailio.log"):
         wait_until(SipPhone(free_port, "probe").is_served, "Kamailio")
         serve_users(serve_user, kill_nodes)
         expected = sorted(f"sip:desk{index}@127.0.0.1" for index in range(1, USER_COUNT, 2))
@@ -276,6 +294,24 @@ def test_freeradius_session_expires_after_its_last_record(gateway, free_port, tm
             assert is_record_acknowledged(free_port, status, session_id)
     wait_until(lambda: gateway.run_psql("SELECT acctsessionid FROM radacct") == "3",
                "the expiry of the sessions that had a record", 30)
+
+
+@requires_radius_files
+def test_freeradius_accounting_on_renews_sessions_and_releases_all_leases(gateway, free_port,
+                                                                          tmp_path):
+    create_radius_tables(gateway)
+    gateway.run_psql(
+        "INSERT INTO radacct (acctsessionid, acctuniqueid, nasipaddress, acctstarttime, expires_at)"
+        " VALUES ('1', '1', '127.0.0.1', '2021-06-01', now() + interval '1 day')",
+        "COPY radippool (pool_name, framedipaddress, nasipaddress, expiry_time) FROM STDIN",
+        input="main\t10.0.0.1\t127.0.0.2\t2100-01-01\n"
+        + "main\t10.0.0.1\t127.0.0.1\t2100-01-01\n" * 33_000)
+    with run_freeradius(gateway, free_port, tmp_path / "radiusd.log"):
+        assert is_record_acknowledged(free_port, "Accounting-On", 0)
+    assert gateway.run_psql(
+        "SELECT DISTINCT nasipaddress FROM radippool WHERE expiry_time > now()",
+        "SELECT expires_at > acctstoptime + interval '29 days' FROM radacct").split() == [
+            "127.0.0.2", "t"]
 
 
 @pytest.mark.parametrize("script", [
