@@ -32,6 +32,13 @@ std::optional<absl::TimeZone> read_zone_offset(TimeScanner& scanner) {
 bool read_suffixes(TimeScanner& scanner, DatetimeFields& fields) {
   std::string_view era;
   while (!scanner.is_at_end()) {
+    // JDBC writes the offset after the era.
+    if (!era.empty() && !fields.zone && fields.zone_name.empty()) {
+      fields.zone = read_zone_offset(scanner);
+      if (fields.zone) {
+        continue;
+      }
+    }
     const std::string_view word = scanner.read_word();
     if (word == "bc" || word == "ad") {
       scanner.check_syntax(std::exchange(era, word).empty());
@@ -65,9 +72,9 @@ bool TimeScanner::consume_text(std::string_view text) {
   return is_present;
 }
 
-std::string_view TimeScanner::read_word() {
+std::string_view TimeScanner::read_word(std::string_view terminators) {
   const bool is_word = !is_at_end() && absl::ascii_isalpha(input_[0]);
-  const std::string_view word = input_.substr(0, is_word ? input_.find_first_of(" ,") : 0);
+  const std::string_view word = input_.substr(0, is_word ? input_.find_first_of(terminators) : 0);
   input_.remove_prefix(word.size());
   skip_spaces();
   return word;
@@ -122,11 +129,12 @@ DatetimeFields read_datetime(TimeScanner& scanner) {
   DatetimeFields fields;
   // A shorter year could be a day or a month.
   scanner.check_syntax(scanner.count_digits() >= 3);
-  const std::int64_t year = scanner.read_integer(kMaxYear);
+  const bool is_compact = scanner.count_digits() == std::strlen("YYYYMMDD");
+  const std::int64_t year = scanner.read_integer(kMaxYear, is_compact ? 4 : SIZE_MAX);
   const bool has_slashes = scanner.consume_text("/");
-  scanner.check_syntax(has_slashes || scanner.consume_text("-"));
-  const std::int64_t month = scanner.read_integer(12);
-  scanner.check_syntax(scanner.consume_text(has_slashes ? "/" : "-"));
+  scanner.check_syntax(is_compact || has_slashes || scanner.consume_text("-"));
+  const std::int64_t month = scanner.read_integer(12, is_compact ? 2 : SIZE_MAX);
+  scanner.check_syntax(is_compact || scanner.consume_text(has_slashes ? "/" : "-"));
   const std::int64_t day = scanner.read_integer(31);
   scanner.skip_spaces();
   if (scanner.consume_text("t") || scanner.is_at_digit()) {

@@ -34,7 +34,7 @@ class TimeScanner {
   bool consume_text(std::string_view text);
   // Returns 0 if there is no sign.
   int consume_sign() { return consume_text("-") ? -1 : static_cast<int>(consume_text("+")); }
-  std::string_view read_word();
+  std::string_view read_word(std::string_view terminators = " ,");
   std::int64_t read_integer(std::int64_t maximum, std::size_t max_digit_count = SIZE_MAX);
   // Reads an optional period and the digits after it.
   double read_fraction();

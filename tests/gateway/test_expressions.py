@@ -90,3 +90,14 @@ def test_only_a_chosen_branch_fails_its_statement(compare, prefix):
           for key in (0, 1))]
     for statement in statements:
         compare(*prefix, statement, "COMMIT", "SELECT * FROM s WHERE id IN (1, 2, 3)")
+
+
+def test_rarer_input_forms_match_postgres(compare):
+    compare(*(f"SELECT {value}" for value in [
+        "1 NOT /* é /* nested */ */ IN (2), '/* text */', 1 NOT -- line\n BETWEEN 2 AND 3 --",
+        "1 +/* c */2, 3 *-- c\n4", "1 /* open", "'20260301'::date", "'20261301'::date",
+        "'20260301 12:00+02'::timestamptz", "'0003-12-19 BC +00'::date", "abs('-3')",
+        "date '2026-03-01' + interval '1h30m'", "'010.000.000.100'::inet"]))
+    for connection in compare.connections:
+        connection.pgconn.prepare(b"x" * 70, b"SELECT 1")
+    compare(f"DEALLOCATE {'x' * 70}")

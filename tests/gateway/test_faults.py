@@ -6,6 +6,7 @@ The telco workload and the library's recorders run at the same time, and are che
 import collections
 import contextlib
 import json
+import os
 import random
 import signal
 import subprocess
@@ -28,6 +29,15 @@ from harness.waiting import wait_until
 
 # Polling workers would leave the recorders little CPU time on a small machine.
 SETTINGS = {"network.busy_poll_duration": "0us"}
+
+
+@pytest.fixture(autouse=True)
+def seed_fault_schedule(request):
+    seed = int(os.getenv("TESSDB_FAULT_SEED", 0))
+    print(f"TESSDB_FAULT_SEED={seed}")
+    random.seed(f"{seed} {request.node.name}")
+    yield
+    random.seed()
 
 
 class SqlClient:

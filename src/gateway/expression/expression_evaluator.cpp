@@ -13,7 +13,6 @@
 namespace tessdb::gateway {
 namespace {
 
-constexpr std::size_t kBytesPerStep = 16;
 constexpr std::size_t kRandomIdSize = 16;
 
 bool is_true(ValueView value) { return !value.is_null() && value.get_bool(); }
@@ -84,7 +83,8 @@ ValueView ExpressionEvaluator::evaluate_operator(const SqlExpression& node) {
     return left.is_null() ? evaluate_node(*operands[1]) : left;
   }
   const ValueView right = operands.size() > 1 ? evaluate_node(*operands[1]) : ValueView();
-  consume_steps(left.get_string_size() + right.get_string_size());
+  step_count_ += count_operator_steps(node.opcode, left, right) - 1;
+  consume_steps(0);
   if (node.opcode == Opcode::kCheckRange) {
     if (is_true(compute_operator(Opcode::kLess, left, right)) ||
         is_true(compute_operator(Opcode::kGreater, left, evaluate_node(*operands[2])))) {
@@ -171,7 +171,7 @@ ValueView ExpressionEvaluator::keep_value(ValueView value) {
 }
 
 void ExpressionEvaluator::consume_steps(std::size_t byte_count) {
-  step_count_ += 1 + byte_count / kBytesPerStep;
+  step_count_ += 1 + byte_count / kOperandBytesPerStep;
   if (step_count_ > kMaxEvaluationStepCount) {
     throw SqlError(sqlstate::kProgramLimitExceeded,
                    "an expression needs more than {} evaluation steps", kMaxEvaluationStepCount);

@@ -150,6 +150,9 @@ ExpressionPointer ExpressionTranslator::apply_function(const std::string& name,
   const auto* clock = std::ranges::find(kCurrentTimeFunctions, name,
                                         &std::pair<std::string_view, SqlTypeId>::first);
   const auto* signature = std::ranges::find(kSignatures, name, &FunctionSignature::name);
+  if (name == "abs" && arguments.size() == 1 && arguments[0]->type == kUnknown) {
+    arguments[0] = convert_type(arguments[0], kFloat8, CastContext::kImplicit, name);
+  }
   if (name == "abs" || name == "length" || name == "char_length") {
     result =
         arguments.size() == 1 ? apply_unary_function(name, resolve_unknown(arguments[0])) : nullptr;

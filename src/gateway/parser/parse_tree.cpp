@@ -9,6 +9,7 @@
 
 #include "common/errors.h"
 #include "gateway/parser/protobuf_arena.h"
+#include "gateway/parser/sql_tokens.h"
 #include "gateway/parser/statement_depth.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/value_format.h"
@@ -234,7 +235,8 @@ ParseTree::ParseTree(std::string_view sql) : sql_(sql) {
   }
   check_text_encoding(sql);
   check_statement_depth(sql_);
-  const PgQueryProtobufParseResult result = pg_query_parse_protobuf(sql_.c_str());
+  // libpg_query rejects a comment between the words of NOT IN, NULLS FIRST and WITH TIME ZONE.
+  const PgQueryProtobufParseResult result = pg_query_parse_protobuf(blank_comments(sql_).c_str());
   const absl::Cleanup free_result = [&] { pg_query_free_protobuf_parse_result(result); };
   if (result.error != nullptr) {
     SqlError error(sqlstate::kSyntaxError, "{}", result.error->message);

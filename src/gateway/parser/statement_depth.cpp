@@ -1,12 +1,9 @@
 #include "gateway/parser/statement_depth.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <pg_query/pg_query.pb-c.h>
-
 #include <span>
 #include <vector>
 
-#include "gateway/parser/protobuf_arena.h"
+#include "gateway/parser/sql_tokens.h"
 #include "gateway/sql_error.h"
 
 namespace tessdb::gateway {
@@ -89,19 +86,11 @@ void check_statement_depth(const std::string& sql) {
   if (sql.size() <= kMaxTokenDepth) {
     return;
   }
-  const PgQueryScanResult result = pg_query_scan(sql.c_str());
-  const absl::Cleanup free_result = [&] { pg_query_free_scan_result(result); };
-  if (result.error != nullptr) {
-    return;  // The parser fails too, before it recurses.
-  }
   std::pmr::monotonic_buffer_resource arena;
-  const auto* scan = reinterpret_cast<const PgQuery__ScanResult*>(
-      unpack_message(pg_query__scan_result__descriptor, result.pbuf, arena));
   std::vector<TokenGroup> groups(1);
   PgQuery__Token previous = PG_QUERY__TOKEN__NUL;
-  for (const PgQuery__ScanToken* token : std::span(scan->tokens, scan->n_tokens)) {
-    if (token->token == PG_QUERY__TOKEN__SQL_COMMENT ||
-        token->token == PG_QUERY__TOKEN__C_COMMENT) {
+  for (const PgQuery__ScanToken* token : scan_tokens(sql, arena)) {
+    if (is_comment(*token)) {
       continue;
     }
     add_token(token->token,

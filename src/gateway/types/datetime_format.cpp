@@ -76,7 +76,7 @@ Interval read_interval_term(TimeScanner& scanner) {
   }
   const double fraction = scanner.read_fraction();
   scanner.skip_spaces();
-  const std::string_view name = scanner.read_word();
+  const std::string_view name = scanner.read_word(" ,0123456789");
   const auto* unit = std::ranges::find_if(kIntervalUnits, [&](const IntervalUnit& candidate) {
     return candidate.names.find(fmt::format(" {} ", name)) != std::string_view::npos;
   });

@@ -75,6 +75,19 @@ Value parse_numeric(std::string_view text) {
   throw_invalid_text(SqlTypeId::kNumeric, text);
 }
 
+// PostgreSQL reads the octets of an IPv4 address as decimal numbers, even with leading zeros.
+std::string strip_octet_zeros(std::string_view address) {
+  const bool is_ipv4 = address.find(':') == std::string_view::npos;
+  std::string result;
+  for (const char character : address) {
+    if (is_ipv4 && absl::ascii_isdigit(character) && (result == "0" || result.ends_with(".0"))) {
+      result.pop_back();
+    }
+    result += character;
+  }
+  return result;
+}
+
 // Removes one element from `input`, which follows a brace or a comma.
 std::optional<std::string> consume_element(SqlType type, std::string_view text,
                                            std::string_view& input) {
@@ -193,7 +206,7 @@ Value parse_text_value(SqlType type, std::string_view text, const FormatContext&
     case SqlTypeId::kBytea:
       return Bytes{parse_bytea(text)};
     case SqlTypeId::kInet:
-      if (Result<Value> address = parse_inet(text); address.is_ok()) {
+      if (Result<Value> address = parse_inet(strip_octet_zeros(text)); address.is_ok()) {
         return *std::move(address);
       }
       throw_invalid_text(type, text);
