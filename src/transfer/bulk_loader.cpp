@@ -10,6 +10,7 @@
 #include "engine/program/time_zone_marker.h"
 #include "transfer/durable_wait.h"
 #include "transfer/schema_text.h"
+#include "transfer/zone_conditions.h"
 
 namespace tessdb::transfer {
 namespace {
@@ -40,27 +41,6 @@ Expression combine_with_or(std::span<const Expression> terms) {
 
 bool has_time_zone_check(const TableSchema& table) {
   return std::ranges::any_of(table.checks, depends_on_time_zone, &CheckSchema::condition);
-}
-
-// Returns the condition that the new row satisfies `check` at the UTC offset of some time zone.
-Expression make_any_zone_condition(const Expression& check) {
-  std::vector<Expression> alternatives;
-  for (std::chrono::microseconds offset = -12h; offset <= 14h; offset += 15min) {
-    std::vector<ExpressionNode> nodes;
-    for (ExpressionNode node : check.get_nodes()) {
-      if (node.opcode == kTimeZoneMarker) {
-        Value& operand = nodes.back().value;
-        const bool is_to_local = operand.get_int64() == get_time_zone_marker_operand(true);
-        operand = (is_to_local ? offset : -offset).count();
-        node.opcode = Opcode::kAdd;
-      } else if (node.opcode == Opcode::kColumn) {
-        node.opcode = Opcode::kNewColumn;
-      }
-      nodes.push_back(std::move(node));
-    }
-    alternatives.emplace_back(std::move(nodes));
-  }
-  return coalesce(combine_with_or(alternatives), true);
 }
 
 void skip_time_zone_checks(Operation& operation) {
@@ -278,7 +258,8 @@ const PreparedTransaction& BulkLoader::get_any_zone_transaction() {
     skip_time_zone_checks(program.operations.back());
     for (const CheckSchema& check : table_.checks) {
       if (depends_on_time_zone(check.condition)) {
-        OperationBuilder(program, 0).abort_unless(make_any_zone_condition(check.condition));
+        OperationBuilder(program, 0)
+            .abort_unless(coalesce(combine_with_or(list_zone_conditions(check.condition)), true));
       }
     }
     add_log_operation(program);

@@ -54,6 +54,7 @@ def test_default_casts_of_text_match_postgres(compare):
     compare("CREATE TABLE t (a timestamptz DEFAULT 'now'::text::timestamptz, "
             "b timestamp DEFAULT 'now'::text::timestamp, c date DEFAULT 'now'::text::date, "
             "d timestamptz DEFAULT '2030-01-01 00:00+02'::text::timestamptz + interval '1 h' * 2, "
+            "f date DEFAULT NULL::text::date, "
             "e timestamp DEFAULT '2030-01-31'::text::date + interval '1 month')",
             "SET TIME ZONE 'Pacific/Auckland'",
             "INSERT INTO t DEFAULT VALUES "

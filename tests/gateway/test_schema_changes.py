@@ -128,3 +128,12 @@ def test_random_migrations_match_postgres(compare, migrate, seed):
             else:
                 compare(generator.choice([(sql, text), sql.replace("$1", f"'{text}'")]))
             compare("SELECT * FROM t WHERE id = 1")
+
+
+def test_statement_with_a_transaction_id_is_planned_again(compare, migrate):
+    migrate("DROP TABLE t", "CREATE TABLE t (id int PRIMARY KEY, code text)")
+    connection = compare.connections[1]
+    transaction_id, = connection.execute(
+        "SELECT tessdb_transaction_id(); INSERT INTO t VALUES (1)").fetchone()
+    assert connection.execute("SELECT tessdb_outcome(%s), id FROM t WHERE id = 1",
+                              [transaction_id]).fetchall() == [("committed", 1)]

@@ -39,3 +39,13 @@ def test_import_accepts_only_rows_that_are_valid_in_some_zone(shared_cluster, ga
 def test_unique_key_covers_such_rows(gateway):
     gateway.run_psql(*STATEMENTS, "CREATE UNIQUE INDEX ON call (billing_day)")
     assert gateway.run_psql("SELECT id FROM call WHERE billing_day = '2024-06-02'") == "1"
+
+
+def test_import_accepts_a_row_with_a_winter_and_a_summer_time(shared_cluster, gateway):
+    gateway.run_psql(STATEMENTS[0], "CREATE TABLE t (id int PRIMARY KEY, a timestamptz, "
+                     "b timestamptz, CHECK (a = a::date AND b = b::date))",
+                     "INSERT INTO t VALUES (1, '2026-01-01', '2026-07-01')")
+    exported = shared_cluster.run_command("export", "t", "-").stdout
+    gateway.run_psql("DELETE FROM t")
+    shared_cluster.run_command("import", "t", "-", input=exported)
+    assert shared_cluster.run_command("export", "t", "-").stdout == exported

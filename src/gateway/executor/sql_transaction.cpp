@@ -313,6 +313,7 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
     }
     read_epoch_ = std::max(read_epoch_, result.get_epoch());
     if (result.get_code() != ErrorCode::kSchemaChanged) {
+      has_used_id_ |= options.id.has_value();
       if (result.is_ok() || result.get_failed_operation()) {
         unconfirmed_tables_ = {};
       }

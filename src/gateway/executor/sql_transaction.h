@@ -81,6 +81,8 @@ class SqlTransaction {
 
   [[nodiscard]] bool is_empty() const { return steps_.size() == 0; }
   [[nodiscard]] bool has_id() const { return id_.has_value(); }
+  // Returns true if a commit under that ID may have an outcome.
+  [[nodiscard]] bool has_used_id() const { return has_used_id_; }
   TransactionId get_or_create_id();
   [[nodiscard]] Timestamp get_start_time() const { return start_time_; }
   [[nodiscard]] std::optional<Epoch> get_commit_epoch() const { return commit_epoch_; }
@@ -138,6 +140,7 @@ class SqlTransaction {
   std::optional<TransactionId> last_commit_id_;
   Epoch read_epoch_;  // An upper bound of the epochs of all that was read.
   bool has_write_statement_ = false;
+  bool has_used_id_ = false;
   std::optional<Epoch> commit_epoch_;
   bool can_outlive_error_ = false;
   bool waits_for_durability_ = false;

@@ -27,8 +27,9 @@ bool depends_on_session(const SqlExpression& call) {
   if (call.is_function(SqlFunction::kParseText)) {
     const Value text = evaluate_immutable(*call.operands[0]);
     const FormatContext other_context{absl::FixedTimeZone(3600), Timestamp(std::chrono::days(7))};
-    return parse_text_value(call.computed_type, text.get_string(), {}).get_view() !=
-           parse_text_value(call.computed_type, text.get_string(), other_context).get_view();
+    return !text.is_null() &&
+           parse_text_value(call.computed_type, text.get_string(), {}).get_view() !=
+               parse_text_value(call.computed_type, text.get_string(), other_context).get_view();
   }
   if (call.is_function(SqlFunction::kAddInterval) &&
       call.operands[0]->type.id == SqlTypeId::kTimestampTz) {

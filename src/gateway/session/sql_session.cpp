@@ -357,8 +357,7 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
       const bool has_fallback =
           error.code == sqlstate::kProgramLimitExceeded && plan->fallback &&
           (plan->fallback != AccessPolicy::kNoIndex || is_single_read(*plan, context));
-      const bool has_used_id = transaction.has_id() && invocation.ends_transaction;
-      if (!(is_conflict || has_fallback) || has_sent_row || has_used_id ||
+      if (!(is_conflict || has_fallback) || has_sent_row || transaction.has_used_id() ||
           read_clock() > retry_deadline) {
         throw;
       }
