@@ -326,3 +326,12 @@ def test_sysbench(gateway, script):
     if script in ("oltp_read_write", "oltp_write_only"):  # They insert each row that they delete.
         assert gateway.run_psql("SELECT count(*) FROM sbtest1 WHERE k >= 0") == "3000"
     gateway.run_sysbench(script, "cleanup")
+
+
+@pytest.mark.xfail(reason="DRV9, DRV14: the packages' own statements write at most 32,768 rows",
+                   raises=AssertionError, strict=True)
+def test_one_statement_deletes_a_backlog_of_expired_contacts(gateway):
+    gateway.run_psql("CREATE TABLE location (expires timestamp)", "COPY location FROM STDIN",
+                     input="2021-06-01\n" * 33_000)
+    tag = gateway.run_psql("DELETE FROM location WHERE expires < now()", check=False)
+    assert tag == "DELETE 33000"

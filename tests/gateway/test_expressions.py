@@ -45,9 +45,11 @@ def test_definition_is_refused_instead_of_frozen(connect, definition):
         connect().execute(f"CREATE TABLE t (value {definition})")
 
 
-def test_added_column_refuses_a_default_that_depends_on_the_time_zone(connection):
-    with pytest.raises(psycopg.errors.FeatureNotSupported):
-        connection.execute("ALTER TABLE account ADD t timestamptz DEFAULT '2024-01-01'::timestamp")
+def test_default_of_an_added_column_uses_the_zone_of_each_later_writer(compare):
+    compare("CREATE TABLE t (id int)", "INSERT INTO t VALUES (1)", "SET TIME ZONE 'Asia/Tokyo'",
+            "ALTER TABLE t ADD time timestamptz NOT NULL DEFAULT '2024-01-01'::timestamp")
+    for zone in ("UTC", "Europe/Berlin"):
+        compare(f"SET TIME ZONE '{zone}'", "INSERT INTO t VALUES (2)", "SELECT * FROM t")
 
 
 def test_default_casts_of_text_match_postgres(compare):

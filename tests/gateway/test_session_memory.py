@@ -33,7 +33,7 @@ def repeat_item(pattern, count):
 @pytest.mark.parametrize("sql", [
     f"WITH q AS (SELECT lower($1) AS d) SELECT {repeat_item('d', 200)} FROM q",
     "SELECT $1, " + repeat_item("''::char(200000)", 1000),
-    f"WITH {repeat_item('q{} AS (SELECT $1 FROM wide WHERE id = 1)', 300)} SELECT 1",
+    f"WITH {repeat_item('q{} AS (SELECT $1)', 300)} SELECT 1",
     f"WITH {repeat_item('q{} AS (SELECT *, *, *, * FROM wide)', 4000)} SELECT $1",
     "SELECT " + repeat_item("max($1 || '{}') = ''", 700),
 ], ids=["columns", "padding", "with_queries", "plan", "aggregates"])
@@ -45,7 +45,7 @@ def test_large_statement_is_refused(session, sql):
 
 def test_plans_of_prepared_statements_are_evicted_and_rebuilt(session):
     sql = f"WITH {repeat_item('q{} AS (SELECT *, *, *, * FROM wide)', 10)} SELECT $1 + 1"
-    for index in range(400):
+    for index in range(800):
         assert session.pgconn.prepare(f"s{index}".encode(), sql.encode()).status == COMMAND_OK
     assert session.pgconn.exec_prepared(b"s0", [b"1"]).get_value(0, 0) == b"2"
 

@@ -150,8 +150,7 @@ def test_defaults_use_the_time_zone_of_the_inserting_session(compare):
                 "INSERT INTO t DEFAULT VALUES RETURNING a = current_date, b = current_date, "
                 "c = now(), d, extract(epoch FROM e - now()), extract(epoch FROM f - now()), "
                 "extract(epoch FROM g::timestamp - current_date)")
-    compare("ALTER TABLE t ADD h timestamptz DEFAULT '2024-07-01'", "SET TIME ZONE 'Europe/Berlin'",
-            "INSERT INTO t DEFAULT VALUES", "SELECT h FROM t")
+    compare("ALTER TABLE t ADD h timestamptz DEFAULT '2024-07-01'::date", "SELECT h FROM t")
 
 
 @pytest.mark.parametrize("condition", [

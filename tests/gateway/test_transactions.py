@@ -1,4 +1,5 @@
 import concurrent.futures
+import os
 import signal
 
 import psycopg
@@ -195,6 +196,9 @@ def test_unknown_outcome_is_08007_with_the_transaction_id(start_cluster):
         connection.execute("CREATE TABLE item (id int PRIMARY KEY)")
         connection.execute("BEGIN; INSERT INTO item VALUES (1); SET LOCAL statement_timeout = 200")
         cluster.send_signal(signal.SIGSTOP, 1, 2)
+        # The threads of a process run until one of them has handled the signal.
+        for node_id in (1, 2):
+            os.waitid(os.P_PID, cluster.get_pid(node_id), os.WSTOPPED)
         with pytest.raises(errors.TransactionResolutionUnknown) as failure:
             connection.execute("COMMIT")
         cluster.send_signal(signal.SIGCONT, 1, 2)
@@ -290,5 +294,6 @@ def test_redundant_write_waits_until_what_it_has_read_is_durable(connection, con
     durable = connect(options="-c tessdb.wait_for_durability=on")
     connection.execute(sql)
     durable.execute(sql)
-    assert connection.execute(
-        "SELECT tessdb_epoch_status(tessdb_last_commit_epoch())").fetchone() == ("durable",)
+    # Another session may ask a node that learns the durable epoch later.
+    epoch = query_value(connection, "SELECT tessdb_last_commit_epoch()")
+    assert query_value(durable, f"SELECT tessdb_epoch_status('{epoch}')") == "durable"

@@ -237,7 +237,10 @@ Expression translate_condition(const ParseNode& node, const SqlTable& table,
 AddColumn translate_added_column(const ParseNode& definition, std::string table,
                                  const FormatContext& time) {
   std::vector<PendingConstraint> constraints;
-  const ColumnSchema column = translate_column(definition, time, constraints);
+  ColumnSchema column = translate_column(definition, time, constraints);
+  if (depends_on_time_zone(column.computed_default) && !is_computed(column.computed_default)) {
+    move_default_to_annotation(column, time);
+  }
   if (!constraints.empty() || !column.computed_default.is_empty() ||
       (!column.is_nullable && column.default_value.is_null())) {
     throw_unsupported(

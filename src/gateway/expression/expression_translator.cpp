@@ -62,7 +62,8 @@ ExpressionPointer ExpressionTranslator::make_default(const SqlTable& table,
                                                      std::uint16_t column_index) {
   const ColumnSchema& column = table.get_schema().columns[column_index];
   const SqlType type = table.columns[column_index].type;
-  if (column.computed_default.is_empty()) {
+  const Expression computed_default = get_computed_default(column);
+  if (computed_default.is_empty()) {
     return make_literal(column.default_value, type);
   }
   const auto import_leaf = [&](const ExpressionNode& node) {
@@ -75,12 +76,12 @@ ExpressionPointer ExpressionTranslator::make_default(const SqlTable& table,
       return make_operator(node.opcode, kBytea, {});
     }
     // A default that was not defined with a conversion gets the one that its column needs.
-    const bool is_local = (type.id == kTimestamp || type.id == kDate) &&
-                          !depends_on_time_zone(column.computed_default);
+    const bool is_local =
+        (type.id == kTimestamp || type.id == kDate) && !depends_on_time_zone(computed_default);
     return convert_time_zone(make_operator(node.opcode, kTimestampTz, {}),
                              is_local ? kTimestamp : kTimestampTz);
   };
-  return make_cast(import_expression(column.computed_default, import_leaf), type);
+  return make_cast(import_expression(computed_default, import_leaf), type);
 }
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static)

@@ -1,6 +1,10 @@
 #include "gateway/expression/stored_expression.h"
 
+#include <absl/strings/escaping.h>
+
+#include "engine/program/codecs.h"
 #include "engine/program/opcode_table.h"
+#include "engine/program/table.h"
 #include "engine/program/time_zone_marker.h"
 #include "gateway/expression/expression_evaluator.h"
 #include "gateway/sql_error.h"
@@ -9,6 +13,17 @@
 
 namespace tessdb::gateway {
 namespace {
+
+constexpr std::string_view kDefaultAnnotationPrefix = "sql_default:";
+
+class DefinitionContext final : public SessionContext {
+ public:
+  explicit DefinitionContext(const FormatContext& time) : time_(time) {}
+  FormatContext get_format_context() override { return time_; }
+
+ private:
+  FormatContext time_;
+};
 
 Value evaluate_immutable(const SqlExpression& expression) {
   SessionContext session;
@@ -102,6 +117,32 @@ Expression export_expression(const SqlExpression& expression, std::string_view s
   std::vector<ExpressionNode> nodes;
   append_nodes(expression, subject, nodes);
   return Expression(std::move(nodes));
+}
+
+void move_default_to_annotation(ColumnSchema& column, const FormatContext& time) {
+  const Expression expression = std::exchange(column.computed_default, {});
+  const auto import_leaf = [](const ExpressionNode& node) {
+    return make_operator(node.opcode, {}, {});
+  };
+  DefinitionContext session(time);
+  column.default_value = ExpressionEvaluator(session, {})
+                             .evaluate_expression(*import_expression(expression, import_leaf));
+  column.annotation = fmt::format("{}{}", kDefaultAnnotationPrefix,
+                                  absl::Base64Escape(encode_to_string(expression)));
+}
+
+Expression get_computed_default(const ColumnSchema& column) {
+  if (std::string encoded;
+      column.annotation.starts_with(kDefaultAnnotationPrefix) &&
+      absl::Base64Unescape(column.annotation.substr(kDefaultAnnotationPrefix.size()), &encoded)) {
+    // The cluster does not validate annotations.
+    if (const std::optional<Expression> expression = decode<Expression>(encoded);
+        expression &&
+        ExpressionPool().add_expression(*expression, {}, ExpressionScope::kDefault).is_ok()) {
+      return *expression;
+    }
+  }
+  return column.computed_default;
 }
 
 ExpressionPointer import_expression(
