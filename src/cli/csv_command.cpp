@@ -129,6 +129,13 @@ void add_import_options(CLI::App& command, CsvOptions& options) {
   add_character_option(command, "--decimal-separator",
                        options.import_options.conventions.decimal_separator, {".", ","},
                        "Decimal separator of numbers");
+  CLI::Option* resume =
+      command.add_flag("--resume", options.import_options.is_resuming,
+                       "With generated keys: omit the rows that an unfinished import has stored");
+  command
+      .add_flag("--restart", options.import_options.is_restarting,
+                "With generated keys: add every row despite an unfinished import")
+      ->excludes(resume);
   command.add_option("--time-zone", options.time_zone, "Time zone of timestamps without an offset");
   command.add_flag("--apostrophe-guard", options.import_options.conventions.has_apostrophe_guards,
                    "Remove an apostrophe before a formula, as the export of 0.2.0 wrote it");

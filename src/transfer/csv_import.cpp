@@ -5,6 +5,7 @@
 #include "common/errors.h"
 #include "engine/program/sequences.h"
 #include "transfer/csv_converter.h"
+#include "transfer/import_repetition.h"
 #include "transfer/progress.h"
 
 namespace tessdb::transfer {
@@ -15,14 +16,11 @@ std::size_t choose_chunk_size(const InputFile& file) {
   return file.is_seekable() ? 4 * kMiB : kMiB;
 }
 
-// Unless `log` has or finds a head, loads the first of `rows` as one. Returns their number.
+// Unless `log` has a head, loads the first of `rows` as one. Returns their number.
 Result<std::size_t> load_head(const RowList& rows, ImportLog& log, BulkLoader& loader) {
   // The head must fit into the first chunk of a repeated import.
   constexpr std::size_t kMaxHeadRowCount = 256;
   constexpr std::size_t kMaxHeadSize = 128 * kKiB;
-  if (!log.has_head()) {
-    log.find_unfinished_run(rows);
-  }
   std::size_t index = 0;
   while (!log.has_head() && index < rows.size()) {
     const std::size_t end_index = std::min(rows.size(), index + kMaxHeadRowCount);
@@ -54,7 +52,7 @@ class CsvImport {
                         return reject_row(fmt::format("line {}: {}", line, reason.get_message()));
                       });
     if (loader.has_generated_key()) {
-      TESSDB_ASSIGN_OR_RETURN(log, ImportLog::open(client, table.name));
+      TESSDB_ASSIGN_OR_RETURN(log, ImportLog::open(client, table.name, path_));
       loader.set_log(log_.emplace(std::move(log)));
     }
     // The rows before an error in the file are still written.
@@ -70,8 +68,8 @@ class CsvImport {
     TESSDB_RETURN_IF_ERROR(load_status);
     if (report_.rejected_count > 0) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "{} rows were rejected; correct them and import the file again",
-                        report_.rejected_count);
+                        "{} rows were rejected; correct them and import the file again{}",
+                        report_.rejected_count, log_ ? " with --resume" : "");
     }
     // The deletion may have committed, so a failure here would lead to duplicates.
     if (const Status status = log_ ? log_->delete_records() : Status(); !status.is_ok()) {
@@ -114,6 +112,12 @@ class CsvImport {
       if (!chunk) {
         return {};
       }
+      if (log_ && !omitted_rows_ && chunk->rows.size() > 0) {
+        TESSDB_ASSIGN_OR_RETURN(
+            rows, resolve_repetition(client, options_, converter.list_column_names(), chunk->rows,
+                                     *log_));
+        omitted_rows_ = std::move(rows);
+      }
       // Later inserts must not generate the values that the file has. The rows may commit after a
       // cluster recovery, so the advance must be durable first.
       for (const auto& [column, value] : chunk->max_sequence_values) {
@@ -154,7 +158,7 @@ class CsvImport {
     TESSDB_ASSIGN_OR_RETURN(head_row_count,
                             log_ ? load_head(chunk.rows, *log_, loader) : std::size_t{0});
     for (std::size_t index = head_row_count; index < chunk.rows.size(); ++index) {
-      if (log_ && log_->take_stored_row(chunk.rows.get_row(index))) {
+      if (omitted_rows_ && omitted_rows_->take_row(chunk.rows.get_row(index))) {
         ++stored_row_count_;
         continue;
       }
@@ -181,6 +185,7 @@ class CsvImport {
   CsvReader reader_;
   std::future<void> last_read_end_;
   std::optional<ImportLog> log_;
+  std::optional<RowHashCounts> omitted_rows_;
   std::uint64_t stored_row_count_ = 0;  // By the run that this import continues.
   std::uint64_t null_row_count_ = 0;
   ProgressPrinter progress_{"importing"};

@@ -13,6 +13,9 @@ struct ImportOptions {
   // Without a decimal separator, a period is unambiguous unless the delimiter is a semicolon.
   TextConventions conventions{.decimal_separator = std::nullopt};
   ConflictPolicy conflict_policy = ConflictPolicy::kError;
+  // For rows with generated keys: continue an unfinished import, or forget it. At most one is set.
+  bool is_resuming = false;
+  bool is_restarting = false;
   std::uint64_t max_error_count = 100;  // The import stops at the next rejected row.
   unsigned thread_count = 1;            // For parsing.
 };

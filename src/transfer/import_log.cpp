@@ -3,6 +3,7 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include <filesystem>
 #include <random>
 
 #include "common/errors.h"
@@ -13,9 +14,34 @@ namespace tessdb::transfer {
 namespace {
 
 // The columns of make_import_log_schema.
-enum LogColumn : std::uint8_t { kRunId, kBatchId, kTableId, kHeadLine, kRowHashes };
+enum LogColumn : std::uint8_t {
+  kRunId,
+  kBatchId,
+  kTableId,
+  kPathHash,
+  kFileDigest,
+  kHeadLine,
+  kRowHashes
+};
 
-std::uint64_t hash_imported_row(ByteView row) { return XXH3_64bits(row.data(), row.size()); }
+Result<ImportSource> identify_source(const std::string& path) {
+  std::error_code error;
+  const std::string canonical_path = std::filesystem::canonical(path, error);
+  if (path == kStandardStreamPath || !std::filesystem::is_regular_file(path, error)) {
+    return ImportSource{};
+  }
+  TESSDB_ASSIGN_OR_RETURN(file, InputFile::open(path));
+  std::uint64_t digest = 0;
+  for (Buffer block;; block.clear()) {
+    TESSDB_ASSIGN_OR_RETURN(size, file.read(kMiB, block));
+    if (size == 0) {
+      return ImportSource{
+          static_cast<std::int64_t>(XXH3_64bits(canonical_path.data(), canonical_path.size())),
+          static_cast<std::int64_t>(digest)};
+    }
+    digest = XXH3_64bits_withSeed(block.data(), size, digest);
+  }
+}
 
 std::int64_t generate_run_id() {
   std::random_device random;
@@ -34,94 +60,94 @@ Status create_log_table(Client& client) {
 
 }  // namespace
 
-ImportLog::ImportLog(Client& client) : client_(&client), run_id_(generate_run_id()) {}
+std::uint64_t hash_imported_row(ByteView row) { return XXH3_64bits(row.data(), row.size()); }
 
-Result<ImportLog> ImportLog::open(Client& client, const std::string& table) {
+ImportLog::ImportLog(Client& client, ImportSource source)
+    : client_(&client), source_(source), run_id_(generate_run_id()) {}
+
+Result<ImportLog> ImportLog::open(Client& client, const std::string& table,
+                                  const std::string& path) {
   TESSDB_RETURN_IF_ERROR(create_log_table(client));
-  ImportLog log(client);
-  TESSDB_RETURN_IF_ERROR(retry_interrupted_scan([&] { return log.read_runs(table); }));
+  TESSDB_ASSIGN_OR_RETURN(source, identify_source(path));
+  ImportLog log(client, source);
+  TESSDB_RETURN_IF_ERROR(retry_interrupted_scan([&] { return log.read_records(table); }));
   return log;
 }
 
-Status ImportLog::read_runs(const std::string& table) {
+Status ImportLog::read_records(const std::string& table) {
   TESSDB_ASSIGN_OR_RETURN(schema, client_->get_schema());
   const auto target = std::ranges::find(schema.tables, table, &TableSchema::name);
   if (target == schema.tables.end()) {
     return make_error(ErrorCode::kUnknownTable, "table '{}' does not exist", table);
   }
-  table_id_ = static_cast<std::int64_t>(schema.table_ids[target - schema.tables.begin()]);
-  runs_.clear();
-  std::map<std::int64_t, std::uint64_t> table_id_by_run;
-  const auto read_record = [&](std::span<const ValueView> record) {
-    const std::int64_t run_id = record[kRunId].get_int64();
-    const std::uint64_t head_line = record[kHeadLine].get_int64();
-    table_id_by_run[run_id] = record[kTableId].get_int64();
-    Run& run = runs_[run_id];
-    run.batch_ids.insert(record[kBatchId].get_int64());
-    run.head_line = std::max(run.head_line, head_line);
-    for (Decoder hashes(record[kTableId].get_int64() == table_id_ ? record[kRowHashes].get_string()
-                                                                  : ByteView());
-         !hashes.get_remainder().empty();) {
-      run.row_hashes.push_back(hashes.read<std::uint64_t>());
-      if (head_line > 0) {
-        run.head_batch_ids.insert(record[kBatchId].get_int64());
-        run.head_hashes.insert(run.row_hashes.back());
-      }
-    }
-  };
-  const auto read_page = [&](const ScanPage& page) {
-    visit_rows(page, read_record);
+  table_id_ = schema.table_ids[target - schema.tables.begin()];
+  records_by_run_.clear();
+  const auto read_page = [this](const ScanPage& page) {
+    visit_rows(page, [this](std::span<const ValueView> record) { add_record(record); });
     return Status();
   };
   TESSDB_RETURN_IF_ERROR(
       client_->scan(build_table_queries({make_import_log_schema()}), read_page).get_status());
   // Only a schema that is later than the snapshot has the tables of all runs.
   TESSDB_ASSIGN_OR_RETURN(later_schema, client_->get_schema());
-  for (const auto& [run_id, table_id] : table_id_by_run) {
-    if (std::ranges::count(later_schema.table_ids, table_id) == 0) {
-      runs_[run_id].head_line = 0;
+  for (auto& [run_id, records] : records_by_run_) {
+    if (std::ranges::count(later_schema.table_ids, records.table_id) == 0) {
+      records.table_id = 0;
     }
   }
   return {};
 }
 
-void ImportLog::find_unfinished_run(const RowList& rows) {
-  // The operator may have corrected or deleted bad lines, or added title lines.
-  const auto begins_with_head = [&](const Run& run) {
-    std::multiset<std::uint64_t> missing_hashes = run.head_hashes;
-    for (std::size_t index = 0; index < rows.size() && (index < run.head_hashes.size() ||
-                                                        rows.get_number(index) <= run.head_line);
-         ++index) {
-      missing_hashes.extract(hash_imported_row(rows.get_row(index)));
-    }
-    return run.head_line > 0 && !run.head_hashes.empty() && missing_hashes.empty();
-  };
-  const auto match = std::ranges::find_if(
-      runs_, [&](const auto& entry) { return begins_with_head(entry.second); });
-  if (match == runs_.end()) {
+void ImportLog::add_record(std::span<const ValueView> record) {
+  const std::uint64_t head_line = record[kHeadLine].get_int64();
+  Records& records = records_by_run_[record[kRunId].get_int64()];
+  records.run.id = record[kRunId].get_int64();
+  records.table_id = record[kTableId].get_int64();
+  (head_line > 0 ? records.head_batch_ids : records.other_batch_ids)
+      .insert(record[kBatchId].get_int64());
+  if (records.table_id != table_id_) {
     return;
   }
-  run_id_ = match->first;
-  has_head_ = true;
-  std::vector<std::uint64_t> hashes = std::move(match->second.row_hashes);
-  fmt::print(stderr, "continuing an unfinished import that has stored {} rows\n", hashes.size());
-  std::ranges::sort(hashes);
-  for (const std::uint64_t hash : hashes) {
-    if (stored_counts_.empty() || stored_counts_.back().first != hash) {
-      stored_counts_.emplace_back(hash, 0);
+  records.run.sources.push_back({record[kPathHash].get_int64(), record[kFileDigest].get_int64()});
+  for (Decoder hashes(record[kRowHashes].get_string()); !hashes.get_remainder().empty();) {
+    records.run.row_hashes.push_back(hashes.read<std::uint64_t>());
+    if (head_line > 0) {
+      records.run.head_hashes[head_line].push_back(records.run.row_hashes.back());
     }
-    ++stored_counts_.back().second;
   }
 }
 
-bool ImportLog::take_stored_row(ByteView row) {
-  const std::pair<std::uint64_t, std::uint64_t> one_copy(hash_imported_row(row), 1);
-  const auto entry = std::ranges::lower_bound(stored_counts_, one_copy);
-  if (entry == stored_counts_.end() || entry->first != one_copy.first) {
-    return false;
+std::vector<const ImportRun*> ImportLog::list_unfinished_runs() const {
+  std::vector<const ImportRun*> runs;
+  for (const auto& [run_id, records] : records_by_run_) {
+    if (records.table_id == table_id_ && !records.head_batch_ids.empty()) {
+      runs.push_back(&records.run);
+    }
   }
-  --entry->second;
-  return true;
+  return runs;
+}
+
+void ImportLog::continue_run(const ImportRun& run) {
+  run_id_ = run.id;
+  has_head_ = true;
+}
+
+Status ImportLog::delete_run(const ImportRun& run) {
+  constexpr std::size_t kMaxErasedCount = 4096;
+  const std::int64_t run_id = run.id;
+  const auto entry = records_by_run_.extract(run_id);
+  // Without its head, the rest of a run is never taken for all that it has stored.
+  std::vector<std::int64_t> batch_ids(entry.mapped().head_batch_ids.begin(),
+                                      entry.mapped().head_batch_ids.end());
+  std::ranges::copy(entry.mapped().other_batch_ids, std::back_inserter(batch_ids));
+  for (auto batch_id = batch_ids.begin(); batch_id != batch_ids.end();) {
+    Program program;
+    for (; batch_id != batch_ids.end() && program.operations.size() < kMaxErasedCount; ++batch_id) {
+      program.erase(kImportLogTable, {run_id, *batch_id});
+    }
+    TESSDB_RETURN_IF_ERROR(client_->execute(program).get_status());
+  }
+  return {};
 }
 
 void ImportLog::add_operation(Program& program, std::uint32_t first_parameter_index) {
@@ -140,39 +166,32 @@ std::vector<Value> ImportLog::make_parameters(const RowList& batch) {
   // A batch of an interrupted command that commits late gets the same ID as its repetition.
   auto batch_id =
       static_cast<std::int64_t>(XXH3_64bits_withSeed(hashes.data(), hashes.size(), last_line) >> 2);
-  while (runs_[run_id_].batch_ids.contains(batch_id)) {
+  const Records& earlier = records_by_run_[run_id_];
+  while (earlier.head_batch_ids.contains(batch_id) || earlier.other_batch_ids.contains(batch_id)) {
     ++batch_id;
   }
-  (has_head_ ? sent_batch_ids_ : runs_[run_id_].head_batch_ids).insert(batch_id);
-  return {run_id_, batch_id, table_id_, static_cast<std::int64_t>(has_head_ ? 0 : last_line),
+  (has_head_ ? sent_records_.other_batch_ids : sent_records_.head_batch_ids).insert(batch_id);
+  return {run_id_,
+          batch_id,
+          table_id_,
+          source_.path_hash,
+          source_.file_digest,
+          has_head_ ? 0 : last_line,
           Bytes{hashes.get_view()}};
 }
 
 Status ImportLog::delete_records() {
-  constexpr std::size_t kMaxErasedCount = 512;
-  Run& own_run = runs_[run_id_];
-  own_run.batch_ids.merge(sent_batch_ids_);
-  own_run.head_line = 0;
-  std::vector<Value> keys;
-  // Without its head, the rest of the run is never taken for all that it has stored.
-  for (const std::int64_t batch_id : own_run.head_batch_ids) {
-    own_run.batch_ids.erase(batch_id);
-    keys.insert(keys.end(), {run_id_, batch_id});
-  }
-  for (const auto& [run_id, run] : runs_) {
-    for (const std::int64_t batch_id :
-         run.head_line == 0 ? run.batch_ids : std::set<std::int64_t>()) {
-      keys.insert(keys.end(), {run_id, batch_id});
+  for (auto entry = records_by_run_.begin(); entry != records_by_run_.end();) {
+    if (const auto& [run_id, records] = *entry++;
+        run_id != run_id_ && (records.table_id == 0 || records.head_batch_ids.empty())) {
+      TESSDB_RETURN_IF_ERROR(delete_run(records.run));
     }
   }
-  for (auto key = keys.begin(); key != keys.end();) {
-    Program program;
-    for (; key != keys.end() && program.operations.size() < kMaxErasedCount; key += 2) {
-      program.erase(kImportLogTable, {key[0], key[1]});
-    }
-    TESSDB_RETURN_IF_ERROR(client_->execute(program).get_status());
-  }
-  return {};
+  Records& own = records_by_run_[run_id_];
+  own.run.id = run_id_;
+  own.head_batch_ids.merge(sent_records_.head_batch_ids);
+  own.other_batch_ids.merge(sent_records_.other_batch_ids);
+  return delete_run(own.run);
 }
 
 }  // namespace tessdb::transfer

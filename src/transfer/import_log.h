@@ -8,23 +8,43 @@
 
 namespace tessdb::transfer {
 
-// Makes an import repeatable although its rows get generated keys. The transaction of each batch
-// also records the hashes of its rows, and a successful import deletes these records.
-//
-// The first stored rows of a run are its head, which is durable before any other row is sent. An
-// import whose input begins with the head of an unfinished run continues that run, and omits as
-// many copies of each row as the run has stored. Not thread-safe.
+// Both fields are 0 for a stream.
+struct ImportSource {
+  std::int64_t path_hash = 0;
+  std::int64_t file_digest = 0;
+};
+
+// An import that has failed or is still running.
+struct ImportRun {
+  std::int64_t id = 0;
+  std::vector<ImportSource> sources;  // Of each batch.
+  std::vector<std::uint64_t> row_hashes;
+  std::map<std::uint64_t, std::vector<std::uint64_t>> head_hashes;  // By each batch's last line.
+};
+
+std::uint64_t hash_imported_row(ByteView row);
+
+// Records what an import has stored with generated keys. The transaction of each batch also stores
+// the hashes of its rows, and a successful import deletes these records. The first stored rows of a
+// run are its head, which is durable before any other row is sent. Not thread-safe.
 class ImportLog {
  public:
-  // Reads the unfinished runs of `table`. `client` must outlive the result.
-  static Result<ImportLog> open(Client& client, const std::string& table);
+  // Reads the records, and starts a run that imports the file `path` into `table`. `client` must
+  // outlive the result.
+  static Result<ImportLog> open(Client& client, const std::string& table, const std::string& path);
+
+  [[nodiscard]] const ImportSource& get_source() const { return source_; }
+  // Reads the records again. Precondition: no batch has been recorded.
+  Status read_records(const std::string& table);
+  // Returns the other runs into the table, as last read.
+  [[nodiscard]] std::vector<const ImportRun*> list_unfinished_runs() const;
+  // Adds the later batches to `run` instead of a new run.
+  void continue_run(const ImportRun& run);
+  // Deletes the records of `run`, which becomes invalid.
+  Status delete_run(const ImportRun& run);
 
   [[nodiscard]] bool has_head() const { return has_head_; }
-  // Continues an unfinished run if `rows`, which are numbered by line, begin with its head.
-  void find_unfinished_run(const RowList& rows);
   void end_head() { has_head_ = true; }
-  // Returns true, once for each stored copy, if the continued run has stored `row`.
-  bool take_stored_row(ByteView row);
 
   // Adds the operation that records a batch. It fails with kConditionFailed if a concurrent import
   // has recorded the same one. make_parameters returns its parameters.
@@ -35,25 +55,24 @@ class ImportLog {
   Status delete_records();
 
  private:
-  struct Run {
-    std::set<std::int64_t> batch_ids;
+  struct Records {
+    ImportRun run;
+    std::uint64_t table_id = 0;  // 0 if the table is gone.
     std::set<std::int64_t> head_batch_ids;
-    std::vector<std::uint64_t> row_hashes;
-    std::multiset<std::uint64_t> head_hashes;
-    std::uint64_t head_line = 0;  // The last line of the head; 0 if it or its table is gone.
+    std::set<std::int64_t> other_batch_ids;
   };
 
-  explicit ImportLog(Client& client);
+  ImportLog(Client& client, ImportSource source);
 
-  Status read_runs(const std::string& table);
+  void add_record(std::span<const ValueView> record);
 
   Client* client_;
-  std::int64_t table_id_ = 0;
+  ImportSource source_;
+  std::uint64_t table_id_ = 0;
   std::int64_t run_id_;
   bool has_head_ = false;
-  std::map<std::int64_t, Run> runs_;  // As of the start of this import.
-  std::set<std::int64_t> sent_batch_ids_;
-  std::vector<std::pair<std::uint64_t, std::uint64_t>> stored_counts_;  // Sorted by row hash.
+  std::map<std::int64_t, Records> records_by_run_;
+  Records sent_records_;
 };
 
 }  // namespace tessdb::transfer

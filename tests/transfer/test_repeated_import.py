@@ -1,38 +1,91 @@
 """Repetitions of a failed import whose rows get generated keys."""
 
 import os
+import time
+from pathlib import Path
 
 import pytest
 
-from harness.programs import run_program
+from harness.programs import start_program
+from harness.sql_servers import open_gateway
+
+VALUES = [number % 700 for number in range(3000)]
+
+
+def format_values(values):
+    return "amount\n" + "".join(f"{value}\n" for value in values)
+
+
+def import_values(cluster, values, *arguments, **options):
+    result = cluster.run_command("import", "t", "-", *arguments, check=False,
+                                 input=format_values(values), **options)
+    return result.stdout + result.stderr
+
+
+def read_values(cluster):
+    return sorted(map(int, cluster.run_command("scan", "t", "--columns",
+                                               "amount").stdout.split()[1:]))
 
 
 @pytest.mark.sanitizer
 @pytest.mark.parametrize("key_arguments", [
     [], ["--column", "id:int64=next_value()", "--primary-key", "id"]], ids=["random", "sequence"])
-def test_each_row_is_stored_once(cluster, key_arguments):
+def test_changed_input_needs_a_choice(cluster, key_arguments):
     cluster.run_command("table", "create", "t", "--column", "amount:int64", *key_arguments)
     password = cluster.run_command("user", "add", "loader", "--role", "write").stdout.strip()
+    environment = os.environ | {"TESSDB_USER": "loader", "TESSDB_PASSWORD": password}
+    assert import_values(cluster, [VALUES[0], "bad", *VALUES[3:]],
+                         env=environment).startswith("2998 rows written")
+    assert import_values(cluster, [5, 5]).startswith("2 rows written")
+    assert "similar input has stored 2998 rows" in import_values(cluster, VALUES)
+    assert import_values(cluster, VALUES, "--resume").startswith("2 rows written, 2998 already")
+    assert read_values(cluster) == sorted([*VALUES, 5, 5])
+    assert "0 unfinished imports" in import_values(cluster, VALUES, "--resume")
 
-    def import_values(values):
-        return run_program(cluster.make_command("import", "t", "-"), check=False,
-                           input="amount\n" + "".join(f"{value}\n" for value in values),
-                           env=os.environ | {"TESSDB_USER": "loader", "TESSDB_PASSWORD": password})
-
-    def read_values():
-        return sorted(map(int, cluster.run_command("scan", "t", "--columns",
-                                                   "amount").stdout.split()[1:]))
-
-    values = [number % 700 for number in range(3000)]
-    assert import_values([values[0], "bad", *values[1:2000]]).returncode == 1
-    assert import_values([5, 5]).stdout.startswith("2 rows written")  # Another file.
-    assert import_values([*values[:2500], "bad"]).stdout.startswith("500 rows written, 2000 al")
-    assert import_values(values).returncode == 0
-    assert read_values() == sorted([*values, 5, 5])
-
-    # A successful import leaves no record, and neither does a truncated table.
-    assert import_values([*values, "bad"]).stdout.startswith("3000 rows written")
+    assert import_values(cluster, [*VALUES, "bad"]).startswith("3000 rows written")
+    assert import_values(cluster, [*VALUES, "bad"], "--restart").startswith("3000 rows written")
     cluster.run_command("table", "truncate", "t")
-    assert import_values(values).returncode == 0
-    assert read_values() == sorted(values)
+    assert import_values(cluster, VALUES).startswith("3000 rows written")
     assert cluster.run_command("table", "list").stdout.split() == ["t"]
+
+
+def test_unchanged_file_continues_only_while_its_rows_are_stored(cluster, tmp_path):
+    path = tmp_path / "rows.csv"
+    path.write_text("amount,price,rate,code,at,peer\n" + "".join(
+        f"{value},1.005,0.1,\"a \",2024-01-31T12:30:00.55Z,2001:DB8::1\n"
+        for value in [*range(500), "bad"]))
+
+    def import_file(*arguments):
+        result = cluster.run_command("import", "t", path, *arguments, check=False)
+        return result.stdout + result.stderr
+
+    with open_gateway(cluster) as gateway:
+        gateway.run_psql("CREATE TABLE t (amount int, price numeric(6,2), rate real, code char(4), "
+                         "at timestamptz(0), peer inet)")
+        assert import_file().startswith("500 rows written")
+        assert import_file().startswith("0 rows written, 500 already present")
+        gateway.run_psql("DELETE FROM t WHERE amount < 100")
+    assert "100 of the 500 rows" in import_file()
+    assert "100 of the 500 rows" in import_file("--resume")
+    assert import_file("--resume", "--on-conflict", "skip").startswith("0 rows written, 500")
+    assert import_file("--resume", "--on-conflict", "replace").startswith("100 rows written, 400")
+    assert read_values(cluster) == list(range(500))
+
+
+def test_overlapping_imports_of_equal_files_omit_no_row(cluster, tmp_path):
+    cluster.run_command("table", "create", "t", "--column", "amount:int64")
+    commands = []
+    for index in range(8):
+        path = tmp_path / f"{index}.csv"
+        path.write_text(format_values([7]))
+        commands.append(start_program(cluster.make_command("import", "t", path),
+                                      cluster.directory / "import.log"))
+        time.sleep(0.03)
+    success_count = sum(command.wait() == 0 for command in commands)
+    assert success_count > 0 and read_values(cluster) == [7] * success_count
+
+
+def test_restore_omits_the_import_log_of_a_backup_by_release_0_3_0(cluster):
+    cluster.run_command("restore", Path(__file__).with_name("import_log_by_0.3.0.backup"))
+    assert read_values(cluster) == [1, 2]
+    assert import_values(cluster, [1, 2]).startswith("2 rows written")

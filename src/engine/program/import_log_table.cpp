@@ -9,6 +9,8 @@ TableSchema make_import_log_schema() {
           .columns = {{"run_id", ValueType::kInt64, false},
                       {"batch_id", ValueType::kInt64, false},
                       {"table_id", ValueType::kInt64, false},
+                      {"path_hash", ValueType::kInt64, false},
+                      {"file_digest", ValueType::kInt64, false},
                       {"head_line", ValueType::kInt64, false},
                       {"row_hashes", ValueType::kBytes, false}},
           .primary_key = {"run_id", "batch_id"}};
