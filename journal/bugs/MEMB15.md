@@ -7,3 +7,4 @@
 - **Twins:** a declaration of nodes that the view does not list fails while the cluster waits for others.
 - **Cost:** none.
 - **Test:** `DeclarationTest.WaitForTheLogOfTheArbitratorIsReported`.
+- **Check:** the test was not seen to fail without this fix.

@@ -8,3 +8,4 @@
 - **Twins:** the arbitrator's wait ended silently; it now uses the same code.
 - **Cost:** draining a witness takes as long as the backfill, up to `command_timeout`.
 - **Test:** `RestartTest.DrainedWitnessStaysUntilItsLogIsCopied`.
+- **Check:** the test fails with the fix disabled.

@@ -8,3 +8,4 @@
 - **Test:** `DeclarationTest.RecoveryFallsBackToAnEarlierGeneration`.
 - **Limit:** without a quorum the disks are unknown, so `status` still advises the command if the groups have no epoch in
   common. It then fails, and loses nothing.
+- **Check:** the test fails with the fix disabled.

@@ -7,3 +7,4 @@
 - **Twins:** the check also holds while a drained node waits for its witness log to be copied.
 - **Cost:** one round trip.
 - **Test:** `RestartTest.DrainRefusesTheReturningReplicaOfAnOfflineGroup`.
+- **Check:** the test fails with the fix disabled.

@@ -9,5 +9,5 @@
 - **Cost:** 1.2 KB in the view for each such recovery. A row version has 24 bits for the term, which about 160 such
   declarations use up.
 - **Test:** `DeclarationTest.NumbersOfDiscardedViewsAndGenerationsAreNotReused`.
-- **Limit:** if the remaining nodes have kept their memory, no generation starts, so epochs of a discarded history are
-  reused. Two opposite declarations of a quorum skip to the same numbers. Neither was run.
+- **Open:** OPS44, if the remaining nodes have kept their memory, and OPS45, after two opposite declarations.
+- **Check:** the test fails with the fix disabled.

@@ -6,3 +6,4 @@
 - **Fix:** that of OPS20, with its limit.
 - **Cost:** see OPS20.
 - **Test:** `DeclarationTest.NumbersOfDiscardedViewsAndGenerationsAreNotReused`.
+- **Check:** the test fails with the fix disabled.

@@ -8,3 +8,4 @@
 - **Test:** `DeclarationTest.DrainedNodeOfTheOnlyGroupCanBeDeclared`.
 - **Twin:** with the arbitrator down too, the advice named only the arbitrator, and a named node was skipped unless it was
   already awaited (`DeclarationTest.AdviceIncludesTheNodesThatTheNextStepAwaits`).
+- **Check:** the test fails with the fix disabled.

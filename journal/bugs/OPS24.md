@@ -6,3 +6,4 @@
 - **Fix:** if all voters are declared, the receiver of the command chooses the view alone.
 - **Cost:** none.
 - **Test:** `DeclarationTest.DrainedRackRecoversWithoutAnyVoter`.
+- **Check:** the test fails with the fix disabled.

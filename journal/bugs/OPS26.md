@@ -6,3 +6,4 @@
 - **Fix:** they must not be a quorum.
 - **Cost:** that state needs a declaration even if nothing was committed without the others.
 - **Test:** `DeclarationTest.QuorumOfEmptyDisksNeedsADeclaration`.
+- **Check:** the test fails with the fix disabled.

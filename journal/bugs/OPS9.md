@@ -9,5 +9,4 @@
 - **Cost:** with a host that is powered off, the command stops the cluster and then exits with 1, unless it has `--force`.
 - **Test:** `tests/integration/test_destructive_commands.py`, `test_stop_does_not_count_unreachable_processes_as_stopped`.
   It fails with 0.3.0.
-- **Limit:** a firewall that rejects every address looks like a stopped cluster. The command then prints `stopped 0
-  processes`.
+- **Follow-up:** OPS47.

@@ -1,11 +1,25 @@
 #include "cli/cluster_stop.h"
 
+#include <sys/file.h>
+
+#include <filesystem>
 #include <map>
 
-#include "common/errors.h"
+#include "common/file_descriptor.h"
+#include "io/socket.h"
 
 namespace tessdb {
 namespace {
+
+// A firewall also refuses connections. Returns true if `process` would run on this host, and does
+// not hold the lock of its data directory.
+bool is_stopped_locally(const ProcessConfig& process) {
+  if (std::error_code error; !std::filesystem::is_empty(process.data_directory, error) && !error) {
+    return flock(open_directory(process.data_directory).get(), LOCK_SH | LOCK_NB) == 0;
+  }
+  const Result<SocketAddress> address = resolve_address(process.host, process.port);
+  return address.is_ok() && address->is_loopback();
+}
 
 class ClusterStopper {
  public:
@@ -98,6 +112,10 @@ class ClusterStopper {
         TESSDB_RETURN_IF_ERROR(error.get_code() == ErrorCode::kDeadlineExceeded
                                    ? Status(ErrorCode::kUnavailable, error.get_message())
                                    : error);
+      } else if (!is_stopped_locally(process)) {
+        return make_error(ErrorCode::kUnavailable,
+                          "{} refuses connections: it has already stopped, or is behind a firewall",
+                          get_process_name(process.id));
       }
     }
     return {};

@@ -1,6 +1,7 @@
 #include "security/credentials.h"
 
 #include <absl/strings/ascii.h>
+#include <sys/file.h>
 
 #include <filesystem>
 
@@ -170,6 +171,11 @@ Result<UserMap> read_users_file(const SecuritySettings& settings) {
 Result<std::vector<std::string>> generate_credentials(const ClusterConfig& config,
                                                       const std::vector<std::string>& extra_hosts) {
   TESSDB_RETURN_IF_ERROR(create_private_directory(config.security.credentials_directory));
+  // Concurrent commands would mix the files of two authorities.
+  const FileDescriptor directory = open_directory(config.security.credentials_directory);
+  if (!directory.is_open() || flock(directory.get(), LOCK_EX) != 0) {
+    return make_system_error("lock", config.security.credentials_directory);
+  }
   CredentialGenerator generator(config.security);
   TESSDB_RETURN_IF_ERROR(generator.create_cluster_key());
   TESSDB_RETURN_IF_ERROR(generator.create_users());

@@ -165,3 +165,15 @@ def test_ipv4_address_without_a_route_is_skipped(create_cluster, tmp_path):
               'until "$0" status --config "$1"; do kill -0 $! && sleep 0.1 || exit 1; done')
     run_program([*cluster.network.get_command_prefix(None), "unshare", "--net", "--pid", "--fork",
                  "--kill-child", "sh", "-c", script, TESSDB, cluster.config_path], timeout=60)
+
+
+@pytest.mark.xfail(reason="EXT9: only one address of a name is tried", raises=AssertionError)
+def test_next_address_is_tried_after_a_refusal(create_cluster, tmp_path):
+    if not can_create_namespaces():
+        pytest.skip("mount namespaces require root")
+    names = "db0.test db1.test db2.test"
+    (tmp_path / "hosts").write_text(f"127.0.1.2 {names}\n")
+    cluster = create_cluster(NamedNetwork(tmp_path / "hosts"), node_count=2)
+    initialize_cluster(cluster)
+    (tmp_path / "hosts").write_text(f"127.0.1.1 {names}\n127.0.1.2 {names}\n")
+    assert cluster.get_status()["serving"]

@@ -137,3 +137,14 @@ def test_running_client_trusts_a_new_authority(start_cluster):
     cluster.start_nodes(1)
     wait_until(lambda: json.loads(watch.stdout.readline())["nodes"][0]["pid"] == cluster.get_pid(1),
                "a connection to the restarted node", 20)
+
+
+def test_concurrent_commands_create_one_authority(start_cluster):
+    for _ in range(3):
+        cluster = start_cluster(initialize=False)
+        for name in ("ca.crt", "ca.key"):
+            (cluster.directory / name).unlink()
+        log_path = cluster.directory / "credentials.log"
+        commands = [start_program(cluster.make_command("credentials"), log_path) for _ in range(8)]
+        assert [command.wait() for command in commands] == [0] * 8
+        assert log_path.read_text().count("ca.key") == 1

@@ -17,12 +17,13 @@ constexpr std::string_view kDatasetAnnotation = "tessdb bench load";
 bool has_unmarked_load(const std::vector<TableSchema>& tables, const Dataset& dataset) {
   return std::ranges::all_of(dataset.get_schemas(), [&](const TableSchema& expected) {
     const auto table = std::ranges::find(tables, expected.name, &TableSchema::name);
-    return table != tables.end() &&
-           std::ranges::equal(table->columns, expected.columns,
-                              [](const ColumnSchema& left, const ColumnSchema& right) {
-                                return left.name == right.name && left.type == right.type &&
-                                       left.annotation.empty();
-                              });
+    return table != tables.end() && table->columns.size() >= expected.columns.size() &&
+           std::equal(table->columns.begin(), table->columns.begin() + std::ssize(expected.columns),
+                      expected.columns.begin(),
+                      [](const ColumnSchema& left, const ColumnSchema& right) {
+                        return left.name == right.name && left.type == right.type &&
+                               left.annotation.empty();
+                      });
   });
 }
 
