@@ -68,3 +68,16 @@ def test_lossy_node_stays_out_until_its_link_is_good(start_cluster, under_load, 
         time.sleep(12)  # Longer than max_readmission_delay.
         assert not [event for event in read_view_changes(cluster)
                     if event.unix_time > start_time and "resumed node 3" in event.text]
+
+
+def test_rejecting_link_between_groups_keeps_one_end_suspended(start_cluster):
+    cluster = start_cluster(partitionable=True, node_count=6)
+    cluster.network.split([3], [5], rejects=True)
+    time.sleep(2)  # Each node probes every other one within 0.7 s.
+    start_time = time.time()
+    time.sleep(3)
+    resumptions = [event.text for event in read_view_changes(cluster)
+                   if event.unix_time > start_time
+                   and ("resumed node 3" in event.text or "resumed node 5" in event.text)]
+    assert not resumptions
+    assert any(node["state"] != "live" for node in cluster.get_status()["nodes"])

@@ -9,8 +9,12 @@ std::optional<Member> choose_absent_voter(const ViewDraft& draft, NodeId node) {
   const View& view = facts.get_view();
   const NodeFacts& known = facts.get_node(node);
   const Member* voter = find_voter(view, node);
-  // A new vote would keep the live nodes from admitting the successor of the arbitrator.
-  if (!draft.can_arbitrator_witness() && (voter == nullptr || !is_arbitrator_witness(view))) {
+  // A new vote would keep the live nodes from admitting the successor of the arbitrator. But the
+  // only live node needs one to drop the arbitrator, and a copy needs commits.
+  const bool awaits_copy = list_live_nodes(view).size() == 1 &&
+                           facts.find_log_state({node, known.incarnation}) == LogState::kUnusable;
+  if (!draft.can_arbitrator_witness() && !awaits_copy &&
+      (voter == nullptr || !is_arbitrator_witness(view))) {
     return std::nullopt;
   }
   if (known.report != nullptr) {

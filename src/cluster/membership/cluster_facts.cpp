@@ -141,6 +141,33 @@ bool ClusterFacts::is_link_broken(NodeId first, NodeId second) const {
   return reports_fault(first, second) || reports_fault(second, first);
 }
 
+std::vector<NodeId> ClusterFacts::list_returning_replicas() const {
+  const auto count_broken_links = [&](NodeId node, const std::vector<Member>& members) {
+    return std::ranges::count_if(members,
+                                 [&](Member member) { return is_link_broken(node, member.node); });
+  };
+  std::vector<NodeId> replicas;
+  for (const GroupId group_id : list_offline_groups(view_)) {
+    std::vector<NodeId> nodes = view_.topology.list_members(group_id);
+    std::erase_if(nodes, [&](NodeId node) {
+      const NodeReport* report = get_node(node).report;
+      return report == nullptr || report->has_bad_disk || report->is_draining ||
+             report->replication.log_state == LogState::kUnusable ||
+             get_node(node).has_just_connected || is_link_broken(node, kArbitratorId) ||
+             std::ranges::any_of(view_.groups, [&](const GroupView& group) {
+               return group.has_ack_set() &&
+                      count_broken_links(node, group.live) == std::ssize(group.live);
+             });
+    });
+    if (view_.groups[group_id.value].is_sealed() && !nodes.empty()) {
+      replicas.push_back(std::ranges::min(nodes, {}, [&](NodeId node) {
+        return count_broken_links(node, list_live_nodes(view_));
+      }));
+    }
+  }
+  return replicas;
+}
+
 bool ClusterFacts::has_unfinished_round() const {
   return std::ranges::any_of(nodes_, [&](const NodeFacts& node) {
     return node.report != nullptr && node.report->view == view_.number &&

@@ -53,6 +53,9 @@ class ClusterFacts {
   // Returns true if either process reports that one of its threads does not reach the other. Unlike
   // the proposer's own probes, that is the same for every proposer that hears from them.
   [[nodiscard]] bool is_link_broken(NodeId first, NodeId second) const;
+  // Returns a running replica of each sealed group that could return, if necessary after the
+  // suspension of the live nodes that it does not reach.
+  [[nodiscard]] std::vector<NodeId> list_returning_replicas() const;
   // Returns true if a vote or a fence in the current view awaits the next view.
   [[nodiscard]] bool has_unfinished_round() const;
   // Returns PlacementReport::has_synced_view of `node` for the current view.

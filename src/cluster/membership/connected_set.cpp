@@ -33,6 +33,9 @@ class ConnectedSetSelector {
       collect_suspicions(member);
     }
     collect_suspicions(arbitrator);
+    for (const NodeId replica : facts_.list_returning_replicas()) {
+      collect_broken_links(replica);
+    }
     while (const std::optional<NodeId> suspect = choose_suspect()) {
       disconnect_node(*suspect);
     }
@@ -78,6 +81,19 @@ class ConnectedSetSelector {
         const Fault fault =
             suspicion.fault == Fault::kStopped ? Fault::kUnreachable : suspicion.fault;
         conflicts_.push_back({reporter.node, node, fault});
+      }
+    }
+  }
+
+  // The replica of an offline group has no live peer, so the other end is left out.
+  void collect_broken_links(NodeId replica) {
+    for (const Member member : list_live_nodes(view_)) {
+      // Its own report is newer than its start, unlike the suspicions of the others.
+      const NodeReport& report = *facts_.get_node(replica).report;
+      if (health_[member.node.value].is_connected &&
+          (has_suspicion(report, member.node, Fault::kUnreachable) ||
+           has_suspicion(report, member.node, Fault::kStopped))) {
+        conflicts_.push_back({replica, member.node, Fault::kUnreachable});
       }
     }
   }

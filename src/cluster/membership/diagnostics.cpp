@@ -38,6 +38,15 @@ Blocker describe_silent_witnesses(const ClusterFacts& facts) {
                 {witness.node},
                 /*allows_declaration=*/true};
       }
+      if (const NodeReport* own = facts.find_report(witness);
+          own != nullptr && own->replication.has_bad_witness_disk) {
+        return {
+            fmt::format(
+                "{} cannot write the witness log of group {}, so commits wait once its memory is "
+                "full; repair that disk, or start the group's absent nodes",
+                get_process_name(witness.node), view.topology.get_group(node.node)),
+            {witness.node}};
+      }
     }
   }
   const auto has_answered = [&](Member member) { return facts.find_report(member) != nullptr; };

@@ -193,8 +193,8 @@ NodeSet HeartbeatExchange::choose_periodic_targets(TimePoint now) {
   return targets;
 }
 
-// Members of the view take precedence. A data node that refuses connections is known to be
-// reachable, and the supervisors watch for its return.
+// Members of the view take precedence. The supervisors watch for the return of an absent node that
+// refuses connections. A live one may run behind a firewall, so its suspicion must last.
 void HeartbeatExchange::add_unanswered_peers(NodeSet& targets) const {
   const std::optional<View>& view = peers_.get_view();
   std::size_t added_count = 0;
@@ -202,7 +202,9 @@ void HeartbeatExchange::add_unanswered_peers(NodeSet& targets) const {
     for (NodeId node; view && node.value < targets.size(); ++node.value) {
       const PeerTable::Peer& peer = peers_.get_peer(node);
       if (added_count < kMaxUnansweredTargetCount && !targets[node.value] &&
-          peer.unanswered_count > 0 && (!peer.is_refusing || node == kArbitratorId) &&
+          peer.unanswered_count > 0 &&
+          (!peer.is_refusing || node == kArbitratorId ||
+           find_member(view->get_group(node).live, node) != nullptr) &&
           (find_member(*view, node) != nullptr) == is_listed) {
         targets[node.value] = true;
         ++added_count;

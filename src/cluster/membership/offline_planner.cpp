@@ -46,11 +46,11 @@ class OfflinePlanner {
            });
   }
 
-  // Returns what each connected witness reports about `member`.
+  // Returns what each witness that answers and stays live reports about `member`.
   [[nodiscard]] std::vector<Fault> list_witness_suspicions(Member member) const {
     std::vector<Fault> faults;
     for (const Member witness : group_.witnesses) {
-      if (draft_.is_connected(witness)) {
+      if (facts_.find_report(witness) != nullptr && is_live_process(next_, witness)) {
         const std::vector<Suspicion>& suspicions = facts_.find_report(witness)->suspicions;
         const auto suspicion = std::ranges::find(suspicions, member, &Suspicion::suspect);
         faults.push_back(suspicion == suspicions.end() ? Fault::kNone : suspicion->fault);

@@ -73,12 +73,28 @@ bool ViewDraft::is_admissible(Member process) const {
       !facts_.is_known_to_every_recovery(process.node)) {
     return false;
   }
+  if (next_.get_group(process.node).has_ack_set() &&
+      std::ranges::any_of(facts_.list_returning_replicas(), [&](NodeId replica) {
+        return facts_.is_link_broken(process.node, replica);
+      })) {
+    return false;
+  }
   std::vector<Member> partners = list_live_nodes(facts_.get_view());
   if (would_need_arbitrator(next_, process)) {
     partners.push_back(next_.arbitrator);
   }
+  // The proposer may be the only process that does not reach `partner`.
+  const auto is_working = [&](Member partner) {
+    return is_connected(partner) ||
+           (partner.node != kArbitratorId && is_live_process(next_, partner) &&
+            !facts_.has_lost_memory(partner) &&
+            std::ranges::any_of(
+                facts_.get_view().get_group(partner.node).get_ack_set(), [&](Member other) {
+                  return is_connected(other) && !facts_.is_link_broken(other.node, partner.node);
+                }));
+  };
   return std::ranges::none_of(partners, [&](Member partner) {
-    return is_connected(partner) && facts_.is_link_broken(process.node, partner.node);
+    return is_working(partner) && facts_.is_link_broken(process.node, partner.node);
   });
 }
 

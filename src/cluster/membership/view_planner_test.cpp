@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "cluster/membership/diagnostics.h"
 #include "cluster/membership/test_facts.h"
 
 namespace tessdb {
@@ -274,7 +275,24 @@ TEST(ViewPlannerTest, AvoidsAndReplacesWitnessesWithBadDisks) {
   EXPECT_EQ(facts.change_view(), "1 s2 w0 | b3 4 | 5 6");
   facts.get_report(3).has_bad_disk = facts.get_replication(5).has_bad_witness_disk = true;
   facts.get_replication(0).has_bad_witness_disk = facts.get_replication(1).is_started = true;
+  facts.get_replication(3).has_bad_witness_disk = true;
+  facts.change_view();
+  for (const std::uint16_t node : {0, 3, 5}) {
+    facts.get_replication(node).has_bad_witness_disk = true;
+  }
+  facts.get_report(3).has_bad_disk = facts.get_replication(1).is_started = true;
   EXPECT_EQ(facts.change_view(), "unchanged");
+  EXPECT_THAT(describe_unavailable_groups(facts.collect_facts()).reason,
+              testing::HasSubstr("cannot write the witness log"));
+}
+
+TEST(ViewPlannerTest, ReplacesAnArbitratorWithABadDiskIfTheAbsentNodesWereDrained) {
+  TestFacts facts(2, 2);
+  drain_nodes(facts, {2, 4});
+  for (const char* expected : {"1 s2 w3 | 3 s4 w1", "unchanged"}) {
+    facts.get_replication(0).has_bad_witness_disk = true;
+    EXPECT_EQ(facts.change_view(), expected);
+  }
 }
 
 TEST(ViewPlannerTest, MutualSuspicionKeepsTheLeader) {

@@ -82,12 +82,20 @@ class WitnessPlanner {
     return is_ack_set_safe(next_, witnesses);
   }
 
-  // The only live node is a quorum by itself. If it could drop the arbitrator, then after its
-  // restart nothing would show whether the arbitrator's log has every commit.
+  // Without absent voters, the only live node is a quorum by itself. If it could drop the
+  // arbitrator, then after its restart nothing would show whether the arbitrator's log has every
+  // commit.
   [[nodiscard]] bool can_drop_witnesses() const {
     return has_one_unsealed_group(next_) && !group_.is_promoting && !group_.is_offline() &&
-           (group_.live.size() > 1 ||
+           (group_.live.size() > 1 || !facts_.get_view().absent_voters.empty() ||
             facts_.get_recovery_evidence().declared_stopped[kArbitratorId.value]);
+  }
+
+  // With a bad disk, it withholds its acknowledgements.
+  [[nodiscard]] bool should_avoid_arbitrator() const {
+    const NodeReport* report = facts_.find_report(next_.arbitrator);
+    return draft_.is_arbitrator_resigning() ||
+           (report != nullptr && report->replication.has_bad_witness_disk);
   }
 
   // Returns true if a record of the current term is committed in every partition.
@@ -138,8 +146,7 @@ class WitnessPlanner {
     const bool must_wait = has_promotable_replica() ||
                            (group_.is_witnessed_by_arbitrator() &&
                             draft_.get_health(next_.arbitrator).fault < Fault::kUnreachable);
-    const bool can_stay =
-        !(group_.is_witnessed_by_arbitrator() && draft_.is_arbitrator_resigning());
+    const bool can_stay = !(group_.is_witnessed_by_arbitrator() && should_avoid_arbitrator());
     const Members safe = find_safe_witnesses();
     const Members connected = find_best_witnesses(&ViewDraft::is_connected);
 
@@ -156,7 +163,7 @@ class WitnessPlanner {
     add_candidate(connected, are_safe(connected));
     // As a new witness, an unreachable arbitrator would become necessary for a quorum.
     add_candidate({next_.arbitrator}, must_wait && is_arbitrator_witness(facts_.get_view()) &&
-                                          !draft_.is_arbitrator_resigning());
+                                          !should_avoid_arbitrator());
     add_candidate(remaining,
                   can_stay && (!has_fault || (must_wait && draft_.has_connected(remaining))));
     add_candidate(find_best_witnesses(&ViewDraft::is_healthy));
@@ -188,7 +195,7 @@ class WitnessPlanner {
       return draft_.is_connected(replica) &&
              has_suspicion(*facts_.find_report(replica), kArbitratorId, Fault::kUnreachable);
     };
-    return draft_.can_arbitrator_witness() &&
+    return draft_.can_arbitrator_witness() && !should_avoid_arbitrator() &&
                    (has_promotable_replica() || std::ranges::none_of(group_.live, lacks_link))
                ? Members{next_.arbitrator}
                : Members{};

@@ -196,6 +196,17 @@ TEST_P(OfflineScenarioTest, EmptyPeerCopiesFromAnOfflineReplicaWithABadDisk) {
   expect_return();
 }
 
+TEST_P(OfflineScenarioTest, OtherEndOfABrokenLinkIsSuspendedForAReturningReplica) {
+  start_outage([&] { cut_power({kA}); });
+  wait_for_state(SealState::kSealed);
+  const NodeId holder = get_view().get_primary(get_group().seal.value().partitions[0].holder);
+  get_network().partition_hosts({kA}, {holder});
+  start_nodes({kA});
+  expect_return();
+  expect_stable_view();
+  EXPECT_FALSE(is_live(holder));
+}
+
 TEST_P(OfflineScenarioTest, WitnessStaysSuspendedWhileItsWorkerCannotReachTheLastReplica) {
   start_cluster();
   stop_peers(kA);

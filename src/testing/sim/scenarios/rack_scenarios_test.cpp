@@ -341,6 +341,38 @@ TEST_P(RackScenarioTest, OnlyLiveNodeRestartsAfterTheDrainOfItsPeers) {
   expect_service_without_loss(write);
 }
 
+TEST_P(RackScenarioTest, CrashOfThePeersJustAfterADrainLosesNothing) {
+  options_.shape.group_count = 1;
+  start_cluster();
+  intercept_frames<BackfillResponse>(FrameAction::kHold, match_receiver(kArbitratorId));
+  Call write = commit_write();
+  cluster_->get_operator().send_command(kA, DrainCommand{.is_forced = true});
+  std::ignore = cluster_->run_until([&] { return !get_simulation().is_running(kA); }, 300ms);
+  crash_nodes(peers_);
+  release_frames();
+  start_nodes(Nodes{kA} + peers_);
+  run_for(1500ms);
+  start_nodes({kA});
+  expect_service_without_loss(write);
+}
+
+TEST_P(RackScenarioTest, EmptyPeerEndsTheWaitOfTheOnlyLiveNodeForTheArbitrator) {
+  options_.shape.group_count = 1;
+  options_.config.replication.retained_log_bytes = 256;
+  options_.config.replication.catch_up_log_bytes = 16 * kKiB;
+  start_cluster();
+  run_for(1s);
+  for (const NodeId node : peers_) {
+    ASSERT_EQ(to_string(cluster_->get_operator().run_command(node, DrainCommand{}, 5s)), "ok");
+  }
+  Call write = commit_write();
+  crash_nodes({kArbitratorId});
+  run_for(500ms);
+  restart_with_empty_disk(kB);
+  run_for(2s);
+  expect_service_without_loss(write);
+}
+
 // The leader's ballot is open when the last witness crashes, so some voters accept the next plan
 // without a quorum. A node that reaches the arbitrator then completes it.
 TEST_P(RackScenarioTest, CrashOfTheLastWitnessDoesNotLeaveTheCommitsOnOneRack) {

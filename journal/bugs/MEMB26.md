@@ -1,0 +1,11 @@
+# MEMB26: one rejecting link between two groups suspends and resumes its ends forever
+
+- **Found by:** the core tester (a model).
+- **Symptom:** about one view a second.
+- **Cause:** a node stopped probing a peer that refused connections, and so forgot the refusal.
+- **Fix:** it keeps probing while that peer is live.
+- **Twins:** the new property test `BrokenLinksTest.ProposersReachAStableView` failed in 5 of 400 seeds, for two causes that are
+  fixed too. A proposer that did not reach a live node ignored a learner's broken link to it. A proposer that left a witness out
+  ignored that witness's suspicion, and cancelled its seal.
+- **Cost:** none.
+- **Test:** `test_rejecting_link_between_groups_keeps_one_end_suspended` in `tests/fault/test_network_faults.py` fails with 0.3.0.
