@@ -19,6 +19,8 @@ ClusterMonitor::ClusterMonitor(Simulation& simulation) : simulation_(simulation)
          event.frame.type == AdminRequest::kType) &&
         event.receiver.lane <= kFirstWorkerLane) {
       observe_frame(event);
+    } else if (get_family(event.frame.type) == MessageFamily::kReplication) {
+      count_log_bytes(event);
     }
   });
 }
@@ -57,6 +59,16 @@ bool ClusterMonitor::is_running(Member member) const {
          simulation_.get_incarnation(member.node) == member.incarnation;
 }
 
+// Each replication message starts with its partition.
+void ClusterMonitor::count_log_bytes(const FrameEvent& event) {
+  const auto partition = Decoder(event.frame.payload).read<PartitionId>();
+  if (has_view() && partition.value < get_view().topology.get_partition_count() &&
+      !get_view().get_group(partition).list_witness_sets().empty()) {
+    received_log_bytes_[get_view().topology.get_group(partition)][event.receiver.node] +=
+        event.frame.payload.size();
+  }
+}
+
 void ClusterMonitor::observe_frame(const FrameEvent& event) {
   const Member member{event.receiver.node, simulation_.get_incarnation(event.receiver.node)};
   if (const auto install = event.decode_as<InstallView>()) {
@@ -76,9 +88,9 @@ void ClusterMonitor::observe_frame(const FrameEvent& event) {
       failed_restores_.insert(member);
     }
     for (const GroupId group : report->overflowed_groups) {
-      if (!get_view().groups[group.value].list_witness_sets().empty() &&
-          overflowed_groups_.insert(group).second) {
-        overflow_history_.insert(group);
+      if (received_log_bytes_[group][member.node] >=
+          simulation_.get_config().replication.min_witness_log_bytes) {
+        overflowed_groups_.insert(group);
       }
     }
   } else if (const auto request = event.decode_as<AdminRequest>()) {
@@ -139,6 +151,9 @@ void ClusterMonitor::record_view_change(const View& previous, const View& view) 
   }
   std::erase_if(overflowed_groups_, [&](GroupId group) {
     return get_view().groups[group.value].list_witness_sets().empty();
+  });
+  std::erase_if(received_log_bytes_, [&](const auto& entry) {
+    return get_view().groups[entry.first.value].list_witness_sets().empty();
   });
   // check_ack_sets has shown that a group had to do without witnesses.
   std::erase_if(replicas_, [&](Member member) {

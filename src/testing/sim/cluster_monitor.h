@@ -31,13 +31,10 @@ class ClusterMonitor {
   }
   [[nodiscard]] Epoch get_durable_epoch() const;
 
-  // Returns true if a witness has dropped records of `group` since all its replicas were last live.
+  // Returns true if a witness has dropped records of `group` since all its replicas were last live,
+  // and had received min_witness_log_bytes by then. No other cause of a drop excuses anything.
   [[nodiscard]] bool has_exceeded_witness_log(GroupId group) const {
     return overflowed_groups_.contains(group);
-  }
-  // Returns the number of times that this has become true.
-  [[nodiscard]] std::size_t count_witness_log_overflows(GroupId group) const {
-    return overflow_history_.count(group);
   }
 
   // Only the first violation is kept.
@@ -52,6 +49,7 @@ class ClusterMonitor {
 
   [[nodiscard]] ServiceState get_service_state(NodeId node) const;
   [[nodiscard]] bool is_running(Member member) const;
+  void count_log_bytes(const FrameEvent& event);
   void observe_frame(const FrameEvent& event);
   void record_view(const View& view);
   void record_view_change(const View& previous, const View& view);
@@ -77,7 +75,7 @@ class ClusterMonitor {
   std::set<NodeId> declared_nodes_;
   std::set<NodeId> unusable_nodes_;
   std::set<GroupId> overflowed_groups_;
-  std::multiset<GroupId> overflow_history_;
+  std::map<GroupId, std::map<NodeId, std::size_t>> received_log_bytes_;  // While it has witnesses.
   Status violation_;
 };
 

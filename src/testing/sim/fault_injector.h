@@ -70,7 +70,7 @@ class FaultInjector {
   std::vector<NodeId> start_rack_outage(NodeId node);
   std::vector<NodeId> crash_peers(NodeId node);  // Returns them.
   void restart_peers(NodeId node);
-  Status check_service_without_peers(const std::vector<NodeId>& survivors);
+  Status check_service_without_peers(std::vector<NodeId> survivors);
   bool reserve_disk_damage(NodeId target);
   void replace_disk(NodeId target, const DiskImage& image);
   void set_disk_flag(NodeId target, bool DiskConditions::*flag);

@@ -22,29 +22,22 @@ void FaultInjector::run_with_transient_fault(NodeId node) {
       [&] { run_with_stalled_disk(cluster_, node, duration); },
       [&] { run_with_throttled_node(cluster_, node, duration); },
       [&] { pause_repeatedly(cluster_, node, count, duration / 4, draw_fault_duration()); },
+      // The cluster must have reacted to the crash, or the group loses all replicas at one instant.
+      [&] { run_with_stopped_node(cluster_, node, 500ms + duration); },
   };
-  // The cluster must have reacted to the crash, or the group loses all replicas at one instant. If
-  // no other group runs, the operator must rule out a view that only the crashed peers know.
-  if (count_started_groups(monitor_.get_view()) > 1) {
-    faults.emplace_back([&] { run_with_stopped_node(cluster_, node, 500ms + duration); });
-  }
   random_.draw_element(faults)();
   cluster_.run_for(random_.draw_bool() ? Duration{} : draw_fault_duration() / 4);
 }
 
-Status FaultInjector::check_service_without_peers(const std::vector<NodeId>& survivors) {
-  const auto count_overflows = [&] {
-    std::size_t count = 0;
-    for (const NodeId node : survivors) {
-      count += monitor_.count_witness_log_overflows(cluster_.get_topology().get_group(node));
-    }
-    return count;
+Status FaultInjector::check_service_without_peers(std::vector<NodeId> survivors) {
+  const auto has_exceeded_log = [&](GroupId group) {
+    return monitor_.has_exceeded_witness_log(group);
   };
   start_burst(random_.draw_below(24));
   cluster_.run_for(random_.draw_duration({{}, 500us}));
-  if (count_overflows() > 0) {
-    return {};
-  }
+  std::erase_if(survivors, [&](NodeId node) {
+    return has_exceeded_log(cluster_.get_topology().get_group(node));
+  });
   for (const NodeId survivor : survivors) {
     crash_peers(survivor);
   }
@@ -69,8 +62,17 @@ Status FaultInjector::check_service_without_peers(const std::vector<NodeId>& sur
       cluster_.run_until([&] { return std::ranges::none_of(survivors, is_applying_log); }, 10s)) {
     status = cluster_.write_all_keys();
   }
+  // The last records before the crash may have exceeded the limit.
+  const auto is_unavailable = [&](NodeId node) {
+    const GroupView& group = monitor_.get_view().get_group(node);
+    return !monitor_.is_live(node) || group.is_promoting || group.is_offline();
+  };
+  std::erase_if(survivors, std::not_fn(is_unavailable));
+  const bool is_excused = !survivors.empty() && std::ranges::all_of(survivors, [&](NodeId node) {
+    return has_exceeded_log(cluster_.get_topology().get_group(node));
+  });
   cluster_.end_faults();
-  return count_overflows() > 0 ? Status() : status;
+  return is_excused ? Status() : status;
 }
 
 std::vector<NodeId> FaultInjector::crash_peers(NodeId node) {
