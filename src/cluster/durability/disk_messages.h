@@ -100,6 +100,14 @@ struct AppendEntry {
   LogEntry entry;
 };
 
+// Log lane to worker, for the last entry of each partition in a batch.
+struct EntrySynced {
+  static constexpr MessageType kType = make_durability_type(48);
+  PartitionId partition;
+  ImageId image;
+  Lsn last_lsn = 0;
+};
+
 // Disk lane to worker: the lane no longer holds this many bytes of records or pieces.
 struct ReleaseBacklog {
   static constexpr MessageType kType = make_durability_type(19);

@@ -205,6 +205,16 @@ Status LogActor::write_batch(TimePoint now) {
   sync_count_.add();
   written_bytes_.add(static_cast<std::int64_t>(directory_->get_appended_bytes() - previous_bytes));
   SyncedBatch& synced = unmeasured_batch_.emplace(SyncedBatch{0, now});
+  std::map<PartitionId, EntrySynced> last_entries;
+  for (const ByteView encoded_entry : batch) {
+    const auto entry = Decoder(encoded_entry).read<LogEntry>();
+    last_entries[entry.partition] = {entry.partition, entry.image, entry.last_lsn};
+  }
+  for (const auto& [partition, entry] : last_entries) {
+    if (workers_.has_worker(partition)) {
+      workers_.send(entry);
+    }
+  }
   for (std::size_t count = 0; count < batch.size(); ++count) {
     synced.record_bytes += pending_entries_.front().record_bytes;
     release_entry(pending_entries_.front());

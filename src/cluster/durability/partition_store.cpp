@@ -60,6 +60,7 @@ void PartitionStore::continue_image(ImageId image, LogPosition position) {
   next_entry_.entry.first_lsn = position.lsn + 1;
   applied_ = position;
   committed_ = position;
+  synced_lsn_ = position.lsn;
 }
 
 void PartitionStore::append_committed(const std::shared_ptr<Buffer>& storage, ByteView records,
@@ -163,6 +164,11 @@ void PartitionStore::finish_copy() {
 void PartitionStore::handle_message(const Message& message, TimePoint now) {
   dispatch_message<ReleaseBacklog>(
       message, [&](const auto& release) { channel_.release_backlog(release.byte_count); });
+  dispatch_message<EntrySynced>(message, [&](const EntrySynced& synced) {
+    if (synced.image == next_entry_.entry.image) {
+      synced_lsn_ = synced.last_lsn;
+    }
+  });
   dispatch_message<StartCheckpoint>(message, [&](const auto&) { start_checkpoint(now); });
   restorer_.handle_message(message, now);
   checkpointer_.handle_message(message);

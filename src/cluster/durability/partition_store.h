@@ -27,6 +27,7 @@ class PartitionStore final : public ReplicaStore {
   void start_copy(const View& view, LogPosition start) override;
   void append_copy_piece(ByteView piece) override;
   void finish_copy() override;
+  [[nodiscard]] Lsn get_synced_lsn() const override { return synced_lsn_; }
   [[nodiscard]] bool is_backlogged() const override { return channel_.is_backlogged(); }
 
   // While the view lists the disk as bad, records that it cannot keep up with are skipped. A
@@ -66,6 +67,7 @@ class PartitionStore final : public ReplicaStore {
   bool is_ahead_of_restore_ = false;
   LogPosition applied_;
   LogPosition committed_;
+  Lsn synced_lsn_ = 0;
   AppendEntry next_entry_;  // Describes buffered_records_.
   SharedRecords buffered_records_;
   // A full entry waits for the next one, so that more of it can be trimmed.

@@ -24,8 +24,11 @@ class Follower {
   // While set, committed records are applied a few milliseconds late, as if the commit LSN had been
   // delayed. Applying many at once overlaps their cache misses.
   void set_defers_commits(bool defers_commits);
-  // See StreamAck::synced_lsn.
-  void set_synced_lsn(Lsn lsn) { synced_lsn_ = lsn; }
+  // See StreamAck.
+  void set_witness_state(Lsn synced_lsn, bool is_backfilling) {
+    synced_lsn_ = synced_lsn;
+    is_backfilling_ = is_backfilling;
+  }
   TimePoint poll(TimePoint now);
 
   // Returns false if the context's view deposes the primary of this stream.
@@ -60,6 +63,7 @@ class Follower {
   Term request_term_;    // In which the stream was opened.
   LogPosition initial_tail_;
   std::optional<Lsn> synced_lsn_;
+  bool is_backfilling_ = false;
   bool accepts_copy_ = true;
   bool needs_ack_ = false;
   bool was_admissible_ = false;

@@ -81,8 +81,9 @@ struct StreamAck {
   // No partition of the follower's worker is in a bulk transfer that would delay acknowledgements.
   bool is_admissible = false;
   std::uint64_t copy_bytes_per_second = 0;  // At which the follower accepts pieces.
-  // A witness may need the records after this LSN, for its backfill or after a restart.
+  // From a witness or a learner: after a restart it needs the records after this LSN again.
   std::optional<Lsn> synced_lsn;
+  bool is_backfilling = false;  // A witness that may need older records from the primary.
 };
 
 // Absent or promoted replica to witness. Only a witness that has installed `term` answers.

@@ -163,7 +163,8 @@ std::size_t OutboundStream::send_piece(std::size_t target_bytes, TimePoint now) 
 std::optional<Duration> OutboundStream::handle_ack(const StreamAck& ack, TimePoint now) {
   is_admissible_ = ack.is_admissible;
   accepted_bytes_per_second_ = ack.copy_bytes_per_second;
-  synced_lsn_ = ack.synced_lsn;
+  synced_lsn_ = ack.synced_lsn ? ack.synced_lsn : synced_lsn_;
+  is_backfilling_ = ack.is_backfilling;
   const std::uint64_t remaining_count = header_.sequence - ack.header.sequence;
   if (remaining_count >= in_flight_.size()) {
     return std::nullopt;

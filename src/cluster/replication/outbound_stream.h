@@ -34,11 +34,9 @@ class OutboundStream {
   [[nodiscard]] StreamId get_id() const { return header_.stream; }
   [[nodiscard]] Lsn get_sent_lsn() const { return sent_.lsn; }
   [[nodiscard]] Lsn get_acked_lsn() const { return acked_.lsn; }
-  // Returns the last LSN that the follower does not need again, even if it is a witness and
-  // restarts.
-  [[nodiscard]] Lsn get_synced_lsn() const {
-    return std::min(acked_.lsn, synced_lsn_.value_or(acked_.lsn));
-  }
+  // See StreamAck. The second is true until the first acknowledgement.
+  [[nodiscard]] std::optional<Lsn> get_synced_lsn() const { return synced_lsn_; }
+  [[nodiscard]] bool is_backfilling() const { return is_backfilling_; }
   [[nodiscard]] Barrier get_acked_barrier() const { return acked_.barrier; }
   // Returns an LSN that the follower knows to be committed.
   [[nodiscard]] Lsn get_acked_commit_lsn() const { return acked_.commit_lsn; }
@@ -86,7 +84,7 @@ class OutboundStream {
   std::unique_ptr<SnapshotCursor> cursor_;
   std::optional<CopyPacer::Registration> copy_;  // Set together with `cursor_`.
   std::uint64_t accepted_bytes_per_second_ = 0;  // Of the last StreamAck.
-  std::optional<Lsn> synced_lsn_;                // The same.
+  std::optional<Lsn> synced_lsn_;                // Of the last one that had it.
   TimePoint next_piece_time_;
   Progress sent_;
   Progress acked_;
@@ -97,6 +95,7 @@ class OutboundStream {
   TimePoint commit_probe_time_;
   Duration ack_delay_{};
   bool is_admissible_ = false;
+  bool is_backfilling_ = true;
 };
 
 }  // namespace tessdb

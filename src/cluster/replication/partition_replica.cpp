@@ -14,6 +14,7 @@ void PartitionReplica::install_view(TimePoint now) {
     fetched_state_ = LogState::kCurrent;
     replaced_log_.reset();
     common_durable_lsn_ = 0;
+    all_counted_since_.reset();
     const bool is_listed = contains_member(get_group().get_replicas(), context_.get_self());
     is_restore_deferred_ = is_backup();
     log_.start_restore(context_.view, is_restore_deferred_ ? RestoreTarget::kDeferredRestartEpoch
@@ -30,9 +31,18 @@ void PartitionReplica::install_view(TimePoint now) {
 
 void PartitionReplica::record_durable_epoch(Epoch durable) {
   log_.record_durable_epoch(durable);
-  if (log_.is_complete() && !has_absent_replica()) {
+  if (log_.is_complete() && all_counted_since_ && durable > *all_counted_since_) {
     common_durable_lsn_ = log_.get_durable_lsn();
     has_stopped_peer_ = false;
+  }
+}
+
+void PartitionReplica::update_counted_disks() {
+  if (has_absent_replica() || !get_group().bad_disks.empty()) {
+    all_counted_since_.reset();
+  } else if (!all_counted_since_) {
+    all_counted_since_ = log_.get_state().get_epoch();
+    common_durable_lsn_ = std::max(common_durable_lsn_, log_.get_buffer().get_base().lsn);
   }
 }
 
@@ -81,6 +91,7 @@ void PartitionReplica::poll_restore(TimePoint now) {
 void PartitionReplica::assign_role(TimePoint now) {
   const GroupView& group = get_group();
   stop_fetcher();
+  update_counted_disks();
   if (log_.get_tail().term > group.term || (is_live() && !log_.is_complete())) {
     // The stream is ahead of this view, or add_to_report asks for a view without this node.
     return;
@@ -387,22 +398,36 @@ TimePoint PartitionReplica::poll_role(TimePoint now) {
 // replica.
 Lsn PartitionReplica::get_last_trimmable_lsn() const {
   const Lsn tail_lsn = log_.get_buffer().get_tail().lsn;
+  const Lsn durable_lsn = primary_ && primary_->is_only_backfill_source()
+                              ? std::min(common_durable_lsn_, log_.get_durable_lsn())
+                              : log_.get_durable_lsn();
   return log_.is_complete() && is_live()
-             ? std::clamp(log_.get_durable_lsn(), log_.get_buffer().get_base().lsn, tail_lsn)
+             ? std::clamp(durable_lsn, log_.get_buffer().get_base().lsn, tail_lsn)
              : tail_lsn;
+}
+
+Lsn PartitionReplica::get_last_synced_lsn() const {
+  const Lsn lsn = primary_ ? primary_->get_synced_limit() : log_.get_commit_lsn();
+  return is_live() && get_group().witnesses.empty() &&
+                 common_durable_lsn_ >= log_.get_buffer().get_base().lsn
+             ? std::min(lsn, common_durable_lsn_)
+             : lsn;
 }
 
 void PartitionReplica::trim_log() {
   const auto get_limit = [this](bool is_required_only) {
     return primary_ ? primary_->get_trim_limit(is_required_only) : log_.get_commit_lsn();
   };
+  const Lsn max_lsn = context_.is_log_memory_full
+                          ? get_last_trimmable_lsn()
+                          : std::min(get_last_trimmable_lsn(), get_last_synced_lsn());
   // A primary without backups commits a whole burst at once. That alone must not end a stream.
   log_.trim(context_.get_max_log_memory_bytes(),
-            std::min(get_last_trimmable_lsn(), get_limit(/*is_required_only=*/true)));
+            std::min(max_lsn, get_limit(/*is_required_only=*/true)));
   const bool awaits_catch_up = catch_up_lsn_ == log_.get_buffer().get_base().lsn;
   log_.trim(
       std::max(awaits_catch_up ? context_.get_catch_up_bytes() : 0, context_.get_retained_bytes()),
-      std::min(log_.get_durable_lsn(), get_limit(/*is_required_only=*/false)));
+      std::min({max_lsn, log_.get_durable_lsn(), get_limit(/*is_required_only=*/false)}));
 }
 
 void PartitionReplica::add_to_report(WorkerReport& report) const {

@@ -39,7 +39,11 @@ class PartitionReplica {
   [[nodiscard]] std::uint64_t estimate_data_bytes() const {
     return log_.get_state().estimate_snapshot_bytes();
   }
-  // Returns the size of the records that a live replica must keep until they are durable.
+  [[nodiscard]] std::uint64_t count_log_bytes() const {
+    return log_.get_buffer().count_bytes_after(log_.get_buffer().get_base().lsn);
+  }
+  // Returns the size of the records that a live replica must keep until they are durable, or until
+  // the first witnesses have copied them.
   [[nodiscard]] std::uint64_t count_non_durable_bytes() const {
     return log_.get_buffer().count_bytes_after(get_last_trimmable_lsn());
   }
@@ -77,6 +81,9 @@ class PartitionReplica {
   [[nodiscard]] LogState get_log_state() const;
   [[nodiscard]] bool is_backup() const;
   [[nodiscard]] Lsn get_last_trimmable_lsn() const;
+  // Returns the last LSN that the disk of no live replica, learner or witness is known to lack.
+  [[nodiscard]] Lsn get_last_synced_lsn() const;
+  void update_counted_disks();
   void poll_restore(TimePoint now);
   void follow_during_restore();
   void assign_role(TimePoint now);
@@ -107,7 +114,9 @@ class PartitionReplica {
   Term primary_since_;  // The term in which `primary_` started.
   // The log after this LSN is kept for an absent replica, up to its share of catch_up_log_bytes.
   std::optional<Lsn> catch_up_lsn_;
-  // The durable LSN when all replicas were last live. Their disks need no backfill up to it.
+  // Present while the disks of all replicas count. Each of them has any later durable epoch.
+  std::optional<Epoch> all_counted_since_;
+  // The durable LSN when they last did. The disks need no backfill up to it.
   Lsn common_durable_lsn_ = 0;
   bool has_stopped_peer_ = false;  // A replica has refused a connection since then.
 

@@ -236,9 +236,12 @@ void Primary::require_if_current(const OutboundStream& stream, TimePoint now) {
   // If the arbitrator has failed, the term starts only after the admission has released it.
   const bool has_term_started =
       log_.get_commit_lsn() >= term_start_lsn_ || group_.is_witnessed_by_arbitrator();
+  // The admission releases the witnesses, so this log must extend the learner's disk.
+  const bool needs_witness_log =
+      !group_.witnesses.empty() && stream.get_synced_lsn() < log_.get_buffer().get_base().lsn;
   if (is_required(learner) || is_witness(learner) || context_.is_held(learner.node) ||
       group_.is_promoting || !has_term_started || stream.get_acked_lsn() < term_start_lsn_ ||
-      !stream.is_nearly_current(now) ||
+      !stream.is_nearly_current(now) || needs_witness_log ||
       (context_.get_copy_kind(partition_, learner.node) == CopyKind::kMove &&
        !can_finish_move(now))) {
     return;
@@ -359,13 +362,30 @@ bool Primary::is_steady() const {
 Lsn Primary::get_trim_limit(bool is_required_only) const {
   Lsn limit = log_.get_commit_lsn();
   for (const auto& stream : streams_) {
-    if (!is_required_only) {
-      limit = std::min(limit, stream->get_synced_lsn());
-    } else if (is_required(stream->get_follower())) {
+    if (!is_required_only || is_required(stream->get_follower())) {
       limit = std::min(limit, stream->get_acked_lsn());
     }
   }
   return limit;
+}
+
+Lsn Primary::get_synced_limit() const {
+  Lsn limit = log_.get_commit_lsn();
+  for (const auto& stream : streams_) {
+    if (!contains_member(group_.live, stream->get_follower())) {
+      limit = std::min(limit, stream->get_synced_lsn().value_or(limit));
+    }
+  }
+  return limit;
+}
+
+bool Primary::is_only_backfill_source() const {
+  const auto is_backfilling = [&](Member witness) {
+    const OutboundStream* stream = find_stream(witness);
+    return stream == nullptr || stream->is_backfilling();
+  };
+  return std::ranges::any_of(group_.witnesses, is_backfilling) &&
+         std::ranges::all_of(group_.former_witnesses, std::ranges::empty, &WitnessSet::members);
 }
 
 void Primary::add_to_report(WorkerReport& report) const {

@@ -29,6 +29,10 @@ class Primary final : public PrimaryLog {
   [[nodiscard]] bool is_steady() const;
   // Returns the last LSN that no stream, or no stream of a required follower, needs any more.
   [[nodiscard]] Lsn get_trim_limit(bool is_required_only) const;
+  // Returns the last LSN that the disks of all witnesses and learners have.
+  [[nodiscard]] Lsn get_synced_limit() const;
+  // Returns true while a witness copies older records that no former witness has.
+  [[nodiscard]] bool is_only_backfill_source() const;
   void add_to_report(WorkerReport& report) const;
 
   LogPosition append_record(RecordType type, ByteView payload) override;

@@ -53,6 +53,8 @@ class ReplicaStore {
   virtual void start_copy(const View& view, LogPosition start) = 0;
   virtual void append_copy_piece(ByteView piece) = 0;
   virtual void finish_copy() = 0;
+  // Returns the last appended record that the disk has synced.
+  [[nodiscard]] virtual Lsn get_synced_lsn() const = 0;
   // Returns true while the disk's backlog requires a learner to receive no more data.
   [[nodiscard]] virtual bool is_backlogged() const = 0;
 };

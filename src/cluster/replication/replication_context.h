@@ -27,6 +27,7 @@ struct ReplicationContext {
   StreamId last_stream = 0;
   std::uint64_t last_fetch_request = 0;
   std::uint64_t last_witness_piece = std::uint64_t{actor.self.lane} << 48;
+  bool is_log_memory_full = false;  // The logs of all replicas exceed catch_up_log_bytes.
   bool is_reading_witness_files = true;
   std::uint64_t partition_bytes = 0;  // The size of the worker's largest partition.
   std::size_t node_partition_count = 1;

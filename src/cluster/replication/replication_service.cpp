@@ -116,10 +116,13 @@ void ReplicationService::route_message(const Message& message, TimePoint now) {
 
 void ReplicationService::record_epochs(const EpochUpdate& update) {
   context_.partition_bytes = 0;
+  std::uint64_t log_bytes = 0;
   for (const auto& replica : replicas_) {
     replica->record_durable_epoch(update.durable);
     context_.partition_bytes = std::max(context_.partition_bytes, replica->estimate_data_bytes());
+    log_bytes += replica->count_log_bytes();
   }
+  context_.is_log_memory_full = log_bytes > get_log_memory_limit();
 }
 
 std::uint64_t ReplicationService::count_non_durable_bytes() const {

@@ -68,6 +68,7 @@ class FakePartition final : public ReplicatedState, public ReplicaStore {
   }
   void append_copy_piece(ByteView) override {}
   void finish_copy() override {}
+  [[nodiscard]] Lsn get_synced_lsn() const override { return std::numeric_limits<Lsn>::max(); }
   [[nodiscard]] bool is_backlogged() const override { return false; }
 
  private:

@@ -183,7 +183,8 @@ void Witness::handle_message(Member sender, const Message& message, TimePoint no
 
 TimePoint Witness::poll(bool is_memory_full, TimePoint now) {
   if (follower_) {
-    follower_->set_synced_lsn(awaits_first_backfill() ? 0 : log_.get_archive().get_synced_lsn());
+    follower_->set_witness_state(log_.get_archive().get_synced_lsn(),
+                                 backfill_ && !backfill_->is_primary_exhausted);
   }
   const TimePoint deadline =
       follower_ && !is_memory_full ? std::min(follower_->poll(now), poll_backfill(now)) : kNever;

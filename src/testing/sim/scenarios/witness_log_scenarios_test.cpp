@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cluster/durability/disk_messages.h"
 #include "cluster/replication/messages.h"
 #include "testing/sim/scenarios/scenario_fixture.h"
 
@@ -67,6 +68,17 @@ class WitnessLogScenarioTest : public ScenarioTest {
     EXPECT_EQ(read_field(key_, history::kStamp), write.id);
     expect_transfer_count(1);
     EXPECT_EQ(get_view().get_generation(), generation);
+  }
+
+  void expect_takeover_after_power_loss_of_a() {
+    cut_power({kA});
+    run_for(1s);
+    release_frames();
+    run_for(2s);
+    Call write = commit_write();
+    crash_nodes(peers_);
+    start_nodes({kA});
+    expect_takeover(write);
   }
 
   void terminate_process(NodeId node) {
@@ -205,6 +217,78 @@ TEST_P(WitnessLogScenarioTest, BackfillExtendsTheStalledDiskOfACrashedNode) {
   EXPECT_EQ(read_field(key_, history::kStamp), write.id);
   expect_transfer_count(1);
   EXPECT_EQ(get_view().get_generation(), 1);
+}
+
+TEST_P(WitnessLogScenarioTest, BackfillExtendsTheExcludedDiskOfACrashedNode) {
+  start_cluster();
+  stall_disks({kA}, kIndefinitely);
+  ASSERT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
+  wait_until("the exclusion", [&] { return has_bad_disk(kA); });
+  run_for(1s);
+  expect_takeover_after_power_loss_of_a();
+}
+
+TEST_P(WitnessLogScenarioTest, PrimaryKeepsItsLogUntilADelayedFirstBackfill) {
+  start_cluster();
+  stall_disks({kA}, kIndefinitely);
+  ASSERT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
+  run_for(500ms);
+  lose_backfill_requests();
+  expect_takeover_after_power_loss_of_a();
+}
+
+TEST_P(WitnessLogScenarioTest, NodeThatCrashesBeforeItsDiskHasCaughtUpTakesOver) {
+  start_cluster();
+  commit_transfer_without_a();
+  run_for(2s);
+  resume_nodes({kA});
+  get_simulation().pause_thread({kA, kLogLane}, kIndefinitely);
+  run_for(1s);
+  expect_takeover_after_power_loss_of_a();
+}
+
+TEST_P(WitnessLogScenarioTest, LogSurvivesManyPausesOfAWitnessDuringTheBackfill) {
+  options_.shape.group_count = 2;
+  start_cluster();
+  commit_transfer_without_a();
+  run_for(3s);
+  intercept_frames<BackfillRequest>(FrameAction::kBreak, [&](const FrameEvent& event, const auto&) {
+    return event.sender.node != event.receiver.node &&
+           std::ranges::count(peers_, event.receiver.node) == 0;
+  });
+  for (int count = 0; count < 6; ++count) {
+    pause_nodes({first_side_[1]}, 400ms);
+    run_for(500ms);
+    wait_until(
+        "the return of the witnesses", [&] { return list_witnesses() == witnesses_; }, 1min);
+    run_for(200ms);
+  }
+  release_frames();
+  run_for(3s);
+  Call write = commit_write();
+  crash_nodes(peers_);
+  resume_nodes({kA});
+  expect_takeover(write);
+}
+
+TEST_P(WitnessLogScenarioTest, NewWitnessWithAFullDiskDoesNotReleaseTheFormerOnes) {
+  options_.shape.group_count = 2;
+  start_cluster();
+  commit_transfer_without_a();
+  run_for(3s);
+  Disk& disk = get_disk(kArbitratorId);
+  disk.set_observer([&disk, count = 0](DiskOperation, const std::string& name) mutable {
+    disk.get_conditions().is_full = name.starts_with("witness.") && ++count > 20;
+  });
+  pause_nodes({first_side_[1]}, 2s);
+  run_for(2s);
+  disk.set_observer(nullptr);
+  disk.get_conditions().is_full = false;
+  run_for(3s);
+  Call write = commit_write();
+  crash_nodes(peers_);
+  resume_nodes({kA});
+  expect_takeover(write);
 }
 
 TEST_P(WitnessLogScenarioTest, GroupThatStopsBeforeItsBackfillIsNotSealedBeyondItsLastDisk) {
