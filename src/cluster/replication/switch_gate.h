@@ -31,11 +31,17 @@ class SwitchGate {
   [[nodiscard]] bool has_timed_out(TimePoint now) const {
     return first_refusal_time_ <= now - kSwitchTimeout;
   }
+  // Withdraws the readiness for a scan that cannot wait for kReportLifetime. Returns true while a
+  // view is still likely to use the last report.
+  bool delay_short_scan(Duration timeout, TimePoint now);
 
   bool is_switch_planned_ = false;
   TimePoint oldest_scan_time_ = kNever;
   TimePoint first_refusal_time_ = kNever;
   TimePoint report_end_time_ = TimePoint::min();
+  // The primary is not ready between these times.
+  TimePoint withdrawal_start_time_ = TimePoint::min();
+  TimePoint withdrawal_end_time_ = TimePoint::min();
 };
 
 }  // namespace tessdb

@@ -47,11 +47,20 @@ TEST(SwitchGateTest, GatesRetryTogetherAfterTimeoutsAtDifferentTimes) {
   }
 }
 
-TEST(SwitchGateTest, AdmitsAScanThatCannotWait) {
+TEST(SwitchGateTest, ScanWithAShortTimeoutOpensInTimeButOnlyAfterTheReadinessHasEnded) {
+  constexpr TimePoint kDeadline = kStart + 300ms;
   SwitchGate gate;
-  ASSERT_TRUE(gate.update_readiness(true, kStart));
-  EXPECT_TRUE(gate.admit_scan(100ms, kStart));
-  EXPECT_FALSE(gate.update_readiness(true, kStart));
+  TimePoint now = kStart;
+  for (; gate.update_readiness(true, now); now += 1ms) {
+    ASSERT_FALSE(gate.admit_scan(kDeadline - now, now));
+  }
+  for (const TimePoint end_time = now + 50ms; now < end_time; now += 1ms) {
+    ASSERT_FALSE(gate.update_readiness(true, now));
+    ASSERT_FALSE(gate.admit_scan(kDeadline - now, now));
+  }
+  EXPECT_TRUE(gate.admit_scan(200ms, kStart + 100ms));
+  gate.set_oldest_scan_time(kNever);
+  EXPECT_TRUE(gate.update_readiness(true, kDeadline));
 }
 
 }  // namespace
