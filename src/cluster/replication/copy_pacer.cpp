@@ -14,6 +14,10 @@ constexpr std::size_t kBaselineWindowCount = 64;
 constexpr double kRateIncreaseFactor = 1.02;
 constexpr double kMaxRateDecreaseFactor = 0.5;
 constexpr double kMoveShare = 1.0 / 3;
+// Requests queue if the latency exceeds its baseline by this many latency budgets.
+constexpr int kCongestionBudgetCount = 10;
+constexpr Duration kMaxQueueDrainTime = 3s;
+constexpr double kMinCongestionFactor = 1.0 / 1024;
 
 }  // namespace
 
@@ -44,7 +48,8 @@ double CopyPacer::get_priority_factor() {
 }
 
 double CopyPacer::get_min_bytes_per_second() {
-  return std::min(get_priority_factor() * min_rejoin_bytes_per_second_, max_bytes_per_second_);
+  return std::min(congestion_factor_ * get_priority_factor() * min_rejoin_bytes_per_second_,
+                  max_bytes_per_second_);
 }
 
 void CopyPacer::record_commit_latency(Duration latency, TimePoint now) {
@@ -59,20 +64,38 @@ void CopyPacer::advance_window(TimePoint now) {
   window_end_time_ = now + kLatencyWindow;
   const Duration latency = std::exchange(window_latency_, {});
   if (get_copy_count(CopyKind::kRejoin) + get_copy_count(CopyKind::kMove) == 0) {
+    congestion_factor_ = 1;
     bytes_per_second_ = get_min_bytes_per_second();
-    if (latency > 0ns) {
-      baseline_latencies_.push_back(latency);
-    }
-    if (baseline_latencies_.size() > kBaselineWindowCount) {
-      baseline_latencies_.pop_front();
-    }
+    record_baseline_latency(latency);
     return;
   }
+  update_congestion(latency);
   const auto limit = find_baseline_latency() + get_priority_factor() * latency_budget_;
   const double factor =
       latency > limit ? std::min(limit / latency, kMaxRateDecreaseFactor) : kRateIncreaseFactor;
   bytes_per_second_ =
       std::clamp(bytes_per_second_ * factor, get_min_bytes_per_second(), max_bytes_per_second_);
+}
+
+void CopyPacer::update_congestion(Duration latency) {
+  const Duration limit = find_baseline_latency() + kCongestionBudgetCount * latency_budget_;
+  // If requests queue even at the lowest rate, the copy is not the cause, and must still end.
+  slowest_window_count_ =
+      congestion_factor_ < 2 * kMinCongestionFactor ? slowest_window_count_ + 1 : 0;
+  if (slowest_window_count_ > kMaxQueueDrainTime / kLatencyWindow) {
+    record_baseline_latency(latency);
+  }
+  const double factor = latency > limit ? kMaxRateDecreaseFactor : kRateIncreaseFactor;
+  congestion_factor_ = std::clamp(congestion_factor_ * factor, kMinCongestionFactor, 1.0);
+}
+
+void CopyPacer::record_baseline_latency(Duration latency) {
+  if (latency > 0ns) {
+    baseline_latencies_.push_back(latency);
+  }
+  if (baseline_latencies_.size() > kBaselineWindowCount) {
+    baseline_latencies_.pop_front();
+  }
 }
 
 Duration CopyPacer::find_baseline_latency() const {

@@ -11,7 +11,7 @@ enum class CopyKind : std::uint8_t { kRejoin, kMove };
 
 // The byte rate that all copies to and from one worker share. It falls while the commit latency of
 // any of the worker's partitions exceeds its level without copies by copy_latency_budget, and rises
-// otherwise. Not thread-safe.
+// otherwise. It falls below min_copy_bytes_per_second only while requests queue. Not thread-safe.
 class CopyPacer {
  public:
   // Counts one running copy for as long as it exists.
@@ -42,6 +42,8 @@ class CopyPacer {
   // Returns the share of the minimum rate and of the latency budget that the copies get.
   double get_priority_factor();
   double get_min_bytes_per_second();
+  void update_congestion(Duration latency);
+  void record_baseline_latency(Duration latency);
   // Uses the latency of the window that has ended before `now`, if one has.
   void advance_window(TimePoint now);
   // Returns the upper quartile of `baseline_latencies_`, which ignores a failover before the copy.
@@ -51,6 +53,8 @@ class CopyPacer {
   double max_bytes_per_second_;
   double min_rejoin_bytes_per_second_;
   double bytes_per_second_ = 0;
+  double congestion_factor_ = 1;                // The part of the minimum rate that applies.
+  std::int64_t slowest_window_count_ = 0;       // For how long that has been near its lowest value.
   std::array<std::uint32_t, 2> copy_counts_{};  // Indexed by CopyKind.
 
   TimePoint window_end_time_;

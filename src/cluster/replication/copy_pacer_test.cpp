@@ -32,6 +32,22 @@ TEST_F(CopyPacerTest, RateYieldsOnlyToLatencyAboveTheBaseline) {
   EXPECT_EQ(copy.get_bytes_per_second(now_), min_rate_);
 }
 
+TEST_F(CopyPacerTest, RateFallsBelowTheMinimumWhileRequestsQueue) {
+  record_commits(1ms, 1s);
+  CopyPacer::Registration copy(pacer_, CopyKind::kRejoin);
+  record_commits(30ms, 200ms);
+  EXPECT_LT(copy.get_bytes_per_second(now_), min_rate_ / 100);
+  record_commits(5ms, 4s);
+  EXPECT_EQ(copy.get_bytes_per_second(now_), min_rate_);
+}
+
+TEST_F(CopyPacerTest, RateRecoversIfRequestsQueueEvenAtTheLowestRate) {
+  record_commits(1ms, 1s);
+  CopyPacer::Registration copy(pacer_, CopyKind::kRejoin);
+  record_commits(30ms, 10s);
+  EXPECT_GE(copy.get_bytes_per_second(now_), min_rate_);
+}
+
 TEST_F(CopyPacerTest, FailoverBeforeACopyDoesNotRaiseTheBaseline) {
   record_commits(200us, 1s);
   record_commits(100ms, 30ms);
