@@ -61,6 +61,7 @@ void PartitionStore::continue_image(ImageId image, LogPosition position) {
   applied_ = position;
   committed_ = position;
   synced_lsn_ = position.lsn;
+  checkpoint_lsn_ = 0;
 }
 
 void PartitionStore::append_committed(const std::shared_ptr<Buffer>& storage, ByteView records,
@@ -182,6 +183,7 @@ void PartitionStore::start_checkpoint(TimePoint now) {
   if (!is_state_complete_ || is_skipping_records_) {
     channel_.send_to_log_lane(CheckpointEnded{get_partition(), std::nullopt});
   } else if (!checkpointer_.is_active()) {  // Otherwise the active one answers the request.
+    checkpoint_lsn_ = applied_.lsn;
     checkpointer_.start_scan(make_checkpoint_header(), now);
   }
 }

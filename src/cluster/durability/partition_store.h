@@ -15,6 +15,8 @@ class PartitionStore final : public ReplicaStore {
 
   void start_restore(const View& view, RestoreTarget target) override;
   std::optional<Result<LogPosition>> poll_restore() override;
+  std::optional<LogBuffer> take_restored_records() override { return restorer_.take_records(); }
+  [[nodiscard]] Lsn get_checkpoint_lsn() const override { return checkpoint_lsn_; }
   void resume_restore() override { restorer_.resume(); }
   [[nodiscard]] bool can_continue_log() const override {
     return restorer_.get_continued_image().has_value();
@@ -68,6 +70,7 @@ class PartitionStore final : public ReplicaStore {
   LogPosition applied_;
   LogPosition committed_;
   Lsn synced_lsn_ = 0;
+  Lsn checkpoint_lsn_ = 0;
   AppendEntry next_entry_;  // Describes buffered_records_.
   SharedRecords buffered_records_;
   // A full entry waits for the next one, so that more of it can be trimmed.

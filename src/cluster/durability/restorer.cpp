@@ -1,6 +1,7 @@
 #include "cluster/durability/restorer.h"
 
 #include "cluster/durability/damage_report.h"
+#include "cluster/replication/witness_store_messages.h"
 
 namespace tessdb {
 namespace {
@@ -12,6 +13,8 @@ constexpr std::uint32_t kMaxIoErrorCount = 10;
 void Restorer::start(RestoreTarget target, const View& view) {
   cancel();
   io_error_count_ = 0;
+  keeps_records_ = target == RestoreTarget::kRestartEpoch &&
+                   !view.get_group(channel_.get_partition()).witnesses.empty();
   is_deferred_ = target == RestoreTarget::kDeferredRestartEpoch;
   request_ = {channel_.get_partition(), request_.restore_id, target, view.restart_epochs};
   const std::optional<Seal>& seal = view.get_group(request_.partition).seal;
@@ -30,6 +33,7 @@ void Restorer::resume() {
 
 void Restorer::cancel() {
   deferred_read_.reset();
+  last_records_.reset();
   ++request_.restore_id;
   consumed_bytes_ = 0;
   retry_time_ = kNever;
@@ -71,6 +75,9 @@ void Restorer::handle_plan(const RestorePlanned& planned) {
   }
   const RestorePlan& plan = planned.plan;
   image_ = plan.image;
+  if (keeps_records_) {
+    last_records_.emplace().reset(plan.checkpoint ? plan.checkpoint->start : LogPosition{});
+  }
   checkpoint_ = plan.checkpoint ? std::optional(plan.checkpoint->id) : std::nullopt;
   if (request_.target == RestoreTarget::kDeferredRestartEpoch) {
     request_.continued_image = image_;
@@ -110,6 +117,15 @@ void Restorer::handle_end(const RestoreEnded& ended, TimePoint now) {
 Status Restorer::replay_records(ByteView records) {
   while (const std::optional<LogRecord> record = consume_log_record(records)) {
     TESSDB_RETURN_IF_ERROR(state_.replay_record(*record, request_.restart_epochs));
+    if (last_records_) {
+      last_records_->append(*record);
+    }
+  }
+  if (last_records_) {
+    const ReplicationSettings& settings = channel_.get_context().config.replication;
+    last_records_->trim(
+        settings.retained_log_bytes + 2 * kMaxWritingPieceCount * settings.copy_piece_bytes,
+        last_records_->get_tail().lsn);
   }
   return {};
 }

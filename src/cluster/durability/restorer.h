@@ -29,6 +29,8 @@ class Restorer {
   }
   // Returns the outcome once, when the restore has ended. After an error the state is empty.
   std::optional<Result<RestoredImage>> take_outcome() { return std::exchange(outcome_, {}); }
+  // See ReplicaStore::take_restored_records.
+  std::optional<LogBuffer> take_records() { return std::exchange(last_records_, {}); }
 
   void handle_message(const Message& message, TimePoint now);
   TimePoint poll(TimePoint now);
@@ -48,6 +50,8 @@ class Restorer {
   std::optional<RestorePlanned> deferred_read_;
   std::optional<ImageId> image_;
   std::optional<CheckpointId> checkpoint_;
+  bool keeps_records_ = false;
+  std::optional<LogBuffer> last_records_;
   std::uint64_t consumed_bytes_ = 0;
   std::uint32_t io_error_count_ = 0;
   TimePoint retry_time_ = kNever;

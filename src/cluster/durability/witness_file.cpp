@@ -41,6 +41,9 @@ Status WitnessFileWriter::sync_pieces(FileSystem& files) {
 Result<std::vector<LocatedWitnessPiece>> list_witness_pieces(FileSystem& files,
                                                              const std::string& name) {
   TESSDB_ASSIGN_OR_RETURN(reader, ChunkReader::open(files, name, compute_witness_file_id(name)));
+  TESSDB_ASSIGN_OR_RETURN(file, files.open_file(name, {}));
+  TESSDB_RETURN_IF_ERROR(file->sync());
+  TESSDB_RETURN_IF_ERROR(files.sync_directory());
   std::vector<LocatedWitnessPiece> pieces;
   for (std::uint64_t offset = 0; offset < reader.get_file_size();) {
     const Result<WitnessPieceHeader> header = read_file_header<WitnessPieceHeader>(reader, offset);

@@ -34,6 +34,7 @@ class WitnessFileWriter {
 };
 
 // Returns the pieces before the first damaged header, without those that a power loss has torn.
+// Syncs the file first, because its writer may have crashed before it did.
 Result<std::vector<LocatedWitnessPiece>> list_witness_pieces(FileSystem& files,
                                                              const std::string& name);
 

@@ -22,7 +22,6 @@ bool is_newer_tail(const WitnessPieceHeader& left, const WitnessPieceHeader& rig
 WitnessStore::WitnessStore(const ActorContext& context, FileSystem& files)
     : context_(context),
       files_(files),
-      max_group_bytes_(context.get_worker_count()),
       file_bytes_gauge_(context.metrics.get_gauge(
           "witness_log_disk_bytes", "Size of the files that hold the logs of other groups")) {}
 
@@ -145,7 +144,6 @@ Status WitnessStore::remove_unused_files() {
 
 Status WitnessStore::write_piece(const WriteWitnessPiece& request, Endpoint worker, TimePoint now) {
   WitnessPieceHeader header = request.header;
-  max_group_bytes_.at(worker.lane - kFirstWorkerLane) = request.max_group_bytes;
   if (!open_files_.contains(header.partition)) {
     const FileNumber number = open_files_[header.partition] = ++last_file_number_;
     FileUse& use = file_uses_[number];
@@ -193,9 +191,8 @@ void WitnessStore::sync_files() {
 }
 
 void WitnessStore::evict_oldest_pieces() {
-  const std::uint64_t max_bytes = std::ranges::max(max_group_bytes_);
   for (const auto& [group, log] : group_logs_) {
-    while (log.record_bytes > max_bytes) {
+    while (log.record_bytes > max_group_bytes_) {
       const PieceKey key = std::get<PieceKey>(*log.pieces.begin());
       discard_piece(key);
       send_to_workers(WitnessPieceEvicted{key.first, key.second});
@@ -226,6 +223,7 @@ void WitnessStore::add_piece(WitnessPieceId id, const Location& location) {
   const PieceKey key{header.partition, id};
   TESSDB_CHECK(!locations_.contains(key), "witness piece {} is already stored", id);
   locations_[key] = location;
+  max_group_bytes_ = std::max(max_group_bytes_, header.max_group_bytes);
   if (!header.coverage) {
     GroupLog& log = group_logs_[header.group];
     log.pieces.emplace(header.last.term, header.sequence, key);

@@ -69,7 +69,7 @@ class WitnessStore final : public Actor {
   std::map<FileNumber, std::vector<UnsyncedWrite>> unsynced_writes_;
   TimePoint sync_time_ = kNever;
   std::map<GroupId, GroupLog> group_logs_;
-  std::vector<std::uint64_t> max_group_bytes_;  // Indexed by worker.
+  std::uint64_t max_group_bytes_ = 0;
   FileNumber last_file_number_ = 0;
   std::int64_t last_sequence_ = 0;
 

@@ -11,9 +11,15 @@ namespace tessdb {
 WriteWitnessPiece make_write_request(const ReplicationContext& context, PartitionId partition,
                                      LogPosition base, LogPosition last, ByteView records) {
   const View& view = context.view;
-  return {.header = {view.cluster_id, partition, view.topology.get_group(partition), view.number,
-                     view.get_generation(), base, last},
-          .max_group_bytes = context.get_witness_log_limit(),
+  return {.header = {view.cluster_id,
+                     partition,
+                     view.topology.get_group(partition),
+                     view.number,
+                     view.get_generation(),
+                     base,
+                     last,
+                     {},
+                     context.get_witness_log_limit()},
           .records = {records}};
 }
 
@@ -137,9 +143,7 @@ void LogArchive::handle_read(const WitnessPieceRead& read) {
     const PendingRead pending = std::move(entry->second);
     entry = pending_reads_.erase(entry);
     const Piece* piece = find_piece(pending.lsn);
-    if (piece == nullptr || piece->id != read.id) {
-      pending.callback({});
-    } else if (!read.records.bytes.empty()) {
+    if (piece != nullptr && piece->id == read.id && !read.records.bytes.empty()) {
       pending.callback(
           {piece->contents.base, std::string(read.records.bytes), piece->contents.last_lsn});
     } else if (!read.is_retryable) {

@@ -135,6 +135,14 @@ struct BackfillResponse {
   bool is_last = false;  // Every replica has synced the records before `piece`.
 };
 
+// Live replica to witness. After a power loss, the replica can supply only the records after its
+// last checkpoint, so the witness writes the earlier ones to disk.
+struct CheckpointNotice {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 16);
+  PartitionId partition;
+  Lsn start_lsn = 0;
+};
+
 // Has no effect. Sending it reveals a connection that the receiver has closed.
 struct LinkProbe {
   static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 10);

@@ -35,6 +35,12 @@ void PartitionReplica::record_durable_epoch(Epoch durable) {
     common_durable_lsn_ = log_.get_durable_lsn();
     has_stopped_peer_ = false;
   }
+  if (const Lsn lsn = log_.get_checkpoint_lsn();
+      is_live() && std::exchange(announced_checkpoint_lsn_, lsn) != lsn) {
+    for (const Member witness : get_group().witnesses) {
+      context_.send_unless_backlogged(witness.node, CheckpointNotice{partition_, lsn});
+    }
+  }
 }
 
 void PartitionReplica::update_counted_disks() {
@@ -312,6 +318,9 @@ void PartitionReplica::handle_link_failure(NodeId node, LinkFailure failure, Tim
   }
   if (primary_) {
     primary_->handle_link_failure(node, now);
+  }
+  if (failure == LinkFailure::kClosed) {
+    announced_checkpoint_lsn_ = 0;
   }
   if (fetcher_ && failure == LinkFailure::kRefused) {
     fetcher_->record_refusal(node);

@@ -118,6 +118,7 @@ class PartitionReplica {
   std::optional<Epoch> all_counted_since_;
   // The durable LSN when they last did. The disks need no backfill up to it.
   Lsn common_durable_lsn_ = 0;
+  Lsn announced_checkpoint_lsn_ = 0;
   bool has_stopped_peer_ = false;  // A replica has refused a connection since then.
 
   std::optional<Primary> primary_;

@@ -369,8 +369,15 @@ Lsn Primary::get_trim_limit(bool is_required_only) const {
   return limit;
 }
 
+bool Primary::has_backfilling_witness() const {
+  return std::ranges::any_of(group_.witnesses, [&](Member witness) {
+    const OutboundStream* stream = find_stream(witness);
+    return stream == nullptr || stream->is_backfilling();
+  });
+}
+
 Lsn Primary::get_synced_limit() const {
-  Lsn limit = log_.get_commit_lsn();
+  Lsn limit = has_backfilling_witness() ? 0 : log_.get_commit_lsn();
   for (const auto& stream : streams_) {
     if (!contains_member(group_.live, stream->get_follower())) {
       limit = std::min(limit, stream->get_synced_lsn().value_or(limit));
@@ -380,11 +387,7 @@ Lsn Primary::get_synced_limit() const {
 }
 
 bool Primary::is_only_backfill_source() const {
-  const auto is_backfilling = [&](Member witness) {
-    const OutboundStream* stream = find_stream(witness);
-    return stream == nullptr || stream->is_backfilling();
-  };
-  return std::ranges::any_of(group_.witnesses, is_backfilling) &&
+  return has_backfilling_witness() &&
          std::ranges::all_of(group_.former_witnesses, std::ranges::empty, &WitnessSet::members);
 }
 

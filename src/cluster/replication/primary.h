@@ -68,6 +68,7 @@ class Primary final : public PrimaryLog {
            contains_member(group_.live, required_followers_.front());
   }
   [[nodiscard]] bool is_group_peer(NodeId node) const;
+  [[nodiscard]] bool has_backfilling_witness() const;
   // Also true for a restarted arbitrator, which follows without being required.
   [[nodiscard]] bool is_witness(Member follower) const {
     return contains_member(group_.witnesses, follower) ||

@@ -42,6 +42,10 @@ std::optional<Status> ReplicaLog::poll_restore() {
     apply_records(commit_lsn_, false);
   } else if (result->is_ok()) {
     reset(**result, Content::kComplete);
+    if (std::optional<LogBuffer> records = store_->take_restored_records();
+        records && records->get_tail() == **result) {
+      buffer_ = *std::move(records);
+    }
     store_->set_applied_position(**result);
   } else {
     reset({}, Content::kEmpty);

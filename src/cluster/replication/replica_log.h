@@ -57,6 +57,7 @@ class ReplicaLog {
   void start_copy(const View& view, LogPosition start);
   // Queues `piece` for installation when the current tail commits. An empty piece ends the copy.
   void add_copy_piece(ByteView piece);
+  [[nodiscard]] Lsn get_checkpoint_lsn() const { return store_->get_checkpoint_lsn(); }
   [[nodiscard]] Lsn get_synced_lsn() const { return store_->get_synced_lsn(); }
   [[nodiscard]] bool is_backlogged() const { return store_->is_backlogged(); }
 

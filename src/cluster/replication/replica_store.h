@@ -3,7 +3,7 @@
 #include <memory>
 #include <optional>
 
-#include "protocol/log_record.h"
+#include "cluster/replication/log_buffer.h"
 #include "protocol/view.h"
 
 namespace tessdb {
@@ -29,6 +29,11 @@ class ReplicaStore {
   // Returns std::nullopt while the restore runs, and then the position of the last restored record.
   // Appends continue from that position.
   virtual std::optional<Result<LogPosition>> poll_restore() = 0;
+  // After a restore of kRestartEpoch in a group with witnesses, returns the last restored records,
+  // which the witnesses may not have written.
+  virtual std::optional<LogBuffer> take_restored_records() { return std::nullopt; }
+  // Returns the LSN at which the newest checkpoint of this process has started, or 0.
+  [[nodiscard]] virtual Lsn get_checkpoint_lsn() const { return 0; }
 
   // These three are for kDeferredRestartEpoch.
   virtual void resume_restore() = 0;

@@ -92,8 +92,12 @@ bool Witness::install_view() {
   const bool was_listed = std::exchange(
       is_listed_, contains_member(get_group().list_log_holders(), context_.get_self()));
   const Member* process = find_member(context_.view, context_.actor.self.node);
-  const bool is_copied = !get_group().witnesses.empty() && !log_.has_earlier_archives() &&
-                         process != nullptr && *process == context_.get_self();
+  // The successors may have a lower size limit, as the arbitrator does.
+  const bool may_exceed_successors =
+      context_.get_witness_log_limit() > context_.settings.min_witness_log_bytes;
+  const bool is_copied = !may_exceed_successors && !get_group().witnesses.empty() &&
+                         !log_.has_earlier_archives() && process != nullptr &&
+                         *process == context_.get_self();
   has_unlisted_records_ |= is_new_generation || (!is_listed_ && !(was_listed && is_copied));
   if (!is_listed_ && !(has_unlisted_records_ && is_needed())) {
     log_.discard_archive();
@@ -105,6 +109,7 @@ bool Witness::install_view() {
     backfill_ = Backfill{};
     reaches_every_disk_ = false;
     coverage_ = {};
+    checkpoint_lsn_ = 0;
   }
   search_ = {.source = search_.source};
   update_role();
@@ -166,6 +171,9 @@ void Witness::handle_message(Member sender, const Message& message, TimePoint no
   dispatch_message<FetchRequest>(message, [&](const FetchRequest& request) {
     send_fetched_pieces(sender, request, log_.find_common_lsn(request.log));
   });
+  dispatch_message<CheckpointNotice>(message, [&](const CheckpointNotice& notice) {
+    checkpoint_lsn_ = std::max(checkpoint_lsn_, notice.start_lsn);
+  });
   dispatch_message<WitnessEndRequest>(message, [&](const WitnessEndRequest& request) {
     if (is_listed_ && has_installed_seal(request.log) && !awaits_first_backfill()) {
       context_.send(sender.node, WitnessEndResponse{request.holder, request.log, request.number,
@@ -182,6 +190,10 @@ void Witness::handle_message(Member sender, const Message& message, TimePoint no
 }
 
 TimePoint Witness::poll(bool is_memory_full, TimePoint now) {
+  if (checkpoint_lsn_ != 0 && log_.get_commit_lsn() >= checkpoint_lsn_) {
+    checkpoint_lsn_ = 0;
+    log_.archive_records(0);
+  }
   if (follower_) {
     follower_->set_witness_state(log_.get_archive().get_synced_lsn(),
                                  backfill_ && !backfill_->is_primary_exhausted);

@@ -94,6 +94,7 @@ class Witness {
   // It has had records that a backfill may have missed, so no view releases it while a replica is
   // absent.
   bool has_unlisted_records_ = false;
+  Lsn checkpoint_lsn_ = 0;  // Of a CheckpointNotice, until the records up to it are archived.
   bool is_closed_ = false;
   AckCoverage coverage_;  // Of an earlier process.
 };

@@ -226,7 +226,6 @@ void WitnessLog::archive_records(std::size_t retained_bytes) {
     const LogPosition last = buffer.get_position(piece.last_lsn);
     archive.append_piece(std::move(piece), last);
   }
-  recent_log_.trim(0, archive.get_end().lsn);
 }
 
 std::uint64_t WitnessLog::count_unwritten_bytes() const {
@@ -240,6 +239,7 @@ std::uint64_t WitnessLog::count_unwritten_bytes() const {
 TimePoint WitnessLog::poll(TimePoint now) {
   join_archives();
   archive_records(context_.get_retained_bytes() + context_.settings.copy_piece_bytes);
+  recent_log_.trim(context_.get_retained_bytes(), get_archive().get_end().lsn);
   TimePoint deadline = kNever;
   for (LogArchive& archive : archives_) {
     deadline = std::min(deadline, archive.poll(now));

@@ -34,6 +34,8 @@ struct WitnessPieceHeader {
   LogPosition last;
   // Present in a tail: the end of a log, whose records may be uncommitted. It may have none.
   std::optional<AckCoverage> coverage;
+  // The highest value so far applies, because a node that restores its data underestimates it.
+  std::uint64_t max_group_bytes = 0;
   // The witness lane sets the remaining fields.
   std::int64_t sequence = 0;  // Orders the pieces of one term by age.
   std::uint64_t record_bytes = 0;
@@ -46,7 +48,6 @@ struct WriteWitnessPiece {
   WitnessPieceId id = 0;
   WitnessPieceHeader header;
   bool is_backfilled = false;
-  std::uint64_t max_group_bytes = 0;  // The highest value of all workers applies.
   TrailingBytes records;
 };
 

@@ -277,8 +277,9 @@ TEST_P(WitnessLogScenarioTest, NewWitnessWithAFullDiskDoesNotReleaseTheFormerOne
   commit_transfer_without_a();
   run_for(3s);
   Disk& disk = get_disk(kArbitratorId);
-  disk.set_observer([&disk, count = 0](DiskOperation, const std::string& name) mutable {
-    disk.get_conditions().is_full = name.starts_with("witness.") && ++count > 20;
+  int operation_count = 0;
+  disk.set_observer([&](DiskOperation, const std::string& name) {
+    disk.get_conditions().is_full = name.starts_with("witness.") && ++operation_count > 20;
   });
   pause_nodes({first_side_[1]}, 2s);
   run_for(2s);
@@ -428,6 +429,38 @@ TEST_P(WitnessLogScenarioTest, NodeThatIsAbsentDuringARecoveryTakesOverAfterIt) 
   crash_nodes(peers_);
   resume_nodes({kA});
   expect_takeover(write, 2);
+}
+
+TEST_P(WitnessLogScenarioTest, NodeThatIsAbsentDuringAPowerLossTakesOverAfterIt) {
+  options_.config.replication.retained_log_bytes = 1 * kMiB;
+  start_cluster();
+  commit_transfer_without_a();
+  run_for(3500ms);
+  Nodes processes = cluster_->list_processes();
+  cut_power(processes);
+  std::erase(processes, kA);
+  start_nodes(processes);
+  wait_until(
+      "the recovery", [&] { return get_view().get_generation() == 2; }, 1min);
+  run_for(3s);
+  Call write = commit_write();
+  crash_nodes(peers_);
+  start_nodes({kA});
+  expect_takeover(write, 2);
+}
+
+TEST_P(WitnessLogScenarioTest, WitnessKeepsItsFilesIfItsSuccessorHasALowerLimit) {
+  options_.shape.group_count = 2;
+  options_.config.replication.min_witness_log_bytes = 1 * kKiB;
+  start_cluster();
+  commit_transfer_without_a();
+  run_for(1s);
+  pause_nodes({witnesses_.front()});
+  wait_until("the release of the former witnesses", [&] {
+    return get_view().get_group(kA).list_log_holders() == std::vector{get_view().arbitrator};
+  });
+  run_for(200ms);
+  EXPECT_GT(count_witness_files(witnesses_.back()), 0);
 }
 
 TEST_P(WitnessLogScenarioTest, NodeThatIsAbsentDuringACleanStopTakesOverAfterTheStart) {
