@@ -1,0 +1,11 @@
+# OPS11: a planned switch aborts scans with a short timeout
+
+- **Found by:** the operator tester (a model).
+- **Symptom:** about a fifth of the scans with a timeout of 300 ms were aborted during a resize.
+- **Cause:** `SwitchGate` opened such a scan although the primary had reported that it was ready.
+- **Fix:** the primary refuses the scan, withdraws its readiness after 1/16 of the timeout, and opens the scan when a third of
+  the remaining timeout has passed since.
+- **Twins:** none found. A view that takes longer than that third still aborts the scan; waiting the full 500 ms of a report
+  would make it time out instead.
+- **Cost:** such a scan opens about 100 ms later while a switch is pending.
+- **Test:** `SwitchGateTest.ScanWithAShortTimeoutOpensInTimeButOnlyAfterTheReadinessHasEnded`.
