@@ -15,12 +15,15 @@ constexpr std::size_t kMaxQueuedAnswerBytes = kMiB;
 // What the records from a close record on tell about the partition at their end.
 struct LogEnd {
   void apply_record(const EpochCloseRecord& record, Lsn /*lsn*/) {
-    auto details = decode<EpochCloseDetails>(record.details.bytes).value();
     first_closed_epoch = first_closed_epoch.value_or(record.closed_epoch);
+    if (record.details.bytes.empty()) {
+      return;  // A recovered primary has read the record from its disk.
+    }
+    auto details = decode<EpochCloseDetails>(record.details.bytes).value();
     epoch = details.partition_epoch;
     if (details.undelivered_decisions) {
       decisions = std::move(*details.undelivered_decisions);
-      has_all_decisions = true;
+      decisions_generation = record.closed_epoch.generation;
       for (Decoder lsns(details.decision_lsns.bytes); const auto& [attempt, decision] : decisions) {
         attempts_by_lsn[lsns.read<Lsn>()] = attempt;
       }
@@ -49,7 +52,7 @@ struct LogEnd {
   Epoch epoch;
   DecisionMap decisions;
   std::map<Lsn, AttemptId> attempts_by_lsn;
-  bool has_all_decisions = false;
+  std::uint32_t decisions_generation = 0;  // Of the last record that lists all decisions.
 };
 
 LogEnd read_log_end(std::span<const SealedPieceRecord> pieces) {
@@ -167,7 +170,9 @@ void SealHolder::handle_piece(Member sender, const WitnessTailResponse& response
   if (piece_end.first_closed_epoch) {
     copy->first_closed_epoch = piece_end.first_closed_epoch;
   }
-  copy->has_all_decisions |= piece_end.has_all_decisions;
+  // A recovery may have discarded the decisions of an earlier generation.
+  copy->has_all_decisions |=
+      piece_end.decisions_generation == primary_.environment.view.get_generation();
   try_to_complete(*copy);
 }
 
