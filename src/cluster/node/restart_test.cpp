@@ -342,6 +342,7 @@ TEST_P(RestartTest, DrainHandsOverAndRefusesTheLastReplica) {
   EXPECT_THAT(cluster.list_serving({1, 2}), ElementsAre(2));
   EXPECT_THAT(cluster.run_command(2, DrainCommand{.is_forced = true}).text,
               HasSubstr("is durable"));
+  cluster.run_for(5ms);  // The exit follows the reply, once the workers have closed their logs.
   EXPECT_EQ(cluster.get_exit_statuses().size(), 2);
 }
 
