@@ -6,7 +6,6 @@
 - **Fix:** `restore` and the backfill skip such checks. `import` sends a row that fails in UTC once more, with the
   condition that each such check holds at some offset from -12 to +14 hours. Skipping them in `import` would have
   accepted rows that no session could write.
-- **Twins:** the backfill of a unique key. A check that compares times with two different offsets, across a change of
-  daylight saving time, can still reject an exported row in `import`.
+- **Twins:** the backfill of a unique key. For daylight saving time, see GW41.
 - **Cost:** `import` isolates each such row by halving its batch.
 - **Test:** `tests/gateway/test_time_zone_checks.py`, with a backup that 0.3.0 wrote. All three tests fail with 0.3.0.
