@@ -16,3 +16,4 @@
 - **Test:** `WitnessLogScenarioTest.LogSurvivesARollingRestartThatDoesNotWaitForTheBackfill` and
   `LogSurvivesAPowerLossOfEachWitnessDuringTheBackfill`; `RestartTest.DrainedWitnessStaysUntilItsLogIsCopied`.
 - **Failed attempt:** a sync after each batch of writes delayed the reads of promotions, and failed 2 of 1,000 seeds.
+- **Check:** the tests fail without the fixes.

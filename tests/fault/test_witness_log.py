@@ -1,7 +1,10 @@
 """Node 1 is absent for longer than the log in memory lasts, so it needs the witnesses' files."""
 
+import signal
+
 import pytest
 
+from harness.cluster import ARBITRATOR
 from harness.waiting import wait_until
 
 ABSENT_NODE, PEER = 1, 2
@@ -52,3 +55,17 @@ def test_node_is_copied_after_the_witness_log_has_reached_its_limit(start_cluste
         trial.kill_nodes(PEER)
         trial.wait_for_failover([PEER])
         trial.restart_nodes(PEER)
+
+
+@pytest.mark.xfail(reason="MEMB6: a witness acknowledges records before it has written them",
+                   raises=AssertionError, strict=True)
+def test_paused_node_takes_over_after_its_peer_and_the_arbitrator_crash_together(start_cluster):
+    cluster = start_cluster(node_count=2)
+    cluster.wait_for_durable_epochs()
+    cluster.send_signal(signal.SIGSTOP, ABSENT_NODE)
+    cluster.wait_until_suspended(ABSENT_NODE)
+    cluster.pause_and_kill_nodes(ARBITRATOR, PEER)
+    cluster.send_signal(signal.SIGCONT, ABSENT_NODE)
+    cluster.start_nodes(ARBITRATOR, PEER)
+    cluster.wait_until_live()
+    assert cluster.get_status()["generation"] == 1
