@@ -63,6 +63,18 @@ def test_login_does_not_outlast_the_removal_of_its_user(shared_cluster, gateway)
     assert len(replies) == 1 and b"C28P01" in replies[0][1]
 
 
+@pytest.mark.sanitizer
+def test_removal_of_a_user_ends_only_its_busy_session(shared_cluster):
+    add_user(shared_cluster, "billing")
+    with open_gateway(shared_cluster) as server, concurrent.futures.ThreadPoolExecutor() as pool:
+        connection = try_login(server)
+        removal = pool.submit(shared_cluster.run_command, "user", "remove", "billing")
+        with pytest.raises(psycopg.OperationalError):
+            while not removal.done() or removal.result():
+                connection.execute("SELECT 1")
+        assert server.run_psql("SELECT 1") == "1"
+
+
 def test_gateway_that_cannot_read_the_users_serves_nobody(shared_cluster):
     shared_cluster.run_command("user", "add", "demoted", "--role", "gateway", "--password-stdin",
                                input=PASSWORD)

@@ -256,6 +256,7 @@ void GatewayWorker::run_ready_sessions() {
   for (SessionTask* task : running_tasks_) {
     task->run();
     if (task->is_finished()) {
+      std::erase(ready_tasks_, task);  // It may have woken itself.
       sessions_.erase(task);
       --gateway_.socket_count;
     }
