@@ -1,0 +1,10 @@
+# DOC8: wide transactions saturate workers, so copies stall
+
+- **Found by:** the developers (models), who recorded it in `journal/simulator.md`. A tester (a model) ran the attempts
+  below.
+- **Symptom:** in about 1 in 100,000 simulator runs, partition moves take over 30 s.
+- **Suspected cause:** transactions over 48 partitions leave the workers no time for copies, which are then cancelled.
+- **Status:** open. Not repeated in one run on real processes, and there is no test. Four nodes with 48 partitions shared
+  one core, and 64 clients each updated 150 rows in a loop (258 tx/s). Adding two nodes moved 16 partitions (14 MiB) in 7.5
+  s. No transaction failed, and no log mentions a cancellation. The simulator was not run.
+- **Build:** the figures are from c2b5e71, on a busy machine.
