@@ -10,3 +10,5 @@
 - **Cost:** a rejoin over a busy link takes longer. The start of the copy still stalled requests for about 1 s in the script.
 - **Test:** `CopyPacerTest.RateFallsBelowTheMinimumWhileRequestsQueue`.
 - **Failed attempt:** a floor of 1/256 left 4,922 and 8,349 errors.
+- **Still open:** the script passed in 1 of 2 runs on a busy machine, and had 4,605 errors in the other. Suspected: the copy starts
+  at the full minimum rate, and fills the link's queue before the first late commit. A slow start was not tried.
