@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "client/view_tracker.h"
+#include "cluster/membership/quorum.h"
 #include "testing/sim/fault_injector.h"
 #include "testing/sim/transient_faults.h"
 
@@ -23,7 +24,18 @@ void FaultInjector::run_with_transient_fault(NodeId node) {
       [&] { run_with_throttled_node(cluster_, node, duration); },
       [&] { pause_repeatedly(cluster_, node, count, duration / 4, draw_fault_duration()); },
       // The cluster must have reacted to the crash, or the group loses all replicas at one instant.
-      [&] { run_with_stopped_node(cluster_, node, 500ms + duration); },
+      [&] {
+        run_with_stopped_node(cluster_, node, 500ms + duration);
+        // Without another group, the new process and the arbitrator are no quorum until a view
+        // lists it: only the operator could rule out a view that its peers alone know.
+        const auto is_voter = [&] {
+          return contains_member(list_voters(monitor_.get_view()),
+                                 {node, simulation_.get_incarnation(node)});
+        };
+        if (count_started_groups(monitor_.get_view()) == 1) {
+          std::ignore = cluster_.run_until(is_voter, 2s);
+        }
+      },
   };
   random_.draw_element(faults)();
   cluster_.run_for(random_.draw_bool() ? Duration{} : draw_fault_duration() / 4);
