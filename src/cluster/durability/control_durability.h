@@ -40,6 +40,7 @@ class ControlDurability final : public Actor {
   [[nodiscard]] bool lacks_watermark() const {
     return disk_.summary && disk_.summary->watermark_state != WatermarkState::kValid;
   }
+  [[nodiscard]] bool has_disk_error() const { return disk_.has_error; }
   [[nodiscard]] bool is_watermark_sync_overdue(TimePoint now) const {
     return is_syncing_watermark() && now - watermark_request_time_ > settings_.disk_timeout;
   }

@@ -89,6 +89,9 @@ TimePoint LocalReplica::update_report(const View& view, NodeReport& report, Time
   report.has_complete_memory = has_complete_memory_;
   report.has_complete_disk = has_complete_memory_ && durability_.is_durable_replica(self_.node);
   report.has_bad_disk |= durability_.has_unhealthy_disk(self_.node);
+  // A new leader lists no unhealthy disk at first, and the group would return at once.
+  report.has_bad_disk |= group.is_offline() && (durability_.has_disk_error() ||
+                                                durability_.is_watermark_sync_overdue(now));
   // Without a watermark, a node that became the last replica would block a cluster recovery.
   report.has_bad_disk |=
       get_node_state(view, self_) == NodeState::kJoining && durability_.lacks_watermark();
