@@ -104,7 +104,8 @@ bool Cluster::is_retired(NodeId node) const {
 }
 
 void Cluster::start_process(NodeId node) {
-  if (simulation_.is_running(node) || is_retired(node)) {
+  if (simulation_.is_running(node) || is_retired(node) ||
+      std::ranges::count(disabled_nodes_, node) > 0) {
     return;
   }
   const double clock_rate =

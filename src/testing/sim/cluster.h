@@ -55,8 +55,9 @@ class Cluster {
   NodeId add_client(const ClientOptions& client_options,
                     const history::OperationCallback& observe = nullptr);
   [[nodiscard]] bool is_retired(NodeId node) const;
-  // Does nothing if the process runs or is retired.
+  // Does nothing if the process runs, is retired or is disabled.
   void start_process(NodeId node);
+  void set_disabled_nodes(std::vector<NodeId> nodes) { disabled_nodes_ = std::move(nodes); }
   // Sets the total rate of random operations, in operations per second.
   void set_load(double rate);
 
@@ -103,6 +104,7 @@ class Cluster {
   ClusterMonitor monitor_;
   OperatorClient operator_;
   std::vector<NodeId> client_hosts_;
+  std::vector<NodeId> disabled_nodes_;
   double load_rate_ = 0;
   std::optional<ExpiryWorkload> expiry_workload_;
   std::optional<RangeWorkload> range_workload_;

@@ -26,6 +26,10 @@ class FaultInjector {
   // Crashes the peers of a node that has just recovered from a fault, and requires the cluster to
   // serve without a recovery. Precondition: the cluster is healthy and has several groups.
   Status check_survival();
+  // Crashes one node of some groups, which then stay stopped during all faults.
+  std::vector<NodeId> stop_survivors();
+  // Call it after end_faults. Erases the peers of `survivors`, which must then take over.
+  Status check_takeover(const std::vector<NodeId>& survivors);
   // Runs the cluster for about `duration`, with about one fault per `mean_interval`.
   void inject_faults(Duration duration, Duration mean_interval);
   // Ends the faults, and puts back a last replica's current disk if the cluster waits for it.

@@ -200,9 +200,18 @@ RunResult run_seed(std::uint64_t seed, const RunOptions& options) {
   }
   draw_service_times(random, cluster);
   cluster.set_load(random.draw_element({50, 100, 200, 400}));
-  FaultInjector injector(cluster, options.fault_classes);
+  // The stopped nodes must keep their disks and their partitions, and the whole log must fit.
+  const bool checks_takeover =
+      options.checks_takeover && cluster_options.config.replication.min_witness_log_bytes > kMiB;
+  std::set<std::string> fault_classes = options.fault_classes;
+  std::erase_if(fault_classes, [&](const std::string& name) {
+    return checks_takeover && (name == "damage" || name == "placement");
+  });
+  FaultInjector injector(cluster, fault_classes);
+  const std::vector<NodeId> survivors =
+      checks_takeover ? injector.stop_survivors() : std::vector<NodeId>();
   // A short retention can expire the ID of a write that waits for a failover.
-  if (random.draw_bool(0.3) && options.fault_classes == list_fault_classes() &&
+  if (random.draw_bool(0.3) && fault_classes == list_fault_classes() &&
       !cluster.has_short_outcome_retention()) {
     const Status status =
         random.draw_bool() ? injector.check_survival() : injector.check_availability();
@@ -215,6 +224,12 @@ RunResult run_seed(std::uint64_t seed, const RunOptions& options) {
   const int max_fault_count = random.draw_bool(0.03) ? 80 : 12;
   injector.inject_faults(mean_interval * random.draw_between(4, max_fault_count), mean_interval);
   injector.end_faults();
+  if (const Status status = checks_takeover ? injector.check_takeover(survivors) : Status();
+      !status.is_ok()) {
+    return {make_error(status.get_code(), "without the peers of the stopped nodes: {}",
+                       status.get_message()),
+            {}};
+  }
   RunResult result{cluster.finish(), collect_counters(cluster)};
   result.counters.insert(injector.get_counters().begin(), injector.get_counters().end());
   return result;
@@ -232,7 +247,7 @@ std::string format_arguments(std::uint64_t seed, const RunOptions& options) {
       arguments += fmt::format(" --{} {}", name, count);
     }
   }
-  return arguments;
+  return options.checks_takeover ? arguments + " --takeover" : arguments;
 }
 
 }  // namespace tessdb::sim

@@ -17,6 +17,7 @@ struct RunOptions {
   std::uint16_t replica_count = 0;
   std::uint16_t worker_count = 0;
   TraceLevel trace_level = TraceLevel::kNone;
+  bool checks_takeover = false;
 };
 
 struct RunResult {
