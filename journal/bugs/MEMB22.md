@@ -8,3 +8,5 @@
   reply.
 - **Cost:** none without a fault. A link on which one transfer takes over 3 s counts as broken.
 - **Test:** `ScenarioTest.OneEndOfABrokenWorkerLinkBetweenGroupsIsSuspended` failed before the fix.
+- **Still open:** on real processes, the suspension came about 5 s after the fault, so all groups can refuse writes for a short time. The
+  cause of that delay is unknown. The reproduction passed in 5 of 6 runs, and failed once on a busy host.
