@@ -53,7 +53,8 @@ void TransactionCall::release_id() {
 
 WriteIdentity TransactionCall::get_identity() {
   const TransactionId& id = *id_;
-  return {id.session, id.sequence, session_ ? session_->take_acknowledgement(id.home) : 0};
+  return {id.session, id.sequence,
+          session_ ? session_->take_acknowledgement(id.home) : kKeepResultMarker};
 }
 
 void TransactionCall::append_frames(Buffer& output, const RequestHeader& header, WorkerLink& link) {

@@ -98,6 +98,10 @@ struct WriteIdentity {
   std::uint32_t acknowledged_below = 0;
 };
 
+// As WriteIdentity::acknowledged_below: the ID may be acknowledged already, because an earlier call
+// ended without an outcome. It acknowledges nothing, and no acknowledgement frees this result.
+inline constexpr std::uint32_t kKeepResultMarker = UINT32_MAX;
+
 enum class ExecuteMode : std::uint8_t {
   kRead,    // The program has no write operation. Nothing is logged.
   kWrite,   // The outcome is logged, whether it commits or aborts.

@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "cluster_fixture.h"
 
 namespace tessdb {
@@ -240,6 +242,22 @@ TEST_F(OperationsTest, SchemaMismatchLeavesTheIdOfAnotherClientUnused) {
   EXPECT_EQ(client_->execute(insert, {}, outdated).get_code(), kSchemaChanged);
   EXPECT_THAT(client_->execute(insert, {}, {.id = id}), IsOk());
   EXPECT_THAT(client_->execute(insert, {}, outdated), IsOk());
+}
+
+TEST_F(OperationsTest, IdThatCommitsInItsSecondCallKeepsItsResults) {
+  insert_accounts(1);
+  Program credit;
+  credit.update("account", {0})
+      .set("balance", column("balance") + 1)
+      .returning_columns({"balance"});
+  const TransactionId id = *client_->create_transaction_id(credit, {});
+  EXPECT_EQ(client_->execute(credit, {}, {.timeout = -1ns, .id = id}).get_code(),
+            kDeadlineExceeded);
+  std::this_thread::sleep_for(2100ms);  // Until the client acknowledges the ID.
+  ASSERT_THAT(client_->execute(credit, {}, {.id = id}), IsOk());
+  ASSERT_THAT(client_->execute(credit, {}, {.id = *client_->create_transaction_id(credit, {})}),
+              IsOk());
+  EXPECT_EQ(client_->get_outcome(id).get_transaction_result().size(), 1);
 }
 
 }  // namespace

@@ -29,9 +29,10 @@ bool OutcomeTable::free_replies_while(const SessionId& id, ActiveSession& sessio
   session.replies.free_replies_while(is_obsolete);
   release_excess_capacity(session.replies, peak_bytes);
   reply_bytes_ += session.replies.get_byte_count();
-  if (session.replies.get_byte_count() > 0) {
+  if (session.get_reply_bytes() > 0) {
     return false;
   }
+  active_outcome_bytes_ -= session.outcome_bytes;
   archive_.put_value(id, encode_to_string(session.outcomes));
   return true;
 }
@@ -50,7 +51,11 @@ const SequenceOutcomes* OutcomeTable::find_session(const SessionId& id) const {
 std::optional<RetainedReply> OutcomeTable::find_reply(const SessionId& id,
                                                       std::uint32_t sequence) const {
   const ActiveSession* session = find_active_session(id);
-  return session != nullptr ? session->replies.find_reply(sequence) : std::nullopt;
+  if (session == nullptr) {
+    return std::nullopt;
+  }
+  const std::optional<RetainedReply> kept = session->kept_replies.find_reply(sequence);
+  return kept ? kept : session->replies.find_reply(sequence);
 }
 
 bool OutcomeTable::add_outcome(const OutcomeRecord& record, Epoch epoch) {
@@ -64,9 +69,16 @@ bool OutcomeTable::add_outcome(const OutcomeRecord& record, Epoch epoch) {
   if (session.outcomes.find_outcome(identity.sequence).has_value()) {
     return false;
   }
-  session.outcomes.add_outcome(identity.sequence, record.is_committed);
+  const std::size_t gap_bytes =
+      session.outcomes.add_outcome(identity.sequence, record.is_committed);
+  if (gap_bytes > 0 && session.outcome_bytes < kMaxSequence / 8) [[unlikely]] {
+    session.outcome_bytes += gap_bytes;
+    active_outcome_bytes_ += gap_bytes;
+  }
 
-  RetainedReplies& replies = session.replies;
+  const bool is_kept = identity.acknowledged_below == kKeepResultMarker;
+  const std::uint32_t acknowledged_below = is_kept ? 0 : identity.acknowledged_below;
+  RetainedReplies& replies = is_kept ? session.kept_replies : session.replies;
   const std::size_t other_bytes = reply_bytes_ - replies.get_byte_count();
   const std::size_t limit_bytes = record.reply.bytes.size() > kMaxSmallReplySize
                                       ? large_reply_limit_bytes_
@@ -76,10 +88,10 @@ bool OutcomeTable::add_outcome(const OutcomeRecord& record, Epoch epoch) {
   if (!record.reply.bytes.empty()) {
     replies.add_reply({identity.sequence, epoch, record.reply.bytes});
   }
-  session.acknowledged_below = std::max(session.acknowledged_below, identity.acknowledged_below);
+  session.acknowledged_below = std::max(session.acknowledged_below, acknowledged_below);
   const std::size_t peak_bytes = replies.get_byte_count();
   replies.free_replies_while([&](const RetainedReply& reply) {
-    return reply.sequence < identity.acknowledged_below || replies.get_byte_count() > session_limit;
+    return reply.sequence < acknowledged_below || replies.get_byte_count() > session_limit;
   });
   release_excess_capacity(replies, peak_bytes);
   reply_bytes_ = other_bytes + replies.get_byte_count();
@@ -87,7 +99,12 @@ bool OutcomeTable::add_outcome(const OutcomeRecord& record, Epoch epoch) {
 }
 
 void OutcomeTable::remove_outcome(const SessionId& id, std::uint32_t sequence) {
-  activate_session(id).outcomes.remove_outcome(sequence);
+  ActiveSession& session = activate_session(id);
+  session.outcomes.remove_outcome(sequence);
+  // It would hide the reply of a later execution.
+  if (session.kept_replies.find_reply(sequence)) {
+    reply_bytes_ -= std::exchange(session.kept_replies, {}).get_byte_count();
+  }
 }
 
 void OutcomeTable::free_acknowledged_replies(const SessionId& id,
@@ -103,8 +120,13 @@ void OutcomeTable::free_acknowledged_replies(const SessionId& id,
 
 void OutcomeTable::free_replies_before(Epoch epoch) {
   erase_if(active_sessions_, [&](const auto& entry) {
-    return free_replies_while(entry.first, *entry.second,
-                              [&](const RetainedReply& reply) { return reply.epoch < epoch; });
+    const auto is_obsolete = [&](const RetainedReply& reply) { return reply.epoch < epoch; };
+    RetainedReplies& kept_replies = entry.second->kept_replies;
+    const std::size_t peak_bytes = kept_replies.get_byte_count();
+    kept_replies.free_replies_while(is_obsolete);
+    release_excess_capacity(kept_replies, peak_bytes);
+    reply_bytes_ -= peak_bytes - kept_replies.get_byte_count();
+    return free_replies_while(entry.first, *entry.second, is_obsolete);
   });
 }
 
@@ -123,18 +145,19 @@ std::optional<SessionId> OutcomeTable::write_sessions(SessionId first, std::size
                                                       Buffer& output) const {
   const std::size_t start_size = output.size();
   std::optional<SessionId> next_session;
-  archive_.visit_sessions(std::max(first, SessionId{expiry_epoch_}),
-                          [&](const SessionId& id, ByteView archived) {
-                            if (output.size() - start_size > target_bytes) {
-                              next_session = id;
-                            } else if (const ActiveSession* session = find_active_session(id)) {
-                              encode(output, StoredSession{id, encode_to_string(session->outcomes),
-                                                           session->replies.get_encoding()});
-                            } else {
-                              encode(output, StoredSession{id, archived});
-                            }
-                            return !next_session;
-                          });
+  archive_.visit_sessions(
+      std::max(first, SessionId{expiry_epoch_}), [&](const SessionId& id, ByteView archived) {
+        if (output.size() - start_size > target_bytes) {
+          next_session = id;
+        } else if (const ActiveSession* session = find_active_session(id)) {
+          encode(output, StoredSession{id, encode_to_string(session->outcomes),
+                                       std::string(session->replies.get_encoding())
+                                           .append(session->kept_replies.get_encoding())});
+        } else {
+          encode(output, StoredSession{id, archived});
+        }
+        return !next_session;
+      });
   return next_session;
 }
 
@@ -195,6 +218,8 @@ OutcomeTable::ActiveSession& OutcomeTable::activate_session(const SessionId& id)
     session = std::make_unique<ActiveSession>();
     if (const std::optional<ByteView> archived = archive_.find_value(id)) {
       session->outcomes = decode_archived_outcomes(*archived);
+      session->outcome_bytes = archived->size();
+      active_outcome_bytes_ += archived->size();
     }
     archive_.put_value(id, {});
   }
@@ -203,7 +228,8 @@ OutcomeTable::ActiveSession& OutcomeTable::activate_session(const SessionId& id)
 
 void OutcomeTable::erase_active_session(const SessionId& id) {
   if (const ActiveSession* session = find_active_session(id)) {
-    reply_bytes_ -= session->replies.get_byte_count();
+    reply_bytes_ -= session->get_reply_bytes();
+    active_outcome_bytes_ -= session->outcome_bytes;
     active_sessions_.erase(id);
   }
 }

@@ -39,11 +39,14 @@ class OutcomeTable {
   // retained reply. Precondition: the ID has an outcome.
   [[nodiscard]] bool is_reply_acknowledged(const WriteIdentity& identity) const {
     const ActiveSession* session = find_active_session(identity.session);
-    return session == nullptr || identity.sequence < session->acknowledged_below;
+    return session == nullptr || (identity.sequence < session->acknowledged_below &&
+                                  identity.acknowledged_below != kKeepResultMarker);
   }
   [[nodiscard]] std::size_t get_session_count() const { return archive_.get_session_count(); }
   [[nodiscard]] std::size_t get_active_session_count() const { return active_sessions_.size(); }
-  [[nodiscard]] std::size_t get_archive_bytes() const { return archive_.get_allocated_bytes(); }
+  [[nodiscard]] std::size_t get_archive_bytes() const {
+    return archive_.get_allocated_bytes() + active_outcome_bytes_;
+  }
   [[nodiscard]] std::size_t get_reply_bytes() const { return reply_bytes_; }
 
   // Returns false, without a change, if the ID has expired or already has an outcome.
@@ -83,9 +86,15 @@ class OutcomeTable {
 
  private:
   struct ActiveSession {
+    [[nodiscard]] std::size_t get_reply_bytes() const {
+      return replies.get_byte_count() + kept_replies.get_byte_count();
+    }
+
     SequenceOutcomes outcomes;
     RetainedReplies replies;
+    RetainedReplies kept_replies;  // Those with kKeepResultMarker.
     std::uint32_t acknowledged_below = 0;
+    std::size_t outcome_bytes = 0;  // Of the last encoding and the later gaps.
   };
 
   [[nodiscard]] const ActiveSession* find_active_session(const SessionId& id) const;
@@ -101,6 +110,7 @@ class OutcomeTable {
   std::size_t small_reply_limit_bytes_ = reply_limit_bytes_;
   std::size_t large_reply_limit_bytes_ = reply_limit_bytes_;
   std::size_t reply_bytes_ = 0;
+  std::size_t active_outcome_bytes_ = 0;
   Epoch expiry_epoch_;
   bool may_have_expired_sessions_ = false;
   // Has every session. The value of an active one is empty.

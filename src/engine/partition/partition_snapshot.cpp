@@ -128,11 +128,14 @@ void PartitionState::write_header(Buffer& output, bool is_for_digest) const {
         {{entry.attributes.term, lsn}, entry.attributes.epoch, prepares_.get_contents(entry)});
   });
   std::tie(header.decisions, header.decision_lsns) = collect_decisions();
+  header.outages = outages_;
   if (is_for_digest) {
     header.decision_lsns.clear();
     for (auto& [attempt, decision] : header.decisions) {
       decision.remote_effects = {};
     }
+  } else {
+    header.write_schema_versions = store_.list_write_schema_versions();
   }
   encode(output, header);
 }
@@ -144,10 +147,12 @@ Status PartitionState::install_header(ByteView encoded) {
                       encoded.size());
   }
   clear();
+  outages_ = std::move(header->outages);
   epoch_ = header->epoch;
   closed_epoch_ = header->closed_epoch;
   outcomes_.set_expiry_epoch(header->expiry_epoch);
   store_.set_catalog(std::move(header->catalog));
+  store_.install_write_schema_versions(header->write_schema_versions);
   // Release 0.1.0 wrote them in the order of their IDs.
   std::ranges::sort(header->prepares, {}, &StoredPrepare::position);
   for (const StoredPrepare& stored : header->prepares) {

@@ -167,6 +167,7 @@ void PartitionState::clear() {
   decisions_ = {};
   prepare_table_ = {};
   sealed_logs_ = {};
+  outages_.clear();
   outcomes_ = OutcomeTable(retained_result_bytes_);
   epoch_ = closed_epoch_ = Epoch();
 }
@@ -338,6 +339,14 @@ bool PartitionState::apply_change(const ExpireOutcomesRecord& record) {
   outcomes_.free_replies_before(record.reply_expiry_epoch);
   if (is_revocable_) {
     unconfirmed_removal_lsn_ = position_.lsn;
+  }
+  return true;
+}
+
+bool PartitionState::apply_change(const OutagesRecord& record) {
+  add_undo_action([this, previous = std::exchange(outages_, {})] { outages_ = previous; });
+  for (const Outage outage : record.outages) {
+    outages_.push_back(outage);
   }
   return true;
 }

@@ -53,6 +53,7 @@ class PartitionState final : public ReplicatedState {
   [[nodiscard]] const OpenRecordQueue& get_open_prepares() const { return prepares_; }
   [[nodiscard]] const OpenRecordQueue& get_open_decisions() const { return decisions_; }
   [[nodiscard]] const OutcomeTable& get_outcomes() const { return outcomes_; }
+  [[nodiscard]] const std::vector<Outage>& get_outages() const { return outages_; }
   [[nodiscard]] const SealedLogTable& get_sealed_logs() const { return sealed_logs_; }
 
   // The results of the next three functions are valid until the state changes.
@@ -128,6 +129,7 @@ class PartitionState final : public ReplicatedState {
   bool apply_change(const EpochAdvanceRecord& record) { return set_epoch(epoch_, record.epoch); }
   bool apply_change(const EpochCloseRecord& record);
   bool apply_change(const ExpireOutcomesRecord& record);
+  bool apply_change(const OutagesRecord& record);
   bool apply_change(const TermStartRecord& record);
   bool apply_change(const DigestRecord& record);
   bool apply_change(const SealedPieceRecord& record);
@@ -156,6 +158,7 @@ class PartitionState final : public ReplicatedState {
   PrepareTable prepare_table_;
   bool is_prepare_table_enabled_ = false;
   OutcomeTable outcomes_;
+  std::vector<Outage> outages_;
   SealedLogTable sealed_logs_;
   Epoch epoch_;
   Epoch closed_epoch_;

@@ -9,6 +9,13 @@ namespace {
 std::uint32_t get_block_number(std::uint32_t sequence) { return sequence / OffsetSet::kLimit; }
 std::uint16_t get_block_offset(std::uint32_t sequence) { return sequence % OffsetSet::kLimit; }
 
+std::size_t estimate_gap_bytes(int end_offset, int offset) {
+  constexpr int kMinLength = 64;
+  return offset - end_offset < kMinLength
+             ? 0
+             : std::min<int>(2 * (offset - end_offset), OffsetSet::kLimit / 8);
+}
+
 }  // namespace
 
 SequenceOutcomes::SequenceOutcomes(std::uint32_t end_sequence) {
@@ -46,9 +53,17 @@ std::uint64_t SequenceOutcomes::count_aborts() const {
   return count;
 }
 
-void SequenceOutcomes::add_outcome(std::uint32_t sequence, bool is_committed) {
+std::size_t SequenceOutcomes::count_gap_bytes(std::uint32_t sequence) const {
+  const std::size_t index = find_block_index(sequence);
+  const bool has_block =
+      index < blocks_.size() && blocks_[index].number == get_block_number(sequence);
+  return estimate_gap_bytes(has_block ? blocks_[index].end_offset : 0, get_block_offset(sequence));
+}
+
+std::size_t SequenceOutcomes::add_outcome(std::uint32_t sequence, bool is_committed) {
   Block& block = find_or_add_block(sequence);
   const std::uint16_t offset = get_block_offset(sequence);
+  const std::size_t gap_bytes = estimate_gap_bytes(block.end_offset, offset);
   if (offset < block.end_offset) {
     block.undecided.erase(offset);
   } else {
@@ -60,6 +75,7 @@ void SequenceOutcomes::add_outcome(std::uint32_t sequence, bool is_committed) {
   if (!is_committed) {
     block.aborted.insert(offset);
   }
+  return gap_bytes;
 }
 
 void SequenceOutcomes::remove_outcome(std::uint32_t sequence) {

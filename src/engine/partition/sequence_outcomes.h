@@ -17,8 +17,12 @@ class SequenceOutcomes {
   [[nodiscard]] std::uint64_t count_outcomes() const;
   [[nodiscard]] std::uint64_t count_aborts() const;
 
-  // Precondition: `sequence` <= kMaxSequence has no outcome.
-  void add_outcome(std::uint32_t sequence, bool is_committed);
+  // Returns about the memory that an outcome of `sequence` takes for the sequences that it skips.
+  // A short gap counts as 0, because it is normally filled soon.
+  [[nodiscard]] std::size_t count_gap_bytes(std::uint32_t sequence) const;
+
+  // Returns the earlier count_gap_bytes. Precondition: `sequence` <= kMaxSequence has no outcome.
+  std::size_t add_outcome(std::uint32_t sequence, bool is_committed);
   // Precondition: `sequence` has an outcome.
   void remove_outcome(std::uint32_t sequence);
 

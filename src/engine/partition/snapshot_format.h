@@ -24,6 +24,9 @@ struct SnapshotHeader {
   std::vector<StoredPrepare> prepares;
   DecisionMap decisions;
   std::vector<Lsn> decision_lsns{};  // In the order of `decisions`. Release 0.2.0 wrote none.
+  // Release 0.3.0 wrote neither of these.
+  std::vector<Outage> outages{};
+  RowStore::WriteSchemaVersions write_schema_versions{};
 };
 
 }  // namespace tessdb

@@ -202,6 +202,12 @@ struct ExpireOutcomesRecord {
   Epoch reply_expiry_epoch;  // Retained replies of earlier epochs are freed.
 };
 
+// Replaces the periods in which the partition was offline. They are in ascending order.
+struct OutagesRecord {
+  static constexpr RecordType kType = make_state_record_type(20);
+  EncodedArray<Outage> outages;
+};
+
 // Records of a partition of an offline group, which this partition holds for it.
 struct SealedPieceRecord {
   static constexpr RecordType kType = make_state_record_type(14);

@@ -64,5 +64,19 @@ TEST_P(IndexGrowthTest, BuildGrowsOnlyInSmallStepsAndCountsUntilItIsFreed) {
   EXPECT_EQ(store.get_used_bytes(), initial_bytes);
 }
 
+TEST(StripeMemoryTest, GrowsWithTheErasedRowsAndIsCounted) {
+  TestDatabase database;
+  create_test_tables(database);
+  const std::uint64_t& stripe_bytes = database.stores[0].get_memory().get_stripe_bytes();
+  for (int id = 0; id < 400; ++id) {
+    Program insertion, erasure;
+    insertion.insert("account", {id});
+    erasure.erase("account", {id});
+    ASSERT_TRUE(database.commit(insertion).is_ok() && database.commit(erasure).is_ok());
+    EXPECT_LE(stripe_bytes, 128 * (id + 1));
+  }
+  EXPECT_EQ(stripe_bytes, 32 * kKiB);
+}
+
 }  // namespace
 }  // namespace tessdb

@@ -20,7 +20,7 @@ std::uint64_t RowMemory::get_allocated_bytes() const {
 
 // Garbage is freed as fast as rows are added.
 std::uint64_t RowMemory::count_excess_bytes(const Contents& contents) const {
-  const std::uint64_t allocated_bytes = get_allocated_bytes();
+  const std::uint64_t allocated_bytes = get_allocated_bytes() + stripe_bytes_;
   const std::uint64_t allowed_bytes = contents.logical_bytes + contents.garbage_bytes +
                                       kFixedAllowanceBytes + allocated_bytes / kAllowanceDivisor;
   return allocated_bytes - std::min(allocated_bytes, allowed_bytes);

@@ -15,6 +15,7 @@ class RowMemory {
   };
 
   StoreAllocators& get_allocators() { return allocators_; }
+  std::uint64_t& get_stripe_bytes() { return stripe_bytes_; }
 
   // The stores report each change of their used size by a write or a reservation.
   void record_growth(std::int64_t bytes) { recent_growth_ += bytes; }
@@ -27,7 +28,8 @@ class RowMemory {
 
   // Includes free blocks and garbage.
   [[nodiscard]] std::uint64_t get_allocated_bytes() const;
-  // Returns the free blocks beyond an allowance. They count toward the memory limit.
+  // Returns the free blocks and stripe versions beyond an allowance. They count toward the memory
+  // limit.
   [[nodiscard]] std::uint64_t count_excess_bytes(const Contents& contents) const;
 
   // Moves a bounded number of rows if free blocks take much memory, and sooner above
@@ -37,6 +39,7 @@ class RowMemory {
 
  private:
   StoreAllocators allocators_;
+  std::uint64_t stripe_bytes_ = 0;
   std::int64_t growth_limit_ = 0;
   std::int64_t recent_growth_ = 0;
 };

@@ -62,9 +62,8 @@ void RowStore::attach_table(const std::shared_ptr<const Table>& table) {
     logical_bytes_ += tables_[index]->get_logical_bytes();
     return;
   }
-  tables_.insert(
-      tables_.begin() + index,
-      std::make_unique<TableStore>(table, memory_->get_allocators(), hash_seed_, index_bytes_));
+  tables_.insert(tables_.begin() + index,
+                 std::make_unique<TableStore>(table, *memory_, hash_seed_, index_bytes_));
 }
 
 void RowStore::release_dropped_tables() {
@@ -212,6 +211,22 @@ TableStore* RowStore::search_table(TableId id) const {
   return table != nullptr && table->get_id() == id && !table->is_dropped() ? table : nullptr;
 }
 
+RowStore::WriteSchemaVersions RowStore::list_write_schema_versions() const {
+  WriteSchemaVersions versions;
+  for (const auto& table : tables_) {
+    versions[table->get_id()] = table->get_write_schema_version();
+  }
+  return versions;
+}
+
+void RowStore::install_write_schema_versions(const WriteSchemaVersions& versions) {
+  for (const auto& table : tables_) {
+    const auto entry = versions.find(table->get_id());
+    table->set_write_schema_version(entry != versions.end() ? entry->second
+                                                            : catalog_.get_version());
+  }
+}
+
 Status RowStore::install_piece(ByteView piece) {
   Decoder decoder(piece);
   const auto header = decoder.read<PieceHeader>();
@@ -220,7 +235,6 @@ Status RowStore::install_piece(ByteView piece) {
     const std::uint64_t initial_bytes = logical_bytes_;
     logical_bytes_ -= table->get_logical_bytes();
     is_valid = install_piece_rows(header, decoder, *table);
-    table->set_write_schema_version(catalog_.get_version());
     logical_bytes_ += table->get_logical_bytes();
     compensate_growth(initial_bytes);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -66,6 +67,11 @@ class RowStore {
   [[nodiscard]] const TableStore* find_table(TableId id) const { return find_mutable_table(id); }
   // Returns the table with the lowest ID >= `id`, be it dropped but not released, or null.
   [[nodiscard]] const TableStore* find_next_table(TableId id) const;
+
+  // TableStore::get_write_schema_version for each table. One that is missing counts as written now.
+  using WriteSchemaVersions = std::map<TableId, SchemaVersion>;
+  [[nodiscard]] WriteSchemaVersions list_write_schema_versions() const;
+  void install_write_schema_versions(const WriteSchemaVersions& versions);
 
   // Installs a piece from RowSnapshotCursor. Rows of unknown tables and values of unknown columns
   // are skipped: the log that follows the snapshot's start recreates them.

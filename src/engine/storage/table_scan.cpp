@@ -37,6 +37,15 @@ class TableScanImpl final : public TableScan {
     });
   }
 
+  [[nodiscard]] std::size_t get_image_bytes() const override {
+    return error_.is_ok() ? image_bytes_ : 0;
+  }
+
+  void set_error(Status error) override {
+    error_ = std::move(error);
+    before_images_.clear();
+  }
+
   Result<bool> read_page(Buffer& output, std::size_t target_bytes) override {
     TESSDB_RETURN_IF_ERROR(error_);
     const TableStore* table = store_.find_table(operation_.table->id);

@@ -20,6 +20,9 @@ class TableScan {
   // Call it before applying a write set whose epoch is above that of the snapshot. Keeps the
   // before-images of the rows that are not scanned yet.
   virtual void preserve_rows(ByteView write_set) = 0;
+  [[nodiscard]] virtual std::size_t get_image_bytes() const = 0;
+  // Frees the before-images, and makes read_page fail.
+  virtual void set_error(Status error) = 0;
 
   // Examines about `target_bytes` of rows and appends the matching ones to `output`, as a ResultSet
   // of one operation. Returns true if rows remain. Fails with kOutOfMemory, with kSchemaChanged if

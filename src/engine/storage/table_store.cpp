@@ -39,17 +39,19 @@ RowIndex& choose_index(auto& preferred, auto& other) {
 
 }  // namespace
 
-TableStore::TableStore(std::shared_ptr<const Table> table, StoreAllocators& allocators,
+TableStore::TableStore(std::shared_ptr<const Table> table, RowMemory& memory,
                        std::uint64_t hash_seed, std::uint64_t& index_bytes)
-    : BlockOwner(allocators.movable),
+    : BlockOwner(memory.get_allocators().movable),
       id_(table->id),
       // Seed 0 would give hash_partition_key, whose low bits are not uniform within a partition.
       hash_index_(create_index_if<HashIndex>(!table->is_ordered() || table->schema.is_reference,
-                                             allocators.movable, hash_seed | 1)),
-      ordered_index_(create_index_if<OrderedIndex>(table->is_ordered(), allocators.pinned)),
+                                             memory.get_allocators().movable, hash_seed | 1)),
+      ordered_index_(
+          create_index_if<OrderedIndex>(table->is_ordered(), memory.get_allocators().pinned)),
       index_(choose_index(ordered_index_, hash_index_)),
       lookup_index_(choose_index(hash_index_, ordered_index_)),
-      indexes_(index_, index_bytes) {
+      indexes_(index_, index_bytes),
+      stripes_(memory.get_stripe_bytes()) {
   set_table(std::move(table));
 }
 
@@ -68,10 +70,7 @@ bool TableStore::visit_range(const KeyRange& range, RowVisitor visit) const {
 }
 
 inline RowVersion& TableStore::get_stripe(ByteView key) {
-  if (stripe_versions_.empty()) [[unlikely]] {
-    stripe_versions_.resize(kStripeCount);
-  }
-  return stripe_versions_[get_stripe_index(table_->hash_key(key))];
+  return stripes_.find_or_add_version(get_stripe_index(table_->hash_key(key)));
 }
 
 inline TableStore::RowChange TableStore::change_row(const RowWrite& write, RowVersion version,
@@ -128,9 +127,10 @@ bool TableStore::install_row(ByteView key, ByteView body, RowVersion version) {
 
 TableStore::StripeVersions TableStore::list_stripe_versions() const {
   StripeVersions versions;
-  for (std::size_t index = 0; index < stripe_versions_.size(); ++index) {
-    if (stripe_versions_[index] != 0) {
-      versions.emplace_back(index, stripe_versions_[index]);
+  for (std::size_t index = 0; index < kStripeCount; ++index) {
+    if (const RowVersion* version = stripes_.find_version(index);
+        version != nullptr && *version != 0) {
+      versions.emplace_back(index, *version);
     }
   }
   return versions;
@@ -141,8 +141,7 @@ bool TableStore::install_stripe_versions(const StripeVersions& versions) {
     if (index >= kStripeCount) {
       return false;
     }
-    stripe_versions_.resize(kStripeCount);
-    stripe_versions_[index] = version;
+    stripes_.find_or_add_version(index) = version;
     untracked_version_ = std::max(untracked_version_, version);
   }
   return true;

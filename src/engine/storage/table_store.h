@@ -5,6 +5,8 @@
 
 #include "engine/storage/hash_index.h"
 #include "engine/storage/ordered_index.h"
+#include "engine/storage/row_memory.h"
+#include "engine/storage/stripe_table.h"
 #include "engine/storage/table_indexes.h"
 #include "engine/storage/write_set.h"
 
@@ -25,8 +27,8 @@ class TableStore final : private BlockOwner {
  public:
   using StripeVersions = std::vector<std::pair<std::uint16_t, RowVersion>>;
 
-  TableStore(std::shared_ptr<const Table> table, StoreAllocators& allocators,
-             std::uint64_t hash_seed, std::uint64_t& index_bytes);
+  TableStore(std::shared_ptr<const Table> table, RowMemory& memory, std::uint64_t hash_seed,
+             std::uint64_t& index_bytes);
 
   [[nodiscard]] TableId get_id() const { return id_; }
   [[nodiscard]] const Table& get_table() const { return *table_; }
@@ -51,9 +53,9 @@ class TableStore final : private BlockOwner {
   // Returns false if `visit` ended the iteration. Unless the table is ordered, range.lower is a
   // whole key.
   bool visit_range(const KeyRange& range, RowVisitor visit) const;
-  // Returns null while all stripes have version 0.
+  // Returns null for some stripes that have version 0.
   [[nodiscard]] const RowVersion* find_stripe(std::uint64_t key_hash) const {
-    return stripe_versions_.empty() ? nullptr : &stripe_versions_[get_stripe_index(key_hash)];
+    return stripes_.find_version(get_stripe_index(key_hash));
   }
   [[nodiscard]] RowVersion get_stripe_version(std::uint64_t key_hash) const {
     const RowVersion* stripe = find_stripe(key_hash);
@@ -67,7 +69,7 @@ class TableStore final : private BlockOwner {
   }
 
   // At least the schema version under which a row was last put or updated, or the table was
-  // renamed. It is not replicated: installing a snapshot counts as a write.
+  // renamed. Replicas may differ, because a revocation does not lower it.
   [[nodiscard]] SchemaVersion get_write_schema_version() const { return write_schema_version_; }
   void set_write_schema_version(SchemaVersion version) { write_schema_version_ = version; }
 
@@ -96,7 +98,7 @@ class TableStore final : private BlockOwner {
   bool free_rows(std::size_t row_limit);
 
  private:
-  static constexpr std::size_t kStripeCount = 4096;
+  static constexpr std::size_t kStripeCount = StripeTable::kStripeCount;
 
   struct RowChange {
     RowVersion previous_version = 0;
@@ -133,7 +135,7 @@ class TableStore final : private BlockOwner {
   SchemaVersion write_schema_version_;
   std::uint64_t row_count_ = 0;
   std::uint64_t logical_bytes_ = 0;
-  std::vector<RowVersion> stripe_versions_;  // Empty while all are 0.
+  StripeTable stripes_;
   TableCursor free_cursor_;
   std::vector<ValueView> values_;  // Reused by resize_row.
 };

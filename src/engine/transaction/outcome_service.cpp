@@ -155,14 +155,14 @@ void OutcomeService::finish_read(Requesters requesters, const ReplyContent& resu
                                  Barrier barrier) {
   primary_.environment.metrics.reads.add();
   for (const Requester& requester : requesters) {
-    primary_.replies.queue_reply(requester,
-                                 ExecuteReply{requester.request_id,
-                                              epoch,
-                                              result.failure.status,
-                                              result.failure.operation_index,
-                                              result.read_set,
-                                              {get_results(result)}},
-                                 barrier);
+    primary_.replies.queue_result(requester,
+                                  ExecuteReply{requester.request_id,
+                                               epoch,
+                                               result.failure.status,
+                                               result.failure.operation_index,
+                                               result.read_set,
+                                               {get_results(result)}},
+                                  epoch, barrier);
   }
 }
 
@@ -170,7 +170,8 @@ bool OutcomeService::finish_unconfirmed_read(const Requester& requester, const R
                                              const ReplyContent& result, RowVersion read_version) {
   const std::optional<LogPosition> commit = primary_.log.find_confirmable_commit();
   if (!commit || commit->term != ticket.term || read_version > make_row_version(*commit) ||
-      !requester.endpoint.is_client()) {
+      !requester.endpoint.is_client() ||
+      primary_.replies.exceeds_epoch_limit(primary_.state.get_epoch())) {
     return false;
   }
   WorkerEnvironment& environment = primary_.environment;
@@ -205,7 +206,8 @@ void OutcomeService::handle_outcome_request(const Requester& requester,
         session != nullptr ? session->find_outcome(request.sequence) : std::nullopt;
     outcome = is_committed.value_or(false) ? ErrorCode::kOk : ErrorCode::kAborted;
     if (!is_committed.has_value() && !is_session_closed(request.session, request.sequence)) {
-      if (session == nullptr && !admit_session({&requester, 1}, request.session)) {
+      if ((session == nullptr && !admit_session({&requester, 1}, request.session)) ||
+          !admit_gap(requester, request)) {
         return;
       }
       const Failure fence{{ErrorCode::kAborted, "get_outcome aborted the transaction"}};
@@ -258,6 +260,25 @@ bool OutcomeService::admit_session(Requesters requesters, const SessionId& sessi
   return status.is_ok();
 }
 
+bool OutcomeService::admit_gap(const Requester& requester, const OutcomeRequest& request) {
+  WorkerEnvironment& environment = primary_.environment;
+  const OutcomeTable& outcomes = primary_.state.get_outcomes();
+  const SequenceOutcomes no_outcomes;
+  const SequenceOutcomes* session = outcomes.find_session(request.session);
+  if ((session != nullptr ? *session : no_outcomes).count_gap_bytes(request.sequence) == 0 ||
+      outcomes.get_archive_bytes() <
+          environment.memory_limit_bytes / 4 / environment.stored_partition_count) {
+    return true;
+  }
+  environment.refuse_request(
+      requester, RefusalReason::kOverloaded,
+      make_error(ErrorCode::kOverloaded,
+                 "sequence {} skips many unused IDs, and outcomes take {} bytes in partition {}, a "
+                 "quarter of its share of transaction.memory_limit_bytes",
+                 request.sequence, outcomes.get_archive_bytes(), primary_.id));
+  return false;
+}
+
 Status OutcomeService::check_session_capacity() const {
   const OutcomeTable& outcomes = primary_.state.get_outcomes();
   const WorkerEnvironment& environment = primary_.environment;
@@ -305,10 +326,9 @@ void OutcomeService::queue_write_replies(Requesters requesters, Epoch epoch, Byt
     const EncodedExecuteReply reply{requester.request_id, epoch, {body}};
     if (requester.waits_for_durability) [[unlikely]] {
       primary_.replies.queue_durable_reply(requester, reply, epoch);
-    } else if (barrier) {
-      primary_.replies.queue_reply(requester, reply, *barrier);
     } else {
-      primary_.replies.queue_reply(requester, reply);
+      primary_.replies.queue_result(requester, reply, epoch,
+                                    barrier ? *barrier : primary_.log.request_barrier());
     }
   }
 }

@@ -64,6 +64,9 @@ class OutcomeService {
   // Returns an error if the leader cannot have announced `epoch` yet, as far as this worker knows.
   Status check_epoch_announced(Epoch epoch) const;
   // Returns true if the table may grow by one session. Otherwise refuses `requesters`.
+  // Refuses a query that would store a long gap, once outcomes take a quarter of the partition's
+  // share.
+  bool admit_gap(const Requester& requester, const OutcomeRequest& request);
   bool admit_session(Requesters requesters, const SessionId& session);
   Status check_session_capacity() const;
   void repeat_reply(Requesters requesters, const WriteIdentity& identity, bool is_committed);

@@ -149,6 +149,7 @@ void PartitionServer::handle_notification(const Message& message) {
       message, [&](const auto& reply) { digests_.handle_reply(message.sender.node, reply); });
   dispatch_message<CloseScan>(message,
                               [&](const auto& close) { scans_.close_scan(close.scan_id); });
+  scans_.handle_epoch_message(message);
   seal_holder_.handle_message(message);
   seal_extender_.handle_message(message);
   resume_woken_waiters();

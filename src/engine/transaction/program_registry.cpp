@@ -1,5 +1,7 @@
 #include "engine/transaction/program_registry.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "common/errors.h"
 
 namespace tessdb {
@@ -9,6 +11,19 @@ constexpr std::size_t kMaxCachedProgramCount = 1024;
 // Sizes of encodings. A compiled program is several times larger.
 constexpr std::size_t kMaxCachedTotalSize = 8 * kMiB;
 constexpr std::size_t kMaxCachedProgramSize = kMaxCachedTotalSize / 2;
+constexpr std::size_t kMaxRegisteredTotalSize = 16 * kMiB;
+constexpr std::size_t kMaxCompiledBytes = 32 * kMiB;
+
+// Returns 0 for a program that is too large for a registration, because the cache limits those.
+std::size_t count_compiled_bytes(const InternedProgram& program) {
+  return program.encoded.size() > kMaxRegisteredProgramSize
+             ? 0
+             : sizeof(CompiledProgram) +
+                   program.compiled->operations.size() * sizeof(CompiledOperation) +
+                   program.compiled->expressions.get_nodes().size() *
+                       (sizeof(CompiledNode) + sizeof(Value)) +
+                   program.encoded.size();
+}
 
 }  // namespace
 
@@ -46,8 +61,14 @@ void ProgramRegistry::register_program(Endpoint client, const RegisterProgram& r
   }
   ProgramList& programs = registrations_[client];
   programs.resize(std::max<std::size_t>(programs.size(), id + 1));
-  retired_programs_.push_back(std::move(programs[id]));
-  programs[id] = &intern_program(registration.program.bytes);
+  remove_registration(programs[id]);
+  InternedProgram& program = intern_program(registration.program.bytes);
+  const std::size_t added_size = program.registration_count == 0 ? program.encoded.size() : 0;
+  if (registered_size_ + added_size <= kMaxRegisteredTotalSize) {
+    registered_size_ += added_size;
+    ++program.registration_count;
+    programs[id] = &program;
+  }
 }
 
 InternedProgram* ProgramRegistry::find_program(Endpoint client, const ExecuteRequest& request) {
@@ -62,16 +83,53 @@ InternedProgram* ProgramRegistry::find_program(Endpoint client, const ExecuteReq
 
 void ProgramRegistry::remove_client(Endpoint client) {
   if (const auto found = registrations_.find(client); found != registrations_.end()) {
-    retired_programs_.insert(retired_programs_.end(), found->second.begin(), found->second.end());
+    for (ProgramPointer& program : found->second) {
+      remove_registration(program);
+    }
     registrations_.erase(found);
   }
 }
 
-Status ProgramRegistry::recompile(InternedProgram& program, const Catalog& catalog) const {
+void ProgramRegistry::remove_registration(ProgramPointer& program) {
+  if (program && --program->registration_count == 0) {
+    registered_size_ -= program->encoded.size();
+  }
+  retired_programs_.push_back(std::exchange(program, nullptr));
+}
+
+Status ProgramRegistry::recompile(InternedProgram& program, const Catalog& catalog) {
   TESSDB_ASSIGN_OR_RETURN(compiled, compile_program(program.encoded, catalog));
   program.compiled = std::move(compiled);
   program.invalidation_count = invalidation_count_;
+  compiled_bytes_ += count_compiled_bytes(program);
+  has_excess_compilations_ |=
+      catalog_fingerprint_ != catalog.get_fingerprint() || compiled_bytes_ > kMaxCompiledBytes;
+  catalog_fingerprint_ = catalog.get_fingerprint();
   return {};
+}
+
+// Keeps at most half of the limit, so that the next call is not due soon.
+void ProgramRegistry::release_compilations() {
+  has_excess_compilations_ = false;
+  compiled_bytes_ = 0;
+  boost::unordered_flat_set<std::uint64_t> visited_keys;
+  const auto visit_program = [&](const ProgramPointer& program) {
+    if (!program || !program->compiled || !visited_keys.insert(program->key).second) {
+      return;
+    }
+    if (program->compiled->catalog.get_fingerprint() == catalog_fingerprint_ &&
+        compiled_bytes_ < kMaxCompiledBytes / 2) {
+      compiled_bytes_ += count_compiled_bytes(*program);
+    } else {
+      program->compiled.reset();
+    }
+  };
+  for (const auto& entry : programs_) {
+    visit_program(entry.second);
+  }
+  for (const auto& entry : registrations_) {
+    std::ranges::for_each(entry.second, visit_program);
+  }
 }
 
 }  // namespace tessdb

@@ -32,7 +32,21 @@ void ReplyQueue::release_confirmed_messages() {
        large_messages_.pop_front()) {
     large_message_bytes_ -= large_messages_.front().second;
   }
+  release_held_replies();
   release_durable_replies(confirmed_barrier);
+}
+
+void ReplyQueue::release_held_replies() {
+  for (; !held_replies_.empty(); held_replies_.pop_front()) {
+    const DurableReply& reply = held_replies_.front();
+    if (reply.barrier > log_.get_confirmed_barrier() || exceeds_epoch_limit(reply.epoch)) {
+      return;
+    }
+    environment_.context.transport.get_send_buffer(reply.requester.endpoint, Urgency::kPaced)
+        .append(reply.frame.get_view());
+    environment_.metrics.record_latency(environment_.now - reply.requester.arrival_time);
+    held_reply_bytes_ -= sizeof(reply) + reply.frame.size();
+  }
 }
 
 void ReplyQueue::record_large_entry(const EntryHeader& header) {
@@ -64,11 +78,12 @@ void ReplyQueue::interrupt_requests(const Status& status) {
       frames_.get_tail().append(frame);
     }
   }
-  for (const DurableReply& reply : durable_replies_) {
-    environment_.refuse_request(reply.requester, RefusalReason::kInterrupted, status);
+  for (std::deque<DurableReply>* replies : {&held_replies_, &durable_replies_}) {
+    for (const DurableReply& reply : std::exchange(*replies, {})) {
+      environment_.refuse_request(reply.requester, RefusalReason::kInterrupted, status);
+    }
   }
-  durable_replies_.clear();
-  durable_reply_bytes_ = 0;
+  held_reply_bytes_ = durable_reply_bytes_ = 0;
 }
 
 void ReplyQueue::add_durable_entry(DurableReply entry) {

@@ -30,6 +30,25 @@ class ReplyQueue {
     environment_.metrics.record_latency(environment_.now - requester.arrival_time);
     environment_.context.transport.send(requester.endpoint, reply);
   }
+  // Likewise for the result of a transaction in `epoch`, which also obeys set_epoch_limit.
+  template <typename M>
+  void queue_result(const Requester& requester, const M& reply, Epoch epoch, Barrier barrier) {
+    if (!exceeds_epoch_limit(epoch)) [[likely]] {
+      return queue_reply(requester, reply, barrier);
+    }
+    DurableReply& entry = held_replies_.emplace_back(DurableReply{barrier, epoch, requester});
+    append_frame(entry.frame, reply);
+    held_reply_bytes_ += sizeof(entry) + entry.frame.size();
+  }
+  // Holds back the results of epochs above `epoch`. See ScanFence.
+  void set_epoch_limit(std::optional<Epoch> epoch) {
+    epoch_limit_ = epoch;
+    release_held_replies();
+  }
+  [[nodiscard]] bool exceeds_epoch_limit(Epoch epoch) const {
+    return epoch_limit_ && epoch > *epoch_limit_;
+  }
+  [[nodiscard]] bool has_held_replies() const { return !held_replies_.empty(); }
   // The reply also waits until `epoch` is durable.
   template <typename M>
   void queue_durable_reply(const Requester& requester, const M& reply, Epoch epoch) {
@@ -54,7 +73,9 @@ class ReplyQueue {
   // Refuses each request whose reply is queued, with kInterrupted. Other messages stay.
   void interrupt_requests(const Status& status);
 
-  [[nodiscard]] std::size_t get_queued_bytes() const { return headers_.size() + frames_.size(); }
+  [[nodiscard]] std::size_t get_queued_bytes() const {
+    return headers_.size() + frames_.size() + held_reply_bytes_;
+  }
   // Omits one large reply, and the large votes and decisions of about one large request, so that
   // they cannot exclude the small ones. A write of a reference table has a copy for each partition.
   [[nodiscard]] std::size_t get_backlog_bytes() const {
@@ -108,6 +129,7 @@ class ReplyQueue {
   }
   void record_large_entry(const EntryHeader& header);
   void add_durable_entry(DurableReply entry);
+  void release_held_replies();
   void release_durable_replies(Barrier confirmed_barrier);
 
   WorkerEnvironment& environment_;
@@ -121,6 +143,9 @@ class ReplyQueue {
   std::size_t large_message_bytes_ = 0;
   std::deque<DurableReply> durable_replies_;
   std::size_t durable_reply_bytes_ = 0;
+  std::optional<Epoch> epoch_limit_;
+  std::deque<DurableReply> held_replies_;
+  std::size_t held_reply_bytes_ = 0;
 };
 
 }  // namespace tessdb

@@ -199,6 +199,21 @@ struct DiscardNotice {
   PartitionId sender;
 };
 
+// Primary to primary: enter `epoch`, which some partition has reached. See ScanFence.
+struct EpochAdvanceRequest {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 20);
+  PartitionId partition;
+  Epoch epoch;
+  std::optional<PartitionId> sender{};  // Gets an EpochAdvanceReply.
+};
+
+struct EpochAdvanceReply {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 21);
+  PartitionId partition;
+  PartitionId sender;
+  Epoch epoch;  // The sender's.
+};
+
 // Primary to another replica, which answers once the digest of the record at `lsn` is complete.
 struct ReplicaDigestRequest {
   static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 5);

@@ -14,6 +14,7 @@
 #include "engine/transaction/participant/prepare_budget.h"
 #include "engine/transaction/participant/work_evaluator.h"
 #include "engine/transaction/program_registry.h"
+#include "engine/transaction/scan_fence.h"
 #include "engine/transaction/transaction_metrics.h"
 #include "protocol/actor.h"
 #include "protocol/local_messages.h"
@@ -108,6 +109,7 @@ struct WorkerEnvironment {
   TimePoint next_catalog_change_time;
   CommittedVersions committed_versions;
   EpochUpdate epochs;
+  ScanFence scan_fence{*this};
   std::uint64_t memory_limit_bytes = 0;      // This worker's share of the node's limit.
   std::uint32_t stored_partition_count = 1;  // Of this worker.
   KeySampler key_sampler;

@@ -205,6 +205,19 @@ TEST_F(CheckerTest, FindsStaleReadWithinALostEpoch) {
   EXPECT_THAT(get_verdict(), StartsWith("P4"));
 }
 
+TEST_F(CheckerTest, OnlyAnUnknownWriteExplainsAReadWithinALostEpoch) {
+  add_lost_write();
+  Operation& write = add_write({3, 4}, {{0, kStamp, 8}});
+  resolve_unknown(write, Answer::kAborted);
+  Operation& read = add_read({5, 6}, {make_read(0, kStamp, 8)}, kLostEpoch);
+  EXPECT_EQ(get_verdict(), "valid");
+  read.reads = {make_read(0, kStamp, 0)};
+  EXPECT_THAT(get_verdict(), StartsWith("P4"));
+  read.reads = {make_read(0, kStamp, 8)};
+  write.completion = Completion::kFailed;
+  EXPECT_THAT(get_verdict(), StartsWith("P3"));
+}
+
 TEST_F(CheckerTest, FindsDurableReadOfALostWrite) {
   add_lost_write();
   add_read({3, 4}, {make_read(0, kStamp, 7)});
@@ -255,11 +268,13 @@ TEST_F(CheckerTest, FindsTwoServingSidesAfterTheRefusalTimeout) {
 }
 
 TEST_F(CheckerTest, SnapshotHoldsExactlyItsEpoch) {
-  add_commit({2, 3}, {{0, kStamp, 7}}, kSecondEpoch);
+  Operation& omitted = add_commit({2, 6}, {{0, kStamp, 7}}, kSecondEpoch);
   add_commit({4, 5}, {{1, kStamp, 8}}, kFirstEpoch);
   Operation& snapshot = add_read({1, 10}, {make_read(0, kStamp, 0), make_read(1, kStamp, 8)});
   snapshot.kind = OperationKind::kSnapshot;
   EXPECT_EQ(get_verdict(), "valid");
+  omitted.end_time = 3;
+  EXPECT_THAT(get_verdict(), StartsWith("serializability: no serial order"));
   snapshot.reads = {make_read(0, kStamp, 7)};
   EXPECT_THAT(get_verdict(), StartsWith("P2: a read of key 0"));
   snapshot.reads = {make_read(1, kStamp, 0)};

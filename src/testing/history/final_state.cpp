@@ -79,8 +79,15 @@ Status collect_final_state(RecordingClient& client, const WaitFunction& wait_unt
   TESSDB_RETURN_IF_ERROR(resolve_outcomes(client, wait_until, history));
   TESSDB_RETURN_IF_ERROR(read_keys(client, wait_until, key_count));
   std::optional<Result<std::vector<LedgerEntry>>> result;
-  client.read_ledger([&](Result<std::vector<LedgerEntry>> ledger) { result = std::move(ledger); });
-  wait_until([&] { return result.has_value(); });
+  // Any failover ends a scan, even one after a false suspicion.
+  constexpr int kMaxScanCount = 3;
+  for (int count = 0;
+       !result || (result->get_code() == ErrorCode::kAborted && count < kMaxScanCount); ++count) {
+    result.reset();
+    client.read_ledger(
+        [&](Result<std::vector<LedgerEntry>> ledger) { result = std::move(ledger); });
+    wait_until([&] { return result.has_value(); });
+  }
   TESSDB_ASSIGN_OR_RETURN(ledger, *std::move(result));
   history.ledger = std::move(ledger);
   return resolve_epochs(client, wait_until, history);

@@ -21,8 +21,9 @@ struct VersionChain {
   std::vector<Version> versions{1};
   std::size_t surviving_count = 1;
   // Discarded writes whose clients received no answer may follow the last version.
-  bool is_open = false;
+  std::vector<const Operation*> unknown_writes;
 
+  [[nodiscard]] bool is_open() const { return !unknown_writes.empty(); }
   // Returns the number of leading versions that satisfy the monotonic `predicate`.
   template <typename Predicate>
   [[nodiscard]] std::size_t count_leading(Predicate predicate) const {
@@ -85,6 +86,33 @@ bool depends_on_later_epoch(const VersionChain& chain, std::size_t sequence,
   return false;
 }
 
+// Returns true if each field that `operation` read can follow from the last version and some of the
+// unknown writes.
+bool can_result_from_unknown_writes(const VersionChain& chain, const Operation& operation,
+                                    Key key) {
+  return std::ranges::all_of(operation.reads, [&](const Read& read) {
+    if (read.key != key) {
+      return true;
+    }
+    std::int64_t minimum = chain.versions.back().state[read.field];
+    std::int64_t maximum =
+        minimum + (read.field == kSequence ? std::ssize(chain.unknown_writes) : 0);
+    for (const Operation* writer : chain.unknown_writes) {
+      for (const Write& write : writer->writes) {
+        if (write.key != key || write.field != read.field) {
+          continue;
+        }
+        if (read.field == kBalance) {
+          (write.value < 0 ? minimum : maximum) += write.value;
+        } else if (read.minimum <= write.value && write.value <= read.maximum) {
+          return true;
+        }
+      }
+    }
+    return read.minimum <= maximum && minimum <= read.maximum;
+  });
+}
+
 class VersionChecker {
  public:
   explicit VersionChecker(Analysis& analysis) : analysis_(analysis) {}
@@ -107,7 +135,7 @@ class VersionChecker {
     }
     for (auto& [key, chain] : chains_) {
       chain.versions.resize(chain.surviving_count);
-      chain.is_open = false;
+      chain.unknown_writes.clear();
     }
   }
 
@@ -118,7 +146,8 @@ class VersionChecker {
     std::vector<LedgerEntry> entries;
     for (const AnalyzedOperation* writer : operations) {
       const Operation& operation = *writer->operation;
-      if (!writer->may_be_lost || operation.completion == Completion::kRejected) {
+      if (!writer->may_be_lost || operation.completion == Completion::kRejected ||
+          operation.completion == Completion::kFailed) {
         continue;
       }
       for (const Key key : list_keys(operation.writes)) {
@@ -128,7 +157,7 @@ class VersionChecker {
         if (writer->was_executed() && sequence != operation.reads.end()) {
           entries.push_back({key, sequence->minimum + 1, operation.id});
         } else {
-          chains_[key].is_open = true;
+          chains_[key].unknown_writes.push_back(&operation);
         }
       }
     }
@@ -141,7 +170,8 @@ class VersionChecker {
     const AnalyzedOperation& writer = *analysis_.find_operation(entry.writer);
     const Operation& operation = *writer.operation;
     Version version = chain.versions.back();
-    if (chain.is_open && entry.sequence > std::ssize(chain.versions)) {
+    if (chain.is_open() && entry.sequence > std::ssize(chain.versions)) {
+      chain.unknown_writes.push_back(&operation);
       return;
     }
     if (entry.sequence != std::ssize(chain.versions) ||
@@ -200,17 +230,18 @@ class VersionChecker {
                                   chain.count_leading([&](const Version& v) {
                                     return v.earliest_time <= reader.latest_time;
                                   })};
-    if (chain.is_open && reader.may_be_lost && concurrent.end == chain.versions.size()) {
+    const Operation& operation = *reader.operation;
+    if (chain.is_open() && reader.may_be_lost && concurrent.end == chain.versions.size() &&
+        can_result_from_unknown_writes(chain, operation, key)) {
       return;
     }
-    const Operation& operation = *reader.operation;
     const bool is_snapshot = operation.kind == OperationKind::kSnapshot;
     const VersionRange matches = find_matches(
         chain, is_snapshot ? restrict_to_epoch(chain, concurrent, operation.epoch) : concurrent,
         operation, key);
     if (matches.is_empty() || depends_on_later_epoch(chain, matches.begin, operation, key)) {
       report_mismatch(reader, key, chain, concurrent);
-    } else if (!is_snapshot) {
+    } else {
       analysis_.add_precedence(chain.find_writer(matches.begin), &reader, "was read by");
       analysis_.add_precedence(&reader, chain.find_writer(matches.end), "did not see");
     }

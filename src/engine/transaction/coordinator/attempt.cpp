@@ -19,6 +19,7 @@ void Attempt::clear() {
   }
   totals_.failure.operation_index = kNoOperationIndex;
   totals_.epoch = {};
+  totals_.lowest_epoch.reset();
   totals_.used_work = {};
   for (Buffer* buffer :
        {&totals_.results, &totals_.read_set, &totals_.index_changes, &totals_.prepares}) {
@@ -71,6 +72,15 @@ void Attempt::send_aborts(const std::optional<DeciderRefusal>& refusal) {
   }
 }
 
+void Attempt::advance_participants(Epoch epoch) const {
+  for (const Step& step : steps_) {
+    if (takes_locks(step.kind) && !environment_.is_offline(step.partition)) {
+      environment_.context.transport.send(environment_.get_primary_endpoint(step.partition),
+                                          EpochAdvanceRequest{step.partition, epoch});
+    }
+  }
+}
+
 void Attempt::release_permits(PartitionId partition) {
   for (Step& step : steps_) {
     if (step.partition == partition) {
@@ -113,6 +123,9 @@ bool Attempt::record_vote(const Vote& vote) {
     totals_.failure = vote.failure;
   }
   totals_.epoch = std::max(totals_.epoch, vote.epoch);
+  if (vote.epoch != Epoch()) {
+    totals_.lowest_epoch = std::min(totals_.lowest_epoch.value_or(vote.epoch), vote.epoch);
+  }
   totals_.used_work += vote.used_work;
   totals_.read_set.append(vote.read_set);
   if (!vote.index_changes.empty()) [[unlikely]] {

@@ -21,7 +21,8 @@ class Attempt {
     }
 
     Failure failure;  // The first in operation order.
-    Epoch epoch;      // The highest.
+    std::optional<Epoch> lowest_epoch;
+    Epoch epoch;  // The highest.
     Buffer results;
     Buffer read_set;
     Buffer index_changes;
@@ -46,6 +47,8 @@ class Attempt {
   // barrier, because only this coordinator could have committed the attempt.
   void send_aborts(const std::optional<DeciderRefusal>& refusal);
 
+  // Makes each participant that holds locks enter `epoch` before it releases them.
+  void advance_participants(Epoch epoch) const;
   void release_permits(PartitionId partition);
 
   // Returns false, without a change, if no step waits for `vote`.

@@ -14,6 +14,7 @@ constexpr PartitionId kNoPartition{UINT16_MAX};
 
 bool DependentRead::begin_attempt() {
   is_validating_ = has_home_copies_ = false;
+  start_epoch_ = primary_.state.get_epoch();
   last_partition_.reset();
   start_versions_.reset();
   return DependentTransaction::begin_attempt();
@@ -144,8 +145,14 @@ void DependentRead::send_validations() {
 }
 
 void DependentRead::finish_validation() {
-  Failure& failure = get_attempt().get_totals().failure;
-  if (failure.is_set()) {
+  Attempt::Totals& totals = get_attempt().get_totals();
+  Failure& failure = totals.failure;
+  // It may have seen a write that a scan omits, and missed one that the scan shows.
+  const bool spans_scan =
+      !takes_locks() && environment_.scan_fence.has_scan_between(
+                            std::min(totals.lowest_epoch.value_or(start_epoch_), start_epoch_),
+                            std::max(totals.epoch, primary_.state.get_epoch()));
+  if (failure.is_set() || spans_scan) {
     count_failed_validation();
     ++failed_validation_count_;
     retry_attempt();

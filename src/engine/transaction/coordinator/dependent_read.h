@@ -33,6 +33,7 @@ class DependentRead final : public DependentTransaction {
   void finish_validation();
 
   std::uint32_t failed_validation_count_ = 0;
+  Epoch start_epoch_;  // Of the home, when the attempt began.
   bool is_validating_ = false;
   bool has_home_copies_ = false;
   // Each partition then votes only once if its rows are old enough, but under the reply rule. That

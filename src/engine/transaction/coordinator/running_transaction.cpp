@@ -345,6 +345,16 @@ std::size_t RunningTransaction::get_max_parallel_step_count() const {
   return 1 + get_max_round_bytes() / (request_.get_payload().size() + 1);
 }
 
+void RunningTransaction::advance_to_result_epoch() {
+  const Attempt::Totals& totals = get_attempt().get_totals();
+  primary_.advance_epoch(totals.epoch);
+  const Epoch epoch = primary_.state.get_epoch();
+  if (environment_.scan_fence.has_scan_between(totals.lowest_epoch.value_or(epoch), epoch))
+      [[unlikely]] {
+    get_attempt().advance_participants(epoch);
+  }
+}
+
 void RunningTransaction::finish_write(const Effects& home_effects, ByteView remote_writes) {
   if (!decisions_.has_capacity(remote_writes.size())) [[unlikely]] {
     return retry_attempt();
@@ -352,7 +362,7 @@ void RunningTransaction::finish_write(const Effects& home_effects, ByteView remo
   const Attempt::Totals& totals = get_attempt().get_totals();
   const PrepareLocations committed_prepares(totals.failure.is_set() ? ByteView()
                                                                     : totals.prepares.get_view());
-  primary_.advance_epoch(totals.epoch);
+  advance_to_result_epoch();
   outcomes_.finish_write(get_requesters(), get_fields().identity.value(), totals.get_result(),
                          home_effects, {get_attempt().get_id(), committed_prepares, remote_writes});
   if (!committed_prepares.empty()) {
@@ -386,8 +396,8 @@ void RunningTransaction::count_failed_validation() const {
 
 void RunningTransaction::finish_read(Barrier barrier) {
   const Attempt::Totals& totals = get_attempt().get_totals();
-  outcomes_.finish_read(get_requesters(), totals.get_result(),
-                        std::max(totals.epoch, primary_.state.get_epoch()), barrier);
+  advance_to_result_epoch();
+  outcomes_.finish_read(get_requesters(), totals.get_result(), primary_.state.get_epoch(), barrier);
   finish_transaction();
 }
 

@@ -182,6 +182,9 @@ class RunningTransaction {
   bool refuse_if_offline();
   void refuse_for_full_queue();
   void abandon_stalled_attempt();
+  // Enters the epoch of the attempt's result. No write of a row that it has read may get an epoch
+  // that a scan orders before that one.
+  void advance_to_result_epoch();
   // Finishes the transaction if OutcomeService has answered it. Returns `is_admitted`.
   bool finish_unless_admitted(bool is_admitted);
   void finish_transaction();

@@ -1,3 +1,5 @@
+#include "engine/transaction/coordinator/schema_change.h"
+
 #include <gmock/gmock.h>
 
 #include "engine/transaction/test_client.h"
@@ -168,6 +170,22 @@ TEST_F(SchemaChangeTest, ChangesStayWithinTheMarginOfADurableCatalog) {
   announce_epoch(2, 1);
   run_for(5ms);
   EXPECT_EQ(find_code(change), ErrorCode::kOk);
+}
+
+TEST_F(SchemaChangeTest, CopyOfAPartitionIsNotAWrite) {
+  send_schema_change(add_limit);
+  PartitionState copy(1, 0);
+  const auto cursor = get_primary({0}).service.get_state({0}).start_snapshot();
+  for (Buffer piece; cursor->read_piece(piece, kKiB); piece.clear()) {
+    ASSERT_TRUE(copy.install_piece(piece.get_view()).is_ok());
+  }
+  const auto check_unchanged_since = [&](SchemaVersion version) {
+    return check_change_rows(encode_to_string(CatalogChange(ReplaceTables{{{"account"}}, version})),
+                             copy.get_store())
+        .get_code();
+  };
+  EXPECT_EQ(check_unchanged_since({1}), ErrorCode::kOk);
+  EXPECT_EQ(check_unchanged_since({0}), ErrorCode::kConflict);
 }
 
 }  // namespace

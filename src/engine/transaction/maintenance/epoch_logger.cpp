@@ -87,6 +87,24 @@ void EpochLogger::append_close_record(Epoch closed_epoch) {
   }
 }
 
+void EpochLogger::update_outages() {
+  std::vector<Outage> outages = primary_.state.get_outages();
+  const Outage& last = primary_.environment.view.get_group(primary_.id).last_outage;
+  if (outages.empty() || outages.back().end < last.end) {
+    outages.push_back(last);
+  }
+  std::erase_if(outages, [&](const Outage& outage) {
+    return outage.end <= primary_.state.get_outcomes().get_expiry_epoch();
+  });
+  if (outages != primary_.state.get_outages()) {
+    Buffer encoded;
+    for (const Outage& outage : outages) {
+      encode(encoded, outage);
+    }
+    primary_.append_record(OutagesRecord{EncodedArray<Outage>(encoded.get_view())});
+  }
+}
+
 void EpochLogger::expire_outcomes() {
   const WorkerEnvironment& environment = primary_.environment;
   const Epoch epoch = primary_.state.get_epoch();
@@ -102,10 +120,12 @@ void EpochLogger::expire_outcomes() {
   const std::vector<Epoch>& restart_epochs = environment.view.restart_epochs;
   Epoch expiry_epoch = subtract_epochs(epoch, outcome_epochs, restart_epochs);
   // No client could ask for an outcome while the group was offline.
-  if (const Outage& outage = environment.view.get_group(primary_.id).last_outage;
-      expiry_epoch < outage.end) {
+  update_outages();
+  const std::vector<Outage>& outages = primary_.state.get_outages();
+  for (auto outage = outages.rbegin(); outage != outages.rend() && expiry_epoch < outage->end;
+       ++outage) {
     expiry_epoch = subtract_epochs(
-        expiry_epoch, count_epochs(outage.first, outage.end, restart_epochs), restart_epochs);
+        expiry_epoch, count_epochs(outage->first, outage->end, restart_epochs), restart_epochs);
   }
   primary_.append_record(
       ExpireOutcomesRecord{std::max(expiry_epoch, primary_.state.get_outcomes().get_expiry_epoch()),

@@ -20,6 +20,8 @@ class EpochLogger {
 
  private:
   void append_close_record(Epoch closed_epoch);
+  // Adds the last outage of the group to those of the partition, and drops the expired ones.
+  void update_outages();
   void expire_outcomes();
 
   PrimaryPartition& primary_;

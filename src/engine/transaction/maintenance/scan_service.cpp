@@ -1,9 +1,18 @@
 #include "engine/transaction/maintenance/scan_service.h"
 
+#include <numeric>
+
 #include "common/errors.h"
 #include "tessdb/limits.h"
 
 namespace tessdb {
+namespace {
+
+constexpr std::uint64_t kMaxScanEpochLead = 64;
+constexpr Duration kMaxPageGracePeriod = 10s;
+constexpr Duration kScanFenceTimeout = 1s;
+
+}  // namespace
 
 void ScanService::open_scan(const Requester& requester, const OpenScanRequest& request) {
   WorkerEnvironment& environment = primary_.environment;
@@ -17,6 +26,15 @@ void ScanService::open_scan(const Requester& requester, const OpenScanRequest& r
         requester, RefusalReason::kNotPrimary,
         make_error(ErrorCode::kUnavailable, "the primary of partition {} is about to change",
                    primary_.id));
+    return;
+  }
+  const Epoch epoch = primary_.state.get_epoch();
+  const bool is_open = epoch.generation == request.epoch.generation && epoch <= request.epoch;
+  if (is_open && request.epoch.number - epoch.number > kMaxScanEpochLead) {
+    environment.refuse_request(
+        requester, RefusalReason::kNotServing,
+        make_error(ErrorCode::kUnavailable, "the scan's epoch is {}; partition {} is at {}",
+                   request.epoch, primary_.id, epoch));
     return;
   }
   Scan scan{.epoch = request.epoch,
@@ -35,10 +53,10 @@ void ScanService::open_scan(const Requester& requester, const OpenScanRequest& r
                    primary_.id, environment.settings.max_scan_count));
     return;
   }
-  const Epoch epoch = primary_.state.get_epoch();
-  const bool is_open = epoch.generation == request.epoch.generation && epoch <= request.epoch;
   if (is_open) {
+    environment.scan_fence.record_scan(request.epoch);
     scans_.emplace(request.scan_id, std::move(scan));
+    update_fences();
     primary_.state.set_write_observer(this);
     environment.count_event("scans_total", "Snapshot scans opened in a partition");
   }
@@ -74,7 +92,12 @@ void ScanService::request_page(const Requester& requester, const ScanPageRequest
   Scan& scan = entry->second;
   scan.client = requester.endpoint;
   scan.last_request_time = environment.now;
-  scan.idle_start_time = environment.now + request.header.timeout_milliseconds * 1ms;
+  // Only progress keeps a scan open.
+  if (request.page_index == scan.page_count && !std::exchange(scan.is_next_page_requested, true)) {
+    scan.idle_start_time =
+        environment.now +
+        std::min<Duration>(request.header.timeout_milliseconds * 1ms, kMaxPageGracePeriod);
+  }
   if (std::uint64_t{request.page_index} + 1 == scan.page_count) {
     send_last_page(requester, scan);
   } else if (request.page_index != scan.page_count || scan.is_finished()) {
@@ -100,6 +123,7 @@ void ScanService::handle_client_failure(Endpoint client) {
   for (auto& [scan_id, scan] : scans_) {
     if (scan.client == client) {
       scan.client.reset();
+      scan.idle_start_time = std::min(scan.idle_start_time, primary_.environment.now);
     }
   }
 }
@@ -116,11 +140,12 @@ TimePoint ScanService::poll() {
   primary_.log.get_switch_gate().set_oldest_scan_time(find_oldest_open_time());
   if (scans_.empty()) {
     primary_.state.set_write_observer(nullptr);
+    primary_.replies.set_epoch_limit(std::nullopt);
     return kNever;
   }
   const TimePoint now = primary_.environment.now;
   const Duration idle_timeout = primary_.environment.settings.scan_idle_timeout;
-  TimePoint wake_time = kNever;
+  TimePoint wake_time = update_fences();
   Scan* next_scan = nullptr;  // The readable scan that has waited longest.
   for (auto entry = scans_.begin(); entry != scans_.end();) {
     auto& [scan_id, scan] = *entry++;
@@ -129,7 +154,7 @@ TimePoint ScanService::poll() {
       continue;
     }
     wake_time = std::min(wake_time, scan.idle_start_time + idle_timeout);
-    if (scan.requester && scan.epoch <= primary_.state.get_closed_epoch() &&
+    if (scan.requester && scan.is_fenced && scan.epoch <= primary_.state.get_closed_epoch() &&
         (next_scan == nullptr || scan.last_request_time < next_scan->last_request_time)) {
       next_scan = &scan;
     }
@@ -151,6 +176,78 @@ void ScanService::observe_write(ByteView write_set, Epoch commit_epoch) {
       }
     }
   }
+  limit_before_images();
+}
+
+void ScanService::limit_before_images() {
+  const auto count_bytes = [](const auto& entry) {
+    std::size_t bytes = 0;
+    for (const auto& table : entry.second.tables) {
+      bytes += table->get_image_bytes();
+    }
+    return bytes;
+  };
+  const std::size_t limit = primary_.environment.settings.scan_memory_bytes;
+  while (std::transform_reduce(scans_.begin(), scans_.end(), std::size_t{0}, std::plus(),
+                               count_bytes) > limit) {
+    fail_scan(
+        std::ranges::max_element(scans_, {}, count_bytes)->second,
+        make_error(ErrorCode::kOutOfMemory,
+                   "the before-images of the scans of partition {} exceed scan_memory_bytes ({})",
+                   primary_.id, limit));
+  }
+}
+
+void ScanService::fail_scan(Scan& scan, const Status& error) {
+  scan.is_fenced = true;
+  for (const auto& table : scan.tables) {
+    table->set_error(error);
+  }
+}
+
+void ScanService::handle_epoch_message(const Message& message) {
+  dispatch_message<EpochAdvanceRequest>(message, [&](const EpochAdvanceRequest& request) {
+    if (request.epoch.generation == primary_.state.get_epoch().generation) {
+      primary_.advance_epoch(request.epoch);
+    }
+    if (request.sender) {
+      primary_.replies.queue_message(
+          message.sender,
+          EpochAdvanceReply{*request.sender, primary_.id, primary_.state.get_epoch()},
+          Urgency::kImmediate);
+    }
+  });
+  dispatch_message<EpochAdvanceReply>(message, [&](const EpochAdvanceReply& reply) {
+    primary_.environment.scan_fence.record_partition_epoch(reply.sender, reply.epoch);
+  });
+}
+
+TimePoint ScanService::update_fences() {
+  ScanFence& fence = primary_.environment.scan_fence;
+  const TimePoint now = primary_.environment.now;
+  std::optional<Epoch> epoch_limit;
+  TimePoint wake_time = kNever;
+  for (auto& [scan_id, scan] : scans_) {
+    if (!scan.is_fenced && scan.epoch < primary_.state.get_epoch()) {
+      if (primary_.replies.has_held_replies()) {
+        scan.fence_deadline = std::min(scan.fence_deadline, now + kScanFenceTimeout);
+      }
+      if (fence.have_all_left(scan.epoch)) {
+        scan.is_fenced = true;
+      } else if (now >= scan.fence_deadline) {
+        fail_scan(scan, make_error(ErrorCode::kAborted,
+                                   "a partition did not leave the scan's epoch {} within {} ms",
+                                   scan.epoch, kScanFenceTimeout / 1ms));
+      } else {
+        wake_time = fence.request_advance(scan.epoch, primary_.id);
+      }
+    }
+    if (!scan.is_fenced) {
+      epoch_limit = std::min(epoch_limit.value_or(scan.epoch), scan.epoch);
+    }
+  }
+  primary_.replies.set_epoch_limit(epoch_limit);
+  return wake_time;
 }
 
 Status ScanService::create_table_scans(const OpenScanRequest& request, Scan& scan) {
@@ -210,13 +307,14 @@ void ScanService::read_page(Scan& scan) {
   scan.last_page.is_last = scan.is_finished();
   scan.last_page.rows = {scan.last_rows.get_view()};
   ++scan.page_count;
+  scan.is_next_page_requested = false;
+  scan.idle_start_time = primary_.environment.now;
   if (const auto requester = std::exchange(scan.requester, std::nullopt)) {
     send_last_page(*requester, scan);
   }
 }
 
 void ScanService::send_last_page(const Requester& requester, Scan& scan) {
-  scan.idle_start_time = primary_.environment.now;
   scan.last_page.request_id = requester.request_id;
   scan.last_page_barrier = primary_.log.request_barrier();
   primary_.replies.queue_reply(requester, scan.last_page);

@@ -22,6 +22,8 @@ class ScanService final : public WriteObserver {
   void open_scan(const Requester& requester, const OpenScanRequest& request);
   void request_page(const Requester& requester, const ScanPageRequest& request);
   void close_scan(ScanId scan_id);
+  // Ignores all but the messages of ScanFence.
+  void handle_epoch_message(const Message& message);
   // A planned change no longer waits for the scans of `client`, unless it requests another page.
   void handle_client_failure(Endpoint client);
   // Refuses the page requests that wait. The scans stay open.
@@ -51,7 +53,10 @@ class ScanService final : public WriteObserver {
     Barrier last_page_barrier = 0;
     std::optional<Requester> requester;  // Waits for the page at index `page_count`.
     TimePoint last_request_time;
-    TimePoint idle_start_time;  // While a request waits, its deadline.
+    TimePoint idle_start_time;  // While a request waits, the end of a bounded grace period.
+    bool is_next_page_requested = false;
+    bool is_fenced = false;             // All partitions have left `epoch`, or the scan has failed.
+    TimePoint fence_deadline = kNever;  // Set once it holds back a result.
   };
 
   // A scan is open until its last page or its client has left. Returns kNever if none is.
@@ -59,6 +64,11 @@ class ScanService final : public WriteObserver {
   Status create_table_scans(const OpenScanRequest& request, Scan& scan);
   // At `max_scan_count`, ends the scan that has been idle longest. Returns false if all are in use.
   bool reserve_scan_slot();
+  // Sets the epoch limit of the replies. Returns the time of the next call.
+  TimePoint update_fences();
+  // Fails the scan with the most before-images if all together exceed scan_memory_bytes.
+  void limit_before_images();
+  static void fail_scan(Scan& scan, const Status& error);
   void read_page(Scan& scan);
   void send_last_page(const Requester& requester, Scan& scan);
 

@@ -11,15 +11,43 @@ struct ScanTest : ::testing::Test, AccountCluster {
   static constexpr ScanId kScanId = 5;
   static constexpr Duration kIdleTimeout = 100ms;
 
-  ScanTest() : AccountCluster({.scan_idle_timeout = kIdleTimeout}) {}
+  static TransactionSettings make_settings() {
+    TransactionSettings settings;
+    settings.scan_idle_timeout = kIdleTimeout;
+    settings.scan_memory_bytes = 100 * kKiB;
+    return settings;
+  }
 
-  bool open_scan(PartitionId partition, std::uint64_t epoch_number) {
+  ScanTest() : AccountCluster(make_settings()) {}
+
+  void set_note(std::int64_t id, std::size_t size) {
+    Program program;
+    program.update("account", {id}).set("note", std::string(size, 'n'));
+    ASSERT_EQ(find_code(send_program(program)), ErrorCode::kOk);
+  }
+
+  // Only the worker of `partition` learns of the next epoch.
+  void enter_second_epoch(PartitionId partition) {
+    const Endpoint worker = get_primary(partition).endpoint;
+    deliver_frame({get_control_endpoint(worker.node), worker, EpochUpdate::kType,
+                   encode_to_string(EpochUpdate{{1, 2}})});
+    run_until_idle();
+  }
+
+  // Holds the messages to `partition`, except for client requests and the steps of transactions.
+  void delay_epoch_messages(PartitionId partition) {
+    should_hold = [worker = get_primary(partition).endpoint](const SentFrame& frame) {
+      return frame.receiver == worker && frame.type != StepRequest::kType;
+    };
+  }
+
+  bool open_scan(PartitionId partition, std::uint64_t epoch_number, ScanId scan_id = kScanId) {
     Program program;
     program.scan("account").returning_columns({"balance"});
     const std::string encoded = encode_to_string(program);
     return get_answer<OpenScanReply>(
                send_request(OpenScanRequest{
-                   make_header(partition), kScanId, {1, epoch_number}, {1}, {{encoded}}}))
+                   make_header(partition), scan_id, {1, epoch_number}, {1}, {{encoded}}}))
         .is_open;
   }
 
@@ -101,6 +129,65 @@ TEST_F(ScanTest, DigestsDifferOnlyIfTheReplicasDo) {
   const DigestReply diverged = compute_digests({0});
   EXPECT_NE(diverged.replicas[0].digest.row_hash, diverged.replicas[1].digest.row_hash);
   EXPECT_NE(diverged.replicas[0].digest.metadata_hash, diverged.replicas[1].digest.metadata_hash);
+}
+
+TEST_F(ScanTest, ResultOfALaterEpochWaitsUntilAllPartitionsHaveLeftThatOfTheScan) {
+  ASSERT_TRUE(open_scan({0}, 1));
+  delay_epoch_messages({3});
+  enter_second_epoch({0});
+  const RequestId first = send_program(make_debit(ids[0], 1));
+  EXPECT_FALSE(find_code(first));
+  release_held_frames();
+  EXPECT_EQ(get_answer(first).epoch.number, 2);
+  EXPECT_EQ(get_answer(send_program(make_debit(ids[3], 1))).epoch.number, 2);
+}
+
+TEST_F(ScanTest, ReadThatSeesAnOmittedWriteSeesAllWritesOfTheScan) {
+  ASSERT_TRUE(open_scan({0}, 1));
+  delay_epoch_messages({3});
+  enter_second_epoch({0});
+  send_program(make_debit(ids[0], 1));
+  const RequestId read = send_program(make_read({ids[0], ids[3]}));
+  EXPECT_EQ(get_answer(send_program(make_debit(ids[3], 1))).epoch.number, 1);
+  release_held_frames();
+  run_for(5ms);
+  EXPECT_THAT(get_values(read), ElementsAre(99, 99));
+}
+
+TEST_F(ScanTest, StalledPartitionFailsTheScanAndReleasesTheResults) {
+  ASSERT_TRUE(open_scan({0}, 1));
+  const RequestId page = request_page({0}, 0);
+  stalled_partitions.insert(PartitionId{3});
+  enter_second_epoch({0});
+  const RequestId debit = send_program(make_debit(ids[0], 1));
+  run_for(1100ms);
+  EXPECT_EQ(find_code(debit), ErrorCode::kOk);
+  EXPECT_EQ(get_answer<ScanPageReply>(page).status.get_code(), ErrorCode::kAborted);
+}
+
+TEST_F(ScanTest, OnlyProgressKeepsAScanOpen) {
+  ASSERT_TRUE(open_scan({0}, 1));
+  announce_epoch(2);
+  request_page({0}, 7);
+  run_for(kIdleTimeout);
+  EXPECT_EQ(get_answer<ScanPageReply>(request_page({0}, 0)).status.get_code(), ErrorCode::kAborted);
+  EXPECT_THROW(open_scan({0}, 1'000'000), std::bad_optional_access);  // It is refused.
+}
+
+TEST_F(ScanTest, ScansShareOneLimitForTheColumnsThatWritesReplace) {
+  set_note(ids[0], 60 * kKiB);
+  ASSERT_TRUE(open_scan({0}, 1) && open_scan({0}, 1, kScanId + 1));
+  announce_epoch(2);
+  set_note(ids[0], 0);
+  EXPECT_EQ(get_answer<ScanPageReply>(request_page({0}, 0)).status.get_code(),
+            ErrorCode::kOutOfMemory);
+
+  set_note(ids[1], 200 * kKiB);
+  ASSERT_TRUE(open_scan({1}, 2));
+  announce_epoch(3);
+  send_program(make_debit(ids[1], 1));
+  send_program(make_debit(ids[1], 1));
+  EXPECT_THAT(scan_balances({1}), ElementsAre(100));
 }
 
 }  // namespace

@@ -43,6 +43,11 @@ TEST_P(ScenarioTest, NoStepIsLostWhenLinksOvertakeEachOther) {
   start_cluster();
   const std::int64_t lost_count = get_counter("lost_steps_total");
   const std::int64_t abort_count = get_counter("requested_aborts_total");
+  // Such a request can cross the abort of an attempt that has lost a lock conflict.
+  const int& crossing_count =
+      count_deliveries<ResolutionRequest>([](const FrameEvent&, const ResolutionRequest& request) {
+        return !request.attempt.initiator;
+      });
   get_network().get_conditions().delay_probability = 0.2;
   get_network().get_conditions().delay = {100us, 1ms};
   for (int index = 0; index < 100; ++index) {
@@ -50,7 +55,8 @@ TEST_P(ScenarioTest, NoStepIsLostWhenLinksOvertakeEachOther) {
     commit_steps({{kind, key_}, {.kind = kind, .key = remote_key_, .has_derived_key = true}});
   }
   EXPECT_EQ(get_counter("lost_steps_total"), lost_count);
-  EXPECT_EQ(get_counter("requested_aborts_total"), abort_count);  // After a lost handoff.
+  // Any other one follows a lost handoff.
+  EXPECT_LE(get_counter("requested_aborts_total"), abort_count + crossing_count);
 }
 
 }  // namespace
