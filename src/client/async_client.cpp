@@ -25,10 +25,13 @@ Result<PartitionId> predict_home(ClientComponents& client, const PreparedTransac
   BoundProgram& bound = client.bound_program;
   TESSDB_RETURN_IF_ERROR(bound.set_parameters(*program->compiled, parameters));
   HintResolver hints(client.dispatcher, *client.hint_cache);
-  TESSDB_RETURN_IF_ERROR(hints.set_keys(bound));
+  hints.set_keys(bound);
   hints.read_cache();
   TESSDB_RETURN_IF_ERROR(bound.route_operations(hints.encode_hints(), client.get_topology()));
-  return bound.get_home();
+  return program->compiled->can_skip_operations() &&
+                 client.router.get_route(bound.get_home()).is_offline
+             ? client.router.choose_online_partition()
+             : bound.get_home();
 }
 
 Task make_schema_change_task(CatalogChange change, TransactionCallback callback) {

@@ -90,7 +90,7 @@ HintResolver::HintResolver(Dispatcher& dispatcher, HintCache& cache)
 
 HintResolver::~HintResolver() = default;
 
-Status HintResolver::set_keys(BoundProgram& program) {
+void HintResolver::set_keys(BoundProgram& program) {
   key_count_ = 0;
   for (const std::uint32_t operation_index : program.get_program().unique_key_operations) {
     if (key_count_ == lookups_.size()) {
@@ -100,7 +100,6 @@ Status HintResolver::set_keys(BoundProgram& program) {
         program.get_index_key(operation_index),
         program.get_program().operations[operation_index].follows_return);
   }
-  return {};
 }
 
 bool HintResolver::read_cache() {

@@ -41,7 +41,7 @@ class HintResolver {
   ~HintResolver();
 
   // Collects the unique keys of `program`, whose parameters are set.
-  Status set_keys(BoundProgram& program);
+  void set_keys(BoundProgram& program);
   // Returns true if the cache has a hint for every key.
   bool read_cache();
   // Requests the hints that read_cache did not supply, with the deadline and admission of `target`.

@@ -219,7 +219,7 @@ Result<bool> ProgramCall::collect_hints(bool has_requested_hints) {
     hint_resolver_ = client_.hint_resolvers.acquire_resolver();
   }
   if (!has_requested_hints) {
-    TESSDB_RETURN_IF_ERROR(hint_resolver_->set_keys(client_.bound_program));
+    hint_resolver_->set_keys(client_.bound_program);
     if (has_stale_hint_ || !hint_resolver_->read_cache()) {
       return false;
     }

@@ -9,18 +9,19 @@ class ProgramRegistryTest : public testing::Test {
  protected:
   // Registers and compiles a program that no other ID has. Returns null if that is refused.
   InternedProgram* add_program(ProgramId id, int read_count) {
-    Program program;
-    for (int count = 0; count < read_count; ++count) {
-      program.read("t", {id});
+    while (std::ssize(program_.operations) < read_count) {
+      program_.read("t", {0});
     }
+    program_.operations.front().key = {id};
     const Endpoint client{kClientNodeId, 1};
-    registry_.register_program(client, {id, {encode_to_string(program)}});
+    registry_.register_program(client, {id, {encode_to_string(program_)}});
     InternedProgram* interned = registry_.find_program(client, {.program_id = id});
     EXPECT_TRUE(interned == nullptr || registry_.compile(*interned, catalog_).is_ok());
     registry_.release_programs();
     return interned;
   }
 
+  Program program_;
   ProgramRegistry registry_{1};
   Catalog catalog_ = *Catalog().apply_change(CreateTable{{"t", {{"id"}}, {"id"}}});
 };
