@@ -195,9 +195,14 @@ void Dispatcher::send_request(Slot& slot) {
   WorkerLink* link = slot.route.link;
   if (link == nullptr) [[unlikely]] {
     // The group may have returned while this client was idle or had no subscription.
-    if (slot.route.is_offline && views_.confirm_view()) {
+    const bool expects_takeover =
+        slot.route.is_offline &&
+        views_.expects_takeover(views_.get_view()->topology.get_group(slot.partition));
+    if (slot.route.is_offline && views_.confirm_view() && !expects_takeover) {
       fail_request(slot, make_offline_error(*views_.get_view(), slot.partition));
     } else if (slot.route.is_offline) {
+      slot.last_refusal =
+          std::make_unique<Status>(make_offline_error(*views_.get_view(), slot.partition));
       const Duration delay =
           compute_backoff(slot.retry_count++, kFirstRetryDelay, kMaxRetryDelay, context_.random());
       retries_.add_retry({context_.now + delay, get_request_id(slot)});
@@ -283,6 +288,15 @@ void Dispatcher::handle_answer(const Message& message) {
   release_answered_slot(*slot).handle_reply(message);
 }
 
+// The refusal can arrive before the view that has taken the group offline.
+bool Dispatcher::may_take_over(const Refusal& refusal) const {
+  const View& view = views_.get_view().value();
+  return views_.expects_takeover() || (refusal.view > view.number &&
+                                       std::ranges::any_of(view.groups, [](const GroupView& group) {
+                                         return !group.is_offline() && !group.suspended.empty();
+                                       }));
+}
+
 void Dispatcher::handle_refusal(Slot& slot, Refusal& refusal) {
   context_.observe_epoch(refusal.epoch);
   if (refusal.reason != RefusalReason::kInterrupted) {
@@ -298,7 +312,8 @@ void Dispatcher::handle_refusal(Slot& slot, Refusal& refusal) {
     case RefusalReason::kGroupOffline:
       // The refusing worker's view may be older than this client's, in which the group has
       // returned.
-      if (slot.request->target.partition && refusal.view >= views_.get_view()->number) {
+      if (slot.request->target.partition && refusal.view >= views_.get_view()->number &&
+          !may_take_over(refusal)) {
         break;
       }
       [[fallthrough]];

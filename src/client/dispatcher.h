@@ -91,6 +91,7 @@ class Dispatcher {
   void prefetch_slot(std::size_t index) const;
   void prefetch_for_answers(std::span<const Message> answers);
   void handle_answer(const Message& message);
+  [[nodiscard]] bool may_take_over(const Refusal& refusal) const;
   void handle_refusal(Slot& slot, Refusal& refusal);
   void schedule_retry(Slot& slot, Refusal& refusal);
   [[nodiscard]] static bool may_have_executed(const Slot& slot);

@@ -435,5 +435,24 @@ TEST_F(FailoverTest, ProgramWithBranchesGetsAnOnlineHome) {
   EXPECT_NE(view.topology.get_group(take_send()->header.partition), group);
 }
 
+TEST_F(FailoverTest, WaitsBrieflyForTheAbsentReplicaOfAnOfflineGroup) {
+  for (const bool takes_over : {true, false}) {
+    start(debit_);
+    GroupView& group = view.groups[view.topology.get_group(take_send()->header.partition).value];
+    group.seal = Seal{.term = {++view.number.value},
+                      .partitions = std::vector<PartitionSeal>(group.primaries.size())};
+    group.seal->expects_takeover = true;
+    notify_subscribers();
+    run_for(takes_over ? 1000ms : 2300ms);
+    if (takes_over) {
+      group.seal.reset();
+      ++view.number.value;
+      notify_subscribers();
+      commit(take_send());
+    }
+  }
+  EXPECT_THAT(get_codes(), ElementsAre(kOk, kOutcomeUnknown));
+}
+
 }  // namespace
 }  // namespace tessdb

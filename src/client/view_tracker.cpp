@@ -17,6 +17,7 @@ constexpr Duration kRejectionRetryDelay = 1s;
 // A node needs about a second to notice a split, and every call must end within 3 s of it.
 constexpr Duration kCutOffDelay = 1s;
 constexpr Duration kMaxPollLateness = 100ms;
+constexpr Duration kMaxTakeoverDelay = 2s;
 
 }  // namespace
 
@@ -73,12 +74,32 @@ bool ViewTracker::install_view(View view) {
     context_.transport.set_address(kArbitratorId, description.host, description.port);
     arbitrator_ = Source{kArbitratorId};
   }
+  update_takeover_deadlines(view);
   context_.cluster_id = view.cluster_id;
   view_ = std::move(view);
   if (have_members_changed) {
     update_sources();
   }
   return true;
+}
+
+void ViewTracker::update_takeover_deadlines(const View& next_view) {
+  const std::size_t group_count =
+      view_ ? std::min(view_->groups.size(), next_view.groups.size()) : 0;
+  for (GroupId id; id.value < group_count; ++id.value) {
+    if (!next_view.groups[id.value].is_offline()) {
+      takeover_deadlines_.erase(id);
+    } else if (!view_.value().groups[id.value].is_offline() &&
+               next_view.groups[id.value].seal.value().expects_takeover) {
+      takeover_deadlines_[id] = context_.now + kMaxTakeoverDelay;
+    }
+  }
+}
+
+bool ViewTracker::expects_takeover(std::optional<GroupId> group) const {
+  return std::ranges::any_of(takeover_deadlines_, [&](const auto& entry) {
+    return group.value_or(entry.first) == entry.first && context_.now < entry.second;
+  });
 }
 
 void ViewTracker::handle_notification(NodeId sender, const EpochNotification& notification) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -30,6 +31,9 @@ class ViewTracker {
   void request_notification(bool includes_epochs);
 
   [[nodiscard]] const std::optional<View>& get_view() const { return view_; }
+  // Returns true for a short time after `group` has gone offline, if a replica that was absent
+  // before may still run and take over. Without `group`, it applies to any one.
+  [[nodiscard]] bool expects_takeover(std::optional<GroupId> group = std::nullopt) const;
   [[nodiscard]] std::vector<NodeId> list_serving_nodes() const;
   // Returns true if no reachable node has served for ClientOptions::unavailable_timeout.
   [[nodiscard]] bool is_unavailable() const { return context_.now >= unavailable_time_; }
@@ -57,6 +61,7 @@ class ViewTracker {
 
   void set_sources(const std::vector<NodeId>& nodes);
   void update_sources();
+  void update_takeover_deadlines(const View& next_view);
   Source* find_source(NodeId node);
   [[nodiscard]] bool is_silent(const Source& source) const;
   [[nodiscard]] bool is_serving(const Source& source) const;
@@ -75,6 +80,7 @@ class ViewTracker {
   std::vector<NodeId> seed_nodes_;
   std::vector<Source> sources_;       // The data nodes.
   std::optional<Source> arbitrator_;  // Present once its address is known.
+  std::map<GroupId, TimePoint> takeover_deadlines_;
   std::size_t next_source_index_ = 0;
   bool includes_epochs_ = false;
   bool needs_verification_ = false;

@@ -71,6 +71,8 @@ struct Seal {
   Term return_term;                       // The view that set kReturning, and then kResumed.
   // Above every watermark that left the group out. The group commits and closes no earlier epoch.
   Epoch resume_epoch;
+  // Another replica may have been running when the seal began, so clients wait briefly for it.
+  bool expects_takeover = false;
 
   friend bool operator==(const Seal&, const Seal&) = default;
 };

@@ -183,6 +183,12 @@ TEST_F(LargeRequestTest, LongUniqueKeys) {
 
 TEST_F(LargeRequestTest, LargeReadSets) {
   insert_files(300, 100, 0);
+  // Absent rows of one prefix share a version, so the first upserts could conflict.
+  Program insertion;
+  for (int index = 0; index < kClientCount; ++index) {
+    insertion.insert("file", {-1, index});
+  }
+  ASSERT_THAT(client_->execute(insertion), IsOk());
   repeat_request([](Client& client, int index, int /*iteration*/) {
     Program reads;
     for (int key = 0; key < 30'000; ++key) {

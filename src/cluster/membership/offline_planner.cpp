@@ -207,6 +207,13 @@ class OfflinePlanner {
       return;
     }
     assign_holders(group_.seal.emplace(Seal{.term = next_.number}), choose_holder_group().value());
+    group_.seal.value().expects_takeover =
+        std::ranges::any_of(next_.topology.list_members(group_id_), [&](NodeId node) {
+          const NodeFacts& facts = facts_.get_node(node);
+          return (group_.is_promoting || find_member(group_.live, node) == nullptr) &&
+                 !facts.is_refusing &&
+                 facts_.find_log_state({node, facts.incarnation}) != LogState::kUnusable;
+        });
     draft_.add_cause(fmt::format("sealing group {}, which has no working replica", group_id_));
   }
 

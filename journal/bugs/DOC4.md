@@ -1,0 +1,14 @@
+# DOC4: requests fail while a survivor is about to take over
+
+- **Found by:** the documents, and the flaky `kill_peers_after_split` (TEST26).
+- **Symptom:** a group goes offline 400 ms after its last live replica has stopped. If the survivor needed longer to
+  reconnect or to apply its log, requests failed.
+- **Cause:** the client failed every request for an offline group at once.
+- **Fix:** the seal says whether another replica may be running. If so, a client that sees the group go offline keeps
+  its requests for up to 2 s.
+- **Remaining:** a takeover that needs longer, such as the restore of a large disk. Earlier libraries still fail at
+  once.
+- **Cost:** if that replica is silent but does not run, the requests of the first 2 s fail at their end, not at once.
+- **Failed attempts:** the client used the suspended replicas of the sealed view, and then those of the view before it.
+  Both list killed nodes, so requests waited although no replica ran, and the tests of offline groups failed.
+- **Test:** `FailoverTest.WaitsBrieflyForTheAbsentReplicaOfAnOfflineGroup`.
