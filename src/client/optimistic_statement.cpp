@@ -144,6 +144,14 @@ bool OptimisticStatement::has_write() const {
   });
 }
 
+bool OptimisticStatement::can_add_unique_entries(const Catalog& catalog) const {
+  return std::ranges::any_of(get_program().operations, [&](const Operation& operation) {
+    const Result<const Table*> table = catalog.resolve_table(operation.table);
+    return table.is_ok() && operation.kind != OperationKind::kErase &&
+           can_change_unique_key(operation, (*table)->schema);
+  });
+}
+
 bool OptimisticStatement::has_only_known_tables(const Catalog& catalog) const {
   return std::ranges::all_of(get_program().operations, [&](const Operation& operation) {
     return operation.table.empty() || catalog.get_tables().contains(operation.table);

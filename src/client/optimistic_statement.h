@@ -29,6 +29,7 @@ class OptimisticStatement {
   }
 
   [[nodiscard]] bool has_write() const;
+  [[nodiscard]] bool can_add_unique_entries(const Catalog& catalog) const;
   [[nodiscard]] bool has_only_known_tables(const Catalog& catalog) const;
   [[nodiscard]] bool omits_computed_defaults(const Catalog& catalog) const;
   // The caller passes the values of the result to add_parameters.

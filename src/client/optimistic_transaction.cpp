@@ -164,7 +164,7 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
     }
     // A later write may still remove a duplicate of the buffered ones.
     if (result.get_code() == ErrorCode::kDuplicateKey && failed_operation < first_operation &&
-        !has_skipped_unique_checks) {
+        !has_skipped_unique_checks && !statements.back().can_add_unique_entries(catalog_)) {
       return submit_evaluation(true);
     }
     if (!result.read_set_.empty()) {

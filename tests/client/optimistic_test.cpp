@@ -167,6 +167,7 @@ TEST_F(OptimisticTest, ReadsAndWritesRowsDuringASwapOfUniqueValues) {
   EXPECT_EQ(get_first_value(transaction.execute(make_read(by_phone(make_phone(1)), "id"))),
             Value(0));
   EXPECT_THAT(transaction.execute(make_credit({0})), IsOk());
+  EXPECT_EQ(transaction.execute(make_insert(2, "phone", make_phone(1))).get_code(), kDuplicateKey);
   transaction.write(make_update({1}, "phone", make_phone(0)));
   EXPECT_EQ(get_first_value(transaction.execute(make_read({0}))), Value(101));
   EXPECT_EQ(transaction.execute(make_insert(2, "phone", make_phone(0))).get_code(), kDuplicateKey);
