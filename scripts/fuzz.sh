@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Builds the libFuzzer targets and runs each for SECONDS (default 60), in parallel. Corpora, logs
 # and failing inputs stay in build/fuzz/runs/TARGET, and later runs continue from the corpus.
+# TESSDB_FAULT_SEED (default 1) seeds the mutations; 0 chooses a random seed.
 #
 # Usage: scripts/fuzz.sh [SECONDS [TARGET...]]
 source "$(dirname "$0")/common.sh"
@@ -10,7 +11,8 @@ handle_help_option "$@"
 run_fuzzer() {
   local run_directory=build/fuzz/runs/$2
   mkdir -p "$run_directory/corpus"
-  if "build/fuzz/$2" -max_total_time="$1" -timeout=60 -artifact_prefix="$run_directory/" \
+  if "build/fuzz/$2" -max_total_time="$1" -timeout=60 -seed="${TESSDB_FAULT_SEED:-1}" \
+    -artifact_prefix="$run_directory/" \
     "$run_directory/corpus" &>"$run_directory/log"; then
     echo "$2: $(tail -n 1 "$run_directory/log")"
   else

@@ -75,6 +75,11 @@ def free_port():
         yield port
 
 
+def pytest_collection_modifyitems(items):
+    """Run the tests of open bugs last, because several of them overload their cores."""
+    items.sort(key=lambda item: item.path.parent.name == "known_issues")
+
+
 def pytest_unconfigure(config):
     """Say after the summary line, so that it is the last output, which tests needed root."""
     reporter = config.pluginmanager.get_plugin("terminalreporter")

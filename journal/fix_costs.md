@@ -1,0 +1,23 @@
+# Cost of the fixes of 0.4.0
+
+Each file in `bugs/` has the cost of its own fix. This file has their sum for the main job.
+
+24 nodes and the load generator ran on one 32-core AMD EPYC machine, with profile-guided builds, at 250,000 `telco` tx/s:
+
+```sh
+scripts/benchmark_faults.sh --scenario inject_no_fault:1 kill_node:1 pause_node:1 --subscribers 1000000 --hold 3
+```
+
+## 427abda and e11e122
+
+Three alternating runs. The candidate has the first fixes of witness logs, views, files, versions and SQL. No run had an error.
+The first run of each, and the second no-fault run of 427abda, had 5 to 31% steal time.
+
+| Milliseconds | 427abda | e11e122 |
+|---|---|---|
+| Median p99 without a fault | 122.9, 5.0, 1.7 | 2.0, 1.4, 1.6 |
+| Stall of a kill | 81, 20, 21 | 36, 19, 18 |
+| Stall of a 300 ms pause | 51, 37, 42 | 64, 38, 38 |
+| Rejoin after the kill | 721, 468, 368 | 722, 383, 587 |
+
+The differences are within the host's noise.
