@@ -129,7 +129,8 @@ DatetimeFields read_datetime(TimeScanner& scanner) {
   DatetimeFields fields;
   // A shorter year could be a day or a month.
   scanner.check_syntax(scanner.count_digits() >= 3);
-  const bool is_compact = scanner.count_digits() == std::strlen("YYYYMMDD");
+  const bool is_compact =
+      scanner.count_digits() == std::strlen("YYYYMMDD") && !scanner.has_digit_suffix("-/");
   const std::int64_t year = scanner.read_integer(kMaxYear, is_compact ? 4 : SIZE_MAX);
   const bool has_slashes = scanner.consume_text("/");
   scanner.check_syntax(is_compact || has_slashes || scanner.consume_text("-"));

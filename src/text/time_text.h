@@ -29,6 +29,10 @@ class TimeScanner {
   [[nodiscard]] bool is_at_end() const { return input_.empty(); }
   [[nodiscard]] bool is_at_digit() const { return count_digits() > 0; }
   [[nodiscard]] std::size_t count_digits() const { return count_characters("0123456789"); }
+  // Returns true if the next digits are followed by one of `characters`.
+  [[nodiscard]] bool has_digit_suffix(std::string_view characters) const {
+    return input_.find_first_of(characters) == count_digits();
+  }
 
   void skip_spaces() { input_.remove_prefix(count_characters(" \t,")); }
   bool consume_text(std::string_view text);

@@ -95,6 +95,14 @@ def test_only_a_chosen_branch_fails_its_statement(compare, prefix):
         compare(*prefix, statement, "COMMIT", "SELECT * FROM s WHERE id IN (1, 2, 3)")
 
 
+def test_near_misses_of_rarer_input_forms_match_postgres(compare):
+    compare(*(f"SELECT {value}" for value in [
+        "'b' IN ('a' /* no comma */\n 'b')", "'a' -- joined\n 'b'", "'a' /* c */ NOT IN ('b')",
+        "'00002024-01-02'::date", "'00002024/01/02'::date", "'00002024-05'::timestamptz",
+        "timestamp '2000-01-01' + '1m1m'::interval",
+        "timestamp '2000-01-01' + '1 day 2 days'::interval"]))
+
+
 def test_rarer_input_forms_match_postgres(compare):
     compare(*(f"SELECT {value}" for value in [
         "1 NOT /* é /* nested */ */ IN (2), '/* text */', 1 NOT -- line\n BETWEEN 2 AND 3 --",

@@ -31,8 +31,11 @@ std::string blank_comments(const std::string& sql) {
   std::pmr::monotonic_buffer_resource arena;
   std::string result;
   auto copied_end = sql.begin();
+  bool follows_string = false;
   for (const PgQuery__ScanToken* token : scan_tokens(sql, arena)) {
-    if (is_comment(*token)) {
+    if (!is_comment(*token)) {
+      follows_string = token->end > token->start && sql[token->end - 1] == '\'';
+    } else if (!follows_string || token->token == PG_QUERY__TOKEN__SQL_COMMENT) {
       const auto begin = sql.begin() + token->start;
       result.append(copied_end, begin);
       copied_end = sql.begin() + token->end;

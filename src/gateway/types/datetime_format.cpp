@@ -67,8 +67,10 @@ constexpr IntervalUnit kIntervalUnits[] = {
     {" mon mons month months ", {0, 0, 1}},
     {" y yr yrs year years ", {0, 0, 12}}};
 
-// Reads "HH:MM:SS", or a number and its unit.
-Interval read_interval_term(TimeScanner& scanner) {
+using IntervalUnitSet = std::array<bool, std::size(kIntervalUnits)>;
+
+// Reads "HH:MM:SS", or a number and its unit, which must not be among `used_units` yet.
+Interval read_interval_term(TimeScanner& scanner, IntervalUnitSet& used_units) {
   const std::int64_t count = scanner.read_integer(INT64_MAX);
   if (scanner.consume_text(":")) {
     return Interval::from_parts(__int128{count} * kMicrosecondsPerHour + scanner.read_minutes(), 0,
@@ -80,7 +82,8 @@ Interval read_interval_term(TimeScanner& scanner) {
   const auto* unit = std::ranges::find_if(kIntervalUnits, [&](const IntervalUnit& candidate) {
     return candidate.names.find(fmt::format(" {} ", name)) != std::string_view::npos;
   });
-  scanner.check_syntax(unit != std::end(kIntervalUnits) && (!name.empty() || scanner.is_at_end()));
+  scanner.check_syntax(unit != std::end(kIntervalUnits) && (!name.empty() || scanner.is_at_end()) &&
+                       !std::exchange(used_units[unit - kIntervalUnits], true));
   if (scanner.get_error() != ErrorCode::kOk) {
     return {};
   }
@@ -145,9 +148,10 @@ absl::TimeZone parse_zone_name(std::string_view name) {
 Interval parse_interval(std::string_view text) {
   TimeScanner scanner(text);
   Interval total;
+  IntervalUnitSet used_units{};
   do {
     const int sign = scanner.consume_sign() < 0 ? -1 : 1;
-    const Interval term = read_interval_term(scanner).multiply_by(sign);
+    const Interval term = read_interval_term(scanner, used_units).multiply_by(sign);
     total = Interval::from_parts(__int128{total.microseconds} + term.microseconds,
                                  __int128{total.days} + term.days,
                                  __int128{total.months} + term.months);
