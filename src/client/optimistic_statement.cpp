@@ -202,11 +202,13 @@ OptimisticStatement combine_dependencies(std::span<const OptimisticStatement> bu
   }
   std::vector<RowRange> read_ranges;
   add_read_ranges(next, catalog, true, read_ranges);
+  // Any other statement is repeated without those checks if a buffered write fails one.
+  const bool checks_unique_keys = next.can_add_unique_entries(catalog);
   std::vector<const OptimisticStatement*> dependencies;
   for (auto statement = buffered.rbegin(); statement != buffered.rend(); ++statement) {
     if (can_write_any(*statement, catalog, read_ranges)) {
       dependencies.push_back(&*statement);
-      add_read_ranges(*statement, catalog, false, read_ranges);
+      add_read_ranges(*statement, catalog, checks_unique_keys, read_ranges);
     }
   }
   OptimisticStatement combined;

@@ -174,6 +174,24 @@ TEST_F(OptimisticTest, ReadsAndWritesRowsDuringASwapOfUniqueValues) {
   EXPECT_THAT(transaction.commit(), IsOk());
 }
 
+TEST_F(OptimisticTest, StatementSeesTheErasureThatFreesABufferedUniqueValue) {
+  insert_accounts(1);
+  ASSERT_THAT(client_->create_table({.name = "card",
+                                     .columns = {{"id"}, {"number"}},
+                                     .primary_key = {"id"},
+                                     .unique_keys = {{"by_number", {"number"}}}}),
+              IsOk());
+  OptimisticTransaction transaction(*client_);
+  Program erasure;
+  erasure.erase("account", {0});
+  transaction.write(erasure);
+  transaction.write(make_insert(2, "phone", make_phone(0)));
+  Program statement = make_read({2});
+  statement.insert("card", {1}).set("number", 100);
+  EXPECT_THAT(transaction.execute(statement), IsOk());
+  EXPECT_THAT(transaction.commit(), IsOk());
+}
+
 TEST_F(OptimisticTest, UnreadWriteWithANormalizedKeyCausesNoConflict) {
   ASSERT_THAT(client_->create_table({.name = "counter",
                                      .columns = {{.name = "name",
