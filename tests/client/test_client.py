@@ -31,6 +31,12 @@ def test_library(start_cluster, node_count, replica_count, worker_count):
                       "-MemoryLimitTest.*:ServerLimitTest.*:*RequestTest.*:KnownIssueTest.*")
 
 
+@pytest.mark.xfail(reason="ENG2: an insert fails for the temporary duplicate of a buffered write",
+                   raises=AssertionError, strict=True)
+def test_insert_during_a_swap_of_unique_values(cluster):
+    run_cluster_tests(cluster, "KnownIssueTest.InsertsDuringASwap*", check=False)
+
+
 @pytest.mark.xfail(reason="ENG11: a read by unique key validates all buffered writes of its table",
                    raises=AssertionError, strict=True)
 def test_unread_write_after_a_read_by_unique_key(cluster):

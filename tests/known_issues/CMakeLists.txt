@@ -1,0 +1,10 @@
+# The clients of the scripts in the subdirectories.
+if(TESSDB_BUILD_TESTS AND NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  file(GLOB sources CONFIGURE_DEPENDS */*.cpp)
+  foreach(source IN LISTS sources)
+    cmake_path(GET source STEM name)
+    add_executable(known_issue_${name} ${source})
+    target_compile_options(known_issue_${name} PRIVATE -O0 -Wno-unused-result)
+    target_link_libraries(known_issue_${name} PRIVATE tessdb_client)
+  endforeach()
+endif()

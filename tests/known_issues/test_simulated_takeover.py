@@ -1,0 +1,13 @@
+"""Takeovers by replicas that were absent during overlapping faults."""
+
+import pytest
+
+from harness.programs import BUILD_DIRECTORY, IS_SANITIZED, run_program
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="the seeds take too long")
+@pytest.mark.xfail(reason="MEMB60: an absent replica cannot take over", raises=AssertionError)
+def test_absent_replica_takes_over_after_overlapping_faults():
+    result = run_program([BUILD_DIRECTORY / "tessdb_sim", "--takeover", "--seed", 1, "--count", 300,
+                          "--jobs", 2, "--max-failures", 1], check=False)
+    assert "300 seeds, 0 failed" in result.stdout, result.stdout + result.stderr
