@@ -26,6 +26,19 @@ struct CsvOptions {
   bool prints_json = false;
 };
 
+void print_import_report(const transfer::ImportReport& report, bool is_complete,
+                         const CsvOptions& options) {
+  if (options.prints_json) {
+    print_json({{"complete", is_complete},
+                {"written_count", report.counts.written_count},
+                {"skipped_count", report.counts.skipped_count},
+                {"rejected_count", report.rejected_count}});
+  } else {
+    fmt::print("{} rows written, {} already present, {} rejected\n", report.counts.written_count,
+               report.counts.skipped_count, report.rejected_count);
+  }
+}
+
 Status run_import(Client& client, const CsvOptions& options) {
   transfer::ImportOptions import_options = options.import_options;
   import_options.table = options.selection.table;
@@ -38,15 +51,14 @@ Status run_import(Client& client, const CsvOptions& options) {
   }
   TESSDB_ASSIGN_OR_RETURN(file, transfer::InputFile::open(options.path));
   transfer::ImportReport report;
-  Status status = transfer::import_csv(client, file, import_options, report);
-  if (options.prints_json) {
-    print_json({{"complete", status.is_ok()},
-                {"written_count", report.counts.written_count},
-                {"skipped_count", report.counts.skipped_count},
-                {"rejected_count", report.rejected_count}});
-  } else {
-    fmt::print("{} rows written, {} already present, {} rejected\n", report.counts.written_count,
-               report.counts.skipped_count, report.rejected_count);
+  bool is_complete = false;
+  Status status = transfer::import_csv(client, file, import_options, report, [&] {
+    is_complete = true;
+    print_import_report(report, is_complete, options);
+    return flush_standard_output();
+  });
+  if (!is_complete) {
+    print_import_report(report, is_complete, options);
   }
   return status;
 }

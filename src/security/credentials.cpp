@@ -171,10 +171,14 @@ Result<UserMap> read_users_file(const SecuritySettings& settings) {
 Result<std::vector<std::string>> generate_credentials(const ClusterConfig& config,
                                                       const std::vector<std::string>& extra_hosts) {
   TESSDB_RETURN_IF_ERROR(create_private_directory(config.security.credentials_directory));
-  // Concurrent commands would mix the files of two authorities.
-  const FileDescriptor directory = open_directory(config.security.credentials_directory);
-  if (!directory.is_open() || flock(directory.get(), LOCK_EX) != 0) {
-    return make_system_error("lock", config.security.credentials_directory);
+  // Concurrent commands would mix the files of two authorities. A running node may hold the lock of
+  // the directory itself. A read-only directory needs no lock.
+  const bool is_writable = access(config.security.credentials_directory.c_str(), W_OK) == 0;
+  const std::string lock_path = get_credential_path(config.security, ".credentials.lock");
+  const FileDescriptor lock_file(
+      open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (is_writable && (!lock_file.is_open() || flock(lock_file.get(), LOCK_EX) != 0)) {
+    return make_system_error("lock", lock_path);
   }
   CredentialGenerator generator(config.security);
   TESSDB_RETURN_IF_ERROR(generator.create_cluster_key());

@@ -20,7 +20,7 @@ TEST_F(CredentialsTest, FilesAreReadableOnlyByTheirOwner) {
     EXPECT_EQ(entry.status().permissions(), perms::owner_read | perms::owner_write) << entry;
     ++file_count;
   }
-  EXPECT_EQ(file_count, 8);
+  EXPECT_EQ(file_count, 9);  // Including the lock file.
 }
 
 TEST_F(CredentialsTest, SecondRunCreatesOnlyMissingFiles) {

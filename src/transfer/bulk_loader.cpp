@@ -176,10 +176,14 @@ void BulkLoader::handle_result(Queue& queue, const TransactionResult& result) {
   --sealed_batch_count_;
   if (result.is_ok()) {
     record_commit(batch.size(), result);
+    if (log_ != nullptr) {
+      log_->confirm_batch(batch);
+    }
   } else if (code == ErrorCode::kConditionFailed &&
              result.get_status().get_message().find(kImportLogTable) != std::string::npos) {
-    error_ = {ErrorCode::kConflict,
-              "another import is storing the same rows; repeat this one if that fails"};
+    error_ = {
+        ErrorCode::kConflict,
+        "another import stores or has stored the same rows; repeat this one only if that fails"};
   } else if (error_.is_ok() && is_caused_by_a_row(code)) {
     const bool fails_in_all_zones = code == ErrorCode::kConditionFailed && !check_violation.is_ok();
     isolate_rejected_row(queue, batch, fails_in_all_zones ? check_violation : result.get_status());

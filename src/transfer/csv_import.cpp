@@ -44,7 +44,7 @@ class CsvImport {
         report_(report),
         reader_(file, choose_chunk_size(file)) {}
 
-  Status run(Client& client) {
+  Status run(Client& client, const std::function<Status()>& report_success) {
     TESSDB_ASSIGN_OR_RETURN(table, client.describe_table(options_.table));
     TESSDB_ASSIGN_OR_RETURN(converter, create_converter(table));
     BulkLoader loader(client, table, converter.list_column_names(), options_.conflict_policy,
@@ -69,8 +69,9 @@ class CsvImport {
     if (report_.rejected_count > 0) {
       return make_error(ErrorCode::kInvalidArgument,
                         "{} rows were rejected; correct them and import the file again{}",
-                        report_.rejected_count, log_ ? " with --resume" : "");
+                        report_.rejected_count, log_ && log_->has_head() ? " with --resume" : "");
     }
+    TESSDB_RETURN_IF_ERROR(report_success());
     // The deletion may have committed, so a failure here would lead to duplicates.
     if (const Status status = log_ ? log_->delete_records() : Status(); !status.is_ok()) {
       fmt::print(stderr, "warning: all rows are stored, but the import's records remain: {}\n",
@@ -194,8 +195,8 @@ class CsvImport {
 }  // namespace
 
 Status import_csv(Client& client, InputFile& file, const ImportOptions& options,
-                  ImportReport& report) {
-  return CsvImport(file, options, report).run(client);
+                  ImportReport& report, const std::function<Status()>& report_success) {
+  return CsvImport(file, options, report).run(client, report_success);
 }
 
 }  // namespace tessdb::transfer

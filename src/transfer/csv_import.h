@@ -26,8 +26,10 @@ struct ImportReport {
 };
 
 // Prints each rejected row to standard error and continues. Succeeds only if every row is stored
-// and durable. `report` is filled in either case. Precondition: `client` is caller-driven.
+// and durable. `report` is filled in either case. `report_success` is the last step that can fail,
+// and runs while a repetition would still omit the stored rows.
+// Precondition: `client` is caller-driven.
 Status import_csv(Client& client, InputFile& file, const ImportOptions& options,
-                  ImportReport& report);
+                  ImportReport& report, const std::function<Status()>& report_success);
 
 }  // namespace tessdb::transfer

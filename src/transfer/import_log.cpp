@@ -21,7 +21,8 @@ enum LogColumn : std::uint8_t {
   kPathHash,
   kFileDigest,
   kHeadLine,
-  kRowHashes
+  kRowHashes,
+  kLogColumnCount
 };
 
 Result<ImportSource> identify_source(const std::string& path) {
@@ -56,6 +57,14 @@ Status create_log_table(Client& client) {
   }
   const Status status = client.create_table(make_import_log_schema());
   return status.get_code() == ErrorCode::kAlreadyExists ? Status() : status;
+}
+
+Buffer encode_row_hashes(const RowList& batch) {
+  Buffer hashes;
+  for (std::size_t index = 0; index < batch.size(); ++index) {
+    encode(hashes, hash_imported_row(batch.get_row(index)));
+  }
+  return hashes;
 }
 
 }  // namespace
@@ -130,6 +139,7 @@ std::vector<const ImportRun*> ImportLog::list_unfinished_runs() const {
 void ImportLog::continue_run(const ImportRun& run) {
   run_id_ = run.id;
   has_head_ = true;
+  head_batch_id_ = *records_by_run_.at(run.id).head_batch_ids.begin();
 }
 
 Status ImportLog::delete_run(const ImportRun& run) {
@@ -145,24 +155,25 @@ Status ImportLog::delete_run(const ImportRun& run) {
     for (; batch_id != batch_ids.end() && program.operations.size() < kMaxErasedCount; ++batch_id) {
       program.erase(kImportLogTable, {run_id, *batch_id});
     }
-    TESSDB_RETURN_IF_ERROR(client_->execute(program).get_status());
+    TESSDB_RETURN_IF_ERROR(
+        client_->execute(program, {}, {.waits_for_durability = true}).get_status());
   }
   return {};
 }
 
 void ImportLog::add_operation(Program& program, std::uint32_t first_parameter_index) {
+  // The import that finishes a run deletes the batch IDs that would stop a stalled command.
+  program
+      .read(kImportLogTable, {parameter(first_parameter_index + kRunId),
+                              parameter(first_parameter_index + kLogColumnCount)})
+      .abort_unless(row_exists() || parameter(first_parameter_index + kHeadLine) > 0);
   OperationBuilder upsert = program.upsert(kImportLogTable).abort_unless(!row_exists());
   for (const ColumnSchema& column : make_import_log_schema().columns) {
     upsert.set(column.name, parameter(first_parameter_index++));
   }
 }
 
-std::vector<Value> ImportLog::make_parameters(const RowList& batch) {
-  Buffer hashes;
-  for (std::size_t index = 0; index < batch.size(); ++index) {
-    encode(hashes, hash_imported_row(batch.get_row(index)));
-  }
-  const std::uint64_t last_line = batch.get_number(batch.size() - 1);
+std::int64_t ImportLog::compute_batch_id(ByteView hashes, std::uint64_t last_line) {
   // A batch of an interrupted command that commits late gets the same ID as its repetition.
   auto batch_id =
       static_cast<std::int64_t>(XXH3_64bits_withSeed(hashes.data(), hashes.size(), last_line) >> 2);
@@ -170,6 +181,20 @@ std::vector<Value> ImportLog::make_parameters(const RowList& batch) {
   while (earlier.head_batch_ids.contains(batch_id) || earlier.other_batch_ids.contains(batch_id)) {
     ++batch_id;
   }
+  return batch_id;
+}
+
+void ImportLog::confirm_batch(const RowList& batch) {
+  if (!has_head_) {
+    head_batch_id_ =
+        compute_batch_id(encode_row_hashes(batch).get_view(), batch.get_number(batch.size() - 1));
+  }
+}
+
+std::vector<Value> ImportLog::make_parameters(const RowList& batch) {
+  const Buffer hashes = encode_row_hashes(batch);
+  const std::uint64_t last_line = batch.get_number(batch.size() - 1);
+  const std::int64_t batch_id = compute_batch_id(hashes.get_view(), last_line);
   (has_head_ ? sent_records_.other_batch_ids : sent_records_.head_batch_ids).insert(batch_id);
   return {run_id_,
           batch_id,
@@ -177,7 +202,8 @@ std::vector<Value> ImportLog::make_parameters(const RowList& batch) {
           source_.path_hash,
           source_.file_digest,
           has_head_ ? 0 : last_line,
-          Bytes{hashes.get_view()}};
+          Bytes{hashes.get_view()},
+          head_batch_id_};
 }
 
 Status ImportLog::delete_records() {

@@ -46,10 +46,12 @@ class ImportLog {
   [[nodiscard]] bool has_head() const { return has_head_; }
   void end_head() { has_head_ = true; }
 
-  // Adds the operation that records a batch. It fails with kConditionFailed if a concurrent import
-  // has recorded the same one. make_parameters returns its parameters.
+  // Adds the operations that record a batch. They fail with kConditionFailed if a concurrent import
+  // has recorded the same one or deleted the run. make_parameters returns their parameters.
   static void add_operation(Program& program, std::uint32_t first_parameter_index);
   std::vector<Value> make_parameters(const RowList& batch);
+  // Must be called when the transaction of `batch` has committed.
+  void confirm_batch(const RowList& batch);
 
   // Deletes the records of this run, and those that no import can continue.
   Status delete_records();
@@ -65,12 +67,14 @@ class ImportLog {
   ImportLog(Client& client, ImportSource source);
 
   void add_record(std::span<const ValueView> record);
+  std::int64_t compute_batch_id(ByteView hashes, std::uint64_t last_line);
 
   Client* client_;
   ImportSource source_;
   std::uint64_t table_id_ = 0;
   std::int64_t run_id_;
   bool has_head_ = false;
+  std::int64_t head_batch_id_ = 0;  // Of any committed batch of the head.
   std::map<std::int64_t, Records> records_by_run_;
   Records sent_records_;
 };

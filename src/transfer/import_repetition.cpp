@@ -106,16 +106,24 @@ Result<std::vector<std::uint64_t>> find_remaining_rows(Client& client, const std
 
 Result<RowHashCounts> list_omitted_rows(Client& client, const ImportOptions& options,
                                         const std::vector<std::string>& columns,
-                                        const ImportRun& run) {
-  if (options.conflict_policy == ConflictPolicy::kSkip && options.is_resuming) {
+                                        const ImportRun& run, bool has_similar_head) {
+  if (options.conflict_policy == ConflictPolicy::kSkip && options.is_resuming && has_similar_head) {
     return RowHashCounts(run.row_hashes);
   }
   TESSDB_ASSIGN_OR_RETURN(hashes, find_remaining_rows(client, options.table, columns, run));
+  // The hashes of rows with other columns match neither the input nor the table.
+  if (hashes.size() < run.row_hashes.size() && !has_similar_head) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the {} rows that an unfinished import stored in '{}' match neither the "
+                      "first rows of this input nor the table; pass --resume with the same "
+                      "columns in the same order, or --restart to add every row",
+                      run.row_hashes.size(), options.table);
+  }
   if (hashes.size() < run.row_hashes.size() &&
       !(options.conflict_policy == ConflictPolicy::kReplace && options.is_resuming)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} of the {} rows that an unfinished import stored in '{}' were changed or "
-                      "deleted, or the file has other columns; pass --resume with "
+                      "deleted; pass --resume with "
                       "--on-conflict skip to omit them, or with --on-conflict replace to add them "
                       "again, or pass --restart to add every row",
                       run.row_hashes.size() - hashes.size(), run.row_hashes.size(), options.table);
@@ -168,16 +176,17 @@ Result<RowHashCounts> resolve_repetition(Client& client, const ImportOptions& op
     }
     return RowHashCounts();
   }
-  if (runs.count(similarity) != 1) {
+  const std::size_t match_count = similarity == Similarity::kNone ? 0 : runs.count(similarity);
+  if (match_count != 1) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} unfinished imports into '{}' match this input; expected 1 to resume; "
                       "pass only --restart to add every row",
-                      runs.count(similarity), options.table);
+                      match_count, options.table);
   }
   const ImportRun& run = *runs.rbegin()->second;
+  const bool has_similar_head = resembles_head(first_rows, run);
   // Other options, such as --time-zone, give the same file other rows.
-  if (!options.is_resuming &&
-      (similarity != Similarity::kSameFile || !resembles_head(first_rows, run))) {
+  if (!options.is_resuming && (similarity != Similarity::kSameFile || !has_similar_head)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "an unfinished import of similar input has stored {} rows in '{}'; pass "
                       "--resume to omit these rows, or --restart to add every row",
@@ -186,7 +195,7 @@ Result<RowHashCounts> resolve_repetition(Client& client, const ImportOptions& op
   fmt::print(stderr, "continuing an unfinished import that has stored {} rows\n",
              run.row_hashes.size());
   log.continue_run(run);
-  return list_omitted_rows(client, options, columns, run);
+  return list_omitted_rows(client, options, columns, run, has_similar_head);
 }
 
 }  // namespace tessdb::transfer

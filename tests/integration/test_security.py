@@ -1,5 +1,6 @@
 """Roles and TLS on a running cluster."""
 
+import fcntl
 import json
 import os
 import re
@@ -148,3 +149,12 @@ def test_concurrent_commands_create_one_authority(start_cluster):
         commands = [start_program(cluster.make_command("credentials"), log_path) for _ in range(8)]
         assert [command.wait() for command in commands] == [0] * 8
         assert log_path.read_text().count("ca.key") == 1
+
+
+def test_credentials_command_ignores_the_lock_of_a_data_directory(start_cluster):
+    cluster = start_cluster(initialize=False)
+    descriptor = os.open(cluster.directory, os.O_RDONLY)
+    cluster.cleanup.callback(os.close, descriptor)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    assert "gateway.test" in cluster.run_command("credentials", "--host", "gateway.test",
+                                                 timeout=10).stdout

@@ -1,13 +1,15 @@
 """Repetitions of a failed import whose rows get generated keys."""
 
 import os
+import signal
 import time
 from pathlib import Path
 
 import pytest
 
-from harness.programs import start_program
+from harness.programs import kill_program, run_program, start_program
 from harness.sql_servers import open_gateway
+from harness.waiting import wait_until
 
 VALUES = [number % 700 for number in range(3000)]
 
@@ -89,3 +91,64 @@ def test_restore_omits_the_import_log_of_a_backup_by_release_0_3_0(cluster):
     cluster.run_command("restore", Path(__file__).with_name("import_log_by_0.3.0.backup"))
     assert read_values(cluster) == [1, 2]
     assert import_values(cluster, [1, 2]).startswith("2 rows written")
+
+
+def test_resume_refuses_an_unrelated_import(cluster):
+    cluster.run_command("table", "create", "t", "--column", "amount:int64")
+    assert "--resume" in import_values(cluster, [*range(1000), "bad"])
+    assert "--resume" not in import_values(cluster, ["bad"])
+    assert "0 unfinished imports" in import_values(cluster, range(960, 1010), "--resume")
+    assert import_values(cluster, range(1001), "--resume").startswith("1 rows written")
+
+
+def test_resume_refuses_other_columns(cluster, tmp_path):
+    cluster.run_command("table", "create", "t", "--column", "amount:int64", "--column", "fee:int64")
+    path = tmp_path / "rows.csv"
+    path.write_text("amount,fee\n1,5\n2,5\n3,5\n5,5\nbad,5\n")
+    cluster.run_command("import", "t", path, check=False)
+    for text in ("amount\n1\n2\n3\n5\n", "fee,amount\n5,1\n5,2\n5,3\n5,5\n"):
+        path.write_text(text)
+        for policy in ("skip", "replace"):
+            assert "the same columns" in cluster.run_command(
+                "import", "t", path, "--resume", "--on-conflict", policy, check=False).stderr
+    assert read_values(cluster) == [1, 2, 3, 5]
+
+
+def test_successful_import_stays_finished_after_a_power_loss(start_cluster):
+    cluster = start_cluster(node_count=2, settings={"durability.epoch_interval": "400ms"})
+    cluster.run_command("table", "create", "t", "--column", "amount:int64")
+    assert import_values(cluster, [1, 2]).startswith("2 rows written")
+    cluster.pause_and_kill_nodes(*cluster.process_ids)
+    cluster.start_nodes(*cluster.process_ids)
+    cluster.wait_until_live()
+    assert import_values(cluster, [1, 2]).startswith("2 rows written")
+
+
+def test_import_that_cannot_print_its_summary_is_repeatable(cluster, tmp_path):
+    cluster.run_command("table", "create", "t", "--column", "amount:int64")
+    path = tmp_path / "rows.csv"
+    path.write_text(format_values([1, 2]))
+    assert run_program(["sh", "-c", '"$@" >/dev/full', "sh",
+                        *cluster.make_command("import", "t", path)], check=False).returncode == 1
+    cluster.run_command("import", "t", path)
+    assert read_values(cluster) == [1, 2]
+
+
+def test_stalled_import_fails_after_another_has_finished_its_run(cluster, tmp_path):
+    cluster.run_command("table", "create", "t", "--column", "amount:int64", "--column", "note:text")
+    row_count = 1500  # More than one chunk of a pipe.
+    text = "amount,note\n" + "".join(f"{value},{'x' * 1000}\n" for value in range(row_count))
+    path, log_path = tmp_path / "pipe", tmp_path / "import.log"
+    os.mkfifo(path)
+    stalled = start_program(cluster.make_command("import", "t", path), log_path)
+    cluster.cleanup.callback(kill_program, stalled)
+    with path.open("w") as pipe:
+        pipe.write(text)
+        pipe.flush()
+        wait_until(lambda: read_values(cluster), "the first rows")
+        stalled.send_signal(signal.SIGSTOP)
+        cluster.wait_for_durable_epochs(3)
+        cluster.run_command("import", "t", "-", "--resume", input=text)
+        stalled.send_signal(signal.SIGCONT)
+    assert stalled.wait() == 1 and "another import" in log_path.read_text()
+    assert read_values(cluster) == list(range(row_count))
