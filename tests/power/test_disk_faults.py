@@ -1,5 +1,7 @@
 """A full, stalled or failing disk causes no false "durable", and no outage while a peer is left."""
 
+import time
+
 import pytest
 
 from harness.power import LoopDisk
@@ -46,4 +48,20 @@ def test_a_bad_disk_of_the_last_replica_stops_only_its_group(with_power_control,
             cluster.wait_for_durable_epochs()
             assert cluster.get_status()["serving"]
         wait_until(lambda: not cluster.get_status()["offline_groups"], "the return of the group")
+        cluster.wait_for_durable_epochs()
+
+
+@pytest.mark.parametrize("inject_fault", REVERSIBLE_FAULTS)
+def test_a_bad_last_disk_of_the_only_group_stops_writes(with_power_control, inject_fault):
+    with with_power_control(NO_CHECKPOINTS, expect_recovery=False,
+                            node_count=2) as (cluster, power):
+        kill_peers(cluster, 1)
+        with inject_fault(power.disks[1]):
+            # The refusal shows that no epoch has become durable for max_durable_lag.
+            wait_until(lambda: "refusing writes: the durable epoch"
+                       in cluster.get_log_path(1).read_text(), "the write refusal")
+            durable_epoch = cluster.get_durable_epoch()
+            time.sleep(1)
+            assert cluster.get_status()["serving"]
+            assert cluster.get_durable_epoch() == durable_epoch
         cluster.wait_for_durable_epochs()

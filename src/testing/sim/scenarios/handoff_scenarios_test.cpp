@@ -42,12 +42,18 @@ TEST_P(ScenarioTest, HandoffsStallBrieflyWhenAnyOfTheirNodesFails) {
 TEST_P(ScenarioTest, NoStepIsLostWhenLinksOvertakeEachOther) {
   start_cluster();
   const std::int64_t lost_count = get_counter("lost_steps_total");
-  const std::int64_t abort_count = get_counter("requested_aborts_total");
-  // Such a request can cross the abort of an attempt that has lost a lock conflict.
-  const int& crossing_count =
-      count_deliveries<ResolutionRequest>([](const FrameEvent&, const ResolutionRequest& request) {
-        return !request.attempt.initiator;
-      });
+  // A request for any other attempt can cross its abort after a lock conflict.
+  std::vector<AttemptId> requested_handoffs;
+  count_deliveries<ResolutionRequest>([&](const FrameEvent&, const ResolutionRequest& request) {
+    if (request.attempt.initiator) {
+      requested_handoffs.push_back(request.attempt);
+    }
+    return false;
+  });
+  const int& lost_handoff_count = count_deliveries<Resolution>([&](const FrameEvent&,
+                                                                   const Resolution& resolution) {
+    return !resolution.decision && std::ranges::count(requested_handoffs, resolution.attempt) > 0;
+  });
   get_network().get_conditions().delay_probability = 0.2;
   get_network().get_conditions().delay = {100us, 1ms};
   for (int index = 0; index < 100; ++index) {
@@ -55,8 +61,7 @@ TEST_P(ScenarioTest, NoStepIsLostWhenLinksOvertakeEachOther) {
     commit_steps({{kind, key_}, {.kind = kind, .key = remote_key_, .has_derived_key = true}});
   }
   EXPECT_EQ(get_counter("lost_steps_total"), lost_count);
-  // Any other one follows a lost handoff.
-  EXPECT_LE(get_counter("requested_aborts_total"), abort_count + crossing_count);
+  EXPECT_EQ(lost_handoff_count, 0);
 }
 
 }  // namespace
