@@ -1,0 +1,8 @@
+# OPS74: `cluster stop` takes a local directory for that of a remote node
+
+- **Found by:** the tester of the fixes (a model).
+- **Symptom:** behind a rejecting firewall, the command exits with 0 while the cluster serves, if its own host has an unlocked
+  directory at the nodes' `data_directory`. This is what remains of OPS47.
+- **Cause:** read: `is_stopped_locally` does not check that the directory or the address belongs to this host.
+- **Status:** open; no fix has been attempted.
+- **Test:** `test_scripts.py` in `tests/known_issues` runs its script, which is expected to fail.
