@@ -20,7 +20,7 @@ The contradictions between the documents (DOC16) have been removed only where a 
 | `ArbitratorHands...` | Drains the rack instead of crashing it | Kept: the crash variant asserted MEMB7 |
 | `NoStepIsLostWhenLinksOvertakeEachOther` | Allowed one abort for each request of an ordinary attempt, which can cross a lock conflict | Requires no requested abort of a handoff at all |
 | `test_disk_faults.py` | No longer checked that the durable epoch stops | That check is back, for one group |
-| `test_repeated_import.py` | Lost cases when `--resume` was added | Restored with the fix of OPS70 |
+| `test_repeated_import.py` | Lost cases when `--resume` was added | Restored as a test of their own |
 | `final_state.cpp` | Repeats an aborted scan up to three times | Kept, as TEST30 proposes. It should also require a view change |
 | `TestDatabase` | Does not check memory growth while an index is unfinished | Open: only that index's table should be exempt |
 | `test_faults.py` | Has a fixed default seed | Kept, so that a run can be repeated |

@@ -51,6 +51,27 @@ def test_changed_input_needs_a_choice(cluster, key_arguments):
     assert cluster.run_command("table", "list").stdout.split() == ["t"]
 
 
+def test_import_continues_through_two_failures_with_the_write_role(cluster):
+    cluster.run_command("table", "create", "t", "--column", "amount:int64")
+    password = cluster.run_command("user", "add", "loader", "--role", "write").stdout.strip()
+    environment = os.environ | {"TESSDB_USER": "loader", "TESSDB_PASSWORD": password}
+
+    def run_import(values, *arguments):
+        return cluster.run_command("import", "t", "-", *arguments, check=False,
+                                   input=format_values(values), env=environment).returncode
+
+    assert run_import([VALUES[0], "bad", *VALUES[3:2000], "bad"]) != 0
+    assert run_import([*VALUES[:2500], "bad"], "--resume") != 0
+    assert read_values(cluster) == sorted(VALUES[:2500])
+    assert run_import(VALUES, "--resume") == 0
+    assert read_values(cluster) == sorted(VALUES)
+
+    assert run_import([*VALUES, "bad"]) != 0
+    cluster.run_command("table", "truncate", "t")
+    assert run_import(VALUES) == 0
+    assert read_values(cluster) == sorted(VALUES)
+
+
 def test_unchanged_file_continues_only_while_its_rows_are_stored(cluster, tmp_path):
     path = tmp_path / "rows.csv"
     path.write_text("amount,price,rate,code,at,peer\n" + "".join(
