@@ -21,3 +21,17 @@ The first run of each, and the second no-fault run of 427abda, had 5 to 31% stea
 | Rejoin after the kill | 721, 468, 368 | 722, 383, 587 |
 
 The differences are within the host's noise.
+
+## 427abda and 1dec5ff
+
+Four alternating runs after one warm-up of each, with at most 0.2% steal time. No run had an error.
+
+| | 427abda | 1dec5ff |
+|---|---|---|
+| Median p99 without a fault, ms | 1.26, 1.28, 1.26, 1.29 | 1.29, 1.26, 1.33, 1.27 |
+| Stall of a kill, ms | 20, 17, 19, 19 | 19, 26, 21, 21 |
+| Stall of a 300 ms pause, ms | 36, 37, 38, 40 | 38, 38, 38, 38 |
+| Rejoin after the kill, ms | 371, 361, 436, 347 | 359, 436, 447, 455 |
+| CPU time of the whole run, s | 330, 326, 327, 324 | 333, 334, 333, 332 |
+
+The fixes cost 2% more CPU time. The highest rate, `charging` and SQL have not been measured.
