@@ -81,10 +81,15 @@ Status Connector::open_outgoing_connection(Endpoint peer, Dial& dial) {
     schedule_dial(dial, context_.now + kMinBackoff);
     return {};
   }
-  TESSDB_ASSIGN_OR_RETURN(address, *lookup);
+  TESSDB_RETURN_IF_ERROR(lookup->get_status());
+  SocketAddress address = address_selectors_[peer].select_address(**lookup);
   address.set_port(target->second.port + peer.lane);
-  TESSDB_ASSIGN_OR_RETURN(socket, start_connect(address));
-  TESSDB_ASSIGN_OR_RETURN(attempt, add_attempt(std::move(socket), address, peer));
+  Result<FileDescriptor> socket = start_connect(address);
+  if (!socket.is_ok()) {
+    fail_address(peer, socket.get_status(), Stage::kOpening);
+    return {};
+  }
+  TESSDB_ASSIGN_OR_RETURN(attempt, add_attempt(std::move(*socket), address, peer));
   dial.attempt = attempt;
   attempt->claimant = claims_[peer].incarnation;
   return {};
@@ -94,6 +99,21 @@ void Connector::schedule_dial(Dial& dial, TimePoint time) {
   dial.is_waiting = true;
   dial.earliest_time = time;
   next_deadline_ = std::min(next_deadline_, time);
+}
+
+void Connector::fail_address(Endpoint peer, const Status& status, Stage stage) {
+  if (stage == Stage::kAwaitingFinal) {  // The peer has answered at this address.
+    fail_dial(peer, status, stage);
+    return;
+  }
+  const std::optional<Status> error = address_selectors_[peer].record_failure(status);
+  if (stage != Stage::kOpening) {
+    fail_dial(peer, status, stage);
+  } else if (error) {
+    fail_dial(peer, *error, stage);
+  } else {
+    schedule_dial(dials_[peer], context_.now);
+  }
 }
 
 void Connector::fail_dial(Endpoint peer, const Status& status, Stage stage) {
@@ -265,6 +285,7 @@ Status Connector::verify_claim(const SessionIdentity& peer) {
 
 bool Connector::handle_challenge(const Attempt& attempt) {
   const Endpoint peer = *attempt.dialed_peer;
+  address_selectors_[peer].record_success();
   const Incarnation listener = context_.authenticator->get_listening_incarnation(peer.node);
   if (Claim& claim = claims_[peer]; claim.incarnation == attempt.claimant) {
     claim.refutation =
@@ -313,7 +334,7 @@ void Connector::fail_attempt(Attempt& attempt, const Status& status) {
   }
   close_attempt(attempt);
   if (dialed_peer) {
-    fail_dial(*dialed_peer, status, stage);
+    fail_address(*dialed_peer, status, stage);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "io/address_selector.h"
 #include "io/connection.h"
 #include "io/loop_context.h"
 #include "io/resolver.h"
@@ -89,6 +90,8 @@ class Connector {
 
   Status open_outgoing_connection(Endpoint peer, Dial& dial);
   void schedule_dial(Dial& dial, TimePoint time);
+  // Continues with the next address of `peer`, or fails the dial.
+  void fail_address(Endpoint peer, const Status& status, Stage stage);
   void fail_dial(Endpoint peer, const Status& status, Stage stage);
 
   Result<Attempt*> add_attempt(FileDescriptor socket, const SocketAddress& address,
@@ -115,6 +118,7 @@ class Connector {
   std::map<NodeId, HostPort> addresses_;
   std::set<NodeId> known_nodes_;  // Those of set_address. The others have stated their addresses.
   std::map<Endpoint, Dial> dials_;
+  std::map<Endpoint, AddressSelector> address_selectors_;
   std::map<Endpoint, Claim> claims_;
   std::map<std::uint64_t, Attempt> attempts_;  // By connection ID, so the oldest is first.
   std::vector<std::unique_ptr<Connection>> closed_connections_;

@@ -22,12 +22,12 @@ class AddressCache {
     return *kInstance;
   }
 
-  void store_address(const std::string& host, const SocketAddress& address) {
+  void store_address(const std::string& host, const AddressList& addresses) {
     const std::lock_guard lock(mutex_);
-    addresses_[host] = address;
+    addresses_[host] = addresses;
   }
 
-  std::optional<SocketAddress> find_address(const std::string& host) {
+  std::optional<AddressList> find_address(const std::string& host) {
     const std::lock_guard lock(mutex_);
     const auto entry = addresses_.find(host);
     return entry == addresses_.end() ? std::nullopt : std::optional(entry->second);
@@ -35,18 +35,18 @@ class AddressCache {
 
  private:
   std::mutex mutex_;
-  std::map<std::string, SocketAddress> addresses_;
+  std::map<std::string, AddressList> addresses_;
 };
 
-bool has_result(const std::future<Result<SocketAddress>>& lookup) {
+bool has_result(const std::future<Result<AddressList>>& lookup) {
   return lookup.valid() && lookup.wait_for(0s) == std::future_status::ready;
 }
 
 // The thread is detached because getaddrinfo cannot be cancelled.
-std::future<Result<SocketAddress>> start_lookup(const Resolver::LookupFunction& look_up,
-                                                const std::string& host) {
-  const auto promise = std::make_shared<std::promise<Result<SocketAddress>>>();
-  std::future<Result<SocketAddress>> result = promise->get_future();
+std::future<Result<AddressList>> start_lookup(const Resolver::LookupFunction& look_up,
+                                              const std::string& host) {
+  const auto promise = std::make_shared<std::promise<Result<AddressList>>>();
+  std::future<Result<AddressList>> result = promise->get_future();
   try {
     std::thread([promise, look_up, host] { promise->set_value(look_up(host)); }).detach();
   } catch (const std::system_error& error) {
@@ -59,14 +59,14 @@ std::future<Result<SocketAddress>> start_lookup(const Resolver::LookupFunction& 
 
 }  // namespace
 
-Result<SocketAddress> look_up_host(const std::string& host) {
-  TESSDB_ASSIGN_OR_RETURN(address, resolve_address(host, 0));
-  AddressCache::get_instance().store_address(host, address);
-  return address;
+Result<AddressList> look_up_host(const std::string& host) {
+  TESSDB_ASSIGN_OR_RETURN(addresses, resolve_addresses(host));
+  AddressCache::get_instance().store_address(host, addresses);
+  return addresses;
 }
 
 void prefetch_addresses(const std::set<std::string>& hosts) {
-  std::vector<std::future<Result<SocketAddress>>> lookups;
+  std::vector<std::future<Result<AddressList>>> lookups;
   for (const std::string& host : hosts) {
     if (!parse_numeric_address(host) && !AddressCache::get_instance().find_address(host)) {
       lookups.push_back(start_lookup(look_up_host, host));
@@ -86,16 +86,15 @@ bool Resolver::Entry::collect_result() {
   if (!has_result(lookup)) {
     return false;
   }
-  if (Result<SocketAddress> found = lookup.get(); found.is_ok() || !result || !result->is_ok()) {
+  if (Result<AddressList> found = lookup.get(); found.is_ok() || !result || !result->is_ok()) {
     result = std::move(found);
   }
   return true;
 }
 
-std::optional<Result<SocketAddress>> Resolver::find_address(const std::string& host,
-                                                            TimePoint now) {
+std::optional<Result<AddressList>> Resolver::find_address(const std::string& host, TimePoint now) {
   if (const std::optional<SocketAddress> address = parse_numeric_address(host)) {
-    return *address;
+    return AddressList{*address};
   }
   Entry& entry = entries_[host];
   // The answer to a lookup that nobody has waited for may have been outdated since its arrival.
@@ -114,7 +113,7 @@ std::optional<Result<SocketAddress>> Resolver::find_address(const std::string& h
   if (now < entry.lookup_time + kMaxRefreshWait) {
     return std::nullopt;
   }
-  if (const std::optional<SocketAddress> known = AddressCache::get_instance().find_address(host)) {
+  if (const std::optional<AddressList> known = AddressCache::get_instance().find_address(host)) {
     entry.result = *known;
   }
   return entry.result && entry.result->is_ok() ? entry.result : std::nullopt;

@@ -12,9 +12,9 @@
 
 namespace tessdb {
 
-// Like resolve_address, but an address also becomes the last known one for all resolvers of the
+// Like resolve_addresses, but the result also becomes the last known one for all resolvers of the
 // process. Thread-safe.
-Result<SocketAddress> look_up_host(const std::string& host);
+Result<AddressList> look_up_host(const std::string& host);
 
 // Looks up `hosts` in parallel, and blocks until half of them have an address or all lookups have
 // ended. A client calls it before its timeouts start, which are shorter than that of a name server.
@@ -30,21 +30,21 @@ class Resolver {
   static constexpr Duration kMaxRefreshWait = 20ms;
 
   // Blocks until it has a result. A call may outlast the resolver.
-  using LookupFunction = std::function<Result<SocketAddress>(const std::string& host)>;
+  using LookupFunction = std::function<Result<AddressList>(const std::string& host)>;
 
   explicit Resolver(LookupFunction look_up = look_up_host) : look_up_(std::move(look_up)) {}
 
-  // Returns the address of `host`, or std::nullopt if the caller must ask again shortly. Never
+  // Returns the addresses of `host`, or std::nullopt if the caller must ask again shortly. Never
   // waits for the network. A failed lookup keeps the last known address.
-  std::optional<Result<SocketAddress>> find_address(const std::string& host, TimePoint now);
+  std::optional<Result<AddressList>> find_address(const std::string& host, TimePoint now);
 
  private:
   struct Entry {
     // Returns true if `lookup` has ended.
     bool collect_result();
 
-    std::optional<Result<SocketAddress>> result;
-    std::future<Result<SocketAddress>> lookup;
+    std::optional<Result<AddressList>> result;
+    std::future<Result<AddressList>> lookup;
     TimePoint lookup_time = TimePoint::min();  // The start of the last lookup.
     TimePoint request_time = TimePoint::min();
   };

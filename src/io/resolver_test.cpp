@@ -11,7 +11,7 @@ namespace {
 // Blocks each lookup until the test supplies its answer.
 class MockNameService {
  public:
-  Result<SocketAddress> wait_for_answer(const std::string& host) {
+  Result<AddressList> wait_for_answer(const std::string& host) {
     std::unique_lock lock(mutex_);
     answer_added_.wait(lock, [&] { return answers_.contains(host); });
     return answers_.extract(host).mapped();
@@ -21,7 +21,7 @@ class MockNameService {
   void add_answer(const std::string& host, const char* address) {
     const std::lock_guard lock(mutex_);
     answers_.emplace(host, address != nullptr
-                               ? Result<SocketAddress>(*parse_numeric_address(address))
+                               ? Result<AddressList>(AddressList{*parse_numeric_address(address)})
                                : Status(ErrorCode::kIoError, "unknown name"));
     answer_added_.notify_all();
   }
@@ -29,7 +29,7 @@ class MockNameService {
  private:
   std::mutex mutex_;
   std::condition_variable answer_added_;
-  std::map<std::string, Result<SocketAddress>> answers_;
+  std::map<std::string, Result<AddressList>> answers_;
 };
 
 // Only the test advances the time.
@@ -40,7 +40,7 @@ class ResolverTest : public testing::Test {
     if (!result) {
       return std::nullopt;
     }
-    return result->is_ok() ? to_string(**result) : result->get_status().get_message();
+    return result->is_ok() ? to_string((*result)->front()) : result->get_status().get_message();
   }
 
   std::string resolve_host(const char* address, const std::string& host = "db1") {

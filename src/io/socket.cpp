@@ -1,9 +1,11 @@
 #include "io/socket.h"
 
 #include <arpa/inet.h>
+#include <ifaddrs.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
 
+#include <algorithm>
 #include <array>
 
 namespace tessdb {
@@ -37,24 +39,17 @@ Status make_socket_error(std::string_view action, const SocketAddress& address, 
 }
 
 // Connecting a datagram socket looks up the route, and sends nothing.
-bool is_routable_ipv4(const addrinfo& entry) {
-  if (entry.ai_family != AF_INET) {
-    return false;
-  }
-  const FileDescriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  return !probe.is_open() || connect(probe.get(), entry.ai_addr, entry.ai_addrlen) == 0;
+bool is_routable(const SocketAddress& address) {
+  const FileDescriptor probe(socket(address.generic.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  return probe.is_open() ? connect(probe.get(), &address.generic, sizeof(address)) == 0
+                         : errno != EAFNOSUPPORT;
 }
 
-// Prefers IPv4. getaddrinfo has sorted the addresses without a route last. Precondition: `entries`
-// is not null.
-SocketAddress choose_address(const addrinfo* entries) {
-  const addrinfo* entry = entries;
-  while (entry != nullptr && !is_routable_ipv4(*entry)) {
-    entry = entry->ai_next;
-  }
-  entry = entry != nullptr ? entry : entries;
+// Precondition: `source` is an IPv4 or IPv6 address.
+SocketAddress copy_address(const sockaddr* source) {
   SocketAddress address;
-  std::memcpy(&address.ipv6, entry->ai_addr, entry->ai_addrlen);
+  std::memcpy(&address.ipv6, source,
+              source->sa_family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6));
   return address;
 }
 
@@ -68,6 +63,12 @@ bool SocketAddress::is_loopback() const {
   return IN6_IS_ADDR_LOOPBACK(&ipv6.sin6_addr) ||
          (IN6_IS_ADDR_V4MAPPED(&ipv6.sin6_addr) &&
           ipv6.sin6_addr.s6_addr[kMappedAddressOffset] == IN_LOOPBACKNET);
+}
+
+bool SocketAddress::has_same_host(const SocketAddress& other) const {
+  return generic.sa_family == other.generic.sa_family &&
+         (is_ipv4() ? ipv4.sin_addr.s_addr == other.ipv4.sin_addr.s_addr
+                    : std::ranges::equal(ipv6.sin6_addr.s6_addr, other.ipv6.sin6_addr.s6_addr));
 }
 
 std::string to_string(const SocketAddress& address) {
@@ -92,17 +93,47 @@ std::optional<SocketAddress> parse_numeric_address(const std::string& host) {
   return address;
 }
 
-Result<SocketAddress> resolve_address(const std::string& host, std::uint16_t port) {
+Result<AddressList> resolve_addresses(const std::string& host) {
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* entries = nullptr;
   if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &entries); error != 0) {
     return make_error(ErrorCode::kIoError, "cannot resolve host \"{}\": {}", host,
                       gai_strerror(error));
   }
-  SocketAddress address = choose_address(entries);
+  AddressList addresses;
+  for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {
+    if (const SocketAddress address = copy_address(entry->ai_addr); is_routable(address)) {
+      addresses.push_back(address);
+    }
+  }
+  if (addresses.empty() && entries != nullptr) {
+    addresses.push_back(copy_address(entries->ai_addr));
+  }
   freeaddrinfo(entries);
-  address.set_port(port);
-  return address;
+  std::stable_partition(addresses.begin(), addresses.end(),
+                        [](const SocketAddress& address) { return address.is_ipv4(); });
+  return addresses;
+}
+
+Result<SocketAddress> resolve_address(const std::string& host, std::uint16_t port) {
+  TESSDB_ASSIGN_OR_RETURN(addresses, resolve_addresses(host));
+  addresses.front().set_port(port);
+  return addresses.front();
+}
+
+bool is_local_address(const SocketAddress& address) {
+  ifaddrs* interfaces = nullptr;
+  if (address.is_loopback() || getifaddrs(&interfaces) != 0) {
+    return address.is_loopback();
+  }
+  bool is_local = false;
+  for (const ifaddrs* entry = interfaces; entry != nullptr; entry = entry->ifa_next) {
+    is_local |= entry->ifa_addr != nullptr &&
+                entry->ifa_addr->sa_family == address.generic.sa_family &&
+                address.has_same_host(copy_address(entry->ifa_addr));
+  }
+  freeifaddrs(interfaces);
+  return is_local;
 }
 
 Result<FileDescriptor> open_listener(const SocketAddress& address) {

@@ -6,6 +6,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "common/file_descriptor.h"
 #include "common/settings/network.h"
@@ -20,17 +21,26 @@ union SocketAddress {
 
   [[nodiscard]] bool is_ipv4() const { return generic.sa_family == AF_INET; }
   [[nodiscard]] bool is_loopback() const;
+  // Ignores the ports.
+  [[nodiscard]] bool has_same_host(const SocketAddress& other) const;
   [[nodiscard]] std::uint16_t get_port() const { return ntohs(ipv4.sin_port); }
   void set_port(std::uint16_t port) { ipv4.sin_port = htons(port); }
 };
+
+using AddressList = std::vector<SocketAddress>;
 
 // Returns "ADDRESS:PORT", with an IPv6 address in brackets.
 std::string to_string(const SocketAddress& address);
 
 // Returns std::nullopt unless `host` is a numeric address. Never blocks.
 std::optional<SocketAddress> parse_numeric_address(const std::string& host);
-// May block on DNS. Prefers IPv4, so that a listener and its peers choose the same address.
+// May block on DNS. Returns at least one address, and none without a route unless all lack one.
+// IPv4 comes first, so that a listener and its peers choose the same address.
+Result<AddressList> resolve_addresses(const std::string& host);
+// Returns the first of resolve_addresses.
 Result<SocketAddress> resolve_address(const std::string& host, std::uint16_t port);
+// Returns true if `address` belongs to this host. Ignores the port.
+bool is_local_address(const SocketAddress& address);
 
 Result<FileDescriptor> open_listener(const SocketAddress& address);
 SocketAddress get_local_address(const FileDescriptor& socket);

@@ -167,7 +167,6 @@ def test_ipv4_address_without_a_route_is_skipped(create_cluster, tmp_path):
                  "--kill-child", "sh", "-c", script, TESSDB, cluster.config_path], timeout=60)
 
 
-@pytest.mark.xfail(reason="EXT9: only one address of a name is tried", raises=AssertionError)
 def test_next_address_is_tried_after_a_refusal(create_cluster, tmp_path):
     if not can_create_namespaces():
         pytest.skip("mount namespaces require root")
@@ -177,3 +176,7 @@ def test_next_address_is_tried_after_a_refusal(create_cluster, tmp_path):
     initialize_cluster(cluster)
     (tmp_path / "hosts").write_text(f"127.0.1.1 {names}\n127.0.1.2 {names}\n")
     assert cluster.get_status()["serving"]
+
+    cluster.kill_nodes(1)
+    cluster.start_nodes(1)  # It listens on the first address, and finds its peers at the second.
+    cluster.wait_until_live()
