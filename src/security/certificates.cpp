@@ -12,6 +12,8 @@ namespace tessdb {
 namespace {
 
 constexpr int kValidityDays = 3650;
+// Host certificates can be renewed under it, while its replacement involves every client.
+constexpr int kAuthorityValidityDays = 10 * kValidityDays;
 constexpr int kClockSkewDays = 1;
 
 struct KeyPair {
@@ -38,13 +40,13 @@ std::string take_text(BIO* memory) {
   return text;
 }
 
-bool set_subject(const KeyPair& subject, const std::string& common_name) {
+bool set_subject(const KeyPair& subject, const std::string& common_name, int validity_days) {
   X509* certificate = subject.certificate.get();
   const auto serial = load_unaligned<std::uint64_t>(generate_random_bytes(8).data());
   return X509_set_version(certificate, X509_VERSION_3) == 1 &&
          ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial) == 1 &&
          X509_time_adj_ex(X509_getm_notBefore(certificate), -kClockSkewDays, 0, nullptr) &&
-         X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDays, 0, nullptr) &&
+         X509_time_adj_ex(X509_getm_notAfter(certificate), validity_days, 0, nullptr) &&
          X509_set_pubkey(certificate, subject.key.get()) == 1 &&
          X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_ASC,
                                     reinterpret_cast<const unsigned char*>(common_name.c_str()), -1,
@@ -76,7 +78,8 @@ Result<CertifiedKey> create_certified_key(const std::string& common_name,
                         {X509_new(), X509_free}};
   const OpenSslPointer<BIO> key_text(BIO_new(BIO_s_mem()), BIO_free_all);
   const OpenSslPointer<BIO> certificate_text(BIO_new(BIO_s_mem()), BIO_free_all);
-  if (!subject.key || !subject.certificate || !set_subject(subject, common_name) ||
+  if (!subject.key || !subject.certificate ||
+      !set_subject(subject, common_name, issuer ? kValidityDays : kAuthorityValidityDays) ||
       !sign_certificate(subject.certificate.get(), extensions, issuer ? *issuer : subject) ||
       PEM_write_bio_PrivateKey(key_text.get(), subject.key.get(), nullptr, nullptr, 0, nullptr,
                                nullptr) != 1 ||

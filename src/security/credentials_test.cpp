@@ -1,6 +1,7 @@
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
+#include "security/certificates.h"
 #include "security/secret_file.h"
 #include "security/test_credentials.h"
 
@@ -28,6 +29,15 @@ TEST_F(CredentialsTest, SecondRunCreatesOnlyMissingFiles) {
   EXPECT_THAT(*generate_credentials(config, {"db.example"}),
               ElementsAre(get_path("host-db.example.pem")));
   EXPECT_EQ(*read_secret_file(get_path(kClusterKeyFile)), key);
+}
+
+TEST_F(CredentialsTest, AuthorityOutlastsRenewedHostCertificates) {
+  const auto read_validity_seconds = [&](std::string_view file_name) {
+    return find_earliest_expiry(*read_secret_file(get_path(file_name))).value_or(0) -
+           std::time(nullptr);
+  };
+  EXPECT_GT(read_validity_seconds(kCaCertificateFile),
+            5 * read_validity_seconds("host-127.0.0.1.pem"));
 }
 
 TEST_F(CredentialsTest, RejectsInvalidHost) {

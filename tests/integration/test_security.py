@@ -140,6 +140,23 @@ def test_running_client_trusts_a_new_authority(start_cluster):
                "a connection to the restarted node", 20)
 
 
+def test_authority_is_replaced_while_the_cluster_serves(start_cluster):
+    """The steps of docs/security.md. The second cluster is only the operator's directory."""
+    cluster = start_cluster(node_count=2, settings={"security.tls_on_loopback": True})
+    new_directory = start_cluster(initialize=False).directory
+    authority_path = cluster.directory / "ca.crt"
+    new_authority = (new_directory / "ca.crt").read_text()
+    authority_path.write_text(new_authority + authority_path.read_text())
+    assert cluster.get_status()["serving"]
+    (new_directory / "host-127.0.0.1.pem").rename(cluster.directory / "host-127.0.0.1.pem")
+    assert cluster.get_status()["serving"]
+    (new_directory / "ca.crt").rename(authority_path)
+    cluster.wait_until_live()
+    cluster.kill_nodes(1)
+    cluster.start_nodes(1)
+    cluster.wait_until_live()
+
+
 def test_concurrent_commands_create_one_authority(start_cluster):
     for _ in range(3):
         cluster = start_cluster(initialize=False)
