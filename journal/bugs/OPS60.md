@@ -3,5 +3,8 @@
 - **Found by:** the tester of the fixes (a model).
 - **Symptom:** after a start has failed on a used `--base-port`, a start without that option uses the same port.
 - **Cause:** eacac8e keeps the file of an interrupted first start, also if no process uses it.
-- **Status:** open; no fix has been attempted. The change stays, because rewriting the topology under running processes was worse.
-- **Test:** `test_scripts.py` in `tests/known_issues` runs its script, which is expected to fail.
+- **Fix:** a failed initialization is recorded in `init_pending`. The next start then writes a new file, unless a process runs.
+- **Twins:** after an interrupted start, other options rewrote the file under the running processes. They are now refused.
+- **Cost:** none.
+- **Test:** `test_start_can_be_repeated_after_a_port_conflict` and `test_repeated_first_start_keeps_the_topology`. Both fail
+  without the fix.

@@ -4,6 +4,7 @@
 #include "cli/declaration.h"
 #include "cli/local_cluster.h"
 #include "common/errors.h"
+#include "common/group_validation.h"
 
 namespace tessdb {
 namespace {
@@ -20,6 +21,9 @@ struct ClusterOptions {
 
 Status initialize_cluster(const ClusterOptions& options) {
   TESSDB_ASSIGN_OR_RETURN(session, ClusterSession::open(options.config_path));
+  const Topology& topology = session.get_config().topology;
+  TESSDB_RETURN_IF_ERROR(validate_highest_ids(topology, topology.list_processes().size(),
+                                              topology.list_groups().size()));
   return retry_while_unavailable(options.timeout, [&] {
     return session.run_command(kArbitratorId, InitCommand{}, options.timeout);
   });

@@ -1,11 +1,9 @@
 #include "cli/cluster_stop.h"
 
-#include <sys/file.h>
-
-#include <filesystem>
 #include <map>
+#include <set>
 
-#include "common/file_descriptor.h"
+#include "cli/process.h"
 #include "io/socket.h"
 
 namespace tessdb {
@@ -14,12 +12,13 @@ namespace {
 // A firewall also refuses connections. Returns true if `process` would run on this host, and does
 // not hold the lock of its data directory.
 bool is_stopped_locally(const ProcessConfig& process) {
-  if (std::error_code error; !std::filesystem::is_empty(process.data_directory, error) && !error) {
-    return flock(open_directory(process.data_directory).get(), LOCK_SH | LOCK_NB) == 0;
-  }
-  const Result<SocketAddress> address = resolve_address(process.host, process.port);
-  return address.is_ok() && address->is_loopback();
+  const Result<AddressList> addresses = resolve_addresses(process.host);
+  return addresses.is_ok() && std::ranges::all_of(*addresses, is_local_address) &&
+         !is_data_directory_locked(process.data_directory);
 }
+
+constexpr std::string_view kRefusalExplanation =
+    "refuses connections: it has already stopped, or is behind a firewall";
 
 class ClusterStopper {
  public:
@@ -37,8 +36,10 @@ class ClusterStopper {
     }
     return make_error(ErrorCode::kUnavailable,
                       "no data node has confirmed a clean stop ({}), so commits after the durable "
-                      "epoch {} can be lost; --force stops the remaining processes anyway",
-                      status.get_message(), durable_epoch_);
+                      "epoch {}; --force stops the remaining processes anyway",
+                      status.get_message(),
+                      answers_.empty() ? "can be lost unless an earlier stop was clean"
+                                       : fmt::format("{} can be lost", durable_epoch_));
   }
 
   // Stops the processes that have answered and are still running. Returns the first error.
@@ -54,18 +55,22 @@ class ClusterStopper {
     return result;
   }
 
-  // Silence does not show that a process has stopped.
+  // Neither silence nor a refusal shows that a process which has never answered has stopped.
   Status check_all_stopped(bool accepts_unreachable_hosts) {
     const ClusterStatus status = session_.fetch_status();
     for (const ProcessConfig& process : session_.get_processes()) {
       const std::optional<LinkFailure> failure = session_.find_link_failure(process.id);
-      const bool is_unreachable = failure == LinkFailure::kClosed;
-      if (failure == LinkFailure::kRefused || (is_unreachable && answers_.contains(process.id))) {
+      const bool is_refusing = failure == LinkFailure::kRefused;
+      const bool is_unreachable = is_refusing || failure == LinkFailure::kClosed;
+      if ((is_unreachable && answers_.contains(process.id)) ||
+          (is_refusing && (exiting_nodes_.contains(process.id) || is_stopped_locally(process)))) {
         continue;
       }
       Status error = make_error(ErrorCode::kFailedPrecondition, "{}{} may still be running: {}",
                                 is_confirmed_ ? "every acknowledged commit is durable, but " : "",
-                                get_process_name(process.id), status.get_reason(process.id));
+                                get_process_name(process.id),
+                                is_refusing ? fmt::format("its host {}", kRefusalExplanation)
+                                            : status.get_reason(process.id));
       if (!is_unreachable || !accepts_unreachable_hosts) {
         return error;
       }
@@ -79,6 +84,9 @@ class ClusterStopper {
   Status attempt_clean_stop() {
     const ClusterStatus status = session_.fetch_status();
     durable_epoch_ = std::max(durable_epoch_, status.get_durable_epoch());
+    if (const View* view = status.find_view()) {
+      record_exiting_nodes(view->topology);
+    }
     std::vector<NodeId> live_nodes;
     for (const NodeStatus* answer : status.list_answers()) {
       const NodeId node = answer->process.node;
@@ -98,6 +106,14 @@ class ClusterStopper {
     return result;
   }
 
+  void record_exiting_nodes(const Topology& topology) {
+    for (const NodeId node : topology.list_processes()) {
+      if (topology.nodes[node.value].stage == NodeStage::kRemoved) {
+        exiting_nodes_.insert(node);
+      }
+    }
+  }
+
   // Any process with a view may hold the only copy of commits that are not durable.
   [[nodiscard]] Status check_no_member_runs(const ClusterStatus& status) const {
     for (const auto& [node, answer] : answers_) {
@@ -113,9 +129,8 @@ class ClusterStopper {
                                    ? Status(ErrorCode::kUnavailable, error.get_message())
                                    : error);
       } else if (!is_stopped_locally(process)) {
-        return make_error(ErrorCode::kUnavailable,
-                          "{} refuses connections: it has already stopped, or is behind a firewall",
-                          get_process_name(process.id));
+        return make_error(ErrorCode::kUnavailable, "{} {}", get_process_name(process.id),
+                          kRefusalExplanation);
       }
     }
     return {};
@@ -124,6 +139,7 @@ class ClusterStopper {
   ClusterSession& session_;
   Duration timeout_;
   std::map<NodeId, NodeStatus> answers_;  // The last one of each process, with its current state.
+  std::set<NodeId> exiting_nodes_;        // They have left the cluster, and exit by themselves.
   Epoch durable_epoch_;
   bool is_confirmed_ = false;
 };

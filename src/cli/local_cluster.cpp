@@ -23,6 +23,8 @@ namespace fs = std::filesystem;
 // Exists from before cluster.toml is written until the cluster is initialized. So an interrupted
 // first start can be repeated, while a cluster that has lost its disks is never initialized again.
 constexpr std::string_view kInitPendingFile = "init_pending";
+// Its content after an initialization that has failed, as opposed to one that was interrupted.
+constexpr const char* kInitFailedText = "failed\n";
 
 std::string get_file_stem(NodeId id) {
   return id == kArbitratorId ? "arbitrator" : fmt::format("node{}", id);
@@ -102,6 +104,21 @@ Status write_config(const LocalClusterOptions& options, bool is_new) {
     return {};
   }
   return write_text_file(path, format_config(config));
+}
+
+// Returns true if the first start that wrote the file must be continued instead of begun again:
+// its processes run, or it was interrupted and may have formed the cluster.
+bool continues_first_start(const LocalClusterOptions& options) {
+  const fs::path path = get_local_config_path(options.directory);
+  const Result<ClusterConfig> config = load_config(path);
+  if (!config.is_ok()) {
+    return false;
+  }
+  const Result<std::string> marker = read_text_file(path.parent_path() / kInitPendingFile);
+  const bool has_failed = marker.is_ok() && *marker == kInitFailedText;
+  return std::ranges::any_of(config->processes, is_data_directory_locked,
+                             &ProcessConfig::data_directory) ||
+         (!has_failed && check_options_match(options, *config).is_ok());
 }
 
 std::string read_last_line(const fs::path& path) {
@@ -341,17 +358,17 @@ Status start_local_cluster(const LocalClusterOptions& options, Duration timeout)
   const fs::path marker_path = config_path.parent_path() / kInitPendingFile;
   std::error_code error;
   const bool is_new = !fs::exists(config_path, error) || fs::exists(marker_path, error);
-  // The processes of an interrupted first start may already use the file.
-  const Result<ClusterConfig> existing = load_config(config_path);
-  const bool keeps_file = existing.is_ok() && check_options_match(options, *existing).is_ok();
-  TESSDB_RETURN_IF_ERROR(write_config(options, is_new && !keeps_file));
+  TESSDB_RETURN_IF_ERROR(write_config(options, is_new && !continues_first_start(options)));
   TESSDB_ASSIGN_OR_RETURN(config, load_config(config_path));
   TESSDB_RETURN_IF_ERROR(generate_credentials(config).get_status());
 
   TESSDB_ASSIGN_OR_RETURN(session, ClusterSession::open(config_path));
   Launcher launcher(config_path, session);
   if (is_new) {
-    TESSDB_RETURN_IF_ERROR(launcher.initialize_cluster(timeout));
+    if (Status result = launcher.initialize_cluster(timeout); !result.is_ok()) {
+      std::ofstream(marker_path) << kInitFailedText;
+      return result;
+    }
     fs::remove(marker_path);
     TESSDB_RETURN_IF_ERROR(sync_parent_directory(marker_path));
   }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spawn.h>
+#include <sys/file.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -46,6 +47,11 @@ bool is_child_running(pid_t pid) {
   siginfo_t exit_event{};
   return waitid(P_PID, pid, &exit_event, WEXITED | WNOHANG | WNOWAIT) == 0 &&
          exit_event.si_pid == 0;
+}
+
+bool is_data_directory_locked(const std::string& path) {
+  const FileDescriptor directory = open_directory(path);
+  return directory.is_open() && flock(directory.get(), LOCK_SH | LOCK_NB) != 0;
 }
 
 }  // namespace tessdb

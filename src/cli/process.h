@@ -16,4 +16,7 @@ Result<pid_t> spawn_daemon(std::vector<std::string> arguments, const std::string
 // Returns false if the child `pid` has exited. It does not reap the child, so `pid` stays valid.
 bool is_child_running(pid_t pid);
 
+// Returns true if a process holds the lock of the data directory `path`.
+bool is_data_directory_locked(const std::string& path);
+
 }  // namespace tessdb

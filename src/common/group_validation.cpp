@@ -62,4 +62,18 @@ Status validate_groups(const Topology& topology) {
   return validate_failure_domains(topology);
 }
 
+// The view has an entry for every ID up to the highest, and the planners visit them all.
+Status validate_highest_ids(const Topology& topology, std::size_t node_id_count,
+                            std::size_t group_id_count) {
+  constexpr std::size_t kMaxIdIncrease = 1024;
+  if (topology.nodes.size() > node_id_count + kMaxIdIncrease ||
+      topology.group_count > group_id_count + kMaxIdIncrease) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the highest IDs are node {} and group {}; expected at most {} and {}",
+                      topology.nodes.size() - 1, topology.group_count - 1,
+                      node_id_count + kMaxIdIncrease - 1, group_id_count + kMaxIdIncrease - 1);
+  }
+  return {};
+}
+
 }  // namespace tessdb

@@ -9,4 +9,9 @@ namespace tessdb {
 // either absent or such that the loss of one leaves a replica of each group and a quorum.
 Status validate_groups(const Topology& topology);
 
+// Returns an error if the highest node or group ID of `topology` is more than 1,024 above those of
+// a cluster that has used `node_id_count` IDs for processes and `group_id_count` for groups.
+Status validate_highest_ids(const Topology& topology, std::size_t node_id_count,
+                            std::size_t group_id_count);
+
 }  // namespace tessdb

@@ -120,6 +120,12 @@ Status write_snapshot(Client& client, const std::vector<std::string>& table_name
 
 Result<BackupManifest> create_backup(Client& client, const std::vector<std::string>& table_names,
                                      const std::string& path, std::uint64_t max_bytes_per_second) {
+  if (writes_to_nonempty_file(path)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the output {} is redirected to a file that is not empty; a backup cannot be appended",
+        path);
+  }
   BackupManifest manifest;
   const auto write_file = [&](OutputFile& file) {
     BackupWriter writer(make_paced_writer(file, max_bytes_per_second));

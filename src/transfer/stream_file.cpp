@@ -61,6 +61,13 @@ bool writes_to_stream(const std::string& path, std::FILE* stream) {
          is_open_as(attributes, fileno(stream));
 }
 
+bool writes_to_nonempty_file(const std::string& path) {
+  const std::optional<int> descriptor = find_output_descriptor(path);
+  struct stat attributes {};
+  return descriptor && fstat(*descriptor, &attributes) == 0 && S_ISREG(attributes.st_mode) &&
+         attributes.st_size > 0;
+}
+
 void StreamCloser::operator()(std::FILE* stream) const {
   if (stream != stdin && stream != stdout) {
     std::fclose(stream);

@@ -20,6 +20,9 @@ bool is_replaceable_path(const std::string& path);
 // on `stream` would corrupt it.
 bool writes_to_stream(const std::string& path, std::FILE* stream);
 
+// Returns true if an OutputFile for `path` would write in place to a file that has content.
+bool writes_to_nonempty_file(const std::string& path);
+
 struct StreamCloser {
   void operator()(std::FILE* stream) const;
 };

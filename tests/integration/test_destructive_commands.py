@@ -1,5 +1,6 @@
 """`cluster stop`, `declare-stopped` and `drain` with faults, interruptions and repetitions."""
 
+import re
 import shutil
 import signal
 
@@ -37,15 +38,33 @@ def test_stop_keeps_the_arbitrator_if_no_data_node_confirms_it(cluster):
 def test_stop_does_not_count_unreachable_processes_as_stopped(start_cluster):
     cluster = start_cluster(node_count=2, partitionable=True)
     cluster.wait_until_healthy()
+    # Every host may use the same path, and the command's host may have a directory there too.
+    (cluster.directory / "data").mkdir()
+    (cluster.directory / "data" / "voter.1").touch()
+    cluster.config_path.write_text(re.sub('data_directory = ".*"', 'data_directory = "data"',
+                                          cluster.config_path.read_text()))
     for rejects in (False, True):
         cluster.network.split(["client_a"], cluster.process_ids, rejects=rejects)
         assert "--force" in get_error(cluster, "cluster", "stop", "--timeout", 1, host="client_a")
         cluster.network.heal()
 
-    cluster.network.split([2], [ARBITRATOR, 1, "client_a"])
+
+@pytest.mark.parametrize("rejects", [False, True])
+def test_stop_names_a_node_behind_a_firewall(start_cluster, rejects):
+    cluster = start_cluster(node_count=2, partitionable=True)
+    cluster.wait_until_healthy()
+    cluster.network.split([2], [ARBITRATOR, 1, "client_a"], rejects=rejects)
     cluster.wait_until_suspended(2)
     assert "is durable, but node 2 may still be running" in get_error(cluster, "cluster", "stop",
                                                                       host="client_a")
+
+
+def test_stop_accepts_a_stopped_node_of_its_own_host(start_cluster):
+    cluster = start_cluster(node_count=2, partitionable=True)
+    cluster.wait_until_healthy()
+    cluster.kill_nodes(2)
+    result = run_program(cluster.make_command("cluster", "stop", host=2))
+    assert "stopped 2 processes" in result.stdout
 
 
 def test_stop_ends_processes_that_never_formed_a_cluster(start_cluster):

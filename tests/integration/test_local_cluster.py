@@ -149,6 +149,8 @@ def test_start_restarts_only_missing_processes(local_cluster):
 def test_repeated_first_start_keeps_the_topology(local_cluster):
     local_cluster.start("--nodes", 2)
     (local_cluster.directory / "init_pending").touch()  # As after Ctrl-C.
+    result = local_cluster.start("--nodes", 4, "--timeout", 5, check=False)
+    assert "--nodes is 4; expected 2" in result.stderr
     assert local_cluster.start("--timeout", 10).stdout.startswith("2 data nodes are live")
 
 
@@ -173,13 +175,15 @@ def test_invalid_options_create_nothing(local_cluster, arguments, expected_messa
 def test_start_can_be_repeated_after_a_port_conflict(local_cluster):
     port = local_cluster.base_port + 3
     with socket.create_server(("127.0.0.1", port)):
-        result = local_cluster.start("--nodes", 2, check=False)
+        result = local_cluster.start("--nodes", 2, "--set", "replication.retransmit_interval=75ms",
+                                     check=False)
     assert result.returncode != 0
     assert "node 1 exited" in result.stderr and str(port) in result.stderr
     assert local_cluster.list_states() == ["down"] * 3
 
     local_cluster.start("--nodes", 2)
     assert local_cluster.list_states() == ["live"] * 3
+    assert "75ms" not in local_cluster.config_path.read_text()  # No option outlasts the failure.
 
 
 def test_stop_without_a_quorum_requires_force(cluster):

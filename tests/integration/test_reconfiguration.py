@@ -1,7 +1,5 @@
 """The checks of `cluster reconfigure`, and the memory of workers with unequal partitions."""
 
-import pytest
-
 
 def import_records(cluster, accounts, check=True):
     """Import a row of 10 KB for each element of `accounts`, the partition keys."""
@@ -49,10 +47,8 @@ def test_node_id_far_above_the_highest_is_refused(start_cluster):
     assert "node 9001 and group 0; expected at most 1026" in result.stderr
 
 
-@pytest.mark.xfail(reason="OPS31: a new cluster accepts IDs that saturate the control threads",
-                   raises=AssertionError, strict=True)
 def test_high_node_ids_of_a_new_cluster_are_refused(start_cluster):
     cluster = start_cluster(node_count=2, initialize=False)
     cluster.config_path.write_text(cluster.config_path.read_text().replace("id = ", "id = 900"))
     result = cluster.run_command("cluster", "init", "--timeout", 1, check=False)
-    assert "invalid_argument" in result.stderr
+    assert "node 9002 and group 4500; expected at most 1026" in result.stderr

@@ -175,6 +175,16 @@ def test_inherited_descriptor_gets_only_the_data(shared_cluster, tmp_path, path,
     assert (tmp_path / "all.csv").read_text() == "earlier\nid\n7\n"
 
 
+def test_backup_is_not_appended_to_a_file(shared_cluster, tmp_path):
+    path = tmp_path / "backup"
+    path.write_text("previous backup")
+    for argument in (path, "-"):
+        result = run_program(["bash", "-c", '"$@" >> "$0"', path,
+                              *shared_cluster.make_command("backup", argument)], check=False)
+        assert "cannot be appended" in result.stderr
+    assert path.read_text() == "previous backup"
+
+
 def create_numbered_table(cluster):
     cluster.run_command("table", "create", "t", "--column", "id:int64", "--column",
                         "number:int64=next_value()", "--primary-key", "id")

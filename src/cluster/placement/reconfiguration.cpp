@@ -54,15 +54,7 @@ Result<Topology> apply_desired_nodes(Topology current, const std::vector<NodePla
       current.group_count = std::max<int>(current.group_count, node.group.value + 1);
     }
   }
-  // The view has an entry for every ID up to the highest, and the planners visit them all.
-  constexpr std::size_t kMaxIdIncrease = 1024;
-  if (current.nodes.size() > existing_id_count + kMaxIdIncrease ||
-      current.group_count > existing_group_count + kMaxIdIncrease) {
-    return make_error(
-        kInvalid, "the highest IDs are node {} and group {}; expected at most {} and {}",
-        current.nodes.size() - 1, current.group_count - 1, existing_id_count + kMaxIdIncrease - 1,
-        existing_group_count + kMaxIdIncrease - 1);
-  }
+  TESSDB_RETURN_IF_ERROR(validate_highest_ids(current, existing_id_count, existing_group_count));
   if (!is_well_formed(current)) {
     return Status(kInvalid, "a node ID, group ID or worker count is out of range");
   }
