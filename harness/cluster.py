@@ -174,8 +174,16 @@ class Cluster:
         self.send_signal(signal.SIGSTOP, *node_ids)
         self.kill_nodes(*node_ids)
 
+    def erase_shared_memory(self, node_id: int) -> None:
+        """Remove the files of a stopped process that a restart of its host would remove."""
+        with contextlib.suppress(FileNotFoundError):
+            directory = self.get_data_directory(node_id).stat()
+            for path in Path("/dev/shm").glob(f"tessdb-{directory.st_dev}-{directory.st_ino}.*"):
+                path.unlink()
+
     def erase_disks(self, *node_ids: int) -> None:
         for node_id in node_ids:
+            self.erase_shared_memory(node_id)
             shutil.rmtree(self.get_data_directory(node_id), ignore_errors=True)
 
     def check_processes(self) -> None:

@@ -120,3 +120,4 @@ class PowerControl:
         self.cluster.kill_nodes(*node_ids)
         for node_id in node_ids:
             self.disks[node_id].remount()
+            self.cluster.erase_shared_memory(node_id)

@@ -45,6 +45,11 @@ class FileSystem {
   virtual Status rename_file(const std::string& old_name, const std::string& new_name) = 0;
   virtual Status remove_file(const std::string& name) = 0;
   virtual Status sync_directory() = 0;
+
+  // Returns files in the host's memory that belong to this directory, or nullptr if there are none.
+  // They survive the end of the process, but no power loss, and are part of no copy of the
+  // directory. Calls on them wait for no disk, so any actor may make them.
+  virtual FileSystem* get_shared_memory() { return nullptr; }
 };
 
 }  // namespace tessdb

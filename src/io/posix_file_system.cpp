@@ -80,10 +80,86 @@ class PosixFile final : public File {
   bool is_direct_;
 };
 
+Result<std::vector<std::string>> list_regular_files(const std::filesystem::path& directory) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    std::error_code type_error;  // Another thread may remove the file meanwhile.
+    if (entry->is_regular_file(type_error)) {
+      names.push_back(entry->path().filename());
+    }
+  }
+  if (error) {
+    return make_error(ErrorCode::kIoError, "cannot list {}: {}", directory.native(),
+                      error.message());
+  }
+  std::sort(names.begin(), names.end());
+  return names;
+}
+
+// The files of /dev/shm whose names start with the device and inode of one directory.
+class SharedMemoryFileSystem final : public FileSystem {
+ public:
+  explicit SharedMemoryFileSystem(const struct stat& directory)
+      : prefix_(fmt::format("tessdb-{}-{}.", directory.st_dev, directory.st_ino)) {}
+
+  Result<std::unique_ptr<File>> open_file(const std::string& name, OpenOptions options) override {
+    const std::string path = get_path(name);
+    FileDescriptor file(open(path.c_str(),
+                             O_RDWR | O_CLOEXEC | O_NOFOLLOW | (options.create ? O_CREAT : 0),
+                             S_IRUSR | S_IWUSR));
+    struct stat attributes {};
+    if (!file.is_open() || fstat(file.get(), &attributes) != 0) {
+      return make_system_error("open", path);
+    }
+    // Every user can create files there.
+    if (attributes.st_uid != geteuid()) {
+      return make_error(ErrorCode::kIoError, "{} belongs to user {}; expected user {}", path,
+                        attributes.st_uid, geteuid());
+    }
+    return std::unique_ptr<File>(
+        std::make_unique<PosixFile>(std::move(file), path, /*is_direct=*/false));
+  }
+
+  Result<std::vector<std::string>> list_files() override {
+    TESSDB_ASSIGN_OR_RETURN(names, list_regular_files(kDirectory));
+    std::erase_if(names, [&](const std::string& name) { return !name.starts_with(prefix_); });
+    for (std::string& name : names) {
+      name.erase(0, prefix_.size());
+    }
+    return names;
+  }
+
+  Status rename_file(const std::string& old_name, const std::string& new_name) override {
+    const std::string old_path = get_path(old_name);
+    const std::string new_path = get_path(new_name);
+    return rename(old_path.c_str(), new_path.c_str()) == 0 ? Status()
+                                                           : make_system_error("rename", old_path);
+  }
+
+  Status remove_file(const std::string& name) override {
+    const std::string path = get_path(name);
+    return unlink(path.c_str()) == 0 ? Status() : make_system_error("remove", path);
+  }
+
+  Status sync_directory() override { return {}; }
+
+ private:
+  static constexpr std::string_view kDirectory = "/dev/shm";
+
+  [[nodiscard]] std::string get_path(const std::string& name) const {
+    return fmt::format("{}/{}{}", kDirectory, prefix_, name);
+  }
+
+  std::string prefix_;
+};
+
 class PosixFileSystem final : public FileSystem {
  public:
-  PosixFileSystem(FileDescriptor directory, std::filesystem::path path)
-      : directory_(std::move(directory)), path_(std::move(path)) {}
+  PosixFileSystem(FileDescriptor directory, std::filesystem::path path,
+                  const struct stat& attributes)
+      : directory_(std::move(directory)), path_(std::move(path)), shared_memory_(attributes) {}
 
   Result<std::unique_ptr<File>> open_file(const std::string& name, OpenOptions options) override {
     const std::string path = path_ / name;
@@ -98,22 +174,7 @@ class PosixFileSystem final : public FileSystem {
     return std::unique_ptr<File>(std::make_unique<PosixFile>(std::move(file), path, is_direct));
   }
 
-  Result<std::vector<std::string>> list_files() override {
-    std::vector<std::string> names;
-    std::error_code error;
-    for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
-         entry.increment(error)) {
-      std::error_code type_error;  // Another thread may remove the file meanwhile.
-      if (entry->is_regular_file(type_error)) {
-        names.push_back(entry->path().filename());
-      }
-    }
-    if (error) {
-      return make_error(ErrorCode::kIoError, "cannot list {}: {}", path_.native(), error.message());
-    }
-    std::sort(names.begin(), names.end());
-    return names;
-  }
+  Result<std::vector<std::string>> list_files() override { return list_regular_files(path_); }
 
   Status rename_file(const std::string& old_name, const std::string& new_name) override {
     const std::string path = path_ / old_name;
@@ -132,9 +193,12 @@ class PosixFileSystem final : public FileSystem {
     return fsync(directory_.get()) == 0 ? Status() : make_system_error("sync", path_.native());
   }
 
+  FileSystem* get_shared_memory() override { return &shared_memory_; }
+
  private:
   FileDescriptor directory_;
   std::filesystem::path path_;
+  SharedMemoryFileSystem shared_memory_;
 };
 
 }  // namespace
@@ -147,7 +211,8 @@ Result<std::unique_ptr<FileSystem>> open_posix_file_system(const std::string& di
   const std::filesystem::path path = (std::filesystem::absolute(directory) / "").parent_path();
   TESSDB_RETURN_IF_ERROR(create_durable_directory(path, S_IRWXU));
   FileDescriptor descriptor = open_directory(path);
-  if (!descriptor.is_open()) {
+  struct stat attributes {};
+  if (!descriptor.is_open() || fstat(descriptor.get(), &attributes) != 0) {
     return make_system_error("open", directory);
   }
   if (flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
@@ -157,7 +222,7 @@ Result<std::unique_ptr<FileSystem>> open_posix_file_system(const std::string& di
                : make_system_error("lock", directory);
   }
   return std::unique_ptr<FileSystem>(
-      std::make_unique<PosixFileSystem>(std::move(descriptor), path));
+      std::make_unique<PosixFileSystem>(std::move(descriptor), path, attributes));
 }
 
 }  // namespace tessdb

@@ -23,6 +23,18 @@ TEST_F(PosixFileSystemTest, CreatesAPrivateDirectory) {
   EXPECT_EQ(std::filesystem::status(directory_).permissions(), std::filesystem::perms::owner_all);
 }
 
+TEST_F(PosixFileSystemTest, SharedMemoryOutlivesTheFileSystemAndBelongsToOneDirectory) {
+  ASSERT_TRUE(file_system_->get_shared_memory()->open_file("a", {.create = true}).is_ok());
+  EXPECT_THAT(*file_system_->list_files(), testing::IsEmpty());
+  file_system_ = *open_posix_file_system(get_path("other"));
+  EXPECT_EQ(file_system_->get_shared_memory()->open_file("a", {}).get_code(), ErrorCode::kNotFound);
+  file_system_ = *open_posix_file_system(directory_);
+  FileSystem& shared_memory = *file_system_->get_shared_memory();
+  EXPECT_TRUE(shared_memory.rename_file("a", "b").is_ok());
+  EXPECT_THAT(*shared_memory.list_files(), testing::Contains("b"));
+  EXPECT_TRUE(shared_memory.remove_file("b").is_ok());
+}
+
 TEST_F(PosixFileSystemTest, CreatesRenamesAndRemovesFiles) {
   EXPECT_EQ(file_system_->open_file("a", {}).get_code(), ErrorCode::kNotFound);
   for (const char* name : {"c", "a", "b"}) {

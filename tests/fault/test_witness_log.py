@@ -57,8 +57,6 @@ def test_node_is_copied_after_the_witness_log_has_reached_its_limit(start_cluste
         trial.restart_nodes(PEER)
 
 
-@pytest.mark.xfail(reason="MEMB6: a witness acknowledges records before it has written them",
-                   raises=AssertionError, strict=True)
 def test_paused_node_takes_over_after_its_peer_and_the_arbitrator_crash_together(start_cluster):
     cluster = start_cluster(node_count=2)
     cluster.wait_for_durable_epochs()

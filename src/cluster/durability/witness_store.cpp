@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/replication/tail_mirror.h"
 #include "common/errors.h"
 
 namespace tessdb {
@@ -22,6 +23,7 @@ bool is_newer_tail(const WitnessPieceHeader& left, const WitnessPieceHeader& rig
 WitnessStore::WitnessStore(const ActorContext& context, FileSystem& files)
     : context_(context),
       files_(files),
+      shared_memory_(context.self.node == kArbitratorId ? files.get_shared_memory() : nullptr),
       file_bytes_gauge_(context.metrics.get_gauge(
           "witness_log_disk_bytes", "Size of the files that hold the logs of other groups")) {}
 
@@ -62,6 +64,44 @@ TimePoint WitnessStore::poll(TimePoint now) {
   return std::min(sync_time_, has_work() ? std::max(now, retry_time_) : kNever);
 }
 
+std::string WitnessStore::make_file_name(FileNumber number) const {
+  return fmt::format("{}{:016x}.{}", kWitnessFilePrefix, context_.incarnation.value, number);
+}
+
+// After an error, such as a full disk, the other files are still read. The next start tries again.
+void WitnessStore::import_tail_mirrors() {
+  const Result<std::vector<std::string>> names = shared_memory_->list_files();
+  if (!names.is_ok()) {
+    spdlog::error("cannot find the ends of earlier witness logs: {}", names.get_status());
+    return;
+  }
+  for (const std::string& name : *names) {
+    if (is_mirror_of(name, context_.incarnation)) {
+      continue;
+    }
+    const std::string file_name = make_file_name(++last_file_number_);
+    if (const Status status = import_tail_mirror(name, file_name); !status.is_ok()) {
+      spdlog::error("cannot restore the end of a witness log: {}", status);
+      unused_names_.push_back(file_name);
+    } else {
+      unread_names_.value().push_back(file_name);
+    }
+  }
+}
+
+Status WitnessStore::import_tail_mirror(const std::string& mirror_name,
+                                        const std::string& file_name) {
+  TESSDB_ASSIGN_OR_RETURN(pieces, read_tail_mirror(*shared_memory_, mirror_name,
+                                                   context_.config.replication.copy_piece_bytes));
+  TESSDB_ASSIGN_OR_RETURN(writer, WitnessFileWriter::create(files_, file_name));
+  for (MirroredPiece& piece : pieces) {
+    piece.header.sequence = ++last_sequence_;
+    TESSDB_RETURN_IF_ERROR(writer.append_piece(piece.header, piece.records).get_status());
+  }
+  TESSDB_RETURN_IF_ERROR(writer.sync_pieces(files_));
+  return shared_memory_->remove_file(mirror_name);
+}
+
 // One file for each call, so that the writes of the workers continue meanwhile.
 Status WitnessStore::read_next_earlier_file() {
   if (!unread_names_) {
@@ -71,6 +111,12 @@ Status WitnessStore::read_next_earlier_file() {
       std::erase(names, use.name);
     }
     unread_names_ = std::move(names);
+  }
+  // Their pieces are the newest, so their sequence numbers follow those of all files.
+  if (unread_names_->empty() && shared_memory_ != nullptr &&
+      !std::exchange(has_imported_mirrors_, true)) {
+    import_tail_mirrors();
+    return {};
   }
   if (unread_names_->empty()) {
     return publish_earlier_logs();
@@ -147,7 +193,7 @@ Status WitnessStore::write_piece(const WriteWitnessPiece& request, Endpoint work
   if (!open_files_.contains(header.partition)) {
     const FileNumber number = open_files_[header.partition] = ++last_file_number_;
     FileUse& use = file_uses_[number];
-    use.name = fmt::format("{}{:016x}.{}", kWitnessFilePrefix, context_.incarnation.value, number);
+    use.name = make_file_name(number);
     TESSDB_ASSIGN_OR_RETURN(writer, WitnessFileWriter::create(files_, use.name));
     use.writer.emplace(std::move(writer));
   }

@@ -42,6 +42,10 @@ class WitnessStore final : public Actor {
     PieceKey key;
   };
 
+  [[nodiscard]] std::string make_file_name(FileNumber number) const;
+  // Moves the TailMirrors of crashed processes into witness files.
+  void import_tail_mirrors();
+  Status import_tail_mirror(const std::string& mirror_name, const std::string& file_name);
   Status read_next_earlier_file();
   Status publish_earlier_logs();
   Status remove_unused_files();
@@ -63,6 +67,7 @@ class WitnessStore final : public Actor {
 
   ActorContext context_;
   FileSystem& files_;
+  FileSystem* shared_memory_;  // Only on the arbitrator.
   std::map<PieceKey, Location> locations_;
   std::map<FileNumber, FileUse> file_uses_;
   std::map<PartitionId, FileNumber> open_files_;  // Each partition fills its own files.
@@ -75,6 +80,7 @@ class WitnessStore final : public Actor {
 
   std::optional<std::vector<std::string>> unread_names_;  // Absent until the directory is listed.
   WitnessPieceId last_earlier_piece_ = kMaxWorkerPieceId;
+  bool has_imported_mirrors_ = false;
   bool has_published_earlier_logs_ = false;
   std::vector<std::string> unused_names_;
   TimePoint retry_time_ = TimePoint::min();

@@ -29,7 +29,7 @@ std::unique_ptr<Actor> create_actor(const ActorContext& context, FileSystem& fil
     return std::make_unique<Controller>(context);
   }
   if (context.self.lane < kFirstDiskLane && context.self.node == kArbitratorId) {
-    return std::make_unique<WitnessWorker>(context);
+    return std::make_unique<WitnessWorker>(context, file_system.get_shared_memory());
   }
   if (context.self.lane < kFirstDiskLane) {
     return std::make_unique<Worker>(context);

@@ -148,7 +148,7 @@ TEST_P(RestartTest, DeclarationAcceptsTheRollbackOfTheOnlyLiveNode) {
   cluster.run_for(300ms);
   const sim::DiskImage old_image = cluster.get_disk(1).get_image();
   cluster.run_for(1s);
-  cluster.crash_nodes({0, 1});  // The arbitrator loses the log.
+  cluster.cut_power({0, 1});  // The arbitrator loses the log.
   cluster.get_disk(1).set_image(old_image);
   cluster.start_nodes({0, 1, 2});
   cluster.run_for(3s);
@@ -254,7 +254,7 @@ TEST_P(RestartTest, LossOfTheOnlyLiveDiskNeedsAnOperatorOnlyIfADurableEpochIsLos
     ASSERT_TRUE(cluster.wait_for_groups(0, "1 s2 w0", 1s));
     cluster.run_for(has_later_epochs ? 1s : 0s);
     const Epoch durable = cluster.get_status(1).durable_epoch;
-    cluster.crash_nodes({0, 1});  // The arbitrator loses the log.
+    cluster.cut_power({0, 1});  // The arbitrator loses the log.
     cluster.get_disk(1).set_image({});
     cluster.get_network().heal_partitions();
     cluster.start_nodes({0, 1});

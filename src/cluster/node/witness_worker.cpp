@@ -2,11 +2,11 @@
 
 namespace tessdb {
 
-WitnessWorker::WitnessWorker(const ActorContext& context)
+WitnessWorker::WitnessWorker(const ActorContext& context, FileSystem* shared_memory)
     : context_(context),
       malformed_messages_(context.metrics),
       monitor_(context),
-      replication_(context) {}
+      replication_(context, shared_memory) {}
 
 void WitnessWorker::handle_message(const Message& message, TimePoint now) {
   if (message.sender.is_client()) {

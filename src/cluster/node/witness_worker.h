@@ -10,7 +10,8 @@ namespace tessdb {
 // groups for which the arbitrator witnesses.
 class WitnessWorker final : public Actor {
  public:
-  explicit WitnessWorker(const ActorContext& context);
+  // `shared_memory` may be nullptr. Otherwise it must outlive the worker.
+  WitnessWorker(const ActorContext& context, FileSystem* shared_memory);
 
   void handle_message(const Message& message, TimePoint now) override;
   void handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,

@@ -85,11 +85,31 @@ std::optional<LogPosition> LogArchive::find_piece_end(Lsn lsn) const {
 }
 
 LogArchive::Piece* LogArchive::find_piece(Lsn lsn) {
-  if (!contains(lsn)) {
-    return nullptr;
+  return contains(lsn) ? &pieces_[find_piece_index(lsn)] : nullptr;
+}
+
+std::size_t LogArchive::find_piece_index(Lsn lsn) const {
+  const auto next = std::ranges::partition_point(
+      pieces_, [&](const Piece& piece) { return piece.contents.base.lsn < lsn; });
+  return next - pieces_.begin() - 1;
+}
+
+WriteWitnessPiece LogArchive::make_piece_request(const Piece& piece) const {
+  WriteWitnessPiece request = make_write_request(context_, partition_, piece.contents.base,
+                                                 piece.last, piece.contents.records);
+  request.id = piece.id;
+  request.header.generation = generation_;
+  request.is_backfilled = piece.is_backfilled;
+  return request;
+}
+
+std::vector<WriteWitnessPiece> LogArchive::list_unsynced_pieces() const {
+  std::vector<WriteWitnessPiece> requests;
+  requests.reserve(unsynced_lsns_.size());
+  for (const Lsn lsn : unsynced_lsns_) {
+    requests.push_back(make_piece_request(pieces_[find_piece_index(lsn)]));
   }
-  return &*std::prev(std::ranges::partition_point(
-      pieces_, [&](const Piece& piece) { return piece.contents.base.lsn < lsn; }));
+  return requests;
 }
 
 void LogArchive::read_piece(Lsn lsn, NodeId reader, PieceCallback callback) {
@@ -169,12 +189,7 @@ TimePoint LogArchive::write_pieces(TimePoint now) {
     unwritten_lsns_.pop_front();
     const Piece& piece = *find_piece(lsn);
     writing_lsns_[piece.id] = lsn;
-    WriteWitnessPiece request = make_write_request(context_, partition_, piece.contents.base,
-                                                   piece.last, piece.contents.records);
-    request.id = piece.id;
-    request.header.generation = generation_;
-    request.is_backfilled = piece.is_backfilled;
-    context_.send_to_witness_store(request);
+    context_.send_to_witness_store(make_piece_request(piece));
   }
   return kNever;
 }

@@ -62,6 +62,8 @@ class LogArchive {
   [[nodiscard]] Lsn get_synced_lsn() const {
     return unsynced_lsns_.empty() ? end_.lsn : *unsynced_lsns_.begin() - 1;
   }
+  // Returns the pieces that are only in memory. They are valid until the archive changes.
+  [[nodiscard]] std::vector<WriteWitnessPiece> list_unsynced_pieces() const;
   // Returns true if the last write has failed, or none has ended for disk_timeout.
   [[nodiscard]] bool has_bad_disk(TimePoint now) const {
     return memory_bytes_ > 0 && now >= stall_time_;
@@ -86,6 +88,8 @@ class LogArchive {
   Piece register_piece(LogPiece contents, LogPosition last);
   // Returns nullptr if no piece contains `lsn`.
   Piece* find_piece(Lsn lsn);
+  [[nodiscard]] std::size_t find_piece_index(Lsn lsn) const;
+  [[nodiscard]] WriteWitnessPiece make_piece_request(const Piece& piece) const;
   void handle_written(const WitnessPieceWritten& written, TimePoint now);
   void handle_read(const WitnessPieceRead& read);
   TimePoint write_pieces(TimePoint now);

@@ -4,6 +4,7 @@
 
 #include "cluster/replication/copy_pacer.h"
 #include "cluster/replication/messages.h"
+#include "common/file_system.h"
 #include "protocol/actor.h"
 #include "protocol/local_messages.h"
 
@@ -21,6 +22,7 @@ struct ReplicationContext {
   ActorContext actor;
   const ReplicationSettings& settings;
   AckDelayObserver record_ack_delay;
+  FileSystem* shared_memory = nullptr;  // Only on the arbitrator.
   View view;
   LearnerHold learner_hold;
   bool is_admissible = false;  // See StreamAck.

@@ -6,8 +6,9 @@
 
 namespace tessdb {
 
-ReplicationService::ReplicationService(const ActorContext& context)
+ReplicationService::ReplicationService(const ActorContext& context, FileSystem* shared_memory)
     : context_{context, context.config.replication} {
+  context_.shared_memory = shared_memory;
   // Frames for an earlier incarnation can reach this one, so they must not share stream IDs.
   context_.last_stream = context_.last_fetch_request = context.incarnation.value >> 1;
 }

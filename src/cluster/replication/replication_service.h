@@ -15,8 +15,8 @@ namespace tessdb {
 // thread.
 class ReplicationService final : public Actor {
  public:
-  // For a worker without partitions.
-  explicit ReplicationService(const ActorContext& context);
+  // For a worker without partitions. With `shared_memory`, each witness log has a TailMirror.
+  explicit ReplicationService(const ActorContext& context, FileSystem* shared_memory = nullptr);
   // `observer` must outlive the service.
   ReplicationService(const ActorContext& context, PrimaryObserver& observer,
                      AckDelayObserver record_ack_delay);

@@ -56,11 +56,20 @@ void Witness::close_log(bool ends_generation) {
     return;
   }
   follower_.reset();
-  constexpr Term kLastTerm{std::numeric_limits<decltype(Term::value)>::max()};
+  if (ends_generation) {
+    remove_mirror();
+  }
   if (is_listed_) {
     log_.write_tail({context_.actor.incarnation, ends_generation ? Term{} : kLastTerm});
   } else {
     log_.archive_records(0);
+  }
+}
+
+void Witness::remove_mirror() {
+  if (mirror_) {
+    mirror_->remove_file();
+    mirror_.reset();
   }
 }
 
@@ -99,6 +108,9 @@ bool Witness::install_view() {
                          !log_.has_earlier_archives() && process != nullptr &&
                          *process == context_.get_self();
   has_unlisted_records_ |= is_new_generation || (!is_listed_ && !(was_listed && is_copied));
+  if (!is_listed_ || is_new_generation) {
+    remove_mirror();
+  }
   if (!is_listed_ && !(has_unlisted_records_ && is_needed())) {
     log_.discard_archive();
     return false;
@@ -133,6 +145,9 @@ bool Witness::should_follow() const {
 void Witness::update_role() {
   const GroupView& group = get_group();
   const bool is_new_set = std::exchange(witness_term_, group.witness_term) != group.witness_term;
+  if (is_listed_ && !is_closed_ && !mirror_ && context_.shared_memory != nullptr) {
+    mirror_.emplace(context_, partition_, log_);
+  }
   if (precedes_return(context_.view, partition_, log_.get_recent_log())) {
     follower_.reset();
     truncate_to_seal(context_.view, partition_, log_.get_recent_log());
@@ -190,6 +205,11 @@ void Witness::handle_message(Member sender, const Message& message, TimePoint no
 }
 
 TimePoint Witness::poll(bool is_memory_full, TimePoint now) {
+  if (is_closed_ && !log_.has_pending_write() && !log_.has_failed_tail_write()) {
+    remove_mirror();
+  } else if (mirror_) {
+    mirror_->update_file(now);
+  }
   if (checkpoint_lsn_ != 0 && log_.get_commit_lsn() >= checkpoint_lsn_) {
     checkpoint_lsn_ = 0;
     log_.archive_records(0);

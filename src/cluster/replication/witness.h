@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "cluster/replication/follower.h"
-#include "cluster/replication/witness_log.h"
+#include "cluster/replication/tail_mirror.h"
 #include "protocol/seal_messages.h"
 
 namespace tessdb {
@@ -65,6 +65,7 @@ class Witness {
   [[nodiscard]] bool is_needed() const;
   [[nodiscard]] bool should_follow() const;
   void update_role();
+  void remove_mirror();
   void update_coverage();
   void send_fetched_pieces(Member requester, FetchRequest request, Lsn after_lsn);
   // Returns true if an absent replica's disk may lack records that only its peers have.
@@ -85,6 +86,7 @@ class Witness {
   std::uint32_t generation_;
   Term witness_term_;  // Of the last installed view.
   WitnessLog log_;
+  std::optional<TailMirror> mirror_;  // Present in a listed arbitrator.
   std::optional<Follower> follower_;  // Absent in a former witness.
   // Present while another holder may have older records. A former witness sends no requests.
   std::optional<Backfill> backfill_;

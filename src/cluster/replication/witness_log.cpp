@@ -208,7 +208,10 @@ void WitnessLog::read_piece(Lsn lsn, ReadDirection direction, NodeId reader,
 
 void WitnessLog::handle_disk_message(const Message& message, TimePoint now) {
   dispatch_message<WitnessPieceWritten>(message, [&](const WitnessPieceWritten& written) {
-    is_writing_tail_ = is_writing_tail_ && written.id != tail_ids_.back();
+    if (is_writing_tail_ && written.id == tail_ids_.back()) {
+      is_writing_tail_ = false;
+      has_failed_tail_write_ = !written.is_ok;
+    }
   });
   for (LogArchive& archive : archives_) {
     archive.handle_message(message, now);
@@ -238,7 +241,9 @@ std::uint64_t WitnessLog::count_unwritten_bytes() const {
 
 TimePoint WitnessLog::poll(TimePoint now) {
   join_archives();
-  archive_records(context_.get_retained_bytes() + context_.settings.copy_piece_bytes);
+  // Records that reach the disk early keep a TailMirror small.
+  archive_records((context_.shared_memory != nullptr ? 0 : context_.get_retained_bytes()) +
+                  context_.settings.copy_piece_bytes);
   recent_log_.trim(context_.get_retained_bytes(), get_archive().get_end().lsn);
   TimePoint deadline = kNever;
   for (LogArchive& archive : archives_) {

@@ -17,6 +17,7 @@ class WitnessLog {
   // The part that a Follower extends. Call prepare_start before it handles a StreamStart, and
   // handle_restart after each message that it has handled.
   ReplicaLog& get_recent_log() { return recent_log_; }
+  [[nodiscard]] const LogBuffer& get_recent_records() const { return recent_log_.get_buffer(); }
   // Archives all committed records if a stream that begins at `start` would restart the log.
   void prepare_start(LogPosition start);
   // Starts a new archive and returns true if the follower has restarted the log after a gap.
@@ -51,6 +52,7 @@ class WitnessLog {
   [[nodiscard]] bool has_pending_write() const {
     return is_writing_tail_ || count_unwritten_bytes() > 0;
   }
+  [[nodiscard]] bool has_failed_tail_write() const { return has_failed_tail_write_; }
   // Returns the size of the archived records that wait for the disk.
   [[nodiscard]] std::uint64_t count_unwritten_bytes() const;
 
@@ -76,6 +78,7 @@ class WitnessLog {
   std::list<LogArchive> archives_;  // Oldest first; never empty.
   std::vector<WitnessPieceId> tail_ids_;
   bool is_writing_tail_ = false;  // The last of `tail_ids_`.
+  bool has_failed_tail_write_ = false;
 };
 
 }  // namespace tessdb

@@ -15,6 +15,8 @@ inline constexpr WitnessPieceId kMaxWorkerPieceId = WitnessPieceId{1} << 63;
 // For each archive. It bounds the queue of a stalled disk.
 inline constexpr std::size_t kMaxWritingPieceCount = 16;
 
+inline constexpr Term kLastTerm{std::numeric_limits<decltype(Term::value)>::max()};
+
 // States that a log has every record that the process `incarnation` has acknowledged in the terms
 // up to `last_term`.
 struct AckCoverage {

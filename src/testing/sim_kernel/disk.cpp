@@ -192,6 +192,13 @@ class Disk::MountedFileSystem final : public FileSystem {
     return {};
   }
 
+  FileSystem* get_shared_memory() override {
+    if (!shared_memory_ && mount_number_ == disk_.mount_number_) {
+      shared_memory_ = disk_.get_shared_memory().mount();
+    }
+    return shared_memory_.get();
+  }
+
  private:
   Status move_entry(DiskOperation operation, const std::string& old_name,
                     const std::string& new_name) {
@@ -206,6 +213,7 @@ class Disk::MountedFileSystem final : public FileSystem {
 
   Disk& disk_;
   std::uint64_t mount_number_;
+  std::unique_ptr<FileSystem> shared_memory_;
 };
 
 void Disk::overwrite_file(const std::string& file_name, std::uint64_t offset, ByteView bytes) {
@@ -238,10 +246,27 @@ Disk::Disk(std::uint64_t seed, BlockFunction block) : random_(seed), block_(std:
 
 std::unique_ptr<FileSystem> Disk::mount() { return std::make_unique<MountedFileSystem>(*this); }
 
+void Disk::unmount() {
+  ++mount_number_;
+  if (shared_memory_) {
+    shared_memory_->unmount();
+  }
+}
+
+Disk& Disk::get_shared_memory() {
+  if (!shared_memory_) {
+    shared_memory_ = std::make_unique<Disk>(/*seed=*/0);
+  }
+  return *shared_memory_;
+}
+
 void Disk::lose_power() { lose_power(random_.draw_element({0.0, 0.3, 0.7, 0.95})); }
 
 void Disk::lose_power(double keep_probability) {
   unmount();
+  if (shared_memory_) {
+    shared_memory_->set_image({});
+  }
   for (const DirectoryChange& change : std::exchange(unsynced_changes_, {})) {
     if (random_.draw_bool(keep_probability)) {
       change.apply_to(durable_directory_);
@@ -271,6 +296,9 @@ DiskImage Disk::get_durable_image() const {
 
 void Disk::set_image(const DiskImage& image) {
   unmount();
+  if (shared_memory_) {
+    shared_memory_->set_image({});
+  }
   directory_.clear();
   for (const auto& [name, content] : image) {
     directory_[name] = std::make_shared<Inode>(Inode{content, content, {}});

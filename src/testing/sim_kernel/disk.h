@@ -53,7 +53,7 @@ class Disk {
   // including those in progress, fail without an effect.
   std::unique_ptr<FileSystem> mount();
   // Models the end of the process: unsynced writes stay in the page cache.
-  void unmount() { ++mount_number_; }
+  void unmount();
   // Keeps a random subset of the unsynced sectors and directory changes.
   void lose_power();
   // Keeps each of them with `keep_probability`.
@@ -70,6 +70,8 @@ class Disk {
   // Makes every read of that byte fail until it is overwritten. Precondition: the file exists.
   void make_byte_unreadable(const std::string& file_name, std::uint64_t offset);
 
+  // Returns what backs FileSystem::get_shared_memory. Both lose_power and set_image empty it.
+  Disk& get_shared_memory();
   DiskConditions& get_conditions() { return conditions_; }
   void set_observer(Observer observer) { observer_ = std::move(observer); }
 
@@ -101,6 +103,7 @@ class Disk {
   Directory directory_;
   Directory durable_directory_;
   std::vector<DirectoryChange> unsynced_changes_;
+  std::unique_ptr<Disk> shared_memory_;
 };
 
 }  // namespace tessdb::sim

@@ -289,6 +289,9 @@ class LostWatermarkScenarioTest : public DiskScenarioTest {
     wait_until_removed(cluster_->list_peers(kB));
     run_for(20ms);  // B syncs that view to its voter state.
     crash_nodes(nodes);
+    if (!get_simulation().is_running(kArbitratorId)) {
+      get_disk(kArbitratorId).get_shared_memory().set_image({});  // Its host restarts.
+    }
     restart_with_empty_disk(kA);
     start_nodes(cluster_->list_processes());
     run_for(3s);

@@ -699,6 +699,61 @@ TEST_P(ArbitratorLogScenarioTest, RackTakesOverFromTheLogThatTheArbitratorClosed
   expect_service_with(write);
 }
 
+TEST_P(ArbitratorLogScenarioTest, RackTakesOverAfterTheArbitratorCrashesTogetherWithTheOtherRack) {
+  Call write = commit_without_rack(2);
+  crash_nodes(Nodes{kArbitratorId} + second_side_);
+  start_nodes({kArbitratorId});
+  run_for(1s);
+  EXPECT_TRUE(get_disk(kArbitratorId).get_shared_memory().get_image().empty());
+  cut_power({kArbitratorId});
+  start_nodes({kArbitratorId});
+  resume_nodes(first_side_);
+  declare_serving_rack_stopped();
+  expect_service_with(write);
+}
+
+TEST_P(ArbitratorLogScenarioTest, CrashedArbitratorKeepsTheRecordsThatItsDiskHadNotWritten) {
+  commit_without_rack(1);
+  get_disk(kArbitratorId).get_conditions().is_full = true;
+  // The retry after this error creates a file that starts with the unwritten pieces.
+  for (const bool is_full : {true, false}) {
+    get_disk(kArbitratorId).get_shared_memory().get_conditions().is_full = is_full;
+    run_for(1s);
+  }
+  Call write = commit_write();
+  crash_nodes(Nodes{kArbitratorId} + second_side_);
+  get_disk(kArbitratorId).get_conditions().is_full = false;
+  start_nodes({kArbitratorId});
+  resume_nodes(first_side_);
+  declare_serving_rack_stopped();
+  expect_service_with(write);
+}
+
+TEST_P(ArbitratorLogScenarioTest, ArbitratorWithFullSharedMemoryProvesNoEndOfItsLog) {
+  commit_without_rack(2);
+  get_disk(kArbitratorId).get_shared_memory().get_conditions().is_full = true;
+  Call write = commit_write();
+  run_for(1s);
+  crash_nodes(Nodes{kArbitratorId} + second_side_);
+  start_nodes(Nodes{kArbitratorId} + second_side_);
+  resume_nodes(first_side_);
+  wait_until_healthy();
+  EXPECT_EQ(get_view().get_generation(), 2);
+  run_for(2s);
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+}
+
+TEST_P(ArbitratorLogScenarioTest, SharedMemoryStaysSmallAndIsFreedWhenTheRackReturns) {
+  commit_without_rack(2);
+  const Disk& shared_memory = get_disk(kArbitratorId).get_shared_memory();
+  EXPECT_EQ(shared_memory.get_image().size(), get_view().topology.get_partition_count());
+  for (const auto& [name, contents] : shared_memory.get_image()) {
+    EXPECT_LT(contents.size(), 32 * kKiB) << name;
+  }
+  resume_nodes(first_side_);
+  wait_until("the removal of the files", [&] { return shared_memory.get_image().empty(); });
+}
+
 TEST_P(ArbitratorLogScenarioTest, ReturnedRackIsCopiedAfterACrashOfTheArbitrator) {
   Call write = commit_without_rack(3);
   crash_nodes({kArbitratorId});
