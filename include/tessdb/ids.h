@@ -27,7 +27,8 @@ using ColumnId = StrongId<struct ColumnIdTag, std::uint16_t>;
 using SchemaVersion = StrongId<struct SchemaVersionTag, std::uint32_t>;
 
 // The unit of durability. A new cluster starts at generation 1, and each cluster recovery starts
-// the next generation. Numbers count from 1 in each generation.
+// the next generation. Numbers are consecutive within a generation, and the first one depends on
+// the cluster.
 struct Epoch {
   std::uint32_t generation = 0;
   std::uint64_t number = 0;

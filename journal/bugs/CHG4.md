@@ -6,9 +6,14 @@
 - **Fix:** the high 16 bits of a session's nonce are those of the cluster ID, and the catalog records that a restore has
   begun. Such a cluster answers `expired` for an unknown session with another tag, which includes the untagged IDs of
   earlier libraries. The library asks for the outcome instead of executing such an ID.
-- **Remaining:** an earlier library can still execute a foreign ID again, because the server cannot tell it from that
-  library's own. A cluster that was restored by 0.3.0 has no flag. One pair of clusters in 65,536 has equal tags. A
-  stored `Epoch` or row version still names no cluster.
+- **Twins:** an epoch of the source cluster was `durable` in the restored one, and equal log positions gave equal row
+  versions. A generation now counts from an offset that the same 16 bits select, and the library refuses an epoch with
+  another offset. A visible row version includes a hash of the cluster ID. An archived session takes up to 7 bytes more.
+  Tests: `test_commit_after_backup_is_not_durable_in_restored_cluster`, `ForeignEpochTest` and
+  `RowVersionTest.DiffersBetweenClustersWithTheSameHistory`.
+- **Outside this release's control:** an earlier library can still execute a foreign ID again, because its own IDs are
+  equally random, and it compares epochs by itself. A cluster that 0.3.0 restored has recorded nothing about that. One
+  pair of clusters in 65,536 has equal tags.
 - **Cost:** 48 instead of 64 random bits among the sessions that open in one epoch; one byte in the catalog.
 - **Test:** `RestoredClusterTest.IdOfAnotherClusterIsExpired` and
   `ClientCoreTest.IdOfAnotherClusterDoesNotExecuteAfterARestore`.

@@ -8,6 +8,7 @@
   should relay it probably used a connection to the home's previous process. The home then replied regardless of the
   refusal.
 - **Fix:** while writes are refused, the reply to a handoff that is older than 100 ms waits until its epoch is durable.
-- **Remaining:** the resend of a write that has committed is still answered at once.
+- **Twin:** the resend of a committed write was answered at once. While a group is silent, it now waits for durability
+  too, so it can end as unknown. Test: `EpochTest.ResentCommitWaitsForDurabilityWhileAGroupIsSilent`.
 - **Cost:** none without a refusal.
 - **Test:** that scenario, which failed without the fix with its default seed. No test forces the case.

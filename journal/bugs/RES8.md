@@ -6,6 +6,7 @@
   active ones.
 - **Fix:** active sessions count with their gaps, and a query that skips 64 or more sequences is refused once outcomes
   take a quarter of the partition's share. New sessions keep their limit of one half.
-- **Remaining:** a write with a chosen ID is counted, but not refused for its gap.
+- **Twin:** a write with a chosen ID stored its gap without a limit. It is now refused at one half, at the cost of one
+  comparison for each write. Test: `OutcomeRetentionTest.WritesThatSkipIdsTakeAtMostHalfOfTheShare`.
 - **Cost:** none.
 - **Test:** `OutcomeRetentionTest.QueriesOfUnusedIdsLeaveMemoryForWrites`.

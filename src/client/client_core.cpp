@@ -131,6 +131,7 @@ TimePoint ClientCore::poll(TimePoint now) {
   client.dispatcher.poll();
   client.read_confirmer.free_released_replies();
   client.sequences.poll();
+  client.programs.release_outdated_programs(client.catalog);
   run_tasks();
   if (now >= client.scheduler.get_next_batch_time()) {
     client.scheduler.run_batch();

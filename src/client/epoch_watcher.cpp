@@ -1,6 +1,7 @@
 #include "client/epoch_watcher.h"
 
 #include "common/errors.h"
+#include "protocol/epoch_numbers.h"
 
 namespace tessdb {
 
@@ -24,6 +25,12 @@ void EpochWatcher::handle_notification(const EpochNotification& notification) {
     return;
   }
   for (Waiter& waiter : std::exchange(waiters_, {})) {
+    if (is_foreign_epoch(*view, context_.durable_epoch, waiter.epoch)) {
+      waiter.callback(make_error(ErrorCode::kInvalidArgument,
+                                 "epoch {} belongs to another cluster; the durable epoch is {}",
+                                 waiter.epoch, context_.durable_epoch));
+      continue;
+    }
     Answer answer{context_.durable_epoch, EpochStatus::kPending};
     if (is_epoch_lost(view->restart_epochs, waiter.epoch)) {
       answer.status = EpochStatus::kLost;

@@ -52,6 +52,18 @@ LocalPointer<CachedProgram> ProgramCache::find_or_add(const PreparedTransaction&
   return program;
 }
 
+void ProgramCache::release_outdated_programs(const CatalogCache& catalog) {
+  if (std::exchange(catalog_revision_, catalog.get_revision()) == catalog.get_revision())
+      [[likely]] {
+    return;
+  }
+  for (const auto& [hash, program] : program_by_hash_) {
+    if (program->catalog_revision != catalog_revision_) {
+      program->compiled.reset();
+    }
+  }
+}
+
 ProgramId ProgramCache::register_program(const CachedProgram& program, WorkerLink& link,
                                          Buffer& output) {
   const std::uint32_t number = program.registration_number;

@@ -36,6 +36,9 @@ class ProgramCache {
 
   LocalPointer<CachedProgram> find_or_add(const PreparedTransaction& transaction);
 
+  // Frees the compiled forms of earlier revisions, each of which keeps its catalog in memory.
+  void release_outdated_programs(const CatalogCache& catalog);
+
   // Returns the ID with which a request on `link` refers to `program`, after appending a
   // RegisterProgram frame to `output` if the connection needs one.
   static ProgramId register_program(const CachedProgram& program, WorkerLink& link, Buffer& output);
@@ -45,6 +48,7 @@ class ProgramCache {
   std::deque<std::uint64_t> insertion_order_;
   std::size_t encoded_size_ = 0;
   std::uint32_t last_registration_number_ = 0;
+  std::uint32_t catalog_revision_ = 0;  // At the last release_outdated_programs.
 };
 
 }  // namespace tessdb

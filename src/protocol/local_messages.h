@@ -32,6 +32,8 @@ struct EpochUpdate {
   Epoch durable;
   // An error refuses new writes: a clean stop, the durable epoch lags, or a group is silent.
   Status write_refusal;
+  bool may_need_recovery = false;         // A group or the leader is silent.
+  std::int64_t interval_nanoseconds = 0;  // As in EpochAnnouncement; 0 before the first one.
 };
 
 // What an absent or promoted replica knows about its log, in descending order of its fitness for a

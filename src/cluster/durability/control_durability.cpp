@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/epoch_numbers.h"
+
 namespace tessdb {
 namespace {
 
@@ -150,9 +152,8 @@ void ControlDurability::report_copies(const View& view, PlacementReport& report,
 
 void ControlDurability::start_generation() {
   const Epoch restart_epoch = get_last_restart_epoch(view_);
-  known_ = {.announced = {view_.get_generation(), 1},
-            .watermark = restart_epoch,
-            .durable = restart_epoch};
+  known_ = {
+      .announced = get_first_epoch(view_), .watermark = restart_epoch, .durable = restart_epoch};
   leader_.reset();
   is_frozen_ = false;
   fenced_worker_count_ = 0;
@@ -179,6 +180,7 @@ void ControlDurability::handle_announcement(EpochAnnouncement announcement, Time
     known_.non_durable_replicas = std::move(announcement.non_durable_replicas);
     known_.unhealthy_disks = std::move(announcement.unhealthy_disks);
     known_.silent_group = announcement.silent_group;
+    known_.interval_nanoseconds = announcement.interval_nanoseconds;
     known_.covered_groups = std::move(announcement.covered_groups);
     known_.slow_groups = std::move(announcement.slow_groups);
     disk_unhealthy_.set(has_unhealthy_disk(context_.self.node) ? 1 : 0);
@@ -248,6 +250,7 @@ TimePoint ControlDurability::get_next_announcement_time() const {
 void ControlDurability::announce_epoch(EpochLeader& leader, TimePoint now) {
   announcement_time_ = now;
   EpochAnnouncement announcement = leader.make_announcement(known_, now);
+  announcement.interval_nanoseconds = settings_.epoch_interval / 1ns;
   for (const NodeId node : view_.topology.list_members()) {
     if (node != context_.self.node) {
       send_to_peer(node, announcement);
@@ -325,11 +328,14 @@ void ControlDurability::update_log_limit() {
 }
 
 void ControlDurability::update_workers(TimePoint now) {
-  const Epoch durable = std::max(known_.durable, Epoch{view_.get_generation(), 0});
+  const Epoch durable =
+      std::max(known_.durable, Epoch{view_.get_generation(), get_epoch_offset(view_.cluster_id)});
   const Duration lag = settings_.epoch_interval *
                        static_cast<std::int64_t>(known_.announced.number - durable.number);
 
   EpochUpdate update{known_.announced, known_.watermark, known_.durable};
+  update.may_need_recovery = known_.silent_group || now >= announcement_deadline_;
+  update.interval_nanoseconds = known_.interval_nanoseconds;
   if (known_.stop_phase != StopPhase::kRunning) {
     update.write_refusal = Status(ErrorCode::kUnavailable, kStopReason);
   } else if (lag > settings_.max_durable_lag) {
@@ -337,7 +343,7 @@ void ControlDurability::update_workers(TimePoint now) {
         ErrorCode::kUnavailable,
         "the durable epoch {} is {} ms old; expected at most durability.max_durable_lag ({} ms)",
         known_.durable, lag / 1ms, settings_.max_durable_lag / 1ms);
-  } else if (known_.silent_group || now >= announcement_deadline_) {
+  } else if (update.may_need_recovery) {
     update.write_refusal = make_error(
         ErrorCode::kUnavailable, "{} is silent, and a cluster recovery would discard new writes",
         known_.silent_group ? fmt::format("group {}", *known_.silent_group) : "the leader");
@@ -353,7 +359,7 @@ void ControlDurability::update_workers(TimePoint now) {
                      "Write refusals for a stop, a lagging disk or a silent group")
         .add();
   }
-  if (is_refusal_changed ||
+  if (is_refusal_changed || update.may_need_recovery != worker_update_.may_need_recovery ||
       std::tie(update.announced, update.watermark, update.durable) !=
           std::tie(worker_update_.announced, worker_update_.watermark, worker_update_.durable)) {
     worker_update_ = std::move(update);

@@ -49,6 +49,7 @@ struct EpochAnnouncement {
   // this if such a group can no longer report.
   std::vector<std::pair<GroupId, Term>> covered_groups;
   std::vector<SlowGroup> slow_groups;
+  std::int64_t interval_nanoseconds = 0;  // The leader's durability.epoch_interval.
 };
 
 // Data node to leader.

@@ -150,9 +150,11 @@ std::optional<SessionId> OutcomeTable::write_sessions(SessionId first, std::size
         if (output.size() - start_size > target_bytes) {
           next_session = id;
         } else if (const ActiveSession* session = find_active_session(id)) {
-          encode(output, StoredSession{id, encode_to_string(session->outcomes),
-                                       std::string(session->replies.get_encoding())
-                                           .append(session->kept_replies.get_encoding())});
+          std::string replies(session->replies.get_encoding());
+          if (const ByteView kept = session->kept_replies.get_encoding(); !kept.empty()) {
+            replies += encode_to_string(RetainedReply{kKeepResultMarker}, TrailingBytes{kept});
+          }
+          encode(output, StoredSession{id, encode_to_string(session->outcomes), replies});
         } else {
           encode(output, StoredSession{id, archived});
         }
@@ -180,8 +182,16 @@ Status OutcomeTable::install_sessions(ByteView encoded) {
     erase_active_session(stored.id);
     archive_.put_value(stored.id, stored.outcomes);
     if (!stored.replies.empty()) {
-      activate_session(stored.id).replies = RetainedReplies(stored.replies);
-      reply_bytes_ += stored.replies.size();
+      ActiveSession& session = activate_session(stored.id);
+      RetainedReplies* replies = &session.replies;
+      visit_encoded<RetainedReply>(stored.replies, [&](const RetainedReply& reply) {
+        if (reply.sequence == kKeepResultMarker) {
+          replies = &session.kept_replies;
+        } else {
+          replies->add_reply(reply);
+        }
+      });
+      reply_bytes_ += session.get_reply_bytes();
     }
   });
   return {};

@@ -13,7 +13,9 @@ namespace tessdb {
 struct StoredSession {
   SessionId id;
   ByteView outcomes;  // An encoded SequenceOutcomes.
-  ByteView replies;   // Encoded RetainedReply values, without a count.
+  // Encoded RetainedReply values, without a count. Those that no acknowledgement frees follow one
+  // whose sequence is kKeepResultMarker.
+  ByteView replies;
 };
 
 // The outcomes of the transactions whose home is one partition. Outcomes are a function of the

@@ -174,5 +174,19 @@ TEST_P(OutcomeTableModelTest, MatchesAMapAcrossArchivingSnapshotsAndExpiry) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OutcomeTableModelTest, testing::Range(0, 3));
 
+TEST(OutcomeTableTest, CopyKeepsAMarkedReplyAfterAnAcknowledgement) {
+  OutcomeTable table(kMiB);
+  table.add_outcome({{kSession, 1, 1}, true, {}, {"ordinary"}}, {1, 1});
+  table.add_outcome({{kSession, 0, kKeepResultMarker}, true, {}, {"marked"}}, {1, 1});
+  Buffer piece;
+  table.write_sessions({}, kMiB, piece);
+  OutcomeTable copy(kMiB);
+  ASSERT_TRUE(copy.install_sessions(piece.get_view()).is_ok());
+  EXPECT_EQ(copy.get_reply_bytes(), table.get_reply_bytes());
+  copy.free_acknowledged_replies(kSession, 2);
+  EXPECT_TRUE(copy.find_reply(kSession, 0));
+  EXPECT_FALSE(copy.find_reply(kSession, 1));
+}
+
 }  // namespace
 }  // namespace tessdb

@@ -129,6 +129,7 @@ void PartitionState::write_header(Buffer& output, bool is_for_digest) const {
   });
   std::tie(header.decisions, header.decision_lsns) = collect_decisions();
   header.outages = outages_;
+  header.epoch_intervals = epoch_intervals_;
   if (is_for_digest) {
     header.decision_lsns.clear();
     for (auto& [attempt, decision] : header.decisions) {
@@ -148,6 +149,7 @@ Status PartitionState::install_header(ByteView encoded) {
   }
   clear();
   outages_ = std::move(header->outages);
+  epoch_intervals_ = std::move(header->epoch_intervals);
   epoch_ = header->epoch;
   closed_epoch_ = header->closed_epoch;
   outcomes_.set_expiry_epoch(header->expiry_epoch);

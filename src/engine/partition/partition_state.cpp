@@ -168,6 +168,7 @@ void PartitionState::clear() {
   prepare_table_ = {};
   sealed_logs_ = {};
   outages_.clear();
+  epoch_intervals_.clear();
   outcomes_ = OutcomeTable(retained_result_bytes_);
   epoch_ = closed_epoch_ = Epoch();
 }
@@ -348,6 +349,18 @@ bool PartitionState::apply_change(const OutagesRecord& record) {
   for (const Outage outage : record.outages) {
     outages_.push_back(outage);
   }
+  return true;
+}
+
+bool PartitionState::apply_change(const EpochIntervalsRecord& record) {
+  if (std::ranges::any_of(record.intervals, [](const EpochInterval& interval) {
+        return interval.nanoseconds <= 0;
+      })) {
+    return false;
+  }
+  add_undo_action([this, previous = std::exchange(epoch_intervals_, record.intervals)] {
+    epoch_intervals_ = previous;
+  });
   return true;
 }
 

@@ -54,7 +54,11 @@ class PartitionState final : public ReplicatedState {
   [[nodiscard]] const OpenRecordQueue& get_open_decisions() const { return decisions_; }
   [[nodiscard]] const OutcomeTable& get_outcomes() const { return outcomes_; }
   [[nodiscard]] const std::vector<Outage>& get_outages() const { return outages_; }
+  [[nodiscard]] const std::vector<EpochInterval>& get_epoch_intervals() const {
+    return epoch_intervals_;
+  }
   [[nodiscard]] const SealedLogTable& get_sealed_logs() const { return sealed_logs_; }
+  void set_cluster_id(ClusterId cluster_id) { store_.set_cluster_id(cluster_id); }
 
   // The results of the next three functions are valid until the state changes.
   [[nodiscard]] PrepareView get_prepare_record(const Prepare& prepare) const;
@@ -130,6 +134,7 @@ class PartitionState final : public ReplicatedState {
   bool apply_change(const EpochCloseRecord& record);
   bool apply_change(const ExpireOutcomesRecord& record);
   bool apply_change(const OutagesRecord& record);
+  bool apply_change(const EpochIntervalsRecord& record);
   bool apply_change(const TermStartRecord& record);
   bool apply_change(const DigestRecord& record);
   bool apply_change(const SealedPieceRecord& record);
@@ -159,6 +164,7 @@ class PartitionState final : public ReplicatedState {
   bool is_prepare_table_enabled_ = false;
   OutcomeTable outcomes_;
   std::vector<Outage> outages_;
+  std::vector<EpochInterval> epoch_intervals_;
   SealedLogTable sealed_logs_;
   Epoch epoch_;
   Epoch closed_epoch_;

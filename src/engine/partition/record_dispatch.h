@@ -11,7 +11,7 @@ using StateRecord =
     std::variant<OutcomeRecord, PrepareView, ResolveRecord, DecisionRecord, ForgetDecisionsRecord,
                  WriteRecord, EpochAdvanceRecord, EpochCloseRecord, ExpireOutcomesRecord,
                  TermStartRecord, DigestRecord, SealedPieceRecord, DropSealedLogRecord,
-                 ResolveByIdRecord, ForgetAttemptsRecord, OutagesRecord>;
+                 ResolveByIdRecord, ForgetAttemptsRecord, OutagesRecord, EpochIntervalsRecord>;
 
 // Calls `handle` with the decoded payload of `record`, and returns its result. Returns false if the
 // type is unknown or the payload is malformed.

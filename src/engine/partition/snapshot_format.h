@@ -24,9 +24,10 @@ struct SnapshotHeader {
   std::vector<StoredPrepare> prepares;
   DecisionMap decisions;
   std::vector<Lsn> decision_lsns{};  // In the order of `decisions`. Release 0.2.0 wrote none.
-  // Release 0.3.0 wrote neither of these.
+  // Release 0.3.0 wrote none of these.
   std::vector<Outage> outages{};
   RowStore::WriteSchemaVersions write_schema_versions{};
+  std::vector<EpochInterval> epoch_intervals{};
 };
 
 }  // namespace tessdb

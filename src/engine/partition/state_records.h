@@ -208,6 +208,20 @@ struct OutagesRecord {
   EncodedArray<Outage> outages;
 };
 
+// The minimum duration of the epochs from `first` on.
+struct EpochInterval {
+  Epoch first;
+  std::int64_t nanoseconds = 0;
+
+  friend bool operator==(const EpochInterval&, const EpochInterval&) = default;
+};
+
+// Replaces the history of durability.epoch_interval. It is in ascending order.
+struct EpochIntervalsRecord {
+  static constexpr RecordType kType = make_state_record_type(21);
+  std::vector<EpochInterval> intervals;
+};
+
 // Records of a partition of an offline group, which this partition holds for it.
 struct SealedPieceRecord {
   static constexpr RecordType kType = make_state_record_type(14);

@@ -125,6 +125,15 @@ void ExpressionPool::find_common_subexpressions(ExpressionId first) {
   }
 }
 
+std::size_t ExpressionPool::count_bytes() const {
+  std::size_t bytes =
+      nodes_.capacity() * sizeof(CompiledNode) + literals_.capacity() * sizeof(Value);
+  for (const Value& literal : literals_) {
+    bytes += literal.get_view().get_string_size();
+  }
+  return bytes;
+}
+
 ExpressionId ExpressionPool::add_node(CompiledNode node) {
   nodes_.push_back(node);
   return static_cast<ExpressionId>(nodes_.size() - 1);

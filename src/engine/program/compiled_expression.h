@@ -51,6 +51,8 @@ class ExpressionPool {
   [[nodiscard]] const std::vector<CompiledNode>& get_nodes() const { return nodes_; }
   [[nodiscard]] CompiledNode& get_mutable_node(ExpressionId id) { return nodes_[id]; }
   [[nodiscard]] ValueView get_literal(std::uint32_t index) const { return literals_[index]; }
+  // Returns the memory of the nodes and the literals.
+  [[nodiscard]] std::size_t count_bytes() const;
 
  private:
   Result<CompiledNode> compile_node(const ExpressionNode& source, const Table& table);

@@ -11,11 +11,12 @@ namespace tessdb {
 // outweighs any discarded log suffix. 0 precedes all writes.
 using RowVersion = std::uint64_t;
 
-// Returns the version that a program sees. Each table and partition key has its own offset, so the
-// log position of another partition, or of a table that was replaced, gives another result.
-inline std::uint64_t compute_visible_version(TableId table, std::uint64_t key_hash,
-                                             RowVersion version) {
-  const std::array<std::uint64_t, 2> fields = {table.value, key_hash};
+// Returns the version that a program sees. Each cluster, table and partition key has its own
+// offset, so the log position of another cluster or partition, or of a table that was replaced,
+// gives another result.
+inline std::uint64_t compute_visible_version(ClusterId cluster, TableId table,
+                                             std::uint64_t key_hash, RowVersion version) {
+  const std::array<std::uint64_t, 3> fields = {cluster.value, table.value, key_hash};
   return version +
          (hash_partition_key({reinterpret_cast<const char*>(fields.data()), sizeof(fields)}) >> 2);
 }

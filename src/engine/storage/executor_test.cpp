@@ -383,5 +383,18 @@ TEST_P(ExecutorTest, VersionsDoNotRepeatAfterTruncation) {
   }
 }
 
+TEST(RowVersionTest, DiffersBetweenClustersWithTheSameHistory) {
+  const auto read_version = [](ClusterId cluster_id) {
+    TestDatabase database;
+    database.stores[0].set_cluster_id(cluster_id);
+    create_test_tables(database);
+    Program program;
+    program.insert("account", {1}).returning({row_version()});
+    return database.query_rows(program);
+  };
+  EXPECT_EQ(read_version({1}), read_version({1}));
+  EXPECT_NE(read_version({1}), read_version({2}));
+}
+
 }  // namespace
 }  // namespace tessdb

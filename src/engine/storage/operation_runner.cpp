@@ -386,7 +386,8 @@ class OperationRunner {
 
   void set_version(TableId table, std::uint64_t key_hash, RowVersion version) {
     if (operation_.reads_version) [[unlikely]] {
-      inputs_.row_version = compute_visible_version(table, key_hash, version);
+      inputs_.row_version =
+          compute_visible_version(store_.get_cluster_id(), table, key_hash, version);
     }
   }
 
@@ -613,7 +614,9 @@ class OperationRunner {
       result_.version = inputs_.row_version;
     }
     const ByteView fingerprint = add_result(operation_, result_, state_, output_);
+    // The coordinator checks the sum of a broadcast operation.
     if (operation_.expected_result != kNoExpression && is_enabled &&
+        (state_.is_dependent || !operation_.spans_partitions) &&
         evaluator_.evaluate_as_type(operation_.expected_result, ValueType::kBytes,
                                     "expected result") != ValueView(Bytes{fingerprint})) {
       evaluator_.set_error({ErrorCode::kConflict, "the result differs from the expected result"});

@@ -23,6 +23,10 @@ class RowStore {
   explicit RowStore(std::uint64_t hash_seed = 0, std::shared_ptr<RowMemory> memory = nullptr);
   ~RowStore();
 
+  // It affects only the versions that programs see.
+  void set_cluster_id(ClusterId cluster_id) { cluster_id_ = cluster_id; }
+  [[nodiscard]] ClusterId get_cluster_id() const { return cluster_id_; }
+
   [[nodiscard]] const Catalog& get_catalog() const { return catalog_; }
   // Takes time linear in the number of tables. Dropped tables keep their rows, so that setting the
   // previous catalog undoes the call, once all later writes are undone.
@@ -92,6 +96,7 @@ class RowStore {
   void compensate_growth(std::uint64_t initial_bytes);
 
   std::uint64_t hash_seed_;
+  ClusterId cluster_id_;
   Catalog catalog_;
   std::uint64_t logical_bytes_ = 0;
   std::uint64_t index_bytes_ = 0;

@@ -26,10 +26,15 @@ class TableScanImpl final : public TableScan {
         parameters_(parameters),
         memory_limit_(memory_limit) {}
 
-  Status bind_parameters() { return bound_program_.set_parameters(*program_, parameters_); }
+  Status bind_parameters() {
+    program_bytes_ = sizeof(*this) + sizeof(CompiledProgram) + sizeof(CompiledOperation) +
+                     program_->expressions.count_bytes() + parameters_.size() +
+                     program_->parameter_count * sizeof(ValueView);
+    return bound_program_->set_parameters(*program_, parameters_);
+  }
 
   void preserve_rows(ByteView write_set) override {
-    const TableStore* table = store_.find_table(operation_.table->id);
+    const TableStore* table = error_.is_ok() ? store_.find_table(operation_.table->id) : nullptr;
     visit_writes(write_set, [&](const RowWrite& write) {
       if (table != nullptr && write.table == table->get_id() && error_.is_ok()) {
         preserve_row(*table, write);
@@ -41,8 +46,14 @@ class TableScanImpl final : public TableScan {
     return error_.is_ok() ? image_bytes_ : 0;
   }
 
+  [[nodiscard]] std::size_t get_program_bytes() const override { return program_bytes_; }
+
   void set_error(Status error) override {
     error_ = std::move(error);
+    program_bytes_ = 0;
+    bound_program_.reset();
+    program_.reset();
+    std::string().swap(parameters_);
     before_images_.clear();
   }
 
@@ -191,12 +202,12 @@ class TableScanImpl final : public TableScan {
 
   // Uses the store's layout, because a row may have columns that were added after compilation.
   void examine_row(const TableStore& table, ByteView key, ByteView body, RowVersion version) {
-    evaluator_.reset(&program_->expressions, bound_program_.get_parameters());
+    evaluator_.reset(&program_->expressions, bound_program_->get_parameters());
     EvaluationInputs& inputs = evaluator_.get_inputs();
     inputs.row = inputs.new_row = {&table.get_table().layout, body.data()};
     if (operation_.reads_version) {
-      inputs.row_version =
-          compute_visible_version(table.get_id(), table.get_table().hash_key(key), version);
+      inputs.row_version = compute_visible_version(store_.get_cluster_id(), table.get_id(),
+                                                   table.get_table().hash_key(key), version);
     }
     if (evaluator_.check_conditions(operation_)) {
       evaluator_.append_returned_values(operation_, values_, kMaxResultsSize);
@@ -209,11 +220,12 @@ class TableScanImpl final : public TableScan {
   }
 
   const RowStore& store_;
-  const std::shared_ptr<const CompiledProgram> program_;
-  const CompiledOperation& operation_;
-  const std::string parameters_;
+  std::shared_ptr<const CompiledProgram> program_;
+  const CompiledOperation& operation_;  // Invalid after set_error.
+  std::string parameters_;
   const std::size_t memory_limit_;
-  BoundProgram bound_program_;
+  std::unique_ptr<BoundProgram> bound_program_ = std::make_unique<BoundProgram>();
+  std::size_t program_bytes_ = 0;
   Evaluator evaluator_;
   TableCursor cursor_;
   std::map<ImageKey, BeforeImage> before_images_;

@@ -21,7 +21,9 @@ class TableScan {
   // before-images of the rows that are not scanned yet.
   virtual void preserve_rows(ByteView write_set) = 0;
   [[nodiscard]] virtual std::size_t get_image_bytes() const = 0;
-  // Frees the before-images, and makes read_page fail.
+  // Returns the memory of the compiled program and its parameters.
+  [[nodiscard]] virtual std::size_t get_program_bytes() const = 0;
+  // Frees the before-images and the program, and makes read_page fail.
   virtual void set_error(Status error) = 0;
 
   // Examines about `target_bytes` of rows and appends the matching ones to `output`, as a ResultSet

@@ -1,10 +1,15 @@
 #include "engine/transaction/outcome_service.h"
 
 #include "common/errors.h"
+#include "protocol/epoch_numbers.h"
 #include "protocol/session_tag.h"
 
 namespace tessdb {
 namespace {
+
+// The outcomes that writes and queries add may take these fractions of a partition's memory.
+constexpr std::size_t kWriteOutcomeShareDivisor = 2;
+constexpr std::size_t kQueryOutcomeShareDivisor = 4;
 
 // An ExecuteReply whose fields from `status` on are already encoded.
 struct EncodedExecuteReply {
@@ -66,7 +71,9 @@ bool OutcomeService::admit_write(Requesters requesters, const WriteIdentity& ide
     }
     primary_.advance_epoch(last_seen_epoch);
   }
-  return session != nullptr || admit_session(requesters, identity.session);
+  return session != nullptr
+             ? admit_gap(requesters, *session, identity.sequence, kWriteOutcomeShareDivisor)
+             : admit_session(requesters, identity.session);
 }
 
 bool OutcomeService::admit_schema_version(Requesters requesters, SchemaVersion schema_version) {
@@ -80,13 +87,26 @@ bool OutcomeService::admit_schema_version(Requesters requesters, SchemaVersion s
   return schema_version == current_version;
 }
 
+// The libraries before 0.4.0 have no tag, and send 0 instead of kKeepResultMarker. So do their
+// first writes, whose large results would displace others.
+inline OutcomeRecord OutcomeService::build_outcome(WriteIdentity identity,
+                                                   const ReplyContent& result,
+                                                   const Effects& effects) {
+  constexpr std::size_t kMaxUnmarkedReplySize = 4 * kKiB;
+  const ByteView body = encode_reply_body(result);
+  if (identity.acknowledged_below == 0 && body.size() <= kMaxUnmarkedReplySize &&
+      !has_cluster_tag(identity.session, primary_.environment.view.cluster_id)) [[unlikely]] {
+    identity.acknowledged_below = kKeepResultMarker;
+  }
+  return {identity, !result.failure.is_set(), effects, {body}};
+}
+
 void OutcomeService::finish_write(Requesters requesters, const WriteIdentity& identity,
                                   const ReplyContent& result, const Effects& effects,
                                   const Commit& commit) {
   TransactionMetrics& metrics = primary_.environment.metrics;
   const bool is_committed = !result.failure.is_set();
-  const OutcomeRecord record{
-      identity, is_committed, is_committed ? effects : Effects(), {encode_reply_body(result)}};
+  const OutcomeRecord record = build_outcome(identity, result, is_committed ? effects : Effects());
   if (commit.prepares.empty()) {
     primary_.append_record(record);
   } else {
@@ -102,8 +122,7 @@ void OutcomeService::finish_delegated_write(const WriteIdentity& identity,
                                             const Commit& commit) {
   const bool is_committed = !result.failure.is_set();
   append_decision(is_committed ? commit : Commit{commit.attempt, commit.prepares},
-                  is_committed ? write_set : ByteView(),
-                  {identity, is_committed, {}, {encode_reply_body(result)}});
+                  is_committed ? write_set : ByteView(), build_outcome(identity, result, {}));
   TransactionMetrics& metrics = primary_.environment.metrics;
   (is_committed ? metrics.commits : metrics.aborts).add();
 }
@@ -206,8 +225,10 @@ void OutcomeService::handle_outcome_request(const Requester& requester,
         session != nullptr ? session->find_outcome(request.sequence) : std::nullopt;
     outcome = is_committed.value_or(false) ? ErrorCode::kOk : ErrorCode::kAborted;
     if (!is_committed.has_value() && !is_session_closed(request.session, request.sequence)) {
+      const SequenceOutcomes no_outcomes;
       if ((session == nullptr && !admit_session({&requester, 1}, request.session)) ||
-          !admit_gap(requester, request)) {
+          !admit_gap({&requester, 1}, session != nullptr ? *session : no_outcomes, request.sequence,
+                     kQueryOutcomeShareDivisor)) {
         return;
       }
       const Failure fence{{ErrorCode::kAborted, "get_outcome aborted the transaction"}};
@@ -236,8 +257,9 @@ bool OutcomeService::is_session_closed(const SessionId& session, std::uint32_t s
 
 Status OutcomeService::check_epoch_announced(Epoch epoch) const {
   // A client may learn the next epoch before this worker does, which must not delay its commit.
-  Epoch limit =
-      std::max(primary_.environment.epochs.announced, {primary_.state.get_epoch().generation, 1});
+  Epoch limit = std::max(primary_.environment.epochs.announced,
+                         {primary_.state.get_epoch().generation,
+                          get_epoch_offset(primary_.environment.view.cluster_id) + 1});
   ++limit.number;
   if (epoch <= primary_.state.get_epoch() ||
       (epoch <= limit && epoch.generation == primary_.state.get_epoch().generation)) {
@@ -260,22 +282,21 @@ bool OutcomeService::admit_session(Requesters requesters, const SessionId& sessi
   return status.is_ok();
 }
 
-bool OutcomeService::admit_gap(const Requester& requester, const OutcomeRequest& request) {
+bool OutcomeService::admit_gap(Requesters requesters, const SequenceOutcomes& session,
+                               std::uint32_t sequence, std::size_t share_divisor) {
   WorkerEnvironment& environment = primary_.environment;
-  const OutcomeTable& outcomes = primary_.state.get_outcomes();
-  const SequenceOutcomes no_outcomes;
-  const SequenceOutcomes* session = outcomes.find_session(request.session);
-  if ((session != nullptr ? *session : no_outcomes).count_gap_bytes(request.sequence) == 0 ||
-      outcomes.get_archive_bytes() <
-          environment.memory_limit_bytes / 4 / environment.stored_partition_count) {
+  const std::size_t outcome_bytes = primary_.state.get_outcomes().get_archive_bytes();
+  if (outcome_bytes * share_divisor * environment.stored_partition_count <
+          environment.memory_limit_bytes ||
+      session.count_gap_bytes(sequence) == 0) [[likely]] {
     return true;
   }
-  environment.refuse_request(
-      requester, RefusalReason::kOverloaded,
+  environment.refuse_requests(
+      requesters, RefusalReason::kOverloaded,
       make_error(ErrorCode::kOverloaded,
-                 "sequence {} skips many unused IDs, and outcomes take {} bytes in partition {}, a "
-                 "quarter of its share of transaction.memory_limit_bytes",
-                 request.sequence, outcomes.get_archive_bytes(), primary_.id));
+                 "sequence {} skips many unused IDs, and outcomes take {} bytes in partition {}, "
+                 "1/{} of its share of transaction.memory_limit_bytes",
+                 sequence, outcome_bytes, primary_.id, share_divisor));
   return false;
 }
 
@@ -289,7 +310,8 @@ Status OutcomeService::check_session_capacity() const {
                       primary_.id, environment.settings.max_session_count);
   }
   if (outcomes.get_archive_bytes() >=
-      environment.memory_limit_bytes / (2 * environment.stored_partition_count)) {
+      environment.memory_limit_bytes /
+          (kWriteOutcomeShareDivisor * environment.stored_partition_count)) {
     return make_error(
         ErrorCode::kOverloaded,
         "the outcomes of {} sessions take {} bytes in partition {}, half of its share "
@@ -302,16 +324,23 @@ Status OutcomeService::check_session_capacity() const {
 void OutcomeService::repeat_reply(Requesters requesters, const WriteIdentity& identity,
                                   bool is_committed) {
   primary_.environment.metrics.resent_writes.add();
+  const auto queue_replies = [&](Epoch epoch, ByteView body) {
+    for (Requester requester : requesters) {
+      // A recovery may discard the commit, so its resend is held like a new write.
+      requester.waits_for_durability |=
+          is_committed && primary_.environment.epochs.may_need_recovery;
+      queue_write_replies({&requester, 1}, epoch, body);
+    }
+  };
   if (const std::optional<RetainedReply> retained =
           primary_.state.get_outcomes().find_reply(identity.session, identity.sequence)) {
-    queue_write_replies(requesters, retained->epoch, retained->reply);
-    return;
+    return queue_replies(retained->epoch, retained->reply);
   }
   const Failure discarded{
       is_committed ? Status(ErrorCode::kResultsDiscarded,
                             "the transaction committed; its results were freed")
                    : Status(ErrorCode::kAborted, "the transaction aborted; its error was freed")};
-  queue_write_replies(requesters, primary_.state.get_epoch(), encode_reply_body({discarded}));
+  queue_replies(primary_.state.get_epoch(), encode_reply_body({discarded}));
 }
 
 ByteView OutcomeService::encode_reply_body(const ReplyContent& result) {

@@ -58,15 +58,19 @@ class OutcomeService {
  private:
   // Returns true if no other partition is deciding the ID. Otherwise refuses `requesters`.
   bool admit_undelegated(Requesters requesters, const WriteIdentity& identity);
+  // The result is valid until the next encode_reply_body.
+  OutcomeRecord build_outcome(WriteIdentity identity, const ReplyContent& result,
+                              const Effects& effects);
   void append_decision(const Commit& commit, ByteView write_set, const OutcomeRecord& outcome);
   // Returns true if no ID of `session` can execute any more.
   [[nodiscard]] bool is_session_closed(const SessionId& session, std::uint32_t sequence) const;
   // Returns an error if the leader cannot have announced `epoch` yet, as far as this worker knows.
   Status check_epoch_announced(Epoch epoch) const;
+  // Refuses `requesters` if `sequence` would store a long gap in `session` while outcomes take
+  // 1 / `share_divisor` of the partition's share.
+  bool admit_gap(Requesters requesters, const SequenceOutcomes& session, std::uint32_t sequence,
+                 std::size_t share_divisor);
   // Returns true if the table may grow by one session. Otherwise refuses `requesters`.
-  // Refuses a query that would store a long gap, once outcomes take a quarter of the partition's
-  // share.
-  bool admit_gap(const Requester& requester, const OutcomeRequest& request);
   bool admit_session(Requesters requesters, const SessionId& session);
   Status check_session_capacity() const;
   void repeat_reply(Requesters requesters, const WriteIdentity& identity, bool is_committed);

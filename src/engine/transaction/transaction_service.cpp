@@ -282,6 +282,7 @@ void TransactionService::start_primary(PartitionId partition, PrimaryLog& log, T
   TESSDB_CHECK(environment_->has_view());
   environment_->programs.invalidate_compilations();
   Replica& replica = *find_replica(partition);
+  replica.state.set_cluster_id(environment_->view.cluster_id);
   replica.server = std::make_unique<PartitionServer>(*environment_, partition, replica.state, log);
   replica.request_count = 0;
   replica.count_start_time = now;

@@ -1,5 +1,7 @@
 #include "engine/transaction/maintenance/epoch_logger.h"
 
+#include "protocol/epoch_numbers.h"
+
 namespace tessdb {
 namespace {
 
@@ -10,33 +12,50 @@ constexpr std::uint64_t kExpiryChecksPerRetention = 16;
 constexpr std::size_t kDecisionBytesPerEpoch = 64 * kKiB;
 
 // Precondition: `first` <= `last`, and `first` is not lost.
-std::uint64_t count_epochs(Epoch first, Epoch last, const std::vector<Epoch>& restart_epochs) {
+std::uint64_t count_epochs(Epoch first, Epoch last, const View& view) {
   std::uint64_t count = 0;
-  for (; last.generation > first.generation; last = restart_epochs[last.generation - 2]) {
-    count += last.number;
+  for (; last.generation > first.generation; last = view.restart_epochs[last.generation - 2]) {
+    count += last.number - get_epoch_offset(view.cluster_id, last);
   }
   return count + last.number - first.number;
 }
 
+// Returns the last epoch that ended at least `age` before `epoch` began, or the zero epoch.
+Epoch find_older_epoch(Epoch epoch, Duration age, std::span<const EpochInterval> intervals,
+                       const View& view) {
+  for (;; intervals = intervals.first(intervals.size() - 1)) {
+    const auto [first, nanoseconds] = intervals.back();
+    const Epoch older = subtract_epochs(epoch, age / (nanoseconds * 1ns) + 1, view);
+    if (older >= first || intervals.size() == 1) {
+      return older;
+    }
+    if (first <= epoch && !is_epoch_lost(view.restart_epochs, first)) {
+      age -= static_cast<std::int64_t>(count_epochs(first, epoch, view)) * nanoseconds * 1ns;
+      epoch = first;
+    }
+  }
+}
+
 }  // namespace
 
-Epoch subtract_epochs(Epoch epoch, std::uint64_t count, const std::vector<Epoch>& restart_epochs) {
-  while (epoch.number <= count) {
-    if (epoch.generation < 2 || epoch.generation > restart_epochs.size() + 1) {
+Epoch subtract_epochs(Epoch epoch, std::uint64_t count, const View& view) {
+  while (epoch.number - get_epoch_offset(view.cluster_id, epoch) <= count) {
+    if (epoch.generation < 2 || epoch.generation > view.get_generation()) {
       return {};
     }
-    count -= epoch.number;
-    epoch = restart_epochs[epoch.generation - 2];
+    count -= epoch.number - get_epoch_offset(view.cluster_id, epoch);
+    epoch = view.restart_epochs[epoch.generation - 2];
   }
   return {epoch.generation, epoch.number - count};
 }
 
 EpochLogger::EpochLogger(PrimaryPartition& primary)
-    : primary_(primary), first_epoch_{primary.environment.view.get_generation(), 1} {
+    : primary_(primary), first_epoch_(get_first_epoch(primary.environment.view)) {
   if (const std::optional<Seal>& seal = primary_.environment.view.get_group(primary_.id).seal) {
     first_epoch_ = std::max(first_epoch_, seal->resume_epoch);
   }
   primary_.advance_epoch(first_epoch_);
+  last_expiry_check_ = primary_.state.get_epoch();
   advance_to_announced_epoch();
 }
 
@@ -105,31 +124,62 @@ void EpochLogger::update_outages() {
   }
 }
 
-void EpochLogger::expire_outcomes() {
+std::vector<EpochInterval> EpochLogger::update_epoch_intervals() {
   const WorkerEnvironment& environment = primary_.environment;
+  const std::int64_t announced = environment.epochs.interval_nanoseconds;
+  const std::int64_t current =
+      announced != 0 ? announced : environment.context.config.durability.epoch_interval / 1ns;
+  const std::int64_t initial = DurabilitySettings().epoch_interval / 1ns;
+  std::vector<EpochInterval> intervals = primary_.state.get_epoch_intervals();
+  const std::int64_t last = intervals.empty() ? initial : intervals.back().nanoseconds;
+  // A partition without a history has had the default interval, or is from an earlier release.
+  if (intervals.empty()) {
+    intervals.push_back({{}, std::min(current, initial)});
+  }
+  if (current != last) {
+    while (intervals.size() > 1 &&
+           intervals[1].first <= primary_.state.get_outcomes().get_expiry_epoch()) {
+      intervals.erase(intervals.begin());
+    }
+    // The interval has changed at some time since the last check, so the shorter one counts.
+    intervals.push_back(
+        {current < last ? last_expiry_check_ : primary_.state.get_epoch(), current});
+    primary_.append_record(EpochIntervalsRecord{intervals});
+  }
+  return intervals;
+}
+
+void EpochLogger::expire_outcomes() {
   const Epoch epoch = primary_.state.get_epoch();
   if (epoch < next_expiry_check_) {
     return;
   }
-  const Duration epoch_interval = environment.context.config.durability.epoch_interval;
-  const std::uint64_t outcome_epochs = environment.settings.outcome_retention / epoch_interval + 1;
-  const std::uint64_t result_epochs = environment.settings.result_retention / epoch_interval + 1;
-  next_expiry_check_ = {
-      epoch.generation,
-      epoch.number + 1 + std::min(outcome_epochs, result_epochs) / kExpiryChecksPerRetention};
-  const std::vector<Epoch>& restart_epochs = environment.view.restart_epochs;
-  Epoch expiry_epoch = subtract_epochs(epoch, outcome_epochs, restart_epochs);
+  const TransactionSettings& settings = primary_.environment.settings;
+  const View& view = primary_.environment.view;
+  const std::vector<EpochInterval> intervals = update_epoch_intervals();
+  const std::uint64_t retained_epoch_count =
+      std::min(settings.outcome_retention, settings.result_retention) /
+          (intervals.back().nanoseconds * 1ns) +
+      1;
+  last_expiry_check_ = epoch;
+  next_expiry_check_ = {epoch.generation,
+                        epoch.number + 1 + retained_epoch_count / kExpiryChecksPerRetention};
+  Duration retention = settings.outcome_retention;
+  Epoch expiry_epoch = find_older_epoch(epoch, retention, intervals, view);
   // No client could ask for an outcome while the group was offline.
   update_outages();
   const std::vector<Outage>& outages = primary_.state.get_outages();
+  const Duration max_interval =
+      std::ranges::max(intervals, {}, &EpochInterval::nanoseconds).nanoseconds * 1ns;
   for (auto outage = outages.rbegin(); outage != outages.rend() && expiry_epoch < outage->end;
        ++outage) {
-    expiry_epoch = subtract_epochs(
-        expiry_epoch, count_epochs(outage->first, outage->end, restart_epochs), restart_epochs);
+    retention +=
+        static_cast<std::int64_t>(count_epochs(outage->first, outage->end, view)) * max_interval;
+    expiry_epoch = find_older_epoch(epoch, retention, intervals, view);
   }
   primary_.append_record(
       ExpireOutcomesRecord{std::max(expiry_epoch, primary_.state.get_outcomes().get_expiry_epoch()),
-                           subtract_epochs(epoch, result_epochs, restart_epochs)});
+                           find_older_epoch(epoch, settings.result_retention, intervals, view)});
 }
 
 }  // namespace tessdb

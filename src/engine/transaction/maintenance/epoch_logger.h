@@ -5,7 +5,7 @@
 namespace tessdb {
 
 // Returns the epoch `count` surviving epochs before `epoch`, or the zero epoch if there is none.
-Epoch subtract_epochs(Epoch epoch, std::uint64_t count, const std::vector<Epoch>& restart_epochs);
+Epoch subtract_epochs(Epoch epoch, std::uint64_t count, const View& view);
 
 // Logs a primary's epoch advances and closes, and the expiry of what is retained for a time.
 // Retention is counted in epochs, so it survives failovers and excludes the cluster's downtime.
@@ -22,10 +22,13 @@ class EpochLogger {
   void append_close_record(Epoch closed_epoch);
   // Adds the last outage of the group to those of the partition, and drops the expired ones.
   void update_outages();
+  // Logs a change of the leader's epoch_interval. Returns the history, which is not empty.
+  std::vector<EpochInterval> update_epoch_intervals();
   void expire_outcomes();
 
   PrimaryPartition& primary_;
   Epoch first_epoch_;  // This primary logs nothing in an earlier epoch, and closes none.
+  Epoch last_expiry_check_;
   Epoch next_expiry_check_;
   // The term and epoch number from which a close record repeats the undelivered decisions.
   std::pair<Term, std::uint64_t> next_repetition_;

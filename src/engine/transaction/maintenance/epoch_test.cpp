@@ -2,6 +2,7 @@
 
 #include "engine/transaction/maintenance/epoch_logger.h"
 #include "engine/transaction/test_client.h"
+#include "protocol/epoch_numbers.h"
 
 namespace tessdb::transaction_testing {
 namespace {
@@ -95,10 +96,42 @@ TEST_F(EpochTest, SessionOfAnEarlierGenerationNeverExecutes) {
 }
 
 TEST(SubtractEpochsTest, CountsOnlySurvivingEpochs) {
-  const std::vector<Epoch> restart_epochs = {{1, 100}, {1, 100}};
-  EXPECT_EQ(subtract_epochs({3, 10}, 4, restart_epochs), (Epoch{3, 6}));
-  EXPECT_EQ(subtract_epochs({3, 10}, 30, restart_epochs), (Epoch{1, 80}));
-  EXPECT_EQ(subtract_epochs({3, 10}, 110, restart_epochs), Epoch());
+  const View view{.restart_epochs = {{1, 100}, {1, 100}}};
+  EXPECT_EQ(subtract_epochs({3, 10}, 4, view), (Epoch{3, 6}));
+  EXPECT_EQ(subtract_epochs({3, 10}, 30, view), (Epoch{1, 80}));
+  EXPECT_EQ(subtract_epochs({3, 10}, 110, view), Epoch());
+}
+
+TEST(SubtractEpochsTest, ContinuesInAGenerationOfAnEarlierRelease) {
+  const View view{.cluster_id = {UINT64_MAX}, .restart_epochs = {{1, 100}}};
+  const std::uint64_t offset = get_epoch_offset(view.cluster_id);
+  EXPECT_EQ(subtract_epochs({2, offset + 10}, 4, view), (Epoch{2, offset + 6}));
+  EXPECT_EQ(subtract_epochs({2, offset + 10}, 30, view), (Epoch{1, 80}));
+}
+
+TEST(ForeignEpochTest, OnlyAnUpgradedClusterHasEpochsWithoutAnOffset) {
+  View view{.cluster_id = {UINT64_MAX / 2}};
+  const Epoch first = get_first_epoch(view);
+  EXPECT_FALSE(is_foreign_epoch(view, {}, {}));
+  EXPECT_FALSE(is_foreign_epoch(view, {}, first));
+  for (const std::uint64_t number :
+       {std::uint64_t{5}, first.number - kEpochOffsetSpacing, first.number + kEpochOffsetSpacing}) {
+    EXPECT_TRUE(is_foreign_epoch(view, first, {1, number}));
+  }
+  view.restart_epochs = {{1, 100}};
+  EXPECT_FALSE(is_foreign_epoch(view, get_first_epoch(view), {1, 5}));
+}
+
+TEST_F(EpochTest, ResentCommitWaitsForDurabilityWhileAGroupIsSilent) {
+  const TestRequest debit = build_request(make_debit(ids[0], 1));
+  send_request(debit);
+  const Status refusal(ErrorCode::kUnavailable, "the leader is silent");
+  broadcast_message(EpochUpdate{{1, 2}, {}, {}, refusal, true});
+  const RequestId resend = send_request(debit);
+  EXPECT_FALSE(find_code(resend));
+  broadcast_message(EpochUpdate{{1, 3}, {1, 1}, {1, 1}, refusal, true});
+  run_until_idle();
+  EXPECT_THAT(get_values(resend), ElementsAre(99));
 }
 
 }  // namespace

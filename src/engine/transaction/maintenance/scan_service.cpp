@@ -12,6 +12,9 @@ constexpr std::uint64_t kMaxScanEpochLead = 64;
 constexpr Duration kMaxPageGracePeriod = 10s;
 constexpr Duration kScanFenceTimeout = 1s;
 
+// The programs of a backup of the largest schema take less, so they leave it the whole limit.
+constexpr std::size_t kUncountedProgramBytes = 8 * kMiB;
+
 }  // namespace
 
 void ScanService::open_scan(const Requester& requester, const OpenScanRequest& request) {
@@ -56,6 +59,7 @@ void ScanService::open_scan(const Requester& requester, const OpenScanRequest& r
   if (is_open) {
     environment.scan_fence.record_scan(request.epoch);
     scans_.emplace(request.scan_id, std::move(scan));
+    limit_before_images();
     update_fences();
     primary_.state.set_write_observer(this);
     environment.count_event("scans_total", "Snapshot scans opened in a partition");
@@ -180,21 +184,32 @@ void ScanService::observe_write(ByteView write_set, Epoch commit_epoch) {
 }
 
 void ScanService::limit_before_images() {
-  const auto count_bytes = [](const auto& entry) {
-    std::size_t bytes = 0;
-    for (const auto& table : entry.second.tables) {
-      bytes += table->get_image_bytes();
-    }
-    return bytes;
-  };
   const std::size_t limit = primary_.environment.settings.scan_memory_bytes;
-  while (std::transform_reduce(scans_.begin(), scans_.end(), std::size_t{0}, std::plus(),
-                               count_bytes) > limit) {
-    fail_scan(
-        std::ranges::max_element(scans_, {}, count_bytes)->second,
-        make_error(ErrorCode::kOutOfMemory,
-                   "the before-images of the scans of partition {} exceed scan_memory_bytes ({})",
-                   primary_.id, limit));
+  while (true) {
+    std::size_t image_bytes = 0;
+    std::size_t program_bytes = 0;
+    std::size_t largest_bytes = 0;
+    Scan* largest = nullptr;
+    for (auto& [scan_id, scan] : scans_) {
+      const std::size_t earlier_bytes = image_bytes + program_bytes;
+      for (const auto& table : scan.tables) {
+        image_bytes += table->get_image_bytes();
+        program_bytes += table->get_program_bytes();
+      }
+      if (const std::size_t bytes = image_bytes + program_bytes - earlier_bytes;
+          bytes > largest_bytes) {
+        largest_bytes = bytes;
+        largest = &scan;
+      }
+    }
+    if (largest == nullptr ||
+        image_bytes + program_bytes - std::min(program_bytes, kUncountedProgramBytes) <= limit) {
+      return;
+    }
+    fail_scan(*largest, make_error(ErrorCode::kOutOfMemory,
+                                   "the before-images and programs of the scans of partition {} "
+                                   "exceed scan_memory_bytes ({})",
+                                   primary_.id, limit));
   }
 }
 
@@ -256,6 +271,9 @@ Status ScanService::create_table_scans(const OpenScanRequest& request, Scan& sca
     return make_error(ErrorCode::kInvalidArgument, "the scan has {} targets; expected 1 to {}",
                       request.targets.size(), kMaxTargetCount);
   }
+  const std::size_t max_bytes =
+      primary_.environment.settings.scan_memory_bytes + kUncountedProgramBytes;
+  std::size_t program_bytes = 0;
   for (const ScanTarget& target : request.targets) {
     TESSDB_ASSIGN_OR_RETURN(program, compile_program(target.program, primary_.state.get_catalog()));
     if (!program->is_scan) {
@@ -264,6 +282,13 @@ Status ScanService::create_table_scans(const OpenScanRequest& request, Scan& sca
     TESSDB_ASSIGN_OR_RETURN(
         table, TableScan::create(primary_.state.get_store(), program, target.parameters,
                                  primary_.environment.settings.scan_memory_bytes));
+    program_bytes += table->get_program_bytes();
+    if (program_bytes > max_bytes) {
+      return make_error(ErrorCode::kLimitExceeded,
+                        "the programs and parameters of the scan take {} bytes; scan_memory_bytes "
+                        "allows at most {}",
+                        program_bytes, max_bytes);
+    }
     scan.tables.push_back(std::move(table));
   }
   return {};

@@ -190,5 +190,21 @@ TEST_F(ScanTest, ScansShareOneLimitForTheColumnsThatWritesReplace) {
   EXPECT_THAT(scan_balances({1}), ElementsAre(100));
 }
 
+TEST_F(ScanTest, ProgramsCountTowardTheLimit) {
+  const auto send_scan = [&](ScanId scan_id, std::size_t target_count) {
+    Program program;
+    program.scan("account").skip_unless(column("note") != std::string(100 * kKiB, 'n'));
+    const std::string encoded = encode_to_string(program);
+    return send_request(OpenScanRequest{
+        make_header({0}), scan_id, {1, 1}, {1}, std::vector(target_count, ScanTarget{encoded})});
+  };
+  EXPECT_EQ(find_refusal(send_scan(kScanId, 100)), RefusalReason::kInvalid);
+  ASSERT_TRUE(get_answer<OpenScanReply>(send_scan(kScanId, 60)).is_open);
+  ASSERT_TRUE(get_answer<OpenScanReply>(send_scan(kScanId + 1, 40)).is_open);
+  announce_epoch(2);
+  EXPECT_EQ(get_answer<ScanPageReply>(request_page({0}, 0)).status.get_code(),
+            ErrorCode::kOutOfMemory);
+}
+
 }  // namespace
 }  // namespace tessdb::transaction_testing

@@ -4,14 +4,10 @@ import re
 from pathlib import Path
 
 import psycopg
-import pytest
 
-from harness.cluster import parse_epoch
 from harness.sql_servers import open_gateway
-from harness.waiting import wait_until
 
 
-@pytest.mark.xfail(reason="CHG4: an epoch does not name its cluster", raises=AssertionError)
 def test_commit_after_backup_is_not_durable_in_restored_cluster(start_cluster, tmp_path):
     original, restored = start_cluster(node_count=2), start_cluster(node_count=2)
     with open_gateway(original, thread_count=1) as server:
@@ -20,11 +16,9 @@ def test_commit_after_backup_is_not_durable_in_restored_cluster(start_cluster, t
         epoch = server.run_psql("INSERT INTO item VALUES (1)",
                                 "SELECT tessdb_last_commit_epoch()").split()[-1]
     restored.run_command("restore", tmp_path / "backup")
-    wait_until(lambda: restored.get_durable_epoch() > parse_epoch(epoch), f"epoch {epoch}")
-    with open_gateway(restored, thread_count=1) as server:
-        row_count = int(server.run_psql("SELECT count(*) FROM item"))
-    epoch_status = restored.run_command("epoch", epoch, check=False).stdout.strip()
-    assert (epoch_status, row_count) != ("durable", 0)
+    assert original.run_command("epoch", epoch, "--wait").stdout == "durable\n"
+    result = restored.run_command("epoch", epoch, check=False)
+    assert result.returncode != 0 and "belongs to another cluster" in result.stderr
 
 
 def read_resident_mebibytes(process_id):
@@ -32,8 +26,6 @@ def read_resident_mebibytes(process_id):
     return int(re.search(r"VmRSS:\s+(\d+)", status)[1]) // 1024
 
 
-@pytest.mark.xfail(reason="RES11: each program in the client's cache keeps its catalog",
-                   raises=AssertionError)
 def test_gateway_frees_catalogs_of_earlier_schema_versions(start_cluster):
     with (open_gateway(start_cluster(node_count=2), thread_count=1) as server,
           psycopg.connect(server.get_connection_string(), autocommit=True) as connection):
