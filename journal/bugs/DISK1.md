@@ -7,9 +7,10 @@
 - **Fix:** `OrderedIndex::visit_rows` fixes the cursor's end at its first visit. A later row is in the log as a whole, so this equals
   reading the rest of the key range at that moment. Inserts in the middle of the range can still run ahead of the cursor, so a
   checkpoint that has outgrown its initial size by an eighth and one write runs at the highest rate.
-- **Twins:** the streamed copy, the digest, scans, index builds and row expiry use the same cursor, and get the end key too. They can
-  still follow a prefix in the middle of the range while it grows faster than they read. Rows cannot be skipped by their version,
+- **Twins:** the streamed copy, the digest, scans, index builds and row expiry use the same cursor, and get the end key too. A copy
+  followed a prefix in the middle of the range that grew faster than the copy rate. Once it has outgrown its estimate, it now also sends
+  twice as many bytes as the log, which bounds the inserts. Rows cannot be skipped by their version,
   because the replay of an update may need the row.
-- **Cost:** one more descent of the tree for each table and cursor.
+- **Cost:** one more descent of the tree for each table and cursor. Such a copy exceeds `max_copy_bytes_per_second`.
 - **Tests:** `RowStoreTest.CursorsEndAlthoughRowsAreAppendedFasterThanTheyAreRead` and
-  `WorkerDurabilityTest.CheckpointOvertakesInsertsAheadOfItsCursor`.
+  `WorkerDurabilityTest.CheckpointOvertakesInsertsAheadOfItsCursor`; for the copy, `tests/fault/test_growing_prefix.py`.

@@ -14,10 +14,15 @@ constexpr std::size_t kBaselineWindowCount = 64;
 constexpr double kRateIncreaseFactor = 1.02;
 constexpr double kMaxRateDecreaseFactor = 0.5;
 constexpr double kMoveShare = 1.0 / 3;
-// Requests queue if the latency exceeds its baseline by this many latency budgets.
+// Requests queue if every commit of several windows exceeds the baseline by this many latency
+// budgets. A large statement delays only the commits around it.
 constexpr int kCongestionBudgetCount = 10;
+constexpr std::uint32_t kMinCongestedWindowCount = 2;
 constexpr Duration kMaxQueueDrainTime = 3s;
-constexpr double kMinCongestionFactor = 1.0 / 1024;
+constexpr double kSlowStartFactor = 1.2;
+// Both are for the whole node.
+constexpr double kLowestBytesPerSecond = 128 * kKiB;
+constexpr double kInitialBytesPerSecond = 512 * kKiB;
 
 }  // namespace
 
@@ -37,7 +42,8 @@ std::uint64_t CopyPacer::Registration::get_bytes_per_second(TimePoint now) {
 }
 
 CopyPacer::CopyPacer(const ReplicationSettings& settings, std::uint32_t worker_count)
-    : latency_budget_(settings.copy_latency_budget),
+    : worker_count_(worker_count),
+      latency_budget_(settings.copy_latency_budget),
       max_bytes_per_second_(static_cast<double>(settings.max_copy_bytes_per_second) / worker_count),
       min_rejoin_bytes_per_second_(static_cast<double>(settings.min_copy_bytes_per_second) /
                                    worker_count) {}
@@ -48,13 +54,21 @@ double CopyPacer::get_priority_factor() {
 }
 
 double CopyPacer::get_min_bytes_per_second() {
-  return std::min(congestion_factor_ * get_priority_factor() * min_rejoin_bytes_per_second_,
-                  max_bytes_per_second_);
+  return std::min(get_priority_factor() * congestion_bytes_per_second_, max_bytes_per_second_);
+}
+
+void CopyPacer::begin_slow_start() {
+  if (!has_copies()) {
+    congestion_bytes_per_second_ =
+        std::min(kInitialBytesPerSecond / worker_count_, min_rejoin_bytes_per_second_);
+    bytes_per_second_ = 0;
+  }
 }
 
 void CopyPacer::record_commit_latency(Duration latency, TimePoint now) {
   advance_window(now);
   window_latency_ = std::max(window_latency_, latency);
+  min_window_latency_ = std::min(min_window_latency_.value_or(latency), latency);
 }
 
 void CopyPacer::advance_window(TimePoint now) {
@@ -63,13 +77,17 @@ void CopyPacer::advance_window(TimePoint now) {
   }
   window_end_time_ = now + kLatencyWindow;
   const Duration latency = std::exchange(window_latency_, {});
-  if (get_copy_count(CopyKind::kRejoin) + get_copy_count(CopyKind::kMove) == 0) {
-    congestion_factor_ = 1;
+  const std::optional<Duration> min_latency = std::exchange(min_window_latency_, {});
+  if (!has_copies()) {
+    congestion_bytes_per_second_ = slow_start_end_bytes_per_second_ = min_rejoin_bytes_per_second_;
+    congested_window_count_ = 0;
+    lowest_rate_time_.reset();
+    tolerated_latency_ = {};
     bytes_per_second_ = get_min_bytes_per_second();
     record_baseline_latency(latency);
     return;
   }
-  update_congestion(latency);
+  update_congestion(min_latency, now);
   const auto limit = find_baseline_latency() + get_priority_factor() * latency_budget_;
   const double factor =
       latency > limit ? std::min(limit / latency, kMaxRateDecreaseFactor) : kRateIncreaseFactor;
@@ -77,16 +95,31 @@ void CopyPacer::advance_window(TimePoint now) {
       std::clamp(bytes_per_second_ * factor, get_min_bytes_per_second(), max_bytes_per_second_);
 }
 
-void CopyPacer::update_congestion(Duration latency) {
-  const Duration limit = find_baseline_latency() + kCongestionBudgetCount * latency_budget_;
-  // If requests queue even at the lowest rate, the copy is not the cause, and must still end.
-  slowest_window_count_ =
-      congestion_factor_ < 2 * kMinCongestionFactor ? slowest_window_count_ + 1 : 0;
-  if (slowest_window_count_ > kMaxQueueDrainTime / kLatencyWindow) {
-    record_baseline_latency(latency);
+void CopyPacer::update_congestion(std::optional<Duration> min_latency, TimePoint now) {
+  double& rate = congestion_bytes_per_second_;
+  lowest_rate_time_ = rate < kInitialBytesPerSecond / worker_count_
+                          ? std::optional(lowest_rate_time_.value_or(now))
+                          : std::nullopt;
+  if (min_latency) {
+    const Duration limit = std::max(
+        find_baseline_latency() + kCongestionBudgetCount * latency_budget_, tolerated_latency_);
+    congested_window_count_ = *min_latency > limit ? congested_window_count_ + 1 : 0;
   }
-  const double factor = latency > limit ? kMaxRateDecreaseFactor : kRateIncreaseFactor;
-  congestion_factor_ = std::clamp(congestion_factor_ * factor, kMinCongestionFactor, 1.0);
+  if (!min_latency || congested_window_count_ < kMinCongestedWindowCount) {
+    rate *= rate < slow_start_end_bytes_per_second_ && !is_congested() ? kSlowStartFactor
+                                                                       : kRateIncreaseFactor;
+  } else if (now - lowest_rate_time_.value_or(now) > kMaxQueueDrainTime) {
+    // The copy is not the cause, and must still end.
+    tolerated_latency_ = 2 * *min_latency;
+    slow_start_end_bytes_per_second_ = min_rejoin_bytes_per_second_;
+  } else {
+    rate *= kMaxRateDecreaseFactor;
+    if (congested_window_count_ == kMinCongestedWindowCount) {
+      slow_start_end_bytes_per_second_ = rate;
+    }
+  }
+  rate =
+      std::min(std::max(rate, kLowestBytesPerSecond / worker_count_), min_rejoin_bytes_per_second_);
 }
 
 void CopyPacer::record_baseline_latency(Duration latency) {

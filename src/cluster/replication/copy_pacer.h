@@ -2,6 +2,7 @@
 
 #include <array>
 #include <deque>
+#include <optional>
 
 #include "common/settings/replication.h"
 
@@ -11,7 +12,8 @@ enum class CopyKind : std::uint8_t { kRejoin, kMove };
 
 // The byte rate that all copies to and from one worker share. It falls while the commit latency of
 // any of the worker's partitions exceeds its level without copies by copy_latency_budget, and rises
-// otherwise. It falls below min_copy_bytes_per_second only while requests queue. Not thread-safe.
+// otherwise. It falls below min_copy_bytes_per_second only at its start and while requests queue.
+// Not thread-safe.
 class CopyPacer {
  public:
   // Counts one running copy for as long as it exists.
@@ -33,7 +35,11 @@ class CopyPacer {
   // The worker gets an equal share of the node's limits in `settings`.
   CopyPacer(const ReplicationSettings& settings, std::uint32_t worker_count);
 
+  // Call it before the Registration of a sender. Unless copies run, the rate then starts far below
+  // the minimum, which may exceed what the link has left.
+  void begin_slow_start();
   void record_commit_latency(Duration latency, TimePoint now);
+  [[nodiscard]] bool is_congested() const { return congested_window_count_ > 0; }
 
  private:
   std::uint32_t& get_copy_count(CopyKind kind) {
@@ -42,23 +48,34 @@ class CopyPacer {
   // Returns the share of the minimum rate and of the latency budget that the copies get.
   double get_priority_factor();
   double get_min_bytes_per_second();
-  void update_congestion(Duration latency);
+  bool has_copies() {
+    return get_copy_count(CopyKind::kRejoin) + get_copy_count(CopyKind::kMove) > 0;
+  }
+  // `min_latency` is absent for a window without a commit.
+  void update_congestion(std::optional<Duration> min_latency, TimePoint now);
   void record_baseline_latency(Duration latency);
   // Uses the latency of the window that has ended before `now`, if one has.
   void advance_window(TimePoint now);
   // Returns the upper quartile of `baseline_latencies_`, which ignores a failover before the copy.
   [[nodiscard]] Duration find_baseline_latency() const;
 
+  std::uint32_t worker_count_;
   Duration latency_budget_;
   double max_bytes_per_second_;
   double min_rejoin_bytes_per_second_;
   double bytes_per_second_ = 0;
-  double congestion_factor_ = 1;                // The part of the minimum rate that applies.
-  std::int64_t slowest_window_count_ = 0;       // For how long that has been near its lowest value.
+  // The minimum rate of a rejoin that applies now. It grows quickly up to the second value.
+  double congestion_bytes_per_second_ = min_rejoin_bytes_per_second_;
+  double slow_start_end_bytes_per_second_ = min_rejoin_bytes_per_second_;
+  std::uint32_t congested_window_count_ =
+      0;  // Consecutive ones, apart from those without a commit.
+  std::optional<TimePoint> lowest_rate_time_;  // Since then, the rate is near its lowest value.
+  Duration tolerated_latency_{};               // Requests have queued that long at the lowest rate.
   std::array<std::uint32_t, 2> copy_counts_{};  // Indexed by CopyKind.
 
   TimePoint window_end_time_;
-  Duration window_latency_{};                // The highest in the current window.
+  Duration window_latency_{};  // The highest in the current window.
+  std::optional<Duration> min_window_latency_;
   std::deque<Duration> baseline_latencies_;  // Of the last windows with a commit and no copy.
 };
 

@@ -48,6 +48,35 @@ TEST_F(CopyPacerTest, RateRecoversIfRequestsQueueEvenAtTheLowestRate) {
   EXPECT_GE(copy.get_bytes_per_second(now_), min_rate_);
 }
 
+TEST_F(CopyPacerTest, SenderStartsSlowlyAndReachesTheMinimumSoon) {
+  record_commits(1ms, 1s);
+  pacer_.begin_slow_start();
+  CopyPacer::Registration copy(pacer_, CopyKind::kRejoin);
+  EXPECT_LT(copy.get_bytes_per_second(now_), kMiB);
+  record_commits(5ms, 400ms);
+  EXPECT_EQ(copy.get_bytes_per_second(now_), min_rate_);
+}
+
+TEST_F(CopyPacerTest, PeriodicLargeStatementKeepsTheMinimumRate) {
+  record_commits(1ms, 1s);
+  CopyPacer::Registration copy(pacer_, CopyKind::kRejoin);
+  for (int count = 0; count < 20; ++count) {
+    record_commits(30ms, 3ms);
+    record_commits(1ms, 100ms);
+    EXPECT_GE(copy.get_bytes_per_second(now_), min_rate_);
+  }
+}
+
+TEST_F(CopyPacerTest, RateRecoversFromPeriodicQueuesThatTheCopyDoesNotCause) {
+  record_commits(1ms, 1s);
+  CopyPacer::Registration copy(pacer_, CopyKind::kRejoin);
+  for (int count = 0; count < 50; ++count) {
+    record_commits(30ms, 50ms);
+    record_commits(1ms, 250ms);
+  }
+  EXPECT_GE(copy.get_bytes_per_second(now_), min_rate_);
+}
+
 TEST_F(CopyPacerTest, FailoverBeforeACopyDoesNotRaiseTheBaseline) {
   record_commits(200us, 1s);
   record_commits(100ms, 30ms);

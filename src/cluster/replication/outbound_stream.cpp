@@ -21,8 +21,10 @@ OutboundStream::OutboundStream(ReplicationContext& context, const ReplicaLog& lo
       add_message(0, now), log.get_buffer().get_position(start_lsn), {}, log.get_tail()};
   if (is_copy) {
     cursor_ = log.get_state().start_snapshot();
+    context.copy_pacer.begin_slow_start();
     copy_.emplace(context.copy_pacer, context.get_copy_kind(request.partition, follower.node));
     start.copy_bytes = log.get_state().estimate_snapshot_bytes();
+    expected_copy_bytes_ = *start.copy_bytes + *start.copy_bytes / 8 + kMiB;
   }
   context_.send(follower_.node, start);
   if (is_copy) {
@@ -117,25 +119,39 @@ TimePoint OutboundStream::continue_copy(TimePoint now) {
   const std::size_t max_piece_bytes = context_.settings.copy_piece_bytes;
   const std::uint64_t bytes_per_second =
       std::min(copy_.value().get_bytes_per_second(now), accepted_bytes_per_second_);
-  const TimePoint piece_time = bytes_per_second > 0 ? next_piece_time_ : kNever;
+  const TimePoint piece_time =
+      bytes_per_second > 0
+          ? last_piece_time_ + Duration(std::nano::den * last_piece_bytes_ / bytes_per_second)
+          : kNever;
   // No commit waits for these records, so they share a packet with the next piece.
-  if (now < piece_time && count_unsent_bytes() < max_piece_bytes) {
+  if (now < piece_time && std::max(count_unsent_bytes(), unpaced_copy_bytes_) < max_piece_bytes) {
     return std::min(piece_time, send_probe(now));
   }
+  const std::uint64_t previous_bytes = sent_.byte_count;
   const TimePoint deadline = send_batches(sent_.barrier, /*is_required=*/false, now);
+  // A copy that far exceeds its estimate follows inserts, and ends only by overtaking them.
+  if (expected_copy_bytes_ == 0 && !context_.copy_pacer.is_congested()) {
+    unpaced_copy_bytes_ =
+        std::min<std::uint64_t>(unpaced_copy_bytes_ + 2 * (sent_.byte_count - previous_bytes),
+                                context_.settings.uncommitted_log_bytes);
+  }
   // The log has priority, so a copy accumulates no backlog.
   if (sent_.lsn < log_.get_tail().lsn || !can_send_batch(/*is_required=*/false)) {
     return deadline;
   }
+  if (unpaced_copy_bytes_ >= max_piece_bytes) {
+    unpaced_copy_bytes_ -=
+        std::min<std::uint64_t>(unpaced_copy_bytes_, send_piece(max_piece_bytes, now));
+    return now;
+  }
   if (now < piece_time) {
     return std::min(piece_time, deadline);
   }
-  const std::size_t byte_count = send_piece(
+  last_piece_bytes_ = send_piece(
       std::clamp<std::size_t>(bytes_per_second / (1s / kMaxPieceInterval), 1, max_piece_bytes),
       now);
   // A late poll shortens the next delay, but no credit accumulates for a burst.
-  next_piece_time_ = std::max(next_piece_time_, now - kMaxPieceInterval) +
-                     Duration(std::nano::den * byte_count / bytes_per_second);
+  last_piece_time_ = std::max(piece_time, now - kMaxPieceInterval);
   return now;
 }
 
@@ -157,6 +173,7 @@ std::size_t OutboundStream::send_piece(std::size_t target_bytes, TimePoint now) 
   finish_frame(output, frame_offset);
   const std::size_t byte_count = output.size() - piece_offset;
   add_message(byte_count, now);
+  expected_copy_bytes_ -= std::min<std::uint64_t>(expected_copy_bytes_, byte_count);
   return byte_count;
 }
 

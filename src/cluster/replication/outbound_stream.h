@@ -85,7 +85,11 @@ class OutboundStream {
   std::optional<CopyPacer::Registration> copy_;  // Set together with `cursor_`.
   std::uint64_t accepted_bytes_per_second_ = 0;  // Of the last StreamAck.
   std::optional<Lsn> synced_lsn_;                // Of the last one that had it.
-  TimePoint next_piece_time_;
+  TimePoint last_piece_time_;
+  std::uint64_t last_piece_bytes_ = 0;
+  // The rest of the estimated size of the copy, with a margin.
+  std::uint64_t expected_copy_bytes_ = 0;
+  std::uint64_t unpaced_copy_bytes_ = 0;  // May be sent at once, to overtake inserts.
   Progress sent_;
   Progress acked_;
   std::deque<Progress> in_flight_;
