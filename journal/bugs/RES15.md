@@ -7,12 +7,16 @@
 - **Fix:** the log thread measures its rate (`LogRateMeter`). If all disks of a group are slow, the leader announces the best one's
   closed epoch and backlog limit, and each worker of that group refuses writes while its later records exceed its share
   (`LogThrottle`). The first case now has a longest gap of 0.7 s and no error; it had 11.7 s and 16 errors.
+- **Fix for disks below 2 MB/s:** the limit was never below `log_batch_bytes` (4 MiB). After a slow batch of 128 KiB or more, the limit
+  and the batch size now fall to 256 KiB. A slow disk reports its watermark before it starts the next batch. Writes keep a quarter
+  of the disks' rate while the backlog from before the first measurement shrinks. With disks of 1 MB/s and 8 MB/s offered, three
+  runs had longest gaps of 1.1, 1.3 and 2.0 s, and no refusal for the durable epoch.
+- **Failed attempt:** the lower limit alone left gaps of 2.0 to 4.1 s, and the durable epoch still became 5 s old.
 - **Rejected without a build:**
   - A limit from the durable epoch throttles healthy groups, and cannot tell an overload from one stalled disk that is about to be
     excluded.
   - A limit from each node's own disk ties a group to its slowest disk, which then never lags enough to be excluded.
   - A rate limit that starts when the lag has grown comes too late for a tenfold overload.
 - **Cost:** one addition for each log entry. In the first case 5,864 writes committed in 30 s, against 6,793 before, when the
-  backlog in memory took the difference. The limit is never below `log_batch_bytes` (4 MiB), so a disk of under about 2 MB/s can
-  still reach `max_durable_lag`. The memory limit of `check_log_memory` is unchanged; it ends with each durable epoch.
-- **Test:** `DiskOverloadScenarioTest`, with a gap of 9.1 s when the limit is not reported.
+  backlog in memory took the difference. The memory limit of `check_log_memory` is unchanged; it ends with each durable epoch.
+- **Test:** `DiskOverloadScenarioTest`, with a gap of 9.1 s when the limit is not reported, and `LogThrottleTest`.

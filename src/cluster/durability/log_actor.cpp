@@ -147,7 +147,13 @@ Status LogActor::write_pending_data(TimePoint now) {
     TESSDB_RETURN_IF_ERROR(scrubber_.discard_missing_files(*directory_));
     TESSDB_RETURN_IF_ERROR(write_watermark(*pending_watermark_));
     pending_watermark_.reset();
+    // The report leaves when poll returns, so a slow batch would delay the durable epoch.
+    if (rate_meter_.get_backlog_limit(now) > 0 && ended_checkpoints_.empty() &&
+        !std::exchange(has_deferred_batch_, true)) {
+      return {};
+    }
   }
+  has_deferred_batch_ = false;
   // Entries of an earlier image must precede the checkpoint of a copy in the index, or that image
   // would become the current one again, and the checkpoint would be removed as obsolete.
   const bool precedes_checkpoint = !pending_entries_.empty() && !ended_checkpoints_.empty();
@@ -196,7 +202,7 @@ Status LogActor::write_batch(TimePoint now) {
   for (const PendingEntry& entry : pending_entries_) {
     batch.push_back(entry.encoded_entry);
     batch_bytes += entry.encoded_entry.size();
-    if (batch_bytes >= settings_.log_batch_bytes) {
+    if (batch_bytes >= rate_meter_.get_batch_limit(now)) {
       break;
     }
   }

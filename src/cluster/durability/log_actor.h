@@ -73,6 +73,7 @@ class LogActor final : public Actor {
 
   LogRateMeter rate_meter_{settings_};
   std::optional<SyncedBatch> unmeasured_batch_;  // The next poll tells its end time.
+  bool has_deferred_batch_ = false;
 
   Epoch last_write_epoch_;
   std::uint64_t synced_request_number_ = 0;

@@ -19,6 +19,8 @@ class LogRateMeter {
     if (duration < settings_.epoch_interval) {
       bytes_per_second_ = std::max(bytes_per_second_, rate);
     } else {
+      has_slow_large_batch_ =
+          (has_slow_large_batch_ && now < expiry_time_) || 2 * byte_count >= get_lowest_limit();
       bytes_per_second_ = std::max(rate, now < expiry_time_ ? bytes_per_second_ / 2 : 0);
       expiry_time_ = now + settings_.max_durable_lag;
     }
@@ -29,12 +31,25 @@ class LogRateMeter {
   [[nodiscard]] std::uint64_t get_backlog_limit(TimePoint now) const {
     const auto limit = static_cast<std::uint64_t>(static_cast<double>(bytes_per_second_) *
                                                   (settings_.max_durable_lag / 5.0s));
-    return now < expiry_time_ ? std::max<std::uint64_t>(limit, settings_.log_batch_bytes) : 0;
+    const std::uint64_t min_limit =
+        has_slow_large_batch_ ? get_lowest_limit() : settings_.log_batch_bytes;
+    return now < expiry_time_ ? std::max(limit, min_limit) : 0;
+  }
+
+  // The backlog shrinks only when a batch ends, so a batch is no larger than its limit.
+  [[nodiscard]] std::uint64_t get_batch_limit(TimePoint now) const {
+    const std::uint64_t limit = get_backlog_limit(now);
+    return limit > 0 && limit < settings_.log_batch_bytes ? limit : settings_.log_batch_bytes;
   }
 
  private:
+  [[nodiscard]] std::uint64_t get_lowest_limit() const {
+    return std::min<std::uint64_t>(settings_.log_batch_bytes, 256 * kKiB);
+  }
+
   const DurabilitySettings& settings_;
   std::uint64_t bytes_per_second_ = 0;
+  bool has_slow_large_batch_ = false;  // One slow sync of a few records does not show a low rate.
   TimePoint expiry_time_ = TimePoint::min();
 };
 

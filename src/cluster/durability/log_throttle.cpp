@@ -13,6 +13,13 @@ Status LogThrottle::check_backlog(const EpochUpdate& update, std::uint64_t logge
   const std::uint64_t backlog_bytes =
       first_unsynced == history.end() ? 0 : logged_bytes - first_unsynced->second;
   if (limit_.byte_count == 0 || backlog_bytes <= limit_.byte_count) {
+    overload_start_.reset();
+    return {};
+  }
+  // A backlog from before the limit can last seconds, so writes keep a quarter of the disks' rate.
+  const ByteTotals totals{logged_bytes, logged_bytes - backlog_bytes};
+  const ByteTotals start = overload_start_.emplace(overload_start_.value_or(totals));
+  if (start.synced + 4 * (totals.logged - start.logged) < totals.synced) {
     return {};
   }
   return make_error(ErrorCode::kOverloaded,

@@ -17,7 +17,13 @@ class LogThrottle {
   Status check_backlog(const EpochUpdate& update, std::uint64_t logged_bytes);
 
  private:
+  struct ByteTotals {
+    std::uint64_t logged = 0;
+    std::uint64_t synced = 0;
+  };
+
   SetLogLimit limit_;
+  std::optional<ByteTotals> overload_start_;              // When the backlog exceeded the limit.
   std::map<Epoch, std::uint64_t> logged_bytes_by_epoch_;  // At the announcement of each epoch.
 };
 
