@@ -4,4 +4,4 @@
 - **Symptom:** `tessdb_sim` ends with `std::out_of_range`.
 - **Cause:** the wait of 089a72f in `survivor_faults.cpp` calls `Simulation::get_incarnation` for a process that does not run. The
   product is not involved.
-- **Status:** open. The wait must also end when that process has stopped.
+- **Fix:** the wait asks for the incarnation only while the process runs.

@@ -31,6 +31,9 @@ bool is_well_formed(const GroupView& group, GroupId group_id, const Topology& to
   };
   const auto is_in_group = [&](NodeId node) { return is_replica({node}); };
   const auto is_live = [&](NodeId node) { return find_member(group.live, node) != nullptr; };
+  const auto is_valid_seal = [&](const Seal& seal) {
+    return is_well_formed(seal, group.primaries.size(), topology);
+  };
   return std::all_of(group.live.begin(), group.live.end(), is_replica) &&
          contains_members(group.live, group.bad_disks) &&
          std::all_of(group.suspended.begin(), group.suspended.end(), is_replica) &&
@@ -39,7 +42,8 @@ bool is_well_formed(const GroupView& group, GroupId group_id, const Topology& to
              group.former_live_sets,
              [&](const auto& set) { return std::ranges::all_of(set, is_replica); }) &&
          group.primaries.size() == topology.list_partitions(group_id).size() &&
-         (!group.seal || is_well_formed(*group.seal, group.primaries.size(), topology)) &&
+         (!group.seal || is_valid_seal(*group.seal)) &&
+         std::ranges::all_of(group.earlier_seals, is_valid_seal) &&
          (group.is_sealed()
               ? group.live.empty() && std::ranges::all_of(group.primaries, is_in_group)
               : std::ranges::all_of(group.primaries, is_live));
@@ -60,6 +64,13 @@ const Member* find_member(const std::vector<Member>& members, NodeId node) {
   const auto iterator = std::find_if(members.begin(), members.end(),
                                      [&](const Member& member) { return member.node == node; });
   return iterator == members.end() ? nullptr : &*iterator;
+}
+
+const Seal* GroupView::find_complete_seal() const {
+  if (seal && seal->state != SealState::kSealing) {
+    return &*seal;
+  }
+  return earlier_seals.empty() ? nullptr : &earlier_seals.back();
 }
 
 std::vector<Member> GroupView::get_ack_set() const {
@@ -117,6 +128,21 @@ const Member* find_member(const View& view, NodeId node) {
   return live != nullptr ? live : find_member(group.suspended, node);
 }
 
+const Member* find_last_replica(const View& view, NodeId node) {
+  const Member* listed = find_member(view, node);
+  return listed != nullptr ? listed : find_member(view.former_replicas, node);
+}
+
+void record_former_replicas(const View& view, View& next) {
+  next.former_replicas.clear();
+  for (const NodeId node : view.topology.list_members()) {
+    if (const Member* replica = find_last_replica(view, node);
+        replica != nullptr && next.topology.is_member(node) && find_member(next, node) == nullptr) {
+      next.former_replicas.push_back(*replica);
+    }
+  }
+}
+
 bool is_live_process(const View& view, Member process) {
   return process == view.arbitrator || contains_member(view.get_group(process.node).live, process);
 }
@@ -135,7 +161,6 @@ bool is_arbitrator_witness(const View& view) {
 
 bool can_be_survivor(const View& view, NodeId node) {
   return view.live_since[node.value] != kNeverLive &&
-         find_member(view.drained_processes, node) == nullptr &&
          std::ranges::count(view.lost_nodes, node) == 0;
 }
 
@@ -168,6 +193,11 @@ std::vector<GroupId> list_offline_groups(const View& view) {
     }
   }
   return groups;
+}
+
+const PartitionSeal* find_complete_seal(const View& view, PartitionId partition) {
+  const Seal* seal = view.get_group(partition).find_complete_seal();
+  return seal != nullptr ? &seal->partitions[view.topology.get_index_in_group(partition)] : nullptr;
 }
 
 bool has_one_unsealed_group(const View& view) {
@@ -236,7 +266,8 @@ bool is_well_formed(const View& view) {
   }
   const auto is_node = [&](Member process) { return is_data_node(topology, process.node); };
   return std::ranges::all_of(view.absent_voters, is_node) &&
-         std::ranges::all_of(view.drained_processes, is_node);
+         std::ranges::all_of(view.drained_processes, is_node) &&
+         std::ranges::all_of(view.former_replicas, is_node);
 }
 
 Status check_compatibility(const View& view, NodeId self) {

@@ -65,6 +65,9 @@ struct GroupView {
   // replaced. Every commit is on all members of one of these sets, or on the promoted node. Members
   // that lose their memory are removed.
   std::vector<std::vector<Member>> former_live_sets;
+  // The seals in state kResumed that `seal` has replaced, oldest first. A cluster recovery can
+  // return to them until the epoch of `seal` is durable.
+  std::vector<Seal> earlier_seals;
 
   friend bool operator==(const GroupView&, const GroupView&) = default;
 
@@ -74,6 +77,9 @@ struct GroupView {
   [[nodiscard]] bool is_sealed() const {
     return is_offline() && seal->state != SealState::kSealing;
   }
+
+  // Returns the latest seal that is past kSealing, or nullptr.
+  [[nodiscard]] const Seal* find_complete_seal() const;
 
   // Returns true if the group is retired, or has not started yet. It has no partition.
   [[nodiscard]] bool is_vacant() const { return live.empty() && !seal; }
@@ -123,8 +129,10 @@ struct View {
   // The processes that have left their groups in order to exit, and have no successor yet.
   std::vector<Member> drained_processes;
   // Absent nodes, in ascending order, that need not be able to take over: those that were declared
-  // stopped, and those that need a copy or were drained while an ack set relies on that.
+  // stopped, and those that need a copy while an ack set relies on that.
   std::vector<NodeId> lost_nodes;
+  // For each node that is neither live nor suspended: its last process that was.
+  std::vector<Member> former_replicas;
 
   friend bool operator==(const View&, const View&) = default;
 
@@ -149,6 +157,12 @@ struct View {
 // suspended or arbitrator, or nullptr.
 const Member* find_member(const View& view, NodeId node);
 
+// Returns the last process of the data node `node` that has been live, or nullptr.
+const Member* find_last_replica(const View& view, NodeId node);
+
+// Sets `former_replicas` of `next`, the successor of `view`.
+void record_former_replicas(const View& view, View& next);
+
 // Returns true if `process` is a live data node or the arbitrator of `view`.
 bool is_live_process(const View& view, Member process);
 
@@ -158,7 +172,7 @@ std::vector<Member> list_live_nodes(const View& view);
 bool is_arbitrator_witness(const View& view);
 
 // Returns true if the member `node` may be the only node of its group that survives, however it has
-// failed. That excludes only a node that is drained, lost, or has never been live.
+// failed. That excludes only a node that is lost or has never been live.
 bool can_be_survivor(const View& view, NodeId node);
 
 // Returns true if a member of `ack_set` survives the loss of all but one node in each group: it has
@@ -172,6 +186,9 @@ bool are_ack_sets_safe(const View& view);
 bool is_arbitrator_irreplaceable(const View& view);
 
 std::vector<GroupId> list_offline_groups(const View& view);
+
+// Returns the entry of `partition` in GroupView::find_complete_seal, or nullptr.
+const PartitionSeal* find_complete_seal(const View& view, PartitionId partition);
 
 // Returns true if only the arbitrator can be a witness, as in a cluster of one group.
 bool has_one_unsealed_group(const View& view);

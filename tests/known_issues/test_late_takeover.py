@@ -8,10 +8,9 @@ import time
 import psycopg
 import pytest
 
-from harness.cluster import ARBITRATOR, parse_epoch
+from harness.cluster import ARBITRATOR
 from harness.logs import read_view_changes
 from harness.sql_servers import open_gateway
-from harness.waiting import wait_until
 
 ROW_COUNT = 64
 
@@ -36,29 +35,6 @@ def update_rows(connection):
     except psycopg.Error as error:
         return str(error)
     return None
-
-
-def check_last_commit_becomes_durable(cluster, connection):
-    epoch = parse_epoch(connection.execute("SELECT tessdb_last_commit_epoch()").fetchone()[0])
-    with contextlib.suppress(TimeoutError):
-        wait_until(lambda: cluster.get_durable_epoch() >= epoch, timeout_seconds=4)
-    assert cluster.get_durable_epoch() >= epoch, cluster.run_command("status", check=False).stdout
-
-
-@pytest.mark.xfail(reason="DOC1: a group cannot be sealed again until its return is durable",
-                   raises=AssertionError)
-def test_last_replica_stops_just_after_its_return(start_cluster):
-    # With long epochs, node 3 stops before its resume epoch is durable.
-    cluster = start_cluster(settings={"durability.epoch_interval": "300ms"})
-    with open_item_table(cluster) as connection:
-        cluster.kill_nodes(4)
-        cluster.wait_for_durable_epochs(4)
-        cluster.kill_nodes(3)
-        cluster.wait_for_durable_epochs(4)
-        cluster.start_nodes(3)
-        wait_until(lambda: update_rows(connection) is None, "the return of group 1")
-        cluster.kill_nodes(3)
-        check_last_commit_becomes_durable(cluster, connection)
 
 
 @pytest.mark.xfail(reason="DOC4: requests wait only 2 s for a takeover", raises=AssertionError)

@@ -17,9 +17,9 @@ void Restorer::start(RestoreTarget target, const View& view) {
                    !view.get_group(channel_.get_partition()).witnesses.empty();
   is_deferred_ = target == RestoreTarget::kDeferredRestartEpoch;
   request_ = {channel_.get_partition(), request_.restore_id, target, view.restart_epochs};
-  const std::optional<Seal>& seal = view.get_group(request_.partition).seal;
-  if (seal && seal->state != SealState::kSealing) {
-    request_.sealed_end = {seal->epoch.generation, view.get_seal(request_.partition).end.lsn};
+  if (const Seal* seal = view.get_group(request_.partition).find_complete_seal()) {
+    request_.sealed_end = {seal->epoch.generation,
+                           find_complete_seal(view, request_.partition)->end.lsn};
   }
   channel_.send_to_log_lane(request_);
 }

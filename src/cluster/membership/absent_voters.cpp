@@ -26,8 +26,8 @@ std::optional<Member> choose_absent_voter(const ViewDraft& draft, NodeId node) {
   if (voter != nullptr) {
     return *voter;
   }
-  const Member* suspended = find_member(view.get_group(node).suspended, node);
-  const Member process = suspended != nullptr ? *suspended : Member{node, known.incarnation};
+  const Member* replica = find_last_replica(view, node);
+  const Member process = replica != nullptr ? *replica : Member{node, known.incarnation};
   return process.incarnation == Incarnation{} || std::ranges::count(view.lost_nodes, node) > 0
              ? std::nullopt
              : std::optional(process);

@@ -71,6 +71,12 @@ bool Acceptor::is_voter() const {
   return voter != nullptr && std::ranges::count(state_.incarnations, voter->incarnation) > 0;
 }
 
+bool Acceptor::has_replaced_disk() const {
+  const Member* replica =
+      state_.chosen ? find_last_replica(state_.chosen->view, context_.self.node) : nullptr;
+  return replica != nullptr && std::ranges::count(state_.incarnations, replica->incarnation) == 0;
+}
+
 void Acceptor::handle_loaded(VoterStateLoaded& loaded, TimePoint now) {
   if (loaded.status.get_code() == ErrorCode::kFailedPrecondition) {
     context_.process.request_exit(loaded.status);
@@ -120,10 +126,14 @@ void Acceptor::record_disk_status(const Status& status, TimePoint now) {
 void Acceptor::add_own_incarnation() {
   std::vector<Incarnation>& incarnations = state_.incarnations;
   if (incarnations.size() >= kMaxIncarnationCount) {
-    const Member* listed =
-        state_.chosen ? find_voter(state_.chosen->view, context_.self.node) : nullptr;
-    const bool keeps_oldest = listed != nullptr && listed->incarnation == incarnations.front();
-    incarnations.erase(incarnations.begin() + (keeps_oldest ? 1 : 0));
+    const auto is_in_view = [&](Incarnation incarnation) {
+      return state_.chosen &&
+             std::ranges::any_of(std::array{find_voter, find_last_replica}, [&](auto find_process) {
+               const Member* process = find_process(state_.chosen->view, context_.self.node);
+               return process != nullptr && process->incarnation == incarnation;
+             });
+    };
+    incarnations.erase(std::ranges::find_if_not(incarnations, is_in_view));
   }
   incarnations.push_back(context_.incarnation);
 }

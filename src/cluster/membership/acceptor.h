@@ -31,6 +31,7 @@ class Acceptor {
   }
   // Returns true if the latest view's voter on this node has used this state.
   [[nodiscard]] bool is_voter() const;
+  [[nodiscard]] bool has_replaced_disk() const;  // See NodeReport.
   [[nodiscard]] Ballot get_promised_ballot() const { return state_.promised; }
   [[nodiscard]] bool has_undecided_vote() const { return state_.accepted.has_value(); }
   [[nodiscard]] Epoch get_watermark() const { return state_.watermark; }

@@ -5,6 +5,18 @@
 #include <algorithm>
 
 namespace tessdb {
+namespace {
+
+bool are_earlier_seals_obsolete(const View& view, Epoch durable) {
+  const auto needs_earlier_seals = [&](const GroupView& group) {
+    return !group.earlier_seals.empty() && group.seal &&
+           (group.seal->state == SealState::kSealing || durable < group.seal->epoch);
+  };
+  return !std::ranges::all_of(view.groups, std::ranges::empty, &GroupView::earlier_seals) &&
+         std::ranges::none_of(view.groups, needs_earlier_seals);
+}
+
+}  // namespace
 
 LocalReplica::LocalReplica(const ActorContext& context, ControlDurability& durability)
     : context_(context),
@@ -86,6 +98,8 @@ TimePoint LocalReplica::update_report(const View& view, NodeReport& report, Time
   report.sealed_logs = workers_.collect_sealed_logs(view);
   report.is_return_durable = group.seal && !group.is_offline() &&
                              durability_.get_epochs().durable >= group.seal->resume_epoch;
+  report.are_earlier_seals_obsolete =
+      are_earlier_seals_obsolete(view, durability_.get_epochs().durable);
   report.has_complete_memory = has_complete_memory_;
   report.has_complete_disk = has_complete_memory_ && durability_.is_durable_replica(self_.node);
   report.has_bad_disk |= durability_.has_unhealthy_disk(self_.node);

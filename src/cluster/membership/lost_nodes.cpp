@@ -25,7 +25,6 @@ void mark_lost_nodes(const ClusterFacts& facts, View& next) {
   for (const NodeId node : view.topology.list_members()) {
     if (next.topology.is_member(node) && find_member(next.get_group(node).live, node) == nullptr &&
         (is_lost_or_declared(facts, node) || needs_full_copy(facts, node) ||
-         find_member(view.drained_processes, node) != nullptr ||
          facts.get_recovery_evidence().declared_stopped[kArbitratorId.value])) {
       next.lost_nodes.push_back(node);
     }

@@ -298,6 +298,7 @@ TimePoint MembershipService::update_report(TimePoint now) {
                     .declared_stopped = intent_.declared_stopped,
                     .min_restart_epoch = intent_.min_restart_epoch,
                     .requested_version = intent_.requested_version};
+  report.has_replaced_disk = acceptor_.has_replaced_disk();
   report.cannot_sync_votes = acceptor_.is_save_overdue(now);
   report.description = context_.config.topology.get_description(context_.self.node);
   TimePoint deadline = kNever;

@@ -75,6 +75,9 @@ struct NodeReport {
   bool has_stalled_restore = false;  // So has that or the watermark, while the node reads its disk.
   // Its disk is bad, and the durable epoch is so old that all groups will soon refuse writes.
   bool blocks_durable_epoch = false;
+  bool has_replaced_disk = false;  // The node's last live process has not used its voter state.
+  // Some group has earlier seals, and the epoch of each such group's current seal is durable.
+  bool are_earlier_seals_obsolete = false;
 
   friend bool operator==(const NodeReport&, const NodeReport&) = default;
 };

@@ -19,6 +19,7 @@ class OfflinePlanner {
     if (!group_.seal) {
       return group_.primaries.empty() ? stop_empty_group() : start_seal();
     }
+    drop_earlier_seals();
     Seal& seal = *group_.seal;
     switch (seal.state) {
       case SealState::kSealing:
@@ -28,7 +29,8 @@ class OfflinePlanner {
       case SealState::kReturning:
         return continue_return(seal);
       case SealState::kResumed:
-        return drop_seal();
+        return has_reported(group_.live, &NodeReport::is_return_durable) ? drop_seal()
+                                                                         : start_seal();
     }
   }
 
@@ -151,12 +153,15 @@ class OfflinePlanner {
     });
   }
 
-  // Prefers a group without a fault, and then one that is not the witnesses' group: a returning
-  // replica then has two sources for the end of its log.
+  // Prefers the holders of the preceding seal, whose records the witnesses may lack, then a group
+  // without a fault, and then one that is not the witnesses' group: a returning replica then has
+  // two sources for the end of its log.
   [[nodiscard]] std::optional<GroupId> choose_holder_group() const {
     const auto get_rank = [&](GroupId candidate_id) {
       const GroupView& candidate = next_.groups[candidate_id.value];
       return std::tuple(
+          !group_.earlier_seals.empty() &&
+              &next_.get_group(group_.earlier_seals.back().partitions.front().holder) == &candidate,
           std::ranges::all_of(candidate.get_ack_set(),
                               [&](Member member) { return draft_.is_healthy(member); }),
           std::ranges::find_first_of(candidate.live, group_.witnesses) == candidate.live.end(),
@@ -206,6 +211,9 @@ class OfflinePlanner {
         }) < (is_witness_group() ? 2 : 1)) {
       return;
     }
+    if (group_.seal) {
+      group_.earlier_seals.push_back(*group_.seal);
+    }
     assign_holders(group_.seal.emplace(Seal{.term = next_.number}), choose_holder_group().value());
     group_.seal.value().expects_takeover =
         std::ranges::any_of(next_.topology.list_members(group_id_), [&](NodeId node) {
@@ -220,6 +228,10 @@ class OfflinePlanner {
   void continue_seal(Seal& seal) {
     if (has_working_replica() && draft_.has_connected(group_.witnesses)) {
       group_.seal.reset();
+      if (!group_.earlier_seals.empty()) {
+        group_.seal = std::move(group_.earlier_seals.back());
+        group_.earlier_seals.pop_back();
+      }
       draft_.add_cause(fmt::format("cancelled the seal of group {}", group_id_));
     } else if (std::optional<std::vector<PartitionSeal>> copies = collect_copies(seal)) {
       complete_seal(seal, std::move(*copies));
@@ -265,7 +277,8 @@ class OfflinePlanner {
               .suspended = group_.get_replicas(),
               .former_witnesses = group_.list_witness_sets(),
               .primaries = group_.primaries,
-              .seal = seal};
+              .seal = seal,
+              .earlier_seals = group_.earlier_seals};
     draft_.add_cause(
         fmt::format("group {} is offline from epoch {}", group_id_, group_.seal.value().epoch));
   }
@@ -351,14 +364,25 @@ class OfflinePlanner {
     }
   }
 
+  [[nodiscard]] bool has_reported(const std::vector<Member>& members,
+                                  bool NodeReport::*flag) const {
+    return std::ranges::any_of(members, [&](Member member) {
+      const NodeReport* report = facts_.find_report(member);
+      return report != nullptr && report->view == facts_.get_view().number && report->*flag;
+    });
+  }
+
   void drop_seal() {
-    if (std::ranges::any_of(group_.live, [&](Member member) {
-          const NodeReport* report = facts_.find_report(member);
-          return report != nullptr && report->view == facts_.get_view().number &&
-                 report->is_return_durable;
-        })) {
-      group_.seal.reset();
-      draft_.add_cause(fmt::format("the return of group {} is durable", group_id_));
+    group_.seal.reset();
+    group_.earlier_seals.clear();
+    draft_.add_cause(fmt::format("the return of group {} is durable", group_id_));
+  }
+
+  void drop_earlier_seals() {
+    if (!group_.earlier_seals.empty() &&
+        has_reported(list_live_nodes(facts_.get_view()), &NodeReport::are_earlier_seals_obsolete)) {
+      group_.earlier_seals.clear();
+      draft_.add_cause(fmt::format("the last seal of group {} is durable", group_id_));
     }
   }
 

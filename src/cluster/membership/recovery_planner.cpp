@@ -11,18 +11,27 @@ namespace {
 
 // From the seal's epoch on, the holders restore the end of the group's log. Below it, and from the
 // resume epoch on, the watermark has waited for the group's own disks.
+const Seal* find_seal_at(const GroupView& group, Epoch restart_epoch) {
+  const auto covers_epoch = [&](const Seal& seal) {
+    return seal.state != SealState::kSealing && restart_epoch >= seal.epoch &&
+           (seal.state != SealState::kResumed || restart_epoch < seal.resume_epoch);
+  };
+  if (group.seal && covers_epoch(*group.seal)) {
+    return &*group.seal;
+  }
+  const auto earlier = std::ranges::find_if(group.earlier_seals, covers_epoch);
+  return earlier == group.earlier_seals.end() ? nullptr : &*earlier;
+}
+
 bool stays_offline(const GroupView& group, Epoch restart_epoch) {
-  return group.seal && group.seal->state != SealState::kSealing &&
-         restart_epoch >= group.seal->epoch &&
-         (group.is_offline() || restart_epoch < group.seal->resume_epoch);
+  return find_seal_at(group, restart_epoch) != nullptr;
 }
 
 GroupView make_restarted_group(const GroupView& previous, Term term, Epoch restart_epoch) {
   GroupView group{.term = term};
-  if (stays_offline(previous, restart_epoch)) {
-    const Seal& seal = previous.seal.value();
+  if (const Seal* seal = find_seal_at(previous, restart_epoch)) {
     group.primaries = previous.primaries;
-    group.seal = {SealState::kSealed, seal.term, seal.partitions, seal.epoch};
+    group.seal = {SealState::kSealed, seal->term, seal->partitions, seal->epoch};
   } else if (previous.last_outage.end <= restart_epoch) {
     group.last_outage = previous.last_outage;
   }
@@ -71,7 +80,11 @@ DiskSummaries collect_fenced_disks(const ClusterFacts& facts) {
     const NodeReport& report = *facts.find_report(process);
     if (facts.get_view().topology.is_member(process.node) &&
         report.view == facts.get_view().number && report.fenced_disk) {
-      summaries[process.node] = *report.fenced_disk;
+      DiskSummary& summary = summaries[process.node] = *report.fenced_disk;
+      // A new disk soon has a valid watermark, but not the one that the node has confirmed.
+      if (report.has_replaced_disk && summary.watermark_state == WatermarkState::kValid) {
+        summary.watermark_state = WatermarkState::kAbsent;
+      }
     }
   }
   return summaries;
@@ -321,6 +334,7 @@ std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts, GroupId
   next.active_version = std::max(view.active_version, kMinActiveVersion);
   next.arbitrator = facts.get_arbitrator();
   start_generation(next, replicas);
+  record_former_replicas(view, next);
   plan_recovery_witnesses(facts, next);
   update_descriptions(facts, next);
   return Proposal{std::move(next),

@@ -112,6 +112,7 @@ void ViewDraft::mark_connected(Member member) {
 }
 
 Proposal ViewDraft::take_proposal() {
+  record_former_replicas(facts_.get_view(), next_);
   TESSDB_CHECK(is_well_formed(next_), "planned the groups {}", format_groups(next_));
   TESSDB_CHECK(are_ack_sets_safe(next_), "planned an unsafe ack set in {}", format_groups(next_));
   for (std::size_t index = 0; index < facts_.get_view().groups.size(); ++index) {

@@ -58,16 +58,14 @@ bool has_safe_witnesses(const View& view, const GroupView& group) {
          });
 }
 
-// A node does not count if it was drained, or has reported that only a copy can restore it.
+// A node does not count if it has reported that only a copy can restore it.
 void check_ack_set(const ClusterFacts& facts, const View& view, const GroupView& group) {
   const View& previous = facts.get_view();
   const std::vector<Member> ack_set = group.get_ack_set();
   const auto is_covered = [&](NodeId node) {
     return find_member(ack_set, node) != nullptr ||
-           find_member(view.drained_processes, node) != nullptr ||
            (std::ranges::count(view.lost_nodes, node) > 0 &&
             (std::ranges::count(previous.lost_nodes, node) > 0 ||
-             find_member(previous.drained_processes, node) != nullptr ||
              facts.find_log_state({node, facts.get_node(node).incarnation}) ==
                  LogState::kUnusable));
   };

@@ -128,13 +128,21 @@ void drain_nodes(TestFacts& facts, const std::vector<std::uint16_t>& nodes) {
   }
 }
 
+void declare_nodes(TestFacts& facts, const std::vector<std::uint16_t>& nodes) {
+  for (const std::uint16_t node : nodes) {
+    facts.set_answering(node, false);
+    facts.get_report(1).declared_stopped = {facts.get_member(node)};
+    facts.change_view();
+  }
+}
+
 TEST(ViewPlannerTest, ReplacesADrainingArbitratorByWitnessesInAnotherFailureDomain) {
   TestFacts facts(3, 2);
-  drain_nodes(facts, {2, 4, 6});
-  ASSERT_EQ(format_groups(facts.get_view()), "1 s2 w0 | 3 s4 w0 | 5 s6 w0");
+  declare_nodes(facts, {2, 4, 6});
+  ASSERT_EQ(format_groups(facts.get_view()), "1 w0 | 3 w0 | 5 w0");
   facts.set_failure_domain(5, "other rack");
   facts.get_report(0).is_draining = true;
-  EXPECT_EQ(facts.change_view(), "1 s2 w5 | 3 s4 w5 | 5 s6 w1");
+  EXPECT_EQ(facts.change_view(), "1 w5 | 3 w5 | 5 w1");
 }
 
 TEST(ViewPlannerTest, KeepsADrainingArbitratorForASilentRackAndAdmitsItsSuccessor) {
@@ -155,12 +163,12 @@ TEST(ViewPlannerTest, KeepsADrainingArbitratorForASilentRackAndAdmitsItsSuccesso
 
 TEST(ViewPlannerTest, NoGroupReturnsToADrainingArbitrator) {
   TestFacts facts(2, 2);
-  drain_nodes(facts, {2, 4});
+  declare_nodes(facts, {2, 4});
   View view = facts.get_view();
   view.groups[1].witnesses = view.groups[0].live;
   facts.install_view(view);
   facts.get_report(0).is_draining = true;
-  EXPECT_EQ(facts.change_view(), "1 s2 w3 | 3 s4 w1");
+  EXPECT_EQ(facts.change_view(), "1 w3 | 3 w1");
 }
 
 // The plan seems to have no quorum, but an acceptor keeps it, and a later proposer must adopt it.
@@ -170,8 +178,8 @@ TEST(ViewPlannerTest, NamesASilentArbitratorIfTheLastSafeWitnessStops) {
   facts.silence_node(6, 5, Fault::kSilent);
   facts.set_answering(0, false);
   ASSERT_EQ(facts.change_view(), "1 s2 w3 w4 | 3 4 | 5 s6 w3 w4");
-  drain_nodes(facts, {3});
-  ASSERT_EQ(format_groups(facts.get_view()), "1 s2 w4 | 4 s3 w5 | 5 s6 w4");
+  declare_nodes(facts, {3});
+  ASSERT_EQ(format_groups(facts.get_view()), "1 s2 w4 | 4 w5 | 5 s6 w4");
   facts.restart_node(4);
   facts.silence_node(4, 5, Fault::kUnreachable);
   facts.change_view();
@@ -224,15 +232,24 @@ TEST(ViewPlannerTest, KeepsAFailedArbitratorForNodesThatRefuseConnections) {
   EXPECT_EQ(facts.change_view(), "unchanged");
 }
 
-TEST(ViewPlannerTest, ReplacesAFailedArbitratorIfTheAbsentNodesWereDrained) {
+TEST(ViewPlannerTest, ReplacesAFailedArbitratorIfTheAbsentNodesWereDeclared) {
   TestFacts facts(2, 2);
-  drain_nodes(facts, {2, 4});
-  ASSERT_EQ(format_groups(facts.get_view()), "1 s2 w0 | 3 s4 w0");
+  declare_nodes(facts, {2, 4});
+  ASSERT_EQ(format_groups(facts.get_view()), "1 w0 | 3 w0");
   EXPECT_THAT(facts.get_view().absent_voters, ElementsAre());
   facts.silence_node(0, 1, Fault::kSilent);
   EXPECT_EQ(facts.change_view(), "unchanged");
   facts.silence_node(0, 1, Fault::kUnreachable);
-  EXPECT_EQ(facts.change_view(), "1 s2 w3 | 3 s4 w1");
+  EXPECT_EQ(facts.change_view(), "1 w3 | 3 w1");
+}
+
+TEST(ViewPlannerTest, KeepsAFailedArbitratorIfTheAbsentNodesWereDrained) {
+  TestFacts facts(2, 2);
+  drain_nodes(facts, {2, 4});
+  ASSERT_EQ(format_groups(facts.get_view()), "1 s2 w0 | 3 s4 w0");
+  EXPECT_THAT(facts.get_view().absent_voters, ElementsAre());
+  facts.silence_node(0, 1, Fault::kStopped);
+  EXPECT_EQ(facts.change_view(), "unchanged");
 }
 
 TEST(ViewPlannerTest, PromotesNoNodeWithTheSameBrokenLink) {
@@ -286,10 +303,10 @@ TEST(ViewPlannerTest, AvoidsAndReplacesWitnessesWithBadDisks) {
               testing::HasSubstr("cannot write the witness log"));
 }
 
-TEST(ViewPlannerTest, ReplacesAnArbitratorWithABadDiskIfTheAbsentNodesWereDrained) {
+TEST(ViewPlannerTest, ReplacesAnArbitratorWithABadDiskIfTheAbsentNodesWereDeclared) {
   TestFacts facts(2, 2);
-  drain_nodes(facts, {2, 4});
-  for (const char* expected : {"1 s2 w3 | 3 s4 w1", "unchanged"}) {
+  declare_nodes(facts, {2, 4});
+  for (const char* expected : {"1 w3 | 3 w1", "unchanged"}) {
     facts.get_replication(0).has_bad_witness_disk = true;
     EXPECT_EQ(facts.change_view(), expected);
   }

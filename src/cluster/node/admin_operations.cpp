@@ -282,6 +282,15 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
       return make_error(ErrorCode::kUnavailable, "node {} cannot leave the view: {}", node,
                         membership_.get_status(now).reason);
     }
+    std::vector<Member> others = list_live_nodes(*membership_.get_view());
+    std::erase(others, Member{node, context_.incarnation});
+    if (!command_.is_forced && membership_.get_peers().get_fault(kArbitratorId) != Fault::kNone &&
+        !is_ack_set_safe(*membership_.get_view(), others)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "without node {}, commits would wait for the unreachable arbitrator; start "
+                        "the arbitrator first",
+                        node);
+    }
     return has_timed_out(now) ? make_timeout_error() : Status();
   }
 

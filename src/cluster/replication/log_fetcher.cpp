@@ -138,7 +138,8 @@ bool LogFetcher::includes_witness_logs() const {
     if (tail < seal->end) {
       return false;
     }
-    first_unknown_term = std::max(first_unknown_term, get_group().seal.value().return_term);
+    first_unknown_term =
+        std::max(first_unknown_term, get_group().find_complete_seal()->return_term);
   }
   for (auto set = witness_sets_.rbegin(); set != witness_sets_.rend(); ++set) {
     if (std::ranges::none_of(set->members, std::bind_front(&LogFetcher::includes_log_of, this))) {

@@ -2,11 +2,6 @@
 
 namespace tessdb {
 
-const PartitionSeal* find_complete_seal(const View& view, PartitionId partition) {
-  const std::optional<Seal>& seal = view.get_group(partition).seal;
-  return seal && seal->state != SealState::kSealing ? &view.get_seal(partition) : nullptr;
-}
-
 bool precedes_return(const View& view, PartitionId partition, const ReplicaLog& log) {
   // A worker has no view before its first restore.
   const PartitionSeal* seal = log.is_complete() ? find_complete_seal(view, partition) : nullptr;
@@ -14,7 +9,7 @@ bool precedes_return(const View& view, PartitionId partition, const ReplicaLog& 
 }
 
 void truncate_to_seal(const View& view, PartitionId partition, ReplicaLog& log) {
-  const LogPosition end = view.get_seal(partition).end;
+  const LogPosition end = find_complete_seal(view, partition)->end;
   const Lsn last_lsn = log.get_buffer().contains(end) ? end.lsn : log.get_commit_lsn();
   log.truncate_after(last_lsn);
   log.advance_commit(last_lsn);
@@ -24,20 +19,21 @@ bool SealFetcher::can_fetch() const {
   if (!precedes_return(context_.view, partition_, log_)) {
     return false;
   }
-  const PartitionSeal& seal = context_.view.get_seal(partition_);
+  const PartitionSeal& seal = *find_complete_seal(context_.view, partition_);
   return log_.get_commit_lsn() < seal.end.lsn && !context_.view.get_group(seal.holder).is_offline();
 }
 
 bool SealFetcher::has_source() const {
   return can_fetch() &&
-         (was_answered_ || log_.get_commit_lsn() >= context_.view.get_seal(partition_).base.lsn);
+         (was_answered_ ||
+          log_.get_commit_lsn() >= find_complete_seal(context_.view, partition_)->base.lsn);
 }
 
 bool SealFetcher::handle_response(const SealedLogResponse& response) {
   if (!can_fetch()) {
     return false;
   }
-  const PartitionSeal& seal = context_.view.get_seal(partition_);
+  const PartitionSeal& seal = *find_complete_seal(context_.view, partition_);
   if (response.log != seal.log ||
       !log_.merge_piece({response.base, std::string(response.records.bytes)}, seal.end.lsn)) {
     return false;
@@ -55,7 +51,7 @@ TimePoint SealFetcher::poll(TimePoint now) {
   }
   if (now >= request_time_) {
     was_answered_ &= request_time_ == TimePoint::min();
-    const PartitionSeal& seal = context_.view.get_seal(partition_);
+    const PartitionSeal& seal = *find_complete_seal(context_.view, partition_);
     context_.send_unless_backlogged(
         context_.view.get_primary(seal.holder),
         SealedLogRequest{seal.holder, seal.log, log_.summarize().commit});

@@ -6,9 +6,6 @@
 
 namespace tessdb {
 
-// Returns the seal of `partition` if it is complete, or else nullptr.
-const PartitionSeal* find_complete_seal(const View& view, PartitionId partition);
-
 // Returns true if `log` belongs to a sealed partition and has no record from after its return.
 bool precedes_return(const View& view, PartitionId partition, const ReplicaLog& log);
 

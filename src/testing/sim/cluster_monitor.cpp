@@ -227,15 +227,12 @@ void ClusterMonitor::check_witness_rule(const View& view) {
 }
 
 void ClusterMonitor::check_lost_nodes(const View& view) {
-  for (const Member drained : view.drained_processes) {
-    drained_nodes_.insert(drained.node);
-  }
   if (view.number != get_view().number) {
     return;
   }
   for (const NodeId node : view.lost_nodes) {
-    if (!drained_nodes_.contains(node) && !unusable_nodes_.contains(node) &&
-        !declared_nodes_.contains(node) && !declared_nodes_.contains(kArbitratorId)) {
+    if (!unusable_nodes_.contains(node) && !declared_nodes_.contains(node) &&
+        !declared_nodes_.contains(kArbitratorId)) {
       report_violation(
           fmt::format("P1: view {} gives up node {} without a cause", view.number, node));
     }
@@ -244,7 +241,7 @@ void ClusterMonitor::check_lost_nodes(const View& view) {
     return node != kArbitratorId && view.live_since[node.value] == view.number &&
            !view.get_group(node).is_promoting;
   };
-  for (std::set<NodeId>* nodes : {&drained_nodes_, &unusable_nodes_, &declared_nodes_}) {
+  for (std::set<NodeId>* nodes : {&unusable_nodes_, &declared_nodes_}) {
     std::erase_if(*nodes, is_admitted);
   }
 }
@@ -256,7 +253,6 @@ void ClusterMonitor::check_ack_sets(const View& view) {
     const std::vector<Member> ack_set = group.get_ack_set();
     const auto can_survive_ack_set = [&](NodeId node) {
       return find_member(ack_set, node) == nullptr && view.live_since[node.value] != kNeverLive &&
-             find_member(view.drained_processes, node) == nullptr &&
              std::ranges::count(view.lost_nodes, node) == 0;
     };
     const auto is_sufficient = [&](Member member) {

@@ -69,9 +69,8 @@ class ClusterMonitor {
   std::set<Member> failed_restores_;  // Listed processes that report the loss of their rows.
   // For each group, its live nodes in every view since the last one without a promotion.
   std::map<std::size_t, std::set<std::vector<Member>>> live_sets_;
-  // Since their last admission, these nodes were drained, were declared stopped, or have reported
+  // Since their last admission, these nodes were declared stopped, or have reported
   // that they cannot get the records that they lack.
-  std::set<NodeId> drained_nodes_;
   std::set<NodeId> declared_nodes_;
   std::set<NodeId> unusable_nodes_;
   std::set<GroupId> overflowed_groups_;

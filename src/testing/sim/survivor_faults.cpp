@@ -29,7 +29,8 @@ void FaultInjector::run_with_transient_fault(NodeId node) {
         // Without another group, the new process and the arbitrator are no quorum until a view
         // lists it: only the operator could rule out a view that its peers alone know.
         const auto is_voter = [&] {
-          return contains_member(list_voters(monitor_.get_view()),
+          return simulation_.is_running(node) &&
+                 contains_member(list_voters(monitor_.get_view()),
                                  {node, simulation_.get_incarnation(node)});
         };
         if (count_started_groups(monitor_.get_view()) == 1) {

@@ -20,18 +20,31 @@ void SealCopier::send_request(Member witness, const auto& request) const {
 // term. A primary had all earlier commits when it wrote a record, so the term of `end` ends the
 // search.
 bool SealCopier::includes_all_commits(LogPosition end) const {
+  // An earlier seal has fixed the log before the group's return, whatever the witnesses hold.
+  const Seal* earlier = get_group().find_complete_seal();
+  const Term return_term = earlier != nullptr ? earlier->return_term : Term{};
+  if (end.term < return_term &&
+      end != find_complete_seal(primary_.environment.view, seal_.log.partition)->end) {
+    return false;
+  }
   const auto is_included = [&](Member witness) {
     const auto source = sources_.find(witness);
-    return source != sources_.end() && source->second.end <= end;
+    return source != sources_.end() &&
+           (source->second.end <= end || source->second.end.term < return_term);
   };
   const std::vector<WitnessSet> sets = get_group().list_witness_sets();
   for (auto set = sets.rbegin();
        set != sets.rend() && std::ranges::any_of(set->members, is_included); ++set) {
-    if (set->term <= end.term) {
+    if (set->term <= std::max(end.term, return_term)) {
       return true;
     }
   }
   return false;
+}
+
+bool SealCopier::includes_earlier_seal() const {
+  const PartitionSeal* earlier = find_complete_seal(primary_.environment.view, seal_.log.partition);
+  return earlier != nullptr && last_source_ && seal_.base <= earlier->base;
 }
 
 bool SealCopier::can_supply_piece(const Source& source) const {
@@ -75,20 +88,47 @@ TimePoint SealCopier::poll() {
       send_request(witness, WitnessEndRequest{seal_.log, primary_.id, request_number_});
     }
   }
-  if (environment.now >= piece_request_time_ && !primary_.log.is_congested()) {
+  if (!copy_from_earlier_seal() && environment.now >= piece_request_time_ &&
+      !primary_.log.is_congested()) {
     request_piece();
   }
   return end_request_time_;
 }
 
-void SealCopier::start_copy(Member source) {
+void SealCopier::start_copy(LogPosition end, Member source) {
   if (seal_.base != seal_.end) {
     primary_.append_record(DropSealedLogRecord{seal_.log});
   }
   seal_.log.copy_number = primary_.environment.random();
-  seal_.base = seal_.end = sources_.at(source).end;
+  seal_.base = seal_.end = end;
   last_source_ = source;
-  sources_.at(source).lacks_piece = false;
+}
+
+bool SealCopier::copy_from_earlier_seal() {
+  const PartitionSeal* earlier = find_complete_seal(primary_.environment.view, seal_.log.partition);
+  if (earlier == nullptr || earlier->holder != primary_.id) {
+    return false;
+  }
+  if (!last_source_ && includes_all_commits(earlier->end)) {
+    start_copy(earlier->end, {});
+  }
+  if (!last_source_ || seal_.base > earlier->end) {
+    return false;
+  }
+  while (seal_.base > earlier->base && !primary_.log.is_congested()) {
+    const SealedPieceRecord piece =
+        primary_.state.get_sealed_logs()
+            .find_piece(earlier->log, {seal_.base.term, seal_.base.lsn - 1})
+            .value();
+    ByteView remainder = piece.records.bytes;
+    for (Lsn lsn = piece.base.lsn; lsn < seal_.base.lsn; ++lsn) {
+      std::ignore = consume_log_record(remainder);
+    }
+    primary_.append_record(SealedPieceRecord{
+        seal_.log, piece.base, {ByteView(piece.records.bytes.data(), remainder.data())}});
+    seal_.base = piece.base;
+  }
+  return true;
 }
 
 void SealCopier::request_piece() {
@@ -124,7 +164,8 @@ void SealCopier::request_piece() {
       return;
     }
     witness = *other;
-    start_copy(witness);
+    start_copy(sources_.at(witness).end, witness);
+    sources_.at(witness).lacks_piece = false;
   }
   sources_.at(witness).awaited_number = request_number_ + 1;
   send_request(witness, WitnessTailRequest{seal_.log, primary_.id, seal_.base.lsn});

@@ -19,6 +19,9 @@ class SealCopier {
   // `base` and `end` are valid once handle_piece has returned true.
   [[nodiscard]] const PartitionSeal& get_seal() const { return seal_; }
 
+  // Returns true if the group has an earlier seal, and the copy includes all records of that seal.
+  [[nodiscard]] bool includes_earlier_seal() const;
+
   void handle_end(Member sender, const WitnessEndResponse& response);
   // Returns true if `response` has extended the copy.
   bool handle_piece(Member sender, const WitnessTailResponse& response);
@@ -36,7 +39,9 @@ class SealCopier {
   [[nodiscard]] const GroupView& get_group() const;
   [[nodiscard]] bool includes_all_commits(LogPosition end) const;
   [[nodiscard]] bool can_supply_piece(const Source& source) const;
-  void start_copy(Member source);
+  void start_copy(LogPosition end, Member source);
+  // Returns true if the next records belong to an earlier seal that this partition holds.
+  bool copy_from_earlier_seal();
   void request_piece();
   void send_request(Member witness, const auto& request) const;
 

@@ -116,7 +116,11 @@ void SealHolder::handle_view_change() {
 bool SealHolder::is_needed(const SealedLogId& log) const {
   const View& view = primary_.environment.view;
   const std::optional<Seal>& seal = view.get_group(log.partition).seal;
+  const auto names_log = [&](const Seal& earlier) {
+    return std::ranges::count(earlier.partitions, log, &PartitionSeal::log) > 0;
+  };
   return log.seal_term > view.number ||
+         std::ranges::any_of(view.get_group(log.partition).earlier_seals, names_log) ||
          (seal && seal->term == log.seal_term &&
           (seal->state == SealState::kSealing || view.get_seal(log.partition).log == log));
 }
@@ -151,6 +155,7 @@ TimePoint SealHolder::poll() {
     try_to_complete(copy);  // The watermark may have advanced.
     if (!copy.is_complete) {
       deadline = std::min(deadline, copy.copier.poll());
+      deadline = copy.copier.includes_earlier_seal() ? primary_.environment.now : deadline;
     }
   }
   return deadline;
@@ -178,13 +183,18 @@ void SealHolder::handle_piece(Member sender, const WitnessTailResponse& response
 
 void SealHolder::try_to_complete(Copy& copy) {
   WorkerEnvironment& environment = primary_.environment;
-  if (copy.is_complete || copy.log != copy.copier.get_seal().log || !copy.has_all_decisions ||
-      copy.first_closed_epoch > environment.epochs.watermark) {
+  // The watermark has passed the epochs before a return without waiting for the group's disks.
+  const Seal* earlier = environment.view.get_group(copy.log.partition).find_complete_seal();
+  const Epoch resume_epoch = earlier != nullptr ? earlier->resume_epoch : Epoch{};
+  const bool extends_disk = copy.log == copy.copier.get_seal().log && copy.has_all_decisions &&
+                            copy.first_closed_epoch >= resume_epoch &&
+                            copy.first_closed_epoch <= environment.epochs.watermark;
+  if (copy.is_complete || !(extends_disk || copy.copier.includes_earlier_seal())) {
     return;
   }
-  const LogEnd end = read_log_end(primary_.state.get_sealed_logs().list_pieces(copy.log));
-  primary_.advance_epoch(end.epoch);
   PartitionSeal seal = copy.copier.get_seal();
+  const LogEnd end = read_log_end(primary_.state.get_sealed_logs().list_pieces(seal.log));
+  primary_.advance_epoch(std::max(end.epoch, resume_epoch));
   seal.epoch = primary_.state.get_epoch();
   record_decisions(
       end.decisions,

@@ -286,6 +286,38 @@ TEST_P(OfflineScenarioTest, PowerFailsInEveryState) {
   }
 }
 
+TEST_P(OfflineScenarioTest, GroupGoesOfflineAgainBeforeItsReturnIsDurable) {
+  start_outage([&] { cut_power({kA}); });
+  for (const Duration delay : {0ms, 1ms, 5ms, 40ms}) {
+    expect_service_without_group();
+    start_nodes({kA});
+    wait_for_state(SealState::kResumed);
+    run_for(delay);
+    cut_power({kA});
+    wait_for_state(SealState::kSealed);
+    EXPECT_EQ(get_group().earlier_seals.size(), 1);
+    wait_until("a durable seal", [&] { return get_group().earlier_seals.empty(); });
+  }
+  start_nodes({kA});
+  expect_return();
+}
+
+TEST_P(OfflineScenarioTest, RecoveryReturnsToTheEarlierSeal) {
+  start_outage([&] { cut_power({kA}); });
+  expect_service_without_group();
+  const Term first_term = get_group().seal.value().term;
+  start_nodes({kA});
+  wait_for_state(SealState::kResumed);
+  cut_power({kA});
+  wait_for_state(SealState::kSealed);
+  cut_power(list_other_processes());
+  start_nodes(list_other_processes());
+  wait_until("the recovery", [&] { return get_view().get_generation() == 2; });
+  EXPECT_EQ(get_group().seal.value().term, first_term);
+  start_nodes({kA});
+  expect_return(2);
+}
+
 TEST_P(OfflineScenarioTest, ReturnSurvivesTheLossOfTheWitnessesAndTheHolders) {
   start_outage([&] { cut_power({kA}); });
   wait_for_state(SealState::kSealed);

@@ -75,6 +75,10 @@ class RackScenarioTest : public ScenarioTest {
     EXPECT_FALSE(status.is_serving);
     EXPECT_TRUE(status.allows_declaration);
     EXPECT_EQ(status.awaited_nodes, nodes);
+    run_declaration(receiver, nodes);
+  }
+
+  void run_declaration(NodeId receiver, const Nodes& nodes) {
     EXPECT_EQ(
         to_string(cluster_->get_operator().run_command(receiver, DeclareStoppedCommand{nodes}, 5s)),
         "ok");
@@ -227,14 +231,88 @@ TEST_P(RackScenarioTest, DeclarationOfTheRackAndTheArbitratorLosesNothing) {
   expect_service_without_loss(write);
 }
 
-TEST_P(RackScenarioTest, CrashOfTheArbitratorStopsNothingAfterADrainOfTheRack) {
+TEST_P(RackScenarioTest, DrainedRackTakesOverAfterACrashOfTheArbitrator) {
   start_cluster();
   drain_rack();
   run_for(500ms);
   crash_nodes({kArbitratorId});
-  Call write = commit_write();
-  EXPECT_LT(Duration(write.end_time - write.start_time), 150ms);
+  Call write = start_write();
+  run_for(500ms);
+  EXPECT_EQ(write.end_time, history::kNoCompletion);
+  start_nodes({kArbitratorId});
+  EXPECT_EQ(wait_for_completion(write), Completion::kSucceeded);
+  run_for(1s);
+  cut_power(second_side_);
+  start_nodes(first_side_);
+  declare_stopped(kA, second_side_);
   expect_service_without_loss(write);
+}
+
+TEST_P(RackScenarioTest, DeclarationOfTheArbitratorEndsTheWaitAfterADrainOfTheRack) {
+  start_cluster();
+  drain_rack();
+  Call write = commit_without_rack();
+  crash_nodes({kArbitratorId});
+  declare_stopped(kB, {kArbitratorId});
+  expect_service_without_loss(write);
+}
+
+TEST_P(RackScenarioTest, DrainOfTheLastWholeGroupIsRefusedWithoutTheArbitrator) {
+  start_cluster();
+  crash_nodes({kA});
+  run_for(500ms);
+  crash_nodes({kArbitratorId});
+  run_for(1s);
+  EXPECT_EQ(cluster_->get_operator().run_command(first_side_[1], DrainCommand{}, 5s).get_code(),
+            ErrorCode::kFailedPrecondition);
+  commit_write();
+}
+
+TEST_P(RackScenarioTest, NodesThatMissedARecoveryReplaceTheirErasedPeers) {
+  options_.shape.group_count = 3;
+  start_cluster();
+  const Nodes absent{kA, first_side_[1]};
+  crash_nodes(absent);
+  run_for(1s);
+  const Nodes others = second_side_ + Nodes{first_side_[2], kArbitratorId};
+  cut_power(others);
+  start_nodes(others);
+  wait_until("the recovery", [&] { return get_view().get_generation() == 2; });
+  run_for(1s);
+  pause_nodes({first_side_[2]});
+  run_for(1s);
+  Call write = commit_write();
+  for (const NodeId node : peers_ + cluster_->list_peers(first_side_[1])) {
+    restart_with_empty_disk(node);
+  }
+  cluster_->end_faults();
+  wait_until_healthy();
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+}
+
+TEST_P(RackScenarioTest, WatermarksOfErasedDisksDoNotStartARecoveryFromAnOutdatedRack) {
+  options_.config.replication.min_witness_log_bytes = 4 * kKiB;
+  options_.config.replication.retained_log_bytes = 256;
+  start_cluster();
+  crash_nodes(first_side_);
+  run_for(10s);
+  Call write = commit_write({.is_durable = true});
+  crash_nodes(second_side_);
+  std::map<NodeId, DiskImage> images;
+  for (const NodeId node : second_side_) {
+    images[node] = get_disk(node).get_image();
+    restart_with_empty_disk(node);
+  }
+  start_nodes(first_side_);
+  run_for(5s);
+  ASSERT_EQ(get_view().get_generation(), 1);
+  crash_nodes(second_side_);
+  for (const auto& [node, image] : images) {
+    get_disk(node).set_image(image);
+  }
+  start_nodes(second_side_);
+  wait_until_healthy();
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
 }
 
 TEST_P(RackScenarioTest, DrainedRackTakesOverFromTheArbitratorAfterADeclaration) {
@@ -297,16 +375,18 @@ TEST_P(RackScenarioTest, OnlyGroupBackfillsTheArbitratorAfterItsDrain) {
   expect_service_without_loss(write);
 }
 
-TEST_P(RackScenarioTest, ArbitratorHandsTheLogOfADrainedRackOverBeforeItExits) {
+TEST_P(RackScenarioTest, ArbitratorHandsTheLogOfADeclaredRackOverBeforeItExits) {
   options_.shape.group_count = 3;
   start_cluster();
-  drain_rack();
+  crash_nodes(first_side_);
+  wait_until_removed(first_side_);
+  run_declaration(kB, first_side_);
   Call write = commit_without_rack();
   cluster_->get_operator().send_command(kArbitratorId, DrainCommand{.is_forced = true});
   wait_until(
       "the exit", [&] { return !get_simulation().is_running(kArbitratorId); }, 1s);
   expect_service_without_loss(write);
-  EXPECT_EQ(get_counter("service_interruptions_total"), std::ssize(first_side_));
+  EXPECT_EQ(get_counter("service_interruptions_total"), 0);
 }
 
 TEST_P(RackScenarioTest, CommitsWaitForTheRestartOfATerminatedArbitrator) {
@@ -368,7 +448,9 @@ TEST_P(RackScenarioTest, EmptyPeerEndsTheWaitOfTheOnlyLiveNodeForTheArbitrator) 
   Call write = commit_write();
   crash_nodes({kArbitratorId});
   run_for(500ms);
-  restart_with_empty_disk(kB);
+  for (const NodeId node : peers_) {
+    restart_with_empty_disk(node);
+  }
   run_for(2s);
   expect_service_without_loss(write);
 }
@@ -389,7 +471,7 @@ TEST_P(RackScenarioTest, CrashOfTheLastWitnessDoesNotLeaveTheCommitsOnOneRack) {
     cluster_->get_operator().send_command(node, DrainCommand{.is_forced = true});
   }
   wait_until_removed(drained);
-  wait_until("the release", [&] { return get_view().groups[0].former_witnesses.empty(); });
+  EXPECT_TRUE(get_view().groups[0].is_witnessed_by_arbitrator());
   run_for(20ms);
   crash_nodes(drained + Nodes{last_witness});
   run_for(1s);
