@@ -40,9 +40,11 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
     for (const OptimisticStatement& statement : statements) {
       combined.append(statement);
     }
-    // The tables that were read must still have their names at the commit.
+    // The tables that were read must still have their names at the commit, and the sequences
+    // that were used must not have restarted.
     TransactionOptions options = update_timeout();
-    const bool fixes_schema_version = !options.schema_version && !read_tables_.empty();
+    const bool fixes_schema_version =
+        !options.schema_version && !(read_tables_.empty() && used_sequences_.empty());
     if (fixes_schema_version) {
       options.schema_version = catalog_.get_version();
     }
@@ -107,6 +109,13 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
       }
       value_counts.push_back(sources.size() - first_index);
     }
+    for (const GeneratedValue& source : sources) {
+      if (const Result<const Table*> table =
+              catalog_.resolve_table(source.table + std::string(kSequencesSuffix));
+          source.opcode == Opcode::kNextValue && table.is_ok()) {
+        used_sequences_.try_emplace((*table)->id, (*table)->schema.name);
+      }
+    }
     components.value_generator.generate_values(
         std::move(sources), components.context.compute_deadline(update_timeout().timeout), false,
         [self = shared_from_this(), value_counts](const Result<std::vector<Value>>& values) {
@@ -123,12 +132,15 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
   }
 
   void run_final_step(const Status& status) {
-    // A read set names tables by ID, and replace_tables gives an ID another name.
-    for (const auto& [id, name] : read_tables_) {
-      if (const Result<const Table*> table = catalog_.resolve_table(name);
-          !table.is_ok() || (*table)->id != id) {
-        error = make_error(ErrorCode::kConflict,
-                           "table '{}' was dropped or replaced after it was read", name);
+    // A read set names tables by ID, and replace_tables gives an ID another name. A restart
+    // replaces the hidden table of the sequences.
+    for (const auto* tables : {&read_tables_, &used_sequences_}) {
+      for (const auto& [id, name] : *tables) {
+        if (const Result<const Table*> table = catalog_.resolve_table(name);
+            !table.is_ok() || (*table)->id != id) {
+          error = make_error(ErrorCode::kConflict,
+                             "table '{}' was dropped or replaced after it was read", name);
+        }
       }
     }
     (this->*final_step_)(status.is_ok() ? error : status);
@@ -187,6 +199,7 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
 
   std::string read_set_;
   std::map<TableId, std::string> read_tables_;
+  std::map<TableId, std::string> used_sequences_;
   Epoch read_epoch_;
   // Of the current call.
   AsyncClient* client_ = nullptr;

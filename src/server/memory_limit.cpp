@@ -99,12 +99,13 @@ void fit_buffer_limits(ClusterConfig& config, NodeId node, std::uint64_t buffer_
                 divide_buffers(10, partition_count));
 }
 
-void resolve_memory_limit(ClusterConfig& config, NodeId node) {
+std::uint64_t resolve_memory_limit(ClusterConfig& config, NodeId node) {
   const std::uint64_t available_bytes = read_resource_limits().memory_bytes;
   const MemoryBudget budget = compute_memory_budget(config, node, available_bytes);
+  const std::uint64_t share_bytes = available_bytes / count_shares(config, node);
   if (node == kArbitratorId) {
     fit_buffer_limits(config, node, budget.data_bytes + budget.buffer_bytes);
-    return;
+    return share_bytes;
   }
   fit_buffer_limits(config, node, budget.buffer_bytes);
   std::size_t& limit_bytes = config.transaction.memory_limit_bytes;
@@ -116,6 +117,7 @@ void resolve_memory_limit(ClusterConfig& config, NodeId node) {
               "safely hold {} MiB of data and {} MiB of buffers for this node",
               limit_bytes / kMiB, available_bytes / kMiB, budget.data_bytes / kMiB,
               budget.buffer_bytes / kMiB);
+  return share_bytes;
 }
 
 }  // namespace tessdb

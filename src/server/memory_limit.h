@@ -20,6 +20,7 @@ MemoryBudget compute_memory_budget(const ClusterConfig& config, NodeId node,
 void fit_buffer_limits(ClusterConfig& config, NodeId node, std::uint64_t buffer_bytes);
 
 // Applies the budget of this host to the settings that have their default values, and logs it.
-void resolve_memory_limit(ClusterConfig& config, NodeId node);
+// Returns the process's share of the memory.
+std::uint64_t resolve_memory_limit(ClusterConfig& config, NodeId node);
 
 }  // namespace tessdb

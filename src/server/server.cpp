@@ -10,6 +10,7 @@
 #include "io/posix_file_system.h"
 #include "protocol/admin_messages.h"
 #include "server/actor_host.h"
+#include "server/allocator_decay.h"
 #include "server/cpu_assignment.h"
 #include "server/descriptor_limit.h"
 #include "server/http_server.h"
@@ -123,7 +124,8 @@ Status run_server(ClusterConfig config, NodeId node) {
   TESSDB_ASSIGN_OR_RETURN(file_system,
                           open_posix_file_system(config.get_process(node).data_directory));
   start_logging(describe_process(node));
-  resolve_memory_limit(config, node);
+  const std::jthread allocator_decay_thread = start_allocator_decay_thread(
+      resolve_memory_limit(config, node), config.topology.get_worker_count(node));
   if (node != kArbitratorId) {
     start_prefault_threads();
   }

@@ -245,5 +245,19 @@ TEST_F(OptimisticTest, CommitsTheGeneratedKeyThatItReturnedUnderAnOutdatedCatalo
   EXPECT_EQ(get_first_value(transaction.commit()), id);
 }
 
+TEST_F(OptimisticTest, ConflictsIfTheSequenceOfABufferedInsertHasRestarted) {
+  ASSERT_THAT(client_->create_table({.name = "ticket",
+                                     .columns = {{.name = "id", .computed_default = next_value()}},
+                                     .primary_key = {"id"}}),
+              IsOk());
+  Program insert;
+  insert.insert("ticket");
+  OptimisticTransaction transaction(*client_);
+  transaction.write(insert);
+  ASSERT_THAT(transaction.execute(make_read({0})), IsOk());
+  ASSERT_THAT(connect()->truncate_table("ticket", true), IsOk());
+  EXPECT_EQ(transaction.commit().get_code(), kConflict);
+}
+
 }  // namespace
 }  // namespace tessdb

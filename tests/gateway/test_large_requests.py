@@ -79,6 +79,7 @@ CASES = {
     "index_join": (JOIN.format(1000), 1000),
     "excessive_index_join": (JOIN.format(10_000), "too many ranges or index lookups"),
     "key_list": (f"SELECT id FROM item WHERE id IN ({list_integers(16_000)})", 16_000),
+    "large_request": (f"UPDATE document SET data = '{'y' * 4000}' WHERE code < 2000", 2000),
     "large_range_result": ("SELECT * FROM document WHERE code < 8000", 8000),
     "excessive_range_result": ("SELECT * FROM document WHERE code >= 0", "exceed 18874368 bytes"),
     "excessive_key_result": (f"SELECT * FROM document WHERE id IN ({list_integers(20_000)})",

@@ -16,6 +16,7 @@ SHARE_BYTES = 512 * 2**20
 
 STATEMENTS = {
     "indexed_update": "UPDATE item SET code = -code, tag = -tag WHERE id < 8000",
+    "update_through_index": "UPDATE item SET data = '{new_data}' WHERE code < 7000",
     "update_of_all_accounts": "UPDATE account SET balance = balance + 0",
     "range_read": "BEGIN; SELECT max(data) FROM item WHERE code < 7000; COMMIT",
 }
@@ -25,7 +26,7 @@ def repeat_statement(server, statement):
     end_time = time.monotonic() + 5
     with psycopg.connect(server.get_connection_string(), autocommit=True) as connection:
         while time.monotonic() < end_time:
-            connection.execute(statement)
+            connection.execute(statement.format(new_data=f"{time.monotonic_ns():02000}"))
 
 
 @pytest.mark.skipif(IS_SANITIZED, reason="sanitizers need memory of their own")

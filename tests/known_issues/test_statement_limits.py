@@ -61,8 +61,6 @@ def insert_during_statement(server, statement):
     return errors, latencies
 
 
-@pytest.mark.xfail(reason="DOC12: the index build takes all free memory before it fails",
-                   raises=AssertionError)
 def test_inserts_during_index_build_beyond_memory_limit(start_cluster):
     cluster = start_cluster(node_count=2, settings={"transaction.memory_limit_bytes": "32MiB"})
     with open_gateway(cluster) as server, open_connection(server) as connection:

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "engine/storage/row_allocator.h"
+#include "engine/storage/secondary_index.h"
 
 namespace tessdb {
 
@@ -10,11 +10,12 @@ class RowMemory {
  public:
   // The sums over the stores.
   struct Contents {
-    std::uint64_t logical_bytes = 0;
+    std::uint64_t logical_bytes = 0;  // With the indexes.
     std::uint64_t garbage_bytes = 0;
   };
 
   StoreAllocators& get_allocators() { return allocators_; }
+  IndexBlockOwner& get_index_blocks() { return index_blocks_; }
   std::uint64_t& get_stripe_bytes() { return stripe_bytes_; }
 
   // The stores report each change of their used size by a write or a reservation.
@@ -39,6 +40,7 @@ class RowMemory {
 
  private:
   StoreAllocators allocators_;
+  IndexBlockOwner index_blocks_{allocators_.movable};
   std::uint64_t stripe_bytes_ = 0;
   std::int64_t growth_limit_ = 0;
   std::int64_t recent_growth_ = 0;

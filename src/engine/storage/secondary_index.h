@@ -1,14 +1,25 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
-#include <boost/container/string.hpp>
+#include <array>
 
 #include "engine/storage/ordered_index.h"
+#include "engine/storage/row_allocator.h"
 #include "engine/storage/write_set.h"
 
 namespace tessdb {
+
+// Owns the blocks of all indexes of a worker, so that compaction moves them like rows.
+class IndexBlockOwner final : public BlockOwner {
+ public:
+  explicit IndexBlockOwner(RowAllocator& allocator) : BlockOwner(allocator) {}
+
+  [[nodiscard]] void* allocate(std::size_t size) { return allocator_.allocate(size, this); }
+  void deallocate(void* address) { allocator_.deallocate(address); }
+  void replace_block(const void* old_address, void* new_address) override;
+};
 
 // The entries of one index in one partition; see program/index_key.h. They are derived from the
 // rows, so they are neither logged nor part of a snapshot.
@@ -17,6 +28,12 @@ namespace tessdb {
 // it has lost an entry, and removals elsewhere do not conflict with it.
 class SecondaryIndex {
  public:
+  // `blocks` outlives this object.
+  explicit SecondaryIndex(IndexBlockOwner& blocks) : blocks_(blocks) {}
+  SecondaryIndex(const SecondaryIndex&) = delete;
+  SecondaryIndex& operator=(const SecondaryIndex&) = delete;
+  ~SecondaryIndex() { free_entries(SIZE_MAX); }
+
   // Both have no effect on the entries if they are repeated.
   void add_entry(ByteView key);
   void remove_entry(ByteView key, RowVersion version);
@@ -28,33 +45,72 @@ class SecondaryIndex {
   // Frees up to `entry_limit` entries of an index that is no longer used.
   void free_entries(std::size_t entry_limit);
 
-  [[nodiscard]] bool empty() const { return entries_.empty(); }
+  [[nodiscard]] bool empty() const { return leaves_.empty(); }
   // Returns an estimate of the memory that the entries take.
   [[nodiscard]] std::uint64_t get_bytes() const { return bytes_; }
   static std::uint64_t estimate_entry_bytes(ByteView key);
 
  private:
-  // It holds 22 bytes without an allocation, such as two numbers.
-  using Key = boost::container::string;
+  friend class IndexBlockOwner;
 
-  struct KeyOrder {
+  // The start of a leaf, or of the block of a long key.
+  struct BlockHeader {
+    SecondaryIndex* index = nullptr;
+    std::uint32_t size = 0;  // The entries of a leaf, or the bytes that follow.
+    bool is_leaf = false;
+  };
+
+  // It holds 22 bytes, such as two numbers, or else the address of a block, which copies share.
+  struct Key {
+    static constexpr std::uint8_t kMaxInlineSize = 22;
+
+    [[nodiscard]] BlockHeader* find_block() const;
+    void set_block(const BlockHeader* block);
+    [[nodiscard]] ByteView get_view() const;
+
+    std::array<char, kMaxInlineSize> bytes;
+    std::uint8_t size;  // Above kMaxInlineSize for a block.
+  };
+
+  struct Entry;
+  struct Leaf;
+
+  // A leaf with a copy of its last key. That key changes only so that the order of leaves stays.
+  struct LeafReference {
+    mutable Key last_key;
+    mutable Leaf* leaf;
+  };
+
+  struct LeafOrder {
     using is_transparent = void;
-    template <typename Left, typename Right>
-    absl::weak_ordering operator()(const Left& left, const Right& right) const {
-      const int order = ByteView(left.data(), left.size()).compare({right.data(), right.size()});
-      return order < 0    ? absl::weak_ordering::less
-             : order == 0 ? absl::weak_ordering::equivalent
-                          : absl::weak_ordering::greater;
+    static ByteView get_key(ByteView key) { return key; }
+    static ByteView get_key(const LeafReference& leaf) { return leaf.last_key.get_view(); }
+    bool operator()(const auto& left, const auto& right) const {
+      return get_key(left) < get_key(right);
     }
   };
-  using EntryMap = absl::btree_map<Key, RowVersion, KeyOrder>;
+  using LeafSet = absl::btree_set<LeafReference, LeafOrder>;
 
-  [[nodiscard]] EntryMap::const_iterator find_end(const KeyRange& range) const;
-  [[nodiscard]] RowVersion get_gap_version(EntryMap::const_iterator following) const {
-    return following == entries_.end() ? last_gap_version_ : following->second;
-  }
+  // An entry, or the end of the index.
+  struct Position {
+    LeafSet::const_iterator reference;
+    std::size_t entry_index = 0;
+  };
 
-  EntryMap entries_;
+  [[nodiscard]] Position find_lower_bound(ByteView key) const;
+  // Returns null at the end.
+  [[nodiscard]] Entry* find_entry(const Position& position) const;
+  static Position get_next_position(Position position);
+  [[nodiscard]] RowVersion get_gap_version(const Position& following) const;
+  Key create_key(ByteView key);
+  void add_leaf(std::span<const Entry> entries);
+  void erase_entry(const Position& position);
+  // Merges the leaf with its successor. Returns false if the result would be full.
+  bool merge_leaf(LeafSet::const_iterator reference);
+  void replace_block(BlockHeader* block);
+
+  IndexBlockOwner& blocks_;
+  LeafSet leaves_;                   // None is empty.
   RowVersion last_gap_version_ = 0;  // Of the gap after all entries.
   std::uint64_t bytes_ = 0;
 };

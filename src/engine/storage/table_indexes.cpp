@@ -12,8 +12,10 @@ void TableIndexes::set_table(const Table& table, bool has_rows) {
   std::vector<IndexState> kept;
   for (const Index& definition : table.indexes) {
     const auto old = std::ranges::find(indexes_, definition.id, &IndexState::id);
-    IndexState& index = kept.emplace_back(old != indexes_.end() ? std::exchange(*old, {})
-                                                                : IndexState{definition.id});
+    IndexState& index = kept.emplace_back(
+        old != indexes_.end() ? std::exchange(*old, {})
+                              : IndexState{.id = definition.id,
+                                           .entries = std::make_unique<SecondaryIndex>(blocks_)});
     index.definition = &definition;
     // A replica that is behind its primary catches up here, so a ready index never fails a read.
     while ((definition.is_ready || !has_rows) && index.is_incomplete()) {
@@ -26,7 +28,7 @@ void TableIndexes::set_table(const Table& table, bool has_rows) {
 
 void TableIndexes::drop_all() {
   for (IndexState& index : std::exchange(indexes_, {})) {
-    if (!index.entries.empty()) {
+    if (index.entries != nullptr && !index.entries->empty()) {
       dropped_indexes_.push_back(std::move(index.entries));
     }
   }
@@ -34,7 +36,8 @@ void TableIndexes::drop_all() {
 
 const SecondaryIndex* TableIndexes::find_complete_index(TableId id) const {
   const auto index = std::ranges::find(indexes_, id, &IndexState::id);
-  return index != indexes_.end() && index->build_cursor.is_finished ? &index->entries : nullptr;
+  return index != indexes_.end() && index->build_cursor.is_finished ? index->entries.get()
+                                                                    : nullptr;
 }
 
 bool TableIndexes::begin_write(const RowWrite& write) {
@@ -68,14 +71,14 @@ void TableIndexes::finish_write(ByteView key, RowVersion version) {
     if (entry_.get_view() == index.old_entry.get_view()) {
       continue;
     }
-    total_bytes_ -= index.entries.get_bytes();
+    total_bytes_ -= index.entries->get_bytes();
     if (!index.old_entry.empty()) {
-      index.entries.remove_entry(index.old_entry.get_view(), version);
+      index.entries->remove_entry(index.old_entry.get_view(), version);
     }
     if (!entry_.empty()) {
-      index.entries.add_entry(entry_.get_view());
+      index.entries->add_entry(entry_.get_view());
     }
-    total_bytes_ += index.entries.get_bytes();
+    total_bytes_ += index.entries->get_bytes();
   }
 }
 
@@ -97,10 +100,10 @@ bool TableIndexes::free_entries(std::size_t row_limit) {
   if (dropped_indexes_.empty()) {
     return false;
   }
-  total_bytes_ -= dropped_indexes_.back().get_bytes();
-  dropped_indexes_.back().free_entries(row_limit);
-  total_bytes_ += dropped_indexes_.back().get_bytes();
-  if (dropped_indexes_.back().empty()) {
+  total_bytes_ -= dropped_indexes_.back()->get_bytes();
+  dropped_indexes_.back()->free_entries(row_limit);
+  total_bytes_ += dropped_indexes_.back()->get_bytes();
+  if (dropped_indexes_.back()->empty()) {
     dropped_indexes_.pop_back();
   }
   return true;
@@ -115,21 +118,21 @@ void TableIndexes::encode_entry(const IndexState& index, const Row* row, Buffer&
 }
 
 void TableIndexes::build_entries(IndexState& index, std::size_t row_limit) {
-  total_bytes_ -= index.entries.get_bytes();
+  total_bytes_ -= index.entries->get_bytes();
   // The caller checks the memory limit between two calls.
-  const std::uint64_t max_bytes = index.entries.get_bytes() + 256 * kKiB;
+  const std::uint64_t max_bytes = index.entries->get_bytes() + 256 * kKiB;
   constexpr std::size_t kMaxStepCount = 16 << 10;
   std::size_t row_count = 0;
   std::size_t step_count = 0;
   rows_.visit_rows(index.build_cursor, [&](const Row& row) {
     if (encode_index_entry(*table_, index.definition, {&table_->layout, row.get_body().data()},
                            row.get_key(), entry_, &step_count)) {
-      index.entries.add_entry(entry_.get_view());
+      index.entries->add_entry(entry_.get_view());
     }
     return ++row_count < row_limit && step_count < kMaxStepCount &&
-           index.entries.get_bytes() < max_bytes;
+           index.entries->get_bytes() < max_bytes;
   });
-  total_bytes_ += index.entries.get_bytes();
+  total_bytes_ += index.entries->get_bytes();
 }
 
 }  // namespace tessdb

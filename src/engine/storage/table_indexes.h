@@ -13,10 +13,10 @@ namespace tessdb {
 // new index by itself, in steps, while writes maintain it.
 class TableIndexes {
  public:
-  // Both arguments outlive this object. `total_bytes` includes the sizes of its indexes, and of
+  // The arguments outlive this object. `total_bytes` includes the sizes of its indexes, and of
   // dropped ones until they are freed.
-  TableIndexes(const RowIndex& rows, std::uint64_t& total_bytes)
-      : rows_(rows), total_bytes_(total_bytes) {}
+  TableIndexes(const RowIndex& rows, IndexBlockOwner& blocks, std::uint64_t& total_bytes)
+      : rows_(rows), blocks_(blocks), total_bytes_(total_bytes) {}
 
   // Adds and drops indexes, and completes those that `table` calls ready. It must stay alive until
   // the next call.
@@ -45,7 +45,7 @@ class TableIndexes {
 
     TableId id;
     const Index* definition = nullptr;
-    SecondaryIndex entries;
+    std::unique_ptr<SecondaryIndex> entries;
     TableCursor build_cursor;
     // Between begin_write and finish_write.
     bool is_affected = false;
@@ -56,10 +56,11 @@ class TableIndexes {
   void build_entries(IndexState& index, std::size_t row_limit);
 
   const RowIndex& rows_;
+  IndexBlockOwner& blocks_;
   std::uint64_t& total_bytes_;
   const Table* table_ = nullptr;
   std::vector<IndexState> indexes_;  // Parallel to table_->indexes.
-  std::vector<SecondaryIndex> dropped_indexes_;
+  std::vector<std::unique_ptr<SecondaryIndex>> dropped_indexes_;
   bool is_out_of_memory_ = false;
   Buffer entry_;
 };

@@ -50,7 +50,7 @@ TableStore::TableStore(std::shared_ptr<const Table> table, RowMemory& memory,
           create_index_if<OrderedIndex>(table->is_ordered(), memory.get_allocators().pinned)),
       index_(choose_index(ordered_index_, hash_index_)),
       lookup_index_(choose_index(hash_index_, ordered_index_)),
-      indexes_(index_, index_bytes),
+      indexes_(index_, memory.get_index_blocks(), index_bytes),
       stripes_(memory.get_stripe_bytes()) {
   set_table(std::move(table));
 }

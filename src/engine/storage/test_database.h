@@ -168,10 +168,13 @@ class TestDatabase {
   }
 
   // The predicted growth assumes that each row has its entries.
-  [[nodiscard]] bool has_unfinished_index() const {
-    return std::ranges::any_of(get_catalog().get_tables(), [](const auto& entry) {
-      return !std::ranges::all_of(entry.second->indexes, &Index::is_ready);
+  static bool writes_unfinished_index(const RowStore& store, ByteView write_set) {
+    bool is_unfinished = false;
+    visit_writes(write_set, [&](const RowWrite& write) {
+      is_unfinished |= !std::ranges::all_of(store.find_table(write.table)->get_table().indexes,
+                                            &Index::is_ready);
     });
+    return is_unfinished;
   }
 
   void apply_write_sets() {
@@ -184,7 +187,8 @@ class TestDatabase {
       const std::uint64_t expected_bytes = stores[index].get_used_bytes() + output.memory_growth;
       TESSDB_CHECK(
           stores[index].apply(output.write_set.get_view(), version, index == 0 ? &undo : nullptr));
-      TESSDB_CHECK(stores[index].get_used_bytes() == expected_bytes || has_unfinished_index());
+      TESSDB_CHECK(stores[index].get_used_bytes() == expected_bytes ||
+                   writes_unfinished_index(stores[index], output.write_set.get_view()));
     }
   }
 

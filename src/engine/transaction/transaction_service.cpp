@@ -17,6 +17,9 @@ namespace {
 // A step takes about 0.1 ms, so a build leaves a worker most of its time.
 constexpr std::size_t kIndexedRowsPerStep = 64;
 constexpr Duration kIndexStepInterval = 400us;
+// A build that does not fit leaves this memory to other writes until its index is dropped.
+constexpr std::uint64_t kBuildReserveDivisor = 32;
+constexpr std::uint64_t kMaxBuildReserveBytes = 32 * kMiB;
 constexpr Duration kGaugeInterval = 100ms;
 
 // Returns std::nullopt unless `type` is a request, other than ExecuteRequest, that has a reply.
@@ -206,7 +209,7 @@ bool TransactionService::manage_memory() {
   used_bytes_ = 0;
   std::uint64_t reply_bytes = 0;
   for (const std::unique_ptr<Replica>& replica : replicas_) {
-    contents.logical_bytes += replica->state.get_store().get_logical_bytes();
+    contents.logical_bytes += replica->state.get_store().get_used_bytes();
     contents.garbage_bytes += replica->state.get_store().get_garbage_bytes();
     used_bytes_ += replica->state.get_used_bytes();
     reply_bytes += replica->state.get_outcomes().get_reply_bytes();
@@ -246,10 +249,13 @@ TimePoint TransactionService::update_indexes() {
   if (environment_->now < next_index_time_) {
     return next_index_time_;
   }
+  const std::uint64_t limit_bytes = memory_share_.get_limit_bytes();
+  const bool has_memory =
+      used_bytes_ + std::min(limit_bytes / kBuildReserveDivisor, kMaxBuildReserveBytes) <=
+      limit_bytes;
   for (std::size_t count = 0; count < replicas_.size(); ++count) {
     index_turn_ = index_turn_ + 1 < replicas_.size() ? index_turn_ + 1 : 0;
-    if (replicas_[index_turn_]->state.update_indexes(
-            kIndexedRowsPerStep, used_bytes_ <= memory_share_.get_limit_bytes())) {
+    if (replicas_[index_turn_]->state.update_indexes(kIndexedRowsPerStep, has_memory)) {
       return next_index_time_ = environment_->now + kIndexStepInterval;
     }
   }
