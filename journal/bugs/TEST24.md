@@ -4,6 +4,7 @@
 - **Symptom:** HIST11 passed.
 - **Cause:** scans had no edges in the precedence graph.
 - **Fix:** they are ordered like other reads.
-- **Remaining:** with a short retention, `expired` is still accepted at any age, and `tests/gateway/history_checker.py`
-  is unchanged.
+- **Also:** with a short retention, `expired` was accepted at any age. It is now a violation if a later transaction still
+  has an epoch within the retention. Test: `CheckerTest.OutcomeMayExpireOnlyAfterItsRetention`.
+- **Remaining:** `tests/gateway/history_checker.py` is unchanged.
 - **Test:** `CheckerTest.SnapshotHoldsExactlyItsEpoch`, which used to require the exemption.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -22,8 +23,8 @@ struct CheckOptions {
   Duration clock_tolerance{};
   // The faults included the loss of a whole group, so epochs that were not durable may be lost.
   bool allows_lost_epochs = false;
-  // The outcome retention was shorter than the run.
-  bool allows_expired_outcomes = false;
+  // The outcome retention, if it was shorter than the run.
+  std::optional<std::uint64_t> retained_epoch_count;
   std::vector<Split> splits;
   // From this long after the start of a split, at most one side may serve.
   Duration refusal_timeout = 3s;

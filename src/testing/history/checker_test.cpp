@@ -190,6 +190,15 @@ TEST_F(CheckerTest, FindsMissingAndChangingOutcome) {
   EXPECT_THAT(get_verdict(), StartsWith("P6: an outcome disagrees"));
 }
 
+TEST_F(CheckerTest, OutcomeMayExpireOnlyAfterItsRetention) {
+  resolve_unknown(add_commit({1, 2}, {{0, kStamp, 7}}), Answer::kExpired);
+  add_read({2000, 2001}, {make_read(0, kStamp, 7)}, kSecondEpoch);
+  options_.retained_epoch_count = 0;
+  EXPECT_EQ(get_verdict(), "valid");
+  options_.retained_epoch_count = 1;
+  EXPECT_THAT(get_verdict(), StartsWith("P6: an outcome disagrees"));
+}
+
 TEST_F(CheckerTest, RecoveryMayDiscardAnEpochOnlyIfAGroupWasLost) {
   add_lost_write();
   add_read({3, 4}, {make_read(0, kStamp, 7)}, kLostEpoch);

@@ -74,15 +74,19 @@ Status resolve_epochs(RecordingClient& client, const WaitFunction& wait_until,
 
 }  // namespace
 
-Status collect_final_state(RecordingClient& client, const WaitFunction& wait_until, Key key_count,
+Status collect_final_state(RecordingClient& client, const WaitFunction& wait_until,
+                           const ViewNumberReader& read_view_number, Key key_count,
                            History& history) {
+  const std::uint64_t initial_view_number = read_view_number();
   TESSDB_RETURN_IF_ERROR(resolve_outcomes(client, wait_until, history));
   TESSDB_RETURN_IF_ERROR(read_keys(client, wait_until, key_count));
   std::optional<Result<std::vector<LedgerEntry>>> result;
   // Any failover ends a scan, even one after a false suspicion.
   constexpr int kMaxScanCount = 3;
   for (int count = 0;
-       !result || (result->get_code() == ErrorCode::kAborted && count < kMaxScanCount); ++count) {
+       !result || (result->get_code() == ErrorCode::kAborted && count < kMaxScanCount &&
+                   read_view_number() > initial_view_number);
+       ++count) {
     result.reset();
     client.read_ledger(
         [&](Result<std::vector<LedgerEntry>> ledger) { result = std::move(ledger); });

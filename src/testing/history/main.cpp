@@ -2,7 +2,9 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "client/admin_client.h"
 #include "common/errors.h"
+#include "config/config_file.h"
 #include "testing/history/recorder.h"
 
 namespace tessdb::history {
@@ -46,8 +48,17 @@ Status run_check(Client& client, Arguments& arguments) {
     TESSDB_ASSIGN_OR_RETURN(split, parse_split(text));
     arguments.check.splits.push_back(split);
   }
-  TESSDB_ASSIGN_OR_RETURN(
-      history, load_history(client, arguments.files, arguments.record.workload.key_count));
+  TESSDB_ASSIGN_OR_RETURN(config, load_config(arguments.config_file));
+  TESSDB_ASSIGN_OR_RETURN(admin_client, AdminClient::create(config));
+  const auto read_view_number = [&] {
+    ViewNumber number;
+    for (const Result<NodeStatus>& status : admin_client->get_statuses(500ms)) {
+      number = status.is_ok() ? std::max(number, status->view.value_or(View()).number) : number;
+    }
+    return number.value;
+  };
+  TESSDB_ASSIGN_OR_RETURN(history, load_history(client, read_view_number, arguments.files,
+                                                arguments.record.workload.key_count));
   const std::vector<Violation> violations = check_history(history, arguments.check);
   nlohmann::ordered_json report = summarize_history(history);
   if (arguments.prints_json) {

@@ -93,6 +93,22 @@ void check_write_reply(Analysis& analysis, const AnalyzedOperation& write) {
   }
 }
 
+// The epoch in which a query was answered is durable, so no later transaction has a lower one.
+bool may_have_expired(const Analysis& analysis, const AnalyzedOperation& write,
+                      const AnalyzedOperation& query) {
+  const std::optional<std::uint64_t> epoch_count = analysis.options.retained_epoch_count;
+  if (!epoch_count) {
+    return false;
+  }
+  Epoch last_retained_epoch = write.operation->transaction_id.session.opening_epoch;
+  last_retained_epoch.number += *epoch_count;
+  return std::ranges::none_of(analysis.operations, [&](const AnalyzedOperation& later) {
+    return later.operation->kind == OperationKind::kTransaction && later.has_epoch() &&
+           later.operation->start_time > query.latest_time &&
+           later.operation->epoch <= last_retained_epoch;
+  });
+}
+
 void check_outcome_queries(Analysis& analysis) {
   for (const AnalyzedOperation& query : analysis.operations) {
     const Answer answer = query.operation->answer;
@@ -101,7 +117,7 @@ void check_outcome_queries(Analysis& analysis) {
       continue;
     }
     write->latest_time = std::min(write->latest_time, query.latest_time);
-    if (answer == Answer::kExpired ? !analysis.options.allows_expired_outcomes
+    if (answer == Answer::kExpired ? !may_have_expired(analysis, *write, query)
                                    : write->is_in_ledger != (answer == Answer::kCommitted)) {
       analysis.add_violation("P6", "an outcome disagrees with the final data", {write, &query});
     }

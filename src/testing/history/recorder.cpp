@@ -5,7 +5,6 @@
 #include <sstream>
 
 #include "common/errors.h"
-#include "testing/history/final_state.h"
 #include "testing/history/history_file.h"
 #include "testing/history/workload_schema.h"
 
@@ -66,7 +65,8 @@ Status record_history(Client& client, const RecordOptions& options,
                 : make_error(ErrorCode::kIoError, "cannot write {}", options.output_file);
 }
 
-Result<History> load_history(Client& client, const std::vector<std::string>& files, Key key_count) {
+Result<History> load_history(Client& client, const ViewNumberReader& read_view_number,
+                             const std::vector<std::string>& files, Key key_count) {
   History history;
   for (const std::string& file : files) {
     std::ifstream input(file);
@@ -84,7 +84,8 @@ Result<History> load_history(Client& client, const std::vector<std::string>& fil
     history.operations.push_back(operation);
   });
   const auto wait_until = [&](const auto& condition) { poll_until(client, condition); };
-  TESSDB_RETURN_IF_ERROR(collect_final_state(recording_client, wait_until, key_count, history));
+  TESSDB_RETURN_IF_ERROR(
+      collect_final_state(recording_client, wait_until, read_view_number, key_count, history));
   return history;
 }
 

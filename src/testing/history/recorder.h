@@ -7,6 +7,7 @@
 
 #include "tessdb/client.h"
 #include "testing/history/checker.h"
+#include "testing/history/final_state.h"
 #include "testing/history/workload.h"
 
 namespace tessdb::history {
@@ -26,7 +27,8 @@ Status set_up_tables(Client& client, Key key_count);
 Status record_history(Client& client, const RecordOptions& options,
                       const std::function<bool()>& is_interrupted);
 // Reads `files` and completes their history with the cluster's final state.
-Result<History> load_history(Client& client, const std::vector<std::string>& files, Key key_count);
+Result<History> load_history(Client& client, const ViewNumberReader& read_view_number,
+                             const std::vector<std::string>& files, Key key_count);
 
 // Parses "START_NS:END_NS:CLIENT,CLIENT,...:CLIENT,CLIENT,...".
 Result<Split> parse_split(const std::string& text);

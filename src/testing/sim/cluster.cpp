@@ -362,12 +362,16 @@ Status Cluster::check_history(NodeId verifier) {
     get_client(verifier);
     wait_for_client(condition);
   };
-  TESSDB_RETURN_IF_ERROR(history::collect_final_state(get_client(verifier).get_recording_client(),
-                                                      wait_until, get_key_count(), history_));
+  TESSDB_RETURN_IF_ERROR(history::collect_final_state(
+      get_client(verifier).get_recording_client(), wait_until,
+      [&] { return monitor_.get_view().number.value; }, get_key_count(), history_));
   // The monitor has checked that each recovery had a cause.
   const history::CheckOptions check_options{
       .allows_lost_epochs = monitor_.get_view().get_generation() > 1,
-      .allows_expired_outcomes = has_short_outcome_retention()};
+      .retained_epoch_count = has_short_outcome_retention()
+                                  ? std::optional(options_.config.transaction.outcome_retention /
+                                                  options_.config.durability.epoch_interval)
+                                  : std::nullopt};
   const std::vector<history::Violation> violations =
       history::check_history(history_, check_options);
   return violations.empty()

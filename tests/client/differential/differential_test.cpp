@@ -33,18 +33,6 @@ void require_code(const Status& status, ErrorCode expected = ErrorCode::kOk) {
       fmt::format("the status is {}; expected {}", to_string(status), to_string(expected)));
 }
 
-Value convert_to_value(const Cell& cell) {
-  return std::visit(
-      []<typename T>(const T& value) {
-        if constexpr (std::same_as<T, Null>) {
-          return Value();
-        } else {
-          return Value(value);
-        }
-      },
-      cell);
-}
-
 ProgramOutcome convert_to_outcome(const TransactionResult& result) {
   ProgramOutcome outcome{result.get_code(), result.get_failed_operation()};
   for (std::size_t index = 0; index < result.size(); ++index) {
@@ -104,6 +92,14 @@ bool replay_calls(const std::vector<const Call*>& calls, ModelDatabase& database
   });
 }
 
+// The version of a row, an absent row or a prefix, with what it described.
+struct ObservedVersion {
+  Operation read;
+  std::int64_t version = 0;
+  std::vector<Cells> rows;
+  bool is_table_replaced = false;
+};
+
 class DifferentialTest : public testing::Test {
  protected:
   void create_tables() {
@@ -128,6 +124,8 @@ class DifferentialTest : public testing::Test {
     }
     if (step >= kSequentialStepCount) {
       draw_percent(random_, 50) ? run_concurrent_programs() : run_optimistic_transaction(true);
+    } else if (step % 300 == 150) {
+      replace_table(choose_element(random_, model_).second);
     } else if (step % 100 == 99) {
       change_schema();
     } else if (draw_percent(random_, 15)) {
@@ -135,7 +133,11 @@ class DifferentialTest : public testing::Test {
     } else {
       run_program(draw_call(), draw_percent(random_, 5));
     }
+    if (step % 5 == 0) {
+      observe_version();
+    }
     if (step % 10 == 0) {
+      check_observed_versions();
       compare_contents();
     }
   }
@@ -184,6 +186,78 @@ class DifferentialTest : public testing::Test {
       }
     }
     return program;
+  }
+
+  // A version must match until the next write, in any form of read and at any home.
+  void observe_version() {
+    const ModelTable& table = choose_element(random_, model_).second;
+    const Operation read = generate_versioned_read(random_, table);
+    Program program;
+    program.operations.push_back(read);
+    const ProgramOutcome expected = execute_in_model(model_, program, {});
+    OperationBuilder(program, 0).returning_version().returning({row_version()});
+    const TransactionResult result = choose_client().execute(program);
+    require_code(result.get_status());
+    observed_versions_.push_back({read, result[0].get_version(), expected.operations[0].rows});
+
+    Program validation = make_version_check(observed_versions_.back());
+    const ProgramOutcome outcome = convert_to_outcome(result);
+    for (const Cells& row : outcome.operations[0].rows) {
+      std::vector<Expression> key;
+      std::ranges::transform(table.project_row(row, table.schema.primary_key),
+                             std::back_inserter(key), convert_to_value);
+      validation.read(read.table, key).expect_version(convert_to_value(row.back()));
+    }
+    require_code(choose_client().execute(validation).get_status());
+    if (!outcome.operations[0].rows.empty() && draw_percent(random_, 25)) {
+      erase_rows_by_version(read, outcome.operations[0].rows);
+    }
+  }
+
+  // The last value of each of `rows` is its version.
+  void erase_rows_by_version(const Operation& read, const std::vector<Cells>& rows) {
+    const Cell& version = choose_element(random_, rows).back();
+    Program program;
+    program.erase(read.table, read.key).skip_unless(row_version() == convert_to_value(version));
+    require_code(choose_client().execute(program).get_status());
+    ModelTable& table = model_.at(read.table);
+    for (const Cells& row : rows) {
+      if (row.back() == version) {
+        table.rows.erase(table.project_row(row, table.schema.primary_key));
+      }
+    }
+    compare_contents();
+  }
+
+  Program make_version_check(const ObservedVersion& observed) {
+    Program program;
+    program.read("counter", {random_() % 100}).set_as_home();
+    program.operations.emplace_back(observed.read).expected_version = observed.version;
+    return program;
+  }
+
+  // A version must not match after its rows have changed, unless its operation is skipped.
+  void check_observed_versions() {
+    std::erase_if(observed_versions_, [&](const ObservedVersion& observed) {
+      Program program = make_version_check(observed);
+      const ProgramOutcome current = execute_in_model(model_, program, {});
+      if (!current.is_ok()) {
+        return true;  // Its unique key was dropped.
+      }
+      // A row has not changed if it only has an added column.
+      const auto starts_with = [](const Cells& row, const Cells& prefix) {
+        return std::equal(prefix.begin(), prefix.end(), row.begin());
+      };
+      if (!observed.is_table_replaced &&
+          std::ranges::equal(current.operations[1].rows, observed.rows, starts_with)) {
+        return draw_percent(random_, 10);
+      }
+      require_code(choose_client().execute(program).get_status(), ErrorCode::kConflict);
+      program.operations.back().guard = false;
+      require_code(choose_client().execute(program).get_status());
+      ++outcome_counts_[ErrorCode::kConflict];
+      return true;
+    });
   }
 
   void fill_table(const TableSchema& schema) {
@@ -323,6 +397,10 @@ class DifferentialTest : public testing::Test {
       require_code(choose_client().create_table(table.schema));
     }
     table.rows.clear();
+    for (ObservedVersion& observed : observed_versions_) {
+      observed.is_table_replaced |= observed.read.table == table.schema.name;
+    }
+    check_observed_versions();
     fill_table(table.schema);
   }
 
@@ -332,6 +410,7 @@ class DifferentialTest : public testing::Test {
   std::array<std::unique_ptr<Client>, 2> clients_;
   ModelDatabase model_;
   std::deque<std::shared_ptr<const ProgramShape>> shapes_;
+  std::vector<ObservedVersion> observed_versions_;
   std::deque<Call> calls_;  // Of the current step.
 };
 
@@ -348,6 +427,7 @@ TEST_F(DifferentialTest, ProgramsMatchTheModel) {
   }
   EXPECT_GT(outcome_counts_[ErrorCode::kOk], kSequentialStepCount / 3);
   EXPECT_GT(outcome_counts_[ErrorCode::kDuplicateKey], 0);
+  EXPECT_GT(outcome_counts_[ErrorCode::kConflict], 0);
 }
 
 }  // namespace

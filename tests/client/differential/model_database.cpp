@@ -403,6 +403,18 @@ Cell convert_to_cell(ValueView value) {
   }
 }
 
+Value convert_to_value(const Cell& cell) {
+  return std::visit(
+      []<typename T>(const T& value) {
+        if constexpr (std::same_as<T, Null>) {
+          return Value();
+        } else {
+          return Value(value);
+        }
+      },
+      cell);
+}
+
 std::size_t ModelTable::get_column_index(std::string_view name) const {
   return std::ranges::find(schema.columns, name, &ColumnSchema::name) - schema.columns.begin();
 }

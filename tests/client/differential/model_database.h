@@ -20,6 +20,7 @@ using Cells = std::vector<Cell>;
 using Argument = std::variant<Cell, Cells>;
 
 Cell convert_to_cell(ValueView value);
+Value convert_to_value(const Cell& cell);
 
 struct OperationOutcome {
   friend bool operator==(const OperationOutcome&, const OperationOutcome&) = default;

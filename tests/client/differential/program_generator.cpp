@@ -417,6 +417,28 @@ ProgramShape generate_shape(RandomEngine& random, const ModelDatabase& database)
   return ShapeGenerator(random, database).generate_shape();
 }
 
+Operation generate_versioned_read(RandomEngine& random, const ModelTable& table) {
+  const TableSchema& schema = table.schema;
+  Operation read{.table = schema.name, .returns_all_columns = true};
+  std::vector<std::string> names = schema.primary_key;
+  if (!schema.unique_keys.empty() && draw_percent(random, 40)) {
+    const UniqueKeySchema& key = choose_element(random, schema.unique_keys);
+    read.key = by_unique_key(key.name, {});
+    names = key.columns;
+  } else if (names.size() > 1 && draw_percent(random, 60)) {
+    read.key = by_prefix({});
+    names.pop_back();
+  }
+  std::ranges::transform(
+      table.project_row(draw_sample(random, table, random() % kSampleCount), names),
+      std::back_inserter(read.key.values), convert_to_value);
+  return std::ranges::any_of(
+             read.key.values,
+             [](const Expression& value) { return value.get_nodes()[0].value.is_null(); })
+             ? generate_versioned_read(random, table)
+             : read;
+}
+
 ProgramShape make_upsert_shape(const TableSchema& table) {
   ProgramShape shape;
   const auto add_parameter = [&](const std::string& name) {

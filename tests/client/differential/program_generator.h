@@ -39,6 +39,8 @@ struct ProgramShape {
 };
 
 ProgramShape generate_shape(RandomEngine& random, const ModelDatabase& database);
+// Returns a read of all columns by a constant primary key, unique key or prefix.
+Operation generate_versioned_read(RandomEngine& random, const ModelTable& table);
 // Returns a program that upserts one whole row.
 ProgramShape make_upsert_shape(const TableSchema& table);
 std::vector<Argument> draw_arguments(RandomEngine& random, const ModelDatabase& database,
