@@ -55,27 +55,37 @@ Result<CsvConverter> CsvConverter::create(const TableSchema& table,
       converter.columns_.back() = std::move(column);
     }
   }
-  const std::vector<std::string> names = converter.list_column_names();
   for (const ColumnSchema& column : table.columns) {
+    int count = 0;
+    for (std::size_t index = 0; index < header.size(); ++index) {
+      if (converter.columns_[index] && converter.columns_[index]->name == column.name) {
+        converter.field_order_.push_back(index);
+        ++count;
+      }
+    }
     const bool is_required = column.computed_default.is_empty() &&
                              ((!column.is_nullable && column.default_value.is_null()) ||
                               std::ranges::count(table.primary_key, column.name) > 0);
-    const auto count = std::ranges::count(names, column.name);
     if (count > 1 || (count == 0 && is_required)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the header has the column {} {} times; expected once", column.name, count);
     }
   }
-  if (names.empty()) {
+  if (converter.field_order_.empty()) {
     return Status(ErrorCode::kInvalidArgument, "the header names no column of the table");
+  }
+  for (std::size_t index = 0; index < header.size(); ++index) {
+    if (!converter.columns_[index]) {
+      converter.field_order_.push_back(index);
+    }
   }
   return converter;
 }
 
 std::vector<std::string> CsvConverter::list_column_names() const {
   std::vector<std::string> names;
-  for (const std::optional<ColumnSchema>& column : columns_) {
-    if (column) {
+  for (const std::size_t index : field_order_) {
+    if (const std::optional<ColumnSchema>& column = columns_[index]) {
       names.push_back(column->name);
     }
   }
@@ -123,8 +133,8 @@ bool CsvConverter::accepts_null_row(std::size_t field_count) const {
 
 void CsvConverter::find_max_sequence_values(ConvertedChunk& chunk) const {
   std::vector<ValueView> values;
-  std::size_t value_index = 0;
-  for (const std::optional<ColumnSchema>& column : columns_) {
+  for (std::size_t value_index = 0; value_index < field_order_.size(); ++value_index) {
+    const std::optional<ColumnSchema>& column = columns_[field_order_[value_index]];
     const bool has_own_values =
         column && column->type == ValueType::kInt64 && has_sequence(*column);
     for (std::size_t index = 0; has_own_values && index < chunk.rows.size(); ++index) {
@@ -132,7 +142,6 @@ void CsvConverter::find_max_sequence_values(ConvertedChunk& chunk) const {
       std::int64_t& max_value = chunk.max_sequence_values[column->name];
       max_value = std::max(max_value, values[value_index].get_bits());
     }
-    value_index += column ? 1 : 0;
   }
 }
 
@@ -157,7 +166,7 @@ Status CsvConverter::convert_record(std::span<const CsvField> fields, Buffer& ro
                       "column {}: the record has {} fields; expected {}, as in the header",
                       std::min(fields.size(), columns_.size()) + 1, fields.size(), columns_.size());
   }
-  for (std::size_t index = 0; index < fields.size(); ++index) {
+  for (const std::size_t index : field_order_) {
     const std::optional<ColumnSchema>& column = columns_[index];
     Result<ValueView> value = ValueView();
     // Programs that quote every field write null as a pair of quotes.

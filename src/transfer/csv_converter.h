@@ -49,6 +49,9 @@ class CsvConverter {
   // Both are parallel to the header. A field that is ignored or has no name has no column.
   std::vector<std::optional<ColumnSchema>> columns_;
   std::vector<bool> is_ignored_;
+  // The header's indexes in the order of the table's columns, then those without a column. So the
+  // hash of a row does not depend on the order of the file's columns.
+  std::vector<std::size_t> field_order_;
 };
 
 }  // namespace tessdb::transfer

@@ -18,7 +18,6 @@ std::size_t choose_chunk_size(const InputFile& file) {
 
 // Unless `log` has a head, loads the first of `rows` as one. Returns their number.
 Result<std::size_t> load_head(const RowList& rows, ImportLog& log, BulkLoader& loader) {
-  // The head must fit into the first chunk of a repeated import.
   constexpr std::size_t kMaxHeadRowCount = 256;
   constexpr std::size_t kMaxHeadSize = 128 * kKiB;
   std::size_t index = 0;
@@ -34,6 +33,18 @@ Result<std::size_t> load_head(const RowList& rows, ImportLog& log, BulkLoader& l
     }
   }
   return index;
+}
+
+void append_chunk(ConvertedChunk& chunk, const ConvertedChunk& next) {
+  for (std::size_t index = 0; index < next.rows.size(); ++index) {
+    chunk.rows.add_row(next.rows.get_row(index), next.rows.get_number(index));
+  }
+  std::ranges::copy(next.row_errors, std::back_inserter(chunk.row_errors));
+  chunk.file_error = next.file_error;
+  for (const auto& [column, value] : next.max_sequence_values) {
+    chunk.max_sequence_values[column] = std::max(chunk.max_sequence_values[column], value);
+  }
+  chunk.null_row_count += next.null_row_count;
 }
 
 class CsvImport {
@@ -81,6 +92,8 @@ class CsvImport {
   }
 
  private:
+  using Conversions = std::deque<std::future<std::optional<ConvertedChunk>>>;
+
   Result<CsvConverter> create_converter(const TableSchema& table) {
     std::optional<CsvConverter> converter;
     const auto accept_header = [&](const std::vector<std::string>& names, CsvDialect dialect) {
@@ -101,19 +114,38 @@ class CsvImport {
     return *std::move(converter);
   }
 
-  // Reads and converts chunks on other threads, and loads them in the order of the file.
-  Status load_chunks(Client& client, const CsvConverter& converter, BulkLoader& loader) {
-    std::deque<std::future<std::optional<ConvertedChunk>>> conversions;
-    while (true) {
-      while (conversions.size() < options_.thread_count) {
-        conversions.push_back(start_conversion(converter));
+  // Reads and converts chunks on other threads. Returns them in the order of the file.
+  std::optional<ConvertedChunk> take_chunk(const CsvConverter& converter,
+                                           Conversions& conversions) {
+    while (conversions.size() < options_.thread_count) {
+      conversions.push_back(start_conversion(converter));
+    }
+    std::optional<ConvertedChunk> chunk = conversions.front().get();
+    conversions.pop_front();
+    return chunk;
+  }
+
+  // The head of an unfinished run can span several chunks, if a wide column is ignored.
+  void extend_to_heads(ConvertedChunk& chunk, const CsvConverter& converter,
+                       Conversions& conversions) {
+    while (chunk.file_error.is_ok() && !covers_heads(chunk.rows, *log_)) {
+      const std::optional<ConvertedChunk> next = take_chunk(converter, conversions);
+      if (!next) {
+        return;
       }
-      const std::optional<ConvertedChunk> chunk = conversions.front().get();
-      conversions.pop_front();
+      append_chunk(chunk, *next);
+    }
+  }
+
+  Status load_chunks(Client& client, const CsvConverter& converter, BulkLoader& loader) {
+    Conversions conversions;
+    while (true) {
+      std::optional<ConvertedChunk> chunk = take_chunk(converter, conversions);
       if (!chunk) {
         return {};
       }
       if (log_ && !omitted_rows_ && chunk->rows.size() > 0) {
+        extend_to_heads(*chunk, converter, conversions);
         TESSDB_ASSIGN_OR_RETURN(
             rows, resolve_repetition(client, options_, converter.list_column_names(), chunk->rows,
                                      *log_));

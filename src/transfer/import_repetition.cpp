@@ -8,13 +8,14 @@
 namespace tessdb::transfer {
 namespace {
 
+constexpr std::size_t kMaxAddedLineCount = 32;
+
 // In ascending order.
 enum class Similarity : std::uint8_t { kNone, kSimilarRows, kSamePathOrContent, kSameFile };
 
 // Returns true if `rows` begin with most of the head of `run`, in its order. The operator may have
 // corrected, added or deleted lines.
 bool resembles_head(const RowList& rows, const ImportRun& run) {
-  constexpr std::size_t kMaxAddedLineCount = 32;
   std::vector<std::uint64_t> head;
   std::uint64_t last_line = 0;
   for (const auto& [line, hashes] : run.head_hashes) {
@@ -116,7 +117,7 @@ Result<RowHashCounts> list_omitted_rows(Client& client, const ImportOptions& opt
     return make_error(ErrorCode::kFailedPrecondition,
                       "the {} rows that an unfinished import stored in '{}' match neither the "
                       "first rows of this input nor the table; pass --resume with the same "
-                      "columns in the same order, or --restart to add every row",
+                      "columns, or --restart to add every row",
                       run.row_hashes.size(), options.table);
   }
   if (hashes.size() < run.row_hashes.size() &&
@@ -154,6 +155,17 @@ bool RowHashCounts::take_row(ByteView row) {
   }
   --entry->second;
   return true;
+}
+
+bool covers_heads(const RowList& first_rows, const ImportLog& log) {
+  // Far more than a head. It bounds the memory if many rejected lines precede one.
+  constexpr std::size_t kMaxComparedSize = 64 * kMiB;
+  const std::uint64_t last_line = first_rows.get_number(first_rows.size() - 1);
+  return first_rows.get_bytes().size() >= kMaxComparedSize ||
+         std::ranges::all_of(log.list_unfinished_runs(), [&](const ImportRun* run) {
+           return run->head_hashes.empty() ||
+                  run->head_hashes.rbegin()->first + kMaxAddedLineCount <= last_line;
+         });
 }
 
 Result<RowHashCounts> resolve_repetition(Client& client, const ImportOptions& options,

@@ -19,6 +19,9 @@ class RowHashCounts {
   std::vector<std::pair<std::uint64_t, std::uint64_t>> counts_;  // Sorted by hash.
 };
 
+// Returns true if resolve_repetition needs no more than `first_rows`, which must not be empty.
+bool covers_heads(const RowList& first_rows, const ImportLog& log);
+
 // Continues or deletes a run of `log` as `options` say, and returns the rows that the import must
 // omit. `first_rows` are numbered by line, and have values for `columns`. Fails with
 // kFailedPrecondition if the operator must choose.

@@ -127,11 +127,12 @@ def test_resume_refuses_other_columns(cluster, tmp_path):
     path = tmp_path / "rows.csv"
     path.write_text("amount,fee\n1,5\n2,5\n3,5\n5,5\nbad,5\n")
     cluster.run_command("import", "t", path, check=False)
-    for text in ("amount\n1\n2\n3\n5\n", "fee,amount\n5,1\n5,2\n5,3\n5,5\n"):
-        path.write_text(text)
-        for policy in ("skip", "replace"):
-            assert "the same columns" in cluster.run_command(
-                "import", "t", path, "--resume", "--on-conflict", policy, check=False).stderr
+    path.write_text("amount\n1\n2\n3\n5\n")
+    for policy in ("skip", "replace"):
+        assert "the same columns" in cluster.run_command(
+            "import", "t", path, "--resume", "--on-conflict", policy, check=False).stderr
+    path.write_text("fee,amount\n5,1\n5,2\n5,3\n5,5\n")
+    cluster.run_command("import", "t", path, "--resume")
     assert read_values(cluster) == [1, 2, 3, 5]
 
 
@@ -173,3 +174,18 @@ def test_stalled_import_fails_after_another_has_finished_its_run(cluster, tmp_pa
         stalled.send_signal(signal.SIGCONT)
     assert stalled.wait() == 1 and "another import" in log_path.read_text()
     assert read_values(cluster) == list(range(row_count))
+
+
+@pytest.mark.parametrize("note_size, line_format", [(8000, "{0},{1},{2}\n"), (1, "{2},{1},{0}\n")],
+                         ids=["wide_ignored_column", "reordered_columns"])
+def test_repeated_pipe_is_recognized(cluster, tmp_path, note_size, line_format):
+    cluster.run_command("table", "create", "t", "--column", "amount:int64", "--column", "name:text")
+    rows = [("amount", "name", "note"), *((key, "x", "y" * note_size) for key in range(300))]
+    path = tmp_path / "rows.csv"
+    path.write_text("".join("{},{},{}\n".format(*row) for row in [*rows, ("bad", "", "")]))
+    cluster.run_command("import", "t", path, "--ignore-columns", "note", check=False)
+    text = "".join(line_format.format(*row) for row in rows)
+    command = ["import", "t", "-", "--ignore-columns", "note"]
+    assert "has stored 300 rows" in cluster.run_command(*command, input=text, check=False).stderr
+    cluster.run_command(*command, "--resume", input=text)
+    assert read_values(cluster) == list(range(300))
