@@ -12,7 +12,7 @@ ends of a lossy path see the same silence.
 | Option | Judgement |
 |---|---|
 | A longer memory in the flap damper | Not built: it cannot tell which end is at fault, and would keep the healthy peer out |
-| Retransmission counts from `TCP_INFO` | Not built: it misses inbound loss, and a split makes both sides look lossy |
+| Retransmission counts from `TCP_INFO` | Not built at first: it misses inbound loss, and a split makes both sides look lossy |
 | Gaps between worker heartbeats | Not built: log traffic repairs most losses at once, and a worker has only one peer |
 | Each control thread counts late replies from different processes | Built. These connections are quiet, so every loss costs 100 ms or more |
 
@@ -48,4 +48,9 @@ In the simulator at 30%, the node sent 3,498 heartbeats without the diagnosis in
 With about four runnable threads for each core, a cluster of 18 or 36 nodes with TLS diagnosed loss on most nodes
 while it started; 0.2.0 did so on 27 of 37 processes in one of two starts. Delays within 2 s after a stall of the
 node's own thread are now no evidence. That did not end it: two of eight starts of 36 nodes were still affected, and
-the gain of the rule alone was not measured. Retransmission counts from `TCP_INFO`, as a second condition, were not tried.
+the gain of the rule alone was not measured.
+
+## Light loss and busy hosts
+
+Late replies alone missed 1% loss and blamed busy hosts. Both ends now exchange their retransmission counts from `TCP_INFO`, which
+covers inbound loss, and one split still counts once. See [RES16](bugs/RES16.md) and [DOC7](bugs/DOC7.md).

@@ -2,6 +2,16 @@
 
 - **Found by:** the limits tester (a model).
 - **Symptom:** 11 of 30 seconds have a latency above 150 ms, and the healthy peer is suspended.
-- **Cause:** read: the diagnosis uses only control probes, which rarely show such a loss.
-- **Status:** open; no fix has been attempted. TEST37 improved only the diagnosis of heavy loss.
-- **Test:** `test_scripts.py` in `tests/known_issues` runs its script, which is expected to fail.
+- **Cause:** the diagnosis counted only late replies to ten probes a second. At 1% few probes are lost, and other traffic
+  repairs most of those at once. The diagnosis also ended after any 10 s without evidence.
+- **Fix:** each reply carries TCP's count of lost packets. A loss starts 100 probes a second to three peers, and three separate
+  losses on a path are evidence. Only paths that have answered 500 probes and 10 s without a loss end the diagnosis.
+- **Twins:** the number of required paths followed the highest node ID at the start, not the processes of the view.
+- **Figures:** one run each on a busy machine, with 2 to 24 nodes. The diagnosis took 1.2 to 2.6 s at 1%, 3 to 8 s at 0.3%, and
+  0.7 to 5.3 s at 30%. No lossy node returned during 40 s of loss.
+- **Failed attempt:** the first version counted only the current connection, and kept probing a path with late replies. At 30%
+  it needed 20 s or diagnosed nothing.
+- **Limit:** requests stall until the diagnosis. With one group and 30% loss, they can also fail in the first second, as before.
+- **Cost:** one `getsockopt` for each heartbeat of a control thread, and 300 probes a second for 3 s after a loss or a split.
+- **Test:** `NodeWithQuicklyRepairedLossesStaysOut`, which fails without the fix, and `LossDetectorTest`.
+  `test_lossy_node_stays_out_until_its_link_is_good` has a case with 1% and two nodes, which 8b086cf can pass by chance.

@@ -40,6 +40,9 @@ class EpollEventLoop final : public EventLoop {
   [[nodiscard]] std::size_t get_queued_bytes(Endpoint receiver) const override {
     return links_.get_queued_bytes(receiver);
   }
+  [[nodiscard]] std::uint32_t count_lost_packets(Endpoint receiver) const override {
+    return links_.count_lost_packets(receiver);
+  }
   [[nodiscard]] Duration get_pacing_delay() const override { return pacer_.get_longest_interval(); }
   void set_client_input_paused(bool is_paused) override {
     read_scheduler_.set_clients_paused(is_paused);

@@ -97,6 +97,15 @@ std::size_t LinkTable::get_queued_bytes(Endpoint receiver) const {
   return link == nullptr ? 0 : count_queued_bytes(*link);
 }
 
+std::uint32_t LinkTable::count_lost_packets(Endpoint receiver) const {
+  const auto closed = closed_loss_counts_.find(receiver);
+  std::uint32_t count = closed == closed_loss_counts_.end() ? 0 : closed->second;
+  if (const Link* link = find_link(receiver); link != nullptr && link->connection) {
+    count += get_delivery_state(link->connection->get_socket()).lost_packet_count;
+  }
+  return count;
+}
+
 bool LinkTable::has_queued_frames() const {
   return std::any_of(links_.begin(), links_.end(),
                      [](const auto& entry) { return count_queued_bytes(*entry.second) != 0; });
@@ -109,6 +118,9 @@ void LinkTable::close_link(Endpoint peer) {
   }
   link->is_closed = true;
   if (link->connection) {
+    if (peer.lane == kControlLane && !context_.self.is_client()) {
+      closed_loss_counts_[peer] = count_lost_packets(peer);
+    }
     link->connection->close();
   } else {
     connector_.cancel_dial(peer);

@@ -46,6 +46,7 @@ class LinkTable final : private Connector::Observer {
 
   Buffer& get_send_buffer(Endpoint receiver, Urgency urgency);
   [[nodiscard]] std::size_t get_queued_bytes(Endpoint receiver) const;
+  [[nodiscard]] std::uint32_t count_lost_packets(Endpoint receiver) const;
   void close_link(Endpoint peer);
   [[nodiscard]] bool has_queued_frames() const;
   [[nodiscard]] std::int64_t get_received_frame_count() const {
@@ -103,6 +104,7 @@ class LinkTable final : private Connector::Observer {
   std::vector<Link*> paced_links_;
   std::vector<Link*> deferred_links_;
   std::vector<std::unique_ptr<Link>> closed_links_;
+  std::map<Endpoint, std::uint32_t> closed_loss_counts_;  // Of all earlier connections.
   std::vector<Failure> failures_;
   Buffer discarded_frames_;
   Lane last_client_lane_ = 0;

@@ -2,8 +2,8 @@
 
 #include <arpa/inet.h>
 #include <ifaddrs.h>
+#include <linux/tcp.h>
 #include <netdb.h>
-#include <netinet/tcp.h>
 
 #include <algorithm>
 #include <array>
@@ -203,7 +203,8 @@ DeliveryState get_delivery_state(const FileDescriptor& socket) {
   tcp_info info{};
   socklen_t size = sizeof(info);
   getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return {info.tcpi_unacked > 0, info.tcpi_retransmits};
+  const std::uint32_t duplicate_count = std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups);
+  return {info.tcpi_unacked > 0, info.tcpi_retransmits, info.tcpi_total_retrans - duplicate_count};
 }
 
 }  // namespace tessdb

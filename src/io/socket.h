@@ -59,6 +59,8 @@ void configure_connection(const FileDescriptor& socket, const NetworkSettings& s
 struct DeliveryState {
   bool has_unacknowledged_data = false;
   int timeout_count = 0;  // Consecutive retransmission timeouts. A full receive window causes none.
+  // Retransmissions so far, without those that the peer has reported as duplicates.
+  std::uint32_t lost_packet_count = 0;
 };
 
 DeliveryState get_delivery_state(const FileDescriptor& socket);

@@ -1,7 +1,7 @@
 #include "io/socket.h"
 
 #include <gtest/gtest.h>
-#include <netinet/tcp.h>
+#include <linux/tcp.h>
 #include <poll.h>
 
 #include <thread>

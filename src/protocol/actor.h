@@ -94,6 +94,9 @@ class Transport {
   // Returns the bytes for `receiver` that the operating system has not accepted yet.
   [[nodiscard]] virtual std::size_t get_queued_bytes(Endpoint receiver) const = 0;
 
+  // Returns the packets for the control thread `receiver` that the network has lost so far.
+  [[nodiscard]] virtual std::uint32_t count_lost_packets(Endpoint /*receiver*/) const { return 0; }
+
   // Returns the longest delay of paced frames that applies to a recently used link.
   [[nodiscard]] virtual Duration get_pacing_delay() const { return 0ns; }
 

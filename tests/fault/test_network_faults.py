@@ -17,6 +17,11 @@ from harness.waiting import wait_until
 SPLIT_HOLD_SECONDS = 3.5
 
 
+def list_lossy_nodes(cluster):
+    return [node_id for node_id in cluster.process_ids
+            if "loses packets" in cluster.get_log_path(node_id).read_text()]
+
+
 @pytest.mark.parametrize("scenario", scenarios.NETWORK_SCENARIOS)
 def test_partition_breaks_no_guarantee(start_cluster, under_load, two_groups, scenario):
     cluster = start_cluster(partitionable=True, **two_groups)
@@ -43,6 +48,7 @@ def test_twelve_nodes_rejoin_after_a_split_and_serve_alone(start_cluster, under_
         sources, _ = trial.divide_groups()
         trial.kill_nodes(*sources)
         trial.wait_for_failover(sources)
+    assert not list_lossy_nodes(cluster)
 
 
 def test_readmission_does_not_wait_for_tcp_retransmissions(start_cluster):
@@ -56,18 +62,20 @@ def test_readmission_does_not_wait_for_tcp_retransmissions(start_cluster):
     assert load.stop()["longest_stall_ms"] < 2500
 
 
-@pytest.mark.parametrize("percent", [5, 30])
-def test_lossy_node_stays_out_until_its_link_is_good(start_cluster, under_load, percent):
-    cluster = start_cluster(partitionable=True, node_count=6)
-    with under_load(cluster, node_id=3) as trial, trial.drop_packets(3, percent):
-        wait_until(lambda: "loses packets" in cluster.get_log_path(3).read_text(), "the diagnosis")
+@pytest.mark.parametrize("node_count, node_id, percent", [(2, 2, 1), (6, 3, 5), (6, 3, 30)])
+def test_lossy_node_stays_out_until_its_link_is_good(start_cluster, under_load, node_count, node_id,
+                                                     percent):
+    cluster = start_cluster(partitionable=True, node_count=node_count)
+    with under_load(cluster, node_id=node_id) as trial, trial.drop_packets(node_id, percent):
+        wait_until(lambda: list_lossy_nodes(cluster), "the diagnosis")
         cluster.wait_for_status(
             lambda status: [node["id"] for node in status["nodes"] if not node["primary_count"]]
-            == [3], "a view without exactly node 3")
+            == [node_id], f"a view without exactly node {node_id}")
         start_time = time.time()
         time.sleep(12)  # Longer than max_readmission_delay.
         assert not [event for event in read_view_changes(cluster)
-                    if event.unix_time > start_time and "resumed node 3" in event.text]
+                    if event.unix_time > start_time and f"resumed node {node_id}" in event.text]
+        assert list_lossy_nodes(cluster) == [node_id]
 
 
 def test_rejecting_link_between_groups_keeps_one_end_suspended(start_cluster):

@@ -9,6 +9,8 @@ namespace {
 constexpr std::size_t kMaxUnansweredTargetCount = 4;
 // The nodes that supervise at one time when the leader's ack set reaches no quorum.
 constexpr std::uint32_t kFallbackSupervisorCount = 4;
+// The silence after which the loss detector samples another peer.
+constexpr Duration kSampledPeerTimeout = 3s;
 
 void add_nodes(NodeSet& nodes, const std::vector<Member>& members) {
   for (const Member member : members) {
@@ -26,6 +28,11 @@ HeartbeatExchange::HeartbeatExchange(const ActorContext& context, PeerTable& pee
       loss_detector_(settings_, links_.size() - 1),
       heartbeat_counter_(context.metrics.get_counter(
           "control_heartbeats_total", "Heartbeats that the control thread received")) {}
+
+void HeartbeatExchange::handle_view_change() {
+  links_.resize(peers_.get_peers().size());
+  loss_detector_.set_peer_count(peers_.get_topology().list_processes().size() - 1);
+}
 
 void HeartbeatExchange::handle_heartbeat(Member sender, Heartbeat& heartbeat, TimePoint now) {
   heartbeat_counter_.add();
@@ -65,6 +72,9 @@ TimePoint HeartbeatExchange::poll(TimePoint now) {
     }
     send_probes(targets, now);
   }
+  for (const NodeId node : loss_detector_.take_due_peers(now)) {
+    context_.transport.send(get_control_endpoint(node), make_heartbeat(now));
+  }
   return std::min(next_probe_time_, loss_detector_.record_run(now));
 }
 
@@ -102,9 +112,12 @@ void HeartbeatExchange::handle_reply(Member sender, Heartbeat& reply, TimePoint 
   if (peers_.get_fault(sender.node) == Fault::kUnreachable) {
     loss_detector_.record_heal(now);
   }
-  if (!reply.was_stalled && !reply.report.has_lossy_link) {
-    loss_detector_.record_reply(sender.node, probe_time, now);
-  }
+  const std::uint32_t lost_packet_count =
+      reply.lost_packet_count +
+      context_.transport.count_lost_packets(get_control_endpoint(sender.node));
+  loss_detector_.record_reply(
+      sender.node, {probe_time, lost_packet_count, reply.was_stalled, reply.report.has_lossy_link},
+      now);
   links_[sender.node.value].may_reconnect = true;
   peers_.record_reply(sender, probe_time, now);
   peers_.record_report(sender, reply, now);
@@ -117,6 +130,7 @@ void HeartbeatExchange::handle_probe(Member sender, Heartbeat& probe, TimePoint 
   }
   Heartbeat reply = make_heartbeat(now);
   reply.answered_probe = {sender.incarnation, probe.time};
+  reply.lost_packet_count = context_.transport.count_lost_packets(endpoint);
   context_.transport.send(endpoint, reply);
 
   const bool needs_confirmation = sender.incarnation != peers_.get_peer(sender.node).incarnation &&
@@ -169,7 +183,7 @@ NodeSet HeartbeatExchange::choose_periodic_targets(TimePoint now) {
   const NodeId self = context_.self.node;
   const std::optional<View>& view = peers_.get_view();
   const bool is_settled = view && !is_supervising(now) && is_leader_working(now) &&
-                          !loss_detector_.has_late_reply(now) &&
+                          !loss_detector_.needs_sampling(now) &&
                           get_node_state(*view, {self, context_.incarnation}) == NodeState::kLive;
   NodeSet targets = is_settled ? make_node_set(topology) : list_report_receivers(now);
   if (is_settled) {
@@ -183,6 +197,11 @@ NodeSet HeartbeatExchange::choose_periodic_targets(TimePoint now) {
       add_nodes(targets, view->get_group(self).witnesses);
     }
   }
+  std::vector<NodeId> sampled_peers = choose_sampled_peers(now);
+  for (const NodeId node : sampled_peers) {
+    targets[node.value] = true;
+  }
+  loss_detector_.set_sampled_peers(std::move(sampled_peers));
   add_unanswered_peers(targets);
   const std::vector<NodeId> processes = topology.list_processes();
   targets[processes[(self.value + interval_count_) % processes.size()].value] = true;
@@ -191,6 +210,26 @@ NodeSet HeartbeatExchange::choose_periodic_targets(TimePoint now) {
   }
   targets[self.value] = false;
   return targets;
+}
+
+// A path within this host does not use its link. Taking the next IDs spreads the probes of many
+// processes.
+std::vector<NodeId> HeartbeatExchange::choose_sampled_peers(TimePoint now) const {
+  if (!loss_detector_.needs_sampling(now)) {
+    return {};
+  }
+  const Topology& topology = peers_.get_topology();
+  const NodeId self = context_.self.node;
+  std::vector<NodeId> nodes = topology.list_processes();
+  std::erase_if(nodes, [&](NodeId node) {
+    return node == self || peers_.get_peer(node).answered_at < now - kSampledPeerTimeout;
+  });
+  std::ranges::sort(nodes, {}, [&](NodeId node) {
+    return std::tuple(topology.get_description(node).host == topology.get_description(self).host,
+                      peers_.get_peer(node).report.has_lossy_link, node < self, node.value);
+  });
+  nodes.resize(std::min(nodes.size(), LossDetector::kRequiredPeerCount));
+  return nodes;
 }
 
 // Members of the view take precedence. The supervisors watch for the return of an absent node that

@@ -17,7 +17,7 @@ class HeartbeatExchange {
   HeartbeatExchange(const ActorContext& context, PeerTable& peers);
 
   // Call after the peer table has installed a view.
-  void handle_view_change() { links_.resize(peers_.get_peers().size()); }
+  void handle_view_change();
   void handle_heartbeat(Member sender, Heartbeat& heartbeat, TimePoint now);
   void handle_link_failure(NodeId node, LinkFailure failure, std::string_view reason,
                            TimePoint now);
@@ -32,7 +32,7 @@ class HeartbeatExchange {
   [[nodiscard]] bool is_supervising(TimePoint now) const;
   // Returns true if the evidence of a quorum is older than it is without a fault.
   [[nodiscard]] bool is_quorum_evidence_stale(TimePoint now) const;
-  [[nodiscard]] bool has_lossy_link(TimePoint now) const { return loss_detector_.is_lossy(now); }
+  [[nodiscard]] bool has_lossy_link() const { return loss_detector_.is_lossy(); }
   // Returns the time at which the evidence of a connected quorum expires.
   [[nodiscard]] TimePoint get_quorum_deadline() const {
     return quorum_time_ + settings_.get_quorum_timeout();
@@ -53,6 +53,7 @@ class HeartbeatExchange {
   [[nodiscard]] bool has_fallback_turn() const;
   [[nodiscard]] NodeSet list_report_receivers(TimePoint now) const;
   NodeSet choose_periodic_targets(TimePoint now);
+  [[nodiscard]] std::vector<NodeId> choose_sampled_peers(TimePoint now) const;
   void add_unanswered_peers(NodeSet& targets) const;
   void reset_link(NodeId node, TimePoint now);
   void send_probes(const NodeSet& targets, TimePoint now);

@@ -17,13 +17,31 @@ class LossDetectorTest : public testing::Test {
     }
   }
 
+  // A late reply is the result of a loss.
   void probe_peer(NodeId peer, Duration round_trip = 1ms) {
+    exchange_probe(peer, round_trip, round_trip > 1ms);
+  }
+
+  void exchange_probe(NodeId peer, Duration round_trip, bool has_loss) {
     run_for(1ms);
     const TimePoint probe_time = now_;
     run_for(round_trip);
-    detector_.record_reply(peer, probe_time, now_);
+    lost_packet_counts_[peer] += has_loss ? 1 : 0;
+    detector_.record_reply(peer, {probe_time, lost_packet_counts_[peer]}, now_);
   }
 
+  // Each of the first `lossy_path_count` paths has one quickly repaired loss in 100 probes.
+  void sample_peers(Duration duration, int lossy_path_count = 0) {
+    detector_.set_sampled_peers({kPeers.begin(), kPeers.end()});
+    const TimePoint end_time = now_ + duration;
+    for (int round = 1; now_ < end_time; ++round) {
+      for (const NodeId peer : kPeers) {
+        exchange_probe(peer, 1ms, round % 100 == 10 * peer.value && peer.value <= lossy_path_count);
+      }
+    }
+  }
+
+  std::map<NodeId, std::uint32_t> lost_packet_counts_;
   MembershipSettings settings_;
   LossDetector detector_{settings_, kPeers.size()};
   TimePoint now_ = TimePoint() + 1h;
@@ -35,7 +53,7 @@ TEST_F(LossDetectorTest, PathsThatLeaveTheBackoffOfOneSplitInTurnAreNotLossy) {
       probe_peer(peer, round_trip);
     }
   }
-  EXPECT_FALSE(detector_.is_lossy(now_));
+  EXPECT_FALSE(detector_.is_lossy());
 }
 
 TEST_F(LossDetectorTest, DelaysSoonAfterAStallOfTheThreadAreNoEvidence) {
@@ -44,7 +62,7 @@ TEST_F(LossDetectorTest, DelaysSoonAfterAStallOfTheThreadAreNoEvidence) {
     probe_peer(peer);
     probe_peer(peer, 100ms);
   }
-  EXPECT_FALSE(detector_.is_lossy(now_));
+  EXPECT_FALSE(detector_.is_lossy());
 }
 
 TEST_F(LossDetectorTest, LongDelaysShowLossOnlyInQuickSuccession) {
@@ -54,10 +72,10 @@ TEST_F(LossDetectorTest, LongDelaysShowLossOnlyInQuickSuccession) {
       probe_peer(peer);
       probe_peer(peer, 600ms);
     }
-    EXPECT_EQ(detector_.is_lossy(now_), interval == 0s);
+    EXPECT_EQ(detector_.is_lossy(), interval == 0s);
   }
-  run_for(settings_.max_readmission_delay);
-  EXPECT_FALSE(detector_.is_lossy(now_));
+  sample_peers(settings_.max_readmission_delay);
+  EXPECT_FALSE(detector_.is_lossy());
 }
 
 TEST_F(LossDetectorTest, SeriesOfDelaysShowsLossHoweverLongEachTakes) {
@@ -65,7 +83,38 @@ TEST_F(LossDetectorTest, SeriesOfDelaysShowsLossHoweverLongEachTakes) {
     probe_peer(peer);
     probe_peer(peer, 1200ms);
   }
-  EXPECT_TRUE(detector_.is_lossy(now_));
+  EXPECT_TRUE(detector_.is_lossy());
+}
+
+TEST_F(LossDetectorTest, DelaysWithoutALossAreNoEvidence) {
+  for (const NodeId peer : kPeers) {
+    probe_peer(peer);
+  }
+  for (const NodeId peer : kPeers) {
+    probe_peer(peer, 100ms);  // One split.
+  }
+  for (const NodeId peer : kPeers) {
+    probe_peer(peer);
+    exchange_probe(peer, 100ms, /*has_loss=*/false);
+  }
+  sample_peers(1s, 1);
+  EXPECT_FALSE(detector_.is_lossy());
+}
+
+TEST_F(LossDetectorTest, LossesWithoutADelayAreEvidenceOnThreePaths) {
+  for (const int lossy_path_count : {2, 3}) {
+    sample_peers(3s, lossy_path_count);
+    EXPECT_EQ(detector_.is_lossy(), lossy_path_count == 3);
+  }
+}
+
+TEST_F(LossDetectorTest, OnlyLosslessRepliesEndADiagnosis) {
+  sample_peers(3s, 3);
+  run_for(2 * settings_.max_readmission_delay);
+  sample_peers(1s);
+  EXPECT_TRUE(detector_.is_lossy());
+  sample_peers(settings_.max_readmission_delay, 1);
+  EXPECT_FALSE(detector_.is_lossy());
 }
 
 }  // namespace

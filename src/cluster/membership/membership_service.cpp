@@ -294,7 +294,7 @@ TimePoint MembershipService::update_report(TimePoint now) {
                     .is_empty = !get_view() && !has_data_files_,
                     .has_bad_disk = !acceptor_.get_disk_status().is_ok(),
                     .is_draining = intent_.is_draining,
-                    .has_lossy_link = heartbeats_.has_lossy_link(now),
+                    .has_lossy_link = heartbeats_.has_lossy_link(),
                     .declared_stopped = intent_.declared_stopped,
                     .min_restart_epoch = intent_.min_restart_epoch,
                     .requested_version = intent_.requested_version};

@@ -33,6 +33,8 @@ struct Heartbeat {
   bool is_receiver_unreachable = false;
   bool has_undecided_vote = false;  // The sender has accepted a successor of its view.
   bool was_stalled = false;  // A delay of this reply may be the sender's, and not the network's.
+  std::uint32_t lost_packet_count =
+      0;  // Of a reply: Transport::count_lost_packets for its receiver.
   NodeReport report;
 };
 

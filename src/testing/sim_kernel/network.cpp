@@ -111,6 +111,11 @@ std::size_t Network::get_queued_bytes(const SocketOwner& owner, Endpoint peer) c
   return socket->packet_bytes - std::min(socket->packet_bytes, conditions_.socket_buffer_bytes);
 }
 
+std::uint32_t Network::count_lost_packets(const SocketOwner& owner, Endpoint peer) const {
+  const auto entry = lost_packet_counts_.find({owner.get_endpoint(), peer});
+  return entry == lost_packet_counts_.end() ? 0 : entry->second;
+}
+
 Network::Socket* Network::find_socket(const SocketOwner& owner, Endpoint peer) const {
   const auto entry = sending_sockets_.find({owner.get_endpoint(), peer});
   return entry == sending_sockets_.end() ? nullptr : entry->second;
@@ -163,6 +168,7 @@ void Network::enqueue_packet(Socket& socket, ByteView frames, bool is_held) {
                          socket.owner->get_endpoint().node == conditions_.lossy_host);
   if (is_lossy && random_.draw_bool(conditions_.loss_probability)) {
     latency += random_.draw_duration(conditions_.retransmission_delay);
+    ++lost_packet_counts_[{socket.owner->get_endpoint(), socket.peer}];
   }
   socket.transmission_end_time =
       std::max(socket.transmission_end_time, scheduler_.get_time()) +
@@ -234,6 +240,8 @@ void Network::retransmit_packet(Socket& socket) {
                                              kRetransmissionDelay.maximum),
                                   socket.timeout - socket.blocked_duration);
   socket.blocked_duration += delay;
+  lost_packet_counts_[{socket.owner->get_endpoint(), socket.peer}] +=
+      socket.remote == nullptr ? 0 : 1;
   schedule_delivery(socket, delay);
 }
 

@@ -111,6 +111,7 @@ class Network {
   // Lets the next frame reconnect. Until this call, frames for a failed link are lost.
   void acknowledge_failure(SocketOwner& owner, Endpoint peer);
   [[nodiscard]] std::size_t get_queued_bytes(const SocketOwner& owner, Endpoint peer) const;
+  [[nodiscard]] std::uint32_t count_lost_packets(const SocketOwner& owner, Endpoint peer) const;
 
  private:
   struct Packet {
@@ -159,6 +160,7 @@ class Network {
   std::map<Endpoint, SocketOwner*> owners_;
   std::deque<Socket> sockets_;  // Never shrinks, because events point into it.
   boost::unordered_flat_map<SocketKey, Socket*> sending_sockets_;
+  std::map<SocketKey, std::uint32_t> lost_packet_counts_;
   Lane next_connection_number_ = 1;
 };
 

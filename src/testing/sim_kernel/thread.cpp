@@ -105,6 +105,10 @@ std::size_t Thread::get_queued_bytes(Endpoint receiver) const {
          environment_.network.get_queued_bytes(*this, receiver);
 }
 
+std::uint32_t Thread::count_lost_packets(Endpoint receiver) const {
+  return environment_.network.count_lost_packets(*this, receiver);
+}
+
 void Thread::close_link(Endpoint peer) {
   if (peer.node != endpoint_.node && !is_stopped_) {
     discard_queue(peer);

@@ -79,6 +79,7 @@ class Thread final : public Transport, public SocketOwner {
 
   Buffer& get_send_buffer(Endpoint receiver, Urgency urgency) override;
   [[nodiscard]] std::size_t get_queued_bytes(Endpoint receiver) const override;
+  [[nodiscard]] std::uint32_t count_lost_packets(Endpoint receiver) const override;
   void close_link(Endpoint peer) override;
   void set_client_input_paused(bool is_paused) override { is_client_input_paused_ = is_paused; }
 

@@ -12,11 +12,14 @@ class PacketLossScenarioTest : public ScenarioTest {
     options_.config.membership = {};
   }
 
-  void expect_exclusion(NodeId lossy_node, double loss_probability, Duration settling_time) {
+  void expect_exclusion(
+      NodeId lossy_node, double loss_probability, Duration settling_time,
+      DurationRange retransmission_delay = NetworkConditions().retransmission_delay) {
     start_cluster();
     cluster_->set_load(50);
     get_network().get_conditions().lossy_host = lossy_node;
     get_network().get_conditions().loss_probability = loss_probability;
+    get_network().get_conditions().retransmission_delay = retransmission_delay;
     run_for(settling_time);
     const ViewNumber view = get_view().number;
     run_for(30s);
@@ -38,6 +41,11 @@ TEST_P(PacketLossScenarioTest, LeaderWithFivePercentLossStaysOut) {
 
 TEST_P(PacketLossScenarioTest, NodeWithOnePercentLossStaysOut) {
   expect_exclusion(NodeId{5}, 0.01, 30s);
+}
+
+// Later packets of a connection let TCP repair a loss before its timeout.
+TEST_P(PacketLossScenarioTest, NodeWithQuicklyRepairedLossesStaysOut) {
+  expect_exclusion(NodeId{5}, 0.01, 10s, {10ms, 40ms});
 }
 
 TEST_P(PacketLossScenarioTest, NodeWithTenPercentLossStaysOut) {
@@ -73,6 +81,17 @@ TEST_P(PacketLossScenarioTest, PausesOfARackDoNotCountAsPacketLoss) {
     run_with_paused_nodes(*cluster_, list_rack(*cluster_, kA), 90ms + count * 30ms);
     run_for(500ms);
   }
+  EXPECT_EQ(report_count, 0);
+}
+
+TEST_P(PacketLossScenarioTest, DelaysDoNotCountAsPacketLoss) {
+  start_cluster();
+  const int& report_count = count_deliveries<Heartbeat>(
+      [](const auto&, const Heartbeat& heartbeat) { return heartbeat.report.has_lossy_link; });
+  get_network().get_conditions().delay_probability = 0.05;
+  get_network().get_conditions().delay = {80ms, 150ms};
+  run_for(10s);
+  get_network().get_conditions().delay_probability = 0;
   EXPECT_EQ(report_count, 0);
 }
 
