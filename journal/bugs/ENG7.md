@@ -7,6 +7,8 @@
   decimals, and 1,700 for 1,980 digits. Scans, checks and index predicates use the same evaluator.
 - **Twins:** casts, above all of bytes to text; comparisons of addresses; the validation of assigned text; a zero with a
   large exponent; and index predicates, which writes, ranges and index builds now pay for.
+- **Later twin:** a stored row whose predicates exceed the limit could not be erased. An erasure now pays at most three quarters
+  of it (`IndexGrowthTest.ErasesARowWhosePredicateExceedsTheStepLimit`).
 - **Cost:** a transaction reaches the step limit after about a million additions or 450,000 divisions of short decimals
   in one partition.
 - **Test:** `WorkLimitsTest.ChargesDecimalArithmeticByItsTime` and `ChargesIndexPredicatesToTheWrite`.

@@ -72,3 +72,28 @@ def test_full_nodes_stay_within_their_share_with_an_absent_peer_or_a_stalled_dis
                 write_batch(index % batch_count)
     peaks = {node_id: read_peak_resident_bytes(cluster.get_pid(node_id)) for node_id in (1, 3, 4)}
     assert max(peaks.values()) < share_bytes, peaks
+
+
+def test_data_above_the_limit_opens_and_can_be_read_and_deleted(start_cluster):
+    settings = {}
+    cluster = start_cluster(node_count=2, settings=settings)
+    with open_gateway(cluster) as server:
+        server.run_psql("CREATE TABLE item (id int PRIMARY KEY, data text)",
+                        "CREATE INDEX ON item (data)",
+                        "INSERT INTO item VALUES " + ",".join(f"({key})" for key in range(4000)),
+                        f"UPDATE item SET data = '{'d' * 2000}'")
+    cluster.run_command("cluster", "stop")
+    for node_id in cluster.process_ids:
+        cluster.wait_for_exit(node_id)
+    settings["transaction.memory_limit_bytes"] = 4 * MEBIBYTE
+    cluster.write_config()
+    cluster.start_nodes(*cluster.process_ids)
+    cluster.wait_until_live()
+    with (open_gateway(cluster) as server,
+          psycopg.connect(server.get_connection_string(), autocommit=True) as connection):
+        assert connection.execute("SELECT id FROM item WHERE data > 'a'").rowcount == 4000
+        with pytest.raises(psycopg.errors.OutOfMemory):
+            connection.execute("INSERT INTO item VALUES (-1)")
+        assert connection.execute("DELETE FROM item WHERE id >= 100").rowcount == 3900
+        wait_until(lambda: cluster.sum_metric("memory_used_bytes") < 2 * MEBIBYTE, "free memory")
+        connection.execute("INSERT INTO item VALUES (-1)")

@@ -7,6 +7,7 @@
 #include "engine/partition/record_dispatch.h"
 #include "engine/storage/row_memory.h"
 #include "engine/storage/row_prefetcher.h"
+#include "protocol/epoch_numbers.h"
 #include "protocol/view.h"
 
 namespace tessdb {
@@ -146,12 +147,21 @@ Status PartitionState::replay_record(const LogRecord& record,
           is_epoch_lost(restart_epochs, *payload.commit_epoch)) {
         payload.commit_epoch.reset();
       }
+      // Its own version has also covered the lost writes before it, in a prefix or a range. A
+      // peer's checkpoint may hold the version with which an earlier release replayed its epochs.
+      if (is_in_lost_epoch && replayed_advance_position_ && epoch_.number > kEpochOffsetSpacing) {
+        return apply_payload({record.type, *replayed_advance_position_, record.payload}, payload,
+                             false);
+      }
     } else if (std::is_same_v<Payload, DigestRecord> ||
                (is_in_lost_epoch && !kAppliesInLostEpoch<Payload>)) {
       return true;
     }
     return apply_payload(record, payload, false);
   });
+  if (record.type == RecordType::kEpochAdvance) {
+    replayed_advance_position_ = record.position;
+  }
   confirm_records(record.position.lsn);
   return is_valid ? Status() : make_invalid_record_error(record);
 }
@@ -169,6 +179,7 @@ void PartitionState::clear() {
   sealed_logs_ = {};
   outages_.clear();
   epoch_intervals_.clear();
+  replayed_advance_position_.reset();
   outcomes_ = OutcomeTable(retained_result_bytes_);
   epoch_ = closed_epoch_ = Epoch();
 }

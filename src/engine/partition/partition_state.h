@@ -168,6 +168,7 @@ class PartitionState final : public ReplicatedState {
   SealedLogTable sealed_logs_;
   Epoch epoch_;
   Epoch closed_epoch_;
+  std::optional<LogPosition> replayed_advance_position_;  // No write had this version.
 
   // The record that is being applied.
   LogPosition position_;

@@ -7,6 +7,8 @@
 #include "engine/partition/snapshot_format.h"
 #include "engine/storage/executor.h"
 #include "engine/storage/row_memory.h"
+#include "engine/storage/table_store.h"
+#include "protocol/epoch_numbers.h"
 
 namespace tessdb {
 namespace {
@@ -363,6 +365,25 @@ TEST(PartitionStateTest, ReplayKeepsExactlyTheSurvivingEpochs) {
   EXPECT_TRUE(restored.get_open_decisions().empty());
   EXPECT_EQ(restored.get_outcomes().find_session({{1, 2}, 7}), nullptr);
   EXPECT_NE(restored.get_outcomes().find_session({{2, 1}, 7}), nullptr);
+}
+
+TEST(PartitionStateTest, RangeVersionChangesIfAWriteBeforeASurvivingOneIsLost) {
+  constexpr Epoch kRestartEpoch{1, kEpochOffsetSpacing + 1};
+  LogBuilder log;
+  log.varies_writes = false;
+  log.append_payload(RecordType::kEpochAdvance, encode_to_string(kRestartEpoch));
+  const Lsn surviving = log.prepare_write(1);
+  log.advance_epoch();
+  log.commit_write(2);
+  log.append_record(ResolveRecord{surviving, kRestartEpoch});
+
+  PartitionState restored(2, kMiB);
+  for (const OwnedRecord& record : log.records) {
+    ASSERT_TRUE(restored.replay_record(record.get_view(), {kRestartEpoch}).is_ok());
+  }
+  EXPECT_EQ(restored.get_store().get_row_count(), 1);
+  EXPECT_NE(restored.get_store().find_table({1})->get_last_write_version(),
+            log.state.get_store().find_table({1})->get_last_write_version());
 }
 
 TEST(PartitionStateTest, RejectsMalformedRecordsAndPieces) {

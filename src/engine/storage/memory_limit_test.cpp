@@ -78,5 +78,18 @@ TEST(StripeMemoryTest, GrowsWithTheErasedRowsAndIsCounted) {
   EXPECT_EQ(stripe_bytes, 32 * kKiB);
 }
 
+TEST_P(IndexGrowthTest, ErasesARowWhosePredicateExceedsTheStepLimit) {
+  Expression predicate = column("data") != "a";
+  for (int depth = 0; depth < 11; ++depth) {
+    predicate = Expression::apply_operator(Opcode::kAnd, predicate, predicate);
+  }
+  ASSERT_TRUE(
+      database_.change_catalog(CreateIndex{"item", {"costly", {"state"}, predicate}}).is_ok());
+  ASSERT_EQ(set_state(0, 1), ErrorCode::kLimitExceeded);
+  Program erasure;
+  erasure.erase("item", {0});
+  EXPECT_EQ(database_.commit(erasure).get_code(), ErrorCode::kOk);
+}
+
 }  // namespace
 }  // namespace tessdb

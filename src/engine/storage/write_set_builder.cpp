@@ -83,11 +83,15 @@ std::int64_t append_update(const RowState& row, ColumnMask known_columns, Execut
   } else {
     changed_columns.set();
   }
+  // An earlier release may have stored a row whose predicates exceed the limit. It can be erased.
+  std::size_t max_step_count = row.values == nullptr ? kMaxEvaluationStepCount / 4 * 3 : SIZE_MAX;
   const auto get_entry_bytes = [&](const Index& index, const RowImage& image) {
     std::size_t step_count = 0;
     const bool has_entry =
         !state.evaluator.has_failed() &&
         encode_index_entry(*row.table, &index, image, row.key, state.key, &step_count);
+    step_count = std::min(step_count, max_step_count);
+    max_step_count -= step_count;
     state.evaluator.consume_steps(step_count);
     return static_cast<std::int64_t>(
         has_entry ? SecondaryIndex::estimate_entry_bytes(state.key.get_view()) : 0);
