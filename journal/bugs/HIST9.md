@@ -1,7 +1,16 @@
 # HIST9: both sides of a split between groups commit for a moment
 
 - **Found by:** the history tester (a model).
-- **Symptom:** both sides commit writes to different groups for 100 to 250 ms.
-- **Cause:** a group contacts only its own ack set, so it notices a split only through missing epochs.
-- **Status:** open; no fix has been attempted. Each write would have to wait for a round trip to one process that the view names.
-- **Test:** `test_scripts.py` in `tests/known_issues` runs its script, which is expected to fail.
+- **Symptom:** both sides committed writes to different groups for 100 to 250 ms.
+- **Cause:** a group contacted only its own ack set, so it noticed a split only through missing epochs.
+- **Fix:** `SplitGuard`. A record commits only after a round trip to the leader that began after its execution, or else
+  one to a data node of every other ack set. The rounds run beside the log batches. The commit LSN waits, and not only the
+  reply, so no reader sees such a write either.
+- **Twins:** backups relay a handoff and its decision before either is committed, and the home replied at once. That reply now
+  needs a round that began after the request arrived.
+- **Designs that were not built:** the arbitrator as the common process fails if it reaches both sides. The leader alone makes its
+  control thread and its links a cause of stalls in all groups. All ack sets alone cost 22 probes for each round with 24 nodes.
+- **Limit:** two views can name different leaders. A split that cuts off a replaced leader and a whole ack set before the
+  replacing view has reached either of them is not covered. No test has shown that.
+- **Cost:** see [the costs of the fixes](../fix_costs.md).
+- **Test:** `SplitGuardScenarioTest`. All six cases fail with the guard disabled.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/replication/split_guard.h"
+
 namespace tessdb {
 namespace {
 
@@ -28,7 +30,8 @@ void Controller::handle_message(const Message& message, TimePoint now) {
   const MessageFamily family = get_family(message.type);
   if (family == MessageFamily::kAdmin) {
     handle_admin_message(message, now);
-  } else if (message.sender.is_client() || exit_.handle_message(message)) {
+  } else if (message.sender.is_client() || answer_split_probe(context_.transport, message) ||
+             exit_.handle_message(message)) {
     return;
   } else if (family == MessageFamily::kDurability && durability_) {
     durability_->handle_message(message, now);

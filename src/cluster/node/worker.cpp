@@ -33,7 +33,12 @@ void Worker::handle_message(const Message& message, TimePoint now) {
       }
       break;
     case MessageFamily::kMembership:
-      monitor_.handle_message(message, now);
+      if (!answer_split_probe(context_.transport, message) &&
+          !dispatch_message<SplitProbeReply>(message, [&](const SplitProbeReply& reply) {
+            replication_.handle_split_reply(message.sender, reply, now);
+          })) {
+        monitor_.handle_message(message, now);
+      }
       break;
     case MessageFamily::kDurability:
       durability_.handle_message(message, now);

@@ -22,6 +22,11 @@ class PartitionReplica {
   void install_view(TimePoint now);
   void handle_message(Member sender, const Message& message, TimePoint now);
   void handle_link_failure(NodeId node, LinkFailure failure, TimePoint now);
+  void handle_split_round(TimePoint now) {
+    if (primary_) {
+      primary_->handle_split_round(now);
+    }
+  }
   void record_durable_epoch(Epoch durable);
   TimePoint poll(TimePoint now);
   // A steady replica is a live primary or backup that only exchanges records. Its part of the

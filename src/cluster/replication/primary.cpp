@@ -48,6 +48,12 @@ LogPosition Primary::append_record(RecordType type, ByteView payload) {
   constexpr std::size_t kMaxSmallRecordSize = 64 * kKiB;
   const LogPosition position = log_.append_and_apply(type, group_.term, payload);
   context_.request_poll(partition_);
+  if (context_.split_guard.is_required()) {
+    const SplitRound round = context_.split_guard.request_round();
+    if (commit_limits_.empty() || commit_limits_.back().round != round) {
+      commit_limits_.push_back({round, position.lsn - 1, issued_barrier_});
+    }
+  }
   if (payload.size() > kMaxSmallRecordSize) [[unlikely]] {
     large_record_sizes_.erase(large_record_sizes_.begin(),
                               large_record_sizes_.upper_bound(log_.get_commit_lsn()));
@@ -206,6 +212,13 @@ void Primary::handle_stream_ack(Member sender, const StreamAck& ack, TimePoint n
   advance_commit(now);
 }
 
+void Primary::handle_split_round(TimePoint now) {
+  if (!commit_limits_.empty()) {
+    advance_commit(now);
+    context_.request_poll(partition_);
+  }
+}
+
 bool Primary::can_finish_move(TimePoint now) const {
   const View& view = context_.view;
   const std::optional<GroupId> target = view.topology.get_target_group(partition_);
@@ -332,6 +345,13 @@ void Primary::remove_stale_streams(TimePoint now) {
 bool Primary::advance_commit(TimePoint now) {
   Lsn commit_lsn = log_.get_tail().lsn;
   Barrier barrier = issued_barrier_;
+  std::erase_if(commit_limits_, [&](const CommitLimit& limit) {
+    return context_.split_guard.is_complete(limit.round);
+  });
+  if (!commit_limits_.empty()) {
+    commit_lsn = commit_limits_.front().lsn;
+    barrier = commit_limits_.front().barrier;
+  }
   for (const Member follower : required_followers_) {
     const OutboundStream* stream = find_stream(follower);
     if (stream == nullptr || stream->get_acked_lsn() < term_start_lsn_) {

@@ -21,6 +21,7 @@ class Primary final : public PrimaryLog {
 
   void handle_stream_request(Member sender, const StreamRequest& request, TimePoint now);
   void handle_stream_ack(Member sender, const StreamAck& ack, TimePoint now);
+  void handle_split_round(TimePoint now);
   void handle_link_failure(NodeId node, TimePoint now);
   // `is_steady` may be true only if is_steady() is.
   TimePoint poll(bool is_steady, TimePoint now);
@@ -38,6 +39,9 @@ class Primary final : public PrimaryLog {
   LogPosition append_record(RecordType type, ByteView payload) override;
   Barrier request_barrier() override;
   [[nodiscard]] Barrier get_confirmed_barrier() const override { return confirmed_barrier_; }
+  [[nodiscard]] bool has_excluded_split_since(TimePoint time) const override {
+    return context_.split_guard.has_completed_round_since(time);
+  }
   RelayId relay_frame(Endpoint receiver, ByteView frame) override;
   [[nodiscard]] RelayId get_relay() const override { return relay_; }
   [[nodiscard]] std::optional<LogPosition> find_confirmable_commit() const override;
@@ -52,6 +56,13 @@ class Primary final : public PrimaryLog {
     Lsn ready_lsn = 0;  // The tail when the requirement began.
     Duration timeout{};
     bool is_ready = false;
+  };
+
+  // The records after `lsn` and the batches after `barrier` wait for `round`.
+  struct CommitLimit {
+    SplitRound round = 0;
+    Lsn lsn = 0;
+    Barrier barrier = 0;
   };
 
   [[nodiscard]] std::size_t count_uncommitted_bytes() const {
@@ -114,6 +125,7 @@ class Primary final : public PrimaryLog {
   Barrier issued_barrier_ = 0;
   Barrier confirmed_barrier_ = 0;
   bool is_barrier_requested_ = false;
+  std::vector<CommitLimit> commit_limits_;  // Oldest first.
   RelayId relay_ = kNoRelay + 1;
 
   Barrier sampled_barrier_ = 0;  // The barrier whose latency is being measured; 0 if none.

@@ -27,8 +27,11 @@ class PrimaryLog {
   // Implements the reply rule. Schedules a batch, which may be empty, and returns its barrier. A
   // result computed before this call may be released once get_confirmed_barrier reaches it.
   virtual Barrier request_barrier() = 0;
-  // Returns the last batch that the whole ack set has acknowledged.
+  // Returns the last batch that the whole ack set has acknowledged, and whose records are
+  // committed.
   [[nodiscard]] virtual Barrier get_confirmed_barrier() const = 0;
+  // Returns true if no other side of a split that began before `time` can commit.
+  [[nodiscard]] virtual bool has_excluded_split_since(TimePoint /*time*/) const { return true; }
 
   // Saves a hop under the reply rule. If the ack set has only one other member, that member sends
   // `frame` to the worker `receiver` as it accepts the batch of the last request_barrier. Returns

@@ -70,6 +70,19 @@ void ReplicationService::handle_message(const Message& message, TimePoint now) {
       message, [&](LearnerHold& hold) { context_.learner_hold = std::move(hold); });
 }
 
+void ReplicationService::handle_split_reply(Endpoint sender, const SplitProbeReply& reply,
+                                            TimePoint now) {
+  if (context_.split_guard.handle_reply(sender, reply)) {
+    advance_commits(now);
+  }
+}
+
+void ReplicationService::advance_commits(TimePoint now) {
+  for (const auto& replica : replicas_) {
+    replica->handle_split_round(now);
+  }
+}
+
 void ReplicationService::handle_store_message(const Message& message, TimePoint now) {
   if (message.type == WitnessFilesRead::kType) {
     context_.is_reading_witness_files = false;
@@ -159,9 +172,11 @@ void ReplicationService::install_view(View view, TimePoint now) {
           ? *std::ranges::max_element(context_.view.groups, {}, count_partitions)
           : context_.view.get_group(context_.actor.self.node);
   context_.node_partition_count = std::max<std::size_t>(count_partitions(own_group), 1);
+  context_.split_guard.install_view(context_.view, now);
   for (const auto& replica : replicas_) {
     replica->install_view(now);
   }
+  advance_commits(now);
   for (auto witness = witnesses_.begin(); witness != witnesses_.end();) {
     witness = witness->second.install_view() ? std::next(witness) : witnesses_.erase(witness);
   }
@@ -296,6 +311,7 @@ TimePoint ReplicationService::poll(TimePoint now) {
         });
   }
   TimePoint deadline = poll_replicas(now);
+  deadline = std::min(deadline, context_.split_guard.poll(now));
   if (was_steady && is_steady_ && witnesses_.empty()) [[likely]] {
     return deadline;
   }

@@ -35,6 +35,7 @@ class ReplicationService final : public Actor {
   void handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
                            TimePoint now) override;
   TimePoint poll(TimePoint now) override;
+  void handle_split_reply(Endpoint sender, const SplitProbeReply& reply, TimePoint now);
 
   // Returns the reason to refuse new writes, if too much of the worker's log is not durable. That
   // also bounds the backlog of each disk that counts.
@@ -50,6 +51,7 @@ class ReplicationService final : public Actor {
   // Polls the replicas that need it.
   TimePoint poll_replicas(TimePoint now);
   void install_view(View view, TimePoint now);
+  void advance_commits(TimePoint now);
   void probe_links();
   void update_witnesses();
   // Adds the stored logs that the view is recent enough to judge.

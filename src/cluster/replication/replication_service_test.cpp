@@ -122,7 +122,7 @@ struct FakeController final : Actor {
   WorkerReport report;
 
   void handle_message(const Message& message, TimePoint) override {
-    report = *decode<WorkerReport>(message.payload);
+    dispatch_message<WorkerReport>(message, [&](const WorkerReport& sent) { report = sent; });
   }
   TimePoint poll(TimePoint) override { return kNever; }
 };
@@ -169,6 +169,7 @@ class ReplicationServiceTest : public testing::Test {
   void install_next_view(std::vector<NodeId> nodes) {
     ++view_.number.value;
     get_group().term = view_.number;
+    view_.leader = get_group().live.front().node;
     nodes.insert(nodes.end(), {kWitness, kSecondWitness});
     for (const NodeId node : nodes) {
       deliver_view(node);

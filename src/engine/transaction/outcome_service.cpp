@@ -153,7 +153,11 @@ void OutcomeService::send_decided_reply(Requesters requesters, Epoch epoch, Byte
     // them.
     requester.waits_for_durability |= !environment.epochs.write_refusal.is_ok() &&
                                       environment.now - requester.arrival_time > kMaxDecisionDelay;
-    queue_write_replies({&requester, 1}, epoch, body, primary_.log.get_confirmed_barrier());
+    // The backups may have relayed the handoff and the decision on the losing side of a split.
+    queue_write_replies({&requester, 1}, epoch, body,
+                        primary_.log.has_excluded_split_since(requester.arrival_time)
+                            ? primary_.log.get_confirmed_barrier()
+                            : primary_.log.request_barrier());
   }
 }
 

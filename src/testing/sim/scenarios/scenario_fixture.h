@@ -121,6 +121,7 @@ class ScenarioTest : public testing::TestWithParam<std::uint16_t> {
   std::int64_t read_field(history::Key key, history::Field field);
   Answer query_outcome(Call write);  // From the second client.
   void expect_transfer_count(int count);
+  history::Key find_key(NodeId primary);
 
   ClusterOptions options_;
   std::unique_ptr<Cluster> cluster_;
@@ -154,7 +155,6 @@ class ScenarioTest : public testing::TestWithParam<std::uint16_t> {
   }
 
   FrameAction apply_rules(const FrameEvent& event);
-  history::Key find_key(NodeId primary);
 
   std::list<FrameRule> rules_;
   std::list<int> delivery_counts_;
