@@ -8,7 +8,6 @@
 namespace tessdb {
 
 void ProvisionalUsers::start_fetching() {
-  has_file_users_ = true;
   thread_ = std::jthread([this](const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), "user-fetch");
     if (const Status status = fetch_users(stop); !status.is_ok()) {
@@ -17,18 +16,8 @@ void ProvisionalUsers::start_fetching() {
   });
 }
 
-void ProvisionalUsers::revoke_file_users() {
-  const std::lock_guard lock(mutex_);
-  if (std::exchange(has_file_users_, false)) {
-    spdlog::warn(
-        "the data directory has no users; only the cluster key can log in until they arrive");
-    authenticator_.set_users({});
-  }
-}
-
 void ProvisionalUsers::stop_fetching() {
   const std::lock_guard lock(mutex_);
-  has_file_users_ = false;
   thread_.request_stop();
 }
 
@@ -53,7 +42,6 @@ Status ProvisionalUsers::fetch_users(const std::stop_token& stop) {
     }
     const std::lock_guard lock(mutex_);
     if (!stop.stop_requested() && directory.get_digest() != known_digest) {
-      has_file_users_ = false;
       authenticator_.set_users(directory.get_users());
     }
   }

@@ -16,11 +16,8 @@ class ProvisionalUsers {
   ProvisionalUsers(const ClusterConfig& config, NodeId self, Authenticator& authenticator)
       : config_(config), self_(self), authenticator_(authenticator) {}
 
-  // Precondition: the authenticator has the users of the users file, and no other thread uses this
-  // object yet.
+  // Precondition: no other thread uses this object yet.
   void start_fetching();
-  // Leaves only the cluster key valid, unless other users have replaced those of the file.
-  void revoke_file_users();
   // After this call, the object no longer changes the authenticator.
   void stop_fetching();
 
@@ -31,7 +28,6 @@ class ProvisionalUsers {
   NodeId self_;
   Authenticator& authenticator_;
   std::mutex mutex_;
-  bool has_file_users_ = false;
   std::jthread thread_;
 };
 

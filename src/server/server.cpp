@@ -133,7 +133,8 @@ Status run_server(ClusterConfig config, NodeId node) {
   ActorHost host(config, node, [] { kill(getpid(), SIGHUP); });
   TESSDB_RETURN_IF_ERROR(host.listen(list_lanes(config, node)));
   UserFile user_file(config.get_process(node).data_directory);
-  TESSDB_ASSIGN_OR_RETURN(users, load_initial_users(user_file, config.security));
+  TESSDB_ASSIGN_OR_RETURN(users, load_initial_users(user_file, config.security,
+                                                    config.get_process(node).data_directory));
   host.get_authenticator().set_users(users.get_users());
   ProvisionalUsers provisional_users(config, node, host.get_authenticator());
   if (users.directory.is_empty()) {

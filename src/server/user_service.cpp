@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/membership/voter_file.h"
 #include "common/process_start_time.h"
+#include "config/text_file.h"
 #include "protocol/admin_messages.h"
 
 namespace tessdb {
@@ -39,13 +41,34 @@ Result<UserMap> change_users(UserMap users, const UserChangeRequest& request) {
   return parse_users(format_users(users));
 }
 
+// Returns true if the directory belongs to a cluster whose users can change. Those of 0.1.0 cannot.
+bool has_replicated_users(const std::filesystem::path& data_directory) {
+  for (std::size_t index = 0; index < kVoterFileCount; ++index) {
+    const Result<std::string> contents =
+        read_text_file(data_directory / get_voter_file_name(index));
+    const Result<VoterRecord> record =
+        contents.is_ok() ? decode_voter_file(*contents) : contents.get_status();
+    if (record.is_ok() && record->state.chosen &&
+        record->state.chosen->view.active_version.value > 1) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
-Result<InitialUsers> load_initial_users(UserFile& file, const SecuritySettings& settings) {
+Result<InitialUsers> load_initial_users(UserFile& file, const SecuritySettings& settings,
+                                        const std::string& data_directory) {
   InitialUsers users{file.load_directory()};
   if (users.directory.is_empty()) {
     TESSDB_ASSIGN_OR_RETURN(file_users, read_users_file(settings));
     users.file_users = file_users;
+    users.is_file_outdated = has_replicated_users(data_directory);
+  }
+  if (users.is_file_outdated) {
+    spdlog::warn(
+        "the data directory has no users; only the cluster key can log in until they arrive");
   }
   return users;
 }
@@ -115,11 +138,6 @@ void UserService::queue_change(const Message& message, const UserChangeRequest& 
 TimePoint UserService::poll(TimePoint now) {
   const TimePoint deadline = controller_.poll(now);
   const std::optional<View>& view = membership_.get_view();
-  // The users may have changed since the users file was written, unless the disk is one of 0.1.0.
-  if (membership_.is_ready() && !std::exchange(has_read_disk_, true) && view &&
-      view->active_version.value > 1) {
-    provisional_users_.revoke_file_users();
-  }
   if (changes_.empty() && replicator_.get_directory().is_empty() && membership_.is_serving() &&
       view->leader == context_.self.node) {
     changes_.push_back({.deadline = now + context_.config.membership.command_timeout});

@@ -11,15 +11,17 @@ namespace tessdb {
 
 // The users with which a process starts.
 struct InitialUsers {
-  UserDirectory directory;  // From its data directory.
-  UserMap file_users;       // From the users file, if `directory` is empty.
+  UserDirectory directory;        // From its data directory.
+  UserMap file_users;             // From the users file, if `directory` is empty.
+  bool is_file_outdated = false;  // The users may have changed since that file was written.
 
   [[nodiscard]] UserMap get_users() const {
-    return directory.is_empty() ? file_users : directory.get_users();
+    return directory.is_empty() && !is_file_outdated ? file_users : directory.get_users();
   }
 };
 
-Result<InitialUsers> load_initial_users(UserFile& file, const SecuritySettings& settings);
+Result<InitialUsers> load_initial_users(UserFile& file, const SecuritySettings& settings,
+                                        const std::string& data_directory);
 
 // The actor of a server's control thread: the Controller, and the requests about users. If no live
 // node has a directory, the leader creates it from its users file.
@@ -65,7 +67,6 @@ class UserService final : public Actor {
   UserMap file_users_;
   UserReplicator replicator_;
   std::string published_digest_;
-  bool has_read_disk_ = false;
   std::deque<Change> changes_;
   std::map<Endpoint, ListWaiter> list_waiters_;
 };

@@ -165,6 +165,18 @@ def test_crashed_cluster_recovers_the_same_rows_as_with_its_own_release(start_cl
     assert set(verify_database(cluster)["charging"].values()) == {"passed"}
 
 
+def test_admin_logs_in_before_a_cluster_of_0_1_0_serves(start_cluster):
+    cluster = unpack_cluster(start_cluster, "release_0.1.0", node_count=2)
+    for _ in range(2):
+        cluster.start_nodes(1)
+        assert wait_until(lambda: cluster.get_status()["active_version"], "a status", 20) == 1
+        cluster.kill_nodes(1)
+    cluster.start_nodes(0, 1)
+    cluster.wait_for_status(lambda status: (status["blocked"] or {}).get("command"), "the advice")
+    cluster.run_command("cluster", "declare-stopped", "--node", 2, "--yes")
+    cluster.wait_until_live()
+
+
 def test_node_that_has_not_joined_keeps_the_active_version_of_its_old_release(start_cluster):
     cluster = unpack_cluster(start_cluster, "release_0.2.0", node_count=4)
     for _ in range(2):

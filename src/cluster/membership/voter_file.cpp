@@ -40,6 +40,8 @@ std::uint32_t choose_format_version(const VoterState& state) {
 
 }  // namespace
 
+std::string get_voter_file_name(std::size_t index) { return fmt::format("voter.{}", index); }
+
 std::string encode_voter_file(const VoterRecord& record) {
   const std::string body = encode_to_string(record);
   const std::uint32_t version = choose_format_version(record.state);

@@ -14,6 +14,9 @@ struct VoterRecord {
   VoterState state;
 };
 
+inline constexpr std::size_t kVoterFileCount = 2;
+std::string get_voter_file_name(std::size_t index);
+
 // Returns whole disk blocks, so that most updates overwrite the file without changing its size.
 std::string encode_voter_file(const VoterRecord& record);
 

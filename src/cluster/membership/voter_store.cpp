@@ -6,11 +6,6 @@
 #include "common/unreadable_blocks.h"
 
 namespace tessdb {
-namespace {
-
-std::string get_file_name(std::size_t index) { return fmt::format("voter.{}", index); }
-
-}  // namespace
 
 VoterStore::VoterStore(const ActorContext& context, FileSystem& file_system,
                        FormatUpgrader upgrader)
@@ -33,7 +28,7 @@ TimePoint VoterStore::poll(TimePoint now) {
     return next_check_time_;
   }
   if (saved_state_) {
-    const std::string file_name = get_file_name(sequence_ % files_.size());
+    const std::string file_name = get_voter_file_name(sequence_ % files_.size());
     const ErrorCode code = read_record(file_name).get_code();
     if (code == ErrorCode::kNotFound || code == ErrorCode::kCorruption) {
       files_ = {};
@@ -48,14 +43,14 @@ TimePoint VoterStore::poll(TimePoint now) {
 Result<VoterState> VoterStore::load_state() {
   VoterRecord newest;
   for (std::size_t index = 0; index < files_.size(); ++index) {
-    Result<VoterRecord> record = read_record(get_file_name(index));
+    Result<VoterRecord> record = read_record(get_voter_file_name(index));
     if (record.is_ok()) {
       TESSDB_RETURN_IF_ERROR(check_identity(*record));
       if (record->sequence > newest.sequence) {
         newest = std::move(*record);
       }
     } else if (record.get_code() == ErrorCode::kCorruption) {
-      spdlog::warn("ignoring {}: {}", get_file_name(index), record.get_status());
+      spdlog::warn("ignoring {}: {}", get_voter_file_name(index), record.get_status());
       context_.metrics
           .get_counter("damaged_voter_files_total", "Voter state files that were torn or damaged")
           .add();
@@ -97,7 +92,8 @@ Status VoterStore::save_state(VoterState state) {
   const VoterRecord record{sequence_ + 1, context_.self.node, std::move(state)};
   const std::size_t index = record.sequence % files_.size();
   if (files_[index] == nullptr) {
-    TESSDB_ASSIGN_OR_RETURN(file, file_system_.open_file(get_file_name(index), {.create = true}));
+    TESSDB_ASSIGN_OR_RETURN(file,
+                            file_system_.open_file(get_voter_file_name(index), {.create = true}));
     TESSDB_RETURN_IF_ERROR(file_system_.sync_directory());
     files_[index] = std::move(file);
   }

@@ -85,7 +85,7 @@ tessdb::Proposal upgrade_proposal(const Proposal& proposal) {
       .leader = view.leader,
       .arbitrator = view.arbitrator,
       .live_since = view.live_since,
-      .active_version = get_supported_versions().min};
+      .active_version = ProtocolVersion{1}};
   std::ranges::transform(view.groups, std::back_inserter(upgraded.groups), upgrade_group);
   return {std::move(upgraded), proposal.cause};
 }
