@@ -1,7 +1,11 @@
 # GW29: inserts starve an `UPDATE` of a range
 
 - **Found by:** the tester of clients and connectors (a model).
-- **Symptom:** beside 60 inserts a second, it fails with 40001 after 10 s.
-- **Cause:** read: the gateway reads and commits in two requests, and no attempt holds a lock or a priority.
-- **Status:** open; no fix has been attempted. It needs a range write in the engine, like DRV9, DRV14 and DRV18.
-- **Test:** `test_scripts.py` in `tests/known_issues` runs its script, which is expected to fail.
+- **Symptom:** beside 60 inserts a second, it failed with 40001 after 10 s.
+- **Cause:** the gateway read and committed in two requests, and no attempt held a lock or a priority.
+- **Fix:** after conflicts for 100 ms, the statement becomes a range write (DRV9), which locks its range.
+- **Limit:** a statement with a join or a function of a column still needs its rows in the gateway, and so does one whose result is
+  used before the commit. It stays optimistic, as documented.
+- **Cost:** the gateway does not know the rows of a range write, so that waits for all `FOR UPDATE` locks of its table, for up to 1 s.
+  A transaction with `FOR UPDATE` takes one more lock in the gateway for each table.
+- **Test:** `test_inserts_do_not_starve_a_range_write`.

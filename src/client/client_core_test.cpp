@@ -165,7 +165,7 @@ TEST_F(ClientCoreTest, BatchesOnlyWhileManyRequestsAreUnanswered) {
 TEST_F(ClientCoreTest, BoundsEachPartitionAndShedsLowPriorityFirst) {
   const std::vector<Send> sends = start_reads(101, {.priority = Priority::kLow});
   ASSERT_EQ(sends.size(), 100);
-  EXPECT_EQ(sends[0]->flags, kLowPriorityFlag);
+  EXPECT_EQ(sends[0]->flags, kAllowBroadcastFlag | kLowPriorityFlag);
   EXPECT_EQ(start_reads(101).size(), 100);
   EXPECT_THAT(get_codes(), ElementsAre(kOverloaded, kOverloaded));
 
@@ -241,7 +241,7 @@ TEST_F(ClientCoreTest, CreatedIdHasTheTransactionsHomeAndIsNeverReplaced) {
   start(debit_, 7, {.waits_for_durability = true, .id = **id});
   const Send send = take_send();
   EXPECT_EQ(get_id(send), **id);
-  EXPECT_EQ(send->flags, kReplyWhenDurableFlag);
+  EXPECT_EQ(send->flags, kAllowBroadcastFlag | kReplyWhenDurableFlag);
   refuse(send, RefusalReason::kSessionClosed, kAborted);
   EXPECT_THAT(get_codes(), ElementsAre(kAborted));
 }

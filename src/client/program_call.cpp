@@ -46,7 +46,7 @@ void ProgramCall::initialize(const AsyncClient::Submission& submission, ByteView
   timeout_ = options.timeout;
   is_schema_version_fixed_ = options.schema_version.has_value();
   schema_version_ = options.schema_version.value_or(SchemaVersion());
-  flags_ = (options.priority == Priority::kLow ? kLowPriorityFlag : 0) |
+  flags_ = kAllowBroadcastFlag | (options.priority == Priority::kLow ? kLowPriorityFlag : 0) |
            (options.waits_for_durability ? kReplyWhenDurableFlag : 0) |
            (submission.is_optimistic_read || options.returns_read_set ? kReturnReadSetFlag : 0) |
            (submission.skips_unique_checks ? kSkipUniqueChecksFlag : 0);

@@ -109,9 +109,11 @@ enum class ExecuteMode : std::uint8_t {
 };
 
 // The bits of ExecuteRequest::flags.
-inline constexpr std::uint8_t kLowPriorityFlag = 1;        // Runs last and is refused first.
-inline constexpr std::uint8_t kReplyWhenDurableFlag = 2;   // Delays a kWrite's reply.
-inline constexpr std::uint8_t kReturnReadSetFlag = 4;      // Fills ExecuteReply::read_set.
+inline constexpr std::uint8_t kLowPriorityFlag = 1;       // Runs last and is refused first.
+inline constexpr std::uint8_t kReplyWhenDurableFlag = 2;  // Delays a kWrite's reply.
+inline constexpr std::uint8_t kReturnReadSetFlag = 4;     // Fills ExecuteReply::read_set.
+// Permits broadcast operations. A library of 0.3.0 could not parse their row counts.
+inline constexpr std::uint8_t kAllowBroadcastFlag = 32;
 inline constexpr std::uint8_t kSkipUniqueChecksFlag = 64;  // Only a kDryRun obeys it.
 
 // The flags of a request and, for a resend, the time since its call began. A transaction's priority

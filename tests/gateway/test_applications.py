@@ -168,10 +168,10 @@ def create_radius_tables(server, expiring_tables=RADIUS_TABLES):
 
 
 @contextlib.contextmanager
-def run_freeradius(server, port, log_path):
+def run_freeradius(server, port, log_path, config_directory=APPLICATIONS):
     command = ["env", f"RUN_DIRECTORY={log_path.parent}", f"AUTHENTICATION_PORT={port}",
                f"ACCOUNTING_PORT={port + 1}", f"CONNECTION_STRING={server.get_connection_string()}",
-               "/usr/sbin/freeradius", "-f", "-d", APPLICATIONS, "-l", "stdout"]
+               "/usr/sbin/freeradius", "-f", "-d", config_directory, "-l", "stdout"]
     with run_server(command, log_path):
         wait_until(lambda: "Ready to process" in log_path.read_text(), "FreeRADIUS")
         yield
@@ -297,20 +297,27 @@ def test_freeradius_session_expires_after_its_last_record(gateway, free_port, tm
 
 
 @requires_radius_files
-def test_freeradius_accounting_on_renews_sessions_and_releases_all_leases(gateway, free_port,
-                                                                          tmp_path):
+@pytest.mark.parametrize("lease_module", ["sqlippool", "update_leases"])
+def test_freeradius_accounting_on_renews_sessions_and_releases_all_leases(
+        gateway, free_port, tmp_path, lease_module):
+    (tmp_path / "radiusd.conf").write_text(
+        (APPLICATIONS / "radiusd.conf").read_text().replace("update_leases", lease_module)
+        .replace("../../..", str(PROJECT_DIRECTORY)))
     create_radius_tables(gateway)
     gateway.run_psql(
-        "INSERT INTO radacct (acctsessionid, acctuniqueid, nasipaddress, acctstarttime, expires_at)"
-        " VALUES ('1', '1', '127.0.0.1', '2021-06-01', now() + interval '1 day')",
+        "COPY radacct (acctsessionid, acctuniqueid, nasipaddress, acctstarttime, expires_at) "
+        "FROM STDIN",
+        input="".join(f"{key}\t{key}\t127.0.0.1\t2021-06-01\t\\N\n" for key in range(33_000)))
+    gateway.run_psql(
         "COPY radippool (pool_name, framedipaddress, nasipaddress, expiry_time) FROM STDIN",
         input="main\t10.0.0.1\t127.0.0.2\t2100-01-01\n"
         + "main\t10.0.0.1\t127.0.0.1\t2100-01-01\n" * 33_000)
-    with run_freeradius(gateway, free_port, tmp_path / "radiusd.log"):
+    with run_freeradius(gateway, free_port, tmp_path / "radiusd.log", tmp_path):
         assert is_record_acknowledged(free_port, "Accounting-On", 0)
     assert gateway.run_psql(
         "SELECT DISTINCT nasipaddress FROM radippool WHERE expiry_time > now()",
-        "SELECT expires_at > acctstoptime + interval '29 days' FROM radacct").split() == [
+        "SELECT DISTINCT expires_at > acctstoptime + interval '29 days' AND acctsessiontime = "
+        "extract(epoch FROM acctstoptime - acctstarttime) FROM radacct").split() == [
             "127.0.0.2", "t"]
 
 
@@ -326,12 +333,3 @@ def test_sysbench(gateway, script):
     if script in ("oltp_read_write", "oltp_write_only"):  # They insert each row that they delete.
         assert gateway.run_psql("SELECT count(*) FROM sbtest1 WHERE k >= 0") == "3000"
     gateway.run_sysbench(script, "cleanup")
-
-
-@pytest.mark.xfail(reason="DRV9, DRV14: the packages' own statements write at most 32,768 rows",
-                   raises=AssertionError, strict=True)
-def test_one_statement_deletes_a_backlog_of_expired_contacts(gateway):
-    gateway.run_psql("CREATE TABLE location (expires timestamp)", "COPY location FROM STDIN",
-                     input="2021-06-01\n" * 33_000)
-    tag = gateway.run_psql("DELETE FROM location WHERE expires < now()", check=False)
-    assert tag == "DELETE 33000"

@@ -175,6 +175,23 @@ bool BoundProgram::move_reference_reads(PartitionId home) {
   return true;
 }
 
+bool BoundProgram::route_broadcast_operations(PartitionId local, const Topology& topology) {
+  const std::vector<std::uint32_t>& indexes = program_->broadcast_operations;
+  if (indexes.empty() || indexes.size() * topology.get_partition_count() > kMaxRangePageCount ||
+      std::ranges::count(get_routes(), false, &OperationRoute::is_known) > std::ssize(indexes)) {
+    return false;
+  }
+  for (const std::uint32_t index : indexes) {
+    routes_[index] = {.partition = local, .is_known = false};  // Its execution yields its locks.
+  }
+  partitions_.clear();
+  for (PartitionId partition; partition.value < topology.get_partition_count(); ++partition.value) {
+    partitions_.push_back(partition);
+  }
+  is_dependent_ = false;
+  return true;
+}
+
 PartitionId BoundProgram::choose_home(const Topology& topology) const {
   const OperationRoute& home_route = routes_[program_->home_operation];
   if (home_route.is_known) [[likely]] {

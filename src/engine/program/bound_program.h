@@ -61,6 +61,10 @@ class BoundProgram {
   // Makes `home` the only partition, if the program only reads reference tables. Returns false, and
   // changes nothing, for any other program. Precondition: route_operations succeeded.
   bool move_reference_reads(PartitionId home);
+  // Routes the broadcast operations to `local`, and makes all partitions participants of a program
+  // that is no longer dependent. Returns false, and changes nothing, if it would stay dependent.
+  // Precondition: route_operations succeeded.
+  bool route_broadcast_operations(PartitionId local, const Topology& topology);
 
   [[nodiscard]] const CompiledProgram& get_program() const { return *program_; }
   [[nodiscard]] std::span<const ValueView> get_parameters() const {

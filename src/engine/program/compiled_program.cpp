@@ -532,7 +532,7 @@ Status add_operation(const Operation& source, CompiledProgram& program,
       operation.reads_version && operation.has_table() && table->schema.is_reference;
   program.is_dependent |= program.reads_reference_version || operation.has_derived_key ||
                           operation.guard != kNoExpression || !operation.has_table() ||
-                          operation.key_kind == KeyKind::kRange;
+                          (operation.key_kind == KeyKind::kRange && !operation.can_broadcast());
   operation.follows_return = program.has_return;
   program.has_return |= operation.skipped_operation_count.has_value();
   program.has_guard |= operation.guard != kNoExpression;
@@ -602,6 +602,20 @@ void mark_final_accesses(CompiledProgram& program) {
   }
 }
 
+// Precondition: is_dependent reflects everything but these operations.
+void list_broadcast_operations(CompiledProgram& program) {
+  std::vector<std::uint32_t> indexes;
+  for (std::uint32_t index = 0; index < program.operations.size(); ++index) {
+    if (program.operations[index].can_broadcast()) {
+      indexes.push_back(index);
+    }
+  }
+  if (!indexes.empty() && !std::exchange(program.is_dependent, true) &&
+      std::ranges::none_of(program.operations, &CompiledOperation::is_result_used)) {
+    program.broadcast_operations = std::move(indexes);
+  }
+}
+
 // Returns the first write, or else the first read, preferring partitioned tables. A row that is
 // reached through a reference is likely to be shared, so such a write comes first.
 std::uint32_t choose_home_operation(const std::vector<CompiledOperation>& operations) {
@@ -651,6 +665,7 @@ Result<std::shared_ptr<const CompiledProgram>> compile_program(const Program& pr
   }
   extend_fetched_columns(compiled->operations);
   mark_final_accesses(*compiled);
+  list_broadcast_operations(*compiled);
   plan_keys(*compiled);
   compiled->home_operation =
       program.home_operation.value_or(choose_home_operation(compiled->operations));

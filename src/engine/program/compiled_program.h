@@ -60,6 +60,11 @@ struct CompiledOperation {
     return key_kind != KeyKind::kValues && key_kind != KeyKind::kAssignment &&
            key_kind != KeyKind::kList;
   }
+  // Returns true for a range write that each partition can execute on its own rows. Its result is
+  // the sum of their row counts.
+  [[nodiscard]] bool can_broadcast() const {
+    return spans_partitions && is_write() && row_limit == kNoExpression && value_count == 0;
+  }
 
   OperationKind kind = OperationKind::kRead;
   KeyKind key_kind = KeyKind::kPrimary;
@@ -139,6 +144,9 @@ struct CompiledProgram {
   std::vector<CompiledOperation> operations;         // Not empty.
   std::vector<RoutePlan> route_plans;                // Parallel to `operations`.
   std::vector<std::uint32_t> unique_key_operations;  // Each needs a hint, in this order.
+  // The operations that can_broadcast. Empty if anything else makes the program dependent, or if an
+  // operation uses a result.
+  std::vector<std::uint32_t> broadcast_operations;
   std::uint32_t home_operation = 0;
   std::uint32_t parameter_count = 0;
   bool has_fixed_home = false;  // The program names its home, or uses results of its operations.

@@ -15,24 +15,27 @@ Decoder open_values(ByteView fingerprint) {
 
 }  // namespace
 
+bool ResultCodec::parse_result(Decoder& decoder, OperationResult& result) {
+  const auto flags = decoder.read<std::uint8_t>();
+  result.is_skipped_ = (flags & kSkippedFlag) != 0;
+  result.is_return_ = (flags & kReturnFlag) != 0;
+  result.version_ = (flags & kVersionFlag) != 0 ? decoder.read<std::int64_t>() : 0;
+  result.fingerprint_ = decoder.read<ByteView>();
+  return parse_fingerprint(result);
+}
+
 [[gnu::flatten]] bool ResultCodec::parse_results(ByteView encoded,
                                                  std::vector<OperationResult>& results) {
   Decoder decoder(encoded);
   while (!decoder.get_remainder().empty()) {
     const std::uint64_t operation_index = decoder.read_varint();
-    const auto flags = decoder.read<std::uint8_t>();
     if (operation_index >= kMaxOperationCount) {
       return false;
     }
     while (results.size() <= operation_index) {
       results.emplace_back();
     }
-    OperationResult& result = results[operation_index];
-    result.is_skipped_ = (flags & kSkippedFlag) != 0;
-    result.is_return_ = (flags & kReturnFlag) != 0;
-    result.version_ = (flags & kVersionFlag) != 0 ? decoder.read<std::int64_t>() : 0;
-    result.fingerprint_ = decoder.read<ByteView>();
-    if (!parse_fingerprint(result)) {
+    if (!parse_result(decoder, results[operation_index])) {
       return false;
     }
   }
@@ -57,7 +60,8 @@ bool ResultCodec::parse_fingerprint(OperationResult& result) {
   Decoder decoder(result.fingerprint_);
   const std::uint64_t row_count = decoder.read_varint();
   const std::uint64_t value_count = decoder.read_varint();
-  if (row_count > kMaxExaminedRowCount || value_count > kMaxReturnedValueCount) {
+  if (row_count > (value_count == 0 ? UINT32_MAX : kMaxExaminedRowCount) ||
+      value_count > kMaxReturnedValueCount) {
     return false;
   }
   result.row_count_ = row_count;

@@ -48,6 +48,8 @@ class ResultCodec {
     return get_varint_size(header.row_count) + get_varint_size(header.value_count) + values_size;
   }
 
+  // Reads the part of a result after its operation index. Returns false if it is malformed.
+  static bool parse_result(Decoder& decoder, OperationResult& result);
   // Stores each result of `encoded` at its operation index, extending `results` if necessary.
   // Returns false if `encoded` is malformed.
   static bool parse_results(ByteView encoded, std::vector<OperationResult>& results);

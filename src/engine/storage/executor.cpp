@@ -121,6 +121,7 @@ void Executor::reset(const WorkAmount& budget) {
   output_.failed_operation.reset();
   output_.has_stale_hint = output_.exceeds_budget = output_.has_predicted_branch = false;
   output_.used_work = {};
+  output_.written_key_hashes.clear();
   output_.remote_writes.clear();
   output_.accesses = output_.missing_accesses = {};
   output_.home_partition.reset();
@@ -166,7 +167,9 @@ Status Executor::execute(const RowStore& store, const BoundProgram& program,
                          const ExecutionOptions& options) {
   TESSDB_CHECK(!program.is_dependent());
   reset(options.budget);
-  Status status = run_planned_operations(store, program, options);
+  Status status = program.get_program().broadcast_operations.empty()
+                      ? run_planned_operations(store, program, options)
+                      : run_broadcast_program(store, program, options);
   if (options.part != nullptr) [[unlikely]] {
     renumber_output(options.part->operation_indexes, output_);
   }
@@ -174,8 +177,8 @@ Status Executor::execute(const RowStore& store, const BoundProgram& program,
   return status;
 }
 
-inline Status Executor::run_planned_operations(const RowStore& store, const BoundProgram& program,
-                                               const ExecutionOptions& options) {
+[[gnu::always_inline]] inline Status Executor::run_planned_operations(
+    const RowStore& store, const BoundProgram& program, const ExecutionOptions& options) {
   TESSDB_RETURN_IF_ERROR(start_program(store, program));
   ExecutionState& state = *workspace_;
   if (!options.imported_results.empty() &&
@@ -185,9 +188,9 @@ inline Status Executor::run_planned_operations(const RowStore& store, const Boun
   const std::span<const OperationRoute> routes = program.get_routes();
   for (std::uint32_t index = 0; index < routes.size(); ++index) {
     const std::size_t results_size = output_.results.size();
-    if (routes[index].partition == options.partition &&
-        !(routes[index].is_reference && options.part != nullptr &&
-          options.part->omits_reference_results)) {
+    if (routes[index].is_reference && options.part != nullptr
+            ? !options.part->omits_reference_results
+            : routes[index].partition == options.partition) {
       run_operation(store, program, index, state, output_);
     } else if (routes[index].is_reference) {
       run_operation(store, program, index, state, output_);
@@ -202,6 +205,20 @@ inline Status Executor::run_planned_operations(const RowStore& store, const Boun
     return fail_operation(program.get_program(), *failed_index, state, output_, options.part);
   }
   return check_memory_limit(store, output_.memory_growth, options.memory_limit);
+}
+
+[[gnu::noinline]] Status Executor::run_broadcast_program(const RowStore& store,
+                                                         const BoundProgram& program,
+                                                         const ExecutionOptions& options) {
+  ExecutionState& state = *workspace_;
+  state.locator.reset({.store = &store, .partition = options.partition},
+                      state.evaluator.get_arena());
+  Status status = run_planned_operations(store, program, options);
+  output_.accesses = state.locator.get_accesses();
+  for (const RowState& row : state.overlay.get_written_rows()) {
+    output_.written_key_hashes.push_back(row.key_hash);
+  }
+  return status;
 }
 
 Status Executor::execute_dependent(const BoundProgram* program, const DependentOptions& options) {

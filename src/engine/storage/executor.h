@@ -74,6 +74,10 @@ struct ExecutionOutput {
   bool exceeds_budget = false;
   WorkAmount used_work;
 
+  // If `execute` has run broadcast operations, the key_hash of each written row. `accesses` then
+  // has their ranges.
+  std::vector<std::uint64_t> written_key_hashes;
+
   // The remaining fields belong to execute_dependent, which leaves `reads` empty.
   Buffer remote_writes;  // Encoded RemoteWrites.
   // Those of the validated read set come first. They may point into the options.
@@ -125,6 +129,8 @@ class Executor {
   Status start_program(const RowStore& store, const BoundProgram& program);
   Status run_planned_operations(const RowStore& store, const BoundProgram& program,
                                 const ExecutionOptions& options);
+  Status run_broadcast_program(const RowStore& store, const BoundProgram& program,
+                               const ExecutionOptions& options);
   void record_used_work();
   Status run_dependent_operations(const RowStore& store, const BoundProgram& program,
                                   bool checks_unique_keys);

@@ -616,10 +616,8 @@ class OperationRunner {
     const ByteView fingerprint = add_result(operation_, result_, state_, output_);
     // The coordinator checks the sum of a broadcast operation.
     if (operation_.expected_result != kNoExpression && is_enabled &&
-        (state_.is_dependent || !operation_.spans_partitions) &&
-        evaluator_.evaluate_as_type(operation_.expected_result, ValueType::kBytes,
-                                    "expected result") != ValueView(Bytes{fingerprint})) {
-      evaluator_.set_error({ErrorCode::kConflict, "the result differs from the expected result"});
+        (state_.is_dependent || !operation_.spans_partitions)) {
+      check_expected_result(operation_, fingerprint, evaluator_);
     }
   }
 

@@ -81,6 +81,16 @@ std::uint32_t run_operation(const RowStore& store, const BoundProgram& program,
   return source;
 }
 
+// Sets an error in `evaluator` if `operation` expects another result than `fingerprint`.
+inline void check_expected_result(const CompiledOperation& operation, ByteView fingerprint,
+                                  Evaluator& evaluator) {
+  if (operation.expected_result != kNoExpression &&
+      evaluator.evaluate_as_type(operation.expected_result, ValueType::kBytes, "expected result") !=
+          ValueView(Bytes{fingerprint})) {
+    evaluator.set_error({ErrorCode::kConflict, "the result differs from the expected result"});
+  }
+}
+
 // Returns false, with an error in state.evaluator, beyond kMaxExaminedRowCount or after any error.
 bool count_examined_row(ExecutionState& state);
 // Likewise beyond the budget, for a row that a prefix or a range reads from the store.

@@ -26,6 +26,10 @@ RangeMerger::RangeMerger(const TableStore& table, const CompiledOperation& opera
                          KeyRange bounds, std::optional<std::uint64_t> key_hash,
                          ExecutionState& state)
     : table_(table), operation_(operation), bounds_(std::move(bounds)), state_(state) {
+  if (!state.is_dependent) {
+    sources_.push_back({state.locator.get_inputs().partition});
+    return;
+  }
   if (key_hash) {
     sources_.push_back({state.locator.get_partition(table.get_table(), *key_hash)});
     return;

@@ -7,8 +7,8 @@
 namespace tessdb {
 
 // Merges the rows of a range from all of its partitions, and the transaction's own writes, into the
-// order of the range. It needs a dependent execution. It reads each partition in pages, whose size
-// is that partition's probable share of the rows that are still needed.
+// order of the range. It reads each partition in pages, whose size is that partition's probable
+// share of the rows that are still needed. A planned execution reads only its own partition.
 class RangeMerger {
  public:
   // `key_hash` is that of the only partition key in the range, if there is one.

@@ -133,6 +133,18 @@ std::optional<Epoch> SqlTransaction::commit_and_restart() {
   return std::exchange(commit_epoch_, std::nullopt);
 }
 
+bool SqlTransaction::lock_rows(const SqlTable& table, std::vector<Footprint> keys) {
+  if (keys.empty()) {
+    return false;
+  }
+  const auto [entry, is_new] = table_locks_.try_emplace(
+      get_table_footprint(table), cluster_.row_locks, RowLockTable::Mode::kCommit, task_);
+  if (is_new) {
+    entry->second.acquire_locks({entry->first});
+  }
+  return row_locks_.acquire_locks(std::move(keys));
+}
+
 void SqlTransaction::confirm_tables() {
   if (has_unconfirmed_tables()) {
     cluster_.confirm_schema(task_);
@@ -172,14 +184,14 @@ TransactionId SqlTransaction::get_or_create_id() {
 }
 
 SqlTransaction::Evaluation SqlTransaction::evaluate_new_steps(std::size_t first_index) {
-  const std::span<const Step> new_steps = steps_.get_steps_from(first_index);
-  const bool reads_range = std::ranges::any_of(new_steps, &Step::is_range);
+  Selection selection =
+      first_index > kMaxRepeatedObservationCount ? steps_.select_new_steps() : Selection();
   // A range has no version to compare with the snapshot.
-  if (reads_range || first_index <= kMaxRepeatedObservationCount) {
+  if (selection.empty() || std::ranges::any_of(selection, &Step::is_range, &SelectedStep::step)) {
     return submit_steps(steps_.select_observations(), Mode::kDryRun);
   }
   Evaluation partial =
-      submit_steps(steps_.select_new_steps(), Mode::kDryRun, {.returns_read_set = true});
+      submit_steps(std::move(selection), Mode::kDryRun, {.returns_read_set = true});
   const TransactionResult& result = partial.result;
   if (can_outlive_error_ && is_revealing_error(partial.selection, result)) {
     return partial;  // The reads that replace the failed step are checked instead.
@@ -266,7 +278,8 @@ SqlTransaction::Evaluation SqlTransaction::submit_steps(Selection selection, Mod
     }
     request.has_write |= step.is_write();
     if (step.is_write() && mode == Mode::kCommit) {
-      request.written_keys.push_back(step.lock_key);
+      step.is_range() ? request.written_tables.push_back(get_table_footprint(*step.table))
+                      : request.written_keys.push_back(step.lock_key);
     }
   }
   request.is_wide =
@@ -279,6 +292,11 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
                                                  TransactionOptions options) {
   const bool has_write = request.has_write || id_;
   const bool is_commit = has_write && mode == Mode::kCommit;
+  RowLockSet range_locks(cluster_.row_locks, RowLockTable::Mode::kExclusive, task_);
+  for (const Footprint table : request.written_tables) {
+    table_locks_.erase(table);
+  }
+  range_locks.acquire_locks(std::move(request.written_tables));
   RowLockSet commit_locks(cluster_.row_locks, RowLockTable::Mode::kCommit, task_);
   commit_locks.acquire_locks(std::move(request.written_keys));
   // Taken last, so that its owner waits for no other session.

@@ -28,6 +28,8 @@ class SqlTransaction {
     bool has_write = false;
     std::vector<const SqlTable*> tables{};
     std::vector<Footprint> written_keys{};  // The commit waits for their row locks.
+    std::vector<Footprint>
+        written_tables{};  // Of range writes, which wait for all of their row locks.
     bool is_wide = false;  // It validates so many steps that it waits for its turn.
   };
 
@@ -49,7 +51,7 @@ class SqlTransaction {
   // Commits, and continues as an empty transaction. Returns the epoch if it has written.
   std::optional<Epoch> commit_and_restart();
   // Takes the gateway's locks until the transaction ends. Returns true if one of them is new.
-  bool lock_rows(std::vector<Footprint> keys) { return row_locks_.acquire_locks(std::move(keys)); }
+  bool lock_rows(const SqlTable& table, std::vector<Footprint> keys);
 
   // `can_outlive_error` says that the transaction may continue after an error of the statement,
   // which is then a result like any other.
@@ -136,7 +138,8 @@ class SqlTransaction {
   std::size_t query_begin_ = 0;
   std::span<const SqlTablePointer> unconfirmed_tables_;
   RowLockSet row_locks_;
-  std::optional<TransactionId> id_;  // From get_or_create_id.
+  std::map<Footprint, RowLockSet> table_locks_;  // A shared lock for each table with row locks.
+  std::optional<TransactionId> id_;              // From get_or_create_id.
   std::optional<TransactionId> last_commit_id_;
   Epoch read_epoch_;  // An upper bound of the epochs of all that was read.
   bool has_write_statement_ = false;

@@ -39,7 +39,8 @@ void add_row_footprints(const TableOperation& plan, RowView row, Step& step) {
   const KeyKind key_kind = step.operation->operation.key.kind;
   const Footprint any_write = make_footprint(*plan.target.table, WriteScope::kAny);
   const Footprint unique_key_write = make_footprint(*plan.target.table, WriteScope::kByUniqueKey);
-  if (key_kind == KeyKind::kRange) {  // Only reads use ranges.
+  if (key_kind == KeyKind::kRange) {
+    step.provided = {any_write, unique_key_write};  // Like that, it may write any row.
     step.needed = {any_write};
     return;
   }
@@ -211,6 +212,10 @@ std::optional<Footprint> find_unique_value_footprint(const SqlTable& table, cons
                                                      const std::vector<Value>& row) {
   const auto value = encode_key(std::vector<ValueView>(row.begin(), row.end()), 0, key.columns);
   return value ? std::optional(make_value_footprint(table, key, value)) : std::nullopt;
+}
+
+Footprint get_table_footprint(const SqlTable& table) {
+  return make_footprint(table, WriteScope::kAny);
 }
 
 Footprint get_unknown_change_footprint(const SqlTable& table) {

@@ -75,6 +75,8 @@ Footprint get_unique_value_footprint(const TableOperation& plan, std::size_t uni
 // Returns the footprint of the value of `key` in a row of `table`, unless a part of it is null.
 std::optional<Footprint> find_unique_value_footprint(const SqlTable& table, const UniqueKey& key,
                                                      const std::vector<Value>& row);
+// Returns the footprint of all writes to `table`.
+Footprint get_table_footprint(const SqlTable& table);
 // Returns the footprint of the steps whose changes of unique keys depend on the stored rows.
 Footprint get_unknown_change_footprint(const SqlTable& table);
 

@@ -55,7 +55,7 @@ void TableExecutor::flush_steps(Mode mode) {
   if (locks_rows_ && plan_.access.is_in_one_partition()) {
     std::vector<Footprint> keys(steps_.size());
     std::ranges::transform(steps_, keys.begin(), &Step::lock_key);
-    transaction.lock_rows(std::move(keys));
+    transaction.lock_rows(*plan_.target.table, std::move(keys));
   }
   std::size_t index = 0;
   const bool has_results = transaction.execute_steps(
@@ -78,7 +78,7 @@ void TableExecutor::flush_steps(Mode mode) {
   step_inputs_.clear();
   pending_keys_.clear();
   pending_footprints_.clear();
-  if (transaction.lock_rows(std::exchange(read_rows_, {}))) {
+  if (transaction.lock_rows(*plan_.target.table, std::exchange(read_rows_, {}))) {
     throw StatementConflict("a row may have changed before it was locked");
   }
 }

@@ -34,6 +34,9 @@ enum class AccessPolicy : std::uint8_t {
   kAny,
   // A range of integers is not turned into a list of keys, and no table is read without an order.
   kNoEnumeration,
+  // The cluster also executes an UPDATE or DELETE of a range by itself, so that it has no step for
+  // each row and cannot conflict. Each later step of its table must repeat all of it.
+  kRangeWrite,
   // No range of an index or of the primary key. An autocommit SELECT then scans a snapshot, which
   // has no limit.
   kNoIndex,

@@ -10,6 +10,9 @@ struct PlanningState {
   TranslationContext& context;
   AccessPolicy policy;
   Plan& plan;
+  // The targets of the writes that AccessPolicy::kRangeWrite would change, as indexes of
+  // plan.tables.
+  std::vector<std::size_t> range_write_targets{};
 };
 
 // The sources of one query and its conditions. Errors throw SqlError.

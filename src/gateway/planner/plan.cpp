@@ -23,6 +23,16 @@ void plan_with_queries(const ParseNode& clause, PlanningState& state) {
   }
 }
 
+// The rows of a range write are unknown, so every later access to its table would count as one to
+// rows that the statement has written.
+bool allows_range_writes(const PlanningState& state) {
+  const std::span<const SqlTablePointer> tables = state.plan.tables;
+  return !state.range_write_targets.empty() &&
+         std::ranges::all_of(state.range_write_targets, [&](std::size_t index) {
+           return std::ranges::count(tables.subspan(index), tables[index]) == 1;
+         });
+}
+
 }  // namespace
 
 bool Plan::has_write() const {
@@ -57,6 +67,9 @@ std::shared_ptr<const Plan> plan_statement(const ParseNode& statement, const Sch
   }
   plan->parameter_types = std::move(context.parameter_types);
   plan->assumes_utc = context.assumes_utc;
+  if (allows_range_writes(state)) {
+    plan->add_fallback(AccessPolicy::kRangeWrite);
+  }
   plan->single_program = build_single_program(*plan);
   return plan;
 }

@@ -52,6 +52,45 @@ void choose_conflict_targets(const ParseNode& target, OperationDraft& draft) {
   }
 }
 
+// Replaces extract(epoch FROM timestamp) by operators, which the cluster can evaluate.
+ExpressionPointer expand_epoch_functions(const ExpressionPointer& value) {
+  using enum SqlTypeId;
+  if (value->function_sources == 0) {
+    return value;
+  }
+  ExpressionList operands = value->operands;
+  std::ranges::transform(operands, operands.begin(), expand_epoch_functions);
+  if (value->kind == SqlExpression::Kind::kOperator) {
+    return make_operator(value->opcode, value->type, std::move(operands));
+  }
+  if (value->kind != SqlExpression::Kind::kFunction ||
+      value->function != SqlFunction::kToEpochSeconds ||
+      (operands[0]->type.id != kTimestamp && operands[0]->type.id != kTimestampTz)) {
+    return value;
+  }
+  const ExpressionPointer microseconds =
+      make_operator(Opcode::kSubtract, kInt8, {operands[0], make_literal(Timestamp(), kTimestamp)});
+  return make_operator(Opcode::kMultiply, value->type,
+                       {make_cast(microseconds, kNumeric),
+                        make_literal(get_or_throw(parse_decimal("1e-6")), kNumeric)});
+}
+
+// Returns the assignments with which the cluster can execute `write` on the ranges of `access`.
+std::optional<std::vector<ColumnAssignment>> find_range_assignments(const OperationDraft& write,
+                                                                    const AccessPath& access) {
+  std::vector<ColumnAssignment> assignments = write.assignments;
+  for (auto& [column_index, value] : assignments) {
+    value = expand_epoch_functions(value);
+    // A row must not move from one range of the statement into another.
+    if (!value->is_pushable(write.result.target.source) ||
+        (access.has_several_keys() &&
+         std::ranges::count(access.key_columns, column_index, &KeyColumn::column_index) > 0)) {
+      return std::nullopt;
+    }
+  }
+  return assignments;
+}
+
 }  // namespace
 
 void QueryPlanner::plan_insert(const ParseNode& statement) {
@@ -222,8 +261,19 @@ void QueryPlanner::plan_update_or_delete(const ParseNode& statement) {
   }
   std::ranges::for_each(output_.values, need_other_sources);
 
-  if (OperationDraft* read = from_.find_single_read();
-      read != nullptr && are_assignments_pushable && read->result.access.is_in_one_partition()) {
+  OperationDraft* read = from_.find_single_read();
+  bool is_pushed_down = read != nullptr && are_assignments_pushable;
+  if (read != nullptr && !read->result.access.is_in_one_partition()) {
+    auto assignments = find_range_assignments(draft, read->result.access);
+    is_pushed_down = false;
+    if (assignments && state_.policy == AccessPolicy::kRangeWrite) {
+      draft.assignments = *std::move(assignments);
+      is_pushed_down = true;
+    } else if (assignments) {
+      state_.range_write_targets.push_back(state_.plan.tables.size() - 1);
+    }
+  }
+  if (is_pushed_down) {
     draft.result.access = std::move(read->result.access);
     draft.result.variable_offset = read->result.variable_offset;
     draft.filter = std::move(read->filter);

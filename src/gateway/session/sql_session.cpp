@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kRetryDuration = 10s;
 constexpr std::size_t kMaxInlineSqlSize = 32 * kKiB;
 constexpr int kImmediateRetryCount = 20;
+// After conflicts for this long, a statement falls back to AccessPolicy::kRangeWrite.
+constexpr Duration kRangeWriteDelay = 100ms;
 
 bool ends_failed_block(const ParseNode& statement) {
   const std::string_view kind =
@@ -329,7 +331,7 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
     has_sent_row = true;
     sink(row);
   };
-  const TimePoint retry_deadline = read_clock() + kRetryDuration;
+  const TimePoint start_time = read_clock();
   AccessPolicy policy = AccessPolicy::kAny;
   for (int attempt = 0;; ++attempt) {
     update_plan(invocation.statement);
@@ -354,11 +356,17 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
     } catch (const SqlError& error) {
       const bool is_conflict = is_first ? error.code == sqlstate::kSerializationFailure
                                         : dynamic_cast<const StatementConflict*>(&error) != nullptr;
-      const bool has_fallback =
-          error.code == sqlstate::kProgramLimitExceeded && plan->fallback &&
-          (plan->fallback != AccessPolicy::kNoIndex || is_single_read(*plan, context));
+      const Duration elapsed = read_clock() - start_time;
+      bool has_fallback = error.code == sqlstate::kProgramLimitExceeded && plan->fallback;
+      if (plan->fallback == AccessPolicy::kNoIndex) {
+        has_fallback &= is_single_read(*plan, context);
+      } else if (plan->fallback == AccessPolicy::kRangeWrite) {
+        // ROLLBACK TO would have to read all rows of the range.
+        has_fallback =
+            savepoints_.empty() && (has_fallback || (is_conflict && elapsed > kRangeWriteDelay));
+      }
       if (!(is_conflict || has_fallback) || has_sent_row || transaction.has_used_id() ||
-          read_clock() > retry_deadline) {
+          elapsed > kRetryDuration) {
         throw;
       }
       policy = has_fallback ? *plan->fallback : policy;

@@ -15,8 +15,10 @@ bool DependentTransaction::begin_attempt() {
 // a planned one. That would lock the remote rows of a read, so it is a read's last resort.
 bool DependentTransaction::raise_budget() {
   const bool has_unlocked_reads = !is_write() && round_count_ > 0;
-  if (is_plannable() &&
-      get_request_class() >= (has_unlocked_reads ? RequestClass::kLarge : RequestClass::kMedium)) {
+  if (is_plannable() ? get_request_class() >=
+                           (has_unlocked_reads ? RequestClass::kLarge : RequestClass::kMedium)
+                     : get_request_class() >= RequestClass::kMedium &&
+                           can_broadcast(get_request(), primary_)) {
     request_plan();
     return true;
   }

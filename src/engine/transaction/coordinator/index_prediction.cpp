@@ -5,12 +5,15 @@
 namespace tessdb {
 
 std::optional<IndexPrediction::Routes> IndexPrediction::route_changes(
-    const std::vector<IndexChange>& home_changes, ByteView participant_changes, PartitionId home,
-    const Topology& topology) {
+    const std::vector<IndexChange>& home_changes, ByteView participant_changes,
+    std::optional<PartitionId> home, const Topology& topology) {
   if (predicted_changes_ && encode_to_string(home_changes) != *predicted_changes_) {
     return std::nullopt;
   }
   Routes routes;
+  if (predicted_changes_ && !home) {
+    return routes;
+  }
   const auto route_change = [&](const IndexChange& change) {
     const PartitionId partition = topology.get_partition(change.entry.get_hash());
     if (partition == home) {

@@ -18,9 +18,9 @@ class IndexPrediction {
   };
 
   // `participant_changes` are encoded IndexChanges. Returns std::nullopt if `home_changes` differ
-  // from the prediction.
+  // from the prediction. Without `home`, all changes are remote.
   std::optional<Routes> route_changes(const std::vector<IndexChange>& home_changes,
-                                      ByteView participant_changes, PartitionId home,
+                                      ByteView participant_changes, std::optional<PartitionId> home,
                                       const Topology& topology);
 
   // Returns true if route_changes has returned remote changes.

@@ -1,5 +1,6 @@
 #include "engine/transaction/coordinator/planned_transaction.h"
 
+#include "engine/transaction/coordinator/broadcast_results.h"
 #include "engine/transaction/participant/participant.h"
 
 namespace tessdb {
@@ -38,6 +39,7 @@ bool PlannedTransaction::begin_attempt() {
     plan_.split_request();
   }
   sent_participant_count_ = 0;
+  has_merged_results_ = false;
   index_prediction_ = {};
   return std::ranges::all_of(plan_.get_participants(),
                              [&](PartitionId partition) { return admit_step(partition); });
@@ -102,6 +104,9 @@ void PlannedTransaction::run_home() {
     return;
   }
   Attempt::Totals& totals = get_attempt().get_totals();
+  if (plan_.is_broadcast() && !std::exchange(has_merged_results_, true)) [[unlikely]] {
+    merge_broadcast_results(plan_.get_bound_program(), totals.results, totals.failure);
+  }
   LocalWork work = plan_.get_local_work();
   work.budget = get_budget();
   work.imported_results = totals.results.get_view();
@@ -151,7 +156,8 @@ bool PlannedTransaction::maintain_indexes() {
   TESSDB_CHECK(!environment_.evaluator.get_failure().is_set());
   const std::optional<IndexPrediction::Routes> routes = index_prediction_.route_changes(
       environment_.evaluator.get_output().index_changes,
-      get_attempt().get_totals().index_changes.get_view(), primary_.id, environment_.topology);
+      get_attempt().get_totals().index_changes.get_view(),
+      plan_.is_broadcast() ? std::nullopt : std::optional(primary_.id), environment_.topology);
   if (!routes) {
     environment_.count_event("mispredicted_index_changes_total",
                              "Attempts whose indexed columns changed after their pre-read");

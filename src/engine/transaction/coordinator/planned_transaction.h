@@ -39,6 +39,7 @@ class PlannedTransaction final : public RunningTransaction {
   // A participant needs more than its share of the largest budget. So each gets all of it, and few
   // run at a time.
   bool has_uneven_work_ = false;
+  bool has_merged_results_ = false;  // Of broadcast operations, in this attempt.
   IndexPrediction index_prediction_;
 };
 

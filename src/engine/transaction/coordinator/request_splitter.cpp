@@ -45,10 +45,10 @@ RequestSplitter::RequestSplitter(const BoundProgram* program, ByteView encoded_p
   const std::span<const OperationRoute> routes = program->get_routes();
   TESSDB_CHECK(routes.size() == encoded_operations_.size());
   for (std::uint32_t index = 0; index < routes.size(); ++index) {
-    if (!routes[index].is_reference) {
-      parts_[routes[index].partition].operation_indexes.push_back(index);
-    } else {
+    if (routes[index].is_reference) {
       reference_operation_indexes_.push_back(index);
+    } else if (routes[index].is_known) {
+      parts_[routes[index].partition].operation_indexes.push_back(index);
     }
   }
 }
@@ -89,6 +89,7 @@ std::vector<std::uint32_t> RequestSplitter::list_operations(const Part& part,
       }
     }
   }
+  std::ranges::copy(program_->get_program().broadcast_operations, std::back_inserter(indexes));
   std::ranges::sort(indexes);
   return indexes;
 }

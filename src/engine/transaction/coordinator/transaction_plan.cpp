@@ -30,6 +30,9 @@ Status TransactionPlan::bind_request(const PrimaryPartition& home) {
   TESSDB_RETURN_IF_ERROR(bind_program(home));
 
   TESSDB_RETURN_IF_ERROR(check_read_set(request_.read_set, home.environment.topology));
+  if (is_broadcast()) [[unlikely]] {
+    return {};
+  }
   visit_encoded<ReadSetEntry>(request_.read_set, [&](const ReadSetEntry& entry) {
     participants_.push_back(entry.partition);
   });
@@ -40,6 +43,9 @@ Status TransactionPlan::bind_request(const PrimaryPartition& home) {
 }
 
 LocalWork TransactionPlan::get_local_work() const {
+  if (is_broadcast()) [[unlikely]] {
+    return {home_};
+  }
   return {home_, has_operations(home_) ? &bound_program_ : nullptr, request_.read_set};
 }
 
@@ -68,6 +74,10 @@ Status TransactionPlan::bind_program(const PrimaryPartition& home) {
   compiled_program_ = program_.compiled;
   TESSDB_RETURN_IF_ERROR(bind_execute_request(request_, *compiled_program_,
                                               home.environment.topology, bound_program_));
+  if (bound_program_.is_dependent() &&
+      !bound_program_.route_broadcast_operations(home_, home.environment.topology)) [[unlikely]] {
+    return {ErrorCode::kInvalidArgument, "a dependent program has no plan"};
+  }
   const std::span<const PartitionId> partitions = bound_program_.get_partitions();
   participants_.assign(partitions.begin(), partitions.end());
   return {};
@@ -80,6 +90,15 @@ bool TransactionPlan::has_operations(PartitionId partition) const {
 
 bool can_plan(const BoundProgram& program, PartitionId home) {
   return !program.is_dependent() && (program.get_home() == home || !imports_results(program));
+}
+
+bool can_broadcast(const TransactionRequest& request, const PrimaryPartition& home) {
+  const ExecuteRequest& fields = request.get_fields();
+  TransactionPlan plan(request);
+  // A read set would name each written row.
+  return (fields.flags & (kAllowBroadcastFlag | kReturnReadSetFlag)) == kAllowBroadcastFlag &&
+         fields.schema_version == home.state.get_catalog().get_version() &&
+         plan.bind_request(home).is_ok() && plan.is_broadcast();
 }
 
 Status check_read_set(ByteView read_set, const Topology& topology) {

@@ -23,6 +23,13 @@ class TransactionPlan {
     return {participants_.data(), participants_.size()};
   }
 
+  // Returns true if the program has broadcast operations. The home is then a participant like the
+  // others, because new rows in its part of a range would keep invalidating an unlocked evaluation.
+  [[nodiscard]] bool is_broadcast() const {
+    return compiled_program_ && !compiled_program_->broadcast_operations.empty();
+  }
+  [[nodiscard]] const BoundProgram& get_bound_program() const { return bound_program_; }
+
   // Returns the operations and validations that the coordinator evaluates itself.
   [[nodiscard]] LocalWork get_local_work() const;
   // Makes describe_step omit what only other partitions evaluate, until the next bind_request.
@@ -48,6 +55,8 @@ class TransactionPlan {
 // Returns true if a TransactionPlan can run `program` at `home`. Otherwise the transaction is
 // dependent.
 bool can_plan(const BoundProgram& program, PartitionId home);
+// Returns true if a TransactionPlan can run the dependent `request` with broadcast operations.
+bool can_broadcast(const TransactionRequest& request, const PrimaryPartition& home);
 // Checks that the untrusted `read_set` is well-formed and names only existing partitions.
 Status check_read_set(ByteView read_set, const Topology& topology);
 // Checks that the request's mode allows `program`, and binds the request's parameters and hints.

@@ -10,16 +10,39 @@
 #include "engine/transaction/participant/range_conflicts.h"
 
 namespace tessdb {
+namespace {
+
+// Keeps the strongest lock of each key.
+void merge_locks(LockList& locks) {
+  std::sort(locks.begin(), locks.end(), std::greater<>());
+  locks.erase(std::unique(locks.begin(), locks.end(),
+                          [](Lock left, Lock right) { return left.key_hash == right.key_hash; }),
+              locks.end());
+}
+
+// Adds the ranges and the rows that the last evaluation of broadcast operations has found.
+void add_broadcast_footprint(WorkEvaluator& evaluator, PartitionId partition, bool allows_exclusive,
+                             PrepareRecord& record) {
+  record.ranges = evaluator.list_dependent_ranges(partition);
+  std::ranges::copy(evaluator.list_dependent_locks(partition, false),
+                    std::back_inserter(record.locks));
+  // The ranges suffice to keep writers from rows that are only read.
+  if (allows_exclusive && !evaluator.get_failure().is_set()) {
+    for (const std::uint64_t key_hash : evaluator.get_output().written_key_hashes) {
+      record.locks.push_back({key_hash, true});
+    }
+  }
+  merge_locks(record.locks);
+}
+
+}  // namespace
 
 LockList collect_locks(const LocalWork& work, bool allows_exclusive) {
   LockList locks;
   work.visit_locks([&](Lock lock) {
     locks.push_back({lock.key_hash, lock.is_exclusive && allows_exclusive});
   });
-  std::sort(locks.begin(), locks.end(), std::greater<>());
-  locks.erase(std::unique(locks.begin(), locks.end(),
-                          [](Lock left, Lock right) { return left.key_hash == right.key_hash; }),
-              locks.end());
+  merge_locks(locks);
   return locks;
 }
 
@@ -155,7 +178,8 @@ bool Participant::bind_step(const StepRequest& step, LocalWork& work) {
     const CompiledProgram* compiled = compile_step(step, work);
     if (compiled == nullptr ||
         !program_.bind(*compiled, step.parameters, step.hints, environment.topology).is_ok() ||
-        program_.is_dependent()) {
+        (program_.is_dependent() &&
+         !program_.route_broadcast_operations(primary_.id, environment.topology))) {
       return false;
     }
     work.program = &program_;
@@ -233,11 +257,20 @@ void Participant::run_read(const StepRequest& step, const LocalWork& work) {
 void Participant::run_prepare(const StepRequest& step, const LocalWork& work) {
   PrepareRecord record{step.id, step.age, collect_locks(work, step.kind == StepKind::kPrepare)};
   primary_.environment.evaluator.describe_footprint(work, step.kind == StepKind::kPrepare, record);
+  const bool is_broadcast =
+      work.program != nullptr && !work.program->get_program().broadcast_operations.empty();
+  if (is_broadcast) [[unlikely]] {
+    primary_.environment.evaluator.evaluate(primary_.state, work);
+    add_broadcast_footprint(primary_.environment.evaluator, primary_.id,
+                            step.kind == StepKind::kPrepare, record);
+  }
   if (const std::optional<Lock> lock = find_blocked_lock(primary_, record)) {
     wait_for_key(step, lock->key_hash, lock->is_exclusive, record.ranges, record.locks);
     return;
   }
-  primary_.environment.evaluator.evaluate(primary_.state, work);
+  if (!is_broadcast) [[likely]] {
+    primary_.environment.evaluator.evaluate(primary_.state, work);
+  }
   Vote vote = build_vote(step);
   if (!step.catalog_change.empty() && !vote.failure.is_set()) {
     vote.failure.status = check_change_rows(step.catalog_change, primary_.state.get_store());

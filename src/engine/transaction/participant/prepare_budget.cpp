@@ -1,6 +1,7 @@
 #include "engine/transaction/participant/prepare_budget.h"
 
 #include "common/errors.h"
+#include "engine/program/program_errors.h"
 
 namespace tessdb {
 
@@ -16,8 +17,16 @@ Status PrepareBudget::check_size(std::size_t byte_count) const {
 
 Status PrepareBudget::check_attempt(const Entry& entry) const {
   std::size_t byte_count = 0;
+  std::size_t row_count = entry.broadcast_row_count;
   for (const Entry& other : entries_) {
-    byte_count += other.attempt == entry.attempt ? other.byte_count : 0;
+    if (other.attempt == entry.attempt) {
+      byte_count += other.byte_count;
+      row_count += other.broadcast_row_count;
+    }
+  }
+  if (row_count > kMaxExaminedRowCount) {
+    return make_limit_error("number of rows that ranges write in the partitions of one worker",
+                            row_count, kMaxExaminedRowCount);
   }
   return byte_count == 0 ? Status() : check_size(byte_count + entry.byte_count);
 }

@@ -16,6 +16,7 @@ class PrepareBudget {
     AttemptId attempt;
     TransactionAge age;
     std::size_t byte_count = 0;
+    std::size_t broadcast_row_count = 0;  // The written rows, if it has broadcast operations.
   };
 
   void set_limit(std::size_t limit_bytes) { limit_bytes_ = limit_bytes; }
@@ -23,7 +24,8 @@ class PrepareBudget {
 
   // Fails with kLimitExceeded if `byte_count` exceeds the limit.
   [[nodiscard]] Status check_size(std::size_t byte_count) const;
-  // Likewise for `entry` together with the other entries of its attempt, if there are any.
+  // Likewise for `entry` together with the other entries of its attempt, if there are any. It also
+  // bounds the broadcast rows, because the worker applies those of all partitions at once.
   [[nodiscard]] Status check_attempt(const Entry& entry) const;
   // Returns false while other attempts use the budget. Younger ones count half, so that they rarely
   // delay an older one, and the total stays within twice the limit.

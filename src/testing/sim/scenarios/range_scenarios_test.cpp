@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "testing/sim/cluster.h"
 
 namespace tessdb::sim {
@@ -67,6 +69,84 @@ TEST_P(BackfillScenarios, PowerLossLeavesNoEntryOut) {
     lookups.read("item", by_unique_key("amount", {id})).abort_unless(row_exists());
   }
   EXPECT_EQ(to_string(execute_program(lookups, {}).get_status()), "ok");
+}
+
+// The range exceeds the budget of a medium request, so each partition writes its own rows.
+class BroadcastScenarios : public RangeScenarios {
+ protected:
+  static constexpr std::int64_t kRowCount = 100;
+
+  void SetUp() override {
+    RangeScenarios::SetUp();
+    get_client().create_table_async({.name = "file",
+                                     .columns = {{"id"}, {"code"}, {"data", ValueType::kText}},
+                                     .primary_key = {"id"},
+                                     .unique_keys = {{"code", {"code"}}}},
+                                    store_result_);
+    ASSERT_TRUE(wait_for_result().is_ok());
+    for (std::int64_t id = 0; id < kRowCount; ++id) {
+      Program insertion;
+      insertion.insert("file", {id}).set("code", id).set("data", std::string(240 * kKiB, 'd'));
+      ASSERT_TRUE(execute_program(insertion, {}).is_ok());
+    }
+  }
+
+  // One partition could not fetch all the data that the condition reads.
+  static OperationBuilder add_increment(Program& program) {
+    return program.update("file", by_key_range())
+        .skip_unless(!is_null(column("data")))
+        .set("code", column("code") + 1);
+  }
+
+  void expect_increment_count(std::int64_t count) {
+    Program lookups;
+    for (std::int64_t id = 0; id < kRowCount; ++id) {
+      lookups.read("file", by_unique_key("code", {id + count})).abort_unless(column("id") == id);
+    }
+    EXPECT_EQ(to_string(execute_program(lookups, {}).get_status()), "ok");
+  }
+};
+
+TEST_F(BroadcastScenarios, ExpectedResultIsThatOfAllPartitions) {
+  Program program;
+  OperationBuilder increment = add_increment(program);
+  const TransactionResult dry_run = execute_program(program, {.is_dry_run = true});
+  ASSERT_EQ(to_string(dry_run.get_status()), "ok");
+  EXPECT_EQ(dry_run[0].get_row_count(), kRowCount);
+
+  increment.expect_result(dry_run[0].get_fingerprint());
+  // The size of the request makes the home send each partition only its part.
+  program.insert("file", {kRowCount}).set("data", std::string(250 * kKiB, 'd'));
+  program.insert("file", {kRowCount + 1}).set("data", std::string(250 * kKiB, 'd'));
+  program.insert("file", {kRowCount + 2}).set("data", std::string(250 * kKiB, 'd'));
+  EXPECT_EQ(to_string(execute_program(program, {}).get_status()), "ok");
+  const TransactionResult repetition = execute_program(program, {});
+  EXPECT_EQ(repetition.get_code(), ErrorCode::kConflict);
+  EXPECT_EQ(repetition.get_failed_operation(), 0);
+  expect_increment_count(1);
+}
+
+// The home has a prepare of its own, which its successor must resolve like the others.
+TEST_F(BroadcastScenarios, WriteAppliesOnceAcrossAFailover) {
+  Program program;
+  add_increment(program);
+  const TimePoint start_time = cluster_.get_simulation().get_time();
+  ASSERT_EQ(to_string(execute_program(program, {}).get_status()), "ok");
+  const Duration run_time = cluster_.get_simulation().get_time() - start_time;
+  std::int64_t increment_count = 1;
+  for (const NodeId node : cluster_.list_processes() | std::views::drop(1)) {
+    for (const int percent : {55, 75, 90}) {
+      get_client().execute_async(program, {}, {}, store_result_);
+      cluster_.run_for(run_time * percent / 100);
+      cluster_.get_simulation().pause_process(node, 300ms);
+      const TransactionResult result = wait_for_result();
+      ASSERT_EQ(to_string(result.get_status()), "ok");
+      EXPECT_EQ(result[0].get_row_count(), kRowCount);
+      expect_increment_count(++increment_count);
+      ASSERT_EQ(to_string(cluster_.wait_until_healthy()), "ok");
+    }
+  }
+  EXPECT_EQ(to_string(cluster_.finish()), "ok");
 }
 
 // Each partition of the range has several prepared writes at any time.
