@@ -19,6 +19,8 @@ inline constexpr std::size_t kMaxRowSize = 256 << 10;
 inline constexpr std::size_t kMaxDecimalDigitCount = 1000;
 
 inline constexpr std::size_t kMaxOperationCount = 32768;
+// Reads with expect_result that a program without a return may have beyond kMaxOperationCount.
+inline constexpr std::size_t kMaxValidationCount = 131072;
 inline constexpr std::size_t kMaxParameterCount = 1 << 20;
 inline constexpr std::size_t kMaxReturnedValueCount = 1024;  // For each row.
 inline constexpr std::size_t kMaxExpressionDepth = 200;

@@ -100,6 +100,63 @@ def test_large_insertion_is_rolled_back(connect):
     assert connection.execute("SELECT count(*) FROM t").fetchone() == (1,)
 
 
+def copy_records(connection, target, records):
+    with connection.cursor().copy(f"COPY {target} FROM STDIN") as copy:
+        copy.write("".join(record + "\n" for record in records))
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="its requests take too long")
+def test_rolled_back_keys_have_their_own_limit(connect):
+    connection, other = connect(), connect()
+    connection.execute("CREATE TABLE t (id int PRIMARY KEY, u int UNIQUE, v int UNIQUE)")
+    records = [f"{key}\t{key}\t{key}" for key in range(11_000)]
+    with connection.transaction():
+        with connection.transaction(force_rollback=True):
+            copy_records(connection, "t", records)
+        copy_records(connection, "t", records)
+    assert other.execute("DELETE FROM t").rowcount == len(records)
+    with pytest.raises(errors.SerializationFailure), connection.transaction():
+        connection.execute("INSERT INTO t VALUES (-1)")
+        with connection.transaction(force_rollback=True):
+            copy_records(connection, "t", records)
+        other.execute("INSERT INTO t VALUES (-2, NULL, 10999)")
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="its requests take too long")
+def test_rollback_reads_only_what_its_statements_have_used(connect):
+    connection, other = connect(), connect()
+    connection.execute("CREATE TABLE job (id int PRIMARY KEY, due int, state text, payload text)")
+    connection.execute("CREATE INDEX ON job (due)")
+    copy_records(connection, "job", (f"{key}\t{key}\tnew\t{'x' * 200_000}" for key in range(100)))
+    query = "DELETE FROM job WHERE id = 0; SELECT id FROM job ORDER BY due LIMIT 1"
+    for sql, concurrent_write, is_conflict in [
+            (query, "UPDATE job SET due = due + 1 WHERE id = 50", False),
+            (query, "UPDATE job SET due = 70 WHERE id = 1", True),
+            ("UPDATE job SET due = 0; SELECT count(*) FROM job", "SELECT 1", False),
+            ("UPDATE job SET state = 'done'", "SELECT 1", False),
+            ("UPDATE job SET state = 'done'", "UPDATE job SET payload = '' WHERE id = 9", True)]:
+        with (pytest.raises(errors.SerializationFailure) if is_conflict
+              else contextlib.nullcontext(), connection.transaction()):
+            connection.execute("UPDATE job SET state = 'new' WHERE id = 99")
+            run_and_roll_back(connection, sql, None)
+            other.execute(concurrent_write)
+
+
+@pytest.mark.parametrize("column, size", [("body", 150_000), ("body", 131_070), ("name", 3000)])
+def test_size_of_a_stored_value_is_validated(connect, column, size):
+    connection, other = connect(), connect()
+    connection.execute("CREATE TABLE t (id int PRIMARY KEY, body text, name text UNIQUE)")
+    connection.execute("INSERT INTO t VALUES (1, '', '')")
+    append = f"UPDATE t SET {column} = {column} || '{'x' * size}' WHERE id = 1"
+    with pytest.raises(errors.SerializationFailure), connection.transaction():
+        connection.execute(append)
+        other.execute(append)
+    with pytest.raises(errors.SerializationFailure), connection.transaction():
+        connection.execute("INSERT INTO t VALUES (2)")
+        run_and_roll_back(connection, append, errors.ProgramLimitExceeded)
+        other.execute(f"UPDATE t SET {column} = '' WHERE id = 1")
+
+
 @pytest.mark.parametrize("options", ["", "| WITH (partition_key = 'p')"])
 def test_random_errors_in_savepoints_equal_those_of_postgres(compare, options):
     compare.create_tables("CREATE TABLE t (p int, id char(2), u int UNIQUE, v numeric(3,1), "

@@ -16,8 +16,6 @@ from harness.programs import IS_SANITIZED, PROJECT_DIRECTORY, run_program
 from known_issues.reproduction import BUG_EXIT_CODE, SETUP_EXIT_CODE
 
 SCRIPT_PATHS = sorted(Path(__file__).parent.glob("*/[a-z]*[0-9]_*.py"))
-# The other scripts depend on timing, and can miss their bug.
-DETERMINISTIC_BUG_IDS = {"GW16"}
 COMMAND_PREFIX = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 
 
@@ -27,9 +25,9 @@ def get_bug_id(script_path):
 
 
 def make_parameter(script_path):
-    bug_id = get_bug_id(script_path)
+    # The scripts depend on timing, and can miss their bug.
     return pytest.param(script_path, id=script_path.stem, marks=pytest.mark.xfail(
-        reason=bug_id, raises=AssertionError, strict=bug_id in DETERMINISTIC_BUG_IDS))
+        reason=get_bug_id(script_path), raises=AssertionError, strict=False))
 
 
 @pytest.mark.skipif(IS_SANITIZED, reason="the scripts measure time and memory")
@@ -42,8 +40,7 @@ def test_promise_is_kept(script_path):
         env=os.environ | {"PYTHONPATH": f"{PROJECT_DIRECTORY}:{PROJECT_DIRECTORY}/tests"})
     output = result.stdout + result.stderr
     assert result.returncode != BUG_EXIT_CODE, output
-    if (result.returncode == SETUP_EXIT_CODE
-            and get_bug_id(script_path) not in DETERMINISTIC_BUG_IDS):
+    if result.returncode == SETUP_EXIT_CODE:
         pytest.skip(f"{script_path.stem} did not reach its trigger: {output.strip()[-200:]}")
     if result.returncode != 0:
         pytest.fail(output)

@@ -616,6 +616,18 @@ void list_broadcast_operations(CompiledProgram& program) {
   }
 }
 
+std::size_t compute_operation_limit(const Program& program) {
+  std::size_t validation_count = 0;
+  for (const Operation& operation : program.operations) {
+    if (operation.skipped_operation_count) {
+      return kMaxOperationCount;  // A return skips only that many.
+    }
+    validation_count +=
+        operation.kind == OperationKind::kRead && !operation.expected_result.is_empty() ? 1 : 0;
+  }
+  return kMaxOperationCount + std::min(validation_count, kMaxValidationCount);
+}
+
 // Returns the first write, or else the first read, preferring partitioned tables. A row that is
 // reached through a reference is likely to be shared, so such a write comes first.
 std::uint32_t choose_home_operation(const std::vector<CompiledOperation>& operations) {
@@ -643,8 +655,8 @@ Result<std::shared_ptr<const CompiledProgram>> compile_program(const Program& pr
   if (operation_count == 0) {
     return make_invalid("the program has no operation");
   }
-  if (operation_count > kMaxOperationCount) {
-    return make_limit_error("operation count", operation_count, kMaxOperationCount);
+  if (const std::size_t limit = compute_operation_limit(program); operation_count > limit) {
+    return make_limit_error("operation count", operation_count, limit);
   }
   if (program.home_operation >= operation_count) {
     return make_error(ErrorCode::kInvalidArgument, "home_operation is {}; expected less than {}",

@@ -29,7 +29,7 @@ bool ResultCodec::parse_result(Decoder& decoder, OperationResult& result) {
   Decoder decoder(encoded);
   while (!decoder.get_remainder().empty()) {
     const std::uint64_t operation_index = decoder.read_varint();
-    if (operation_index >= kMaxOperationCount) {
+    if (operation_index >= kMaxOperationCount + kMaxValidationCount) {
       return false;
     }
     while (results.size() <= operation_index) {

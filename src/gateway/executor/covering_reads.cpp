@@ -14,7 +14,6 @@ TemplatePointer build_keyed_read(const SqlTable& table, KeySelector key, std::si
     key.values.push_back(builder.add_argument(make_parameter(index, {})));
   }
   builder.get_operation().key = std::move(key);
-  builder.finish_key();
   for (const std::string& name : returned_columns) {
     builder.get_operation().returned_values.push_back(column(name));
   }
@@ -57,25 +56,32 @@ std::vector<Value> compute_proposed_row(const Step& insertion) {
 
 }  // namespace
 
-Step CoveringReadFactory::make_row_read(const Step& step) {
-  const Operation& operation = step.operation->operation;
-  const bool is_existence_read =
-      operation.kind == OperationKind::kRead && operation.key.kind == KeyKind::kPrimary &&
-      operation.conditions.empty() && operation.returned_values.empty() &&
-      !operation.returns_all_columns;
-  std::vector<Value> key(
-      step.values.begin(),
-      step.values.begin() + static_cast<std::ptrdiff_t>(step.operation->key_argument_count));
-  if (!step.is_observation || is_existence_read) {
-    return make_existence_read(step.table, std::move(key));
+std::vector<Step> CoveringReadFactory::make_row_reads(const std::vector<Step>& steps,
+                                                      RowSizeCheck size_check) {
+  std::map<const SqlTable*, TableUsage> usages;
+  for (const Step& step : steps) {
+    usages.try_emplace(step.table.get(), *step.table->definition).first->second.add_step(step);
   }
-  TemplatePointer& source = row_reads_[step.operation.get()];
-  if (!source) {
-    source = step.operation->make_covering_read();
+  std::map<const OperationTemplate*, TemplatePointer> templates;
+  std::vector<Step> reads;
+  reads.reserve(steps.size());
+  for (const Step& step : steps) {
+    const auto copy_values = [&](std::ptrdiff_t count) {
+      return std::vector<Value>(step.values.begin(), step.values.begin() + count);
+    };
+    if (!step.is_observation) {
+      reads.push_back(make_existence_read(
+          step.table, copy_values(std::ssize(step.table->definition->key_columns))));
+      continue;
+    }
+    TemplatePointer& source = templates[step.operation.get()];
+    if (!source) {
+      source = usages.at(step.table.get()).make_covering_read(*step.operation, size_check);
+    }
+    reads.emplace_back(step.table, source, copy_values(std::ssize(source->arguments))).needed =
+        step.needed;
   }
-  Step read(step.table, source, std::move(key));
-  read.needed = step.needed;
-  return read;
+  return reads;
 }
 
 Step CoveringReadFactory::make_existence_read(const SqlTablePointer& table, PrimaryKey key) {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "gateway/executor/step.h"
+#include "gateway/executor/table_usage.h"
 
 namespace tessdb::gateway {
 
@@ -10,11 +10,11 @@ namespace tessdb::gateway {
 // so the arguments of all calls must outlive the factory.
 class CoveringReadFactory {
  public:
-  // Reads all rows that the key of `step` covers. For a plain INSERT, only their existence counts.
-  Step make_row_read(const Step& step);
+  // Returns a read of the rows of each of `steps`. For a plain INSERT, only their existence counts.
+  std::vector<Step> make_row_reads(const std::vector<Step>& steps, RowSizeCheck size_check);
   Step make_existence_read(const SqlTablePointer& table, PrimaryKey key);
   // Appends a lookup for each unique key value that `step` has written or, if it has failed, may
-  // have tried to write. `rows` are those of its make_row_read. A lookup returns a primary key.
+  // have tried to write. `rows` are those of its row read. A lookup returns a primary key.
   void add_unique_lookups(const Step& step, const ValueRows& rows, std::vector<Step>& lookups);
 
   // Looks up the value that `row` has in a ready unique key. No part of that value is null.
@@ -25,7 +25,6 @@ class CoveringReadFactory {
   void add_row_lookups(const SqlTablePointer& table, const std::vector<Value>& row,
                        std::vector<Step>& lookups);
 
-  std::map<const OperationTemplate*, TemplatePointer> row_reads_;
   std::map<const SqlTable*, TemplatePointer> existence_reads_;
   std::map<const UniqueKey*, TemplatePointer> lookups_;
 };

@@ -1,5 +1,8 @@
 #include "gateway/executor/sql_transaction.h"
 
+#include <absl/strings/match.h>
+
+#include "gateway/executor/unordered_reads.h"
 #include "tessdb/limits.h"
 
 namespace tessdb::gateway {
@@ -18,6 +21,16 @@ constexpr std::uint64_t kWideRequestQueueCount = 4;
   throw_unsupported("access to rows that a WITH query of the same statement may have written");
 }
 
+// Unlike the other limits, these concern one row and not the whole request.
+bool exceeds_row_limit(const TransactionResult& result) {
+  constexpr std::array kQuantities = {" row size is ", " key size is ",
+                                      " size of a concatenation is "};
+  return result.get_code() == ErrorCode::kLimitExceeded &&
+         std::ranges::any_of(kQuantities, [&](const char* quantity) {
+           return absl::StrContains(result.get_status().get_message(), quantity);
+         });
+}
+
 // Returns true if a new step has failed in a way that can depend on stored rows.
 bool is_revealing_error(const Selection& selection, const TransactionResult& result) {
   const std::uint32_t index = result.get_failed_operation().value_or(selection.size());
@@ -29,7 +42,7 @@ bool is_revealing_error(const Selection& selection, const TransactionResult& res
                                        kTypeMismatch};
   return result.get_code() == kDuplicateKey ||
          (selection[index].step->is_observation &&
-          std::ranges::count(kValueErrors, result.get_code()) > 0);
+          (std::ranges::count(kValueErrors, result.get_code()) > 0 || exceeds_row_limit(result)));
 }
 
 }  // namespace
@@ -62,7 +75,7 @@ bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
     }
     steps_.add_step(std::move(step));
   }
-  check_transaction_size(steps_.size(), steps_.get_byte_count());
+  steps_.check_size();
   const Evaluation evaluation = mode == Mode::kCommit
                                     ? submit_steps(steps_.select_all_steps(), mode)
                                     : evaluate_new_steps(first_index);
@@ -76,6 +89,8 @@ bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
   record_results(evaluation, mode, visit);
   if (can_release_claims) {
     validate_released_claims(first_index);
+  } else if (mode == Mode::kDryRun) {
+    replace_unordered_read(steps_, evaluation.result[evaluation.result.size() - 1]);
   }
   return true;
 }
@@ -349,7 +364,7 @@ void SqlTransaction::check_result(const Evaluation& evaluation) const {
   const std::uint32_t index = result.get_failed_operation().value_or(selection.size());
   // This step succeeded before, so only a concurrent transaction can have made it fail.
   if (index < selection.size() && !selection[index].is_new() &&
-      result.get_code() != ErrorCode::kLimitExceeded) {
+      (result.get_code() != ErrorCode::kLimitExceeded || exceeds_row_limit(result))) {
     const StatementConflict conflict(result.get_status().get_message());
     if (selection[index].step->index >= statement_begin_) {
       throw StatementConflict(conflict);

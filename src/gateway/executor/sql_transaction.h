@@ -111,6 +111,8 @@ class SqlTransaction {
   // step_rollback.cpp
   // Replaces the steps from `first_index` on by the reads that explain `failure`, and throws it.
   [[noreturn]] void throw_validated_error(const Evaluation& failure, std::size_t first_index);
+  // Returns the rows that the covering read of each of `removed_steps` has found.
+  std::vector<ValueRows> read_covered_rows(const std::vector<Step>& removed_steps);
   // Executes reads of everything on which the outcomes of `removed_steps` depend. Returns true if
   // one of them has found a row.
   bool add_covering_reads(const std::vector<Step>& removed_steps);

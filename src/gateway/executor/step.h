@@ -19,9 +19,12 @@ struct Step {
   // has no footprints, so its transaction can have no write.
   Step(const TableOperation& plan, TemplatePointer source, ExpressionEvaluator& evaluator,
        RowView row, bool is_tracked = true);
-  // A read without footprints.
+  // A validation without footprints.
   Step(SqlTablePointer table, TemplatePointer source, std::vector<Value> values)
-      : table(std::move(table)), operation(std::move(source)), values(std::move(values)) {}
+      : table(std::move(table)),
+        operation(std::move(source)),
+        values(std::move(values)),
+        is_validation(true) {}
 
   // Returns the template that also returns the previous values of `changed_unique_columns`.
   [[nodiscard]] TemplatePointer make_releasing_template() const;
@@ -44,6 +47,7 @@ struct Step {
   bool precedes_writes = false;          // It runs before all other steps.
   // False for a plain INSERT, whose result is the same whenever it succeeds.
   bool is_observation = true;
+  bool is_validation = false;  // The gateway has added this read, so it has a limit of its own.
 
   // A step depends on an earlier one if it needs a footprint that the earlier one provides.
   Footprints provided;
@@ -55,6 +59,7 @@ struct Step {
 
   // These are set when the step has been executed.
   std::string fingerprint;
+  std::size_t row_count = 0;
   std::vector<PrimaryKey> written_keys;  // If `adds_unique_entries`.
   // In these rows, only `changed_unique_columns` have values.
   ValueRows updated_rows;   // If `updates_unique_columns`.

@@ -2,6 +2,8 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "tessdb/limits.h"
+
 namespace tessdb::gateway {
 namespace {
 
@@ -21,6 +23,7 @@ void StepList::add_step(Step step) {
     tables_with_added_entries_.emplace(step.table->get_name());
   }
   byte_count_ += step.get_byte_count();
+  validation_count_ += step.is_validation ? 1 : 0;
   step.index = steps_.size();
   steps_.push_back(std::move(step));
 }
@@ -38,11 +41,21 @@ std::vector<Step> StepList::remove_steps(std::size_t index) {
       }
     }
     byte_count_ -= step.get_byte_count();
+    validation_count_ -= step.is_validation ? 1 : 0;
   }
   if (steps_.empty()) {
     tables_with_added_entries_.clear();
   }
   return removed;
+}
+
+void StepList::check_size() const {
+  check_transaction_size(steps_.size() - validation_count_, byte_count_);
+  if (validation_count_ > kMaxValidationCount) {
+    throw SqlError(sqlstate::kProgramLimitExceeded,
+                   "the transaction must validate more than {} rolled-back or released keys",
+                   kMaxValidationCount);
+  }
 }
 
 bool StepList::has_dependency(const Step& step, std::size_t begin, std::size_t end) const {
@@ -55,6 +68,7 @@ bool StepList::has_dependency(const Step& step, std::size_t begin, std::size_t e
 
 void StepList::record_result(Step& step, const OperationResult& result) {
   step.fingerprint = result.get_fingerprint().data;
+  step.row_count = result.get_row_count();
   byte_count_ += step.fingerprint.size();
   if (step.adds_unique_entries || step.returns_released_values) {
     for (const ResultRow& row : result.get_rows()) {

@@ -35,7 +35,9 @@ class StepList {
     return std::span(steps_).subspan(index);
   }
 
-  [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
+  [[nodiscard]] std::size_t get_validation_count() const { return validation_count_; }
+  // Throws 54000 if the steps exceed the limits of a transaction.
+  void check_size() const;
   // Returns true if `step` depends on one of the steps from `begin` to before `end`.
   [[nodiscard]] bool has_dependency(const Step& step, std::size_t begin, std::size_t end) const;
   [[nodiscard]] bool has_write() const { return !providers_.empty(); }
@@ -68,6 +70,7 @@ class StepList {
   std::vector<Step> steps_;
 
   std::size_t byte_count_ = 0;
+  std::size_t validation_count_ = 0;
   boost::unordered_flat_map<Footprint, boost::container::small_vector<std::uint32_t, 2>> providers_;
   std::set<std::string, std::less<>> tables_with_added_entries_;
 };

@@ -5,6 +5,7 @@
 
 #include "gateway/executor/covering_reads.h"
 #include "gateway/executor/sql_transaction.h"
+#include "tessdb/limits.h"
 
 namespace tessdb::gateway {
 
@@ -46,14 +47,24 @@ void SqlTransaction::throw_validated_error(const Evaluation& failure, std::size_
   throw StatementConflict("the row that made the statement fail has changed");
 }
 
+std::vector<ValueRows> SqlTransaction::read_covered_rows(const std::vector<Step>& removed_steps) {
+  const std::size_t step_count = steps_.size();
+  try {
+    return execute_reads(
+        CoveringReadFactory().make_row_reads(removed_steps, RowSizeCheck::kAllColumns));
+  } catch (const SqlError& error) {
+    if (error.code != sqlstate::kProgramLimitExceeded) {
+      throw;
+    }
+  }
+  steps_.remove_steps(step_count);
+  return execute_reads(
+      CoveringReadFactory().make_row_reads(removed_steps, RowSizeCheck::kRowVersion));
+}
+
 bool SqlTransaction::add_covering_reads(const std::vector<Step>& removed_steps) {
   CoveringReadFactory factory;
-  std::vector<Step> row_reads;
-  row_reads.reserve(removed_steps.size());
-  for (const Step& step : removed_steps) {
-    row_reads.push_back(factory.make_row_read(step));
-  }
-  const auto rows = execute_reads(std::move(row_reads));
+  const std::vector<ValueRows> rows = read_covered_rows(removed_steps);
 
   std::vector<Step> lookups;
   for (std::size_t index = 0; index < rows.size(); ++index) {
@@ -78,22 +89,25 @@ bool SqlTransaction::execute_lookups(const std::vector<Step>& lookups) {
 
 std::vector<ValueRows> SqlTransaction::execute_reads(std::vector<Step> reads) {
   std::vector<ValueRows> rows;
-  if (reads.empty()) {
-    return rows;
-  }
-  const std::size_t first_index = steps_.size();
-  for (Step& read : reads) {
-    steps_.add_step(std::move(read));
-  }
-  check_transaction_size(steps_.size(), steps_.get_byte_count());
-  const Evaluation evaluation = evaluate_new_steps(first_index);
-  check_result(evaluation);
-  record_results(evaluation, Mode::kDryRun, [&](const OperationResult& result) {
-    ValueRows& result_rows = rows.emplace_back();
-    for (const ResultRow& row : result.get_rows()) {
-      result_rows.emplace_back(row.begin(), row.end());
+  // Until it has a result, a read counts as an ordinary operation of its request.
+  const std::size_t batch_size = std::max<std::size_t>(
+      kMaxOperationCount - (steps_.size() - steps_.get_validation_count()), 1);
+  for (auto read = reads.begin(); read != reads.end();) {
+    const std::size_t first_index = steps_.size();
+    while (read != reads.end() && steps_.size() < first_index + batch_size) {
+      steps_.add_step(std::move(*read++));
     }
-  });
+    steps_.check_size();
+    const Evaluation evaluation = evaluate_new_steps(first_index);
+    check_result(evaluation);
+    record_results(evaluation, Mode::kDryRun, [&](const OperationResult& result) {
+      ValueRows& result_rows = rows.emplace_back();
+      for (const ResultRow& row : result.get_rows()) {
+        result_rows.emplace_back(row.begin(), row.end());
+      }
+    });
+  }
+  steps_.check_size();
   return rows;
 }
 

@@ -119,20 +119,31 @@ void OperationTemplate::check_constants(ExpressionEvaluator& evaluator) const {
 }
 
 TemplatePointer OperationTemplate::make_covering_read() const {
-  auto read = std::make_shared<OperationTemplate>(*this);
-  read->arguments.resize(key_argument_count);
-  Operation& result = read->operation;
-  result.kind = OperationKind::kRead;
-  result.conditions = {};
-  result.assignments = result.conflict_assignments = {};
-  result.returned_values = {};
-  result.row_limit = {};
-  if (result.key.unique_key == kUnorderedIndexName) {
-    result.key = by_key_range();
+  Operation read = operation;
+  read.kind = OperationKind::kRead;
+  read.conditions = {};
+  read.assignments = read.conflict_assignments = {};
+  read.returned_values = {};
+  read.row_limit = {};
+  if (read.key.unique_key == kUnorderedIndexName) {
+    read.key = by_key_range();
   }
-  result.returns_all_columns = true;
-  read->encoding = encode_to_string(Program{{result}});
-  return read;
+  read.returns_all_columns = true;
+  return replace_operation(std::move(read));
+}
+
+TemplatePointer OperationTemplate::replace_operation(Operation replacement) const {
+  std::size_t argument_count = 0;
+  rewrite_nodes(replacement, [&](const ExpressionNode& node) {
+    if (node.opcode == Opcode::kParameter) {
+      argument_count = std::max<std::size_t>(argument_count, node.index + 1);
+    }
+  });
+  auto copy = std::make_shared<OperationTemplate>(*this);
+  copy->arguments.resize(argument_count);
+  copy->operation = std::move(replacement);
+  copy->encoding = encode_to_string(Program{{copy->operation}});
+  return copy;
 }
 
 TemplatePointer OperationTemplate::insert_returned_values(const std::vector<Expression>& values,

@@ -44,6 +44,10 @@ struct OperationTemplate {
   void check_constants(ExpressionEvaluator& evaluator) const;
   // Returns a read of all columns of all rows that the key covers. It takes the key's arguments.
   [[nodiscard]] std::shared_ptr<const OperationTemplate> make_covering_read() const;
+  // Returns a copy for a step whose values are known. It takes those up to the last one that
+  // `replacement` uses.
+  [[nodiscard]] std::shared_ptr<const OperationTemplate> replace_operation(
+      Operation replacement) const;
   // Returns a copy that also returns `values`, before its last `trailing_count` returned values.
   [[nodiscard]] std::shared_ptr<const OperationTemplate> insert_returned_values(
       const std::vector<Expression>& values, std::size_t trailing_count) const;
@@ -51,7 +55,6 @@ struct OperationTemplate {
   Operation operation;
   std::vector<Argument> arguments;
   std::vector<Branch> branches;
-  std::size_t key_argument_count = 0;  // The arguments of the key and its bounds come first.
   std::string encoding;
 };
 
@@ -78,8 +81,6 @@ class TemplateBuilder {
   Expression lower_with_bindings(const ExpressionPointer& value, std::span<const Expression> row);
   // Call it before lowering expressions that the cluster evaluates only for some rows.
   void defer_errors() { deferral_ = Deferral::kRowValues; }
-  // Call it once the key and its bounds are set.
-  void finish_key() { result_.key_argument_count = result_.arguments.size(); }
   [[nodiscard]] TemplatePointer build_template() const;
 
  private:

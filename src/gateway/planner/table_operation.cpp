@@ -31,7 +31,6 @@ class TemplateFactory {
       builder.get_operation().key.values.push_back(
           builder.add_argument(plan_.target.reference_column(column_index)));
     }
-    builder.finish_key();
     return builder;
   }
 
@@ -43,7 +42,6 @@ class TemplateFactory {
     }
     builder.get_operation().key =
         by_unique_key(table_.schema.unique_keys[unique_key_index].name, std::move(values));
-    builder.finish_key();
     return builder;
   }
 
@@ -90,7 +88,6 @@ class TemplateFactory {
       operation.end_key = {builder.add_argument(end.value)};
       operation.is_end_exclusive = end.is_exclusive;
     }
-    builder.finish_key();
     return builder;
   }
 
@@ -141,9 +138,9 @@ class TemplateFactory {
     for (const std::uint16_t column_index : plan_.updated_unique_columns) {
       operation.returned_values.push_back(new_column(table_.schema.columns[column_index].name));
     }
-    if (plan_.adds_unique_entries) {
+    if (plan_.adds_unique_entries || plan_.access.is_unordered) {
       for (const std::string& name : table_.schema.primary_key) {
-        operation.returned_values.push_back(new_column(name));
+        operation.returned_values.push_back(returns_new_row ? new_column(name) : column(name));
       }
     }
     return builder;

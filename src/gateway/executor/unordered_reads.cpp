@@ -1,0 +1,95 @@
+#include "gateway/executor/unordered_reads.h"
+
+#include "engine/program/codecs.h"
+#include "engine/program/index_key.h"
+#include "engine/program/key_encoding.h"
+#include "tessdb/limits.h"
+
+namespace tessdb::gateway {
+namespace {
+
+// Of all reads by key that replace one range.
+constexpr std::size_t kMaxKeyedReadBytes = 4 * kMiB;
+
+// The rows of an unordered range end with their primary keys.
+RowView get_returned_key(const Step& range, const ResultRow& row) {
+  return RowView(row).last(range.table->definition->key_columns.size());
+}
+
+void set_expected_rows(Step& step, std::span<const ResultRow> rows) {
+  Buffer fingerprint;
+  encode_varint(fingerprint, rows.size());
+  encode_varint(fingerprint, rows.front().size());
+  for (const ResultRow& row : rows) {
+    for (const ValueView value : row) {
+      encode(fingerprint, value);
+    }
+  }
+  step.fingerprint = fingerprint.get_view();
+  step.row_count = rows.size();
+}
+
+// A range that has not reached its limit has examined the whole table.
+Step make_ordered_read(Step range, std::vector<ResultRow> rows) {
+  std::map<std::string, ResultRow> rows_by_key;
+  for (ResultRow& row : rows) {
+    Buffer key;
+    for (const ValueView value : get_returned_key(range, row)) {
+      append_key_value(key, value);
+    }
+    rows_by_key.emplace(key.get_view(), std::move(row));
+  }
+  rows.clear();
+  for (auto& [key, row] : rows_by_key) {
+    rows.push_back(std::move(row));
+  }
+  Operation read = range.operation->operation;
+  read.key = by_key_range();
+  range.operation = range.operation->replace_operation(std::move(read));
+  set_expected_rows(range, rows);
+  return range;
+}
+
+// Any rows that pass the conditions satisfy the limit.
+std::vector<Step> make_keyed_reads(const Step& range, const std::vector<ResultRow>& rows) {
+  Operation read = range.operation->operation;
+  read.row_limit = {};
+  read.key = {};
+  for (std::size_t index = 0; index < range.table->definition->key_columns.size(); ++index) {
+    read.key.values.push_back(parameter(range.values.size() + index));
+  }
+  const TemplatePointer source = range.operation->replace_operation(std::move(read));
+  std::vector<Step> reads;
+  for (const ResultRow& row : rows) {
+    const RowView key = get_returned_key(range, row);
+    Step& step = reads.emplace_back(range.table, source, range.values);
+    step.values.insert(step.values.end(), key.begin(), key.end());
+    step.needed = list_row_dependencies(*range.table, PrimaryKey(key.begin(), key.end()));
+    set_expected_rows(step, {&row, 1});
+  }
+  return reads;
+}
+
+}  // namespace
+
+void replace_unordered_read(StepList& steps, const OperationResult& result) {
+  const std::size_t index = steps.size() - 1;
+  const Step& range = steps.get_steps_from(index).front();
+  const Operation& operation = range.operation->operation;
+  if (!range.is_range() || operation.key.unique_key != kUnorderedIndexName || !result.has_row()) {
+    return;
+  }
+  const Value& row_limit = range.values[operation.row_limit.get_nodes().front().index];
+  const std::size_t read_size =
+      range.operation->encoding.size() + range.get_byte_count() - range.fingerprint.size();
+  if (std::cmp_less(range.row_count, row_limit.get_int64())) {
+    steps.add_step(make_ordered_read(steps.remove_steps(index).front(), result.get_rows()));
+  } else if (range.row_count * read_size <= kMaxKeyedReadBytes &&
+             range.row_count + steps.get_validation_count() <= kMaxOperationCount) {
+    for (Step& read : make_keyed_reads(steps.remove_steps(index).front(), result.get_rows())) {
+      steps.add_step(std::move(read));
+    }
+  }
+}
+
+}  // namespace tessdb::gateway
