@@ -25,6 +25,19 @@ enum LogColumn : std::uint8_t {
   kLogColumnCount
 };
 
+// The record of a continued run whose file digest is the ID of its owner. Batch IDs are not
+// negative.
+constexpr std::int64_t kOwnerBatchId = -1;
+
+std::string get_log_column_name(LogColumn index) {
+  return make_import_log_schema().columns[index].name;
+}
+
+void add_owner_check(Program& program, const Expression& run_id, const Expression& owner_id) {
+  program.read(kImportLogTable, {run_id, kOwnerBatchId})
+      .abort_unless(!row_exists() || column(get_log_column_name(kFileDigest)) == owner_id);
+}
+
 Result<ImportSource> identify_source(const std::string& path) {
   std::error_code error;
   const std::string canonical_path = std::filesystem::canonical(path, error);
@@ -72,7 +85,7 @@ Buffer encode_row_hashes(const RowList& batch) {
 std::uint64_t hash_imported_row(ByteView row) { return XXH3_64bits(row.data(), row.size()); }
 
 ImportLog::ImportLog(Client& client, ImportSource source)
-    : client_(&client), source_(source), run_id_(generate_run_id()) {}
+    : client_(&client), source_(source), run_id_(generate_run_id()), owner_id_(run_id_) {}
 
 Result<ImportLog> ImportLog::open(Client& client, const std::string& table,
                                   const std::string& path) {
@@ -136,10 +149,30 @@ std::vector<const ImportRun*> ImportLog::list_unfinished_runs() const {
   return runs;
 }
 
-void ImportLog::continue_run(const ImportRun& run) {
+Result<const ImportRun*> ImportLog::continue_run(const std::string& table, const ImportRun& run) {
   run_id_ = run.id;
   has_head_ = true;
   head_batch_id_ = *records_by_run_.at(run.id).head_batch_ids.begin();
+  Program program;
+  program.read(kImportLogTable, {run_id_, head_batch_id_}).abort_unless(row_exists());
+  OperationBuilder upsert = program.upsert(kImportLogTable);
+  for (std::uint32_t index = 0; const ColumnSchema& column : make_import_log_schema().columns) {
+    upsert.set(column.name, parameter(index++));
+  }
+  const Status status =
+      client_
+          ->execute(program, {run_id_, kOwnerBatchId, table_id_, 0, owner_id_, 0, Bytes{}},
+                    {.waits_for_durability = true})
+          .get_status();
+  TESSDB_RETURN_IF_ERROR(status.get_code() == ErrorCode::kConditionFailed ? Status() : status);
+  TESSDB_RETURN_IF_ERROR(retry_interrupted_scan([&] { return read_records(table); }));
+  const Records& records = records_by_run_[run_id_];
+  if (!status.is_ok() || !records.head_batch_ids.contains(head_batch_id_) ||
+      records.table_id != table_id_) {
+    return make_error(ErrorCode::kConflict,
+                      "another command has just ended the unfinished import into '{}'", table);
+  }
+  return &records.run;
 }
 
 Status ImportLog::delete_run(const ImportRun& run) {
@@ -152,6 +185,9 @@ Status ImportLog::delete_run(const ImportRun& run) {
   std::ranges::copy(entry.mapped().other_batch_ids, std::back_inserter(batch_ids));
   for (auto batch_id = batch_ids.begin(); batch_id != batch_ids.end();) {
     Program program;
+    if (run_id == run_id_) {
+      add_owner_check(program, run_id, owner_id_);
+    }
     for (; batch_id != batch_ids.end() && program.operations.size() < kMaxErasedCount; ++batch_id) {
       program.erase(kImportLogTable, {run_id, *batch_id});
     }
@@ -166,7 +202,9 @@ void ImportLog::add_operation(Program& program, std::uint32_t first_parameter_in
   program
       .read(kImportLogTable, {parameter(first_parameter_index + kRunId),
                               parameter(first_parameter_index + kLogColumnCount)})
-      .abort_unless(row_exists() || parameter(first_parameter_index + kHeadLine) > 0);
+      .abort_unless(row_exists() || parameter(first_parameter_index + kLogColumnCount) == 0);
+  add_owner_check(program, parameter(first_parameter_index + kRunId),
+                  parameter(first_parameter_index + kLogColumnCount + 1));
   OperationBuilder upsert = program.upsert(kImportLogTable).abort_unless(!row_exists());
   for (const ColumnSchema& column : make_import_log_schema().columns) {
     upsert.set(column.name, parameter(first_parameter_index++));
@@ -174,7 +212,6 @@ void ImportLog::add_operation(Program& program, std::uint32_t first_parameter_in
 }
 
 std::int64_t ImportLog::compute_batch_id(ByteView hashes, std::uint64_t last_line) {
-  // A batch of an interrupted command that commits late gets the same ID as its repetition.
   auto batch_id =
       static_cast<std::int64_t>(XXH3_64bits_withSeed(hashes.data(), hashes.size(), last_line) >> 2);
   const Records& earlier = records_by_run_[run_id_];
@@ -185,7 +222,7 @@ std::int64_t ImportLog::compute_batch_id(ByteView hashes, std::uint64_t last_lin
 }
 
 void ImportLog::confirm_batch(const RowList& batch) {
-  if (!has_head_) {
+  if (head_batch_id_ == 0) {
     head_batch_id_ =
         compute_batch_id(encode_row_hashes(batch).get_view(), batch.get_number(batch.size() - 1));
   }
@@ -203,7 +240,8 @@ std::vector<Value> ImportLog::make_parameters(const RowList& batch) {
           source_.file_digest,
           has_head_ ? 0 : last_line,
           Bytes{hashes.get_view()},
-          head_batch_id_};
+          head_batch_id_,
+          owner_id_};
 }
 
 Status ImportLog::delete_records() {

@@ -38,8 +38,9 @@ class ImportLog {
   Status read_records(const std::string& table);
   // Returns the other runs into the table, as last read.
   [[nodiscard]] std::vector<const ImportRun*> list_unfinished_runs() const;
-  // Adds the later batches to `run` instead of a new run.
-  void continue_run(const ImportRun& run);
+  // Makes this import the owner of `run`, so that only its batches can be added, and reads the
+  // records again. All runs become invalid; returns the current state of `run`.
+  Result<const ImportRun*> continue_run(const std::string& table, const ImportRun& run);
   // Deletes the records of `run`, which becomes invalid.
   Status delete_run(const ImportRun& run);
 
@@ -47,7 +48,7 @@ class ImportLog {
   void end_head() { has_head_ = true; }
 
   // Adds the operations that record a batch. They fail with kConditionFailed if a concurrent import
-  // has recorded the same one or deleted the run. make_parameters returns their parameters.
+  // has continued or deleted the run. make_parameters returns their parameters.
   static void add_operation(Program& program, std::uint32_t first_parameter_index);
   std::vector<Value> make_parameters(const RowList& batch);
   // Must be called when the transaction of `batch` has committed.
@@ -73,8 +74,9 @@ class ImportLog {
   ImportSource source_;
   std::uint64_t table_id_ = 0;
   std::int64_t run_id_;
+  std::int64_t owner_id_;  // Identifies this import in a run that it continues.
   bool has_head_ = false;
-  std::int64_t head_batch_id_ = 0;  // Of any committed batch of the head.
+  std::int64_t head_batch_id_ = 0;  // Of a committed batch of the head; 0 before the first.
   std::map<std::int64_t, Records> records_by_run_;
   Records sent_records_;
 };

@@ -204,10 +204,10 @@ Result<RowHashCounts> resolve_repetition(Client& client, const ImportOptions& op
                       "--resume to omit these rows, or --restart to add every row",
                       run.row_hashes.size(), options.table);
   }
+  TESSDB_ASSIGN_OR_RETURN(continued_run, log.continue_run(options.table, run));
   fmt::print(stderr, "continuing an unfinished import that has stored {} rows\n",
-             run.row_hashes.size());
-  log.continue_run(run);
-  return list_omitted_rows(client, options, columns, run, has_similar_head);
+             continued_run->row_hashes.size());
+  return list_omitted_rows(client, options, columns, *continued_run, has_similar_head);
 }
 
 }  // namespace tessdb::transfer

@@ -176,6 +176,31 @@ def test_stalled_import_fails_after_another_has_finished_its_run(cluster, tmp_pa
     assert read_values(cluster) == list(range(row_count))
 
 
+def test_stalled_import_fails_while_another_continues_its_run(cluster, tmp_path):
+    cluster.run_command("table", "create", "t", "--column", "amount:int64", "--column", "note:text")
+    lines = [f"{value},{'x' * 1000}\n" for value in range(2000)]
+
+    def start_import(name, *arguments):
+        path, log_path = tmp_path / name, tmp_path / f"{name}.log"
+        os.mkfifo(path)
+        process = start_program(cluster.make_command("import", "t", path, *arguments), log_path)
+        cluster.cleanup.callback(kill_program, process)
+        pipe = cluster.cleanup.enter_context(path.open("w"))
+        pipe.writelines(["amount,note\n", *lines])  # The second chunk waits for the end.
+        pipe.flush()
+        return process, pipe, log_path
+
+    stalled, stalled_pipe, _ = start_import("stalled")
+    wait_until(lambda: read_values(cluster), "the first rows")
+    repetition, pipe, log_path = start_import("repetition", "--resume")
+    wait_until(lambda: "continuing" in log_path.read_text(), "the repetition")
+    stalled_pipe.close()
+    assert stalled.wait() == 1
+    pipe.close()
+    assert repetition.wait() == 0
+    assert read_values(cluster) == list(range(len(lines)))
+
+
 @pytest.mark.parametrize("note_size, line_format", [(8000, "{0},{1},{2}\n"), (1, "{2},{1},{0}\n")],
                          ids=["wide_ignored_column", "reordered_columns"])
 def test_repeated_pipe_is_recognized(cluster, tmp_path, note_size, line_format):
