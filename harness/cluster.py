@@ -12,8 +12,8 @@ from typing import Any
 
 from harness.network import CLIENT_HOSTS, Host, NamespaceNetwork, Network
 from harness.ports import reserve_ports
-from harness.programs import (TESSDB, CommandError, Json, kill_program, read_log_tail, run_program,
-                              start_program)
+from harness.programs import (TESSDB, CommandError, Json, kill_program, prevent_preemption,
+                              read_log_tail, run_program, start_program)
 from harness.waiting import wait_until
 
 ARBITRATOR = 0  # The arbitrator's ID wherever a node ID is expected.
@@ -156,8 +156,9 @@ class Cluster:
         self.wait_until_live()
 
     def send_signal(self, signal_number: int, *node_ids: int) -> None:
-        for node_id in node_ids:
-            self._processes[node_id].send_signal(signal_number)
+        with prevent_preemption():
+            for node_id in node_ids:
+                self._processes[node_id].send_signal(signal_number)
 
     def wait_for_exit(self, node_id: int) -> int:
         """Return the exit code of a process that is expected to exit."""

@@ -50,15 +50,19 @@ def split_with_shared_arbitrator(trial: Trial) -> None:
         trial.cluster.wait_for_status(has_one_serving_side, "exactly one side to serve")
         trial.record_timing("time_to_refuse_ms")
         trial.hold_fault()
+        nodes = trial.cluster.get_status()["nodes"]
+        trial.refuses_first_client |= nodes[sides[1][0] - 1]["serving"]
 
 
 def split_without_arbitrator(trial: Trial) -> None:
+    trial.refuses_first_client = True
     with trial.split_network(*trial.divide_groups(), isolated=[ARBITRATOR]):
         trial.wait_for_refusal(trial.cluster.node_ids)
         trial.hold_fault()
 
 
 def split_between_groups(trial: Trial) -> None:
+    trial.refuses_first_client = True
     node_ids = trial.cluster.node_ids
     boundary = len(trial.cluster.groups) // 2 * trial.cluster.options.replica_count
     with trial.split_network(node_ids[:boundary], node_ids[boundary:]):

@@ -1,9 +1,10 @@
 """Locates and runs the built programs."""
 
+import contextlib
 import os
 import shlex
 import subprocess
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import IO, Any
 
@@ -48,6 +49,18 @@ def start_program(arguments: Sequence[object], log_path: Path,
 def kill_program(process: "subprocess.Popen[str]") -> None:
     process.kill()
     process.wait()
+
+
+@contextlib.contextmanager
+def prevent_preemption() -> Iterator[None]:
+    """Keep this thread on its core, so that its signals arrive together. It needs root to work."""
+    policy, parameters = os.sched_getscheduler(0), os.sched_getparam(0)
+    with contextlib.suppress(PermissionError):
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+    try:
+        yield
+    finally:
+        os.sched_setscheduler(0, policy, parameters)
 
 
 def sum_resident_bytes(pids: Iterable[int]) -> int:

@@ -24,6 +24,7 @@ class Trial:
     destroys_disks: bool = False  # Whether those peers return with empty disks.
     loss_percent: float = 5  # Of the packets from and to a lossy node.
     excess_rate: int = 5_000_000  # The additional load of the overload scenario.
+    refuses_first_client: bool = False  # A split has left CLIENT_HOSTS[0] without a quorum.
     events: list[Json] = dataclasses.field(default_factory=list)
     measurements: dict[str, float] = dataclasses.field(default_factory=dict)
     splits: list[Split] = dataclasses.field(default_factory=list)

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import random
 
 import pytest
 
@@ -73,6 +74,15 @@ def free_port():
     """Return the first of 50 consecutive free loopback ports."""
     with reserve_ports(50) as port:
         yield port
+
+
+@pytest.fixture
+def seed_fault_schedule(request):
+    seed = int(os.getenv("TESSDB_FAULT_SEED", 0))
+    print(f"TESSDB_FAULT_SEED={seed}")
+    random.seed(f"{seed} {request.node.name}")
+    yield
+    random.seed()
 
 
 def pytest_collection_modifyitems(items):

@@ -41,9 +41,16 @@ def check_guarantees_under_load(cluster, node_id=None, *, subscriber_count=2000,
     assert (cluster.get_status()["generation"] > 1) == expect_recovery
     assert report["wrong_answer_count"] == 0
     assert report["ledger_check"] == ("skipped" if expect_recovery else "passed")
+    allow_errors |= trial.refuses_first_client
     assert allow_errors or report["error_count"] == 0, report["failure_examples"]
     wait_until(lambda: cluster.sum_metric("prepared_transactions") == 0
                and cluster.sum_metric("locked_keys") == 0, "the release of all locks")
+
+
+def check_reaction_times(trial):
+    """Require the refusal by the losing side and the failover within 3 s of a partition."""
+    for name in ("time_to_refuse_ms", "time_to_serve_ms"):
+        assert trial.measurements.get(name, 0) <= 3000, trial.measurements
 
 
 @pytest.fixture

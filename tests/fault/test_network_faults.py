@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from fault.conftest import check_reaction_times
 from harness import network_scenarios as scenarios
 from harness.bench import BackgroundLoad, load_workload
 from harness.history import History, Split
@@ -25,9 +26,10 @@ def list_lossy_nodes(cluster):
 @pytest.mark.parametrize("scenario", scenarios.NETWORK_SCENARIOS)
 def test_partition_breaks_no_guarantee(start_cluster, under_load, two_groups, scenario):
     cluster = start_cluster(partitionable=True, **two_groups)
-    with under_load(cluster, allow_errors=True) as trial:
+    with under_load(cluster) as trial:
         trial.hold_seconds = SPLIT_HOLD_SECONDS
         scenario(trial)
+        check_reaction_times(trial)
         cluster.wait_until_healthy()
 
 
@@ -42,8 +44,9 @@ def test_checker_reports_a_split_in_which_both_clients_are_served(cluster):
 
 def test_twelve_nodes_rejoin_after_a_split_and_serve_alone(start_cluster, under_load):
     cluster = start_cluster(partitionable=True, node_count=24)
-    with under_load(cluster, allow_errors=True) as trial:
+    with under_load(cluster) as trial:
         scenarios.split_replicas(trial)
+        check_reaction_times(trial)
         cluster.wait_until_healthy()
         sources, _ = trial.divide_groups()
         trial.kill_nodes(*sources)

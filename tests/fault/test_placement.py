@@ -18,7 +18,7 @@ from harness.waiting import wait_until
 
 # A copy lasts long enough for a test to interrupt it.
 SLOW_COPIES = {"replication.copy_piece_bytes": 256, "replication.learner_window_bytes": 256,
-               "placement.max_moves_per_group": 1}
+               "replication.max_copy_bytes_per_second": "1MiB", "placement.max_moves_per_group": 1}
 
 
 def list_node_ids(cluster):

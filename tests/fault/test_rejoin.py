@@ -8,9 +8,10 @@ import pytest
 
 JOINER, SOURCE = 1, 2
 
-# One round trip for each of many rows makes a copy last long enough for a fault to interrupt it.
+# The rate makes a copy last long enough for a fault to interrupt it, on any machine.
 SLOW_COPY_SETTINGS = {"replication.copy_piece_bytes": "1KiB",
-                      "replication.learner_window_bytes": "1KiB"}
+                      "replication.learner_window_bytes": "1KiB",
+                      "replication.max_copy_bytes_per_second": "20MiB"}
 SLOW_COPY_SUBSCRIBER_COUNT = 60_000
 
 

@@ -6,7 +6,6 @@ The telco workload and the library's recorders run at the same time, and are che
 import collections
 import contextlib
 import json
-import os
 import random
 import signal
 import subprocess
@@ -15,7 +14,7 @@ import time
 
 import pytest
 
-from fault.conftest import check_guarantees_under_load
+from fault.conftest import check_guarantees_under_load, check_reaction_times
 from gateway import history_recorder
 from gateway.history_checker import REFUSAL_NANOSECONDS, HistoryChecker
 from gateway.random_faults import RandomFaults
@@ -30,14 +29,7 @@ from harness.waiting import wait_until
 # Polling workers would leave the recorders little CPU time on a small machine.
 SETTINGS = {"network.busy_poll_duration": "0us"}
 
-
-@pytest.fixture(autouse=True)
-def seed_fault_schedule(request):
-    seed = int(os.getenv("TESSDB_FAULT_SEED", 0))
-    print(f"TESSDB_FAULT_SEED={seed}")
-    random.seed(f"{seed} {request.node.name}")
-    yield
-    random.seed()
+pytestmark = pytest.mark.usefixtures("seed_fault_schedule")
 
 
 class SqlClient:
@@ -87,9 +79,9 @@ class SqlClient:
 
 
 @contextlib.contextmanager
-def check_sql_guarantees(cluster, power_cut_times=None):
+def check_sql_guarantees(cluster, power_cut_times=None, allow_errors=True):
     """Yield a Trial and the SqlClients. The caller adds its power cuts to `power_cut_times`."""
-    with check_guarantees_under_load(cluster, allow_errors=True,
+    with check_guarantees_under_load(cluster, allow_errors=allow_errors,
                                      expect_recovery=power_cut_times is not None) as trial:
         clients = [SqlClient(cluster, host) for host in CLIENT_HOSTS]
         cluster.wait_for_durable_epochs()
@@ -109,6 +101,9 @@ def check_sql_guarantees(cluster, power_cut_times=None):
         commit_times = [record["end_time"] for record in records
                         if record["result"] == "committed" and record["writes"]]
         assert min(commit_times) < fault_start_time and max(commit_times) > fault_end_time
+        # The recorder's own statement timeouts, from 20 ms on, cause other errors.
+        assert allow_errors or trial.refuses_first_client or not any(
+            record["client"] == "a" and record.get("sqlstate") == "57P03" for record in records)
         for split in trial.splits:
             assert any(record.get("sqlstate") == "57P03" and split.start_time < record["end_time"]
                        < split.start_time + REFUSAL_NANOSECONDS for record in records)
@@ -138,9 +133,10 @@ def test_process_fault(start_cluster, scenario, replica_count):
 def test_partition(start_cluster, scenario, replica_count):
     cluster = start_cluster(partitionable=True, node_count=2 * replica_count,
                             replica_count=replica_count, settings=SETTINGS)
-    with check_sql_guarantees(cluster) as (trial, _):
+    with check_sql_guarantees(cluster, allow_errors=False) as (trial, _):
         trial.hold_seconds = 3.5
         scenario(trial)
+        check_reaction_times(trial)
 
 
 @pytest.mark.parametrize("replica_count", [2, 3])

@@ -15,10 +15,13 @@ from harness.waiting import wait_until
 from power.steps import kill_peers, list_other_processes, start_until_live
 
 POWER_CUT_COUNT = int(os.getenv("TESSDB_POWER_CUT_COUNT", "5"))
-SLOW_COPY = {"replication.copy_piece_bytes": "1KiB", "replication.learner_window_bytes": "1KiB"}
+SLOW_COPY = {"replication.copy_piece_bytes": "1KiB", "replication.learner_window_bytes": "1KiB",
+             "replication.max_copy_bytes_per_second": "10MiB"}
 SLOW_RESTORE = {"durability.checkpoint_piece_bytes": "1KiB",
                 "durability.checkpoint_bytes_per_second": "64MiB",
                 "durability.restore_window_bytes": "1KiB"}
+
+pytestmark = pytest.mark.usefixtures("seed_fault_schedule")
 
 
 def get_node_metric(cluster, node_id, name):
