@@ -6,9 +6,11 @@
 - **Cause:** the client failed every request for an offline group at once.
 - **Fix:** the seal says whether another replica may be running. If so, a client that sees the group go offline keeps
   its requests for up to 2 s.
-- **Remaining:** a takeover that needs longer, such as the restore of a large disk. Earlier libraries still fail at
-  once.
+  While a replica restores its disk or applies the log, the seal says that too, and requests wait until their timeout.
+- **No fix for a silent replica:** in run 1 it is paused and resumes after 4 s; in run 2 its machine is destroyed. Until then all other
+  processes see the same, and in run 2 requests must fail at once (MEM14). Earlier libraries always fail at once.
 - **Cost:** if that replica is silent but does not run, the requests of the first 2 s fail at their end, not at once.
 - **Failed attempts:** the client used the suspended replicas of the sealed view, and then those of the view before it.
   Both list killed nodes, so requests waited although no replica ran, and the tests of offline groups failed.
-- **Test:** `FailoverTest.WaitsBrieflyForTheAbsentReplicaOfAnOfflineGroup`.
+- **Test:** `FailoverTest.WaitsBrieflyForTheAbsentReplicaOfAnOfflineGroup`, `OfflineScenarioTest.RequestsWaitWhileAReplicaRestoresItsDisk`
+  and `WaitingRequestsFailWhenTheRestoringReplicaStops`.

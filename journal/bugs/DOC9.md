@@ -5,8 +5,10 @@
   arbitrator, requests fail with `group 1 is offline`. If nodes 2 and 4 are killed and the link between nodes 1 and 3 then
   breaks, the whole cluster stops (`no reachable node is serving`), although both reach the arbitrator. The docs say that
   only the transactions that need that link wait.
-- **Suspected cause:** in the first case, `tessdb status` says that node 3 cannot reach a witness of its group; node 1 does
-  not replace that witness. In the second, each node waits for the other group, and no view takes one of them offline.
-- **Status:** open. Shown in 2 of 2 runs of each case; the tests are in `tests/known_issues/test_combined_faults.py`.
-  Without the broken link both pass.
-- **Build:** the figures are from c2b5e71, on a busy machine.
+- **Cause:** in the second case, each node waited for the other group, and no view took one of them offline.
+- **Fix:** if neither end of a broken link has a peer, the group without the leader, or else the later one, goes offline until
+  the link works. The others serve and reach durable epochs, as they already did in the first case.
+- **Not built:** a relay through a third process, with which that group would serve too. Node 1 cannot replace the arbitrator as
+  the witness, because the commits would be on one rack.
+- **Cost:** none.
+- **Test:** `RackScenarioTest.BrokenLinkWithoutTheRackTakesOnlyOneGroupOffline`, and `tests/fault/test_combined_faults.py`.

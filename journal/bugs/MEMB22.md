@@ -8,5 +8,6 @@
   reply.
 - **Cost:** none without a fault. A link on which one transfer takes over 3 s counts as broken.
 - **Test:** `ScenarioTest.OneEndOfABrokenWorkerLinkBetweenGroupsIsSuspended` failed before the fix.
-- **Still open:** on real processes, the suspension came about 5 s after the fault, so all groups can refuse writes for a short time. The
-  cause of that delay is unknown. The reproduction passed in 5 of 6 runs, and failed once on a busy host.
+- **A late suspension:** on a busy host it came after about 5 s, when all groups already refused writes. Two queries that a late
+  control thread answered together showed one iteration count, which restarted the timeout. Such a reply now discounts one probe.
+  On real processes the suspension came after 3.6 s, and after 3.7 s for large packets. `LateControlThreadsDoNotHideABrokenWorkerLink` tests it.

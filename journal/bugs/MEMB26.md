@@ -7,7 +7,8 @@
 - **Twins:** the new property test `BrokenLinksTest.ProposersReachAStableView` failed in 5 of 400 seeds, for two causes that are
   fixed too. A proposer that did not reach a live node ignored a learner's broken link to it. A proposer that left a witness out
   ignored that witness's suspicion, and cancelled its seal.
-- **Still open:** the test runs 160 seeds. Of 3,000, at least 9 with two to four broken links still do not settle, for example 930 (a node is
-  resumed every 3 s), 948 and 1342 (two replicas are promoted in turn).
+- **Several broken links:** 9 of 3,000 seeds still did not settle. A proposer that reached no member of a node's ack set took
+  that node for stopped, and admitted a learner that could not reach it. A replica was also promoted although it could not reach
+  the leader or another live node. Both now need evidence. The test has six of these seeds as `RareSeeds`.
 - **Cost:** none.
 - **Test:** `test_rejecting_link_between_groups_keeps_one_end_suspended` in `tests/fault/test_network_faults.py` fails with 0.3.0.

@@ -97,6 +97,13 @@ void ViewTracker::update_takeover_deadlines(const View& next_view) {
 }
 
 bool ViewTracker::expects_takeover(std::optional<GroupId> group) const {
+  const auto is_catching_up = [&](GroupId offline) {
+    return group.value_or(offline) == offline &&
+           view_.value().groups[offline.value].seal.value().is_replica_catching_up;
+  };
+  if (view_ && std::ranges::any_of(list_offline_groups(*view_), is_catching_up)) {
+    return true;
+  }
   return std::ranges::any_of(takeover_deadlines_, [&](const auto& entry) {
     return group.value_or(entry.first) == entry.first && context_.now < entry.second;
   });

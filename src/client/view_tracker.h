@@ -31,8 +31,9 @@ class ViewTracker {
   void request_notification(bool includes_epochs);
 
   [[nodiscard]] const std::optional<View>& get_view() const { return view_; }
-  // Returns true for a short time after `group` has gone offline, if a replica that was absent
-  // before may still run and take over. Without `group`, it applies to any one.
+  // Returns true while a replica of the offline `group` catches up, and for a short time after it
+  // has gone offline if a silent replica may still take over. Without `group`, it applies to any
+  // one.
   [[nodiscard]] bool expects_takeover(std::optional<GroupId> group = std::nullopt) const;
   [[nodiscard]] std::vector<NodeId> list_serving_nodes() const;
   // Returns true if no reachable node has served for ClientOptions::unavailable_timeout.

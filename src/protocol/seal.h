@@ -73,6 +73,8 @@ struct Seal {
   Epoch resume_epoch;
   // Another replica may have been running when the seal began, so clients wait briefly for it.
   bool expects_takeover = false;
+  // A replica is restoring its disk or applying the log, so clients keep their requests.
+  bool is_replica_catching_up = false;
 
   friend bool operator==(const Seal&, const Seal&) = default;
 };

@@ -133,7 +133,7 @@ tessdb_add_mutant(ignored_seal
 
 tessdb_add_mutant(ignored_return
   SOURCE cluster/membership/recovery_planner.cpp
-  ORIGINAL "restart_epoch < group.seal->resume_epoch"
+  ORIGINAL "restart_epoch < seal.resume_epoch"
   REPLACEMENT "true"
   FAULTS offline,power
   EXPECTED "P[23]")

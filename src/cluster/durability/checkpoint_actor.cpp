@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/durability/damage_report.h"
+#include "cluster/durability/disk_lane_watchdog.h"
 
 namespace tessdb {
 
@@ -19,6 +20,8 @@ CheckpointActor::CheckpointActor(const ActorContext& context, FileSystem& files,
                                                   "Checkpoint and log bytes restored from disk")) {}
 
 void CheckpointActor::handle_message(const Message& message, TimePoint /*now*/) {
+  dispatch_message<DiskLaneProbe>(
+      message, [&](const auto& probe) { context_.transport.send(message.sender, probe); });
   dispatch_message<CreateCheckpoint>(message,
                                      [&](const auto& request) { create_checkpoint(request); });
   dispatch_message<WritePiece>(message, [&](const auto& request) { write_piece(request); });

@@ -132,9 +132,16 @@ class ConnectedSetSelector {
                             node};
       const std::optional<Member> candidate =
           facts_.find_promotion_candidate(view_.topology.get_group(node));
+      const auto lacks_link = [&](Member other) {
+        return other.node != node && health_[other.node.value].is_connected &&
+               facts_.is_link_broken(candidate.value().node, other.node);
+      };
       const bool has_better_candidate =
-          candidate && std::ranges::count(facts_.get_node(conflict.reporter).report->suspicions,
-                                          *candidate, &Suspicion::suspect) == 0;
+          candidate &&
+          (conflict.reporter == kArbitratorId || conflict.reporter == view_.leader ||
+           std::ranges::none_of(list_live_nodes(view_), lacks_link)) &&
+          std::ranges::count(facts_.get_node(conflict.reporter).report->suspicions, *candidate,
+                             &Suspicion::suspect) == 0;
       if ((has_live_peer || has_better_candidate) && (!best || *best < rank)) {
         best = rank;
       }

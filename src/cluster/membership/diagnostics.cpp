@@ -113,6 +113,23 @@ Blocker describe_missing_quorum(const ClusterFacts& facts) {
   return blocker;
 }
 
+Blocker describe_unsynced_votes(const ClusterFacts& facts) {
+  std::vector<NodeId> nodes;
+  for (const Member voter : list_voters(facts.get_view())) {
+    if (const NodeReport* report = facts.get_node(voter.node).report;
+        report != nullptr && report->cannot_sync_votes) {
+      nodes.push_back(voter.node);
+    }
+  }
+  if (nodes.empty()) {
+    return {};
+  }
+  return {fmt::format("the next view waits for the disk of {}; repair that disk, or start the "
+                      "absent processes",
+                      describe_processes(nodes)),
+          nodes};
+}
+
 Blocker describe_unavailable_groups(const ClusterFacts& facts) {
   if (has_single_counted_disk(facts.get_view()) &&
       facts.get_node(kArbitratorId).report == nullptr) {

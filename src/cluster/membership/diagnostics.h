@@ -13,6 +13,9 @@ std::string describe_processes(const std::vector<NodeId>& nodes);
 // Names the voters that have not answered, or that have restarted without their voter state.
 Blocker describe_missing_quorum(const ClusterFacts& facts);
 
+// For a view change that does not complete. The reason is empty if every voter's disk works.
+Blocker describe_unsynced_votes(const ClusterFacts& facts);
+
 // Names the nodes that may still hold the rows of a group of which no replica answers.
 Blocker describe_unavailable_groups(const ClusterFacts& facts);
 

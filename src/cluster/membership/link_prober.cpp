@@ -29,13 +29,14 @@ void LinkProber::handle_message(const Message& message) {
       send_probe(message.sender, /*is_reply=*/true);
     }
   });
-  // A worker that stays in one iteration is busy, which its own ack set judges.
+  // A worker that stays in one iteration is busy, which its own ack set judges. Two queries that
+  // were queued together look the same, so a reply discounts only one probe.
   dispatch_message<WorkerProgressReply>(message, [&](const WorkerProgressReply& reply) {
     const auto entry = links_.find({message.sender.node, reply.lane});
     const std::int64_t count = reply.progress.iteration_count;
     if (entry != links_.end() && !is_broken(entry->second) &&
         std::exchange(entry->second.iteration_count, count) == count) {
-      entry->second.unanswered_count = 0;
+      entry->second.unanswered_count -= entry->second.unanswered_count > 0 ? 1 : 0;
     }
   });
 }

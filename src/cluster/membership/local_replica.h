@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/durability/control_durability.h"
+#include "cluster/durability/disk_lane_watchdog.h"
 #include "cluster/membership/flap_damper.h"
 #include "cluster/membership/worker_channel.h"
 #include "protocol/admin_messages.h"
@@ -14,7 +15,10 @@ class LocalReplica {
   // `durability` must outlive this object.
   LocalReplica(const ActorContext& context, ControlDurability& durability);
 
-  void handle_message(const Message& message) { workers_.handle_message(message); }
+  void handle_message(const Message& message) {
+    workers_.handle_message(message);
+    disk_lanes_.handle_message(message);
+  }
   // Call for every new view. `previous` is absent for the first view of the process.
   void record_view(const std::optional<View>& previous, const View& view, TimePoint now);
   // Passes `view` on, unless that has happened. The workers start to restore from disk with their
@@ -51,6 +55,7 @@ class LocalReplica {
   std::vector<NodeId> group_peers_;
   ControlDurability& durability_;
   WorkerChannel workers_;
+  DiskLaneWatchdog disk_lanes_{context_};
   FlapDamper flap_damper_;
   ViewNumber placed_view_;
   ViewNumber installed_view_;

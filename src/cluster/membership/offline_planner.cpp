@@ -34,6 +34,29 @@ class OfflinePlanner {
     }
   }
 
+  // Only the leader changes the flag by itself, because proposers reach different replicas.
+  void update_catch_up_flag() {
+    if (!group_.is_offline() || (facts_.get_proposer() != facts_.get_view().leader &&
+                                 group_.seal.value().term != next_.number)) {
+      return;
+    }
+    Seal& seal = group_.seal.value();
+    const auto is_catching_up = [&](NodeId node) {
+      const Member process{node, facts_.get_node(node).incarnation};
+      const std::optional<LogState> state = facts_.find_log_state(process);
+      return draft_.is_admissible(process) && !facts_.find_report(process)->has_stalled_restore &&
+             (group_.is_promoting || !contains_member(group_.live, process)) &&
+             (state.value_or(LogState::kCurrent) == LogState::kCurrent
+                  ? seal.is_replica_catching_up
+                  : state < LogState::kBlocked);
+    };
+    const bool flag = std::ranges::any_of(next_.topology.list_members(group_id_), is_catching_up);
+    if (std::exchange(seal.is_replica_catching_up, flag) != flag) {
+      draft_.add_cause(
+          fmt::format("{} replica of group {} is catching up", flag ? "a" : "no", group_id_));
+    }
+  }
+
  private:
   [[nodiscard]] bool is_serving(const GroupView& group) const {
     return !group.is_offline() && !group.primaries.empty() &&
@@ -99,9 +122,46 @@ class OfflinePlanner {
            });
   }
 
+  // Returns the only live nodes of the online groups that outrank this one. If the link to one of
+  // them breaks, neither end can be suspended, and no epoch becomes durable until this group is
+  // offline. A leader with a running peer does not count, because that peer replaces it.
+  [[nodiscard]] std::vector<Member> list_preferred_last_replicas() const {
+    const Topology& topology = next_.topology;
+    const NodeId leader = facts_.get_view().leader;
+    const auto is_absent = [&](NodeId peer) {
+      return facts_.is_link_broken(peer, is_arbitrator_witness(next_) ? kArbitratorId : leader);
+    };
+    std::vector<Member> replicas;
+    for (const GroupId id : topology.list_groups()) {
+      const GroupView& other = next_.groups[id.value];
+      if (group_id_ != topology.get_group(leader) && !other.is_offline() &&
+          !other.primaries.empty() && other.live.size() == 1 &&
+          (id == topology.get_group(leader)
+               ? std::ranges::all_of(topology.list_peers(other.live.front().node), is_absent)
+               : id < group_id_)) {
+        replicas.push_back(other.live.front());
+      }
+    }
+    return replicas;
+  }
+
+  // The suspicions from an outage of either node are outdated after its return.
+  [[nodiscard]] bool is_cut_off(Member member) const {
+    return draft_.may_be_working(member) && !facts_.get_node(member.node).has_just_connected &&
+           std::ranges::any_of(list_preferred_last_replicas(), [&](Member other) {
+             const NodeReport* report = facts_.find_report(other);
+             return draft_.is_connected(other) && !facts_.get_node(other.node).has_just_connected &&
+                    (has_suspicion(*report, member.node, Fault::kUnreachable) ||
+                     has_suspicion(*report, member.node, Fault::kStopped));
+           });
+  }
+
   // A broken link to the proposer alone does not stop the group, so a witness must agree. If no
   // witness hears from `member`, it does not matter that its control thread answers the proposer.
   [[nodiscard]] bool is_lost(Member member) const {
+    if (is_cut_off(member)) {
+      return true;
+    }
     if (draft_.is_connected(member)) {
       return blocks_other_groups(member) ||
              (are_suspicions_current(member) &&
@@ -115,7 +175,11 @@ class OfflinePlanner {
   // The evidence that starts a seal also keeps every other proposer from cancelling it.
   [[nodiscard]] bool has_working_replica() const {
     return std::ranges::any_of(group_.live, [&](Member member) {
+      const auto lacks_link = [&](Member other) {
+        return draft_.may_be_working(other) && facts_.is_link_broken(member.node, other.node);
+      };
       return draft_.is_connected(member) && !blocks_other_groups(member) &&
+             std::ranges::none_of(list_preferred_last_replicas(), lacks_link) &&
              !(are_suspicions_current(member) && is_suspected_by_witness(member));
     });
   }
@@ -397,7 +461,9 @@ class OfflinePlanner {
 
 void plan_offline_groups(ViewDraft& draft) {
   for (GroupId group; group.value < draft.get_next_view().groups.size(); ++group.value) {
-    OfflinePlanner(draft, group).plan_seal();
+    OfflinePlanner planner(draft, group);
+    planner.plan_seal();
+    planner.update_catch_up_flag();
   }
 }
 

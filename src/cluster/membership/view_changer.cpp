@@ -137,6 +137,9 @@ std::optional<Proposal> ViewChanger::advance(TimePoint now) {
   }
   if (round_) {
     run_round_timers(now);
+    if (blocker_.reason.empty() && attempts_.needed_since < now - settings_.control_timeout) {
+      blocker_ = describe_unsynced_votes(facts);
+    }
   }
   return std::nullopt;
 }

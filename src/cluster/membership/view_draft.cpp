@@ -67,6 +67,20 @@ bool ViewDraft::is_arbitrator_resigning() const {
   return report != nullptr && report->is_draining;
 }
 
+bool ViewDraft::may_be_working(Member member) const {
+  if (is_connected(member)) {
+    return true;
+  }
+  if (member.node == kArbitratorId || !is_live_process(next_, member) ||
+      facts_.has_lost_memory(member)) {
+    return false;
+  }
+  const std::vector<Member> ack_set = facts_.get_view().get_group(member.node).get_ack_set();
+  return !has_connected(ack_set) || std::ranges::any_of(ack_set, [&](Member other) {
+    return is_connected(other) && !facts_.is_link_broken(other.node, member.node);
+  });
+}
+
 bool ViewDraft::is_admissible(Member process) const {
   const NodeReport* report = facts_.find_report(process);
   if (report == nullptr || report->has_bad_disk || report->is_draining ||
@@ -83,18 +97,8 @@ bool ViewDraft::is_admissible(Member process) const {
   if (would_need_arbitrator(next_, process)) {
     partners.push_back(next_.arbitrator);
   }
-  // The proposer may be the only process that does not reach `partner`.
-  const auto is_working = [&](Member partner) {
-    return is_connected(partner) ||
-           (partner.node != kArbitratorId && is_live_process(next_, partner) &&
-            !facts_.has_lost_memory(partner) &&
-            std::ranges::any_of(
-                facts_.get_view().get_group(partner.node).get_ack_set(), [&](Member other) {
-                  return is_connected(other) && !facts_.is_link_broken(other.node, partner.node);
-                }));
-  };
   return std::ranges::none_of(partners, [&](Member partner) {
-    return is_working(partner) && facts_.is_link_broken(process.node, partner.node);
+    return may_be_working(partner) && facts_.is_link_broken(process.node, partner.node);
   });
 }
 

@@ -32,6 +32,9 @@ class ViewDraft {
   [[nodiscard]] bool can_arbitrator_witness() const {
     return is_connected(next_.arbitrator) && !is_arbitrator_resigning();
   }
+  // Returns true if `member` is connected, or stays live while its ack set has not reported its
+  // loss. The proposer may be the only process that does not reach it.
+  [[nodiscard]] bool may_be_working(Member member) const;
   // Returns false for a process that the following view would have to remove again.
   [[nodiscard]] bool is_admissible(Member process) const;
   // Adds `member` to the live nodes of its group. `action` starts the cause.

@@ -136,13 +136,23 @@ class ViewPlanner {
                  : is_suspected_by(view_.leader, member.node)));
   }
 
+  // No view could suspend either end of that link.
+  [[nodiscard]] bool is_cut_off_from_leader(Member candidate) const {
+    const GroupView& group = next_.get_group(view_.leader);
+    return &group != &next_.get_group(candidate.node) && !group.is_offline() &&
+           group.live.size() == 1 && group.live.front().node == view_.leader &&
+           draft_.may_be_working(group.live.front()) &&
+           facts_.is_link_broken(candidate.node, view_.leader);
+  }
+
   // The promoted node verifies that it can complete its log, so a wrong choice costs only time.
   void promote_absent_node(GroupId group_id, GroupView& group) {
     const std::optional<Member> candidate = facts_.find_promotion_candidate(group_id);
     const auto remains_in_ack_set = [&](Member witness) {
       return get_health(witness).is_connected && is_live_process(next_, witness);
     };
-    if (!candidate || std::ranges::none_of(group.witnesses, remains_in_ack_set)) {
+    if (!candidate || std::ranges::none_of(group.witnesses, remains_in_ack_set) ||
+        is_cut_off_from_leader(*candidate)) {
       return;
     }
     const auto is_lost = [&](Member member) {

@@ -135,15 +135,16 @@ TEST_P(FailoverTest, RestartedLastReplicaIsPromotedFromItsDisk) {
   EXPECT_EQ(cluster.get_view(1).get_generation(), 1);
 }
 
-TEST_P(FailoverTest, SplitBetweenLastReplicasRefusesOnBothSides) {
+TEST_P(FailoverTest, SplitBetweenLastReplicasLeavesOnlyTheLeaderServing) {
   TestCluster cluster(2, 2, GetParam());
   cluster.form_cluster();
   cluster.crash_nodes({2, 4});
   ASSERT_TRUE(cluster.wait_for_groups(1, "1 s2 w0 | 3 s4 w0", 50ms));
-  const ViewNumber view = cluster.get_view(1).number;
   cluster.partition_nodes({1}, {3});
-  EXPECT_TRUE(cluster.wait_until_refusing({1, 3}, 1200ms));
-  EXPECT_EQ(cluster.get_view(0).number, view);
+  EXPECT_TRUE(cluster.wait_until_refusing({3}, 1200ms));
+  cluster.run_for(3s);
+  EXPECT_EQ(format_groups(cluster.get_view(0)), "1 s2 w0 | offline s3 s4");
+  EXPECT_EQ(cluster.list_serving({1, 3}), TestCluster::Nodes{1});
   cluster.get_network().heal_partitions();
   EXPECT_TRUE(cluster.wait_until_serving({1, 3}, 1s));
 }

@@ -5,16 +5,20 @@
 namespace tessdb::sim {
 namespace {
 
+void break_worker_link(Network& network, NodeId local, NodeId remote) {
+  network.set_interceptor([local, remote](const FrameEvent& event) {
+    const bool is_broken =
+        std::minmax(event.sender.node, event.receiver.node) == std::minmax(local, remote) &&
+        event.receiver.lane != kControlLane;
+    return is_broken ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+}
+
 TEST_P(ScenarioTest, OneEndOfABrokenWorkerLinkBetweenGroupsIsSuspended) {
   options_.shape.group_count = 3;
   start_cluster();
   const NodeId remote = witnesses_.front();
-  get_network().set_interceptor([remote](const FrameEvent& event) {
-    const bool is_broken =
-        std::minmax(event.sender.node, event.receiver.node) == std::minmax(kA, remote) &&
-        event.receiver.lane != kControlLane;
-    return is_broken ? FrameAction::kHold : FrameAction::kDeliver;
-  });
+  break_worker_link(get_network(), kA, remote);
   EXPECT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
   run_for(2s);
   const ViewNumber view = get_view().number;
@@ -22,6 +26,21 @@ TEST_P(ScenarioTest, OneEndOfABrokenWorkerLinkBetweenGroupsIsSuspended) {
   EXPECT_EQ(get_view().number.value, view.value);
   EXPECT_NE(is_live(kA), is_live(remote));
   commit_write({.is_durable = true});
+}
+
+TEST_P(ScenarioTest, LateControlThreadsDoNotHideABrokenWorkerLink) {
+  options_.shape.group_count = 3;
+  start_cluster();
+  const NodeId remote = witnesses_.front();
+  break_worker_link(get_network(), kA, remote);
+  start_transfer();
+  for (int count = 0; count < 9; ++count) {
+    for (const NodeId node : {kA, remote}) {
+      get_simulation().pause_thread(get_control_endpoint(node), count % 4 == 0 ? 250ms : 0ms);
+    }
+    run_for(500ms);
+  }
+  EXPECT_NE(is_live(kA), is_live(remote));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/durability/disk_messages.h"
 #include "cluster/membership/messages.h"
 #include "cluster/replication/messages.h"
 #include "engine/transaction/transaction_messages.h"
@@ -133,6 +134,33 @@ TEST_P(OfflineScenarioTest, PausedReplicaReturnsWithItsMemory) {
   expect_service_without_group();
   resume_nodes({kA});
   expect_return();
+}
+
+TEST_P(OfflineScenarioTest, RequestsWaitWhileAReplicaRestoresItsDisk) {
+  start_outage();
+  expect_service_without_group();
+  intercept_frames<RestoreEnded>(FrameAction::kHold, match_receiver(kA));
+  start_nodes({kA});
+  run_for(500ms);
+  Call write = start_write();
+  run_for(4s);
+  commit_steps({{history::StepKind::kSetStamp, remote_key_}}, {.is_durable = true});
+  release_frames();
+  EXPECT_EQ(wait_for_completion(write), Completion::kSucceeded);
+}
+
+TEST_P(OfflineScenarioTest, WaitingRequestsFailWhenTheRestoringReplicaStops) {
+  start_outage();
+  wait_for_state(SealState::kSealed);
+  intercept_frames<RestoreEnded>(FrameAction::kHold, match_receiver(kA));
+  start_nodes({kA});
+  run_for(500ms);
+  Call write = start_write();
+  run_for(3s);
+  EXPECT_EQ(write.end_time, history::kNoCompletion);
+  crash_nodes({kA});
+  run_for(200ms);
+  EXPECT_EQ(write.completion, Completion::kFailed);
 }
 
 TEST_P(OfflineScenarioTest, IsolatedReplicaCommitsNothing) {

@@ -207,6 +207,25 @@ TEST_P(RackScenarioTest, SplitSettlesIfTheArbitratorReachesOnlyTheLiveNodes) {
   EXPECT_FALSE(get_monitor().is_serving(kB) && get_monitor().is_serving(first_side_[1]));
 }
 
+TEST_P(RackScenarioTest, BrokenLinkWithoutTheRackTakesOnlyOneGroupOffline) {
+  options_.shape.group_count = 3;
+  start_cluster();
+  crash_nodes(second_side_);
+  run_for(1s);
+  for (const NodeId other : {kA, first_side_[1], kArbitratorId}) {
+    SCOPED_TRACE(other.value);
+    get_network().partition_hosts({first_side_[2]}, {other});
+    run_for(2s);
+    const ViewNumber view = get_view().number;
+    EXPECT_EQ(list_offline_groups(get_view()), std::vector{GroupId{2}});
+    commit_write({.is_durable = true});
+    run_for(2s);
+    EXPECT_EQ(get_view().number.value, view.value);
+    get_network().heal_partitions();
+    expect_service_without_loss(commit_write());
+  }
+}
+
 TEST_P(RackScenarioTest, GroupStaysOnlineForAReplicaWhoseControlThreadHasReturned) {
   start_cluster();
   pause_nodes(first_side_);

@@ -83,6 +83,17 @@ TEST_P(RecoveryScenarioTest, PeerReplacesAPrimaryWhoseDiskStallsBeforeTheRecover
   EXPECT_LT(Duration(next_write.end_time - write.end_time), 8s);
 }
 
+TEST_P(RecoveryScenarioTest, PeerReplacesAPrimaryWhoseReadsStall) {
+  start_cluster();
+  Call write = commit_write({.is_durable = true});
+  cut_power(cluster_->list_processes());
+  start_nodes(cluster_->list_processes());
+  get_simulation().pause_thread({kA, kFirstCheckpointLane}, kIndefinitely);
+  run_for(4s);
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+  commit_write({.is_durable = true});
+}
+
 TEST_P(RecoveryScenarioTest, OnlyGroupRecoversWithOneFailedDisk) {
   options_.shape.group_count = 1;
   start_cluster();

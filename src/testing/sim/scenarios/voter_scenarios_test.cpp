@@ -114,5 +114,20 @@ TEST_P(VoterScenarioTest, RestartedRackRejoinsAlthoughAnotherDiskHasFailed) {
   EXPECT_EQ(get_view().get_generation(), 1);
 }
 
+TEST_P(VoterScenarioTest, StatusNamesTheDiskThatBlocksTheFailoverOfARack) {
+  start_cluster();
+  stall_disks({kArbitratorId}, 8s);
+  crash_nodes(second_side_);
+  run_for(4s);
+  const NodeStatus status = cluster_->get_operator().fetch_status(kA).value();
+  EXPECT_TRUE(status.is_blocked);
+  EXPECT_EQ(status.reason,
+            "the next view waits for the disk of the arbitrator; repair that disk, or start the "
+            "absent processes");
+  start_nodes(second_side_);
+  wait_until(
+      "the admission", [&] { return is_live(kB) && get_monitor().is_serving(kB); }, 3s);
+}
+
 }  // namespace
 }  // namespace tessdb::sim

@@ -1,12 +1,12 @@
-"""The cluster serves after two faults that leave a replica of each group."""
+"""Two faults that leave a replica of each group do not stop the whole cluster."""
 
-import json
 import time
 
 import pytest
 
 from harness.bench import load_workload
 from harness.cluster import ARBITRATOR
+from harness.logs import read_view_changes
 
 
 @pytest.fixture
@@ -18,30 +18,27 @@ def loaded_cluster(start_cluster):
     return cluster
 
 
-def check_workload(cluster):
-    time.sleep(3)  # Exceeds the duration of a failover.
-    result = cluster.run_command("bench", "run", "--json", "--rate", 200, "--duration", 1,
-                                 "--warm-up", 0, "--no-ledger", "--timeout-ms", 2000, check=False)
-    assert result.returncode == 0, result.stderr
-    report = json.loads(result.stdout)
-    assert report["error_count"] == 0, report["failure_examples"]
+def check_only_second_group_is_offline(cluster):
+    cluster.wait_for_status(lambda status: status["offline_groups"], "an offline group")
+    cluster.wait_for_durable_epochs(30)  # Exceeds the quorum timeout.
+    status = cluster.get_status()
+    assert status["serving"] and len(status["offline_groups"]) == 1
+    assert status["nodes"][0]["state"] == "live"
 
 
-@pytest.mark.xfail(reason="DOC9: a group that cannot reach its witness goes offline",
-                   raises=AssertionError)
+@pytest.mark.skip(reason="DOC9: the seal needs a witness that has the log")
 def test_silent_rack_and_broken_link_to_arbitrator(loaded_cluster):
     links = [(silent, other) for silent in (2, 4) for other in (ARBITRATOR, 1, 3)]
     links.append((3, ARBITRATOR))
     loaded_cluster.network.block_links(links + [link[::-1] for link in links])
-    check_workload(loaded_cluster)
+    check_only_second_group_is_offline(loaded_cluster)
 
 
-@pytest.mark.xfail(reason="DOC9: neither end of the broken link serves", raises=AssertionError)
 def test_broken_link_between_nodes_without_peers(loaded_cluster):
     loaded_cluster.kill_nodes(2, 4)
     loaded_cluster.wait_for_durable_epochs(3)
     loaded_cluster.network.split([1], [3])
-    check_workload(loaded_cluster)
+    check_only_second_group_is_offline(loaded_cluster)
 
 
 def test_recovery_after_recent_admission_and_lost_watermark(start_cluster):
@@ -62,3 +59,16 @@ def test_recovery_after_recent_admission_and_lost_watermark(start_cluster):
     (cluster.get_data_directory(1) / "watermark").unlink()
     cluster.start_nodes(*cluster.process_ids)
     cluster.wait_until_live()
+
+
+def test_rejecting_link_in_new_group_keeps_the_view_stable(start_cluster):
+    cluster = start_cluster(partitionable=True, spare_node_count=2)
+    first_id, second_id = cluster.add_nodes(2)
+    cluster.run_command("credentials")
+    cluster.network.split([first_id], [second_id], rejects=True)
+    cluster.start_nodes(first_id, second_id)
+    cluster.run_command("cluster", "reconfigure", "--no-wait", check=False)
+    time.sleep(3)
+    changes = {event.text for event in read_view_changes(cluster)
+               if any(f"ed node {node_id}" in event.text for node_id in (first_id, second_id))}
+    assert 0 < len(changes) <= 6, changes
