@@ -21,9 +21,8 @@ The first two were not built. `inet` is canonical text for the same reasons. Key
 so `1.5` and `1.50` are one key.
 
 Only assigned values are checked, so an old row outside its type stays writable. A key is rounded or trimmed before it
-is routed, but only for an insert: a lookup of `0.999` in a `decimal(5,2)` key must not find `1.00`. One gap remains: a
-`char(n)` key that 0.1.0 stored with trailing spaces cannot be named, because lookups trim. A range still reaches the
-row, but row expiry and the backfill of a unique key pass over it.
+is routed, but only for an insert: a lookup of `0.999` in a `decimal(5,2)` key must not find `1.00`. Keys that 0.1.0
+stored with trailing spaces needed [further lookups](bugs/DOC2.md).
 
 ## Computed defaults
 

@@ -45,7 +45,8 @@ The last cause appeared only after the others were fixed, which made four seeds 
 
 ## Not covered
 
-An attempt also restarts if a unique key or an indexed column changes between its pre-read and its execution. Age gives no priority there.
+An attempt also restarts if a unique key or an indexed column changes between its pre-read and its execution. Age gave no priority there
+until [DOC10](bugs/DOC10.md).
 
 Before the change, `hot_fleet` had a worst p99 of 2.02, 1.72 and 4.03 ms at 50,000 tx/s on six nodes, and `hot_fleet_moves` 2.81, 2.83 and 6.10.
 After it they had 4.55, 2.08 and 2.04, and 4.83, 3.34 and 7.20. No run had an error. The builds did not alternate.

@@ -101,7 +101,10 @@ class AsyncClient {
                             std::optional<SchemaVersion> unchanged_since,
                             TransactionCallback callback);
   // Opens every table with this TableSchema::restore_id to programs.
-  void finish_restore_async(std::uint64_t restore_id, TransactionCallback callback);
+  // `trimmed_tables` are those in which no char value has trailing spaces; their lookups are
+  // faster.
+  void finish_restore_async(std::uint64_t restore_id, TransactionCallback callback,
+                            std::vector<std::string> trimmed_tables = {});
 
   // Returns the first of `count` consecutive values of the sequence of a column whose default uses
   // next_value(). An insert that omits the column needs no such call.

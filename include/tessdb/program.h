@@ -47,6 +47,10 @@ enum class ConditionAction : std::uint8_t {
   // convert between local and absolute times in its own time zone, so the cluster does not do it in
   // UTC.
   kSkipTimeZoneChecks,
+  // An optimistic transaction adds these two to its buffered writes. Only a dry run accepts them,
+  // and it ignores their predicates.
+  kDeferUniqueChecks,  // The operation may leave a duplicate value of a unique key.
+  kOmitReads,  // The read set lacks the operation's rows, unless it fails or its result is used.
 };
 
 // Selects the rows of an operation. A braced list is a whole primary key. Key values may use

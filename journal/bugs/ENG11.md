@@ -5,7 +5,9 @@
 - **Cause:** a read of a rounded or trimmed key counted as one of the whole table.
 - **Fix:** constants are compared as their columns store them, which also covers decimals, doubles and keys given by
   `set`. Only two writes that can both change unique keys depend on each other regardless of their rows.
-- **Remaining:** a read by a unique key, a range or a computed key still evaluates, and so validates, all buffered
-  writes of its table.
+- **Twin:** a read by a unique key, a range or a computed key validated all buffered writes of its table. They are still evaluated,
+  but marked so that their rows enter the read set only if the read selects them. A write stays in it if its stored row can decide
+  whether the read selects it: an upsert, or an update of the selecting columns. Tests: `BufferedWriteConflictsOnlyIfItsRowIsRead`
+  and `ConflictsIfABufferedWriteWouldNowMatchAnEarlierRead`; the differential test now buffers writes before a concurrent commit.
 - **Cost:** none in the servers.
 - **Test:** `OptimisticTest.UnreadWriteWithANormalizedKeyCausesNoConflict`.

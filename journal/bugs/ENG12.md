@@ -6,7 +6,7 @@
   final.
 - **Fix:** after such a failure the attempt is repeated without predicting branches. An execution whose prediction needs
   an offline partition is repeated without it at once.
-- **Remaining:** an operation after a condition that will abort is still predicted, so such a program may report its
-  fetch error instead of the condition.
+- **Twin:** a prefix or range after a condition that is not decided yet now counts as a prediction too. Test:
+  `FailedConditionPrecedesTheErrorOfALaterFetch`.
 - **Cost:** a branching program that really exceeds a limit runs once more.
 - **Test:** `SkippedOperationTest`.

@@ -6,5 +6,5 @@
 - **Fix:** they are ordered like other reads.
 - **Also:** with a short retention, `expired` was accepted at any age. It is now a violation if a later transaction still
   has an epoch within the retention. Test: `CheckerTest.OutcomeMayExpireOnlyAfterItsRetention`.
-- **Remaining:** `tests/gateway/history_checker.py` is unchanged.
+- **Twin:** `tests/gateway/history_checker.py` exempted scans too, and no longer does.
 - **Test:** `CheckerTest.SnapshotHoldsExactlyItsEpoch`, which used to require the exemption.

@@ -28,7 +28,7 @@ Result<PartitionId> predict_home(ClientComponents& client, const PreparedTransac
   hints.set_keys(bound);
   hints.read_cache();
   TESSDB_RETURN_IF_ERROR(bound.route_operations(hints.encode_hints(), client.get_topology()));
-  return program->compiled->can_skip_operations() &&
+  return !bound.needs_partition(bound.get_home()) &&
                  client.router.get_route(bound.get_home()).is_offline
              ? client.router.choose_online_partition()
              : bound.get_home();
@@ -262,8 +262,10 @@ void AsyncClient::replace_tables_async(std::vector<TableReplacement> replacement
                                std::move(callback)));
 }
 
-void AsyncClient::finish_restore_async(std::uint64_t restore_id, TransactionCallback callback) {
-  post(make_schema_change_task(FinishRestore{restore_id}, std::move(callback)));
+void AsyncClient::finish_restore_async(std::uint64_t restore_id, TransactionCallback callback,
+                                       std::vector<std::string> trimmed_tables) {
+  post(make_schema_change_task(FinishRestore{restore_id, std::move(trimmed_tables)},
+                               std::move(callback)));
 }
 
 void AsyncClient::allocate_sequence_values_async(std::string table, std::string column,

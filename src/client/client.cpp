@@ -142,8 +142,11 @@ Status Client::drop_index(std::string table, std::string name) {
 }
 
 Status Client::finish_restore(std::uint64_t restore_id) {
-  return call_and_wait<TransactionResult>(get_driver(), this, &Client::finish_restore_async,
-                                          restore_id)
+  return call_and_wait<TransactionResult>(
+             get_driver(), this,
+             [restore_id](Client* client, TransactionCallback callback) {
+               client->finish_restore_async(restore_id, std::move(callback));
+             })
       .get_status();
 }
 

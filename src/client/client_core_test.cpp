@@ -280,10 +280,11 @@ TEST_F(ClientCoreTest, ScanReopensAllPartitionsAtOneEpochAndClosesWithoutACursor
               OpenScanReply{request->header.request_id, epoch <= request->epoch, epoch});
     }
   }
+  answer_page_requests();
   EXPECT_GT(cursor.value()->get_epoch(), kPassedEpoch);
   run_for(1s);
   EXPECT_EQ(take_messages<CloseScan>().size(), 4);
-  EXPECT_EQ(take_messages<ScanPageRequest>().size(), 4);
+  EXPECT_TRUE(take_messages<ScanPageRequest>().empty());
   cursor.reset();
   run_for(1s);
   EXPECT_EQ(take_messages<CloseScan>().size(), 4);

@@ -105,6 +105,43 @@ bool can_write_any(const OptimisticStatement& statement, const Catalog& catalog,
   });
 }
 
+// Adds the columns by whose values `operation` selects rows, other than those of the primary key.
+void add_selecting_columns(const Operation& operation, const Table& table,
+                           std::bitset<kMaxColumnCount>& columns) {
+  for (std::size_t index = 0; index < table.indexes.size(); ++index) {
+    if (table.schema.indexes[index].name == operation.key.unique_key) {
+      columns |= table.indexes[index].used_columns;
+    }
+  }
+  for (std::size_t index = 0; index < table.unique_keys.size(); ++index) {
+    if (table.schema.unique_keys[index].name == operation.key.unique_key) {
+      for (const std::uint16_t column_index : table.unique_keys[index].columns) {
+        columns.set(column_index);
+      }
+    }
+  }
+}
+
+// Returns true if the stored row can decide whether `write` changes one of `columns`. A plain
+// insert has the same effect whenever it succeeds.
+bool may_change_columns(const Operation& write, const Table& table,
+                        const std::bitset<kMaxColumnCount>& columns) {
+  if (write.kind == OperationKind::kInsert || write.kind == OperationKind::kUpsert) {
+    return columns.any() && (write.kind == OperationKind::kUpsert || !write.conditions.empty());
+  }
+  return std::ranges::any_of(write.assignments, [&](const Assignment& assignment) {
+    const std::optional<std::uint16_t> column_index = table.find_column(assignment.column);
+    return !column_index || columns[*column_index];
+  });
+}
+
+bool uses_row_version(Operation& operation) {
+  bool is_used = false;
+  rewrite_nodes(operation,
+                [&](const ExpressionNode& node) { is_used |= node.opcode == Opcode::kRowVersion; });
+  return is_used;
+}
+
 }  // namespace
 
 Result<OptimisticStatement> OptimisticStatement::create(const PreparedTransaction& transaction,
@@ -193,6 +230,37 @@ void OptimisticStatement::append(const OptimisticStatement& other) {
     program.home_operation = operation_offset + *other.get_program().home_operation;
   }
   parameters_.insert(parameters_.end(), other.parameters_.begin(), other.parameters_.end());
+}
+
+// Without a row limit, the effect of a write on a row depends only on that row, which a later
+// operation reads itself if it selects it. The exception is a write that can make it selected.
+void OptimisticStatement::omit_buffered_reads(std::uint32_t buffered_count, bool checks_unique_keys,
+                                              const Catalog& catalog) {
+  if (buffered_count == 0) {
+    return;
+  }
+  std::vector<Operation>& operations = edit_program().operations;
+  std::map<TableId, std::bitset<kMaxColumnCount>> selecting_columns;
+  for (std::size_t index = operations.size(); index-- > 0;) {
+    Operation& operation = operations[index];
+    const Result<const Table*> found = catalog.find_table(operation.table);
+    if (!found.is_ok()) {
+      continue;
+    }
+    const Table& table = **found;
+    if (index < buffered_count && operation.row_limit.is_empty() && !uses_row_version(operation) &&
+        !may_change_columns(operation, table, selecting_columns[table.id]) &&
+        !(checks_unique_keys && can_change_unique_key(operation, table.schema))) {
+      operation.conditions.push_back({true, ConditionAction::kOmitReads});
+    }
+    add_selecting_columns(operation, table, selecting_columns[table.id]);
+  }
+}
+
+void OptimisticStatement::defer_unique_checks(std::uint32_t buffered_count) {
+  for (Operation& operation : std::span(edit_program().operations).first(buffered_count)) {
+    operation.conditions.push_back({true, ConditionAction::kDeferUniqueChecks});
+  }
 }
 
 OptimisticStatement combine_dependencies(std::span<const OptimisticStatement> buffered,

@@ -41,6 +41,12 @@ class OptimisticStatement {
   }
   // Appends the operations and parameters of `other`, and renumbers its references to them.
   void append(const OptimisticStatement& other);
+  // The first `buffered_count` operations are those of buffered statements. Keeps their rows out of
+  // the read set, unless the results of the other operations can depend on them.
+  void omit_buffered_reads(std::uint32_t buffered_count, bool checks_unique_keys,
+                           const Catalog& catalog);
+  // Lets those operations leave duplicate values of unique keys.
+  void defer_unique_checks(std::uint32_t buffered_count);
 
  private:
   std::optional<PreparedTransaction> source_;  // If set, `program_` is unused.

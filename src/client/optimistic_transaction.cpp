@@ -5,6 +5,8 @@
 #include "client/client_components.h"
 #include "client/optimistic_statement.h"
 #include "common/errors.h"
+#include "engine/program/read_set.h"
+#include "protocol/encoded_sequence.h"
 
 namespace tessdb {
 
@@ -25,8 +27,7 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
   }
 
   void evaluate_last_statement(const Status& status) {
-    status.is_ok() ? submit_evaluation(!statements.back().has_write())
-                   : finish_evaluation(TransactionResult(status));
+    status.is_ok() ? submit_evaluation(false) : finish_evaluation(TransactionResult(status));
   }
 
   void commit(const Status& status) {
@@ -146,11 +147,16 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
     (this->*final_step_)(status.is_ok() ? error : status);
   }
 
-  void submit_evaluation(bool skips_unique_checks) {
+  void submit_evaluation(bool defers_unique_checks) {
     OptimisticStatement combined = combine_dependencies(
         std::span(statements).first(statements.size() - 1), statements.back(), catalog_);
     const std::uint32_t first_operation = combined.get_program().operations.size();
     combined.append(statements.back());
+    const bool skips_unique_checks = !statements.back().can_add_unique_entries(catalog_);
+    combined.omit_buffered_reads(first_operation, !skips_unique_checks, catalog_);
+    if (defers_unique_checks) {
+      combined.defer_unique_checks(first_operation);
+    }
     evaluated_tables_.clear();
     for (const Operation& operation : combined.get_program().operations) {
       if (const Result<const Table*> table = catalog_.resolve_table(operation.table);
@@ -161,13 +167,13 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
     client_->submit({combined.prepare_transaction(), combined.get_parameters(), update_timeout(),
                      read_set_, true, skips_unique_checks},
                     [self = shared_from_this(), first_operation,
-                     skips_unique_checks](const TransactionResult& result) {
-                      self->handle_evaluation(result, first_operation, skips_unique_checks);
+                     defers_unique_checks](const TransactionResult& result) {
+                      self->handle_evaluation(result, first_operation, defers_unique_checks);
                     });
   }
 
   void handle_evaluation(const TransactionResult& result, std::uint32_t first_operation,
-                         bool has_skipped_unique_checks) {
+                         bool has_deferred_unique_checks) {
     // The statement's dependencies, defaults and tables were determined with `catalog_`.
     const std::optional<std::uint32_t> failed_operation = result.get_failed_operation();
     if ((result.is_ok() || failed_operation) &&
@@ -176,13 +182,18 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
     }
     // A later write may still remove a duplicate of the buffered ones.
     if (result.get_code() == ErrorCode::kDuplicateKey && failed_operation < first_operation &&
-        !has_skipped_unique_checks && !statements.back().can_add_unique_entries(catalog_)) {
+        !has_deferred_unique_checks) {
       return submit_evaluation(true);
     }
     if (!result.read_set_.empty()) {
       read_tables_.merge(evaluated_tables_);
     }
-    read_set_ += result.read_set_;
+    // Each evaluation reads the rows of the buffered statements again.
+    visit_encoded<ReadSetEntry>(result.read_set_, [&](const ReadSetEntry& entry) {
+      if (known_reads_.insert(encode_to_string(entry.partition, entry.read)).second) {
+        read_set_ += encode_to_string(entry);
+      }
+    });
     read_epoch_ = std::max(read_epoch_, result.get_epoch());
     if (result.get_code() == ErrorCode::kConflict) {
       error = result.get_status();
@@ -198,6 +209,7 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
   }
 
   std::string read_set_;
+  std::set<std::string> known_reads_;  // Its entries, without their partition versions.
   std::map<TableId, std::string> read_tables_;
   std::map<TableId, std::string> used_sequences_;
   Epoch read_epoch_;

@@ -238,7 +238,8 @@ void ProgramCall::choose_home() {
                                          : kAnyPartition;
   if (target.partition && client_.router.get_route(*target.partition).is_offline) [[unlikely]] {
     const PartitionId online = client_.router.choose_online_partition();
-    if (compiled->can_skip_operations() || client_.bound_program.move_reference_reads(online)) {
+    if (client_.bound_program.move_reference_reads(online) ||
+        !client_.bound_program.needs_partition(*target.partition)) {
       target.partition = online;
     }
   }

@@ -11,6 +11,10 @@ namespace {
 
 constexpr Duration kCursorCheckInterval = 100ms;
 constexpr Duration kMaxSlotRetryDelay = 20ms;
+constexpr Duration kScanExtensionInterval = 250ms;
+// For each attempt. The first ones delay no transaction for long, and the last ones suffice for
+// slow workers.
+constexpr std::array<std::uint32_t, 5> kFenceTimeoutMilliseconds = {15, 25, 100, 400, 1000};
 
 struct EncodedQuery {
   std::string program;
@@ -76,6 +80,10 @@ struct ScanManager::Scan {
   std::uint32_t open_attempt_count = 0;
   std::size_t unanswered_open_count = 0;
   bool needs_reopening = false;
+  std::size_t abort_count = 0;
+  std::string encoded_fence_timeout;
+  std::size_t missing_first_page_count = 0;
+  TimePoint next_extension_time;
   ResultCallback<ScanCursor> open_callback;
 
   std::weak_ptr<const ScanId> cursor;
@@ -142,9 +150,11 @@ void ScanManager::open_partitions(const ScanPointer& scan) {
   scan->epoch = context_.latest_epoch;
   scan->epoch.number += ++scan->open_attempt_count;
   scan->needs_reopening = false;
+  scan->encoded_fence_timeout = encode_to_string(kFenceTimeoutMilliseconds[scan->abort_count]);
   scan->unanswered_open_count = router_.get_partition_count();
   for (PartitionId partition; partition.value < router_.get_partition_count(); ++partition.value) {
     OpenScanRequest request{{}, scan->id, scan->epoch, catalog_.get_catalog().get_version()};
+    request.fence_timeout = {scan->encoded_fence_timeout};
     for (const std::size_t index : scan->list_query_indexes(partition)) {
       request.targets.push_back({scan->queries[index].program, scan->queries[index].parameters});
     }
@@ -171,7 +181,7 @@ void ScanManager::handle_open_reply(const ScanPointer& scan, const Result<OpenSc
     return;
   }
   if (scan->error.is_ok() && !scan->needs_reopening) {
-    return finish_opening(scan);
+    return request_first_pages(scan);
   }
   close_scan(*scan);
   if (scan->error.get_code() == ErrorCode::kOverloaded) {
@@ -211,21 +221,40 @@ void ScanManager::report_opening(const ScanPointer& scan, Result<ScanCursor> res
   std::exchange(scan->open_callback, nullptr)(std::move(result));
 }
 
+// The scan gets its cursor only with these pages, so until then it can start again in another
+// epoch.
+void ScanManager::request_first_pages(const ScanPointer& scan) {
+  waiting_scans_.erase(scan->arrival_number);
+  scan->pages.clear();
+  scan->unfinished_partition_count = 0;
+  scan->missing_first_page_count = 1;  // A request can fail before the next one is made.
+  for (PartitionId partition; partition.value < router_.get_partition_count(); ++partition.value) {
+    if (scan->list_query_indexes(partition).empty()) {
+      close_partition(*scan, partition);
+    } else {
+      ++scan->unfinished_partition_count;
+      ++scan->missing_first_page_count;
+      request_page(scan, partition, 0);
+    }
+  }
+  if (--scan->missing_first_page_count == 0) {
+    finish_opening(scan);
+  }
+}
+
 void ScanManager::finish_opening(const ScanPointer& scan) {
+  if (scan->error.get_code() == ErrorCode::kAborted && context_.now < scan->open_deadline &&
+      ++scan->abort_count < kFenceTimeoutMilliseconds.size()) {
+    close_scan(*scan);
+    scan->error = {};
+    return fetch_catalog_and_open(scan);
+  }
   ScanCursor cursor;
   cursor.scan_id_ = std::make_shared<const ScanId>(scan->id);
   cursor.epoch_ = scan->epoch;
   scan->cursor = cursor.scan_id_;
   open_scans_.emplace(scan->id, scan);
   next_poll_time_ = std::min(next_poll_time_, context_.now + kCursorCheckInterval);
-  for (PartitionId partition; partition.value < router_.get_partition_count(); ++partition.value) {
-    if (scan->list_query_indexes(partition).empty()) {
-      close_partition(*scan, partition);
-    } else {
-      ++scan->unfinished_partition_count;
-      request_page(scan, partition, 0);
-    }
-  }
   report_opening(scan, std::move(cursor));
 }
 
@@ -243,7 +272,8 @@ void ScanManager::request_page(const ScanPointer& scan, PartitionId partition,
         } else if (scan->error.is_ok()) {
           scan->error = page.get_status();
         }
-        deliver_page(scan);
+        page_index == 0 && --scan->missing_first_page_count == 0 ? finish_opening(scan)
+                                                                 : deliver_page(scan);
       });
 }
 
@@ -271,6 +301,16 @@ void ScanManager::deliver_page(const ScanPointer& scan) {
   }
   BufferedPage buffered = std::move(scan->pages.front());
   scan->pages.pop_front();
+  if (context_.now >= scan->next_extension_time) {
+    scan->next_extension_time = context_.now + kScanExtensionInterval;
+    for (const BufferedPage& waiting : scan->pages) {
+      if (const WorkerLink* link = router_.get_route(waiting.partition).link;
+          link != nullptr && !waiting.page.is_last) {
+        context_.transport.send(link->endpoint, ExtendScan{waiting.partition, scan->id},
+                                Urgency::kImmediate);
+      }
+    }
+  }
   if (!buffered.page.is_last) {
     request_page(scan, buffered.partition, buffered.page_index + 1);
   } else if (--scan->unfinished_partition_count > 0) {

@@ -33,6 +33,7 @@ class ScanManager {
   void wait_for_slots(const ScanPointer& scan);
   TimePoint poll_waiting_scans();
   void report_opening(const ScanPointer& scan, Result<ScanCursor> result);
+  void request_first_pages(const ScanPointer& scan);
   void finish_opening(const ScanPointer& scan);
   void request_page(const ScanPointer& scan, PartitionId partition, std::uint32_t page_index);
   void deliver_page(const ScanPointer& scan);

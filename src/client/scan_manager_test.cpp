@@ -34,10 +34,27 @@ TEST_F(WaitingScanTest, HoldsNoSlotAndIsNotOvertaken) {
   EXPECT_FALSE(take_messages<CloseScan>().empty());
   client->open_scan_async({ScanQuery::for_table("account")}, store_in(second));
   answer_open_requests(SIZE_MAX);
+  answer_page_requests();
   EXPECT_TRUE(first && first->is_ok());
   EXPECT_FALSE(second);
   answer_open_requests(SIZE_MAX);
+  answer_page_requests();
   EXPECT_TRUE(second && second->is_ok());
+}
+
+TEST_F(WaitingScanTest, ReopensAfterAnAbortAndExtendsThePartitionsThatWait) {
+  std::optional<Result<ScanCursor>> cursor;
+  client->open_scan_async({ScanQuery::for_table("account")}, store_in(cursor));
+  answer_open_requests(SIZE_MAX);
+  answer_page_requests({ErrorCode::kAborted, "a partition did not leave the epoch"});
+  EXPECT_FALSE(cursor);
+  answer_open_requests(SIZE_MAX);
+  answer_page_requests();
+  std::optional<Result<ScanPage>> page;
+  client->read_scan_page_async(*cursor.value(), store_in(page));
+  run_for();
+  EXPECT_TRUE(page.value().is_ok());
+  EXPECT_EQ(take_messages<ExtendScan>().size(), view.topology.get_partition_count() - 1);
 }
 
 }  // namespace

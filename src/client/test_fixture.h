@@ -8,6 +8,17 @@ namespace tessdb {
 
 class ClientCoreFixture : public testing::Test, public ScriptedCluster {
  protected:
+  // Gives each partition of a scan an empty page that is not its last, or `status`.
+  void answer_page_requests(const Status& status = {}) {
+    run_for();
+    Buffer rows;
+    ResultCodec::append_result(rows, {}, {});
+    for (const auto& request : take_messages<ScanPageRequest>()) {
+      deliver(request.receiver,
+              ScanPageReply{request->header.request_id, status, false, 0, {rows.get_view()}});
+    }
+  }
+
   using Send = SentMessage<ExecuteRequest>;
 
   explicit ClientCoreFixture(const ClientOptions& options = {}) : ScriptedCluster(options) {}

@@ -290,6 +290,9 @@ struct OpenScanRequest {
   Epoch epoch;
   SchemaVersion schema_version;
   std::vector<ScanTarget> targets;
+  // An encoded std::uint32_t: the milliseconds for which the scan may delay the results of
+  // transactions before it fails with kAborted. Empty, as from release 0.3.0, selects the maximum.
+  TrailingBytes fence_timeout{};
 };
 
 struct OpenScanReply {
@@ -319,6 +322,13 @@ struct ScanPageReply {
   bool is_last = false;            // Of all targets.
   std::uint32_t target_index = 0;  // Targets are scanned in order, and a page has the rows of one.
   TrailingBytes rows;              // A ResultSet of one operation, which may have no row.
+};
+
+// Reports that the client is reading the pages of other partitions. It has no reply.
+struct ExtendScan {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kClient, 30);
+  PartitionId partition;
+  ScanId scan_id = 0;
 };
 
 // Releases a scan early. It has no reply.

@@ -5,6 +5,7 @@
 
 #include "common/errors.h"
 #include "engine/program/import_log_table.h"
+#include "engine/program/padded_keys.h"
 #include "engine/program/sequences.h"
 #include "transfer/backup.h"
 #include "transfer/bulk_loader.h"
@@ -104,13 +105,22 @@ Status load_rows(Client& client, const std::string& path, const std::vector<Tabl
   return {};
 }
 
+// Also lists the tables in which no char value has trailing spaces.
 Status compare_with_cluster(Client& client, const std::vector<TableSchema>& tables,
-                            const std::vector<TableDigest>& expected_digests) {
+                            const std::vector<TableDigest>& expected_digests,
+                            std::vector<std::string>& trimmed_tables) {
+  std::vector<bool> has_padding(tables.size());
   std::vector<TableDigest> digests(tables.size());
   ProgressPrinter progress("comparing");
   Buffer encoded_row;
   const auto digest_page = [&](const ScanPage& page) {
+    const std::vector<std::size_t> char_columns = list_char_columns(tables[page.query_index]);
     visit_rows(page, [&](std::span<const ValueView> row) {
+      for (const std::size_t index : char_columns) {
+        if (!row[index].is_null() && row[index].get_string().ends_with(' ')) {
+          has_padding[page.query_index] = true;
+        }
+      }
       encoded_row.clear();
       encode_parameters(encoded_row, row);
       digests[page.query_index].add_row(encoded_row.get_view());
@@ -127,12 +137,20 @@ Status compare_with_cluster(Client& client, const std::vector<TableSchema>& tabl
                         expected_digests[index].row_count);
     }
   }
+  trimmed_tables.clear();
+  for (std::size_t index = 0; index < tables.size(); ++index) {
+    if (const std::string& name = tables[index].name; !has_padding[index]) {
+      trimmed_tables.push_back(name.substr(0, name.size() - kRestoringSuffix.size()));
+    }
+  }
   return wait_for_durable_epoch(client, epoch);
 }
 
-Status open_tables(Client& client, std::uint64_t backup_id) {
+Status open_tables(Client& client, std::uint64_t backup_id,
+                   const std::vector<std::string>& trimmed_tables) {
   std::optional<TransactionResult> result;
-  client.finish_restore_async(backup_id, [&](const TransactionResult& reply) { result = reply; });
+  client.finish_restore_async(
+      backup_id, [&](const TransactionResult& reply) { result = reply; }, trimmed_tables);
   while (!result) {
     client.poll(1s);
   }
@@ -163,10 +181,11 @@ Result<BackupManifest> restore_backup(Client& client, const std::string& path, b
     table.name += kRestoringSuffix;
   }
   TESSDB_RETURN_IF_ERROR(load_rows(client, path, tables, omitted_index));
+  std::vector<std::string> trimmed_tables;
   TESSDB_RETURN_IF_ERROR(retry_interrupted_scan(
-      [&] { return compare_with_cluster(client, tables, manifest.digests); }));
+      [&] { return compare_with_cluster(client, tables, manifest.digests, trimmed_tables); }));
   TESSDB_RETURN_IF_ERROR(check_tables_kept(client, manifest, table_ids));
-  TESSDB_RETURN_IF_ERROR(open_tables(client, manifest.id));
+  TESSDB_RETURN_IF_ERROR(open_tables(client, manifest.id, trimmed_tables));
   return std::move(manifest);
 }
 

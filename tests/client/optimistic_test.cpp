@@ -259,5 +259,57 @@ TEST_F(OptimisticTest, ConflictsIfTheSequenceOfABufferedInsertHasRestarted) {
   EXPECT_EQ(transaction.commit().get_code(), kConflict);
 }
 
+TEST_F(OptimisticTest, InsertsDuringASwapOfUniqueValues) {
+  insert_accounts(2);
+  OptimisticTransaction transaction(*client_);
+  transaction.write(make_update({0}, "phone", make_phone(1)));
+  EXPECT_EQ(transaction.execute(make_insert(2, "phone", make_phone(1))).get_code(), kDuplicateKey);
+  EXPECT_THAT(transaction.execute(make_insert(2, "phone", make_phone(2))), IsOk());
+  transaction.write(make_update({1}, "phone", make_phone(0)));
+  EXPECT_THAT(transaction.commit(), IsOk());
+}
+
+TEST_F(OptimisticTest, BufferedWriteConflictsOnlyIfItsRowIsRead) {
+  insert_accounts(2);
+  for (const KeySelector& written : {KeySelector{0}, by_phone(make_phone(0))}) {
+    const Program credit = make_update(written, "balance", column("balance") + 1);
+    for (const int id : {0, 1}) {
+      for (const KeySelector& read : {KeySelector{Expression(id) + 0}, by_phone(make_phone(id))}) {
+        OptimisticTransaction transaction(*client_);
+        transaction.write(credit);
+        ASSERT_THAT(transaction.execute(make_read(read)), IsOk());
+        ASSERT_THAT(client_->execute(credit), IsOk());
+        EXPECT_EQ(transaction.commit().get_code(), id == 0 ? kConflict : kOk);
+      }
+    }
+  }
+}
+
+TEST_F(OptimisticTest, ConflictsIfABufferedWriteWouldNowMatchAnEarlierRead) {
+  insert_accounts(1);
+  OptimisticTransaction transaction(*client_);
+  transaction.write(make_update({0}, "phone", cast_to_text(column("balance"))));
+  EXPECT_EQ(get_first_value(transaction.execute(make_read(by_phone("101")))), Value());
+  ASSERT_THAT(client_->execute(make_update({0}, "balance", 101)), IsOk());
+  EXPECT_EQ(transaction.commit().get_code(), kConflict);
+}
+
+TEST_F(OptimisticTest, RepeatedReadsDoNotGrowTheReadSet) {
+  Program read;
+  for (int count = 0; count < 1000; ++count) {
+    read.read("account", by_unique_key("phone", {parameter(0)}));
+  }
+  OptimisticTransaction transaction(*client_);
+  for (int count = 0; count < 7; ++count) {
+    ASSERT_THAT(transaction.execute(read, {std::string(4000, '1')}), IsOk());
+  }
+}
+
+TEST_F(OptimisticTest, OnlyADryRunMayDeferUniqueChecks) {
+  Program insert = make_insert(0, "phone", make_phone(0));
+  insert.operations[0].conditions.push_back({true, ConditionAction::kDeferUniqueChecks});
+  EXPECT_THAT(client_->execute(insert), HasError(kInvalidArgument, "require a dry run"));
+}
+
 }  // namespace
 }  // namespace tessdb

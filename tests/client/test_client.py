@@ -14,9 +14,9 @@ LONG_TIMEOUTS = {f"membership.{name}_timeout": "60s"
 LONG_TIMEOUTS |= {"durability.max_durable_lag": "60s"}
 
 
-def run_cluster_tests(cluster, test_filter, check=True):
+def run_cluster_tests(cluster, test_filter):
     result = run_program(
-        [BUILD_DIRECTORY / "client_cluster_test", f"--gtest_filter={test_filter}"], check=check,
+        [BUILD_DIRECTORY / "client_cluster_test", f"--gtest_filter={test_filter}"],
         env={**os.environ, "TESSDB_TEST_CONFIG": str(cluster.config_path),
              "TESSDB_TEST_PROGRAM": str(BUILD_DIRECTORY / "tessdb")})
     assert "[       OK ]" in result.stdout
@@ -27,20 +27,7 @@ def run_cluster_tests(cluster, test_filter, check=True):
 def test_library(start_cluster, node_count, replica_count, worker_count):
     cluster = start_cluster(node_count=node_count, replica_count=replica_count,
                             worker_count=worker_count, settings=LONG_TIMEOUTS)
-    run_cluster_tests(cluster,
-                      "-MemoryLimitTest.*:ServerLimitTest.*:*RequestTest.*:KnownIssueTest.*")
-
-
-@pytest.mark.xfail(reason="ENG2: an insert fails for the temporary duplicate of a buffered write",
-                   raises=AssertionError, strict=True)
-def test_insert_during_a_swap_of_unique_values(cluster):
-    run_cluster_tests(cluster, "KnownIssueTest.InsertsDuringASwap*", check=False)
-
-
-@pytest.mark.xfail(reason="ENG11: a read by unique key validates all buffered writes of its table",
-                   raises=AssertionError, strict=True)
-def test_unread_write_after_a_read_by_unique_key(cluster):
-    run_cluster_tests(cluster, "KnownIssueTest.UnreadWrite*", check=False)
+    run_cluster_tests(cluster, "-MemoryLimitTest.*:ServerLimitTest.*:*RequestTest.*")
 
 
 def test_largest_transactions_with_default_timeouts(cluster):

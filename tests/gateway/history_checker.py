@@ -126,12 +126,8 @@ class HistoryChecker:
                 yield end_times[index - 1], record["token"]
 
     def _check_order(self):
-        """A scan must be serializable and not stale; all else must be strictly serializable."""
         dependencies = list(self._list_dependencies())
-        strict = {token: record for token, record in self._records.items()
-                  if not record.get("is_scan")}
-        strict_edges = [edge for edge in dependencies if all(token in strict for token in edge)]
-        strict_edges += self._list_real_time_edges(strict.values())
+        strict_edges = [*dependencies, *self._list_real_time_edges(self._records.values())]
         for name, edges in (("not serializable", dependencies),
                             ("not strictly serializable", strict_edges)):
             graph = graphlib.TopologicalSorter()

@@ -113,7 +113,6 @@ class RecordedTransaction:
             [sign * key for key in keys]))
 
     def _scan_lists(self):
-        self.record["is_scan"] = True
         self._record_reads(self._keys, self._connection.execute(
             "SELECT id, items FROM list WHERE id >= %s", [self._keys.start]))
 

@@ -40,7 +40,7 @@ POWER_LOSS = {"lost_epochs": ["1.5"], "power_cut_times": [10]}
      [make_record("a", [1], epoch="1.5"), make_record("b", [], {1: "a"}, times=(11, 12))], {},
      POWER_LOSS),
     ("stale read",
-     [make_record("a", [1]), make_record("b", [], {1: ""}, times=(10, 11), is_scan=True)],
+     [make_record("a", [1]), make_record("b", [], {1: ""}, times=(10, 11))],
      {1: "a"}, {}),
     ("not serializable", [make_record("a", [1, 2]),
                           make_record("b", [], {1: "a", 2: ""}, "aborted")], {1: "a", 2: "a"}, {}),

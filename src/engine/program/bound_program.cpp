@@ -1,5 +1,6 @@
 #include "engine/program/bound_program.h"
 
+#include "engine/program/padded_keys.h"
 #include "engine/program/program_errors.h"
 #include "protocol/encoded_sequence.h"
 
@@ -70,7 +71,9 @@ inline bool BoundProgram::hash_routing_key(std::size_t operation_index) {
     key_hash = program_->operations[operation_index].table->hash_routing_key(key);
     retained_keys_.append(key);
     location.size = key.size();
-    is_valid = !has_key_error();
+    // A dependent execution needs no partition for a null key, but has lower limits than a plan.
+    constexpr std::size_t kMaxSmallOperationCount = 64;
+    is_valid = !has_key_error() && (is_key_complete_ || route_count_ > kMaxSmallOperationCount);
   }
   if (operation_index < kRetainedKeyCount) {
     key_locations_[operation_index] = location;
@@ -149,7 +152,9 @@ Status BoundProgram::route_operations(ByteView hints, const Topology& topology) 
                       "the unique key hints are malformed; expected {}",
                       program_->unique_key_operations.size());
   }
-  is_dependent_ = program_->is_dependent || has_invalid_key || (!has_one_key && exports_results());
+  is_dependent_ = program_->is_dependent || has_invalid_key ||
+                  (!has_one_key && exports_results()) ||
+                  (program_->matches_padded_keys && has_several_key_forms());
   home_ = has_one_key ? routes[0].partition : choose_home(topology);
   partitions_.resize(1);
   partitions_[0] = home_;
@@ -204,17 +209,41 @@ PartitionId BoundProgram::choose_home(const Topology& topology) const {
                                : topology.get_partition(hash_partition_key(encoded_parameters_));
 }
 
-// A key with a null value is cut short. It matches no row, so any deterministic route is right.
-ByteView BoundProgram::encode_routing_key(std::size_t operation_index) {
+void BoundProgram::bind_evaluator() {
   if (!std::exchange(is_evaluator_bound_, true)) {
     evaluator_.reset(&program_->expressions, get_parameters());
   }
+}
+
+// Each form may belong to another partition.
+bool BoundProgram::has_several_key_forms() {
+  bind_evaluator();
+  return std::ranges::any_of(program_->operations, [&](const CompiledOperation& operation) {
+    const bool has_several =
+        operation.matches_padded_keys &&
+        (!operation.dependencies.empty() || list_key_forms(operation, evaluator_).size() != 1);
+    evaluator_.clear_error();
+    return has_several;
+  });
+}
+
+bool BoundProgram::needs_partition(PartitionId partition) const {
+  return !program_->can_skip_operations() &&
+         (program_->writes_reference_table ||
+          std::ranges::any_of(get_routes(), [&](const OperationRoute& route) {
+            return route.is_known && !route.is_reference && route.partition == partition;
+          }));
+}
+
+// A key with a null value is cut short. It matches no row, so any deterministic route is right.
+ByteView BoundProgram::encode_routing_key(std::size_t operation_index) {
+  bind_evaluator();
   const CompiledOperation& operation = program_->operations[operation_index];
   const Table& table =
       operation.unique_key != nullptr ? *operation.unique_key->index : *operation.table;
   key_.clear();
-  evaluator_.evaluate_key(std::span(operation.key).first(table.partition_key_length),
-                          table.key_types, key_);
+  is_key_complete_ = evaluator_.evaluate_key(
+      std::span(operation.key).first(table.partition_key_length), table.key_types, key_);
   return key_.get_view();
 }
 

@@ -89,6 +89,8 @@ class BoundProgram {
   // Returns the partitions that execute operations, in ascending order and with the home. Index
   // changes can add further participants.
   [[nodiscard]] std::span<const PartitionId> get_partitions() const { return partitions_; }
+  // Returns false if an execution may succeed without `partition`.
+  [[nodiscard]] bool needs_partition(PartitionId partition) const;
 
  private:
   struct KeyLocation {
@@ -97,6 +99,8 @@ class BoundProgram {
   };
 
   std::span<OperationRoute> resize_routes();
+  void bind_evaluator();
+  bool has_several_key_forms();
   ByteView encode_routing_key(std::size_t operation_index);
   // Appends the routing key to `key`. Returns false unless it is a parameter of the right type.
   bool append_parameter_key(const RoutePlan& plan, Buffer& key) const;
@@ -115,6 +119,7 @@ class BoundProgram {
   PartitionId home_;
   bool is_dependent_ = false;
   bool is_evaluator_bound_ = false;  // Most keys need no evaluation.
+  bool is_key_complete_ = false;     // The last result of encode_routing_key has no null value.
   std::uint32_t route_count_ = 0;
   // These two never shrink, so that programs of different sizes can alternate at no cost.
   std::vector<ValueView> parameters_;

@@ -184,7 +184,7 @@ Result<Catalog> Catalog::replay_change(const CatalogChange& change,
   next.has_restored_data_ |=
       generation != 0 && creation != nullptr && creation->schema.restore_id != 0;
   TableMap tables = get_tables();
-  TESSDB_RETURN_IF_ERROR(edit_tables(change, tables, next.next_table_id_));
+  TESSDB_RETURN_IF_ERROR(edit_tables(change, tables, next.next_table_id_, generation == 0));
   next.tables_ = std::make_shared<const TableMap>(std::move(tables));
   next.update_fingerprint();
   return next;

@@ -71,6 +71,7 @@ struct TruncateTable {
 struct FinishRestore {
   static constexpr bool kIsExtensible = true;
   std::uint64_t restore_id = 0;
+  std::vector<std::string> trimmed_tables{};  // Those that get Table::has_trimmed_chars.
 };
 
 // Makes all replacements, or none.

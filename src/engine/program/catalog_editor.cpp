@@ -26,8 +26,10 @@ std::string encode_definition(TableSchema schema) {
 // Each handler edits a copy of one table's definition, and then builds the table from it.
 class CatalogEditor {
  public:
-  CatalogEditor(Catalog::TableMap& tables, TableId& next_table_id)
-      : tables_(tables), next_table_id_(next_table_id) {}
+  CatalogEditor(Catalog::TableMap& tables, TableId& next_table_id, bool is_of_earlier_release)
+      : tables_(tables),
+        next_table_id_(next_table_id),
+        is_of_earlier_release_(is_of_earlier_release) {}
 
   Status operator()(const CreateTable& change) {
     if (tables_.contains(change.schema.name)) {
@@ -112,6 +114,7 @@ class CatalogEditor {
       if (table->schema.restore_id == change.restore_id) {
         TESSDB_RETURN_IF_ERROR(load_table(name));
         schema_.restore_id = 0;
+        ids_.has_trimmed_chars = std::ranges::count(change.trimmed_tables, name) > 0;
         TESSDB_RETURN_IF_ERROR(store_table());
       }
     }
@@ -165,6 +168,7 @@ class CatalogEditor {
   // The order of the IDs is part of the log format.
   Status store_empty_table() {
     ids_.table = allocate_id();
+    ids_.has_trimmed_chars = !is_of_earlier_release_ && schema_.restore_id == 0;
     for (UniqueKeySchema& key : schema_.unique_keys) {
       key.is_ready = true;
       ids_.unique_keys.push_back(allocate_id());
@@ -212,14 +216,16 @@ class CatalogEditor {
 
   Catalog::TableMap& tables_;
   TableId& next_table_id_;
+  const bool is_of_earlier_release_;
   TableSchema schema_;
   TableIds ids_;
 };
 
 }  // namespace
 
-Status edit_tables(const CatalogChange& change, Catalog::TableMap& tables, TableId& next_table_id) {
-  return std::visit(CatalogEditor(tables, next_table_id), change);
+Status edit_tables(const CatalogChange& change, Catalog::TableMap& tables, TableId& next_table_id,
+                   bool is_of_earlier_release) {
+  return std::visit(CatalogEditor(tables, next_table_id, is_of_earlier_release), change);
 }
 
 }  // namespace tessdb

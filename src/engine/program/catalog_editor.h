@@ -7,6 +7,7 @@ namespace tessdb {
 // Applies `change` to `tables`, taking new IDs from `next_table_id`. After an error both are
 // unspecified. Deterministic. A later version must accept every change that an earlier one did,
 // because the log is replayed through this function.
-Status edit_tables(const CatalogChange& change, Catalog::TableMap& tables, TableId& next_table_id);
+Status edit_tables(const CatalogChange& change, Catalog::TableMap& tables, TableId& next_table_id,
+                   bool is_of_earlier_release);
 
 }  // namespace tessdb

@@ -149,6 +149,7 @@ class OperationCompiler {
                            : is_key_assigned()                      ? compile_assigned_key()
                            : operation_.key_kind == KeyKind::kRange ? compile_range()
                                                                     : compile_key());
+    operation_.matches_padded_keys = may_have_padded_key();
     TESSDB_RETURN_IF_ERROR(compile_options());
     TESSDB_RETURN_IF_ERROR(compile_conditions());
     const ColumnMask selecting_columns = operation_.read_columns;
@@ -244,6 +245,17 @@ class OperationCompiler {
     return operation_.unique_key != nullptr ? operation_.unique_key->columns
            : operation_.index != nullptr    ? operation_.index->columns
                                             : table_.key_columns;
+  }
+
+  [[nodiscard]] bool may_have_padded_key() const {
+    const auto is_trimmed = [&](std::uint16_t column_index) {
+      return table_.fitted_columns[column_index] &&
+             table_.schema.columns[column_index].modifier.variant == TypeVariant::kChar;
+    };
+    return !table_.has_trimmed_chars && operation_.has_table() &&
+           operation_.key_kind != KeyKind::kRange &&
+           std::ranges::any_of(std::span(get_key_columns()).first(operation_.key.size()),
+                               is_trimmed);
   }
 
   [[nodiscard]] std::uint32_t find_moved_indexes() const {
@@ -417,12 +429,15 @@ class OperationCompiler {
   Status compile_conditions() {
     const auto scope = operation_.can_insert() ? ExpressionScope::kNewRow : ExpressionScope::kRow;
     for (const Condition& condition : source_.conditions) {
-      if (condition.action == ConditionAction::kSkipTimeZoneChecks) {
-        operation_.skips_time_zone_checks = true;
-        continue;
-      }
-      if (condition.action > ConditionAction::kExceedLimit) {
+      if (condition.action > ConditionAction::kOmitReads) {
         return make_invalid("a condition has an unknown action");
+      }
+      if (condition.action >= ConditionAction::kSkipTimeZoneChecks) {
+        operation_.skips_time_zone_checks |=
+            condition.action == ConditionAction::kSkipTimeZoneChecks;
+        operation_.defers_unique_checks |= condition.action == ConditionAction::kDeferUniqueChecks;
+        operation_.omits_reads |= condition.action == ConditionAction::kOmitReads;
+        continue;
       }
       TESSDB_ASSIGN_OR_RETURN(root, compile_expression(condition.predicate, scope));
       operation_.conditions.push_back({root, condition.action});
@@ -523,6 +538,9 @@ Status add_operation(const Operation& source, CompiledProgram& program,
     if (can_extend) {
       extended_indexes.insert(unique_key.index->id);
       operation.assigns_unique_key = true;
+      if (!operation.defers_unique_checks) {
+        program.checked_unique_keys.insert(unique_key.index->id);
+      }
     }
     program.can_change_unique_keys |= can_extend || operation.kind == OperationKind::kErase ||
                                       (!unique_key.is_ready && operation.is_write());
@@ -536,6 +554,8 @@ Status add_operation(const Operation& source, CompiledProgram& program,
   operation.follows_return = program.has_return;
   program.has_return |= operation.skipped_operation_count.has_value();
   program.has_guard |= operation.guard != kNoExpression;
+  program.matches_padded_keys |= operation.matches_padded_keys;
+  program.requires_dry_run |= operation.defers_unique_checks || operation.omits_reads;
   program.is_read_only &= !operation.is_write();
   program.is_scan |= operation.key_kind == KeyKind::kScan;
   program.writes_reference_table |= operation.is_write() && table->schema.is_reference;

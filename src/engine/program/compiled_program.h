@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "engine/program/catalog.h"
@@ -55,6 +56,12 @@ struct CompiledOperation {
   [[nodiscard]] bool can_insert() const {
     return kind == OperationKind::kInsert || kind == OperationKind::kUpsert;
   }
+  [[nodiscard]] bool has_aborting_condition() const {
+    return expected_version != kNoExpression ||
+           std::ranges::any_of(conditions, [](const CompiledCondition& condition) {
+             return condition.action != ConditionAction::kSkip;
+           });
+  }
   // An operation without a table has an empty reference table.
   [[nodiscard]] bool has_table() const {
     return key_kind != KeyKind::kValues && key_kind != KeyKind::kAssignment &&
@@ -75,6 +82,9 @@ struct CompiledOperation {
   bool reads_version = false;
   bool conditions_read_new_row = false;
   bool skips_time_zone_checks = false;
+  bool defers_unique_checks = false;  // These two are as in ConditionAction.
+  bool omits_reads = false;
+  bool matches_padded_keys = false;  // See padded_keys.h.
   bool is_result_used = false;       // By a later operation.
   bool are_later_rows_used = false;  // A later operation uses a row other than the first.
   bool has_derived_key = false;      // The partition key or unique key uses a result.
@@ -147,6 +157,8 @@ struct CompiledProgram {
   // The operations that can_broadcast. Empty if anything else makes the program dependent, or if an
   // operation uses a result.
   std::vector<std::uint32_t> broadcast_operations;
+  // The hidden tables to which operations without defers_unique_checks can add entries.
+  std::set<TableId> checked_unique_keys;
   std::uint32_t home_operation = 0;
   std::uint32_t parameter_count = 0;
   bool has_fixed_home = false;  // The program names its home, or uses results of its operations.
@@ -155,6 +167,8 @@ struct CompiledProgram {
   bool is_dependent = false;
   bool has_return = false;
   bool has_guard = false;
+  bool matches_padded_keys = false;
+  bool requires_dry_run = false;  // An operation has defers_unique_checks or omits_reads.
   bool is_read_only = true;
   bool is_scan = false;
   bool writes_reference_table = false;

@@ -67,7 +67,9 @@ void Evaluator::fail_condition(const CompiledOperation& operation, std::size_t i
     return;
   }
   switch (condition.action) {
-    case ConditionAction::kSkipTimeZoneChecks:  // The compiler removes it.
+    case ConditionAction::kSkipTimeZoneChecks:  // The compiler removes these three.
+    case ConditionAction::kDeferUniqueChecks:
+    case ConditionAction::kOmitReads:
     case ConditionAction::kSkip:
       break;
     case ConditionAction::kAbort:

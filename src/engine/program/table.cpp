@@ -273,7 +273,7 @@ const Index* Table::find_index(TableId index_id) const {
 }
 
 TableIds Table::list_ids() const {
-  TableIds ids{.table = id};
+  TableIds ids{.table = id, .has_trimmed_chars = has_trimmed_chars};
   if (sequences != nullptr) {
     ids.sequences = sequences->id;
     ids.sequence_hash_seed = sequences->hash_seed;
@@ -310,6 +310,7 @@ Result<std::shared_ptr<const Table>> build_table(TableIds ids, TableSchema schem
   ids.indexes.resize(schema.indexes.size());
   auto table = std::make_shared<Table>();
   table->id = ids.table;
+  table->has_trimmed_chars = ids.has_trimmed_chars;
   table->schema = std::move(schema);
   TESSDB_RETURN_IF_ERROR(build_layout(*table));
   TESSDB_RETURN_IF_ERROR(build_primary_key(*table));

@@ -46,6 +46,7 @@ struct TableIds {
   std::vector<TableId> indexes;          // Parallel to TableSchema::indexes.
   TableId sequences;                     // 0 if no column has a sequence.
   std::uint64_t sequence_hash_seed = 0;  // The Table::hash_seed of `sequences`.
+  bool has_trimmed_chars = false;        // As in Table.
 };
 
 // The hidden table of a table's sequences has a row for each one that was used.
@@ -96,6 +97,9 @@ struct Table {
   std::vector<std::uint16_t> required_columns;  // Those that cannot be null.
   // The columns whose values need fit_value. None while the table is being restored.
   std::bitset<kMaxColumnCount> fitted_columns;
+  // No char value has trailing spaces. It is unknown, and so false, for a table of an earlier
+  // release.
+  bool has_trimmed_chars = false;
   std::string encoding;  // Of list_ids() and `schema`. Empty for a hidden table.
   std::uint64_t encoding_hash = 0;
 };

@@ -117,6 +117,7 @@ void Executor::reset(const WorkAmount& budget) {
   output_.index_changes.clear();
   output_.memory_growth = 0;
   output_.reads.clear();
+  output_.is_read_omitted.clear();
   output_.read_version = 0;
   output_.failed_operation.reset();
   output_.has_stale_hint = output_.exceeds_budget = output_.has_predicted_branch = false;
@@ -270,6 +271,7 @@ Status Executor::run_dependent_operations(const RowStore& store, const BoundProg
   }
   const auto lacks_rows = [&] { return !state.locator.get_missing_accesses().empty(); };
   std::uint32_t skipped_count = 0;
+  bool has_undecided_condition = false;
   for (std::uint32_t index = 0; index < compiled.operations.size(); ++index) {
     if (skipped_count > 0) {
       --skipped_count;
@@ -277,6 +279,14 @@ Status Executor::run_dependent_operations(const RowStore& store, const BoundProg
       continue;
     }
     const CompiledOperation& operation = compiled.operations[index];
+    // Such a fetch can exceed a limit, although an earlier condition aborts the transaction.
+    if (has_undecided_condition &&
+        (operation.key_kind == KeyKind::kPrefix || operation.key_kind == KeyKind::kRange)) {
+      if (!state.predicts_branches) {
+        return {};
+      }
+      output_.has_predicted_branch = true;
+    }
     output_.has_predicted_branch |=
         lacks_rows() && (operation.guard != kNoExpression || operation.skipped_operation_count);
     skipped_count = run_operation(store, program, index, state, output_);
@@ -289,6 +299,7 @@ Status Executor::run_dependent_operations(const RowStore& store, const BoundProg
       }
       state.evaluator.clear_error();  // The later operations may name further rows.
       state.results[index] = {};
+      has_undecided_condition = has_undecided_condition || operation.has_aborting_condition();
       if (operation.skipped_operation_count && !state.predicts_branches) {
         return {};
       }
@@ -315,7 +326,15 @@ Status Executor::fetch_rows(const RowStore& store, ByteView accesses, RowVersion
   RowFetcher& fetcher = workspace_->fetcher;
   fetcher.reset(budget, output_.results);
   std::uint64_t free_bytes = memory_limit - std::min(memory_limit, store.get_used_bytes());
+  // The reservations of rows are guesses, so many of them must leave memory for other writes. A
+  // write that needs more requests it with a lock-only access.
+  std::uint64_t max_guessed_bytes =
+      std::max<std::uint64_t>(free_bytes / 16, 16 * kDefaultReservedBytes);
   const bool is_well_formed = visit_encoded<RowAccess>(accesses, [&](RowAccess access) {
+    if (access.read.table != kLockOnlyTableId) {
+      access.reserved_bytes = std::min<std::uint64_t>(access.reserved_bytes, max_guessed_bytes);
+      max_guessed_bytes -= access.reserved_bytes;
+    }
     const bool is_memory_exhausted = access.reserved_bytes > free_bytes;
     access.reserved_bytes = std::min<std::uint64_t>(access.reserved_bytes, free_bytes);
     access.partition_version = partition_version;

@@ -20,6 +20,7 @@ struct IndexChange {
   bool is_insert = false;
   ByteView primary_key;
   std::uint32_t operation_index = 0;  // As RowState::key_operation_index.
+  bool allows_duplicate = false;      // See ConditionAction::kDeferUniqueChecks.
 };
 
 inline constexpr std::uint64_t kNoMemoryLimit = std::numeric_limits<std::uint64_t>::max();
@@ -54,6 +55,10 @@ struct DependentOptions {
 
 // The views are valid until the next Executor::execute or reset, even if the store changes.
 struct ExecutionOutput {
+  [[nodiscard]] bool is_in_read_set(std::size_t read_index) const {
+    return read_index >= is_read_omitted.size() || !is_read_omitted[read_index];
+  }
+
   // The concatenation of all participants' results, in any order, is the input of ResultSet::parse.
   Buffer results;
   Buffer write_set;
@@ -64,6 +69,8 @@ struct ExecutionOutput {
 
   // The following fields are also valid after an error, which depends on the reads too.
   std::vector<RowRead> reads;
+  // Parallel to a prefix of `reads`, or else of `accesses`. See ConditionAction::kOmitReads.
+  std::vector<bool> is_read_omitted;
   // The highest version among `reads`. If a second execution has the same value, none of the rows
   // was written between the two.
   RowVersion read_version = 0;

@@ -1,6 +1,7 @@
 #include "engine/storage/operation_runner.h"
 
 #include "engine/program/key_encoding.h"
+#include "engine/program/padded_keys.h"
 #include "engine/program/program_errors.h"
 #include "engine/program/result_codec.h"
 #include "engine/program/time_zone_marker.h"
@@ -151,7 +152,9 @@ class OperationRunner {
 
   void run_by_primary_key() {
     if (evaluate_primary_key()) {
-      if (RowState row; open_row(key_->encoding, key_->hash, row)) {
+      if (RowState row; operation_.matches_padded_keys
+                            ? open_row_in_any_form(row)
+                            : open_row(key_->encoding, key_->hash, row)) {
         process_single_row(row);
       }
     } else if (evaluator_.has_failed()) {
@@ -161,6 +164,19 @@ class OperationRunner {
     } else {
       process_single_row({&table_});
     }
+  }
+
+  // Opens the first form of the key that has a row, or else the trimmed one.
+  [[gnu::noinline]] bool open_row_in_any_form(RowState& row) {
+    bool lacks_row = false;
+    for (const std::string& form : list_key_forms(operation_, evaluator_)) {
+      if (!open_row(evaluator_.get_arena().copy_bytes(form), table_.hash_key(form), row)) {
+        lacks_row = true;  // The later forms are fetched in the same round.
+      } else if (row.get_image().is_present()) {
+        return !lacks_row;
+      }
+    }
+    return !evaluator_.has_failed() && open_row(key_->encoding, key_->hash, row);
   }
 
   [[gnu::noinline]] void run_by_unique_key() {
@@ -182,9 +198,19 @@ class OperationRunner {
       }
       report_stale_hint();
     }
-    if (!evaluator_.has_failed() &&
-        (operation_.follows_key_change ? find_row_after_key_change(index_key, row)
-                                       : find_row_in_index(index_key, row))) {
+    const auto find_row = [&](ByteView key) {
+      return !evaluator_.has_failed() &&
+             (operation_.follows_key_change ? find_row_after_key_change(key, row)
+                                            : find_row_in_index(key, row));
+    };
+    if (operation_.matches_padded_keys) [[unlikely]] {
+      for (const std::string& form : list_key_forms(operation_, evaluator_)) {
+        if (find_row(evaluator_.get_arena().copy_bytes(form)) && row.get_image().is_present()) {
+          return process_single_row(row);
+        }
+      }
+    }
+    if (find_row(index_key)) {
       process_single_row(row);
     }
   }
@@ -248,7 +274,7 @@ class OperationRunner {
 
   [[gnu::noinline]] void run_by_prefix() {
     const bool has_prefix = evaluator_.evaluate_key(operation_.key, table_.key_types, state_.key);
-    const ByteView prefix = copy_key();
+    ByteView prefix = copy_key();
     const std::int64_t row_limit = evaluate_row_limit();
     std::optional<KeyRange> range = has_prefix && row_limit != 0
                                         ? evaluate_bounds(operation_, evaluator_, state_.key)
@@ -258,16 +284,45 @@ class OperationRunner {
     }
     const auto open_page = [&] {
       const std::optional<RangeAccess> access = describe_range(range, row_limit);
-      return open_source(prefix, get_key_hash(prefix), access ? &*access : nullptr,
-                         operation_.key.size() < table_.key_types.size());
+      return open_source(
+          prefix, operation_.matches_padded_keys ? table_.hash_key(prefix) : get_key_hash(prefix),
+          access ? &*access : nullptr, operation_.key.size() < table_.key_types.size());
     };
     std::optional<RowSource> page = has_prefix ? open_page() : std::nullopt;
     check_version();
-    while (page && range && !evaluator_.has_failed() &&
-           process_prefix_page(*page, *range, row_limit) && page->is_truncated()) {
-      range->advance_past(page->get_fetched_rows().back()->get_key());
-      page = open_page();
+    const auto process_pages = [&] {
+      while (page && range && !evaluator_.has_failed() &&
+             process_prefix_page(*page, *range, row_limit) && page->is_truncated()) {
+        range->advance_past(page->get_fetched_rows().back()->get_key());
+        page = open_page();
+      }
+    };
+    if (!operation_.matches_padded_keys || !range) [[likely]] {
+      return process_pages();
     }
+    // New rows have the trimmed form, so that one comes first and has the version.
+    const KeyRange trimmed_range = *range;
+    const ByteView trimmed_prefix = prefix;
+    process_pages();
+    const auto version = inputs_.row_version;
+    for (const std::string& form : list_key_forms(operation_, evaluator_)) {
+      if (form != trimmed_prefix && result_.row_count < row_limit && !evaluator_.has_failed()) {
+        prefix = evaluator_.get_arena().copy_bytes(form);
+        range = replace_prefix(trimmed_range, trimmed_prefix, form);
+        page = open_page();
+        process_pages();
+      }
+    }
+    inputs_.row_version = version;
+  }
+
+  static KeyRange replace_prefix(const KeyRange& range, ByteView prefix,
+                                 const std::string& replacement) {
+    const auto convert_bound = [&](const std::string& bound) {
+      return bound.starts_with(prefix) ? replacement + bound.substr(prefix.size())
+                                       : get_prefix_successor(replacement);
+    };
+    return {convert_bound(range.lower), convert_bound(range.upper), range.is_descending};
   }
 
   // Returns true if the operation needs more rows.
@@ -642,7 +697,19 @@ class OperationRunner {
 std::uint32_t run_operation(const RowStore& store, const BoundProgram& program,
                             std::uint32_t operation_index, ExecutionState& state,
                             ExecutionOutput& output) {
-  return OperationRunner(store, program, operation_index, state, output).run_operation();
+  const auto count_reads = [&] {
+    return state.is_dependent ? state.locator.get_accesses().size() : output.reads.size();
+  };
+  const CompiledOperation& operation = program.get_program().operations[operation_index];
+  const std::size_t first_read = operation.omits_reads ? count_reads() : 0;
+  const std::uint32_t skipped_count =
+      OperationRunner(store, program, operation_index, state, output).run_operation();
+  if (operation.omits_reads && !operation.is_result_used && !state.evaluator.has_failed())
+      [[unlikely]] {
+    output.is_read_omitted.resize(first_read, false);
+    output.is_read_omitted.resize(count_reads(), true);
+  }
+  return skipped_count;
 }
 
 bool count_examined_row(ExecutionState& state) {

@@ -127,8 +127,8 @@ void add_write(const RowState& row, ColumnMask known_columns, ExecutionState& st
 }
 
 // Adds the size of the changes to `byte_count`.
-void add_index_changes(const RowState& row, ExecutionState& state, ExecutionOutput& output,
-                       std::size_t& byte_count) {
+void add_index_changes(const CompiledProgram& program, const RowState& row, ExecutionState& state,
+                       ExecutionOutput& output, std::size_t& byte_count) {
   ScratchArena& arena = state.evaluator.get_arena();
   const RowImage old_image = row.get_stored_image();
   const RowImage new_image = row.get_image();
@@ -160,7 +160,10 @@ void add_index_changes(const RowState& row, ExecutionState& state, ExecutionOutp
           {{unique_key.index->id, arena.copy_bytes(state.key.get_view())},
            is_insert,
            arena.copy_bytes(row.key),
-           row.key_operation_index});
+           row.key_operation_index,
+           program.requires_dry_run &&
+               (program.operations[row.key_operation_index].defers_unique_checks ||
+                !program.checked_unique_keys.contains(unique_key.index->id))});
     }
   }
 }
@@ -174,7 +177,7 @@ std::optional<std::uint32_t> WriteSetBuilder::add_written_rows(const CompiledPro
   for (const RowState& row : state.overlay.get_written_rows()) {
     add_row(row, program.operations[row.operation_index].fetched_columns, state, output);
     if (program.can_change_unique_keys) {
-      add_index_changes(row, state, output, index_change_bytes);
+      add_index_changes(program, row, state, output, index_change_bytes);
     }
     if (state.evaluator.has_failed()) {
       return row.operation_index;
@@ -305,7 +308,8 @@ Status WriteSetBuilder::change_index_entry(const RowStore& store,
     if (!change.is_insert) {
       // While a key is being built, the entry may belong to another row with the same values.
       primary_key = primary_key == Bytes{change.primary_key} ? ValueView() : primary_key;
-    } else if (!std::exchange(primary_key, Bytes{change.primary_key}).is_null()) {
+    } else if (!std::exchange(primary_key, Bytes{change.primary_key}).is_null() &&
+               !change.allows_duplicate) {
       output.failed_operation = change.operation_index;
       return add_operation_context(
           {ErrorCode::kDuplicateKey, "a row with this unique key already exists"},

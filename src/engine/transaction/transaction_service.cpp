@@ -110,7 +110,7 @@ void TransactionService::handle_message(const Message& message, TimePoint now) {
     environment_->traffic.last_request_time = now;
     handle_execute_request(message);
   } else if (get_family(type) == MessageFamily::kTransaction || type == AcknowledgeResults::kType ||
-             type == CloseScan::kType) {
+             type == CloseScan::kType || type == ExtendScan::kType) {
     handle_notification(message);
   } else if (const std::optional<Role> required_role = find_required_role(type)) {
     handle_other_request(message, *required_role);

@@ -133,5 +133,37 @@ TEST_F(UniqueKeyTest, RowExpiryDeletesRowsAndTheirEntries) {
   }
 }
 
+TEST_F(UniqueKeyTest, WriteCommitsAlthoughOthersChangeItsKeyInEveryRound) {
+  for (const bool is_planned : {false, true}) {
+    Program program = make_assignment(ids[0], allocate_phone({2}));
+    if (is_planned) {
+      program.update("account", {ids[1]}).set("note", "n");
+    }
+    // Only the steps of this write are slow. It is the first one to send any.
+    std::optional<std::uint64_t> slow_number;
+    should_hold = [&](const SentFrame& frame) {
+      if (frame.type != StepRequest::kType) {
+        return false;
+      }
+      const std::uint64_t number =
+          Decoder(frame.payload).read<StepRequest>().id.attempt.transaction_number;
+      slow_number = slow_number.value_or(number);
+      return number == slow_number;
+    };
+    const RequestId write = send_program(program);
+    for (int round = 0; round < 20 && !find_code(write); ++round) {
+      send_program(make_assignment(ids[0], allocate_phone({3})));
+      for (SentFrame& frame : std::exchange(held_frames, {})) {
+        deliver_frame(std::move(frame));
+      }
+      run_for(1ms);
+    }
+    EXPECT_EQ(find_code(write), ErrorCode::kOk) << is_planned;
+    release_held_frames();
+    run_for(50ms);
+    EXPECT_EQ(count_prepares(), 0);
+  }
+}
+
 }  // namespace
 }  // namespace tessdb::transaction_testing

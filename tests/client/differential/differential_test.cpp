@@ -290,12 +290,18 @@ class DifferentialTest : public testing::Test {
       if (has_concurrent_commit && count == 1) {
         run_program(draw_call(), false);
         expected = model_;
-        is_serializable = replay_calls(statements, expected);
+        for (const Call* statement : statements) {
+          const bool is_unchanged = replay_calls({statement}, expected);
+          if (!is_unchanged && !statement->result) {
+            return;  // A buffered write will fail the commit.
+          }
+          is_serializable &= is_unchanged;
+        }
       }
       Call& call = draw_call();
       statements.push_back(&call);
       const ProgramOutcome outcome = call.apply_to(expected);
-      if (outcome.is_ok() && !has_concurrent_commit && draw_percent(random_, 40)) {
+      if (outcome.is_ok() && (!has_concurrent_commit || count > 1) && draw_percent(random_, 40)) {
         transaction.write(call.shape->prepared, call.encode_arguments());
         continue;
       }

@@ -79,6 +79,7 @@ std::optional<Lock> DependentTransaction::evaluate_work(LocalWork& work) {
     return evaluator.evaluate_dependent(primary_.state, environment_.topology, work, is_write());
   };
   work.checks_unique_keys = checks_unique_keys();
+  work.lock_holder = find_home_lock_holder();
   const std::optional<Lock> lock = evaluate(predicts_branches_);
   if (!predicts_branches_ || !evaluator.get_output().has_predicted_branch) {
     return lock;
@@ -92,6 +93,11 @@ std::optional<Lock> DependentTransaction::evaluate_work(LocalWork& work) {
 }
 
 bool DependentTransaction::accept_failure() {
+  if (is_plannable() &&
+      get_attempt().get_totals().failure.status.get_code() == ErrorCode::kLimitExceeded) {
+    request_plan();
+    return false;
+  }
   if (has_predicted_branch_) {
     predicts_branches_ = false;
     // With a larger budget, the initiator of a handoff runs the next attempt itself.
@@ -100,11 +106,7 @@ bool DependentTransaction::accept_failure() {
     }
     return false;
   }
-  if (is_plannable() &&
-      get_attempt().get_totals().failure.status.get_code() == ErrorCode::kLimitExceeded) {
-    request_plan();
-  }
-  return !needs_plan();
+  return true;
 }
 
 WorkAmount DependentTransaction::get_remaining_budget() const {
@@ -164,7 +166,8 @@ Status DependentTransaction::bind_program(LocalWork& work) {
   TESSDB_RETURN_IF_ERROR(environment_.programs.compile(program, primary_.state.get_catalog()));
   work.program = &environment_.bound_program;
   if (get_fields().hints.empty() && program.compiled->unique_key_operations.empty() &&
-      !program.compiled->is_scan && (is_write() || program.compiled->is_read_only)) {
+      !program.compiled->is_scan && !program.compiled->requires_dry_run &&
+      (is_write() || program.compiled->is_read_only)) {
     return environment_.bound_program.bind_without_routes(*program.compiled,
                                                           get_fields().parameters.bytes);
   }
@@ -180,6 +183,16 @@ bool DependentTransaction::lacks_rows() const {
 std::optional<std::span<const AccessBatch::Part>> DependentTransaction::fetch_rows(
     std::span<const RowAccess> accesses, StepKind kind, bool confirms_read) {
   ++round_count_;
+  // Other writes may keep changing the unique keys of the unlocked rows, each costing a round.
+  constexpr std::uint32_t kMaxUnlockedRoundCount = 8;
+  if (round_count_ > kMaxUnlockedRoundCount && kind == StepKind::kPrepare &&
+      find_home_lock_holder() == nullptr &&
+      !environment_.evaluator.get_output().index_changes.empty()) [[unlikely]] {
+    if (get_request().get_delegated_identity() && raise_budget()) {
+      return std::nullopt;
+    }
+    lock_home_keys(environment_.evaluator.list_dependent_locks(primary_.id, true), kind, 2);
+  }
   const std::span<const AccessBatch::Part> parts = environment_.access_batch.split_accesses(
       accesses, [&](const RowAccess& access) { return access.partition != primary_.id; });
   if (!std::ranges::all_of(parts, [&](const auto& part) { return admit_step(part.partition); })) {

@@ -9,6 +9,7 @@ namespace {
 // The copies of the request for the participants may take this many times the budget's bytes.
 constexpr std::size_t kRequestCopyFactor = 4;
 constexpr std::size_t kUnevenParallelStepCount = 2;
+constexpr std::size_t kMaxRetriedBindingCount = 1024;
 
 // Returns true if `failure` may only mean that the results of a participant are missing. One that
 // fails returns those before its failure, but after an exceeded limit later rounds are not sent.
@@ -35,7 +36,12 @@ bool PlannedTransaction::begin_attempt() {
   if (exceeds_class(get_request_class()) && RunningTransaction::raise_budget()) [[unlikely]] {
     return false;
   }
-  if (exceeds_class(RequestClass::kSmall)) [[unlikely]] {
+  // Each participant binds all operations that it gets, and again after each wait for a lock. With
+  // copies, the retries of many wide requests would take all the time of the workers.
+  const bool is_costly_retry =
+      get_retry_count() > 0 &&
+      plan_.count_operations() * plan_.get_participants().size() > kMaxRetriedBindingCount;
+  if (exceeds_class(RequestClass::kSmall) || is_costly_retry) [[unlikely]] {
     plan_.split_request();
   }
   sent_participant_count_ = 0;
@@ -46,6 +52,14 @@ bool PlannedTransaction::begin_attempt() {
 }
 
 bool PlannedTransaction::run_stage() {
+  if (has_mispredicted_ && find_home_lock_holder() == nullptr) [[unlikely]] {
+    lock_home_keys(collect_locks(plan_.get_local_work(), true), get_step_kind(), 1);
+    is_locking_home_ = true;
+    return true;
+  }
+  if (std::exchange(is_locking_home_, false)) [[unlikely]] {
+    get_attempt().get_totals().results.clear();
+  }
   if (send_next_operations()) {
     return true;
   }
@@ -141,7 +155,8 @@ void PlannedTransaction::run_home() {
                         : finish_read(primary_.log.request_barrier());
 }
 
-bool PlannedTransaction::evaluate_home(const LocalWork& work) {
+bool PlannedTransaction::evaluate_home(LocalWork work) {
+  work.lock_holder = find_home_lock_holder();
   const std::optional<std::uint64_t> blocked_key = environment_.evaluator.evaluate_unless_blocked(
       primary_.state, work, get_fields().identity.has_value());
   if (blocked_key) {
@@ -161,6 +176,7 @@ bool PlannedTransaction::maintain_indexes() {
   if (!routes) {
     environment_.count_event("mispredicted_index_changes_total",
                              "Attempts whose indexed columns changed after their pre-read");
+    has_mispredicted_ = true;
     retry_attempt();
     return false;
   }

@@ -29,7 +29,7 @@ class PlannedTransaction final : public RunningTransaction {
   // Evaluates the home's operations and, unless it must wait again, decides.
   void run_home();
   // Both return false if the attempt has ended or must wait.
-  bool evaluate_home(const LocalWork& work);
+  bool evaluate_home(LocalWork work);
   // Sends the index changes of the other partitions or, once those have voted, evaluates the
   // home's. Precondition: the evaluator holds the home's operations, without a failure.
   bool maintain_indexes();
@@ -41,6 +41,8 @@ class PlannedTransaction final : public RunningTransaction {
   bool has_uneven_work_ = false;
   bool has_merged_results_ = false;  // Of broadcast operations, in this attempt.
   IndexPrediction index_prediction_;
+  bool has_mispredicted_ = false;  // Then each attempt first locks the home's keys.
+  bool is_locking_home_ = false;
 };
 
 }  // namespace tessdb

@@ -24,7 +24,7 @@ std::optional<std::uint32_t> find_position(std::span<const std::uint32_t> sorted
 // The compiler ignores these predicates, so their indexes are not validated.
 void clear_ignored_predicates(Operation& operation) {
   for (Condition& condition : operation.conditions) {
-    if (condition.action == ConditionAction::kSkipTimeZoneChecks) {
+    if (condition.action >= ConditionAction::kSkipTimeZoneChecks) {
       condition.predicate = {};
     }
   }

@@ -93,6 +93,7 @@ void RunningTransaction::create_attempt(const AttemptId& id) {
   TESSDB_CHECK(!attempt_);
   attempt_ = environment_.attempt_pool.acquire_object(environment_);
   attempt_->set_id(id);
+  has_home_locks_ = false;
 }
 
 void RunningTransaction::destroy_attempt() {
@@ -339,6 +340,21 @@ StepRequest RunningTransaction::build_step(PartitionId partition, StepKind kind,
           .returns_read_set = (get_fields().flags & kReturnReadSetFlag) != 0,
           .schema_version = get_fields().schema_version,
           .budget = get_budget()};
+}
+
+void RunningTransaction::lock_home_keys(const LockList& locks, StepKind kind,
+                                        std::size_t parallel_step_count) {
+  Buffer accesses;
+  for (const Lock lock : locks) {
+    encode(accesses, RowAccess{.partition = primary_.id,
+                               .is_exclusive = lock.is_exclusive,
+                               .read = {.table = kLockOnlyTableId, .key_hash = lock.key_hash}});
+  }
+  StepRequest step = build_step(primary_.id, kind, parallel_step_count);
+  step.returns_read_set = false;
+  step.accesses = accesses.get_view();
+  get_attempt().send_step(step);
+  has_home_locks_ = true;
 }
 
 std::size_t RunningTransaction::get_max_parallel_step_count() const {

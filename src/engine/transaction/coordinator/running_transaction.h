@@ -121,6 +121,13 @@ class RunningTransaction {
   // `parallel_step_count` is the number of steps that are sent together with this one.
   [[nodiscard]] StepRequest build_step(PartitionId partition, StepKind kind,
                                        std::size_t parallel_step_count) const;
+  // Sends a step that locks the home's keys, so that no younger write changes their rows any more.
+  // Its vote adds FetchedRows without rows to the results.
+  void lock_home_keys(const LockList& locks, StepKind kind, std::size_t parallel_step_count);
+  // Returns LocalWork::lock_holder.
+  [[nodiscard]] const AttemptId* find_home_lock_holder() const {
+    return has_home_locks_ ? &get_attempt().get_id() : nullptr;
+  }
   // A large request goes to a few participants at a time.
   [[nodiscard]] std::size_t get_max_round_bytes() const {
     return environment_.settings.running_transaction_bytes / 4;
@@ -211,6 +218,7 @@ class RunningTransaction {
 
   std::unique_ptr<Attempt> attempt_;  // Null between attempts.
   Phase phase_ = Phase::kCreated;
+  bool has_home_locks_ = false;
   bool is_admitted_at_home_ = false;  // Set during a stage that directly follows the check.
 
   AdmissionWaiter admission_waiter_;

@@ -47,5 +47,29 @@ TEST_F(SkippedOperationTest, SkippedReadOfAnUnfinishedIndexDoesNotFail) {
   }
 }
 
+TEST_F(SkippedOperationTest, FailedConditionPrecedesTheErrorOfALaterFetch) {
+  send_schema_change(CreateIndex{"account", {"unfinished", {"balance"}}});
+  Program program = make_debit(ids[0], 1);
+  program.read("account", {ids[2]}).abort_unless(column("balance") < 0);
+  program.read("account", by_index("unfinished"));
+  const RequestId id = send_program(program);
+  run_for(20ms);
+  EXPECT_EQ(find_code(id), ErrorCode::kConditionFailed);
+}
+
+TEST_F(SkippedOperationTest, OnlyAKnownKeyNeedsItsPartition) {
+  const auto needs_home = [&](const Program& program) {
+    const auto compiled = *compile_program(program, get_state({0}).get_catalog());
+    BoundProgram bound;
+    EXPECT_TRUE(bound.bind(*compiled, {}, {}, get_topology()).is_ok());
+    return bound.needs_partition(bound.get_home());
+  };
+  Program derived;
+  derived.erase("account", {derived.evaluate({1}).get_result(0)});
+  EXPECT_FALSE(needs_home(derived));
+  EXPECT_FALSE(needs_home(make_debit(std::nullopt, 1)));
+  EXPECT_TRUE(needs_home(make_debit(ids[0], 1)));
+}
+
 }  // namespace
 }  // namespace tessdb::transaction_testing

@@ -116,6 +116,9 @@ Status bind_execute_request(const ExecuteRequest& request, const CompiledProgram
   if (request.mode == ExecuteMode::kRead && !program.is_read_only) [[unlikely]] {
     return {ErrorCode::kInvalidArgument, "the mode is read, but the program has a write operation"};
   }
+  if (program.requires_dry_run && request.mode != ExecuteMode::kDryRun) [[unlikely]] {
+    return {ErrorCode::kInvalidArgument, "kDeferUniqueChecks and kOmitReads require a dry run"};
+  }
   TESSDB_RETURN_IF_ERROR(
       bound_program.bind(program, request.parameters.bytes, request.hints, topology));
   if (bound_program.get_home() != request.header.partition) [[unlikely]] {

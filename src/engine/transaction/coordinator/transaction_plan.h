@@ -30,6 +30,10 @@ class TransactionPlan {
   }
   [[nodiscard]] const BoundProgram& get_bound_program() const { return bound_program_; }
 
+  [[nodiscard]] std::size_t count_operations() const {
+    return compiled_program_ ? compiled_program_->operations.size() : 0;
+  }
+
   // Returns the operations and validations that the coordinator evaluates itself.
   [[nodiscard]] LocalWork get_local_work() const;
   // Makes describe_step omit what only other partitions evaluate, until the next bind_request.

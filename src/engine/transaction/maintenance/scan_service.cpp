@@ -45,6 +45,11 @@ void ScanService::open_scan(const Requester& requester, const OpenScanRequest& r
             .client = requester.endpoint,
             .last_request_time = environment.now,
             .idle_start_time = environment.now};
+  const std::optional<std::uint32_t> milliseconds =
+      decode<std::uint32_t>(request.fence_timeout.bytes);
+  scan.fence_timeout =
+      milliseconds ? std::min(environment.add_pacing_delay(*milliseconds * 1ms), kScanFenceTimeout)
+                   : kScanFenceTimeout;
   if (const Status status = create_table_scans(request, scan); !status.is_ok()) {
     environment.refuse_request(requester, RefusalReason::kInvalid, status);
     return;
@@ -116,6 +121,17 @@ void ScanService::request_page(const Requester& requester, const ScanPageRequest
   }
 }
 
+// Each other partition has at most one page before that of this one, so no client can extend a scan
+// forever.
+void ScanService::extend_scan(ScanId scan_id) {
+  const auto entry = scans_.find(scan_id);
+  if (entry != scans_.end() &&
+      entry->second.extension_count < primary_.environment.topology.get_partition_count()) {
+    ++entry->second.extension_count;
+    entry->second.extension_time = primary_.environment.now;
+  }
+}
+
 void ScanService::close_scan(ScanId scan_id) {
   const auto closed = scans_.extract(scan_id);
   if (!closed.empty() && closed.mapped().requester) {
@@ -153,11 +169,13 @@ TimePoint ScanService::poll() {
   Scan* next_scan = nullptr;  // The readable scan that has waited longest.
   for (auto entry = scans_.begin(); entry != scans_.end();) {
     auto& [scan_id, scan] = *entry++;
-    if (now >= scan.idle_start_time + idle_timeout) {
+    const TimePoint idle_deadline =
+        std::max(scan.idle_start_time, scan.extension_time) + idle_timeout;
+    if (now >= idle_deadline) {
       close_scan(scan_id);
       continue;
     }
-    wake_time = std::min(wake_time, scan.idle_start_time + idle_timeout);
+    wake_time = std::min(wake_time, idle_deadline);
     if (scan.requester && scan.is_fenced && scan.epoch <= primary_.state.get_closed_epoch() &&
         (next_scan == nullptr || scan.last_request_time < next_scan->last_request_time)) {
       next_scan = &scan;
@@ -232,6 +250,8 @@ void ScanService::handle_epoch_message(const Message& message) {
           Urgency::kImmediate);
     }
   });
+  dispatch_message<ExtendScan>(message,
+                               [&](const auto& extension) { extend_scan(extension.scan_id); });
   dispatch_message<EpochAdvanceReply>(message, [&](const EpochAdvanceReply& reply) {
     primary_.environment.scan_fence.record_partition_epoch(reply.sender, reply.epoch);
   });
@@ -245,16 +265,18 @@ TimePoint ScanService::update_fences() {
   for (auto& [scan_id, scan] : scans_) {
     if (!scan.is_fenced && scan.epoch < primary_.state.get_epoch()) {
       if (primary_.replies.has_held_replies()) {
-        scan.fence_deadline = std::min(scan.fence_deadline, now + kScanFenceTimeout);
+        scan.fence_deadline = std::min(scan.fence_deadline, now + scan.fence_timeout);
       }
       if (fence.have_all_left(scan.epoch)) {
         scan.is_fenced = true;
       } else if (now >= scan.fence_deadline) {
         fail_scan(scan, make_error(ErrorCode::kAborted,
                                    "a partition did not leave the scan's epoch {} within {} ms",
-                                   scan.epoch, kScanFenceTimeout / 1ms));
+                                   scan.epoch, scan.fence_timeout / 1ms));
+        wake_time = now;  // The next poll releases the results.
       } else {
-        wake_time = fence.request_advance(scan.epoch, primary_.id);
+        wake_time = std::min(
+            {wake_time, scan.fence_deadline, fence.request_advance(scan.epoch, primary_.id)});
       }
     }
     if (!scan.is_fenced) {
@@ -332,6 +354,7 @@ void ScanService::read_page(Scan& scan) {
   scan.last_page.is_last = scan.is_finished();
   scan.last_page.rows = {scan.last_rows.get_view()};
   ++scan.page_count;
+  scan.extension_count = 0;
   scan.is_next_page_requested = false;
   scan.idle_start_time = primary_.environment.now;
   if (const auto requester = std::exchange(scan.requester, std::nullopt)) {

@@ -21,6 +21,7 @@ class ScanService final : public WriteObserver {
 
   void open_scan(const Requester& requester, const OpenScanRequest& request);
   void request_page(const Requester& requester, const ScanPageRequest& request);
+  void extend_scan(ScanId scan_id);
   void close_scan(ScanId scan_id);
   // Ignores all but the messages of ScanFence.
   void handle_epoch_message(const Message& message);
@@ -57,6 +58,9 @@ class ScanService final : public WriteObserver {
     bool is_next_page_requested = false;
     bool is_fenced = false;             // All partitions have left `epoch`, or the scan has failed.
     TimePoint fence_deadline = kNever;  // Set once it holds back a result.
+    Duration fence_timeout{};
+    std::uint32_t extension_count = 0;  // Since the last page.
+    TimePoint extension_time;
   };
 
   // A scan is open until its last page or its client has left. Returns kNever if none is.

@@ -206,5 +206,33 @@ TEST_F(ScanTest, ProgramsCountTowardTheLimit) {
             ErrorCode::kOutOfMemory);
 }
 
+TEST_F(ScanTest, DelaysResultsOnlyForTheTimeoutOfItsRequest) {
+  Program scan;
+  scan.scan("account");
+  const std::string program = encode_to_string(scan);
+  const std::string milliseconds = encode_to_string(std::uint32_t{15});
+  send_request(
+      OpenScanRequest{make_header({0}), kScanId, {1, 1}, {1}, {{program}}, {milliseconds}});
+  stalled_partitions.insert(PartitionId{3});
+  enter_second_epoch({0});
+  const RequestId debit = send_program(make_debit(ids[0], 1));
+  EXPECT_FALSE(find_code(debit));
+  run_for(16ms);
+  EXPECT_EQ(find_code(debit), ErrorCode::kOk);
+}
+
+TEST_F(ScanTest, PagesOfOtherPartitionsExtendAScanOnlySoOften) {
+  for (const std::uint32_t extension_count : {3, 8}) {
+    ASSERT_TRUE(open_scan({0}, extension_count));
+    announce_epoch(extension_count + 1);
+    for (std::uint32_t count = 0; count < extension_count; ++count) {
+      run_for(kIdleTimeout / 2);
+      deliver_frame({kClient, get_primary({0}).endpoint, ExtendScan::kType,
+                     encode_to_string(ExtendScan{{0}, kScanId})});
+    }
+    EXPECT_EQ(get_answer<ScanPageReply>(request_page({0}, 0)).status.is_ok(), extension_count == 3);
+  }
+}
+
 }  // namespace
 }  // namespace tessdb::transaction_testing

@@ -37,6 +37,11 @@ class PendingWriteFinder {
   std::optional<std::uint64_t> changed_key_;
 };
 
+bool is_blocked_for_work(const PrepareTable& prepares, Lock lock, const LocalWork& work) {
+  return is_lock_blocked(prepares, lock,
+                         work.lock_holder != nullptr ? *work.lock_holder : AttemptId());
+}
+
 }  // namespace
 
 void append_read_set_entry(const RowAccess& access, Buffer& output) {
@@ -103,7 +108,7 @@ std::optional<std::uint64_t> WorkEvaluator::evaluate_unless_blocked(const Partit
   if (is_write && !prepares.empty()) {
     std::optional<std::uint64_t> blocked_key;
     work.visit_locks([&](Lock lock) {
-      if (!blocked_key && is_lock_blocked(prepares, lock)) {
+      if (!blocked_key && is_blocked_for_work(prepares, lock, work)) {
         blocked_key = lock.key_hash;
       }
     });
@@ -156,7 +161,8 @@ std::optional<Lock> WorkEvaluator::evaluate_dependent(const PartitionState& stat
     if (!is_write) {
       finder.check_read(access.get_dependency());
     }
-    if (is_write ? is_lock_blocked(prepares, lock) : finder.get_changed_key().has_value()) {
+    if (is_write ? is_blocked_for_work(prepares, lock, work)
+                 : finder.get_changed_key().has_value()) {
       return lock;
     }
     range_finder.check_read(access.read);
@@ -235,16 +241,24 @@ std::uint64_t WorkEvaluator::compute_fingerprint(Term term) const {
 }
 
 void WorkEvaluator::write_read_set(PartitionId partition, Buffer& output) const {
-  for (const RowRead& read : get_output().reads) {
-    append_read_set_entry(
-        {.partition = partition, .partition_version = partition_version_, .read = read}, output);
+  const ExecutionOutput& execution = get_output();
+  for (std::size_t index = 0; index < execution.reads.size(); ++index) {
+    if (execution.is_in_read_set(index)) {
+      append_read_set_entry({.partition = partition,
+                             .partition_version = partition_version_,
+                             .read = execution.reads[index]},
+                            output);
+    }
   }
 }
 
 void WorkEvaluator::write_dependent_read_set(Buffer& output) const {
-  for (const RowAccess& access :
-       get_output().accesses.subspan(get_output().validated_access_count)) {
-    append_read_set_entry(access, output);
+  const ExecutionOutput& execution = get_output();
+  for (std::size_t index = execution.validated_access_count; index < execution.accesses.size();
+       ++index) {
+    if (execution.is_in_read_set(index)) {
+      append_read_set_entry(execution.accesses[index], output);
+    }
   }
 }
 

@@ -49,6 +49,7 @@ struct LocalWork {
   const ProgramPart* part = nullptr;  // As in ExecutionOptions.
   bool predicts_branches = true;      // These two are as in DependentOptions.
   bool checks_unique_keys = true;
+  const AttemptId* lock_holder = nullptr;  // The attempt of this work, if it has locked its keys.
 };
 
 // Returns true if a prepare of an attempt other than `attempt` holds a lock that excludes `lock`.

@@ -10,9 +10,6 @@ import pytest
 from harness.sql_servers import open_gateway
 from harness.waiting import wait_until
 
-pytestmark = pytest.mark.xfail(reason="DOC2: lookups trim the key, so they miss the stored row",
-                               raises=AssertionError, strict=True)
-
 SIGNATURE_SIZE = 12
 BLOCK_HEADER = struct.Struct("<IQ")  # The size and the chained checksum of the payload.
 
