@@ -1,11 +1,15 @@
 # Commands that delete, overwrite or stop
 
-Results on c2b5e71 with 4 nodes, mostly from one run each. An unreachable node has its packets dropped, unless the cell says otherwise. A model tested them. OPS40 to OPS43 and OPS46 to OPS48 were fixed afterwards.
+Results with 4 nodes, mostly from one run each. An unreachable node has its packets dropped, unless the cell says otherwise. Models tested
+them on c2b5e71, and the rows with * on 59b02e9. A bold ID is a bug that these runs found; its file in `bugs/` has the fix.
 
 | Command | Ctrl-C | Unreachable node | Twice in a row |
 |---|---|---|---|
-| `cluster stop` | Once requested, the stop completes; all rows kept | Clean stop, exit 1, names the node. A repetition warns of a loss after "epoch 0.0", although the stop was clean. Killed node: exit 0. **Rejecting firewall: exit 0 while processes run (OPS47)** | Exit 0, "stopped 0 processes". Concurrent: both exit 0 |
-| `cluster stop --force` | Not run | Exit 0 with warnings; the node keeps running | After a plain stop: exit 0 |
+| `cluster stop` | Once requested, the stop completes; all rows kept | Clean stop, exit 1, names the node. Killed node of this host: exit 0. **Rejecting firewall: OPS47, OPS73, OPS74** | Exit 0, "stopped 0 processes". Concurrent: both exit 0 |
+| `cluster stop --force` * | Without a quorum, while it waits for a clean stop: no process ends. Otherwise the stop completes. All rows kept | Exit 0 with warnings; the node keeps running (c2b5e71) | From another host: exit 0 with warnings, and exit 1 without `--force` |
+| `cluster reconfigure` * | The retirement completes; all rows kept | A retiring, remaining or new node: exit 1 at the timeout, names it. A repetition after the heal completes; all rows kept. **Arbitrator: OPS78** | Exit 0, no change |
+| `cluster start --set` * | The file is valid after 25 of 25 signals, at 0 to 24 ms | Paused node: exit 1 at the timeout, names it | Exit 0, the same file |
+| `cluster init` of an existing cluster * | Not run: it is refused at once | Exit 1, all rows kept | Exit 1, all rows kept |
 | `drain` | The node exited in 2 of 3 runs and stayed in 1; all rows kept | Target or its only peer: exit 1. Arbitrator or a node of another group: exit 0 | Exit 1, connection refused. Both peers at once: one is refused as the last replica |
 | `cluster declare-stopped` | At the prompt: no effect. While waiting: withdrawn (script of OPS4) | Accepted for that node, which rejoins later. Refused for processes that answer. **OPS44** | Exit 0, no further skip of views. **From the other rack: OPS45** |
 | `cluster resize` | A repetition completes it; the earlier size cancels an unstarted growth; all rows kept | Paused node: exit 1 at the timeout, nothing deleted. Killed node: completes | Exit 0, no change |
@@ -23,9 +27,17 @@ Results on c2b5e71 with 4 nodes, mostly from one run each. An unreachable node h
 | `user remove` | Takes effect | Exit 0 | Exit 1, does not exist |
 | `credentials` | A repetition gives matching files in 25 of 25 trials; a temporary file can remain | Uses no node | Files match. **Concurrent: OPS48** |
 
-Not run: `cluster reconfigure` other than through `resize`, and `cluster start --set`.
+`backup F >> F` destroyed the backup F (**OPS77**).
 
-## Minor observations, each seen once and without a script
+## The runbook
 
-- `import` with generated keys and a full standard output exits with 1 after it has deleted its records, so a repetition duplicates the rows.
-- `backup F >> F` exits with 0 and leaves the existing backup F invalid.
+One run each on 59b02e9, in network namespaces, with TLS and a changed admin password. Each ended with service and all 5,000 rows.
+
+| Procedure | Variants |
+|---|---|
+| The first six rows of "When the cluster waits" | Starting the absent processes with their disks, and the printed declaration |
+| An offline group | Starting the node that stopped first |
+| Replacing a host or the arbitrator | After a drain and after a kill, at the same address. A running load had no error |
+| Renewing the host certificates, and replacing a lost admin password | |
+
+Not run there: the other rows of that table, and the procedures for disks, memory, clocks and gateways.

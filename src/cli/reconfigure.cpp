@@ -155,8 +155,9 @@ class ProgressMeter {
                           : estimate_remaining_time(moves.bytes)));
     }
     const std::vector<NodeId> leaving_nodes = list_leaving_nodes(topology);
+    // A retirement waits until every voter has synced it.
     const std::vector<NodeId> absent_nodes = select_processes(topology, [&](NodeId node) {
-      return node != kArbitratorId && must_be_live(topology, node) &&
+      return (node == kArbitratorId ? !leaving_nodes.empty() : must_be_live(topology, node)) &&
              status.get_state(node) != NodeState::kLive;
     });
     if (!absent_nodes.empty()) {

@@ -39,6 +39,17 @@ def test_third_replica_can_be_deleted_from_the_file(start_cluster):
     assert cluster.wait_for_exit(2) == 0
 
 
+def test_retirement_names_the_arbitrator_that_it_awaits(start_cluster):
+    cluster = start_cluster(node_count=3, replica_count=3)
+    cluster.remove_nodes(3)
+    cluster.run_command("cluster", "reconfigure", "--dry-run")  # Waits for the sizes.
+    cluster.kill_nodes(0)
+    result = cluster.run_command("cluster", "reconfigure", "--timeout", 2, check=False)
+    assert "the arbitrator to become live" in result.stderr
+    cluster.start_nodes(0)
+    assert cluster.wait_for_exit(3) == 0
+
+
 def test_node_id_far_above_the_highest_is_refused(start_cluster):
     cluster = start_cluster(node_count=2, spare_node_count=1)
     cluster.add_nodes(1, group_id=0)
