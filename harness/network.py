@@ -60,6 +60,7 @@ class NamespaceNetwork(Network):
         self._indexes = {host: index for index, host in enumerate(hosts)}
         self._holders = {host: self._create_namespace() for host in (None, *hosts)}
         self._run_on_host(None, ["tee", "/proc/sys/net/ipv4/ip_forward"], "1")
+        self._run_on_host(None, ["ip", "-batch", "-"], "link set lo up")
         for host in hosts:
             self._connect_to_router(host)
 

@@ -24,6 +24,7 @@ class SqlServer:
     port: int
     password: str = ""
     process_id: int = 0
+    network_prefix: Sequence[object] = ()  # Enters the network namespace of the server.
 
     def get_connection_string(self) -> str:
         return (f"host=127.0.0.1 port={self.port} user=admin password='{self.password}' "
@@ -31,8 +32,9 @@ class SqlServer:
 
     def run_psql(self, *commands: str, **options: Any) -> str:
         arguments = [f"--command={command}" for command in commands]
-        return run_program([POSTGRES_PROGRAMS / "psql", "-XAt", "--set=ON_ERROR_STOP=1", *arguments,
-                            self.get_connection_string()], **options).stdout.strip()
+        return run_program([*self.network_prefix, POSTGRES_PROGRAMS / "psql", "-XAt",
+                            "--set=ON_ERROR_STOP=1", *arguments, self.get_connection_string()],
+                           **options).stdout.strip()
 
     def create_pgbench_tables(self, scale: int) -> None:
         run_program([POSTGRES_PROGRAMS / "pgbench", "--initialize", f"--scale={scale}",
@@ -70,7 +72,8 @@ class SqlServer:
 def _run_server(command: Sequence[object], server: SqlServer, log_path: Path) -> Iterator[None]:
     process = start_program(command, log_path)
     server.process_id = process.pid
-    probe = [POSTGRES_PROGRAMS / "pg_isready", "--dbname", server.get_connection_string()]
+    probe = [*server.network_prefix, POSTGRES_PROGRAMS / "pg_isready", "--dbname",
+             server.get_connection_string()]
     try:
         wait_until(lambda: process.poll() is not None or not run_program(probe, False).returncode,
                    f"the server on port {server.port}")
@@ -87,7 +90,8 @@ def _run_server(command: Sequence[object], server: SqlServer, log_path: Path) ->
 def open_gateway(cluster: Cluster, thread_count: int = 2, arguments: Sequence[object] = (),
                  command_prefix: Sequence[object] = ()) -> Iterator[SqlServer]:
     with reserve_ports(1) as port:
-        server = SqlServer(port, (cluster.directory / "admin_password").read_text().strip())
+        server = SqlServer(port, (cluster.directory / "admin_password").read_text().strip(),
+                           network_prefix=cluster.network.get_command_prefix(None))
         command = cluster.make_command("gateway", "--port", port, "--threads", thread_count,
                                        *arguments)
         with _run_server([*command_prefix, *command], server, cluster.directory / "gateway.log"):

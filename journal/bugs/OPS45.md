@@ -1,9 +1,13 @@
-# OPS45: two opposite declarations skip to the same numbers (open)
+# OPS45: two opposite declarations skip to the same numbers
 
 - **Found by:** the tester of the fixes to the operator's tools (a model).
 - **Symptom:** each rack was recovered in turn by declaring the other. When the first returned with its disks, its history
   replaced 500 durable rows.
-- **Cause:** the skip of OPS20 is a constant, and both racks started from the same view.
-- **Fix:** none was attempted. Each such recovery needs a random ID in the view, and a process must reject views of another
-  one. Erasing a declared process's data directory avoids the loss.
-- **Test:** `test_second_declaration_supersedes_the_history_of_the_first`, expected to fail.
+- **Cause:** the skip of OPS20 was a constant, and the view with the higher number always won.
+- **Fix:** the skip depends on which replica of partition 0 remains, and the view lists the views of such declarations.
+  Processes whose lists have diverged ignore each other. A returning one exits if the other history is in service. If neither
+  is, both wait and `status` says why. No disk is changed.
+- **Twins:** a client ignores a view of a diverged history while it reaches a serving node.
+- **Cost:** in groups of 3, a declaration can use 300,000 of the 16 million terms.
+- **Test:** `DeclarationTest.HistoriesOfOppositeDeclarationsDoNotMerge`. It replaces an expected failure that required the
+  later declaration to have the higher generation, which two sides without contact cannot arrange.

@@ -14,9 +14,9 @@ void CatalogCache::fetch_catalog(TargetPartition partition, StatusCallback callb
 Status CatalogCache::install_catalog(const CatalogReply& reply) {
   context_.observe_epoch(reply.epoch);
   // After a schema change, every partition sends the same catalog.
-  if (revision_ != 0 &&
+  if (revision_ != 0 && !may_be_discarded(fetch_epoch_) &&
       std::pair(reply.epoch.generation, peek_catalog_version(reply.catalog.bytes)) <=
-          std::pair(generation_, catalog_.get_version())) {
+          std::pair(fetch_epoch_.generation, catalog_.get_version())) {
     return {};
   }
   std::optional<Catalog> catalog = decode<Catalog>(reply.catalog.bytes);
@@ -24,7 +24,7 @@ Status CatalogCache::install_catalog(const CatalogReply& reply) {
     return {ErrorCode::kCorruption, "the server sent a malformed catalog"};
   }
   catalog_ = std::move(*catalog);
-  generation_ = reply.epoch.generation;
+  fetch_epoch_ = reply.epoch;
   ++revision_;
   return {};
 }

@@ -17,7 +17,8 @@ class CatalogCache {
   // Returns false until the catalog is fetched in the current generation. A cluster recovery can
   // undo schema changes, after which the same version denotes another catalog.
   [[nodiscard]] bool is_valid() const {
-    return revision_ != 0 && generation_ >= context_.latest_epoch.generation;
+    return revision_ != 0 && fetch_epoch_.generation >= context_.latest_epoch.generation &&
+           !may_be_discarded(fetch_epoch_);
   }
   [[nodiscard]] const Catalog& get_catalog() const { return catalog_; }
   // Increases whenever the catalog is replaced.
@@ -31,6 +32,9 @@ class CatalogCache {
   void wait_for_refresh(Request& request);
 
  private:
+  [[nodiscard]] bool may_be_discarded(Epoch epoch) const {
+    return context_.last_discarded_epoch != Epoch{} && epoch <= context_.last_discarded_epoch;
+  }
   void fetch_for_waiters(TargetPartition partition);
   void resume_waiters(TargetPartition partition, const std::vector<RequestId>& waiters,
                       const Status& status);
@@ -39,7 +43,7 @@ class CatalogCache {
   ClientContext& context_;
   Dispatcher& dispatcher_;
   Catalog catalog_;
-  std::uint32_t generation_ = 0;
+  Epoch fetch_epoch_;
   std::uint32_t revision_ = 0;
   // For each partition with a fetch in progress, the requests that wait for the next fetch.
   std::map<TargetPartition, std::vector<RequestId>> next_waiters_;

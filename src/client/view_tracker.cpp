@@ -67,6 +67,10 @@ bool ViewTracker::install_view(View view) {
                  view.topology.partitions.size() != view_->topology.partitions.size()))) {
     return false;
   }
+  if (view_ && have_histories_diverged(view.declaration_views, view_->declaration_views) &&
+      std::ranges::any_of(sources_, [&](const Source& source) { return is_serving(source); })) {
+    return false;
+  }
   const bool have_members_changed =
       !view_ || view.topology.list_members() != view_->topology.list_members();
   if (!arbitrator_) {
@@ -76,6 +80,7 @@ bool ViewTracker::install_view(View view) {
   }
   update_takeover_deadlines(view);
   context_.cluster_id = view.cluster_id;
+  context_.last_discarded_epoch = get_last_discarded_epoch(view);
   view_ = std::move(view);
   if (have_members_changed) {
     update_sources();

@@ -107,6 +107,9 @@ struct GroupView {
 // The View::live_since of a node that was added to the cluster and has not been live yet.
 inline constexpr Term kNeverLive{std::numeric_limits<decltype(Term::value)>::max()};
 
+// The most generations that declared processes are assumed to have started by themselves.
+inline constexpr std::uint32_t kMaxDiscardedGenerationCount = 100;
+
 struct View {
   static constexpr bool kIsExtensible = true;
   ClusterId cluster_id;
@@ -133,6 +136,12 @@ struct View {
   std::vector<NodeId> lost_nodes;
   // For each node that is neither live nor suspended: its last process that was.
   std::vector<Member> former_replicas;
+  // The views at which a declaration replaced a quorum of the voters, oldest first.
+  std::vector<ViewNumber> declaration_views;
+  // The epochs, `end` included, that such voters may have used in a generation that continued.
+  std::vector<Outage> discarded_epochs;
+  // Until the next such range is known, no process serves and no partition follows announcements.
+  bool is_discarding_epochs = false;
 
   friend bool operator==(const View&, const View&) = default;
 
@@ -217,5 +226,15 @@ Status check_compatibility(const View& view, NodeId self);
 
 // Returns true if a cluster recovery discarded `epoch`.
 bool is_epoch_lost(const std::vector<Epoch>& restart_epochs, Epoch epoch);
+
+// Returns the last epoch of View::discarded_epochs, or the zero epoch.
+Epoch get_last_discarded_epoch(const View& view);
+
+// Returns true if a cluster recovery or a declaration discarded `epoch`.
+bool is_epoch_discarded(const View& view, Epoch epoch);
+
+// Returns true if each of two View::declaration_views has a declaration that the other lacks.
+bool have_histories_diverged(const std::vector<ViewNumber>& first,
+                             const std::vector<ViewNumber>& second);
 
 }  // namespace tessdb

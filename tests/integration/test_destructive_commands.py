@@ -152,43 +152,6 @@ def test_declaration_refuses_processes_that_answer_across_a_split(start_cluster)
                                         "--yes")
 
 
-def declare_stopped(cluster, nodes):
-    """Repeat the command until the last answers of `nodes` have expired."""
-    wait_until(lambda: cluster.run_command("cluster", "declare-stopped", "--node", nodes, "--yes",
-                                           check=False).returncode == 0, "the declaration")
-    cluster.wait_until_live()
-
-
-@pytest.mark.xfail(reason="OPS44: a declaration without a recovery reuses discarded epochs",
-                   raises=AssertionError, strict=True)
-def test_epochs_are_lost_if_a_declaration_continues_from_memory(start_cluster):
-    cluster = start_cluster(node_count=2, partitionable=True)
-    cluster.wait_until_healthy()
-    cluster.network.split([1], [ARBITRATOR, 2])
-    cluster.wait_until_suspended(1)
-    cluster.wait_for_durable_epochs(5)
-    discarded_epoch = cluster.get_status()["durable_epoch"]
-    cluster.pause_and_kill_nodes(ARBITRATOR, 2)
-    declare_stopped(cluster, "0,2")
-    assert cluster.run_command("epoch", discarded_epoch).stdout == "lost\n"
-
-
-@pytest.mark.xfail(reason="OPS45: two opposite declarations skip to the same generation",
-                   raises=AssertionError, strict=True)
-def test_second_declaration_supersedes_the_history_of_the_first(start_cluster):
-    cluster = start_cluster(node_count=2)
-    cluster.wait_until_healthy()
-    cluster.wait_for_durable_epochs(3)
-    cluster.pause_and_kill_nodes(*cluster.process_ids)
-    generations = []
-    for node_id, declared in ((1, "0,2"), (2, "0,1")):
-        cluster.start_nodes(node_id)
-        declare_stopped(cluster, declared)
-        generations.append(cluster.get_status()["generation"])
-        cluster.kill_nodes(node_id)
-    assert generations[0] < generations[1]
-
-
 def test_failed_drain_is_withdrawn(start_cluster, tmp_path):
     cluster = start_cluster(node_count=2)
     import_rows(cluster, 4000, "x" * 10_000)

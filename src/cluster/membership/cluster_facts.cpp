@@ -44,9 +44,17 @@ bool ClusterFacts::may_discard_views() const {
          may_miss_chosen_view(view_, get_responders());
 }
 
+std::uint32_t ClusterFacts::get_skip_factor() const {
+  const std::vector<NodeId> nodes =
+      view_.topology.list_members(view_.topology.get_group(PartitionId{0}));
+  const auto has_answered = [&](NodeId node) { return get_node(node).report != nullptr; };
+  return 1 + (std::ranges::find_if(nodes, has_answered) - nodes.begin());
+}
+
 ViewNumber ClusterFacts::get_next_view_number() const {
   constexpr std::uint32_t kMaxDiscardedViewCount = 100'000;  // A row version has 24 bits for terms.
-  return {view_.number.value + 1 + (may_discard_views() ? kMaxDiscardedViewCount : 0)};
+  return {view_.number.value + 1 +
+          (may_discard_views() ? get_skip_factor() * kMaxDiscardedViewCount : 0)};
 }
 
 const NodeReport* ClusterFacts::find_report(Member member) const {

@@ -76,6 +76,9 @@ class ClusterFacts {
   // Returns true if a declaration replaces voters that may have chosen later views by themselves.
   // Clients and the declared processes may know those views, so their numbers must not be reused.
   [[nodiscard]] bool may_discard_views() const;
+  // Returns the multiple of the usual skip of those numbers. It differs between the two sides of a
+  // cluster, so that opposite declarations do not use the same numbers.
+  [[nodiscard]] std::uint32_t get_skip_factor() const;
   [[nodiscard]] ViewNumber get_next_view_number() const;
 
  private:

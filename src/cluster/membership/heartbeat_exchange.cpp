@@ -288,6 +288,9 @@ Heartbeat HeartbeatExchange::make_heartbeat(TimePoint now) {
                       .has_undecided_vote = peers_.get_self().has_undecided_vote,
                       .was_stalled = loss_detector_.was_stalled(now),
                       .report = peers_.get_self().report};
+  if (view) {
+    heartbeat.declaration_views = view->declaration_views;
+  }
   // The arbitrator may reach both sides of a split, so its evidence says nothing about either.
   if (context_.self.node != kArbitratorId &&
       direct_quorum_time_ >= now - settings_.control_timeout) {

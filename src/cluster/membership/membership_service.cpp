@@ -64,7 +64,7 @@ TimePoint MembershipService::poll(TimePoint now) {
   if (is_ready_) {
     update_report(now);
     deadline = heartbeats_.poll(now);
-    if (get_view() && get_stop_phase() < StopPhase::kStopped) {
+    if (get_view() && get_stop_phase() < StopPhase::kStopped && !has_history_conflict(now)) {
       while (std::optional<Proposal> chosen = view_changer_.poll(now)) {
         count_view_changes(context_.metrics, *get_view(), chosen->view);
         publish_view(std::move(*chosen), now);
@@ -155,6 +155,10 @@ void MembershipService::handle_heartbeat(Member sender, Heartbeat& heartbeat, Ti
   if (is_foreign) {
     return;
   }
+  if (view && have_histories_diverged(view->declaration_views, heartbeat.declaration_views)) {
+    handle_diverged_peer(sender.node, heartbeat.quorum_age.has_value(), now);
+    return;
+  }
   remove_unknown_ids(heartbeat.report, get_topology());
   const bool is_outdated = view && heartbeat.report.view < view->number;
   if (get_topology().has_process(sender.node)) {
@@ -165,12 +169,36 @@ void MembershipService::handle_heartbeat(Member sender, Heartbeat& heartbeat, Ti
   }
 }
 
+void MembershipService::handle_diverged_peer(NodeId peer, bool has_peer_quorum, TimePoint now) {
+  const std::string cause =
+      fmt::format("`cluster declare-stopped` has given {} and {} different histories",
+                  get_process_name(context_.self.node), get_process_name(peer));
+  history_conflict_.reason =
+      cause + "; stop the processes of one of them and erase their data directories";
+  if (now >= history_conflict_deadline_) {
+    spdlog::error("{}", history_conflict_.reason);
+  }
+  history_conflict_deadline_ =
+      now + context_.config.membership.get_quorum_timeout() +
+      std::ssize(peers_.get_peers()) * kControlHeartbeatInterval;  // One rotation of its probes.
+  if (has_peer_quorum && has_history_conflict(now)) {
+    context_.process.request_exit(make_error(
+        ErrorCode::kFailedPrecondition,
+        "{}, and the other one is in service; erase this data directory to rejoin", cause));
+  }
+}
+
+bool MembershipService::has_history_conflict(TimePoint now) const {
+  return now < history_conflict_deadline_ && get_state() != NodeState::kLive;
+}
+
 void MembershipService::handle_chosen_view(Proposal chosen, TimePoint now) {
   const std::optional<View>& current = get_view();
   const View& view = chosen.view;
   // A new node waits for the view that adds it.
   if (!is_well_formed(view) || context_.self.node.value >= view.topology.nodes.size() ||
-      (current && (view.cluster_id != current->cluster_id || view.number <= current->number))) {
+      (current && (view.cluster_id != current->cluster_id || view.number <= current->number ||
+                   have_histories_diverged(view.declaration_views, current->declaration_views)))) {
     return;
   }
   if (Status status = check_compatibility(view, context_.self.node); !status.is_ok()) {
@@ -379,6 +407,9 @@ std::string_view MembershipService::find_refusal_reason(TimePoint now) const {
   if (!has_quorum(now)) {
     return "the process has no evidence of a quorum";
   }
+  if (get_view()->is_discarding_epochs) {
+    return "the declaration takes effect once every group has started or is offline";
+  }
   return ack_set_contact_time_ < now - context_.config.membership.get_quorum_timeout()
              ? "a replica or witness of the node's group is unreachable and cannot be replaced"
              : "";
@@ -399,6 +430,9 @@ void MembershipService::update_ack_set_contact(TimePoint now) {
 
 // Only supervising nodes diagnose the cluster; the others repeat what one of them has reported.
 const Blocker* MembershipService::find_blocker(TimePoint now) const {
+  if (has_history_conflict(now)) {
+    return &history_conflict_;
+  }
   const NodeReport& own = peers_.get_self().report;
   if (!own.blocker.reason.empty()) {
     return &own.blocker;

@@ -58,6 +58,10 @@ class MembershipService final : public Actor {
  private:
   [[nodiscard]] bool is_peer(Endpoint endpoint) const;
   void handle_heartbeat(Member sender, Heartbeat& heartbeat, TimePoint now);
+  void handle_diverged_peer(NodeId peer, bool has_peer_quorum, TimePoint now);
+  // Returns true while this process must not continue its history, because another one may be the
+  // current one.
+  [[nodiscard]] bool has_history_conflict(TimePoint now) const;
   void handle_chosen_view(Proposal chosen, TimePoint now);
   void handle_provisional_view(View view);
   void install_view(const View& view, TimePoint now);
@@ -88,6 +92,8 @@ class MembershipService final : public Actor {
   bool has_data_files_ = false;
   TimePoint next_rejection_check_ = kNever;
   TimePoint ack_set_contact_time_;  // When no member of the ack set was last silent.
+  Blocker history_conflict_;
+  TimePoint history_conflict_deadline_ = TimePoint::min();
   Metric& serving_gauge_;
   Metric& arbitrator_gauge_;
 };

@@ -36,6 +36,7 @@ struct Heartbeat {
   std::uint32_t lost_packet_count =
       0;  // Of a reply: Transport::count_lost_packets for its receiver.
   NodeReport report;
+  std::vector<ViewNumber> declaration_views;  // Of the sender's view.
 };
 
 struct Proposal {

@@ -137,7 +137,7 @@ bool can_be_provisional(const View& view, const View& next) {
                            return left.group == right.group &&
                                   (!right.move_target || left.move_target == right.move_target);
                          });
-  return has_same_owners && !is_arbitrator_witness(next) &&
+  return has_same_owners && !view.is_discarding_epochs && !is_arbitrator_witness(next) &&
          next.get_generation() == view.get_generation() && next.groups != view.groups &&
          std::ranges::equal(view.groups, next.groups, is_fenced_with_view);
 }

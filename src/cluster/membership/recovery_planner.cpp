@@ -64,14 +64,20 @@ void start_generation(View& view, const std::vector<Member>& replicas) {
 }
 
 // Marks every epoch above `restart_epoch` as lost, also in the generations of discarded views.
-void end_generations(View& view, Epoch restart_epoch, bool may_discard_views) {
-  constexpr std::size_t kMaxDiscardedGenerationCount = 100;
+void end_generations(View& view, Epoch restart_epoch, const ClusterFacts& facts) {
+  const bool skips_generations = std::exchange(view.is_discarding_epochs, false) ||
+                                 facts.may_discard_views() ||
+                                 get_last_discarded_epoch(view).generation == view.get_generation();
+  if (facts.may_discard_views()) {
+    view.declaration_views.push_back(view.number);
+  }
   for (Epoch& last_epoch : view.restart_epochs) {
     last_epoch = std::min(last_epoch, restart_epoch);
   }
-  view.restart_epochs.insert(view.restart_epochs.end(),
-                             1 + (may_discard_views ? kMaxDiscardedGenerationCount : 0),
-                             restart_epoch);
+  view.restart_epochs.insert(
+      view.restart_epochs.end(),
+      1 + (skips_generations ? facts.get_skip_factor() * kMaxDiscardedGenerationCount : 0),
+      restart_epoch);
 }
 
 DiskSummaries collect_fenced_disks(const ClusterFacts& facts) {
@@ -330,7 +336,7 @@ std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts, GroupId
   View next = view;
   // An absent node may use a provisional view with the next number.
   next.number.value = facts.get_next_view_number().value + 1;
-  end_generations(next, restart_epoch, facts.may_discard_views());
+  end_generations(next, restart_epoch, facts);
   next.active_version = std::max(view.active_version, kMinActiveVersion);
   next.arbitrator = facts.get_arbitrator();
   start_generation(next, replicas);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cluster/membership/disk_planner.h"
+#include "cluster/membership/history_planner.h"
 #include "cluster/membership/offline_planner.h"
 #include "cluster/membership/placement_planner.h"
 #include "cluster/membership/version_planner.h"
@@ -36,6 +37,7 @@ class ViewPlanner {
     forget_restarted_drained_nodes();
     plan_witnesses(draft_);
     cancel_interrupted_moves(draft_);
+    plan_discarded_epochs(draft_);
     apply_to_groups(&ViewPlanner::finish_group);
     choose_leader();
     if (!draft_.has_cause() && facts_.has_unfinished_round()) {

@@ -72,6 +72,40 @@ TEST_P(DeclarationTest, NumbersOfDiscardedViewsAndGenerationsAreNotReused) {
   EXPECT_EQ(cluster.get_view(2).restart_epochs, view.restart_epochs);
 }
 
+TEST_P(DeclarationTest, HistoriesOfOppositeDeclarationsDoNotMerge) {
+  TestCluster cluster(1, 2, GetParam());
+  cluster.form_cluster();
+  cluster.cut_power({0, 1, 2});
+  const std::uint16_t first = 1 + GetParam() % 2;
+  const std::uint16_t second = 3 - first;
+  cluster.start_nodes({first});
+  follow_advice(cluster, first, fmt::format("0,{}", second));
+  const std::uint32_t first_generation = cluster.get_view(first).get_generation();
+  cluster.run_for(1s);
+  cluster.cut_power({first});
+  cluster.run_for(30s);  // No frame with that view is in flight afterwards.
+  cluster.start_nodes({second});
+  follow_advice(cluster, second, fmt::format("0,{}", first));
+  const std::uint32_t generation = cluster.get_view(second).get_generation();
+  EXPECT_NE(generation, first_generation);
+
+  cluster.start_nodes({first});
+  cluster.run_for(3s);
+  ASSERT_TRUE(cluster.get_exit_statuses().contains(first));
+  EXPECT_THAT(cluster.get_exit_statuses().at(first).get_message(), testing::HasSubstr("erase"));
+  EXPECT_TRUE(cluster.get_status(second).is_serving);
+  EXPECT_EQ(cluster.get_view(second).get_generation(), generation);
+
+  // After a power loss, nothing shows which of the two is current.
+  cluster.cut_power({second});
+  cluster.start_nodes({0, 1, 2});
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.list_serving({1, 2}), testing::IsEmpty());
+  EXPECT_THAT(cluster.get_status(second).reason, testing::HasSubstr("different histories"));
+  EXPECT_EQ(cluster.get_view(first).get_generation(), first_generation);
+  EXPECT_EQ(cluster.get_view(second).get_generation(), generation);
+}
+
 TEST_P(DeclarationTest, DrainedNodeOfTheOnlyGroupCanBeDeclared) {
   TestCluster cluster(1, 2, GetParam());
   cluster.form_cluster();

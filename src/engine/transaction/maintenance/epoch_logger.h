@@ -15,6 +15,7 @@ class EpochLogger {
   explicit EpochLogger(PrimaryPartition& primary);
 
   void advance_to_announced_epoch();
+  void skip_discarded_epochs();
   // Closes the highest epoch that the partition has passed and that no unresolved prepare voted.
   void close_epochs(DecisionService& decisions);
 
@@ -27,7 +28,8 @@ class EpochLogger {
   void expire_outcomes();
 
   PrimaryPartition& primary_;
-  Epoch first_epoch_;  // This primary logs nothing in an earlier epoch, and closes none.
+  Barrier advance_barrier_ = 0;  // Of the last advance to an announced epoch.
+  Epoch first_epoch_;            // This primary logs nothing in an earlier epoch, and closes none.
   Epoch last_expiry_check_;
   Epoch next_expiry_check_;
   // The term and epoch number from which a close record repeats the undelivered decisions.
