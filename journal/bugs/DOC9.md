@@ -7,7 +7,9 @@
   only the transactions that need that link wait.
 - **Cause:** in the second case, each node waited for the other group, and no view took one of them offline.
 - **Fix:** if neither end of a broken link has a peer, the group without the leader, or else the later one, goes offline until
-  the link works. The others serve and reach durable epochs, as they already did in the first case.
+  the link works. The others serve and reach durable epochs. In the first case the seal never completed, because the log had
+  not reached the arbitrator, so all writes stopped after 5 s. The holder now also copies from a live replica
+  (`GroupThatHasNeverReachedItsWitnessIsSealedFromItsReplica`).
 - **Not built:** a relay through a third process, with which that group would serve too. Node 1 cannot replace the arbitrator as
   the witness, because the commits would be on one rack.
 - **Cost:** none.

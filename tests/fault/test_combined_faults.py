@@ -26,7 +26,6 @@ def check_only_second_group_is_offline(cluster):
     assert status["nodes"][0]["state"] == "live"
 
 
-@pytest.mark.skip(reason="DOC9: the seal needs a witness that has the log")
 def test_silent_rack_and_broken_link_to_arbitrator(loaded_cluster):
     links = [(silent, other) for silent in (2, 4) for other in (ARBITRATOR, 1, 3)]
     links.append((3, ARBITRATOR))

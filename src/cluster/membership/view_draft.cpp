@@ -54,7 +54,8 @@ bool ViewDraft::is_healthy(Member member) const {
 
 bool ViewDraft::can_store_log(Member member) const {
   const NodeReport* report = facts_.find_report(member);
-  return is_healthy(member) && !report->has_bad_disk && !report->replication.has_bad_witness_disk;
+  return is_healthy(member) && !report->has_bad_disk && !report->cannot_sync_votes &&
+         !report->replication.has_bad_witness_disk;
 }
 
 bool ViewDraft::has_connected(const std::vector<Member>& members) const {

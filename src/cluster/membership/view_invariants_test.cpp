@@ -45,7 +45,8 @@ void check_witness_sets(const ClusterFacts& facts, const View& view, const Group
     for (const Member member : previous_set.members) {
       EXPECT_EQ(contains_member(set->members, member),
                 get_node_state(view, member) != NodeState::kJoining &&
-                    (set->term == group.witness_term || !facts.get_node(member.node).is_replaced));
+                    (set->term == group.witness_term || member == view.arbitrator ||
+                     !facts.get_node(member.node).is_replaced));
     }
   }
 }

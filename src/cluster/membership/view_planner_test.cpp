@@ -310,6 +310,9 @@ TEST(ViewPlannerTest, ReplacesAnArbitratorWithABadDiskIfTheAbsentNodesWereDeclar
     facts.get_replication(0).has_bad_witness_disk = true;
     EXPECT_EQ(facts.change_view(), expected);
   }
+  // Without a log, only its voter state shows the stall.
+  facts.get_report(0).cannot_sync_votes = true;
+  EXPECT_EQ(facts.change_view(), "unchanged");
 }
 
 TEST(ViewPlannerTest, MutualSuspicionKeepsTheLeader) {

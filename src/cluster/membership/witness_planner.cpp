@@ -61,6 +61,10 @@ class WitnessPlanner {
   using Members = std::vector<Member>;
 
   [[nodiscard]] bool has_lost_log(Member holder) const {
+    // Its successor may have the log, which is known only in the view that admits that process.
+    if (holder.node == kArbitratorId) {
+      return facts_.get_recovery_evidence().declared_stopped[kArbitratorId.value];
+    }
     const Member* listed = find_member(facts_.get_view(), holder.node);
     return listed != nullptr && *listed == holder && facts_.find_report(holder) == nullptr &&
            facts_.has_lost_memory(holder);
@@ -95,7 +99,8 @@ class WitnessPlanner {
   [[nodiscard]] bool should_avoid_arbitrator() const {
     const NodeReport* report = facts_.find_report(next_.arbitrator);
     return draft_.is_arbitrator_resigning() ||
-           (report != nullptr && report->replication.has_bad_witness_disk);
+           (report != nullptr &&
+            (report->replication.has_bad_witness_disk || report->cannot_sync_votes));
   }
 
   // Returns true if a record of the current term is committed in every partition.

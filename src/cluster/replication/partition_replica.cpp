@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/replication/seal_source.h"
+
 namespace tessdb {
 
 void PartitionReplica::install_view(TimePoint now) {
@@ -183,6 +185,9 @@ void PartitionReplica::handle_message(Member sender, const Message& message, Tim
   }
   dispatch_message<FetchRequest>(
       message, [&](const FetchRequest& request) { answer_fetch_request(sender, request); });
+  if (get_group().is_offline()) [[unlikely]] {
+    answer_seal_holder(context_, log_, message);
+  }
   dispatch_message<SealedLogResponse>(message, [&](const SealedLogResponse& response) {
     if (!has_stream() && seal_fetcher_.handle_response(response) && follower_) {
       follower_->open_stream();

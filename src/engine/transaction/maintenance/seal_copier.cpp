@@ -32,6 +32,9 @@ bool SealCopier::includes_all_commits(LogPosition end) const {
     return source != sources_.end() &&
            (source->second.end <= end || source->second.end.term < return_term);
   };
+  if (std::ranges::any_of(get_group().live, is_included)) {
+    return true;
+  }
   const std::vector<WitnessSet> sets = get_group().list_witness_sets();
   for (auto set = sets.rbegin();
        set != sets.rend() && std::ranges::any_of(set->members, is_included); ++set) {
@@ -84,7 +87,13 @@ TimePoint SealCopier::poll() {
     end_request_time_ =
         environment.now + environment.context.config.replication.retransmit_interval;
     ++request_number_;
-    for (const Member witness : get_group().list_log_holders()) {
+    // The replicas are the last resort, because they have fewer old records.
+    constexpr std::uint64_t kWitnessOnlyRoundCount = 2;
+    std::vector<Member> members = get_group().list_log_holders();
+    if (request_number_ > kWitnessOnlyRoundCount) {
+      std::ranges::copy(get_group().live, std::back_inserter(members));
+    }
+    for (const Member witness : members) {
       send_request(witness, WitnessEndRequest{seal_.log, primary_.id, request_number_});
     }
   }

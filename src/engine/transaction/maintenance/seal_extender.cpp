@@ -21,7 +21,8 @@ void SealExtender::handle_view_change() {
     }
     for (const PartitionSeal& seal : group.seal.value().partitions) {
       if (seal.holder == primary_.id) {
-        extensions_[seal.log].sources = group.list_log_holders();
+        std::vector<Member>& sources = extensions_[seal.log].sources = group.suspended;
+        std::ranges::copy(group.list_log_holders(), std::back_inserter(sources));
       }
     }
   }

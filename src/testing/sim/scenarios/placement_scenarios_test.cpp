@@ -217,8 +217,7 @@ TEST_P(PlacementScenarioTest, CopiesOfOneNodeShareOneRate) {
   });
   run_for(1s);
   EXPECT_EQ(count_running_moves(), 2);
-  EXPECT_GT(copied_bytes, kBytesPerSecond / 4);
-  EXPECT_LT(copied_bytes, 1.1 * kBytesPerSecond);
+  EXPECT_NEAR(copied_bytes, 2.0 * kBytesPerSecond / GetParam(), 0.1 * kBytesPerSecond);
 }
 
 TEST_P(PlacementScenarioTest, MoveWaitsForAnOpenScan) {
@@ -236,7 +235,8 @@ TEST_P(PlacementScenarioTest, ReplacementOfANodeWaitsForAnOpenScan) {
 TEST_P(PlacementScenarioTest, DrainWaitsForAnOpenScan) {
   start_cluster();
   expect_scan_to_survive([&] { cluster_->get_operator().send_command(kA, DrainCommand{}); });
-  wait_until("the exit", [&] { return !get_simulation().is_running(kA); });
+  wait_until(
+      "the exit", [&] { return !get_simulation().is_running(kA); }, 1s);
 }
 
 TEST_P(PlacementScenarioTest, DrainDoesNotWaitForTheScanOfACrashedClient) {

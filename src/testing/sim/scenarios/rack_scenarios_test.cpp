@@ -2,6 +2,7 @@
 
 #include "cluster/membership/messages.h"
 #include "cluster/replication/messages.h"
+#include "cluster/replication/witness_store_messages.h"
 #include "testing/sim/scenarios/scenario_fixture.h"
 
 namespace tessdb::sim {
@@ -224,6 +225,36 @@ TEST_P(RackScenarioTest, BrokenLinkWithoutTheRackTakesOnlyOneGroupOffline) {
     get_network().heal_partitions();
     expect_service_without_loss(commit_write());
   }
+}
+
+TEST_P(RackScenarioTest, GroupThatHasNeverReachedItsWitnessIsSealedFromItsReplica) {
+  start_cluster();
+  EXPECT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
+  get_network().partition_hosts({first_side_[1]}, {kArbitratorId});
+  crash_nodes(second_side_);
+  run_for(1s);
+  Call write = commit_write({.is_durable = true});
+  restart_with_empty_disk(first_side_[1]);
+  cluster_->end_faults();
+  expect_service_without_loss(write);
+  expect_transfer_count(1);
+}
+
+TEST_P(RackScenarioTest, ViewKeepsTheLogThatARestartedArbitratorIsReading) {
+  start_cluster();
+  pause_nodes(first_side_);
+  Call write = commit_without_rack();
+  cluster_->get_operator().send_command(kArbitratorId, DrainCommand{.is_forced = true});
+  wait_until(
+      "the exit", [&] { return !get_simulation().is_running(kArbitratorId); }, 1min);
+  crash_nodes(peers_);
+  start_nodes({kArbitratorId});
+  get_simulation().pause_thread({kArbitratorId, kWitnessStoreLane}, 1s);
+  run_for(300ms);
+  resume_nodes(first_side_);
+  run_for(300ms);
+  start_nodes(peers_);
+  expect_service_without_loss(write);
 }
 
 TEST_P(RackScenarioTest, GroupStaysOnlineForAReplicaWhoseControlThreadHasReturned) {

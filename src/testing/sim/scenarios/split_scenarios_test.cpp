@@ -186,8 +186,9 @@ TEST_P(ScenarioTest, SplitWhileTheLeadersGroupCannotReachTheArbitrator) {
   run_for(200ms);
   get_network().partition_hosts(first_side_, second_side_);
   run_for(3s);
-  EXPECT_NE(is_live(kA), std::ranges::any_of(peers_, [&](NodeId peer) { return is_live(peer); }));
-  // The winner commits as soon as it reaches its witness, the arbitrator.
+  // The first group is offline until it reaches its witness, the arbitrator.
+  EXPECT_TRUE(get_view().get_group(kA).is_sealed());
+  commit_steps({{history::StepKind::kSetStamp, remote_key_}}, {.is_durable = true});
   EXPECT_FALSE(get_monitor().is_serving(kA) || get_monitor().is_serving(kB));
   get_network().heal_partitions();
   get_network().partition_hosts(first_side_, second_side_);
