@@ -5,6 +5,6 @@
   values, and `'00002024-01-02'` was refused.
 - **Cause:** comments became whitespace everywhere, any eight digits were a compact date, and interval units could repeat.
 - **Fix:** a block comment after a string stays, a compact date has no separator after it, and a repeated unit is a syntax error.
-- **Remaining:** `'20240101-05'` is refused with 22008, where PostgreSQL has 22007, so the tester's script still reports one difference.
+  The syntax of a date is checked before the range of its year, so `'20240101-05'` gets 22007 as in PostgreSQL.
 - **Cost:** `'1 day 2 days'`, which PostgreSQL refuses too, is no longer accepted.
 - **Test:** `test_near_misses_of_rarer_input_forms_match_postgres`.

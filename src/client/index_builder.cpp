@@ -259,7 +259,9 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
     if (id_) {
       return change_schema(DropIndex{table_, name_, id_},
                            [self = shared_from_this()](const TransactionResult& result) {
-                             self->handle_drop_status(result.get_status());
+                             result.get_code() == ErrorCode::kNotFound
+                                 ? self->check_other_finish(result.get_status())
+                                 : self->handle_drop_status(result.get_status());
                            });
     }
     components_.catalog.fetch_catalog(
@@ -272,6 +274,20 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
           }
           self->id_ = index->id;
           self->drop_index();
+        });
+  }
+
+  // Another client or a truncation may have made the index ready, and then the build has succeeded.
+  void check_other_finish(const Status& drop_status) {
+    if (unreported_failure_.is_ok() || std::exchange(has_checked_other_finish_, true)) {
+      return handle_drop_status(drop_status);
+    }
+    components_.catalog.fetch_catalog(
+        kAnyPartition, [self = shared_from_this(), drop_status](const Status& status) {
+          if (!status.is_ok() || !self->find_stored_index().value_or(StoredIndex()).is_ready) {
+            return self->handle_drop_status(status.is_ok() ? drop_status : status);
+          }
+          self->finish_build();
         });
   }
 
@@ -320,6 +336,7 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
   std::optional<TableId> id_;
   std::uint32_t interruption_count_ = 0;
   bool has_started_ = false;
+  bool has_checked_other_finish_ = false;
   std::optional<TransactionResult> finish_result_;  // Of a FinishIndex that may have committed.
   Status unreported_failure_;
 

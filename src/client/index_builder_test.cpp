@@ -39,6 +39,7 @@ class IndexBuilderTest : public ClientCoreFixture {
   void fail_build() {
     refuse_scan();
     answer_schema_change();
+    run_for();
     EXPECT_THAT(get_codes(), testing::ElementsAre(ErrorCode::kOutOfMemory));
   }
 
@@ -92,7 +93,11 @@ TEST_F(IndexBuilderTest, FailedBuildKeepsAKeyThatAnotherClientHasFinished) {
   start_build();
   answer_schema_change();
   change_schema(FinishIndex{"account", "key", list_key_ids().back()});
-  fail_build();
+  refuse_scan();
+  answer_schema_change();
+  answer_schema_change();
+  run_for();
+  EXPECT_THAT(get_codes(), testing::ElementsAre(ErrorCode::kOk));
   EXPECT_EQ(list_key_ids().size(), 2);
 }
 

@@ -54,6 +54,23 @@ bool read_suffixes(TimeScanner& scanner, DatetimeFields& fields) {
   return era == "bc";
 }
 
+// Reads "HH:MM", "HH:MM:SS.FFF", or the same without colons.
+std::int64_t read_time_of_day(TimeScanner& scanner) {
+  const std::size_t digit_count = scanner.count_digits();
+  const bool is_compact = (digit_count == 4 || digit_count == 6) && !scanner.has_digit_suffix(":");
+  std::int64_t total = scanner.read_integer(24, is_compact ? 2 : SIZE_MAX) * kMicrosecondsPerHour;
+  if (!is_compact) {
+    scanner.check_syntax(scanner.consume_text(":"));
+    return total + scanner.read_minutes();
+  }
+  total += scanner.read_integer(59, 2) * kMicrosecondsPerMinute;
+  if (scanner.is_at_digit()) {
+    total += scanner.read_integer(60) * kMicrosecondsPerSecond;
+    total += std::llrint(scanner.read_fraction() * kMicrosecondsPerSecond);
+  }
+  return total;
+}
+
 std::string format_offset(int offset) {
   const int seconds = std::abs(offset);
   const std::string text = fmt::format("{}{:02}:{:02}:{:02}", offset < 0 ? '-' : '+',
@@ -131,17 +148,17 @@ DatetimeFields read_datetime(TimeScanner& scanner) {
   scanner.check_syntax(scanner.count_digits() >= 3);
   const bool is_compact =
       scanner.count_digits() == std::strlen("YYYYMMDD") && !scanner.has_digit_suffix("-/");
-  const std::int64_t year = scanner.read_integer(kMaxYear, is_compact ? 4 : SIZE_MAX);
+  const std::int64_t year = scanner.read_integer(INT32_MAX, is_compact ? 4 : SIZE_MAX);
   const bool has_slashes = scanner.consume_text("/");
   scanner.check_syntax(is_compact || has_slashes || scanner.consume_text("-"));
   const std::int64_t month = scanner.read_integer(12, is_compact ? 2 : SIZE_MAX);
   scanner.check_syntax(is_compact || scanner.consume_text(has_slashes ? "/" : "-"));
   const std::int64_t day = scanner.read_integer(31);
+  scanner.check_syntax(!scanner.consume_text("-"));
+  scanner.check_range(year <= kMaxYear);
   scanner.skip_spaces();
   if (scanner.consume_text("t") || scanner.is_at_digit()) {
-    fields.time_of_day = scanner.read_integer(24) * kMicrosecondsPerHour;
-    scanner.check_syntax(scanner.consume_text(":"));
-    fields.time_of_day += scanner.read_minutes();
+    fields.time_of_day = read_time_of_day(scanner);
     scanner.skip_spaces();
   }
   fields.zone = read_zone_offset(scanner);

@@ -99,8 +99,12 @@ def test_near_misses_of_rarer_input_forms_match_postgres(compare):
     compare(*(f"SELECT {value}" for value in [
         "'b' IN ('a' /* no comma */\n 'b')", "'a' -- joined\n 'b'", "'a' /* c */ NOT IN ('b')",
         "'00002024-01-02'::date", "'00002024/01/02'::date", "'00002024-05'::timestamptz",
-        "timestamp '2000-01-01' + '1m1m'::interval",
-        "timestamp '2000-01-01' + '1 day 2 days'::interval"]))
+        *(f"'{text}'::timestamptz" for text in [
+            "20240101-05", "2024-01-02-05", "2024/01/02-05", "2024-01-02 -05", "2024-01-02+05",
+            "20240101T100000", "20240101T101112.5Z", "2024-01-01 1011+02", "20240101-05-01"]),
+        *(f"timestamp '2000-01-01' + '{text}'::interval" for text in [
+            "1m1m", "1 day 2 days", "01:00 02:00", "1h 02:00", "02:00 5", "1 day 02:00",
+            "1.5 s 3 ms", "1 s 3 ms"])]))
 
 
 def test_rarer_input_forms_match_postgres(compare):

@@ -107,3 +107,23 @@ def test_writes_by_a_unique_key_need_a_linear_number_of_keys(compare):
             "BEGIN", *(f"UPDATE sim SET msisdn = {1000 + key} WHERE imsi = {key}"
                        for key in range(270)),
             "SELECT * FROM sim WHERE msisdn IN (7, 1007)", "COMMIT", "SELECT * FROM sim")
+
+
+@pytest.mark.parametrize("sql", ["UPDATE rule SET hits = 1 WHERE id = 1",
+                                 "UPDATE rule SET priority = 0 WHERE id = 1"])
+def test_savepoint_after_a_shift_of_unique_values(compare, sql):
+    compare("CREATE TABLE rule (id int PRIMARY KEY, priority int UNIQUE, hits int)",
+            "INSERT INTO rule VALUES (3, 1), (2, 2), (1, 3)", "BEGIN",
+            "UPDATE rule SET priority = priority - 1", "SAVEPOINT s", sql, "ROLLBACK TO s",
+            "COMMIT", "SELECT * FROM rule")
+
+
+@pytest.mark.parametrize("move, duplicate", [
+    ("UPDATE sim SET phone = NULL WHERE id = 1; UPDATE sim SET phone = 100 WHERE id = 2",
+     "UPDATE sim SET phone = 100 WHERE id = 1"),
+    ("DELETE FROM sim; INSERT INTO sim VALUES (2, 100)", "INSERT INTO sim VALUES (1, 100)")])
+def test_stored_owner_of_a_moved_value_cannot_take_it_back(compare, move, duplicate):
+    compare("CREATE TABLE sim (id int PRIMARY KEY, phone int UNIQUE)",
+            "INSERT INTO sim VALUES (1, 100), (2, NULL)", f"{move}; {duplicate}",
+            "BEGIN", move, duplicate, "ROLLBACK",
+            "BEGIN", move, "SAVEPOINT s", duplicate, "ROLLBACK TO s", "COMMIT", "SELECT * FROM sim")

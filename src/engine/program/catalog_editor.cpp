@@ -15,10 +15,15 @@ std::optional<std::size_t> find_name(const std::vector<Element>& elements, std::
                                  : std::optional<std::size_t>(match - elements.begin());
 }
 
-// Omits the annotations of keys, which a client of an earlier release drops from a copied schema.
+// Omits the annotations of keys, which a client of an earlier release drops from a copied schema,
+// and the progress of builds.
 std::string encode_definition(TableSchema schema) {
   for (UniqueKeySchema& key : schema.unique_keys) {
     key.annotation.clear();
+    key.is_ready = true;
+  }
+  for (IndexSchema& index : schema.indexes) {
+    index.is_ready = true;
   }
   return encode_to_string(schema);
 }
@@ -132,7 +137,7 @@ class CatalogEditor {
  private:
   Status replace_table(const TableReplacement& replacement) {
     TESSDB_RETURN_IF_ERROR(load_table(replacement.table));
-    TableSchema replaced = schema_;
+    const TableSchema replaced = schema_;
     const TableIds replaced_ids = ids_;
     TESSDB_RETURN_IF_ERROR(load_table(replacement.source));
     schema_.name = replacement.table;
@@ -140,7 +145,9 @@ class CatalogEditor {
       return make_error(ErrorCode::kConflict, "tables '{}' and '{}' have different definitions",
                         replacement.table, replacement.source);
     }
-    schema_ = std::move(replaced);
+    for (std::size_t index = 0; index < schema_.unique_keys.size(); ++index) {
+      schema_.unique_keys[index].annotation = replaced.unique_keys[index].annotation;
+    }
     ids_.sequences = replaced_ids.sequences;
     ids_.sequence_hash_seed = replaced_ids.sequence_hash_seed;
     tables_.erase(replacement.source);

@@ -80,7 +80,11 @@ const Table& get_empty_table() {
 
 Result<const UniqueKey*> find_unique_key(const Table& table, std::string_view name) {
   for (std::size_t index = 0; index < table.unique_keys.size(); ++index) {
-    if (table.schema.unique_keys[index].name != name) {
+    const UniqueKeySchema& key = table.schema.unique_keys[index];
+    if (!key.is_ready && name == key.name + kUnfinishedKeySuffix) {
+      return &table.unique_keys[index];
+    }
+    if (key.name != name) {
       continue;
     }
     if (!table.unique_keys[index].is_ready) {

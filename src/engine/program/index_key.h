@@ -25,6 +25,8 @@ ByteView get_entry_primary_key(const Index* index, ByteView entry);
 // by_index with this name, which no index can have, reads a table in an unspecified order. The
 // order is repeatable while the rows and the primaries stay the same.
 inline constexpr std::string_view kUnorderedIndexName = "\tunordered";
+// After the name of a unique key that is being built, it permits a lookup among the entries so far.
+inline constexpr const char* kUnfinishedKeySuffix = ".$unfinished";
 inline constexpr TableId kUnorderedIndexId{UINT32_MAX};
 
 // The encoding of this is the key of a RowRead that has is_range: the first `row_limit` rows of one

@@ -154,6 +154,7 @@ Step CoveringReadFactory::make_unique_lookup(const SqlTablePointer& table,
   }
   Step lookup(table, source, std::move(values));
   lookup.precedes_writes = true;
+  lookup.lock_key = find_unique_value_footprint(*table, key, row).value();
   return lookup;
 }
 

@@ -45,6 +45,16 @@ bool is_revealing_error(const Selection& selection, const TransactionResult& res
           (std::ranges::count(kValueErrors, result.get_code()) > 0 || exceeds_row_limit(result)));
 }
 
+// Sets Step::last_unique_update_offset.
+void link_unique_updates(std::span<Step> steps) {
+  while (!steps.empty() && !steps.back().updates_unique_columns) {
+    steps = steps.first(steps.size() - 1);
+  }
+  for (Step& step : steps) {
+    step.last_unique_update_offset = &steps.back() - &step;
+  }
+}
+
 }  // namespace
 
 SqlTransaction::SqlTransaction(ClusterContext& cluster, SessionTask& task)
@@ -69,6 +79,7 @@ bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
   const std::size_t first_index = steps_.size();
   const bool can_release_claims = request_released_values(steps);
   mode = can_release_claims ? Mode::kDryRun : mode;
+  link_unique_updates(steps);
   for (Step& step : steps) {
     if (steps_.has_dependency(step, statement_begin_, query_begin_)) {
       throw_repeated_access();
@@ -81,6 +92,9 @@ bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
                                     : evaluate_new_steps(first_index);
   if (can_outlive_error_ && is_revealing_error(evaluation.selection, evaluation.result)) {
     throw_validated_error(evaluation, first_index);
+  }
+  if (evaluation.result.get_code() == ErrorCode::kDuplicateKey) {
+    check_restored_value(evaluation, first_index);
   }
   check_result(evaluation);
   if (!evaluation.result.has_results()) {

@@ -93,6 +93,12 @@ class SqlTransaction {
 
  private:
   struct Evaluation {
+    // Returns null unless a step has failed.
+    [[nodiscard]] const Step* find_failed_step() const {
+      const std::uint32_t index = result.get_failed_operation().value_or(selection.size());
+      return index < selection.size() ? selection[index].step : nullptr;
+    }
+
     Selection selection;
     TransactionResult result;
   };
@@ -120,9 +126,8 @@ class SqlTransaction {
   bool execute_lookups(const std::vector<Step>& lookups);
   // Returns the rows of each read.
   std::vector<ValueRows> execute_reads(std::vector<Step> reads);
-  // Repeats `removed_steps` atomically with the steps from `first_read_index` on, and throws if one
-  // of them fails or has another result.
-  void repeat_removed_steps(std::vector<Step> removed_steps, std::size_t first_read_index);
+  // Repeats `removed_steps` atomically with the steps from `first_read_index` on.
+  Evaluation repeat_removed_steps(std::vector<Step> removed_steps, std::size_t first_read_index);
 
   // unique_claims.cpp
   // Makes each of `steps` that can release a claim return the values that it removes. Returns true
@@ -130,6 +135,9 @@ class SqlTransaction {
   bool request_released_values(std::vector<Step>& steps) const;
   // Adds lookups for the claims that the executed steps from `first_index` on have released.
   void validate_released_claims(std::size_t first_index);
+  // If `failure` is a duplicate of a step before `first_index`, throws it or a conflict, depending
+  // on whether the later steps have caused it.
+  void check_restored_value(const Evaluation& failure, std::size_t first_index);
 
   ClusterContext& cluster_;
   SessionTask& task_;

@@ -43,6 +43,9 @@ struct Step {
   // Of the unique keys from which the step can remove the entry of a stored row.
   std::vector<std::uint16_t> changed_unique_columns;
   bool updates_unique_columns = false;
+  // The distance to the last step of its statement that updates unique columns, or 0. The values
+  // that it writes need be unique only after that step.
+  std::uint32_t last_unique_update_offset = 0;
   bool returns_released_values = false;  // `operation` is from make_releasing_template.
   bool precedes_writes = false;          // It runs before all other steps.
   // False for a plain INSERT, whose result is the same whenever it succeeds.

@@ -159,6 +159,7 @@ Selection StepList::select_with_dependencies(Candidates candidates) {
       for (const std::uint32_t provider : get_providers(footprint)) {
         if (provider < index) {
           candidates[provider] = true;
+          candidates[std::min(provider + steps_[provider].last_unique_update_offset, index)] = true;
         }
       }
     }

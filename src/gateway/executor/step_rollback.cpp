@@ -26,13 +26,12 @@ void SqlTransaction::roll_back_steps(std::size_t step_count) {
   // Insertions that meet no row succeed again.
   if (add_covering_reads(removed_steps) ||
       std::ranges::any_of(removed_steps, &Step::is_observation)) {
-    repeat_removed_steps(std::move(removed_steps), statement_begin_);
+    check_result(repeat_removed_steps(std::move(removed_steps), statement_begin_));
   }
 }
 
 void SqlTransaction::throw_validated_error(const Evaluation& failure, std::size_t first_index) {
-  const std::uint32_t failed_index =
-      failure.selection[failure.result.get_failed_operation().value()].step->index;
+  const std::uint32_t failed_index = failure.find_failed_step()->index;
   const bool is_duplicate = failure.result.get_code() == ErrorCode::kDuplicateKey;
   std::vector<Step> removed_steps = steps_.remove_steps(first_index);
   // The rows of a statement have no order, so the others matter only if they supply the duplicate.
@@ -43,7 +42,7 @@ void SqlTransaction::throw_validated_error(const Evaluation& failure, std::size_
             std::ranges::find_first_of(step.provided, needed) == step.provided.end());
   });
   add_covering_reads(removed_steps);
-  repeat_removed_steps(std::move(removed_steps), first_index);
+  check_result(repeat_removed_steps(std::move(removed_steps), first_index));
   throw StatementConflict("the row that made the statement fail has changed");
 }
 
@@ -111,14 +110,18 @@ std::vector<ValueRows> SqlTransaction::execute_reads(std::vector<Step> reads) {
   return rows;
 }
 
-void SqlTransaction::repeat_removed_steps(std::vector<Step> removed_steps,
-                                          std::size_t first_read_index) {
+SqlTransaction::Evaluation SqlTransaction::repeat_removed_steps(std::vector<Step> removed_steps,
+                                                                std::size_t first_read_index) {
   const std::size_t kept_count = steps_.size();
   for (Step& step : removed_steps) {
     steps_.add_step(std::move(step));
   }
-  check_result(submit_steps(steps_.select_steps_from(first_read_index), Mode::kDryRun));
-  steps_.remove_steps(kept_count);
+  Evaluation evaluation = submit_steps(steps_.select_steps_from(first_read_index), Mode::kDryRun);
+  // After a failure, the caller needs the step.
+  if (evaluation.result.is_ok()) {
+    steps_.remove_steps(kept_count);
+  }
+  return evaluation;
 }
 
 }  // namespace tessdb::gateway

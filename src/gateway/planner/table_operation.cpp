@@ -40,8 +40,9 @@ class TemplateFactory {
     for (const std::uint16_t column_index : table_.unique_keys[unique_key_index].columns) {
       values.push_back(builder.add_argument(draft_.reference_variable(column_index)));
     }
+    const UniqueKeySchema& key = table_.schema.unique_keys[unique_key_index];
     builder.get_operation().key =
-        by_unique_key(table_.schema.unique_keys[unique_key_index].name, std::move(values));
+        by_unique_key(key.is_ready ? key.name : key.name + kUnfinishedKeySuffix, std::move(values));
     return builder;
   }
 

@@ -42,7 +42,8 @@ void choose_conflict_targets(const ParseNode& target, OperationDraft& draft) {
       is_target(table.get_primary_key_name(), definition.key_columns);
   for (std::size_t index = 0; index < definition.unique_keys.size(); ++index) {
     const UniqueKeySchema& key = definition.schema.unique_keys[index];
-    if (key.is_ready && is_target(key.name, definition.unique_keys[index].columns)) {
+    // The cluster already enforces a key that is being built.
+    if ((key.is_ready || !target) && is_target(key.name, definition.unique_keys[index].columns)) {
       draft.add_finder(index);
     }
   }

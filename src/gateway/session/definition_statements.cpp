@@ -1,10 +1,58 @@
 // The members of SqlSession that change the schema.
 
+#include <random>
+
 #include "gateway/catalog/schema_statements.h"
 #include "gateway/executor/schema_change.h"
 #include "gateway/session/sql_session.h"
 
 namespace tessdb::gateway {
+namespace {
+
+constexpr std::uint32_t kMaxNameRetryMilliseconds = 250;
+
+// The cluster keeps index names unique only within a table. Returns what undoes `change` if an
+// index of another table has become ready under the same name.
+std::optional<DropIndex> find_name_collision(const CatalogChange& change,
+                                             const SchemaCache& schema) {
+  const auto* addition = std::get_if<AddUniqueKey>(&change);
+  const DropIndex drop = addition != nullptr ? DropIndex{addition->table, addition->key.name}
+                                             : DropIndex{std::get<CreateIndex>(change).table,
+                                                         std::get<CreateIndex>(change).index.name};
+  const auto has_name = [&](const auto& index) {
+    return index.is_ready && index.name == drop.name;
+  };
+  for (const auto& [name, table] : schema.get_tables()) {
+    if (name != drop.table && !table->is_staged() &&
+        (std::ranges::any_of(table->get_schema().indexes, has_name) ||
+         std::ranges::any_of(table->get_schema().unique_keys, has_name))) {
+      return drop;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+// Of two concurrent builds, at least the later one sees the other. If both do, both start again.
+bool SqlSession::undo_name_collision(const CatalogChange& change) {
+  const auto snapshot = task_.wait_for_callback<Result<SchemaSnapshot>>(
+      [&](auto callback) { cluster_.client.get_schema_async(std::move(callback)); },
+      SessionTask::Interruptible::kNo);
+  if (!snapshot.is_ok()) {
+    return false;  // The index exists, so the statement must not fail.
+  }
+  cluster_.schema.update_tables(*snapshot);
+  const std::optional<DropIndex> drop = find_name_collision(change, cluster_.schema);
+  return drop &&
+         task_
+             .wait_for_callback<TransactionResult>(
+                 [&](auto callback) {
+                   cluster_.client.drop_index_async(drop->table, drop->name, std::move(callback));
+                 },
+                 SessionTask::Interruptible::kNo)
+             .is_ok();
+}
 
 std::string SqlSession::execute_definition(const Invocation& invocation) {
   require_write_access(Role::kAdmin);
@@ -22,13 +70,20 @@ std::string SqlSession::execute_definition(const Invocation& invocation) {
   try {
     last_commit_epoch_ = change_schema(*definition.change, cluster_, task_,
                                        settings_.is_enabled(Setting::kWaitForDurability));
-    return definition.command_tag;
   } catch (const SqlError& error) {
     // The errors about the existence of an object are in class 42.
     if (!definition.is_optional || !error.code.starts_with("42")) {
       throw;
     }
     failure = error;
+  }
+  if (!failure) {
+    if (invocation.statement.node.get_type() != "IndexStmt" ||
+        !undo_name_collision(*definition.change)) {
+      return definition.command_tag;
+    }
+    task_.sleep_for(std::random_device()() % kMaxNameRetryMilliseconds * 1ms);
+    return execute_definition(invocation);
   }
   cluster_.refresh_schema(task_);
   if (!is_change_redundant(*definition.change, *failure, cluster_.schema)) {

@@ -69,10 +69,21 @@ constexpr IntervalUnit kIntervalUnits[] = {
 
 using IntervalUnitSet = std::array<bool, std::size(kIntervalUnits)>;
 
+// Marks the units of up to `max_length` microseconds, none of which may be used yet.
+void use_time_units(TimeScanner& scanner, std::int64_t max_length, IntervalUnitSet& used_units) {
+  for (std::size_t index = 0; index < used_units.size(); ++index) {
+    if (const std::int64_t length = kIntervalUnits[index].length.microseconds;
+        length > 0 && length <= max_length) {
+      scanner.check_syntax(!std::exchange(used_units[index], true));
+    }
+  }
+}
+
 // Reads "HH:MM:SS", or a number and its unit, which must not be among `used_units` yet.
 Interval read_interval_term(TimeScanner& scanner, IntervalUnitSet& used_units) {
   const std::int64_t count = scanner.read_integer(INT64_MAX);
   if (scanner.consume_text(":")) {
+    use_time_units(scanner, kMicrosecondsPerHour, used_units);
     return Interval::from_parts(__int128{count} * kMicrosecondsPerHour + scanner.read_minutes(), 0,
                                 0);
   }
@@ -86,6 +97,9 @@ Interval read_interval_term(TimeScanner& scanner, IntervalUnitSet& used_units) {
                        !std::exchange(used_units[unit - kIntervalUnits], true));
   if (scanner.get_error() != ErrorCode::kOk) {
     return {};
+  }
+  if (fraction != 0 && unit->length.microseconds == kMicrosecondsPerSecond) {
+    use_time_units(scanner, kMicrosecondsPerSecond - 1, used_units);
   }
   if (fraction != 0 && unit->length.months != 0) {
     throw_unsupported("an interval with a fraction of a month or year");

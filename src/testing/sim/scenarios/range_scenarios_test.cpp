@@ -71,6 +71,41 @@ TEST_P(BackfillScenarios, PowerLossLeavesNoEntryOut) {
   EXPECT_EQ(to_string(execute_program(lookups, {}).get_status()), "ok");
 }
 
+// The truncation starts just before the backfill fails, so it can precede the drop of the key.
+TEST_F(RangeScenarios, TruncationDuringAFailingBuild) {
+  Program duplicates;
+  duplicates.insert("item", {1});
+  duplicates.insert("item", {2});
+  std::optional<TransactionResult> build;
+  // The wait for durability starts each build at the same point of an epoch.
+  const auto start_build = [&] {
+    EXPECT_TRUE(execute_program(duplicates, {.waits_for_durability = true}).is_ok());
+    build.reset();
+    get_client().add_unique_key_async("item", {"amount", {"amount"}},
+                                      [&](const TransactionResult& result) { build = result; });
+    return cluster_.get_simulation().get_time();
+  };
+  const auto wait_for_build = [&] {
+    EXPECT_TRUE(cluster_.run_until([&] { return build.has_value(); }, 1min));
+  };
+  const auto truncate_and_check = [&] {
+    get_client().truncate_table_async("item", false, store_result_);
+    EXPECT_TRUE(wait_for_result().is_ok());
+    wait_for_build();
+    get_client().drop_index_async("item", "amount", store_result_);
+    EXPECT_EQ(wait_for_result().is_ok(), build.value().is_ok());
+  };
+  const TimePoint start_time = start_build();
+  wait_for_build();
+  const Duration build_time = cluster_.get_simulation().get_time() - start_time;
+  truncate_and_check();
+  for (Duration lead_time{}; lead_time < 4ms; lead_time += 100us) {
+    start_build();
+    cluster_.run_for(build_time - lead_time);
+    truncate_and_check();
+  }
+}
+
 // The range exceeds the budget of a medium request, so each partition writes its own rows.
 class BroadcastScenarios : public RangeScenarios {
  protected:

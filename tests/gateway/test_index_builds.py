@@ -1,0 +1,46 @@
+"""Statements that meet an index which is still being built."""
+
+import concurrent.futures
+import os
+import signal
+
+import psycopg
+
+from gateway.comparison import execute_statement
+from harness.sql_servers import open_gateway
+from harness.waiting import wait_until
+
+
+def test_statements_with_an_unfinished_unique_key(start_cluster):
+    # The scan of the build waits for the end of an epoch.
+    cluster = start_cluster(node_count=2, settings={"durability.epoch_interval": "1s"})
+    with (open_gateway(cluster) as server, open_gateway(cluster) as other_server,
+          psycopg.connect(server.get_connection_string(), autocommit=True) as connection):
+        connection.execute("CREATE TABLE t (id int PRIMARY KEY, code int)")
+        builder = psycopg.connect(other_server.get_connection_string())
+        builder.pgconn.send_query(b"CREATE UNIQUE INDEX by_code ON t (code)")
+        wait_until(lambda: execute_statement(
+            connection, "INSERT INTO t VALUES (1, 1), (2, 1); SELECT 1 / 0")["sqlstate"]
+            == b"23505", "the start of the build")
+        os.kill(other_server.process_id, signal.SIGSTOP)
+        try:
+            assert connection.execute("INSERT INTO t VALUES (1, 1), (2, 1) ON CONFLICT DO NOTHING "
+                                      "RETURNING id").fetchall() == [(1,)]
+            assert connection.execute("INSERT INTO t VALUES (3, 1), (4, 4) ON CONFLICT DO NOTHING "
+                                      "RETURNING id").fetchall() == [(4,)]
+            connection.execute("BEGIN; TRUNCATE t; INSERT INTO t VALUES (5, 1); COMMIT")
+            assert connection.execute("SELECT id FROM t WHERE code = 1").fetchall() == [(5,)]
+        finally:
+            os.kill(other_server.process_id, signal.SIGCONT)
+            builder.close()
+
+
+def test_concurrent_indexes_do_not_share_a_name(connect):
+    def create_index(connection, table):
+        return execute_statement(connection, f"CREATE INDEX by_id ON {table} (id)")["sqlstate"]
+
+    connect().execute("CREATE TABLE a (id int)").execute("CREATE TABLE b (id int)")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        for _ in range(3):
+            assert set(executor.map(create_index, [connect(), connect()], "ab")) == {None, b"42P07"}
+            connect().execute("DROP INDEX by_id")
