@@ -7,7 +7,9 @@
 
 #include <csignal>
 
+#include "common/resource_limits.h"
 #include "config/config_file.h"
+#include "gateway/process_memory.h"
 #include "gateway/protocol/startup.h"
 #include "gateway/runtime/gateway_worker.h"
 #include "gateway/runtime/user_watcher.h"
@@ -129,6 +131,7 @@ Status run_gateway(const GatewayOptions& options) {
   gateway.request_timeout = options.request_timeout;
   gateway.limits = compute_connection_limits(config, options.thread_count, get_descriptor_limit());
   load_time_zones();
+  set_available_memory(read_resource_limits().memory_bytes);
   select_gateway_user(config.security);
   start_logging("gateway");
   TESSDB_ASSIGN_OR_RETURN(address, resolve_address(options.host, options.port));

@@ -2,6 +2,7 @@
 
 #include <jemalloc/jemalloc.h>
 
+#include "gateway/process_memory.h"
 #include "gateway/sql_error.h"
 
 // It is null in unit tests and with a sanitizer, where the growth is always 0.
@@ -11,8 +12,11 @@ namespace tessdb::gateway {
 namespace {
 
 constexpr std::int64_t kMaxMemoryGrowth = 400 << 20;
+constexpr std::int64_t kBytesPerMeasurement = 2 << 20;
 
 thread_local std::int64_t growth_baseline = 0;
+// The lowest net allocation since this thread has measured the free memory.
+thread_local std::int64_t measurement_baseline = 0;
 
 const std::uint64_t* find_thread_counter(const char* name) {
   static constexpr std::uint64_t kZero = 0;
@@ -38,9 +42,24 @@ void set_memory_growth(std::int64_t byte_count) {
 }
 
 void check_memory_growth() {
-  if (get_memory_growth() > kMaxMemoryGrowth) {
+  const std::int64_t allocated_bytes = get_net_allocated_bytes();
+  const std::int64_t growth = allocated_bytes - growth_baseline;
+  if (growth > kMaxMemoryGrowth) {
     throw SqlError(sqlstate::kProgramLimitExceeded,
                    "the statement needs more than {} bytes of memory", kMaxMemoryGrowth);
+  }
+  measurement_baseline = std::min(measurement_baseline, allocated_bytes);
+  if (allocated_bytes - measurement_baseline > kBytesPerMeasurement) {
+    measurement_baseline = allocated_bytes;
+    update_free_memory();
+  }
+  check_free_memory(std::max<std::int64_t>(growth, 0));
+}
+
+void release_unused_pages() {
+  if (&mallctl != nullptr) {
+    mallctl(fmt::format("arena.{}.purge", MALLCTL_ARENAS_ALL).c_str(), nullptr, nullptr, nullptr,
+            0);
   }
 }
 

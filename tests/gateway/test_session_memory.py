@@ -1,5 +1,6 @@
-"""One session takes a bounded part of its gateway's memory."""
+"""Sessions take a bounded part of their gateway's memory."""
 
+import contextlib
 import re
 from pathlib import Path
 
@@ -8,9 +9,15 @@ import pytest
 
 from gateway.comparison import execute_statement
 from harness.sql_servers import open_gateway
+from harness.waiting import wait_until
 
 MAX_RESIDENT_BYTES = 600 << 20
 COMMAND_OK = psycopg.pq.ExecStatus.COMMAND_OK
+
+
+def read_peak_bytes(server):
+    status = Path(f"/proc/{server.process_id}/status").read_text()
+    return int(re.findall(r"VmHWM:\s+(\d+)", status)[0]) << 10
 
 
 @pytest.fixture
@@ -22,8 +29,7 @@ def session(shared_cluster, gateway):
     with (open_gateway(shared_cluster, 1) as server,
           psycopg.connect(server.get_connection_string(), autocommit=True) as connection):
         yield connection
-        status = Path(f"/proc/{server.process_id}/status").read_text()
-        assert int(re.findall(r"VmHWM:\s+(\d+)", status)[0]) << 10 < MAX_RESIDENT_BYTES
+        assert read_peak_bytes(server) < MAX_RESIDENT_BYTES
 
 
 def repeat_item(pattern, count):
@@ -60,3 +66,32 @@ def test_large_prepared_statements_leave_room_for_small_ones(session):
 
 def test_application_name_is_truncated(compare):
     compare(f"SET application_name = '{'a' * 29_000}'", "SHOW application_name")
+
+
+def prepare_long_text(connection, index):
+    return connection.pgconn.prepare(f"s{index}".encode(), b"SELECT 1" + b" " * 10**6)
+
+
+def insert_wide_rows(connection, index):
+    rows = ", ".join(f"({4 * index + offset}, $1)" for offset in range(4))
+    return connection.pgconn.exec_params(f"INSERT INTO t VALUES {rows}".encode(), [b"x" * 250_000])
+
+
+@pytest.mark.parametrize("allocate_megabyte", [prepare_long_text, insert_wide_rows])
+def test_all_sessions_stay_within_host_memory(start_small_cluster, allocate_megabyte):
+    host_bytes = 256 << 20
+    with (open_gateway(start_small_cluster(host_bytes // 2, node_count=2), 1) as server,
+          contextlib.ExitStack() as connections):
+        def fill_session():
+            connection = connections.enter_context(contextlib.closing(
+                psycopg.connect(server.get_connection_string(), autocommit=True)))
+            connection.execute("BEGIN; SAVEPOINT s")
+            return {allocate_megabyte(connection, index).error_field(
+                psycopg.pq.DiagnosticField.SQLSTATE) for index in range(10)}
+
+        server.run_psql("CREATE TABLE t (id int PRIMARY KEY, data text)")
+        assert any(b"53200" in fill_session() for _ in range(30))
+        assert read_peak_bytes(server) < host_bytes
+        assert server.run_psql("INSERT INTO t VALUES (-1)") == "INSERT 0 1"
+        connections.close()
+        wait_until(lambda: fill_session() == {None}, "free memory")

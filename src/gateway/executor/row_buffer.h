@@ -4,6 +4,7 @@
 
 #include "gateway/expression/expression_evaluator.h"
 #include "gateway/memory_growth.h"
+#include "gateway/process_memory.h"
 #include "gateway/sql_error.h"
 #include "tessdb/limits.h"
 
@@ -24,6 +25,7 @@ inline void check_buffer_size(std::size_t byte_count, std::string_view subject,
     throw SqlError(sqlstate::kProgramLimitExceeded, "{} needs more than {} bytes of memory",
                    subject, limit);
   }
+  check_free_memory(byte_count);
 }
 
 // Rows of one width, which own their values.

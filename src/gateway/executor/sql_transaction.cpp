@@ -157,6 +157,7 @@ void SqlTransaction::commit() {
 
 std::optional<Epoch> SqlTransaction::commit_and_restart() {
   commit();
+  task_.set_memory_checks(true);
   statement_begin_ = 0;
   discard_statement();
   return std::exchange(commit_epoch_, std::nullopt);
@@ -357,6 +358,7 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
     if (is_commit && result.is_ok()) {
       commit_epoch_ = result.get_epoch();
       last_commit_id_ = result.get_id();
+      task_.set_memory_checks(false);
     }
     read_epoch_ = std::max(read_epoch_, result.get_epoch());
     if (result.get_code() != ErrorCode::kSchemaChanged) {

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "gateway/process_memory.h"
 #include "tessdb/limits.h"
 
 namespace tessdb::gateway {
@@ -51,6 +52,7 @@ std::vector<Step> StepList::remove_steps(std::size_t index) {
 
 void StepList::check_size() const {
   check_transaction_size(steps_.size() - validation_count_, byte_count_);
+  check_free_memory(steps_.size() * sizeof(Step));
   if (validation_count_ > kMaxValidationCount) {
     throw SqlError(sqlstate::kProgramLimitExceeded,
                    "the transaction must validate more than {} rolled-back or released keys",

@@ -3,6 +3,7 @@
 #include "engine/program/codecs.h"
 #include "engine/program/expression_rewriting.h"
 #include "engine/program/index_key.h"
+#include "gateway/process_memory.h"
 #include "gateway/sql_error.h"
 #include "tessdb/limits.h"
 
@@ -162,6 +163,10 @@ void check_transaction_size(std::size_t operation_count, std::size_t byte_count)
                     fmt::format("the transaction exceeds {} rows or keys, or {} bytes",
                                 kMaxOperationCount, kMaxTransactionBytes)});
   }
+  // A step, and its copies in the program and the request.
+  constexpr std::size_t kBytesPerOperation = 2 * kKiB;
+  constexpr std::size_t kValueCopyCount = 3;
+  check_free_memory(operation_count * kBytesPerOperation + byte_count * kValueCopyCount);
 }
 
 TemplateBuilder::TemplateBuilder(SourceSet source, OperationKind kind, const std::string& table)

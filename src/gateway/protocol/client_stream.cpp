@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include "gateway/process_memory.h"
 #include "gateway/protocol/wire.h"
 #include "io/poller.h"
 
@@ -13,6 +14,15 @@ constexpr std::size_t kLengthSize = sizeof(std::uint32_t);
 constexpr std::size_t kFlushThreshold = 64 * kKiB;
 constexpr std::size_t kMaxIdleBufferSize = 256 * kKiB;
 constexpr std::size_t kMaxIdleOutputSize = 2 * kMiB;
+
+// The rest of a message cannot be skipped, so the session ends.
+void check_input_memory(std::size_t size) {
+  try {
+    check_free_memory(size);
+  } catch (const SqlError& error) {
+    throw ConnectionEnd(sqlstate::kOutOfMemory, error.what());
+  }
+}
 
 }  // namespace
 
@@ -86,6 +96,7 @@ ByteView ClientStream::peek_bytes(std::size_t size) {
     if (input_.empty() && input_.capacity() > kMaxIdleBufferSize) {
       input_ = {};
     }
+    check_input_memory(size);
     receive_input();
   }
   return input_.get_view().substr(input_offset_, size);

@@ -1,5 +1,6 @@
 #include "gateway/protocol/copy_reader.h"
 
+#include "gateway/process_memory.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/value_format.h"
 
@@ -50,6 +51,7 @@ void CopyReader::fill_buffer() {
     const std::optional<ByteView> data = receive_data_();
     is_at_end_ = !data;
     buffer_.append(data.value_or(""));
+    check_free_memory(buffer_.size());
   }
   whole_size_ = is_at_end_ ? buffer_.size() : format_.measure_whole_records(buffer_);
   if (whole_size_ == 0 && !is_at_end_) {

@@ -54,6 +54,7 @@ void QueryProtocol::serve_messages() {
     if (message.type == frontend::kSync || message.type == frontend::kQuery ||
         message.type == frontend::kFunctionCall) {
       skips_until_sync = false;
+      session_.resume_memory_checks();
       send_ready();
     } else if (skips_until_sync) {
       stream_.flush_output();
@@ -320,6 +321,7 @@ void QueryProtocol::check_session_size(std::size_t added_bytes) const {
                    "the session's portals exceed {} bytes, or their plans {} bytes",
                    kMaxBufferedRowBytes, kMaxPortalPlanBytes);
   }
+  check_free_memory(byte_count + (added_bytes > 0 ? plan_bytes : 0));
 }
 
 void QueryProtocol::check_describable(const SqlStatement& statement) const {

@@ -45,6 +45,7 @@ void StatementStore::add_statement(std::string_view name, std::shared_ptr<SqlSta
       throw SqlError(sqlstate::kProgramLimitExceeded,
                      "the session's prepared statements exceed {} bytes", limit);
     }
+    check_free_memory(retained_bytes_ + entry.retained_bytes + compiled_bytes_);
     entry.sql = entry.statement->tree->get_sql();
     retained_bytes_ += entry.retained_bytes;
   }

@@ -186,6 +186,7 @@ void GatewayWorker::run_loop(const std::stop_token& stop) {
     const TimePoint now = read_clock();
     if (now >= timer_time) {
       timer_time = now + kTimerInterval;
+      update_free_memory();
       for (const auto& [task, session] : sessions_) {
         session->revalidate_user();
         stop.stop_requested() ? session->stream.request_shutdown("the gateway is shutting down")
@@ -237,6 +238,9 @@ void GatewayWorker::start_new_sessions() {
 }
 
 void GatewayWorker::start_session(FileDescriptor& socket, const SocketAddress& peer) {
+  if (is_memory_exhausted()) {
+    throw std::bad_alloc();
+  }
   // The last stack that fits must leave address space for the heap of the existing sessions.
   const Fiber headroom(kAddressSpaceHeadroom, nullptr);
   auto session = std::make_unique<Session>(*this, socket, peer);

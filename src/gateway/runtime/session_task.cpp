@@ -2,6 +2,7 @@
 
 #include "gateway/memory_growth.h"
 #include "gateway/parser/parse_tree.h"
+#include "gateway/process_memory.h"
 #include "gateway/sql_error.h"
 #include "io/poller.h"
 
@@ -28,7 +29,13 @@ void SessionTask::wake_if_due(TimePoint now) {
 void SessionTask::run() {
   is_ready_ = false;
   set_memory_growth(0);
+  set_free_memory_checks(checks_memory_);
   fiber_.resume();
+}
+
+void SessionTask::set_memory_checks(bool is_enabled) {
+  checks_memory_ = is_enabled;
+  set_free_memory_checks(is_enabled);
 }
 
 void SessionTask::wait_for_wake(TimePoint wake_time) {

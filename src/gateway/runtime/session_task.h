@@ -52,6 +52,8 @@ class SessionTask {
   void discard_cancel_request() { is_cancel_requested_ = false; }
   // A `timeout` of zero is none.
   void begin_statement(Duration timeout);
+  // Like set_free_memory_checks, for this task.
+  void set_memory_checks(bool is_enabled);
   // Returns zero if the statement has no timeout.
   [[nodiscard]] Duration get_remaining_time() const;
   // Throws ConnectionEnd with 57P01 after request_shutdown.
@@ -95,6 +97,7 @@ class SessionTask {
   std::optional<std::string> shutdown_reason_;
   std::uint32_t iteration_count_ = 0;
   bool is_ready_ = false;
+  bool checks_memory_ = true;
   std::atomic<bool> is_cancel_requested_ = false;
   TimePoint wake_time_ = kNever;
   TimePoint statement_deadline_ = kNever;

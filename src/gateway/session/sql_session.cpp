@@ -1,6 +1,7 @@
 #include "gateway/session/sql_session.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 
 #include <future>
 #include <thread>
@@ -33,6 +34,19 @@ bool can_depend_on_schema(const SqlError& error) {
   return std::ranges::count(kIndependentClasses, error.code.substr(0, 2)) == 0;
 }
 
+// Each byte counts as a token, unless it is a space or continues a word.
+std::size_t estimate_parser_bytes(std::string_view sql) {
+  constexpr std::size_t kBytesPerToken = 300;
+  std::size_t token_count = 0;
+  bool is_in_word = false;
+  for (const char byte : sql) {
+    const bool was_in_word =
+        std::exchange(is_in_word, absl::ascii_isalnum(byte) || !absl::ascii_isascii(byte));
+    token_count += (was_in_word && is_in_word) || absl::ascii_isspace(byte) ? 0 : 1;
+  }
+  return sql.size() + token_count * kBytesPerToken;
+}
+
 }  // namespace
 
 // Parsing takes up to a microsecond and 300 bytes for each byte of SQL. So a large text is parsed
@@ -44,6 +58,8 @@ std::shared_ptr<const ParseTree> SqlSession::parse_sql(std::string_view sql) {
   std::packaged_task<std::shared_ptr<const ParseTree>()> parse([sql] {
     static std::mutex mutex;
     const std::lock_guard lock(mutex);
+    update_free_memory();
+    check_free_memory(estimate_parser_bytes(sql));
     return std::make_shared<const ParseTree>(sql);
   });
   auto tree = parse.get_future();
@@ -151,6 +167,7 @@ void SqlSession::check_not_failed(const SqlStatement& statement) const {
 
 void SqlSession::begin_statement(const SqlStatement& statement) {
   check_not_failed(statement);
+  resume_memory_checks();
   task_.begin_statement(settings_.get_duration(Setting::kStatementTimeout));
   task_.yield_periodically();
   if (!ends_failed_block(statement.node)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "engine/program/catalog_change.h"
 #include "gateway/executor/plan_executor.h"
 #include "gateway/executor/staged_tables.h"
 #include "gateway/session/session_settings.h"
@@ -81,6 +82,8 @@ class SqlSession final : public SessionContext {
                              StatementChannel& channel);
   void finish_batch();
   void fail_transaction();
+  // Call it once the results of the last commit are formatted.
+  void resume_memory_checks() { task_.set_memory_checks(true); }
   // Throws 25P02 if the transaction has failed, unless `statement` ends that state.
   void check_not_failed(const SqlStatement& statement) const;
 
