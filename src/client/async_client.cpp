@@ -8,6 +8,7 @@
 #include "engine/program/import_log_table.h"
 #include "engine/program/program_check.h"
 #include "engine/program/sequences.h"
+#include "engine/program/staged_table_name.h"
 
 namespace tessdb {
 namespace {
@@ -43,7 +44,7 @@ Task make_schema_change_task(CatalogChange change, TransactionCallback callback)
 std::vector<TableSchema> list_schemas(const Catalog& catalog) {
   std::vector<TableSchema> schemas;
   for (const auto& [name, table] : catalog.get_tables()) {
-    if (name != kImportLogTable) {
+    if (name != kImportLogTable && name != kStagingLeaseTable) {
       schemas.push_back(table->schema);
     }
   }

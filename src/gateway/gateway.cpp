@@ -143,8 +143,8 @@ Status run_gateway(const GatewayOptions& options) {
     const ClientOptions client_options{.threading = Threading::kCallerDriven,
                                        .default_timeout = options.request_timeout};
     TESSDB_ASSIGN_OR_RETURN(client, Client::connect(options.config_path, client_options));
-    workers.push_back(
-        std::make_unique<GatewayWorker>(gateway, std::move(client), std::move(poller)));
+    workers.push_back(std::make_unique<GatewayWorker>(gateway, std::move(client), std::move(poller),
+                                                      workers.empty()));
   }
   const auto user_watcher = UserWatcher::start(gateway, options.request_timeout);
   TESSDB_RETURN_IF_ERROR(user_watcher.get_status());

@@ -154,7 +154,7 @@ DatetimeFields read_datetime(TimeScanner& scanner) {
   const std::int64_t month = scanner.read_integer(12, is_compact ? 2 : SIZE_MAX);
   scanner.check_syntax(is_compact || scanner.consume_text(has_slashes ? "/" : "-"));
   const std::int64_t day = scanner.read_integer(31);
-  scanner.check_syntax(!scanner.consume_text("-"));
+  scanner.check_syntax(has_slashes || !scanner.consume_text("-"));
   scanner.check_range(year <= kMaxYear);
   scanner.skip_spaces();
   if (scanner.consume_text("t") || scanner.is_at_digit()) {

@@ -1,11 +1,14 @@
 """Only its own transaction sees a staged table."""
 
-import time
+import contextlib
+import os
+import re
+import signal
 
 import psycopg
 import pytest
 
-from harness.programs import kill_program, start_program
+from harness.sql_servers import open_gateway
 from harness.waiting import wait_until
 
 
@@ -34,17 +37,29 @@ def test_restart_of_a_sequence_conflicts_with_staged_rows(connect):
         loader.execute("COMMIT")
 
 
-@pytest.mark.xfail(reason="GW18: a staged table has no lease", raises=AssertionError, strict=True)
-def test_staged_table_ends_with_its_gateway(gateway, shared_cluster, free_port, tmp_path):
-    gateway.run_psql("CREATE TABLE t (id int)")
-    log_path = tmp_path / "gateway.log"
-    process = start_program(shared_cluster.make_command("gateway", "--port", free_port), log_path)
-    try:
-        wait_until(lambda: "listening on" in log_path.read_text(), "the gateway")
-        loader = psycopg.connect(gateway.get_connection_string(), port=free_port)
-        loader.execute("TRUNCATE t")
-    finally:
-        kill_program(process)
-    loader.close()
-    time.sleep(1)
-    assert "$staged$" not in gateway.run_psql(r"\dt")
+def test_staged_table_lasts_while_its_gateway_runs(gateway, shared_cluster):
+    def list_staged_tables():
+        return re.findall(r"(\w+)\$staged", gateway.run_psql(r"\dt"))
+
+    def stage_table(server, name):
+        gateway.run_psql(f"CREATE TABLE {name} (id int)")
+        loader = psycopg.connect(server.get_connection_string())
+        loader.execute(f"TRUNCATE {name}")
+        return contextlib.closing(loader)
+
+    arguments = ["--timeout", 3]
+    with (open_gateway(shared_cluster, 1, arguments) as live_server,
+          open_gateway(shared_cluster, 1, arguments) as silent_server,
+          stage_table(live_server, "live") as live_loader,
+          stage_table(silent_server, "silent") as silent_loader):
+        os.kill(silent_server.process_id, signal.SIGSTOP)
+        try:
+            wait_until(lambda: "silent" not in list_staged_tables(), "the end of the lease")
+        finally:
+            os.kill(silent_server.process_id, signal.SIGCONT)
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            silent_loader.commit()
+        live_loader.commit()
+        live_loader.execute("TRUNCATE live")
+    assert list_staged_tables() == []
+    assert len(gateway.run_psql(r"\dt").splitlines()) == 2

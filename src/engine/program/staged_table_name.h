@@ -12,6 +12,8 @@
 namespace tessdb {
 
 inline constexpr std::string_view kStagingMarker = "$staged$";
+// Has a row for each staged table, which its gateway renews. Lists of tables omit it.
+inline constexpr const char* kStagingLeaseTable = "$staging_lease";
 
 inline std::string make_staged_table_name(std::string_view real_name, std::uint64_t number) {
   return fmt::format("{}{}{:016x}", real_name, kStagingMarker, number);

@@ -45,6 +45,12 @@ void check_change_result(const CatalogChange& change, const TransactionResult& r
                                                              : sqlstate::kDuplicateTable,
                    "{}", message);
   }
+  const auto* replacement = std::get_if<ReplaceTables>(&change);
+  if (result.get_code() == ErrorCode::kUnknownTable && replacement != nullptr &&
+      !replacement->replacements.front().source.empty()) {
+    throw SqlError(sqlstate::kSerializationFailure, "a table was dropped concurrently: {}",
+                   message);
+  }
   if (result.get_code() == ErrorCode::kNotFound) {
     throw SqlError(sqlstate::kUndefinedObject, "{}", message);
   }

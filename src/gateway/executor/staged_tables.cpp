@@ -23,7 +23,7 @@ auto report_unknown_as_aborted(Function function) {
 
 StagedTables::~StagedTables() {
   for (const TableReplacement& replacement : replacements_) {
-    drop_table(replacement.source);
+    cluster_.staging_leases.release_lease(replacement.source, false);
   }
 }
 
@@ -34,10 +34,11 @@ void StagedTables::stage_table(const SqlTable& table, bool requires_empty_table)
       name, load_unaligned<std::uint64_t>(generate_random_bytes(sizeof(std::uint64_t)).data()));
   if (const auto earlier = std::ranges::find(replacements_, name, &TableReplacement::table);
       earlier != replacements_.end()) {
-    drop_table(earlier->source);
+    cluster_.staging_leases.release_lease(earlier->source, false);
     replacements_.erase(earlier);
   }
   replacements_.push_back({name, schema.name, requires_empty_table});
+  cluster_.staging_leases.acquire_lease(schema.name, task_);
   report_unknown_as_aborted(
       [&] { return change_schema(CreateTable{schema}, cluster_, task_, false); });
   cluster_.refresh_schema(task_);
@@ -75,12 +76,10 @@ Epoch StagedTables::publish_tables(bool waits_for_durability) {
   }
   const Epoch epoch = change_schema(ReplaceTables{replacements_, unchanged_since_}, cluster_, task_,
                                     waits_for_durability);
-  replacements_.clear();
+  for (const TableReplacement& replacement : std::exchange(replacements_, {})) {
+    cluster_.staging_leases.release_lease(replacement.source, true);
+  }
   return epoch;
-}
-
-void StagedTables::drop_table(const std::string& name) {
-  cluster_.client.drop_table_async(name, [](const TransactionResult& /*result*/) {});
 }
 
 }  // namespace tessdb::gateway

@@ -35,8 +35,6 @@ class StagedTables {
   Epoch publish_tables(bool waits_for_durability);
 
  private:
-  void drop_table(const std::string& name);
-
   ClusterContext& cluster_;
   SessionTask& task_;
   std::optional<SchemaVersion> unchanged_since_;

@@ -6,6 +6,7 @@
 #include "common/metrics.h"
 #include "gateway/catalog/sql_table.h"
 #include "gateway/runtime/row_locks.h"
+#include "gateway/runtime/staging_leases.h"
 #include "gateway/sql_error.h"
 #include "tessdb/async_client.h"
 
@@ -40,6 +41,7 @@ struct ClusterContext {
       metrics.get_counter("gateway_errors_total", "Errors reported to SQL sessions");
   std::uint64_t wide_request_count = 0;
   SchemaCache schema;
+  StagingLeases staging_leases{*this};
   FrequencySketch<4096, 8192> write_frequencies;
   boost::unordered_flat_map<std::string, PreparedTransaction> program_cache;
 };

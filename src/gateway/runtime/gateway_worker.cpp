@@ -155,12 +155,18 @@ class GatewayWorker::Session {
   std::uint64_t users_revision_ = 0;
 };
 
-GatewayWorker::GatewayWorker(GatewayState& gateway, std::unique_ptr<Client> client, Poller poller)
+GatewayWorker::GatewayWorker(GatewayState& gateway, std::unique_ptr<Client> client, Poller poller,
+                             bool is_first)
     : gateway_(gateway),
       client_(std::move(client)),
       cluster_(*client_, gateway.row_locks),
       poller_(std::move(poller)),
       wake_event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)),
+      lease_task_(ready_tasks_,
+                  [this, is_first] {
+                    cluster_.staging_leases.maintain_leases(lease_task_, gateway_.request_timeout,
+                                                            is_first);
+                  }),
       thread_([this](const std::stop_token& stop) { run_loop(stop); }) {}
 
 GatewayWorker::~GatewayWorker() = default;
@@ -182,7 +188,8 @@ void GatewayWorker::run_loop(const std::stop_token& stop) {
   TESSDB_CHECK(poller_.add_descriptor(client_descriptor, EPOLLIN, nullptr).is_ok());
   TESSDB_CHECK(poller_.add_descriptor(wake_event_, EPOLLIN | EPOLLET, this).is_ok());
   TimePoint timer_time = read_clock();
-  while (!stop.stop_requested() || !sessions_.empty()) {
+  lease_task_.run();
+  while (!lease_task_.is_finished()) {
     const TimePoint now = read_clock();
     if (now >= timer_time) {
       timer_time = now + kTimerInterval;
@@ -192,6 +199,9 @@ void GatewayWorker::run_loop(const std::stop_token& stop) {
         stop.stop_requested() ? session->stream.request_shutdown("the gateway is shutting down")
                               : task->wake_if_due(now);
       }
+      // The last sessions may have left tables to drop.
+      stop.stop_requested() && sessions_.empty() ? lease_task_.request_shutdown("")
+                                                 : lease_task_.wake_if_due(now);
     }
     const TimePoint wake_time =
         ready_tasks_.empty() ? std::clamp(client_->get_next_poll_time(), now, timer_time) : now;
@@ -201,7 +211,9 @@ void GatewayWorker::run_loop(const std::stop_token& stop) {
         has_replies = true;
       } else if (event.data.ptr == this) {
         wake_requested_tasks();
-        start_new_sessions();
+        if (!lease_task_.is_shutting_down()) {
+          start_new_sessions();
+        }
       } else {
         static_cast<ClientStream*>(event.data.ptr)->handle_events(event.events);
       }
@@ -261,8 +273,7 @@ void GatewayWorker::run_ready_sessions() {
     task->run();
     if (task->is_finished()) {
       std::erase(ready_tasks_, task);  // It may have woken itself.
-      sessions_.erase(task);
-      --gateway_.socket_count;
+      gateway_.socket_count -= sessions_.erase(task);
     }
   }
   running_tasks_.clear();

@@ -18,7 +18,8 @@ namespace tessdb::gateway {
 class GatewayWorker {
  public:
   // `client` is caller-driven.
-  GatewayWorker(GatewayState& gateway, std::unique_ptr<Client> client, Poller poller);
+  GatewayWorker(GatewayState& gateway, std::unique_ptr<Client> client, Poller poller,
+                bool is_first);
   // Cancels running statements, waits for commits in flight, and closes all connections.
   ~GatewayWorker();
 
@@ -45,6 +46,7 @@ class GatewayWorker {
   FileDescriptor wake_event_;
   std::vector<SessionTask*> ready_tasks_;
   std::vector<SessionTask*> running_tasks_;
+  SessionTask lease_task_;
   std::list<ClientStream*> pending_logins_;  // The oldest first.
   std::unordered_map<SessionTask*, std::unique_ptr<Session>> sessions_;
   std::mutex mutex_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <random>
+#include <span>
 
 namespace tessdb::gateway {
 namespace {
