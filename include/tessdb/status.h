@@ -31,7 +31,7 @@ enum class ErrorCode : std::uint8_t {
   kDivisionByZero,
   kOutOfMemory,
   kConflict,  // Optimistic validation failed.
-  kAborted,   // Fenced by get_outcome, or lost with its epoch.
+  kAborted,   // Nothing was written; also an interrupted scan, or a wait for a lost epoch.
   kSchemaChanged,
   // The request was refused: it did not execute and never will.
   kOverloaded,
