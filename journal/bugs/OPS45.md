@@ -7,6 +7,7 @@
 - **Fix:** the skip depends on which replica of partition 0 remains, and the view lists the views of such declarations.
   Processes whose lists have diverged ignore each other. A returning one exits if the other history is in service. If neither
   is, both wait and `status` says why. No disk is changed.
+- **First case:** no row is lost any more. The tester's script still fails, because it counts that exit as a crash.
 - **Twins:** a client ignores a view of a diverged history while it reaches a serving node.
 - **Cost:** in groups of 3, a declaration can use 300,000 of the 16 million terms.
 - **Test:** `DeclarationTest.HistoriesOfOppositeDeclarationsDoNotMerge`. It replaces an expected failure that required the

@@ -104,6 +104,17 @@ class HistoryChecker:
                       and record["end_time"] < split.end_time}
             if len(served) > 1:
                 yield "both sides served", served
+            commits = [record for record in self._records.values()
+                       if record["result"] == "committed" and record["writes"]
+                       and split.start_time < record["start_time"]
+                       and record["end_time"] < split.end_time]
+            for client in {record["client"] for record in commits}:
+                own_commits = [record for record in commits if record["client"] == client]
+                first_time = min(record["end_time"] for record in own_commits)
+                last_time = max(record["start_time"] for record in own_commits)
+                yield from (("both sides committed", record) for record in commits
+                            if record["client"] != client and first_time < record["start_time"]
+                            and record["end_time"] < last_time)
 
     def _list_dependencies(self):
         """Yield (earlier token, later token). An aborted transaction counts as a read-only one."""

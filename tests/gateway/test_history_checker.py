@@ -49,6 +49,10 @@ POWER_LOSS = {"lost_epochs": ["1.5"], "power_cut_times": [10]}
     ("not strictly serializable",
      [make_record("a", [1], times=(1, 2)), make_record("b", [2], times=(3, 4)),
       make_record("c", [], {1: "", 2: "b"})], {1: "a", 2: "b"}, {}),
+    ("both sides committed",
+     [make_record("a", [1], times=(1, 2)), make_record("b", [2], times=(3, 4)),
+      make_record("c", [3], times=(5, 6), client="a")], {1: "a", 2: "b", 3: "c"},
+     {"splits": [Split(0, 10)]}),
     ("both sides served", [make_record("a"), make_record("b")], {},
      {"splits": [Split(-REFUSAL_NANOSECONDS - 1, 10)]}),
 ])

@@ -30,6 +30,30 @@ void check_generations(Analysis& analysis) {
   }
 }
 
+// One side may take over from the other, but their commits never alternate.
+void check_split_commits(Analysis& analysis, const Split& split) {
+  std::array<std::vector<const AnalyzedOperation*>, 2> commits;
+  for (const AnalyzedOperation& analyzed : analysis.operations) {
+    const Operation& operation = *analyzed.operation;
+    for (std::size_t side = 0; side < commits.size(); ++side) {
+      if (operation.completion == Completion::kSucceeded && !operation.writes.empty() &&
+          analyzed.earliest_time > split.start_time && operation.end_time < split.end_time &&
+          split.clients[side].contains(operation.get_client())) {
+        commits[side].push_back(&analyzed);
+      }
+    }
+  }
+  for (std::size_t side = 0; side < commits.size() && !commits[side].empty(); ++side) {
+    const auto* first = std::ranges::min(commits[side], {}, &AnalyzedOperation::latest_time);
+    const auto* last = std::ranges::max(commits[side], {}, &AnalyzedOperation::earliest_time);
+    for (const AnalyzedOperation* other : commits[1 - side]) {
+      if (first->ends_before(*other) && other->ends_before(*last)) {
+        return analysis.add_violation("P5", "both sides of a split commit", {first, other, last});
+      }
+    }
+  }
+}
+
 void check_splits(Analysis& analysis) {
   const CheckOptions& options = analysis.options;
   for (const Split& split : options.splits) {
@@ -37,9 +61,9 @@ void check_splits(Analysis& analysis) {
         split.start_time + (options.refusal_timeout + options.clock_tolerance).count();
     std::array<const AnalyzedOperation*, 2> served{};
     for (const AnalyzedOperation& analyzed : analysis.operations) {
-      const bool is_served = is_executed_transaction(analyzed) &&
-                             analyzed.earliest_time > refusal_time &&
-                             analyzed.latest_time < split.end_time;
+      const bool is_served =
+          analyzed.was_executed() && analyzed.operation->kind != OperationKind::kEpochQuery &&
+          analyzed.earliest_time > refusal_time && analyzed.latest_time < split.end_time;
       for (std::size_t side = 0; is_served && side < served.size(); ++side) {
         if (split.clients[side].contains(analyzed.operation->get_client())) {
           served[side] = &analyzed;
@@ -49,6 +73,7 @@ void check_splits(Analysis& analysis) {
     if (served[0] != nullptr && served[1] != nullptr) {
       analysis.add_violation("P5", "both sides of a split serve", {served[0], served[1]});
     }
+    check_split_commits(analysis, split);
   }
 }
 

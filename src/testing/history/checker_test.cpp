@@ -276,6 +276,16 @@ TEST_F(CheckerTest, FindsTwoServingSidesAfterTheRefusalTimeout) {
   EXPECT_THAT(get_verdict(), StartsWith("P5: both sides"));
 }
 
+TEST_F(CheckerTest, FindsAlternatingCommitsBeforeTheRefusalTimeout) {
+  options_.splits = {{0, 100, {{{0}, {1}}}}};
+  add_commit({1, 2}, {{0, kStamp, 7}});
+  add_commit({3, 4}, {{1, kStamp, 8}}).id += kOperationsPerClient;
+  ledger_.back().writer += kOperationsPerClient;
+  EXPECT_EQ(get_verdict(), "valid");
+  add_commit({5, 6}, {{0, kStamp, 9}});
+  EXPECT_THAT(get_verdict(), StartsWith("P5: both sides of a split commit"));
+}
+
 TEST_F(CheckerTest, SnapshotHoldsExactlyItsEpoch) {
   Operation& omitted = add_commit({2, 6}, {{0, kStamp, 7}}, kSecondEpoch);
   add_commit({4, 5}, {{1, kStamp, 8}}, kFirstEpoch);
