@@ -11,6 +11,8 @@
   0.7 to 5.3 s at 30%. No lossy node returned during 40 s of loss.
 - **Failed attempt:** the first version counted only the current connection, and kept probing a path with late replies. At 30%
   it needed 20 s or diagnosed nothing.
+- **Heavy loss:** timely replies, which separate the events, are rare at 30%, so the simulator needed up to 10.3 s. A series of
+  three losses on a path now counts too. In 40 seeds, the diagnosis came within 3.9 s of the cluster's start.
 - **Limit:** requests stall until the diagnosis. With one group and 30% loss, they can also fail in the first second, as before.
 - **Cost:** one `getsockopt` for each heartbeat of a control thread, and 300 probes a second for 3 s after a loss or a split.
 - **Test:** `NodeWithQuicklyRepairedLossesStaysOut`, which fails without the fix, and `LossDetectorTest`.

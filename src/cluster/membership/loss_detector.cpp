@@ -10,6 +10,7 @@ namespace {
 // Under heavy loss, many delays look like the end of an outage. A series of delays outlasts that
 // if each begins within this time after the end of the previous one.
 constexpr Duration kMaxSeriesGap = 1500ms;
+constexpr int kSeriesLength = 3;
 constexpr Duration kBusyHostDuration = 2s;
 constexpr Duration kLossSamplingDuration = 3s;
 
@@ -61,7 +62,7 @@ void LossDetector::record_reply(NodeId peer, const Reply& reply, TimePoint now) 
   }
   ++path.lossless_reply_count;
   if (has_loss) {
-    record_loss(path, now);
+    record_loss(path, reply.probe_time, now);
   }
   path.answered_probe_time = reply.probe_time;
   if (has_loss || is_lossy_) {
@@ -88,7 +89,7 @@ void LossDetector::record_late_reply(Path& path, TimePoint probe_time, Duration 
   path.late_reply_time = late_reply_time_ = now;
 }
 
-void LossDetector::record_loss(Path& path, TimePoint now) {
+void LossDetector::record_loss(Path& path, TimePoint probe_time, TimePoint now) {
   path.loss_time = now;
   path.lossless_reply_count = 0;
   if (path.is_peer_lossy) {
@@ -98,6 +99,13 @@ void LossDetector::record_loss(Path& path, TimePoint now) {
   // The peer reports the loss of a reply at the latest when it answers a probe sent after it.
   if (path.answered_probe_time <= path.late_reply_time) {
     path.delaying_loss_time = path.late_reply_time;
+  }
+  // The reply to a probe that was sent after the previous loss has shown all earlier losses.
+  if (path.answered_probe_time > path.series_loss_time) {
+    const bool continues_series = path.series_loss_time >= probe_time - kMaxSeriesGap;
+    path.series_loss_count =
+        continues_series ? std::min(path.series_loss_count + 1, kSeriesLength) : 1;
+    path.series_loss_time = now;
   }
   // One partition counts once here too.
   if (path.lossless_probe_time > separate_loss_time_) {
@@ -110,8 +118,10 @@ void LossDetector::update_diagnosis(TimePoint now) {
       std::max(std::min(heal_time_, series_start_time_), now - settings_.max_readmission_delay);
   const std::size_t lossy_path_count = std::ranges::count_if(paths_, [&](const auto& entry) {
     const Path& path = entry.second;
-    return std::max(path.delaying_loss_time, std::ranges::min(path.separate_loss_times)) >
-           evidence_start;
+    const TimePoint series_time =
+        path.series_loss_count == kSeriesLength ? path.series_loss_time : TimePoint::min();
+    return std::max({path.delaying_loss_time, std::ranges::min(path.separate_loss_times),
+                     series_time}) > evidence_start;
   });
   if (lossy_path_count < std::min(kRequiredPeerCount, peer_count_)) {
     is_lossy_ = is_lossy_ && !are_sampled_paths_lossless(now);

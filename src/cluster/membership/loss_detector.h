@@ -68,13 +68,16 @@ class LossDetector {
     TimePoint delaying_loss_time = TimePoint::min();
     std::array<TimePoint, 3> separate_loss_times{TimePoint::min(), TimePoint::min(),
                                                  TimePoint::min()};
+    // So is a series of losses under heavy loss, which leaves too few timely replies for those.
+    int series_loss_count = 0;
+    TimePoint series_loss_time = TimePoint::min();
     std::uint32_t lost_packet_count = 0;
     std::int64_t lossless_reply_count = 0;  // Since the last loss or the diagnosis.
     bool is_peer_lossy = false;
   };
 
   void record_late_reply(Path& path, TimePoint probe_time, Duration delay, TimePoint now);
-  void record_loss(Path& path, TimePoint now);
+  void record_loss(Path& path, TimePoint probe_time, TimePoint now);
   void update_diagnosis(TimePoint now);
   [[nodiscard]] bool are_sampled_paths_lossless(TimePoint now) const;
 
